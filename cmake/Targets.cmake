@@ -1,0 +1,49 @@
+# Adds every folder that matches one of the patterns and has a CMakeLists.txt.
+function(fabric_add_folders)
+  list(TRANSFORM ARGN APPEND /CMakeLists.txt OUTPUT_VARIABLE patterns)
+  file(GLOB lists CONFIGURE_DEPENDS ${patterns})
+  foreach(list ${lists})
+    cmake_path(GET list PARENT_PATH folder)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# fabric_library(NAME DEPENDENCY...): the target fabric_NAME, from this folder's .cpp and .proto files.
+# Headers, generated ones too, are included as "folder/file.h".
+function(fabric_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  set(generated ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated})
+  foreach(proto ${protos})
+    cmake_path(RELATIVE_PATH proto BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src OUTPUT_VARIABLE stem)
+    cmake_path(REMOVE_EXTENSION stem)
+    add_custom_command(
+      OUTPUT ${generated}/${stem}.pb.cc ${generated}/${stem}.pb.h
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${proto}
+      DEPENDS ${proto})
+    list(APPEND sources ${generated}/${stem}.pb.cc)
+    list(APPEND ARGN protobuf::libprotobuf-lite)
+  endforeach()
+  if(sources)
+    add_library(fabric_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(fabric_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(fabric_${name} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_include_directories(fabric_${name} SYSTEM ${scope} ${generated})
+  target_link_libraries(fabric_${name} ${scope} ${ARGN})
+endfunction()
+
+# fabric_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's .cpp files.
+function(fabric_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_compile_definitions(${name}_test PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()

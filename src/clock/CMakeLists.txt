@@ -1,0 +1,1 @@
+fabric_library(clock fabric_io)

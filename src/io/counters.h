@@ -1,0 +1,13 @@
+// Named counts, for metrics. Every dropped packet has one.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string_view>
+
+namespace fabric {
+
+// A part reports its counts by calling this once for each, with a name such as "packets_late".
+using CounterSink = std::function<void(std::string_view name, std::uint64_t count)>;
+
+}  // namespace fabric

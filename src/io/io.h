@@ -1,0 +1,88 @@
+// The boundary between protocol logic and a runtime, real or simulated.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "io/bytes.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+// A trunk has two lanes. `urgent` wakes the receiver. `live` waits for its next wake-up, whatever the cause.
+enum class Lane : std::uint8_t { live, urgent };
+
+// Datagrams laid end to end, as GSO and GRO have them: each `segment` bytes long, but for the last.
+struct Datagrams {
+  Bytes bytes;
+  std::size_t segment = 0;
+};
+
+inline constexpr std::size_t kMaxBatchBytes = 65'000;
+inline constexpr std::size_t kMaxBatchDatagrams = 64;
+
+// Received bytes stay valid while a copy of this is held, and this many after them may be read too.
+using BufferHold = std::shared_ptr<const void>;
+inline constexpr std::size_t kReadSlack = 64;
+
+using EdgeSocket = std::uint32_t;
+
+// What a state machine may ask of its runtime. No call blocks, and every send may be lost.
+class Io {
+ public:
+  virtual ~Io() = default;
+
+  virtual void send_trunk(PortId port, Lane lane, Datagrams datagrams) = 0;
+
+  // A PTP message. With a nonzero `token`, Machine::on_clock_sent later says when it left.
+  virtual void send_clock(PortId port, Bytes message, std::uint32_t token) = 0;
+
+  // A message of any size between a replica and any other process.
+  virtual void send_control(ProcessId to, std::string message) = 0;
+
+  // Plain RTP and RTCP. Port 0 opens a socket that only sends. Throws if the port cannot be had.
+  virtual EdgeSocket open_edge(const std::string& address, std::uint16_t port) = 0;
+  virtual void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) = 0;
+
+  // This node's output ring: zeros at first, and as it was left after a restart with the same size.
+  virtual MutableBytes map_ring(std::size_t size) = 0;
+
+  // Runs `work` off the machine's thread, in order, and then `done` on it. For disk writes.
+  virtual void offload(std::function<void()> work, std::function<void(LocalTime now)> done) = 0;
+
+  // Runs `task` on the machine's thread, soon. The only call that other threads may make.
+  virtual void post(std::function<void(LocalTime now)> task) = 0;
+
+  virtual std::uint64_t random() = 0;
+
+  // For the test signal generator alone: the true time of a recent reading of the oscillator.
+  virtual TrueTime true_time(LocalTime reading) const = 0;
+};
+
+// One process's logic, on one thread. At each wake-up the runtime delivers all that is due, then polls.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  virtual void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) = 0;
+
+  // Clock messages and their stamps wake nobody: the stamps keep the timing.
+  virtual void on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) = 0;
+  virtual void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) = 0;
+
+  virtual void on_control(LocalTime /*now*/, ProcessId /*from*/, std::string_view /*message*/) {}
+
+  // Edge packets wait for the next wake-up too.
+  virtual void on_edge(LocalTime /*arrived*/, EdgeSocket /*socket*/, Bytes /*packet*/) {}
+
+  // Injected faults that only the machine can act out.
+  virtual void on_signal_fault(FlowId /*flow*/, bool /*present*/) {}
+  virtual void on_clock_rank_fault(LocalTime /*now*/, std::uint8_t /*priority*/, bool /*insist*/) {}
+
+  // Does what is due, and returns when to wake next at the latest.
+  virtual LocalTime poll(LocalTime now) = 0;
+};
+
+}  // namespace fabric

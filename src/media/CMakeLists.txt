@@ -1,0 +1,1 @@
+fabric_library(media fabric_io)

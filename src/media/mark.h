@@ -1,0 +1,37 @@
+// What an output says about itself. The numbers are part of the ring's format.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace fabric {
+
+// Why a level is black, silent or empty.
+enum class Mark : std::uint8_t {
+  none = 0,
+  unrouted = 1,           // nothing is routed to this level
+  no_routes_yet = 2,      // the node has started, and the registry has not yet given it its routes
+  missing = 3,            // no packet of the frame came in time
+  incomplete = 4,         // some did not
+  clock_unconfirmed = 5,  // it is from another clock, which was not confirmed in time
+  clock_bound = 6,        // it is from another clock, and the bounds do not prove one sample
+};
+
+constexpr std::string_view describe(Mark mark) {
+  constexpr std::string_view kTexts[] = {"",
+                                         "nothing is routed",
+                                         "waiting for routes from the registry",
+                                         "no media arrived in time",
+                                         "packets were lost or late",
+                                         "its clock was not confirmed in time",
+                                         "the clocks' bounds are wider than one sample"};
+  return kTexts[static_cast<std::size_t>(mark)];
+}
+
+// Of the unmarked levels of one frame.
+enum class Alignment : std::uint8_t { none = 0, proven = 1, assumed = 2 };
+
+// How many planes deliver a flow.
+enum class Protection : std::uint8_t { none, single, both };
+
+}  // namespace fabric

@@ -1,0 +1,24 @@
+// One finished frame of one destination.
+#pragma once
+
+#include "io/bytes.h"
+#include "media/mark.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+struct OutputLevel {
+  FlowId flow = kNoFlow;
+  Mark mark = Mark::none;
+  Bytes bytes;  // pixel groups, samples or an RFC 8331 payload; black, silent or empty when marked
+};
+
+struct OutputFrame {
+  DestinationId destination = 0;
+  FrameNumber frame;
+  PlantTime due;  // it may be handed over before this
+  Alignment alignment = Alignment::none;
+  std::span<const OutputLevel> levels;
+};
+
+}  // namespace fabric

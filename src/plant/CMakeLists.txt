@@ -1,0 +1,1 @@
+fabric_library(plant fabric_time fmt::fmt)

@@ -1,0 +1,44 @@
+// What one flow carries, and how it is cut into packets.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "time/rate.h"
+
+namespace fabric {
+
+enum class Essence : std::uint8_t { video, audio, data };
+
+// One frame's ancillary packets travel as one RFC 8331 payload of at most this size.
+inline constexpr std::size_t kMaxDataBytes = 1400;
+
+struct Format {
+  Essence essence = Essence::video;
+  Rate rate;  // for audio, the rate of the source or destination that it belongs to
+
+  // Video: YCbCr 4:2:2, in RFC 4175 pixel groups. An interlaced frame is held with its fields woven.
+  std::uint32_t width = 0;
+  std::uint32_t height = 0;
+  std::uint32_t depth = 8;  // 8 or 10
+  bool interlaced = false;
+  std::uint32_t packets_per_frame = 0;  // 0: as few as fit
+
+  // Audio: 48 kHz, big-endian, channels interleaved.
+  std::uint32_t channels = 0;
+  std::uint32_t sample_bytes = 2;  // 2 for L16, 3 for L24
+  std::uint32_t samples_per_packet = 48;
+
+  constexpr std::size_t group_bytes() const { return depth == 8 ? 4 : 5; }  // of two pixels
+  constexpr std::size_t row_bytes() const { return width / 2 * group_bytes(); }
+  constexpr std::size_t instant_bytes() const { return std::size_t{channels} * sample_bytes; }
+
+  // The most that one frame of this essence holds.
+  constexpr std::size_t max_frame_bytes() const {
+    if (essence == Essence::video) return row_bytes() * height;
+    if (essence == Essence::audio) return max_samples_per_frame(rate) * instant_bytes();
+    return kMaxDataBytes;
+  }
+};
+
+}  // namespace fabric

@@ -1,0 +1,21 @@
+// Reads a plant file.
+#pragma once
+
+#include <filesystem>
+#include <stdexcept>
+#include <string_view>
+
+#include "plant/plant.h"
+
+namespace fabric {
+
+// The message names the file, the line and the cause.
+struct PlantError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// `seed` draws the values that the file gives as limits, such as each clock's drift.
+Plant parse_plant(std::string_view toml, std::string_view file_name = "plant", std::uint64_t seed = 0);
+Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0);
+
+}  // namespace fabric

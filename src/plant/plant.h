@@ -1,0 +1,130 @@
+// The plant as its file describes it, with ranges expanded and names resolved.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "plant/format.h"
+#include "plant/ids.h"
+
+namespace fabric {
+
+enum class Role : std::uint8_t { registry, router, node };
+
+// A simulated oscillator's errors, and its rank in the election of the clock leader.
+struct ClockSpec {
+  Nanos offset{0};  // from true time, when the plant starts
+  double drift_ppm = 0;
+  double wander_ppb_per_s = 0;
+  std::uint8_t priority = 128;  // lowest wins
+};
+
+// What the runtime does to traffic going one way over a link.
+struct Impairment {
+  Nanos delay{0};
+  Nanos jitter{0};     // uniform, from zero up to this
+  double loss = 0;     // share of datagrams
+  double reorder = 0;  // share of datagrams that later ones overtake
+  Nanos clump{0};      // traffic is held, and released once in each such period
+};
+
+struct Link {
+  ProcessId a = 0;
+  ProcessId b = 0;
+  PlaneSet planes;
+  bool media = true;          // false: clocks and control only
+  std::int64_t capacity = 0;  // bits a second, each way
+  std::uint32_t mtu = 1500;
+  Nanos max_asymmetry{0};  // declared; the real difference is in the two delays
+  bool ptp_aware = true;   // injected jitter and queueing are reported in correctionField
+  Impairment a_to_b;
+  Impairment b_to_a;
+};
+
+// One end of a link. Two processes may share several links.
+struct Port {
+  LinkId link = 0;
+  ProcessId peer = 0;
+  PortId peer_port = 0;
+};
+
+struct Process {
+  std::string name;
+  Role role = Role::router;
+  std::string site;
+  std::string host;  // the machine that runs it; empty in a plant on one machine
+  std::string address = "127.0.0.1";
+  ClockSpec clock;
+  std::vector<Port> ports;
+  std::vector<FlowId> flows;                // captured here
+  std::vector<DestinationId> destinations;  // output here
+};
+
+// A UDP address at the fabric's edge, where plain RTP comes in or goes out.
+struct EdgeAddress {
+  std::string address = "127.0.0.1";
+  std::uint16_t port = 0;
+  std::uint8_t payload_type = 96;
+};
+
+struct Flow {
+  SourceId source = 0;
+  std::string level;   // "video", "audio", "audio2" to "audio16", or "data"
+  ProcessId node = 0;  // may differ from its source's node, and then so does its clock
+  Format format;
+  Nanos lag{0};                      // from capture to sending
+  std::optional<EdgeAddress> input;  // a foreign stream, in place of a generated signal
+};
+
+// `test` is for the judge to decode; `bars` is for people to watch and hear.
+enum class Signal : std::uint8_t { test, bars };
+
+struct Source {
+  std::string name;
+  std::string label;
+  ProcessId node = 0;
+  Signal signal = Signal::test;
+  std::vector<FlowId> flows;
+};
+
+struct Level {
+  std::string name;  // as Flow::level
+  Format format;
+  std::optional<EdgeAddress> output;  // also sent out as plain RTP
+};
+
+// The flow on each level of a destination, or kNoFlow.
+using Route = std::vector<FlowId>;
+
+struct Destination {
+  std::string name;
+  std::string label;
+  ProcessId node = 0;
+  Rate rate;
+  Nanos link_offset{0};
+  PlaneSet planes;
+  std::vector<Level> levels;  // video first, then audio, then data
+  Route first_route;          // used when the registry has nothing stored
+};
+
+struct Plant {
+  std::string name;
+  Rate house_rate;
+  bool allow_faults = false;
+  Nanos tick = 1ms;  // routers and nodes move live media once a tick
+
+  std::vector<Process> processes;
+  std::vector<ProcessId> replicas;
+  std::vector<Link> links;
+  std::vector<Source> sources;
+  std::vector<Flow> flows;
+  std::vector<Destination> destinations;
+
+  std::unordered_map<std::string, ProcessId> process_ids;
+  std::unordered_map<std::string, SourceId> source_ids;
+  std::unordered_map<std::string, DestinationId> destination_ids;
+};
+
+}  // namespace fabric

@@ -1,0 +1,1 @@
+fabric_test(time fabric_time)
