@@ -1,0 +1,27 @@
+// Puts together the state machine and the web API of one process, for either runtime.
+#pragma once
+
+#include <memory>
+
+#include "io/io.h"
+#include "io/web.h"
+
+namespace fabric {
+
+namespace log {
+class Storage;
+}
+
+struct RoleOptions {
+  log::Storage* storage = nullptr;  // a replica's disk
+  bool test_signal = false;         // every generated source carries the judge's signal
+};
+
+struct RunningRole {
+  std::unique_ptr<Machine> machine;
+  web::Handler web;  // valid while the machine lives
+};
+
+RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options);
+
+}  // namespace fabric
