@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 namespace fabric::web {
@@ -10,24 +11,52 @@ namespace fabric::web {
 using Headers = std::map<std::string, std::string>;  // names in lower case
 
 struct Request {
-  std::string method;
+  std::string method;  // a handler sees HEAD as GET
   std::string target;  // path and query, as sent
   std::string body;
   Headers headers;
   std::string peer;  // the client's address
 };
 
+// The sending side of a long-lived reply. Any thread may use it, and no call blocks.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Queues one WebSocket text message, or the next bytes of a body. False once the stream has ended. A client
+  // that falls too far behind is disconnected, so it never sees a gap.
+  virtual bool send(std::shared_ptr<const std::string> message) = 0;
+
+  // Ends the stream once what is queued has been sent.
+  virtual void close() = 0;
+};
+
+inline constexpr int kWebSocket = 101;
+
 struct Response {
   int status = 200;
   std::string body;
   std::string content_type = "application/json";
   Headers headers;
+
+  // If set, the connection stays open, and this is given its stream once. With status kWebSocket it becomes a
+  // WebSocket. Otherwise what is sent continues the body, as server-sent events do.
+  std::function<void(std::shared_ptr<Stream>)> on_stream;
+  std::function<void(std::string message)> on_message;  // from a WebSocket's client
 };
 
 // Called once, from any thread. It is given a function so that the body is built off the machine's thread.
+// A server builds its replies to GET at low priority, apart from all others.
 using Reply = std::function<void(std::function<Response()>)>;
 
-// Runs off the machine's thread, and reaches the machine through Io::post.
+// A reply that needs no building, and so waits behind no other: reply(Ready{response}).
+struct Ready {
+  Response response;
+
+  Response operator()() { return std::move(response); }
+};
+
+// Runs off the machine's thread, never blocks, and reaches the machine through Io::post.
 using Handler = std::function<void(Request, Reply)>;
 
 }  // namespace fabric::web

@@ -1,0 +1,56 @@
+// HTTP/1.1 clients that keep their connections open.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "io/web.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace fabric::http {
+
+struct Result {
+  std::optional<web::Response> response;
+  std::string error;  // why there is none
+  bool sent = false;  // false: the server cannot have seen the request
+};
+
+inline constexpr std::chrono::milliseconds kDefaultTimeout{5'000};
+
+// Talks to one server. Requests never wait for each other: each takes an idle connection or opens one.
+// Nothing is resent. Any thread may call `send`; `done` runs once, on one of the context's threads.
+class Client {
+ public:
+  // `url` is such as "http://127.0.0.1:8080". Throws std::invalid_argument for any other kind.
+  Client(boost::asio::io_context& context, std::string_view url);
+
+  void send(web::Request request, std::function<void(Result)> done,
+            std::chrono::milliseconds timeout = kDefaultTimeout);
+
+ private:
+  struct Origin;
+  class Exchange;
+  std::shared_ptr<Origin> origin_;
+};
+
+// The same, for one thread that waits for each reply.
+class BlockingClient {
+ public:
+  explicit BlockingClient(std::string_view url);
+  ~BlockingClient();
+
+  Result send(web::Request request, std::chrono::milliseconds timeout = kDefaultTimeout);
+
+ private:
+  std::unique_ptr<boost::asio::io_context> context_;
+  Client client_;
+};
+
+}  // namespace fabric::http

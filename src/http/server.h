@@ -1,0 +1,60 @@
+// An HTTP/1.1 server for a web::Handler.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <stdexcept>
+#include <string>
+
+#include "io/web.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace fabric::http {
+
+struct Limits {
+  std::size_t header_bytes = 16 << 10;       // 431 beyond this
+  std::size_t body_bytes = 4 << 20;          // 413
+  std::size_t connections = 512;             // 503
+  std::size_t queued_queries = 256;          // 503
+  std::size_t stream_queue_bytes = 8 << 20;  // a stream further behind than this is disconnected
+
+  std::chrono::milliseconds idle{60'000};       // between requests
+  std::chrono::milliseconds transfer{10'000};   // to send a whole request (408), or to take a whole reply
+  std::chrono::milliseconds reply{30'000};      // for the handler to answer (504)
+  std::chrono::milliseconds query_wait{1'000};  // 503, since an answer that waited longer may be out of date
+};
+
+struct ServerOptions {
+  std::string name = "the web server";  // for the message when the port cannot be had
+  std::string address = "127.0.0.1";
+  std::uint16_t port = 0;  // 0: any free one
+  Limits limits;
+};
+
+// The message names the server, the address, the port and the cause.
+struct ListenError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Listens from its construction. Any number of threads may run `context`, which must outlive the server.
+// Once the destructor returns, the handler is not called again, and calling an old web::Reply does nothing.
+class Server {
+ public:
+  Server(boost::asio::io_context& context, const ServerOptions& options, web::Handler handler);
+  ~Server();
+
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+
+  std::uint16_t port() const;
+
+ private:
+  class Listener;
+  std::shared_ptr<Listener> listener_;
+};
+
+}  // namespace fabric::http
