@@ -1,0 +1,1 @@
+fabric_library(oscillator fabric_plant)

@@ -1,0 +1,1 @@
+fabric_test(oscillator fabric_oscillator)
