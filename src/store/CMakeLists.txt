@@ -1,0 +1,1 @@
+fabric_library(store fabric_log)
