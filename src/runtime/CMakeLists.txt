@@ -1,0 +1,1 @@
+fabric_library(runtime fabric_io fmt::fmt)

@@ -1,0 +1,53 @@
+// Where a plant's processes listen and keep their files.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "plant/plant.h"
+
+namespace fabric::runtime {
+
+// A process's UDP sockets come in sets of these three.
+enum class Channel : std::uint8_t { live, urgent, clock };
+inline constexpr std::size_t kChannels = 3;
+
+// Processes take consecutive blocks of ports from the base, in the order of the plant's table. A block has
+// one set of UDP ports, or several: the n-th link between two processes joins their n-th sets, so that a
+// datagram's source address always names its link. HTTP and control use the block's first two TCP ports.
+class PortLayout {
+ public:
+  PortLayout(const Plant& plant, std::uint16_t base_port);  // throws if the ports do not fit
+
+  std::uint16_t http_port(ProcessId process) const { return first_[process]; }
+  std::uint16_t control_port(ProcessId process) const { return first_[process] + 1; }
+  std::uint16_t udp_port(ProcessId process, std::size_t set, Channel channel) const {
+    return first_[process] + set * kChannels + static_cast<std::size_t>(channel);
+  }
+
+  std::size_t set_count(ProcessId process) const {
+    return (first_[process + 1] - first_[process]) / kChannels;
+  }
+  std::size_t set_of(LinkId link) const { return link_sets_[link]; }
+  std::size_t port_count() const { return first_.back() - first_.front(); }
+
+ private:
+  std::vector<std::uint32_t> first_;  // one a process, and then the end
+  std::vector<std::size_t> link_sets_;
+};
+
+// A base from which the plant's ports are all free on loopback just now. For tests and drills.
+std::uint16_t find_base_port(const Plant& plant);
+
+inline std::filesystem::path ring_path(const std::filesystem::path& dir, const std::string& node) {
+  return dir / "rings" / node;
+}
+inline std::filesystem::path data_path(const std::filesystem::path& dir, const std::string& process) {
+  return dir / "data" / process;
+}
+inline std::filesystem::path log_path(const std::filesystem::path& dir, const std::string& process) {
+  return dir / "logs" / (process + ".log");
+}
+
+}  // namespace fabric::runtime

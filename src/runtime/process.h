@@ -1,0 +1,31 @@
+// Runs one process of a plant on real sockets, timers and disks.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "plant/plant.h"
+
+namespace fabric::runtime {
+
+// What all processes of one plant must be given alike.
+struct PlantOptions {
+  std::filesystem::path plant_file;
+  std::filesystem::path dir;
+  std::uint16_t base_port = 7000;
+  std::uint64_t seed = 0;
+  std::int64_t started_ns = 0;  // true time from which oscillators drift; 0 means now
+  bool test_signal = false;
+  std::filesystem::path credentials;  // needed to listen beyond loopback
+};
+
+struct ProcessOptions {
+  PlantOptions plant;
+  Role role = Role::router;
+  std::string name;
+};
+
+// Returns 0 after SIGINT or SIGTERM. Throws, with the cause, if the process cannot start.
+int run_process(const ProcessOptions& options);
+
+}  // namespace fabric::runtime

@@ -1,0 +1,19 @@
+// Starts and stops all the processes of a plant.
+#pragma once
+
+#include "runtime/process.h"
+
+namespace fabric::runtime {
+
+struct UpOptions {
+  PlantOptions plant;
+  std::string host;    // starts only the processes on this machine; empty means all
+  double seconds = 0;  // how long to play; 0 means until SIGINT or SIGTERM
+};
+
+// Writes DIR/plant.json once the plant plays, and removes it on stopping. Throws, with the cause, if the
+// plant cannot start. Each process is this program run as:
+//   fabric ROLE PLANT.toml --name NAME --dir DIR --base-port N --seed N --started NS [--test-signal]
+int run_up(const UpOptions& options);
+
+}  // namespace fabric::runtime
