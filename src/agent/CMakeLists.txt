@@ -1,0 +1,1 @@
+fabric_library(agent fabric_control)

@@ -1,0 +1,1 @@
+fabric_library(control fabric_media fabric_clock)

@@ -1,0 +1,88 @@
+// What is asked of the registry, and what it answers.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "plant/plant.h"
+
+namespace fabric {
+
+// In a request's route: leave this level as it is. kNoFlow clears it.
+inline constexpr FlowId kKeepFlow = kNoFlow - 1;
+inline constexpr DestinationId kNoDestination = ~DestinationId{0};
+
+inline constexpr std::size_t kMaxSalvoRoutes = 100'000;
+inline constexpr std::size_t kMaxSalvoIdBytes = 128;
+
+struct RouteRequest {
+  DestinationId destination = kNoDestination;
+  Route flows;  // one for each level of the destination
+
+  // A route that the caller has already rejected, as for an unknown name. It is recorded with the others.
+  std::string refusal;
+  std::string name;  // as asked, where the destination is unknown
+};
+
+struct SalvoRequest {
+  std::string id;                    // a resend with the same id gets the first answer
+  std::optional<FrameNumber> frame;  // at the house rate; none means as soon as all can make it
+  bool require_all = false;
+  bool force = false;  // take sources known to be absent
+  bool dry_run = false;
+  std::string who;
+  std::vector<RouteRequest> routes;
+};
+
+enum class Outcome : std::uint8_t {
+  accepted,   // durable, and at least one route was accepted; for a cancel, it was cancelled
+  rejected,   // it never fires; for a cancel, nothing changed
+  unknown,    // no answer in time: look it up, or resend it
+  not_found,  // lookup and cancel: no such id is on record
+};
+
+enum class RouteState : std::uint8_t { accepted, rejected, cancelled, failed };
+
+// Why a whole request was rejected.
+enum class Refusal : std::uint8_t {
+  none,
+  invalid,      // the request, or its routes
+  id_reused,    // the id is on record with other contents
+  too_late,     // a past frame, or a cancel that cannot reach every node
+  unavailable,  // no quorum, or a limit was reached: try again
+};
+
+struct RouteResult {
+  DestinationId destination = kNoDestination;
+  std::string name;  // only where the destination is unknown
+  RouteState state = RouteState::accepted;
+  FrameNumber frame;     // the destination's first new frame, at its own rate, unless rejected
+  bool renamed = false;  // it missed the salvo's frame, and `frame` is the one named since
+  std::string reason;    // why it was rejected or failed; on an accepted route, a warning
+};
+
+struct SalvoResult {
+  std::string id;
+  Outcome outcome = Outcome::unknown;
+  Refusal refusal = Refusal::none;
+  std::string reason;  // unless accepted
+
+  // The named instant, and the house frame that starts then. Each destination cuts on its first frame due at
+  // or after it.
+  FrameNumber frame;
+  PlantTime time;
+
+  bool dry_run = false;
+  bool resent = false;  // the id was already on record
+  std::string who;
+  PlantTime asked;
+  std::vector<RouteResult> routes;  // in the request's order; empty if the routes were never looked at
+};
+
+// Called once, on the machine's thread, perhaps before the call that took it returns.
+using SalvoCallback = std::function<void(std::shared_ptr<const SalvoResult>)>;
+
+}  // namespace fabric

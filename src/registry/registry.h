@@ -1,0 +1,37 @@
+// One replica of the registry: what plays where, and the evidence that it does.
+#pragma once
+
+#include "clock/clock.h"
+#include "control/salvo.h"
+#include "plant/paths.h"
+#include "registry/status.h"
+
+namespace fabric {
+
+namespace log {
+class Storage;
+}
+
+using StatusCallback = std::function<void(std::shared_ptr<const StatusSnapshot>)>;
+
+// Every call is made on the machine's thread, and must be followed by a poll. Every callback runs there,
+// once, within three seconds.
+class Registry {
+ public:
+  Registry(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
+           log::Storage& storage, LocalTime now);
+  ~Registry();
+
+  void on_control(LocalTime now, ProcessId from, std::string_view message);
+  LocalTime poll(LocalTime now);
+  void count(const CounterSink& sink) const;
+
+  void submit(LocalTime now, SalvoRequest request, SalvoCallback done);
+  void lookup(LocalTime now, std::string id, SalvoCallback done);
+  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
+
+  // Destinations, sources and processes. Reads that wait together share one snapshot.
+  void read_status(LocalTime now, StatusCallback done);
+};
+
+}  // namespace fabric
