@@ -1,0 +1,1 @@
+fabric_library(faults fabric_io Boost::json fmt::fmt)
