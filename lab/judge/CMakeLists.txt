@@ -1,0 +1,1 @@
+fabric_library(judge fabric_media Boost::json Threads::Threads)

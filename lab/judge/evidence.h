@@ -1,0 +1,65 @@
+// What a drill tells the judge: its limits, what clients sent and got back, and the faults injected.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "plant/plant.h"
+
+namespace fabric::lab {
+
+struct JudgeOptions {
+  // Whether limits on time are promises, as they are in simulation: then every frame that no fault excuses
+  // must be clean. Otherwise unclean frames are counted, and only a lasting mute is a violation.
+  bool strict = false;
+
+  // A salvo of at least this many routes is reported under `salvo`.
+  std::size_t big_salvo = 500;
+
+  // How long a route that lost every plane may stay marked while another path exists.
+  std::optional<Nanos> reroute_within;
+
+  // How long audio from another clock may stay marked around a clock fault.
+  std::optional<Nanos> clock_mute_within;
+
+  // Whether packet loss on a route's paths must be repaired, and so excuses nothing.
+  bool loss_is_repaired = false;
+};
+
+// One request to the API and its reply: a salvo, resend, cancel or lookup, or a list of destinations or
+// nodes. The judge ignores other targets.
+struct Exchange {
+  std::string method;
+  std::string target;
+  std::string body;
+  ProcessId via = 0;  // the process that was asked
+  TrueTime due;       // when the schedule wanted it sent
+  TrueTime answered;  // or when the client gave up
+  int status = 0;     // 0: no reply
+  std::string reply;
+};
+
+// An injected fault, reduced to what it may excuse and what it must lead to.
+struct FaultNote {
+  enum class Kind : std::uint8_t {
+    down,       // `processes` are killed or paused
+    cut,        // `links` carry nothing, one way or both
+    partition,  // `processes` lose control contact with all others, one way or both; `links` as for a cut
+    loss,       // `links` lose packets
+    delay,      // `links`, or all that `processes` send, are up to `amount` later: delay, jitter or clumps
+    clock,      // a step, drift or change of rank in `processes`, or asymmetry on `links`
+    essence,    // `flows` are absent at their source
+    disk,       // the disks of `processes` are old, empty, corrupt or full
+  };
+
+  Kind kind = Kind::down;
+  TrueTime from;
+  TrueTime until = TrueTime::max();
+  std::vector<ProcessId> processes;
+  std::vector<LinkId> links;
+  std::vector<FlowId> flows;
+  Nanos amount{0};
+};
+
+}  // namespace fabric::lab

@@ -1,0 +1,55 @@
+// Judges a plant from its output rings and from what its clients saw. docs/judge.md gives the method.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "io/bytes.h"
+#include "lab/judge/evidence.h"
+#include "lab/judge/verdict.h"
+
+namespace fabric::lab {
+
+// A run goes: attach the rings; watch or scan until all_playing; begin; traffic and faults; end; a few
+// quiet seconds with lookups and a last list of destinations; finish. Any thread may make any call.
+class Judge {
+ public:
+  Judge(const Plant& plant, const JudgeOptions& options);
+  ~Judge();
+
+  // The ring may still be all zeros. It must stay mapped until finish, through the node's restarts too.
+  void attach(ProcessId node, Bytes ring);
+
+  // In virtual time: reads what the nodes have written. Call it at least every 2 ms, or for one node after
+  // each of its wake-ups.
+  void scan(TrueTime now);
+  void scan(TrueTime now, ProcessId node);
+
+  // In real time, after attaching every ring: reads on threads of its own until finish.
+  void watch(std::function<TrueTime()> clock, unsigned readers);
+
+  // Whether the latest frame of every routed destination had no mark.
+  bool all_playing() const;
+
+  // Frames due between these two instants are counted. Promises are checked from begin to finish.
+  void begin(TrueTime now);
+  void end(TrueTime now);
+
+  // Call once for every request, when it is answered or given up. It parses the reply.
+  void record(const Exchange& exchange);
+
+  // Faults may be noted at any time before finish.
+  void note(const FaultNote& fault);
+
+  // The salvos to look up now with GET /api/v1/salvos/ID: those with no known outcome, or not seen to cut
+  // on their frame. Ask about once a second. With `last`, recent acknowledged ones are included too.
+  std::vector<std::string> lookups(TrueTime now, bool last = false);
+
+  Verdict finish(TrueTime now);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace fabric::lab

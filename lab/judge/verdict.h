@@ -1,0 +1,53 @@
+// What the judge found.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "time/instant.h"
+
+namespace fabric::lab {
+
+struct Violation {
+  std::string promise;  // "P1" to "P6"
+  std::string kind;     // such as "misaligned", "torn" or "false_live"
+  std::string where;    // a destination, process or salvo
+  double at_s = 0;      // from the start of the measured time
+  std::string what;
+};
+
+// Milliseconds, in no order. A failed take is infinite.
+using TakeSamples = std::vector<double>;
+
+struct Verdict {
+  std::vector<Violation> violations;                      // the first few of each kind
+  std::map<std::string, std::uint64_t> violation_counts;  // all, by kind
+
+  double seconds = 0;
+  std::uint64_t route_changes = 0;  // requested
+  std::uint64_t frames = 0;
+  std::uint64_t clean = 0;
+  std::uint64_t marked = 0;
+  std::uint64_t misaligned = 0;
+  std::map<std::string, std::uint64_t> unclean;  // by cause; each frame has one
+  double worst_destination_clean = 1;
+  std::string worst_destination;
+  Nanos worst_skew{0};  // between unmarked essences of one frame
+
+  // By class: salvo (cold ones too), cold_salvo, small_salvo, single, single_in_room, and renamed, which
+  // has the real times of takes that count as failed in their own class.
+  std::map<std::string, TakeSamples> take_ms;
+  std::uint64_t superseded_takes = 0;  // every route was overtaken by a later take on the same frame
+  std::uint64_t split_salvos = 0;      // excused by faults or not
+
+  std::uint64_t judge_stalls = 0;  // times that the judge itself looked away for over 5 ms
+  Nanos longest_judge_stall{0};
+};
+
+// The report's fields that the judge knows. The runner adds routers, sources, destinations, cores and
+// rss_mib. An infinite time is null.
+boost::json::object to_json(const Verdict& verdict);
+
+}  // namespace fabric::lab

@@ -1,0 +1,1 @@
+fabric_library(workload fabric_plant Boost::json)

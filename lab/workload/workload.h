@@ -1,0 +1,49 @@
+// Seeded operator traffic for any plant. The defaults are a match day at Larkspur.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "plant/plant.h"
+
+namespace fabric::lab {
+
+struct WorkloadSpec {
+  double changes_per_s = 600;
+  std::size_t salvo_routes = 500;  // capped at half the destinations that switch; 0: no big salvos
+  Nanos salvo_interval = 2s;       // on average
+  double cold_share = 0.25;        // of the big salvos
+
+  // The changes that big salvos leave over are single takes and small salvos.
+  std::size_t small_salvo_routes = 16;  // at most
+  double single_share = 0.6;            // of those requests
+  double breakaway_share = 0.05;        // of their routes
+
+  // They come `surge_factor` times as fast for `surge_length`, once in each `surge_interval`.
+  double surge_factor = 5;
+  Nanos surge_length = 1s;
+  Nanos surge_interval = 15s;
+
+  double zipf = 0.8;
+  Nanos shift_interval = 5s;  // how often some of the most popular sources give way to others
+  double fixed_share = 0.1;   // of destinations, which never switch
+};
+
+struct TimedSalvo {
+  Nanos at{0};        // from the start of the traffic
+  ProcessId via = 0;  // the replica in the operator's room
+  std::string id;
+  std::string body;  // for POST /api/v1/salvos
+  std::size_t routes = 0;
+  bool big = false;
+  bool cold = false;
+};
+
+// In order of time. It starts from the plant's first routes.
+std::vector<TimedSalvo> make_workload(const Plant& plant, const WorkloadSpec& spec, Nanos length,
+                                      std::uint64_t seed);
+
+// The size of this plant's big salvos, for JudgeOptions::big_salvo.
+std::size_t big_salvo_routes(const Plant& plant, const WorkloadSpec& spec);
+
+}  // namespace fabric::lab
