@@ -1,1 +1,1 @@
-fabric_library(faults fabric_io Boost::json fmt::fmt)
+fabric_library(faults fabric_io fabric_oscillator Boost::json fmt::fmt)
