@@ -1,0 +1,1 @@
+fabric_library(wire fabric_io Boost::headers)

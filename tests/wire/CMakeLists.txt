@@ -1,0 +1,1 @@
+fabric_test(wire fabric_wire)
