@@ -1,1 +1,1 @@
-fabric_library(http fabric_io Boost::json Boost::url Threads::Threads)
+fabric_library(http fabric_io Boost::json Boost::url Threads::Threads fmt::fmt)

@@ -27,7 +27,7 @@ class Stream {
   // that falls too far behind is disconnected, so it never sees a gap.
   virtual bool send(std::shared_ptr<const std::string> message) = 0;
 
-  // Ends the stream once what is queued has been sent.
+  // Ends the stream once what is queued has been sent. So does letting go of it.
   virtual void close() = 0;
 };
 

@@ -1,0 +1,205 @@
+#include "http/client.h"
+
+#include <sys/socket.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/strand.hpp>
+#include <boost/beast/core/bind_handler.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+#include <boost/url/parse.hpp>
+#include <mutex>
+
+#include "http/message.h"
+
+namespace fabric::http {
+namespace {
+
+using asio::ip::tcp;
+using beast::error_code;
+using Strand = asio::strand<asio::io_context::executor_type>;
+using Socket = asio::basic_stream_socket<tcp, Strand>;
+using Steady = std::chrono::steady_clock;
+
+constexpr std::size_t kMaxReplyBytes = 256 << 20;
+constexpr std::size_t kReadBytes = 64 << 10;
+constexpr std::size_t kMaxIdleConnections = 64;
+constexpr std::chrono::seconds kMaxIdleTime{20};  // well short of when a server would close it
+
+// An idle connection has nothing to read, unless the server has closed it.
+bool still_open(Socket& socket) {
+  char byte = 0;
+  return recv(socket.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
+}
+
+}  // namespace
+
+struct Client::Origin {
+  struct Idle {
+    Socket socket;
+    Steady::time_point since;
+  };
+
+  Origin(asio::io_context& context, const boost::urls::url_view& url)
+      : context(context),
+        host(url.host_address()),
+        port(url.has_port() ? url.port() : "80"),
+        authority(url.encoded_host_and_port()) {}
+
+  // An idle connection, or else a socket that is not open yet.
+  Socket take() {
+    const std::lock_guard lock(mutex);
+    while (!idle.empty()) {
+      Idle last = std::move(idle.back());
+      idle.pop_back();
+      if (Steady::now() - last.since < kMaxIdleTime && still_open(last.socket)) return std::move(last.socket);
+    }
+    return Socket(asio::make_strand(context));
+  }
+
+  void keep(Socket socket) {
+    const std::lock_guard lock(mutex);
+    if (idle.size() < kMaxIdleConnections) idle.push_back({std::move(socket), Steady::now()});
+  }
+
+  asio::io_context& context;
+  const std::string host;
+  const std::string port;
+  const std::string authority;
+  std::mutex mutex;
+  std::vector<Idle> idle;
+};
+
+class Client::Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(std::shared_ptr<Origin> origin, web::Request request, std::function<void(Result)> done)
+      : origin_(std::move(origin)),
+        socket_(origin_->take()),
+        timer_(socket_.get_executor()),
+        resolver_(socket_.get_executor()),
+        done_(std::move(done)) {
+    request_.method_string(request.method);
+    request_.target(request.target);
+    request_.set(beast::http::field::host, origin_->authority);
+    if (!request.body.empty()) request_.set(beast::http::field::content_type, "application/json");
+    set_headers(request_, request.headers);
+    request_.body() = std::move(request.body);
+    request_.prepare_payload();
+    parser_.body_limit(kMaxReplyBytes);
+    parser_.skip(request.method == "HEAD");
+    buffer_.reserve(kReadBytes);
+  }
+
+  void start(std::chrono::milliseconds timeout) {
+    asio::post(socket_.get_executor(), [self = shared_from_this(), timeout] {
+      self->timer_.expires_after(timeout);
+      self->timer_.async_wait([self, timeout](error_code) {
+        self->fail("no answer within " + std::to_string(timeout.count()) + " ms");
+      });
+      self->socket_.is_open() ? self->write() : self->find_server();
+    });
+  }
+
+ private:
+  // Continues with `step` if all is well and the exchange has not timed out meanwhile.
+  template <class Step>
+  auto then(Step step) {
+    return [self = shared_from_this(), step](error_code error, const auto& result) -> void {
+      if (error) return self->fail(error.message());
+      if (self->done_) step(result);
+    };
+  }
+
+  void find_server() {
+    // A numeric address needs no resolver thread.
+    error_code error;
+    const auto numeric = resolver_.resolve(origin_->host, origin_->port, tcp::resolver::numeric_host, error);
+    if (!error) return connect(numeric);
+    resolver_.async_resolve(origin_->host, origin_->port,
+                            then([this](const auto& found) { connect(found); }));
+  }
+
+  void connect(const tcp::resolver::results_type& endpoints) {
+    asio::async_connect(socket_, endpoints, then([this](const tcp::endpoint&) {
+                          error_code ignored;
+                          socket_.set_option(tcp::no_delay(true), ignored);
+                          write();
+                        }));
+  }
+
+  void write() {
+    sent_ = true;
+    beast::http::async_write(socket_, request_, then([this](std::size_t) { read(); }));
+  }
+
+  void read() {
+    beast::http::async_read(socket_, buffer_, parser_, then([this](std::size_t) { succeed(); }));
+  }
+
+  void succeed() {
+    if (parser_.keep_alive() && buffer_.size() == 0) origin_->keep(std::move(socket_));
+    BeastResponse reply = parser_.release();
+    finish({.response = web::Response{.status = static_cast<int>(reply.result_int()),
+                                      .body = std::move(reply.body()),
+                                      .content_type = reply[beast::http::field::content_type],
+                                      .headers = headers_of(reply)},
+            .sent = true});
+  }
+
+  void fail(std::string cause) {
+    if (!done_) return;
+    error_code ignored;
+    socket_.close(ignored);
+    resolver_.cancel();
+    finish({.error = std::move(cause), .sent = sent_});
+  }
+
+  void finish(Result result) {
+    timer_.cancel();
+    std::exchange(done_, nullptr)(std::move(result));
+  }
+
+  const std::shared_ptr<Origin> origin_;
+  Socket socket_;
+  asio::steady_timer timer_;
+  tcp::resolver resolver_;
+  std::function<void(Result)> done_;
+  BeastRequest request_;
+  beast::flat_buffer buffer_;
+  beast::http::response_parser<beast::http::string_body> parser_;
+  bool sent_ = false;
+};
+
+Client::Client(asio::io_context& context, std::string_view url) {
+  const auto parsed = boost::urls::parse_uri(url);
+  if (!parsed || parsed->scheme() != "http" || parsed->encoded_host().empty()) {
+    throw std::invalid_argument("\"" + std::string(url) +
+                                "\" is not an address such as http://127.0.0.1:8080");
+  }
+  origin_ = std::make_shared<Origin>(context, *parsed);
+}
+
+void Client::send(web::Request request, std::function<void(Result)> done, std::chrono::milliseconds timeout) {
+  std::make_shared<Exchange>(origin_, std::move(request), std::move(done))->start(timeout);
+}
+
+BlockingClient::BlockingClient(std::string_view url)
+    : context_(std::make_unique<asio::io_context>()), client_(*context_, url) {}
+
+BlockingClient::~BlockingClient() = default;
+
+Result BlockingClient::send(web::Request request, std::chrono::milliseconds timeout) {
+  std::optional<Result> result;
+  client_.send(
+      std::move(request), [&](Result given) { result = std::move(given); }, timeout);
+  context_->restart();
+  while (!result) context_->run_one();
+  return std::move(*result);
+}
+
+}  // namespace fabric::http

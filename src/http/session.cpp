@@ -1,0 +1,225 @@
+#include "http/session.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/bind_handler.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+
+#include "http/error.h"
+#include "http/message.h"
+#include "http/streams.h"
+
+namespace fabric::http {
+namespace {
+
+using beast::error_code;
+using beast::http::verb;
+
+constexpr std::size_t kReadBytes = 64 << 10;
+constexpr std::chrono::seconds kLinger{1};
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+
+class Session : public Connection {
+ public:
+  Session(std::shared_ptr<Service> service, Socket socket)
+      : Connection(std::move(service), socket.get_executor()),
+        limits_(service_->limits()),
+        socket_(std::move(socket)),
+        timer_(strand()) {}
+
+  void start(bool over_limit) {
+    error_code ignored;
+    socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+    peer_ = socket_.remote_endpoint(ignored).address().to_string();
+    if (over_limit)
+      return refuse(503, fmt::format("the limit of {} connections is reached", limits_.connections));
+    await_request();
+  }
+
+  void disconnect() override {
+    error_code ignored;
+    socket_.close(ignored);
+    clear_deadline();
+  }
+
+ private:
+  auto then(void (Session::*step)(error_code, std::size_t)) {
+    return beast::bind_front_handler(step, shared_as<Session>());
+  }
+
+  // The count tells a wait that was replaced from one that is current, even if both have expired.
+  void set_deadline(std::chrono::milliseconds after, void (Session::*expired)()) {
+    timer_.expires_after(after);
+    timer_.async_wait([self = shared_as<Session>(), expired, deadline = ++deadlines_](error_code) {
+      if (deadline == self->deadlines_) (*self.*expired)();
+    });
+  }
+
+  void clear_deadline() {
+    ++deadlines_;
+    timer_.cancel();
+  }
+
+  void await_request() {
+    parser_.emplace();
+    parser_->header_limit(limits_.header_bytes);
+    parser_->body_limit(limits_.body_bytes);
+    head_ = false;
+    if (buffer_.size() > 0) return on_first_bytes({}, 0);
+    set_deadline(limits_.idle, &Session::disconnect);
+    socket_.async_read_some(buffer_.prepare(kReadBytes), then(&Session::on_first_bytes));
+  }
+
+  void on_first_bytes(error_code error, std::size_t size) {
+    if (error) return disconnect();
+    buffer_.commit(size);
+    set_deadline(limits_.transfer, &Session::interrupt_read);
+    beast::http::async_read_header(socket_, buffer_, *parser_, then(&Session::on_header));
+  }
+
+  // Ending the input also stops a read that is between two of its steps, which cancelling would miss.
+  void interrupt_read() {
+    too_slow_ = true;
+    error_code ignored;
+    socket_.shutdown(Socket::shutdown_receive, ignored);
+    set_deadline(kLinger, &Session::disconnect);
+  }
+
+  void on_header(error_code error, std::size_t) {
+    if (error || parser_->is_done()) return on_request(error, 0);
+    if (!beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) return read_body({}, 0);
+    asio::async_write(socket_, asio::buffer(kContinue), then(&Session::read_body));
+  }
+
+  void read_body(error_code error, std::size_t) {
+    if (error) return disconnect();
+    beast::http::async_read(socket_, buffer_, *parser_, then(&Session::on_request));
+  }
+
+  void on_request(error_code error, std::size_t) {
+    if (error || too_slow_) return refuse_request(error);
+    request_ = parser_->release();
+    head_ = request_.method() == verb::head;
+    keep_alive_ = request_.keep_alive();
+    web::Request request{.method = head_ ? "GET" : std::string(request_.method_string()),
+                         .target = std::string(request_.target()),
+                         .body = std::move(request_.body()),
+                         .headers = headers_of(request_),
+                         .peer = peer_};
+    set_deadline(limits_.reply, &Session::give_up_on_handler);
+    const web::Reply reply = make_reply(request.method == "GET");
+    try {
+      service_->unless_stopped([&](const web::Handler& handler) { handler(std::move(request), reply); });
+    } catch (const std::exception& failure) {
+      refuse(500, failure.what());
+    }
+  }
+
+  void refuse_request(error_code error) {
+    if (too_slow_)
+      return refuse(408, fmt::format("the request took more than {} ms to arrive", limits_.transfer.count()));
+    if (error == beast::http::error::body_limit) {
+      return refuse(413, fmt::format("the body is larger than {} bytes", limits_.body_bytes));
+    }
+    if (error == beast::http::error::header_limit) {
+      return refuse(431, fmt::format("the headers are larger than {} bytes", limits_.header_bytes));
+    }
+    refuse(400, "the request is not valid HTTP: " + error.message());
+  }
+
+  void give_up_on_handler() { refuse(504, "no answer in time; a change may still have been made"); }
+
+  web::Reply make_reply(bool query) {
+    return [service = service_, weak = std::weak_ptr(shared_as<Session>()), turn = turn_,
+            query](std::function<web::Response()> build) {
+      const auto deliver = [service, weak, turn](std::function<web::Response()> finish) {
+        service->post(
+            weak, [turn, finish = std::move(finish)](Session& session) { session.on_reply(turn, finish); });
+      };
+      if (!query || build.target<web::Ready>() != nullptr) return deliver(std::move(build));
+      service->build_query(std::move(build),
+                           [deliver](web::Response built) { deliver(web::Ready{std::move(built)}); });
+    };
+  }
+
+  void on_reply(std::uint64_t turn, const std::function<web::Response()>& build) {
+    if (turn != turn_) return;
+    std::optional<web::Response> response;
+    service_->unless_stopped([&](const web::Handler&) { response = build_safely(build); });
+    if (!response) return disconnect();
+    if (!response->on_stream || head_) return respond(std::move(*response));
+    ++turn_;
+    clear_deadline();
+    start_stream(service_, std::move(socket_), request_, std::move(*response));
+  }
+
+  void refuse(int status, std::string_view cause) {
+    keep_alive_ = false;
+    respond(error_response(status, cause));
+  }
+
+  void respond(web::Response response) {
+    ++turn_;
+    response_ = {};
+    response_.result(response.status);
+    response_.keep_alive(keep_alive_);
+    if (keep_alive_ && request_.version() < 11) response_.set(beast::http::field::connection, "keep-alive");
+    set_headers(response_, response.headers);
+    if (response.status != 204 && response.status != 304) {
+      response_.set(beast::http::field::content_type, response.content_type);
+      response_.set("x-content-type-options", "nosniff");
+      response_.content_length(response.body.size());
+      if (!head_) response_.body() = std::move(response.body);
+    }
+    set_deadline(limits_.transfer, &Session::disconnect);
+    beast::http::async_write(socket_, response_, then(&Session::on_written));
+  }
+
+  void on_written(error_code error, std::size_t) {
+    std::string().swap(response_.body());
+    if (error) return disconnect();
+    if (keep_alive_) return await_request();
+    socket_.shutdown(Socket::shutdown_send, error);
+    set_deadline(kLinger, &Session::disconnect);
+    drain(error, 0);
+  }
+
+  // Closing with input unread would reset the connection, and the client might never see why.
+  void drain(error_code error, std::size_t) {
+    if (error) return disconnect();
+    buffer_.clear();
+    socket_.async_read_some(buffer_.prepare(kReadBytes), then(&Session::drain));
+  }
+
+  const Limits& limits_;
+  Socket socket_;
+  asio::steady_timer timer_;
+  std::string peer_;
+  beast::flat_buffer buffer_;
+  std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
+  BeastRequest request_;
+  BeastResponse response_;
+  std::uint64_t turn_ = 0;  // replies made so far: one that comes for an earlier request is dropped
+  std::uint64_t deadlines_ = 0;
+  bool head_ = false;
+  bool keep_alive_ = false;
+  bool too_slow_ = false;
+};
+
+}  // namespace
+
+void serve(const std::shared_ptr<Service>& service, Socket socket) {
+  const std::size_t open = service->connection_count();
+  const std::size_t limit = service->limits().connections;
+  if (open >= 2 * limit) return;  // even refusals hold a descriptor for a moment
+  const auto session = std::make_shared<Session>(service, std::move(socket));
+  if (!service->admit(session)) return;
+  asio::post(session->strand(), [session, over_limit = open >= limit] { session->start(over_limit); });
+}
+
+}  // namespace fabric::http

@@ -1,0 +1,1 @@
+fabric_test(http fabric_http)
