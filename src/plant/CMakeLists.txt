@@ -1,1 +1,3 @@
+find_package(tomlplusplus REQUIRED)
 fabric_library(plant fabric_time fmt::fmt)
+target_link_libraries(fabric_plant PRIVATE tomlplusplus::tomlplusplus)

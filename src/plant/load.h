@@ -18,4 +18,7 @@ struct PlantError : std::runtime_error {
 Plant parse_plant(std::string_view toml, std::string_view file_name = "plant", std::uint64_t seed = 0);
 Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0);
 
+// A whole plant file, or a file that it names. Throws PlantError.
+std::string read_text_file(const std::filesystem::path& file);
+
 }  // namespace fabric

@@ -10,9 +10,14 @@
 namespace fabric {
 
 // A flow takes a path with the fewest hops over media links that are up in its plane, and only routers
-// carry it onward. Among equal paths its id decides, so that all its receivers share one tree.
+// carry it onward. Among equal paths its id decides, so that all its receivers share one tree, and the two
+// planes choose differently. A flow with `via` passes that router wherever a path without a loop does.
+// Answers are cached, so one thread only.
 class Paths {
  public:
+  static constexpr std::uint16_t kUnreachable = 0xFFFF;
+  using Hops = std::vector<std::uint16_t>;  // by process
+
   explicit Paths(const Plant& plant);  // every link starts up
 
   bool link_up(LinkId link) const { return up_[link]; }
@@ -25,13 +30,25 @@ class Paths {
   // The ports that a join passes on its way from `at` to the flow's node. Empty where upstream() is none.
   std::vector<Port> path(ProcessId at, FlowId flow, Plane plane) const;
 
+  // Every process's distance from `node`. Valid until a link changes.
+  const Hops& hops_to(ProcessId node, Plane plane) const;
+
+  // Whether a port of `at` is on one of the shortest paths that `hops` describes.
+  bool leads_closer(ProcessId at, const Port& port, Plane plane, const Hops& hops) const;
+
  private:
-  const std::vector<std::uint16_t>& hops_to(ProcessId node, Plane plane) const;
+  bool usable(LinkId link, Plane plane) const { return usable_[link].has(plane); }
+  Hops search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const;
+  std::optional<PortId> descend(ProcessId at, FlowId flow, Plane plane, const Hops& hops) const;
+  const Hops& hops_to_via(FlowId flow, Plane plane) const;
 
   const Plant& plant_;
   std::vector<bool> up_;
+  std::vector<PlaneSet> usable_;        // by link
+  std::vector<std::uint8_t> forwards_;  // by process
   std::uint64_t version_ = 0;
-  mutable std::unordered_map<std::uint64_t, std::vector<std::uint16_t>> hops_;
+  mutable std::vector<Hops> hops_;                            // by node and plane
+  mutable std::unordered_map<std::uint64_t, Hops> via_hops_;  // by flow and plane
 };
 
 }  // namespace fabric

@@ -76,6 +76,7 @@ struct Flow {
   Format format;
   Nanos lag{0};                      // from capture to sending
   std::optional<EdgeAddress> input;  // a foreign stream, in place of a generated signal
+  std::vector<ProcessId> via;        // routers to pass through: in each plane, the first that it can reach
 };
 
 // `test` is for the judge to decode; `bars` is for people to watch and hear.
@@ -113,7 +114,8 @@ struct Plant {
   std::string name;
   Rate house_rate;
   bool allow_faults = false;
-  Nanos tick = 1ms;  // routers and nodes move live media once a tick
+  std::vector<std::string> allowed_origins;  // web pages that may call the API from elsewhere
+  Nanos tick = 1ms;                          // routers and nodes move live media once a tick
 
   std::vector<Process> processes;
   std::vector<ProcessId> replicas;

@@ -1,0 +1,42 @@
+#include "plant/describe.h"
+
+#include <fmt/format.h>
+
+namespace fabric {
+
+std::string describe(Rate rate) {
+  return fmt::format("{:.5g}", static_cast<double>(scale_floor(rate.num, 1000, rate.den)) / 1000);
+}
+
+std::string describe(const Format& format) {
+  if (format.essence == Essence::video) {
+    return fmt::format("{}x{}{}{} {}-bit", format.width, format.height, format.interlaced ? 'i' : 'p',
+                       describe(format.rate), format.depth);
+  }
+  if (format.essence == Essence::data) return fmt::format("data at {} frames/s", describe(format.rate));
+  return fmt::format("L{} {}-channel", format.sample_bytes * 8, format.channels);
+}
+
+std::string describe_ms(Nanos time) {
+  return fmt::format("{} ms",
+                     static_cast<double>(std::chrono::round<std::chrono::microseconds>(time).count()) / 1000);
+}
+
+bool can_feed(const Format& flow, const Format& level) {
+  if (flow.essence != level.essence) return false;
+  if (flow.essence == Essence::audio) {
+    return flow.channels == level.channels && flow.sample_bytes == level.sample_bytes;
+  }
+  if (flow.rate != level.rate) return false;
+  return flow.essence == Essence::data || (flow.width == level.width && flow.height == level.height &&
+                                           flow.depth == level.depth && flow.interlaced == level.interlaced);
+}
+
+FlowId flow_on_level(const Plant& plant, SourceId source, std::string_view level) {
+  for (const FlowId flow : plant.sources[source].flows) {
+    if (plant.flows[flow].level == level) return flow;
+  }
+  return kNoFlow;
+}
+
+}  // namespace fabric

@@ -1,0 +1,21 @@
+// Formats and durations in words, and whether one format can feed another.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "plant/plant.h"
+
+namespace fabric {
+
+std::string describe(Rate rate);             // "50", "59.94"
+std::string describe(const Format& format);  // "160x90p25 8-bit", "L24 2-channel"
+std::string describe_ms(Nanos time);         // "1.5 ms"
+
+// Whether a level can play a flow. Packet sizes need not match, nor need audio's frame rate.
+bool can_feed(const Format& flow, const Format& level);
+
+// The source's flow on the level of that name, or kNoFlow.
+FlowId flow_on_level(const Plant& plant, SourceId source, std::string_view level);
+
+}  // namespace fabric

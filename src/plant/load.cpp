@@ -1,0 +1,63 @@
+#include "plant/load.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "plant/sections.h"
+#include "plant/timing.h"
+#include "plant/units.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::uintmax_t kMaxFileBytes = 64 << 20;
+
+toml::table parse_toml(std::string_view text, std::string_view file_name) {
+  try {
+    return toml::parse(text, file_name);
+  } catch (const toml::parse_error& error) {
+    plant_file::fail_at(error.source(), error.description());
+  }
+}
+
+}  // namespace
+
+Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64_t seed) {
+  using namespace plant_file;
+  const toml::table table = parse_toml(toml, file_name);
+  const Fields root(table);
+  root.allow_only({"name", "house_rate", "tick", "allow_faults", "allowed_origins", "lists", "formats",
+                   "defaults", "registry", "router", "node", "link", "source", "destination", "audience"});
+  root.table("defaults").allow_only({"process", "link", "source", "destination"});
+
+  const std::filesystem::path file(file_name);
+  Plant plant{.name = root.text("name", file.stem().string()),
+              .allow_faults = root.flag("allow_faults", false)};
+  if (root.has("house_rate")) plant.house_rate = root.parsed("house_rate", parse_rate);
+  if (root.has("allowed_origins")) plant.allowed_origins = root.names("allowed_origins");
+  read_processes(root, seed, plant);
+  read_links(root, seed, plant);
+  read_endpoints(root, file.parent_path(), plant);
+  read_first_routes(root, seed, plant);
+  plant.tick = root.has("tick") ? root.duration("tick", 100us, 4ms, 0s) : choose_tick(plant);
+  return plant;
+}
+
+Plant load_plant(const std::filesystem::path& file, std::uint64_t seed) {
+  return parse_plant(read_text_file(file), file.string(), seed);
+}
+
+std::string read_text_file(const std::filesystem::path& file) {
+  std::error_code error;
+  const std::uintmax_t size = std::filesystem::file_size(file, error);
+  if (error) throw PlantError(fmt::format("{}: {}", file.string(), error.message()));
+  if (size > kMaxFileBytes) throw PlantError(fmt::format("{}: larger than 64 MiB", file.string()));
+  std::string text(size, '\0');
+  if (!std::ifstream(file, std::ios::binary).read(text.data(), std::ssize(text))) {
+    throw PlantError(fmt::format("{}: {}", file.string(), std::generic_category().message(errno)));
+  }
+  return text;
+}
+
+}  // namespace fabric

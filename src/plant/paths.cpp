@@ -1,0 +1,114 @@
+#include "plant/paths.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "plant/seeded.h"
+
+namespace fabric {
+namespace {
+
+constexpr PlaneSet kNeither{false, false};
+
+PlaneSet media_planes(const Link& link) { return link.media ? link.planes : kNeither; }
+
+std::size_t slot(std::size_t id, Plane plane) { return id * 2 + static_cast<std::size_t>(plane); }
+
+}  // namespace
+
+Paths::Paths(const Plant& plant)
+    : plant_(plant), up_(plant.links.size(), true), hops_(plant.processes.size() * 2) {
+  for (const Link& link : plant.links) usable_.push_back(media_planes(link));
+  for (const Process& process : plant.processes) forwards_.push_back(process.role == Role::router);
+}
+
+void Paths::set_link_up(LinkId link, bool up) {
+  if (up_[link] == up) return;
+  up_[link] = up;
+  usable_[link] = up ? media_planes(plant_.links[link]) : kNeither;
+  ++version_;
+  for (Hops& hops : hops_) hops.clear();
+  via_hops_.clear();
+}
+
+Paths::Hops Paths::search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const {
+  Hops hops(plant_.processes.size(), kUnreachable);
+  hops[origin] = 0;
+  std::vector<ProcessId> queue{origin};
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    const ProcessId at = queue[next];
+    for (const Port& port : plant_.processes[at].ports) {
+      if (!usable(port.link, plane) || hops[port.peer] != kUnreachable) continue;
+      if (std::ranges::find(avoided, port.peer) != avoided.end()) continue;
+      hops[port.peer] = hops[at] + 1;
+      if (forwards_[port.peer]) queue.push_back(port.peer);
+    }
+  }
+  return hops;
+}
+
+const Paths::Hops& Paths::hops_to(ProcessId node, Plane plane) const {
+  Hops& hops = hops_[slot(node, plane)];
+  if (hops.empty()) hops = search(node, plane, {});
+  return hops;
+}
+
+bool Paths::leads_closer(ProcessId at, const Port& port, Plane plane, const Hops& hops) const {
+  const int distance = hops[port.peer];
+  return distance + 1 == hops[at] && usable(port.link, plane) && (distance == 0 || forwards_[port.peer]);
+}
+
+// Rendezvous hashing: a flow ranks neighbours alike wherever it is asked, so its branches merge early, and
+// losing a link moves only the flows that used it. Blue takes red's last choice, which keeps them apart.
+std::optional<PortId> Paths::descend(ProcessId at, FlowId flow, Plane plane, const Hops& hops) const {
+  const std::vector<Port>& ports = plant_.processes[at].ports;
+  const std::uint64_t salt = mix(flow, 0);
+  const std::uint64_t flip = plane == Plane::red ? 0 : ~std::uint64_t{0};
+  const auto rank = [&](const Port& port) {
+    const PlaneSet planes = usable_[port.link];
+    return std::tuple{planes.red != planes.blue, mix(salt, port.peer) ^ flip, mix(~salt, port.link) ^ flip};
+  };
+  std::optional<PortId> best;
+  for (PortId id = 0; id < ports.size(); ++id) {
+    if (leads_closer(at, ports[id], plane, hops) && (!best || rank(ports[id]) > rank(ports[*best])))
+      best = id;
+  }
+  return best;
+}
+
+// Distances to the flow's `via` router, keeping off the stretch from there to its node. Empty if it has none.
+const Paths::Hops& Paths::hops_to_via(FlowId flow, Plane plane) const {
+  const auto [entry, added] = via_hops_.try_emplace(slot(flow, plane));
+  if (!added) return entry->second;
+  const Hops& direct = hops_to(plant_.flows[flow].node, plane);
+  for (const ProcessId via : plant_.flows[flow].via) {
+    if (direct[via] == kUnreachable) continue;
+    std::vector<ProcessId> stretch;
+    for (ProcessId at = via; const auto port = descend(at, flow, plane, direct);) {
+      at = plant_.processes[at].ports[*port].peer;
+      stretch.push_back(at);
+    }
+    entry->second = search(via, plane, stretch);
+    break;
+  }
+  return entry->second;
+}
+
+std::optional<PortId> Paths::upstream(ProcessId at, FlowId flow, Plane plane) const {
+  if (!plant_.flows[flow].via.empty()) {
+    const Hops& hops = hops_to_via(flow, plane);
+    if (!hops.empty() && hops[at] != 0 && hops[at] != kUnreachable) return descend(at, flow, plane, hops);
+  }
+  return descend(at, flow, plane, hops_to(plant_.flows[flow].node, plane));
+}
+
+std::vector<Port> Paths::path(ProcessId at, FlowId flow, Plane plane) const {
+  std::vector<Port> ports;
+  while (const auto port = upstream(at, flow, plane)) {
+    ports.push_back(plant_.processes[at].ports[*port]);
+    at = ports.back().peer;
+  }
+  return ports;
+}
+
+}  // namespace fabric

@@ -1,0 +1,149 @@
+// Sources and destinations.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "plant/describe.h"
+#include "plant/sections.h"
+#include "plant/timing.h"
+
+namespace fabric::plant_file {
+namespace {
+
+// A foreign stream is buffered for this long unless its level says otherwise.
+constexpr Nanos kForeignLag = 100ms;
+
+void allow_with_levels(const Fields& entry, Keys keys) {
+  keys.insert(keys.end(), level_names().begin(), level_names().end());
+  entry.allow_only(keys);
+}
+
+// Deals `count` things to the hosts in equal runs.
+std::size_t host_index(std::size_t index, std::size_t count, std::size_t hosts) {
+  return index * hosts / count;
+}
+
+// Whether `index` is among an evenly spaced share of all.
+bool in_share(std::size_t index, double share) {
+  const auto reached = [&](std::size_t n) {
+    return static_cast<std::size_t>(static_cast<double>(n) * share + 1e-9);
+  };
+  return reached(index + 1) > reached(index);
+}
+
+class EndpointReader {
+ public:
+  EndpointReader(const std::filesystem::path& folder, Plant& plant) : folder_(folder), plant_(plant) {}
+
+  void add_destinations(const Fields& entry) {
+    allow_with_levels(entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route"});
+    const std::vector<std::string> names = entry.names("name");
+    const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
+    const std::vector<LevelSpec> levels =
+        read_levels(entry, {"output", "payload_type"}, "output", folder_, plant_);
+    Destination model{.label = entry.text("label", ""),
+                      .rate = levels.front().format.rate,
+                      .link_offset = entry.duration("link_offset", 1ms, 2s, 40ms),
+                      .planes = read_planes(entry),
+                      .first_route = Route(levels.size(), kNoFlow)};
+    for (const LevelSpec& level : levels) model.levels.push_back({level.name, level.format, level.edge});
+    for (std::size_t i = 0; i < names.size(); ++i) {
+      add_name(entry, names[i], plant_.destination_ids);
+      Destination& destination = plant_.destinations.emplace_back(model);
+      destination.name = names[i];
+      if (destination.label.empty()) destination.label = names[i];
+      destination.node = nodes[host_index(i, names.size(), nodes.size())];
+      plant_.processes[destination.node].destinations.push_back(plant_.destinations.size() - 1);
+      for (const LevelSpec& level : levels) claim_ports(level, "output", destination.node);
+    }
+  }
+
+  void add_sources(const Fields& entry, Nanos backlog) {
+    allow_with_levels(entry, {"each", "name", "label", "node", "rate", "signal", "lag", "split_audio"});
+    const std::vector<std::string> names = entry.names("name");
+    const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
+    const std::vector<LevelSpec> levels =
+        read_levels(entry, {"node", "lag", "via", "input", "payload_type"}, "input", folder_, plant_);
+    const double split = entry.number("split_audio", 0, 1, 0);
+    if (split > 0 && nodes.size() < 2) entry.fail("split_audio", "it needs two or more nodes in `node`");
+    const std::string label = entry.text("label", "");
+    const Signal signal = entry.choice("signal", {"test", "bars"}) == 0 ? Signal::test : Signal::bars;
+    std::vector<Flow> models;
+    models.reserve(levels.size());
+    for (const LevelSpec& level : levels) models.push_back(read_flow(entry, level, backlog));
+    for (std::size_t i = 0; i < names.size(); ++i) {
+      add_name(entry, names[i], plant_.source_ids);
+      const std::size_t host = host_index(i, names.size(), nodes.size());
+      plant_.sources.push_back({names[i], label.empty() ? names[i] : label, nodes[host], signal});
+      for (std::size_t l = 0; l < levels.size(); ++l) {
+        const bool moved = models[l].format.essence == Essence::audio && in_share(i, split);
+        add_flow(levels[l], models[l], nodes[(host + (moved ? 1 : 0)) % nodes.size()]);
+      }
+    }
+  }
+
+ private:
+  Flow read_flow(const Fields& entry, const LevelSpec& level, Nanos backlog) const {
+    const Nanos lag = entry.duration("lag", 0s, 1s, level.edge ? kForeignLag : 0s);
+    Flow flow{.level = level.name,
+              .format = level.format,
+              .lag = level.fields.duration("lag", 0s, 1s, lag),
+              .input = level.edge};
+    if (level.fields.has("via")) flow.via = read_process_ids(level.fields, "via", plant_, Role::router);
+    const std::int64_t packets =
+        scale_ceil(packets_per_frame(flow.format), backlog.count(), frame_period(flow.format.rate).count());
+    if (packets > kMaxBacklogPackets) {
+      entry.fail(level.name,
+                 fmt::format("{} sends {} packets in the {} of backlog (the largest link offset and "
+                             "two frames), and the limit is {}",
+                             describe(flow.format), packets, describe_ms(backlog), kMaxBacklogPackets));
+    }
+    return flow;
+  }
+
+  void add_flow(const LevelSpec& level, Flow flow, ProcessId node) {
+    const auto id = static_cast<FlowId>(plant_.flows.size());
+    if (id == kMaxFlows)
+      level.fields.fail(level.name, fmt::format("a plant has {} flows at most", kMaxFlows));
+    flow.source = plant_.sources.size() - 1;
+    flow.node = node;
+    if (level.fields.has("node")) {
+      const std::vector<ProcessId> named = read_process_ids(level.fields, "node", plant_, Role::node);
+      if (named.size() != 1) level.fields.fail("node", "a level has one node");
+      flow.node = named.front();
+    }
+    claim_ports(level, "input", flow.node);
+    plant_.sources.back().flows.push_back(id);
+    plant_.processes[flow.node].flows.push_back(id);
+    plant_.flows.push_back(std::move(flow));
+  }
+
+  // An output may feed an input, but two of a kind may not share a port.
+  void claim_ports(const LevelSpec& level, std::string_view key, ProcessId node) {
+    if (!level.edge) return;
+    for (const int port : {int{level.edge->port}, level.edge->port + 1}) {
+      if (!ports_
+               .insert(
+                   fmt::format("{} {} {} {}", key, plant_.processes[node].host, level.edge->address, port))
+               .second) {
+        level.fields.fail(key, fmt::format("port {} is used twice (RTCP takes the port after RTP's)", port));
+      }
+    }
+  }
+
+  const std::filesystem::path& folder_;
+  Plant& plant_;
+  std::set<std::string> ports_;
+};
+
+}  // namespace
+
+// Destinations come first: their link offsets set the backlog that each source must fit.
+void read_endpoints(const Fields& root, const std::filesystem::path& folder, Plant& plant) {
+  EndpointReader reader(folder, plant);
+  for (const Fields& entry : root.entries("destination", "destination")) reader.add_destinations(entry);
+  const Nanos backlog = backlog_time(plant);
+  for (const Fields& entry : root.entries("source", "source")) reader.add_sources(entry, backlog);
+}
+
+}  // namespace fabric::plant_file

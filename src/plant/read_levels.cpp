@@ -1,0 +1,111 @@
+// The levels of a source or destination: their formats and edge addresses.
+#include <fmt/format.h>
+
+#include "plant/describe.h"
+#include "plant/sections.h"
+#include "plant/timing.h"
+#include "plant/units.h"
+
+namespace fabric::plant_file {
+namespace {
+
+Keys format_keys(Essence essence) {
+  if (essence == Essence::video)
+    return {"format", "width", "height", "depth", "interlaced", "packets_per_frame"};
+  if (essence == Essence::audio) return {"format", "channels", "encoding", "packet_time"};
+  return {};
+}
+
+void read_picture(const Fields& level, Format& format) {
+  format.width = level.integer("width", 2, 8192);
+  format.height = level.integer("height", 1, 8192);
+  format.depth = level.choice("depth", {"8", "10"}) == 0 ? 8 : 10;
+  format.interlaced = level.flag("interlaced", false);
+  if (format.width % 2 != 0) level.fail("width", "4:2:2 needs an even width");
+  if (format.interlaced && format.height % 2 != 0) level.fail("height", "two fields need an even height");
+}
+
+void read_packet_sizes(const Fields& level, std::size_t room, Format& format) {
+  if (format.essence == Essence::video) {
+    const auto fewest = static_cast<std::uint32_t>(packets_per_frame(format, room));
+    format.packets_per_frame =
+        level.integer("packets_per_frame", 1, format.width / 2 * format.height, fewest);
+    if (format.interlaced && format.packets_per_frame % 2 != 0) {
+      level.fail("packets_per_frame", "two fields need an even number of packets");
+    }
+  } else if (format.essence == Essence::audio) {
+    const Nanos time = level.duration("packet_time", 20us, 10ms, 1ms);
+    format.samples_per_packet = (time.count() * kSampleRate + kNanosPerSecond / 2) / kNanosPerSecond;
+  }
+}
+
+EdgeAddress parse_edge_address(const std::string& text) {
+  const std::vector<std::string_view> parts = split(text, ':');
+  const double port = parse_number(parts.back());
+  if (parts.size() > 2 || port < 1 || port > 65'534 || port != static_cast<std::uint16_t>(port)) {
+    throw std::invalid_argument(fmt::format("\"{}\" is not a port from 1 to 65534, or ADDRESS:PORT", text));
+  }
+  EdgeAddress edge{.port = static_cast<std::uint16_t>(port)};
+  if (parts.size() == 2) edge.address = checked_address(std::string(parts[0]));
+  return edge;
+}
+
+// The largest RTP packet that every media link carries.
+std::size_t plant_packet_room(const Plant& plant) {
+  std::size_t room = kMaxRtpBytes;
+  for (const Link& link : plant.links) {
+    if (link.media) room = std::min(room, packet_room(link));
+  }
+  return room;
+}
+
+void check_packet_size(const LevelSpec& level, std::size_t room) {
+  const std::size_t bytes = largest_packet(level.format);
+  if (bytes <= room || level.format.essence == Essence::data) return;
+  level.fields.fail(level.format.essence == Essence::video ? "packets_per_frame" : "packet_time",
+                    fmt::format("{} would need packets of {} bytes, and {} {}", describe(level.format), bytes,
+                                room < kMaxRtpBytes ? "the smallest link mtu leaves" : "the limit is", room));
+}
+
+}  // namespace
+
+const Keys& level_names() {
+  static const Keys names{"video",   "audio",   "audio2",  "audio3",  "audio4",  "audio5",
+                          "audio6",  "audio7",  "audio8",  "audio9",  "audio10", "audio11",
+                          "audio12", "audio13", "audio14", "audio15", "audio16", "data"};
+  return names;
+}
+
+std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::string_view edge_key,
+                                   const std::filesystem::path& /*folder*/, const Plant& plant) {
+  const Rate rate = entry.has("rate") ? entry.parsed("rate", parse_rate) : plant.house_rate;
+  const std::size_t room = plant_packet_room(plant);
+  std::vector<LevelSpec> levels;
+  for (const std::string_view name : level_names()) {
+    if (!entry.is_on(name)) continue;
+    const Essence essence = name == "video"  ? Essence::video
+                            : name == "data" ? Essence::data
+                                             : Essence::audio;
+    LevelSpec level{entry.level(name), std::string(name), {.essence = essence, .rate = rate}};
+    const Fields& fields = level.fields;
+    Keys keys = format_keys(essence);
+    keys.insert(keys.end(), extra.begin(), extra.end());
+    fields.allow_only(keys);
+    if (essence == Essence::video) read_picture(fields, level.format);
+    if (essence == Essence::audio) {
+      level.format.channels = fields.integer("channels", 1, 64, 2);
+      level.format.sample_bytes = 2 + fields.choice("encoding", {"L16", "L24"});
+    }
+    if (fields.has(edge_key)) {
+      level.edge = fields.parsed(edge_key, parse_edge_address);
+      level.edge->payload_type = fields.integer("payload_type", 96, 127, 96 + static_cast<int>(essence));
+    }
+    read_packet_sizes(fields, room, level.format);
+    check_packet_size(level, room);
+    levels.push_back(std::move(level));
+  }
+  if (levels.empty()) entry.fail("name", "it has no video, audio or data");
+  return levels;
+}
+
+}  // namespace fabric::plant_file

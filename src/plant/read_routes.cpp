@@ -1,0 +1,118 @@
+// First routes: named ones, and ones drawn by popularity.
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "plant/describe.h"
+#include "plant/sections.h"
+#include "plant/seeded.h"
+
+namespace fabric::plant_file {
+namespace {
+
+using Ids = std::vector<std::uint32_t>;
+
+Ids read_ids(const Fields& fields, std::string_view key, std::string_view kind,
+             const std::unordered_map<std::string, std::uint32_t>& known) {
+  Ids ids;
+  for (const std::string& name : fields.names(key)) ids.push_back(fields.id_of(key, kind, name, known));
+  return ids;
+}
+
+// Routes each level that the source has, or only the level named.
+void route(const Fields& fields, std::string_view key, SourceId source, Destination& destination,
+           const Plant& plant, std::string_view only = {}) {
+  bool routed = false;
+  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
+    const Level& level = destination.levels[i];
+    const FlowId flow = flow_on_level(plant, source, level.name);
+    if (flow == kNoFlow || (!only.empty() && level.name != only)) continue;
+    if (!can_feed(plant.flows[flow].format, level.format)) {
+      fields.fail(key,
+                  fmt::format("\"{}\" sends {}, but \"{}\" takes {}", plant.sources[source].name,
+                              describe(plant.flows[flow].format), destination.name, describe(level.format)));
+    }
+    destination.first_route[i] = flow;
+    routed = true;
+  }
+  if (!routed) {
+    fields.fail(key, fmt::format("\"{}\" and \"{}\" share no {}", plant.sources[source].name,
+                                 destination.name, only.empty() ? "level" : only));
+  }
+}
+
+void read_named_routes(const Fields& entry, Plant& plant) {
+  const Ids destinations = read_ids(entry, "name", "destination", plant.destination_ids);
+  const auto deal = [&](const Fields& fields, std::string_view key, std::string_view only) {
+    if (!fields.is_on(key)) return;
+    const Ids sources = read_ids(fields, key, "source", plant.source_ids);
+    for (std::size_t i = 0; i < destinations.size(); ++i) {
+      route(fields, key, sources[i % sources.size()], plant.destinations[destinations[i]], plant, only);
+    }
+  };
+  if (!entry.is_table("route")) return deal(entry, "route", {});
+  const Fields levels = entry.table("route");
+  Keys keys = level_names();
+  keys.emplace_back("source");
+  levels.allow_only(keys);
+  deal(levels, "source", {});
+  for (const std::string_view level : level_names()) deal(levels, level, level);
+}
+
+struct Audience {
+  Ids destinations;  // in a drawn order
+  Ids sources;       // one for each destination, in a drawn order
+};
+
+// Each source gets its share of the destinations to within one, so that only the cold ones go unwatched.
+Audience draw_audience(const Fields& entry, const Plant& plant, SeededDraws draws) {
+  entry.allow_only({"each", "destinations", "sources", "zipf", "cold", "crossing"});
+  Audience audience{read_ids(entry, "destinations", "destination", plant.destination_ids)};
+  Ids ranking = read_ids(entry, "sources", "source", plant.source_ids);
+  draws.shuffle(ranking);
+  const auto cold = std::llround(entry.number("cold", 0, 1, 0) * static_cast<double>(ranking.size()));
+  ranking.resize(std::max<std::size_t>(ranking.size() - cold, 1));
+  const double exponent = entry.number("zipf", 0, 4, 0);
+  std::vector<double> reached;
+  double total = 0;
+  for (std::size_t rank = 1; rank <= ranking.size(); ++rank)
+    reached.push_back(total += std::pow(rank, -exponent));
+  const double step = total / static_cast<double>(audience.destinations.size());
+  for (std::size_t i = 0; i < audience.destinations.size(); ++i) {
+    const double point = (static_cast<double>(i) + 0.5) * step;
+    audience.sources.push_back(ranking[std::ranges::lower_bound(reached, point) - reached.begin()]);
+  }
+  draws.shuffle(audience.sources);
+  draws.shuffle(audience.destinations);
+  return audience;
+}
+
+void draw_routes(const std::vector<Fields>& entries, std::uint64_t seed, Plant& plant) {
+  std::vector<Audience> audiences;
+  audiences.reserve(entries.size());
+  for (const Fields& entry : entries) {
+    audiences.push_back(draw_audience(entry, plant, SeededDraws(mix(mix(seed, seed), audiences.size()))));
+  }
+  for (std::size_t a = 0; a < audiences.size(); ++a) {
+    const Ids& destinations = audiences[a].destinations;
+    const auto crossing = static_cast<std::size_t>(
+        std::llround(entries[a].number("crossing", 0, 1, 0) * static_cast<double>(destinations.size())));
+    for (std::size_t i = 0; i < destinations.size(); ++i) {
+      // Audiences trade their first draws in a circle, which leaves each source's count as it was.
+      const std::size_t away = i < crossing && audiences.size() > 1 ? 1 + i % (audiences.size() - 1) : 0;
+      const Ids& sources = audiences[(a + away) % audiences.size()].sources;
+      route(entries[a], "sources", sources[i % sources.size()], plant.destinations[destinations[i]], plant);
+    }
+  }
+}
+
+}  // namespace
+
+void read_first_routes(const Fields& root, std::uint64_t seed, Plant& plant) {
+  draw_routes(root.entries("audience", "audience"), seed, plant);
+  for (const Fields& entry : root.entries("destination", "destination")) {
+    if (entry.has("route")) read_named_routes(entry, plant);
+  }
+}
+
+}  // namespace fabric::plant_file

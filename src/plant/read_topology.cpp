@@ -1,0 +1,176 @@
+// Processes and links.
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "plant/describe.h"
+#include "plant/sections.h"
+#include "plant/seeded.h"
+#include "plant/units.h"
+
+namespace fabric::plant_file {
+namespace {
+
+constexpr std::size_t kMaxNameBytes = 100;
+constexpr std::size_t kMaxProcesses = 4096;
+constexpr std::string_view kRoleNames[] = {"registry", "router", "node"};
+
+Nanos draw_within(SeededDraws& draws, Nanos limit) {
+  return Nanos{std::llround(draws.within(static_cast<double>(limit.count())))};
+}
+
+ClockSpec read_clock(const Fields& clock, SeededDraws draws) {
+  clock.allow_only({"offset", "drift_ppm", "wander_ppb_per_s", "priority", "max_offset", "max_drift_ppm",
+                    "max_wander_ppb_per_s"});
+  const Nanos offset = draw_within(draws, clock.duration("max_offset", 0s, 3600s, 0s));
+  const double drift = draws.within(clock.number("max_drift_ppm", 0, 1000, 0));
+  const double wander = std::abs(draws.within(clock.number("max_wander_ppb_per_s", 0, 1000, 0)));
+  return {.offset = clock.duration("offset", -3600s, 3600s, offset),
+          .drift_ppm = clock.number("drift_ppm", -1000, 1000, drift),
+          .wander_ppb_per_s = clock.number("wander_ppb_per_s", 0, 1000, wander),
+          .priority = static_cast<std::uint8_t>(clock.integer("priority", 0, 255, 128))};
+}
+
+void add_processes(const Fields& entry, Role role, std::uint64_t seed, Plant& plant) {
+  entry.allow_only({"each", "name", "site", "host", "address", "clock"});
+  for (const std::string& name : entry.names("name")) {
+    const auto id = static_cast<ProcessId>(plant.processes.size());
+    if (id == kMaxProcesses)
+      entry.fail("name", fmt::format("a plant has {} processes at most", kMaxProcesses));
+    if (name.find_first_of(" /:") != std::string::npos || name.starts_with('.') || name.starts_with('-')) {
+      entry.fail("name",
+                 fmt::format("\"{}\" names a folder: use no space, / or :, and no . or - first", name));
+    }
+    add_name(entry, name, plant.process_ids);
+    Process process{
+        .name = name, .role = role, .site = entry.text("site", ""), .host = entry.text("host", "")};
+    if (entry.has("address")) process.address = entry.parsed("address", checked_address);
+    process.clock = read_clock(entry.table("clock"), SeededDraws(mix(seed, id)));
+    plant.processes.push_back(std::move(process));
+    if (role == Role::registry) plant.replicas.push_back(id);
+  }
+}
+
+Impairment read_impairment(const Fields& fields, const Impairment& base) {
+  return {.delay = fields.duration("delay", 0s, 1s, base.delay),
+          .jitter = fields.duration("jitter", 0s, 1s, base.jitter),
+          .loss = fields.number("loss", 0, 1, base.loss),
+          .reorder = fields.number("reorder", 0, 1, base.reorder),
+          .clump = fields.duration("clump", 0s, 1s, base.clump)};
+}
+
+Impairment read_direction(const Fields& entry, std::string_view key) {
+  const Fields direction = entry.table(key);
+  direction.allow_only({"delay", "jitter", "loss", "reorder", "clump"});
+  return read_impairment(direction, read_impairment(entry, {}));
+}
+
+Link read_link(const Fields& entry, const Plant& plant, SeededDraws draws) {
+  Link link{.planes = read_planes(entry),
+            .media = entry.flag("media", true),
+            .capacity = entry.has("capacity") ? entry.parsed("capacity", parse_bit_rate) : 10'000'000'000,
+            .mtu = entry.integer("mtu", 576, 60'000, 1500),
+            .max_asymmetry = entry.duration("max_asymmetry", 0s, 1s, 1us),
+            .ptp_aware = entry.flag("ptp_aware", true),
+            .a_to_b = read_direction(entry, "a_to_b"),
+            .b_to_a = read_direction(entry, "b_to_a")};
+  const Nanos asymmetry = entry.text("asymmetry", "") == "random" ? draw_within(draws, link.max_asymmetry)
+                                                                  : entry.duration("asymmetry", -1s, 1s, 0s);
+  (asymmetry > 0s ? link.a_to_b : link.b_to_a).delay += abs(asymmetry);
+  const Nanos difference = abs(link.a_to_b.delay - link.b_to_a.delay);
+  if (difference > link.max_asymmetry && !plant.allow_faults) {
+    entry.fail("max_asymmetry", fmt::format("the link's two delays differ by {}, more than it declares",
+                                            describe_ms(difference)));
+  }
+  return link;
+}
+
+void connect(const Fields& entry, Link link, Plant& plant) {
+  Process& a = plant.processes[link.a];
+  Process& b = plant.processes[link.b];
+  for (const Process* end : {&a, &b}) {
+    if (end->ports.size() == kMaxPorts) {
+      entry.fail("link", fmt::format("\"{}\" would have more than {} links", end->name, kMaxPorts));
+    }
+    if (end->role == Role::registry) link.media = false;
+  }
+  const auto id = static_cast<LinkId>(plant.links.size());
+  a.ports.push_back({id, link.b, static_cast<PortId>(b.ports.size())});
+  b.ports.push_back({id, link.a, static_cast<PortId>(a.ports.size() - 1)});
+  plant.links.push_back(link);
+}
+
+void add_links(const Fields& entry, std::uint64_t seed, Plant& plant) {
+  entry.allow_only({"each", "a", "b", "mesh", "count", "plane", "media", "capacity", "mtu", "max_asymmetry",
+                    "asymmetry", "ptp_aware", "delay", "jitter", "loss", "reorder", "clump", "a_to_b",
+                    "b_to_a"});
+  const bool mesh = entry.has("mesh");
+  if (mesh && (entry.has("a") || entry.has("b"))) entry.fail("mesh", "give either mesh, or a and b");
+  const std::vector<ProcessId> as = read_process_ids(entry, mesh ? "mesh" : "a", plant);
+  const std::vector<ProcessId> bs = mesh ? as : read_process_ids(entry, "b", plant);
+  for (std::size_t i = 0; i < as.size(); ++i) {
+    for (std::size_t j = mesh ? i + 1 : 0; j < bs.size(); ++j) {
+      if (as[i] == bs[j])
+        entry.fail("link", fmt::format("it joins \"{}\" to itself", plant.processes[as[i]].name));
+      for (std::uint32_t count = entry.integer("count", 1, kMaxPorts, 1); count > 0; --count) {
+        Link link = read_link(entry, plant, SeededDraws(mix(~seed, plant.links.size())));
+        link.a = as[i];
+        link.b = bs[j];
+        connect(entry, link, plant);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void add_name(const Fields& entry, const std::string& name,
+              std::unordered_map<std::string, std::uint32_t>& ids) {
+  const bool control = std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7F; });
+  if (name.empty() || name.size() > kMaxNameBytes || control) {
+    entry.fail("name", fmt::format("a name has 1 to {} bytes and no control characters", kMaxNameBytes));
+  }
+  if (ids.size() == kMaxFlows) entry.fail("name", fmt::format("a plant has {} of these at most", kMaxFlows));
+  if (!ids.emplace(name, ids.size()).second) entry.fail("name", fmt::format("\"{}\" is used twice", name));
+}
+
+std::vector<ProcessId> read_process_ids(const Fields& entry, std::string_view key, const Plant& plant,
+                                        std::optional<Role> role) {
+  const std::string_view kind = role ? kRoleNames[static_cast<std::size_t>(*role)] : "process";
+  std::vector<ProcessId> ids;
+  for (const std::string& name : entry.names(key)) {
+    ids.push_back(entry.id_of(key, kind, name, plant.process_ids));
+    if (role && plant.processes[ids.back()].role != role)
+      entry.fail(key, fmt::format("\"{}\" is not a {}", name, kind));
+  }
+  return ids;
+}
+
+PlaneSet read_planes(const Fields& entry) {
+  const std::size_t choice = entry.choice("plane", {"both", "red", "blue"});
+  return {.red = choice != 2, .blue = choice != 1};
+}
+
+std::string checked_address(const std::string& address) {
+  in_addr parsed{};
+  if (inet_pton(AF_INET, address.c_str(), &parsed) == 1) return address;
+  throw std::invalid_argument(fmt::format("\"{}\" is not an IPv4 address", address));
+}
+
+void read_processes(const Fields& root, std::uint64_t seed, Plant& plant) {
+  for (const Role role : {Role::registry, Role::router, Role::node}) {
+    for (const Fields& entry : root.entries(kRoleNames[static_cast<std::size_t>(role)], "process")) {
+      add_processes(entry, role, seed, plant);
+    }
+  }
+  if (plant.replicas.size() != 1 && plant.replicas.size() != 3) {
+    root.fail("registry", fmt::format("a plant has one or three replicas, not {}", plant.replicas.size()));
+  }
+}
+
+void read_links(const Fields& root, std::uint64_t seed, Plant& plant) {
+  for (const Fields& entry : root.entries("link", "link")) add_links(entry, seed, plant);
+}
+
+}  // namespace fabric::plant_file

@@ -1,0 +1,44 @@
+// What a flow costs in time, packets and bits.
+#pragma once
+
+#include <span>
+
+#include "plant/plant.h"
+
+namespace fabric {
+
+inline constexpr std::size_t kMaxRtpBytes = 1452;
+inline constexpr std::int64_t kMaxBacklogPackets = 30'000;  // under half the sequence number's range
+
+// Media from two clocks waits this long for the exchanges that confirm them.
+inline constexpr Nanos kTwoClockAllowance = 8ms;
+
+// The size of the format's largest RTP packet, with all its headers.
+std::size_t largest_packet(const Format& format);
+
+// Rounded up, for audio. For video with no stated count, the fewest that fit `max_bytes` each.
+std::int64_t packets_per_frame(const Format& format, std::size_t max_bytes = kMaxRtpBytes);
+
+// The largest RTP packet that a trunk over this link carries.
+std::size_t packet_room(const Link& link);
+
+// Bits a second on a trunk: the content, and each packet's label, RTP header, extension and payload header.
+std::int64_t trunk_bit_rate(const Format& format);
+
+// What traffic that arrives at, or leaves by, one of a process's ports suffers.
+const Impairment& inbound(const Plant& plant, const Port& port);
+const Impairment& outbound(const Plant& plant, const Port& port);
+
+constexpr Nanos worst_delay(const Impairment& way) { return way.delay + way.jitter + way.clump; }
+
+// The longest that live media takes from capture to the start of `path` (as Paths::path gives it): the
+// flow's lag, a tick at the sender, and each link's worst delay and a tick.
+Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path);
+
+// How much of each flow's past is kept: the largest link offset and two frames. Visits every destination.
+Nanos backlog_time(const Plant& plant);
+
+// The largest of 4, 2, 1 and 0.5 ms with which any flow on two clocks meets any destination's link offset.
+Nanos choose_tick(const Plant& plant);
+
+}  // namespace fabric

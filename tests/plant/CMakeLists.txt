@@ -1,0 +1,1 @@
+fabric_test(plant fabric_plant)
