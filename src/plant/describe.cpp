@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "plant/timing.h"
+
 namespace fabric {
 
 std::string describe(Rate rate) {
@@ -20,6 +22,20 @@ std::string describe(const Format& format) {
 std::string describe_ms(Nanos time) {
   return fmt::format("{} ms",
                      static_cast<double>(std::chrono::round<std::chrono::microseconds>(time).count()) / 1000);
+}
+
+std::string describe_flow(const Plant& plant, FlowId flow) {
+  return fmt::format("the {} of \"{}\"", plant.flows[flow].level,
+                     plant.sources[plant.flows[flow].source].name);
+}
+
+std::string describe_late(const Plant& plant, FlowId flow, Plane plane, Nanos transit, bool two_clocks,
+                          const Destination& destination) {
+  return fmt::format(
+      "{} takes up to {} on the {} plane{}, but the link offset of \"{}\" is {}", describe_flow(plant, flow),
+      describe_ms(transit), plane == Plane::red ? "red" : "blue",
+      two_clocks ? fmt::format(" and {} to confirm two clocks", describe_ms(kTwoClockAllowance)) : "",
+      destination.name, describe_ms(destination.link_offset));
 }
 
 bool can_feed(const Format& flow, const Format& level) {

@@ -1,0 +1,1 @@
+fabric_library(admission fabric_plant Boost::headers)

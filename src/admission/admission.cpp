@@ -1,0 +1,138 @@
+#include "admission/admission.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "plant/describe.h"
+#include "plant/timing.h"
+
+namespace fabric {
+namespace {
+
+bool has_two_clocks(const Plant& plant, const Route& route) {
+  std::optional<ProcessId> clock;
+  for (const FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    if (clock && *clock != plant.flows[flow].node) return true;
+    clock = plant.flows[flow].node;
+  }
+  return false;
+}
+
+void keep_faster(std::optional<Fetch>& best, const FlowTrees::Survey& survey) {
+  if (!best || std::pair{survey.round_trip, survey.hops} < std::pair{best->round_trip, best->hops}) {
+    best = Fetch{survey.round_trip, survey.hops};
+  }
+}
+
+double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
+
+}  // namespace
+
+Admission::Admission(const Plant& plant, const Paths& paths) : plant_(plant), trees_(plant, paths) {}
+
+std::string Admission::check_formats(const Destination& destination, const Route& route) const {
+  for (std::size_t level = 0; level < route.size(); ++level) {
+    const Format& wanted = destination.levels[level].format;
+    if (route[level] == kNoFlow || can_feed(plant_.flows[route[level]].format, wanted)) continue;
+    return fmt::format("the formats differ: {} is {}, but \"{}\" takes {}",
+                       describe_flow(plant_, route[level]), describe(plant_.flows[route[level]].format),
+                       destination.name, describe(wanted));
+  }
+  return {};
+}
+
+std::string Admission::check_capacity(const Destination& destination) const {
+  std::int64_t all = 0;
+  for (const FlowTrees::Demand& demand : demands_) all += demand.bit_rate;
+  for (const FlowTrees::Demand& demand : demands_) {
+    const Link& link = plant_.links[demand.way / 2];
+    const std::int64_t spare = link.capacity - trees_.load(demand.way);
+    if (all <= spare) continue;
+    std::int64_t needed = 0;
+    for (const FlowTrees::Demand& other : demands_) needed += other.way == demand.way ? other.bit_rate : 0;
+    if (needed <= spare) continue;
+    const bool forward = demand.way % 2 == 0;
+    return fmt::format(
+        "the link from \"{}\" to \"{}\" lacks capacity: \"{}\" needs {:.2f} Mbit/s more, and {:.2f} of "
+        "{:.2f} are free",
+        plant_.processes[forward ? link.a : link.b].name, plant_.processes[forward ? link.b : link.a].name,
+        destination.name, megabits(needed), megabits(std::max<std::int64_t>(spare, 0)),
+        megabits(link.capacity));
+  }
+  return {};
+}
+
+Admitted Admission::check(DestinationId id, const Route& route) {
+  const Destination& destination = plant_.destinations[id];
+  Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(plant_, route)};
+  if (!result.refusal.empty()) return result;
+  trees_.refresh();
+  demands_.clear();
+  const Nanos allowance = result.two_clocks ? kTwoClockAllowance : 0ms;
+  FlowId cut_off = kNoFlow;
+  for (auto flow = route.begin(); flow != route.end(); ++flow) {
+    if (*flow == kNoFlow || std::find(route.begin(), flow, *flow) != flow) continue;
+    std::optional<Fetch> fetch;
+    for (const Plane plane : kPlanes) {
+      if (!destination.planes.has(plane)) continue;
+      const auto survey = trees_.survey(destination.node, *flow, plane, demands_);
+      if (!survey) continue;
+      if (survey->transit + allowance > destination.link_offset) {
+        result.refusal = describe_late(plant_, *flow, plane, survey->transit, result.two_clocks, destination);
+        return result;
+      }
+      keep_faster(fetch, *survey);
+    }
+    if (!fetch) {
+      cut_off = *flow;
+      continue;
+    }
+    result.fetch = {std::max(result.fetch.round_trip, fetch->round_trip),
+                    std::max(result.fetch.hops, fetch->hops)};
+  }
+  result.refusal = check_capacity(destination);
+  if (result.refusal.empty() && cut_off != kNoFlow) {
+    result.unreachable = true;
+    result.refusal =
+        fmt::format("no path carries {} to \"{}\"", describe_flow(plant_, cut_off), destination.name);
+  }
+  return result;
+}
+
+void Admission::reserve(DestinationId id, FlowId flow, Use use) {
+  const Destination& destination = plant_.destinations[id];
+  trees_.refresh();
+  for (const Plane plane : kPlanes) {
+    if (flow != kNoFlow && destination.planes.has(plane)) trees_.add(destination.node, flow, plane, use);
+  }
+}
+
+// Branches remember their links, so this needs no refresh.
+void Admission::release(DestinationId id, FlowId flow, Use use) {
+  const Destination& destination = plant_.destinations[id];
+  for (const Plane plane : kPlanes) {
+    if (flow != kNoFlow && destination.planes.has(plane)) trees_.remove(destination.node, flow, plane, use);
+  }
+}
+
+std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow) {
+  const Destination& destination = plant_.destinations[id];
+  trees_.refresh();
+  demands_.clear();
+  std::optional<Fetch> fetch;
+  for (const Plane plane : kPlanes) {
+    if (!destination.planes.has(plane)) continue;
+    if (const auto survey = trees_.survey(destination.node, flow, plane, demands_))
+      keep_faster(fetch, *survey);
+  }
+  return fetch;
+}
+
+std::int64_t Admission::load(LinkId link) {
+  trees_.refresh();
+  return std::max(trees_.load(link * 2), trees_.load(link * 2 + 1));
+}
+
+}  // namespace fabric

@@ -1,0 +1,53 @@
+// Whether the network can carry a route, and how soon.
+#pragma once
+
+#include <string>
+
+#include "admission/trees.h"
+
+namespace fabric {
+
+// What a join with backfill needs on the faster surviving plane.
+struct Fetch {
+  Nanos round_trip{0};     // worst delays and jitter, to the first hop where the flow is playing
+  std::uint32_t hops = 0;  // links to that hop; 0 if the node has the flow already
+};
+
+struct Admitted {
+  std::string refusal;       // the cause; empty if the route is admitted
+  bool unreachable = false;  // the only cause is that no plane has a path just now
+  bool two_clocks = false;   // its flows come from more than one node
+  Fetch fetch;               // the longest round trip and the most hops among its flows
+};
+
+// Follows `paths`: after a link changes, the next call counts everything again.
+class Admission {
+ public:
+  Admission(const Plant& plant, const Paths& paths);
+
+  // `route` is the whole route as it would be after the change, with kNoFlow on empty levels. Checks formats,
+  // the link offset in each plane, and that the flows fit beside all that is reserved. Reserves nothing, so
+  // reserve each admitted route of a salvo before checking the next.
+  Admitted check(DestinationId destination, const Route& route);
+
+  // Counted, so each needs one release with the same `use`. They never refuse, and they ignore kNoFlow.
+  // Reserve a take's flows as `planned`, and keep the old ones until it has fired: both then count.
+  void reserve(DestinationId destination, FlowId flow, Use use);
+  void release(DestinationId destination, FlowId flow, Use use);
+
+  // None if no plane has a path.
+  std::optional<Fetch> fetch_time(DestinationId destination, FlowId flow);
+
+  // Reserved bits a second, on the link's busier direction.
+  std::int64_t load(LinkId link);
+
+ private:
+  std::string check_formats(const Destination& destination, const Route& route) const;
+  std::string check_capacity(const Destination& destination) const;
+
+  const Plant& plant_;
+  FlowTrees trees_;
+  std::vector<FlowTrees::Demand> demands_;  // of the route being checked
+};
+
+}  // namespace fabric
