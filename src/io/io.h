@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "io/bytes.h"
+#include "io/counters.h"
 #include "plant/plant.h"
 
 namespace fabric {
@@ -59,6 +60,9 @@ class Io {
 
   // For the test signal generator alone: the true time of a recent reading of the oscillator.
   virtual TrueTime true_time(LocalTime reading) const = 0;
+
+  // The runtime's own counts, such as socket overflows.
+  virtual void count(const CounterSink& /*sink*/) const {}
 };
 
 // One process's logic, on one thread. At each wake-up the runtime delivers all that is due, then polls.

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 #include <unordered_map>
 #include <vector>
 
@@ -12,6 +13,8 @@
 namespace fabric {
 
 enum class Role : std::uint8_t { registry, router, node };
+inline constexpr std::string_view kRoleNames[] = {"registry", "router", "node"};
+constexpr std::string_view name_of(Role role) { return kRoleNames[static_cast<std::size_t>(role)]; }
 
 // A simulated oscillator's errors, and its rank in the election of the clock leader.
 struct ClockSpec {

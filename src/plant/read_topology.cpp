@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::size_t kMaxNameBytes = 100;
 constexpr std::size_t kMaxProcesses = 4096;
-constexpr std::string_view kRoleNames[] = {"registry", "router", "node"};
 
 Nanos draw_within(SeededDraws& draws, Nanos limit) {
   return Nanos{std::llround(draws.within(static_cast<double>(limit.count())))};

@@ -1,1 +1,1 @@
-fabric_library(runtime fabric_io fmt::fmt)
+fabric_library(runtime fabric_io fabric_faults fabric_oscillator Boost::headers fmt::fmt spdlog::spdlog Threads::Threads)

@@ -5,12 +5,12 @@
 #include <string>
 #include <vector>
 
+#include "faults/injector.h"
 #include "plant/plant.h"
 
 namespace fabric::runtime {
 
-// A process's UDP sockets come in sets of these three.
-enum class Channel : std::uint8_t { live, urgent, clock };
+// A process's UDP sockets come in sets, with one for each kind of Traffic.
 inline constexpr std::size_t kChannels = 3;
 
 // Processes take consecutive blocks of ports from the base, in the order of the plant's table. A block has
@@ -22,8 +22,8 @@ class PortLayout {
 
   std::uint16_t http_port(ProcessId process) const { return first_[process]; }
   std::uint16_t control_port(ProcessId process) const { return first_[process] + 1; }
-  std::uint16_t udp_port(ProcessId process, std::size_t set, Channel channel) const {
-    return first_[process] + set * kChannels + static_cast<std::size_t>(channel);
+  std::uint16_t udp_port(ProcessId process, std::size_t set, Traffic traffic) const {
+    return first_[process] + set * kChannels + static_cast<std::size_t>(traffic);
   }
 
   std::size_t set_count(ProcessId process) const {
@@ -37,7 +37,10 @@ class PortLayout {
   std::vector<std::size_t> link_sets_;
 };
 
-// A base from which the plant's ports are all free on loopback just now. For tests and drills.
+// Throws, naming the port, if another program has one of this process's.
+void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process);
+
+// A base from which the plant's ports are all free just now. For tests and drills.
 std::uint16_t find_base_port(const Plant& plant);
 
 inline std::filesystem::path ring_path(const std::filesystem::path& dir, const std::string& node) {

@@ -5,6 +5,8 @@
 #include <fstream>
 #include <string>
 
+#include "runtime/system.h"
+
 namespace fabric::runtime {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr const char* kAnchorFile = "time-anchor";
 Nanos read_clock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
-  return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
+  return to_nanos(time);
 }
 
 // The coarse clocks stand still between kernel ticks, so their difference is exact.

@@ -1,9 +1,9 @@
 // Starts and stops all the processes of a plant.
 #pragma once
 
-#include "runtime/process.h"
+#include "launch/process.h"
 
-namespace fabric::runtime {
+namespace fabric::launch {
 
 struct UpOptions {
   PlantOptions plant;
@@ -16,4 +16,4 @@ struct UpOptions {
 //   fabric ROLE PLANT.toml --name NAME --dir DIR --base-port N --seed N --started NS [--test-signal]
 int run_up(const UpOptions& options);
 
-}  // namespace fabric::runtime
+}  // namespace fabric::launch

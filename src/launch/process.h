@@ -6,7 +6,7 @@
 
 #include "plant/plant.h"
 
-namespace fabric::runtime {
+namespace fabric::launch {
 
 // What all processes of one plant must be given alike.
 struct PlantOptions {
@@ -28,4 +28,4 @@ struct ProcessOptions {
 // Returns 0 after SIGINT or SIGTERM. Throws, with the cause, if the process cannot start.
 int run_process(const ProcessOptions& options);
 
-}  // namespace fabric::runtime
+}  // namespace fabric::launch

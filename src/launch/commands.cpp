@@ -1,0 +1,50 @@
+#include "launch/commands.h"
+
+#include <CLI/CLI.hpp>
+
+#include "launch/up.h"
+
+namespace fabric::launch {
+namespace {
+
+void add_plant_options(CLI::App& command, PlantOptions& options) {
+  command.add_option("plant", options.plant_file, "The plant file")->required();
+  command.add_option("--dir", options.dir, "The folder for stored routes, rings and logs")->required();
+  command.add_option("--base-port", options.base_port, "The first of the plant's ports")
+      ->capture_default_str();
+  command.add_option("--seed", options.seed, "Draws the simulated clock errors and link impairments");
+  command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
+}
+
+void add_role(CLI::App& app, Role role, const std::string& description, int& exit_code) {
+  auto options = std::make_shared<ProcessOptions>(ProcessOptions{.role = role});
+  CLI::App& command = *app.add_subcommand(std::string(name_of(role)), description);
+  add_plant_options(command, options->plant);
+  command.add_option("--name", options->name, "Its name in the plant file")->required();
+  command
+      .add_option("--started", options->plant.started_ns, "When simulated drift began, in TAI nanoseconds")
+      ->check(CLI::NonNegativeNumber);
+  command.callback([options, &exit_code] { exit_code = run_process(*options); });
+}
+
+void add_up(CLI::App& app, int& exit_code) {
+  auto options = std::make_shared<UpOptions>();
+  CLI::App& command = *app.add_subcommand("up", "Start a whole plant, and stop it on SIGINT or SIGTERM");
+  add_plant_options(command, options->plant);
+  command.add_option("--for", options->seconds, "Stop after playing for this many seconds")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--host", options->host,
+                     "Start only the processes that the plant file puts on this host");
+  command.callback([options, &exit_code] { exit_code = run_up(*options); });
+}
+
+}  // namespace
+
+void add_commands(CLI::App& app, int& exit_code) {
+  add_up(app, exit_code);
+  add_role(app, Role::registry, "Run one replica of the registry", exit_code);
+  add_role(app, Role::router, "Run one router", exit_code);
+  add_role(app, Role::node, "Run one node", exit_code);
+}
+
+}  // namespace fabric::launch

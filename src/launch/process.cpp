@@ -1,0 +1,88 @@
+#include "launch/process.h"
+
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+
+#include "http/server.h"
+#include "launch/fault_endpoint.h"
+#include "launch/signals.h"
+#include "plant/load.h"
+#include "plant/names.h"
+#include "roles/roles.h"
+#include "runtime/loop.h"
+#include "runtime/true_clock.h"
+#include "store/store.h"
+
+namespace fabric::launch {
+namespace {
+
+// A replica's disk, which an injected fault can fill.
+class Disk final : public log::Storage {
+ public:
+  Disk(const std::filesystem::path& folder, const runtime::Loop& loop)
+      : store_(store::open(folder)), loop_(loop) {}
+
+  log::Stored load() override { return store_->load(); }
+
+  void write(const log::Batch& batch) override {
+    if (loop_.disk_full()) throw log::StorageError("the disk is full (an injected fault)");
+    store_->write(batch);
+  }
+
+ private:
+  std::unique_ptr<log::Storage> store_;
+  const runtime::Loop& loop_;
+};
+
+ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
+  const auto found = plant.process_ids.find(options.name);
+  if (found == plant.process_ids.end()) {
+    throw std::invalid_argument(unknown_name("process", options.name, plant.process_ids));
+  }
+  const Role role = plant.processes[found->second].role;
+  if (role != options.role)
+    throw std::invalid_argument(fmt::format("{} is a {}", options.name, name_of(role)));
+  return found->second;
+}
+
+runtime::LoopOptions loop_options(const PlantOptions& options) {
+  const TrueTime start = options.started_ns != 0 ? TrueTime{Nanos{options.started_ns}} : runtime::true_now();
+  return {options.dir, options.base_port, options.seed, start};
+}
+
+}  // namespace
+
+int run_process(const ProcessOptions& options) {
+  const sigset_t stop_signals = block_stop_signals();
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
+  const Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
+  const ProcessId self = find_self(plant, options);
+  runtime::adopt_time_anchor(options.plant.dir);
+
+  runtime::Worker web("http");  // first, because the others may hold replies that refer to it
+  runtime::Loop loop(plant, self, loop_options(options.plant));
+  std::optional<Disk> disk;
+  if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
+  const RunningRole role =
+      start_role(plant, self, loop, loop.now(),
+                 {.storage = disk ? &*disk : nullptr, .test_signal = options.plant.test_signal});
+
+  const http::ServerOptions where{options.name, plant.processes[self].address,
+                                  runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
+  const http::Server server(web.context(), where, with_fault_endpoint(plant, loop, role.web));
+  boost::asio::posix::stream_descriptor signals(
+      web.context(), runtime::checked(signalfd(-1, &stop_signals, SFD_CLOEXEC), "cannot watch for signals"));
+  signals.async_wait(signals.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
+
+  spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
+  loop.run(*role.machine);
+  web.stop();
+  spdlog::info("stopped");
+  return 0;
+}
+
+}  // namespace fabric::launch

@@ -1,0 +1,72 @@
+#include "launch/readiness.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+
+#include "http/client.h"
+
+namespace fabric::launch {
+namespace {
+
+namespace json = boost::json;
+
+json::array fetch_list(http::BlockingClient& client, const std::string& target) {
+  const http::Result result = client.send({.method = "GET", .target = target}, 3s);
+  if (!result.response) throw std::runtime_error(result.error);
+  if (result.response->status != 200) throw std::runtime_error(result.response->body);
+  return std::move(json::parse(result.response->body).as_array());
+}
+
+std::string_view text(const json::value& item, std::string_view key) { return item.at(key).as_string(); }
+
+std::string state_of(const json::value& item) {
+  const json::value* reason = item.as_object().if_contains("reason");
+  return fmt::format("{} is {}{}", text(item, "name"), text(item, "status"),
+                     reason != nullptr ? ": " + json::serialize(*reason) : "");
+}
+
+bool leads(const json::value& process) {
+  const json::value* leader = process.as_object().if_contains("leader");
+  return leader != nullptr && *leader == true;
+}
+
+bool is_foreign(const Plant& plant, const json::value& source) {
+  const auto id = plant.source_ids.find(source.is_string() ? source.get_string().c_str() : "");
+  return id != plant.source_ids.end() &&
+         std::ranges::any_of(plant.sources[id->second].flows,
+                             [&](FlowId flow) { return plant.flows[flow].input.has_value(); });
+}
+
+bool settled(const Plant& plant, const json::value& destination) {
+  const std::string_view status = text(destination, "status");
+  if (status == "live" || status == "idle" || status == "unverified") return true;
+  const json::object& wanted = destination.at("wanted").as_object();
+  return status != "stale" &&
+         std::any_of(wanted.begin(), wanted.end(),
+                     [&](const json::key_value_pair& level) { return is_foreign(plant, level.value()); });
+}
+
+}  // namespace
+
+std::string url_of(const Plant& plant, const runtime::PortLayout& layout, ProcessId process) {
+  return fmt::format("http://{}:{}", plant.processes[process].address, layout.http_port(process));
+}
+
+Readiness ask_readiness(const Plant& plant, const std::string& replica_url) try {
+  http::BlockingClient client(replica_url);
+  const json::array processes = fetch_list(client, "/api/v1/nodes");
+  for (const json::value& process : processes) {
+    if (text(process, "status") != "alive") return {Readiness::starting, state_of(process)};
+  }
+  if (std::ranges::none_of(processes, leads)) return {Readiness::starting, "no replica leads"};
+  for (const json::value& destination : fetch_list(client, "/api/v1/destinations")) {
+    if (!settled(plant, destination)) return {Readiness::running, state_of(destination)};
+  }
+  return {Readiness::playing, ""};
+} catch (const std::exception& error) {
+  return {Readiness::starting, fmt::format("{}: {}", replica_url, error.what())};
+}
+
+}  // namespace fabric::launch

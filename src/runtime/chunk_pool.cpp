@@ -1,0 +1,43 @@
+#include "runtime/chunk_pool.h"
+
+#include "runtime/udp_socket.h"
+
+namespace fabric::runtime {
+namespace {
+
+constexpr std::size_t kHugePage = 2 << 20;
+constexpr std::size_t kCacheLine = 64;
+
+constexpr std::size_t padding(std::size_t size, std::size_t unit) { return (unit - size % unit) % unit; }
+
+}  // namespace
+
+ChunkPool::ChunkPool(std::size_t limit_bytes)
+    : arena_(limit_bytes + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1) {
+  std::uint8_t* start = arena_.bytes().data();
+  start += padding(reinterpret_cast<std::uintptr_t>(start), kHugePage);
+  madvise(start, limit_bytes, MADV_HUGEPAGE);
+  for (std::size_t i = limit_bytes / kChunkBytes; i > 0; --i) free_.push_back(start + (i - 1) * kChunkBytes);
+}
+
+MutableBytes ChunkPool::space() {
+  if (hold_.use_count() == 1) used_ = 0;
+  if (!hold_ || used_ + kMaxReceiveBytes + kReadSlack > kChunkBytes) open_chunk();
+  return hold_ ? MutableBytes{chunk_ + used_, kMaxReceiveBytes} : MutableBytes{};
+}
+
+const BufferHold& ChunkPool::keep(std::size_t size) {
+  used_ += size + padding(size, kCacheLine);
+  return hold_;
+}
+
+void ChunkPool::open_chunk() {
+  hold_.reset();
+  if (free_.empty()) return;
+  chunk_ = free_.back();
+  free_.pop_back();
+  used_ = 0;
+  hold_ = BufferHold(chunk_, [this](std::uint8_t* chunk) { free_.push_back(chunk); });
+}
+
+}  // namespace fabric::runtime

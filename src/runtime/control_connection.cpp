@@ -1,0 +1,120 @@
+#include "runtime/control_connection.h"
+
+#include <netinet/tcp.h>
+
+#include <boost/asio/write.hpp>
+#include <boost/endian/buffers.hpp>
+#include <cstring>
+
+namespace fabric::runtime {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+
+constexpr std::size_t kMaxGreetingBytes = 256;
+constexpr std::size_t kReadBytes = 16 << 10;
+constexpr auto kGreetingTime = 2s;
+
+// A peer whose machine lost power sends no reset. Giving up soon also avoids TCP's long retry intervals.
+constexpr int kUnacknowledgedMs = 2'000;
+
+struct FrameHeader {
+  boost::endian::big_uint32_buf_t length;
+  boost::endian::big_int64_buf_t sent;
+};
+
+}  // namespace
+
+ControlConnection::ControlConnection(asio::ip::tcp::socket socket, Handlers handlers)
+    : socket_(std::move(socket)), deadline_(socket_.get_executor()), handlers_(std::move(handlers)) {}
+
+void ControlConnection::accept() {
+  limit_time();
+  begin();
+}
+
+void ControlConnection::dial(const asio::ip::tcp::endpoint& to, const std::string& greeting) {
+  limit_time();
+  queue({}, greeting);
+  socket_.async_connect(
+      to, [self = shared_from_this()](error_code error) { error ? self->close() : self->begin(); });
+}
+
+void ControlConnection::limit_time() {
+  deadline_.expires_after(kGreetingTime);
+  deadline_.async_wait([self = shared_from_this()](error_code) {
+    if (!self->trusted_) self->close();
+  });
+}
+
+void ControlConnection::trust() {
+  trusted_ = true;
+  deadline_.cancel();
+}
+
+void ControlConnection::begin() {
+  error_code shows_in_the_read;
+  socket_.set_option(asio::ip::tcp::no_delay(true), shows_in_the_read);
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMs,
+             sizeof kUnacknowledgedMs);
+  flush();
+  read();
+}
+
+bool ControlConnection::queue(TrueTime sent, const std::string& message) {
+  if (message.size() > kMaxMessageBytes || queued_.size() >= kMaxQueuedBytes) return false;
+  FrameHeader header;
+  header.length = message.size();
+  header.sent = epoch_ns(sent);
+  queued_.append(reinterpret_cast<const char*>(&header), sizeof header).append(message);
+  return true;
+}
+
+void ControlConnection::flush() {
+  if (closed_ || !writing_.empty() || queued_.empty()) return;
+  writing_ = std::exchange(queued_, {});
+  asio::async_write(socket_, asio::buffer(writing_),
+                    [self = shared_from_this()](error_code error, std::size_t) {
+                      self->writing_.clear();
+                      error ? self->close() : self->flush();
+                    });
+}
+
+void ControlConnection::read() {
+  if (closed_) return;
+  if (input_.size() < filled_ + kReadBytes) input_.resize(2 * filled_ + kReadBytes);
+  socket_.async_read_some(asio::buffer(input_) + filled_,
+                          [self = shared_from_this()](error_code error, std::size_t size) {
+                            if (error) return self->close();
+                            self->filled_ += size;
+                            self->take_frames();
+                            self->read();
+                          });
+}
+
+void ControlConnection::take_frames() {
+  std::string_view rest(input_.data(), filled_);
+  FrameHeader header;
+  while (!closed_ && rest.size() >= sizeof header) {
+    std::memcpy(&header, rest.data(), sizeof header);
+    const std::size_t length = header.length.value();
+    if (length > (trusted_ ? kMaxMessageBytes : kMaxGreetingBytes)) return close();
+    if (rest.size() < sizeof header + length) break;
+    handlers_.on_message(*this, TrueTime{Nanos{header.sent.value()}},
+                         std::string(rest.substr(sizeof header, length)));
+    rest.remove_prefix(sizeof header + length);
+  }
+  if (rest.size() < filled_) std::memmove(input_.data(), rest.data(), rest.size());
+  filled_ = rest.size();
+}
+
+void ControlConnection::close() {
+  if (std::exchange(closed_, true)) return;
+  error_code already_closed;
+  socket_.close(already_closed);
+  deadline_.cancel();
+  handlers_.on_close(*this);
+}
+
+}  // namespace fabric::runtime

@@ -1,0 +1,198 @@
+#include "runtime/control_network.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <mutex>
+
+#include "runtime/control_connection.h"
+#include "runtime/true_clock.h"
+#include "runtime/worker.h"
+
+namespace fabric::runtime {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr auto kRedialTime = 40ms;
+constexpr std::size_t kMaxUngreeted = 1024;
+
+// Each end sends this first. It names the tables' sizes because messages refer to positions in them.
+std::string greeting(const Plant& plant, ProcessId from, ProcessId to) {
+  return fmt::format("fabric-control 1 {} {} {} {} {} {}", from, to, plant.processes.size(),
+                     plant.links.size(), plant.flows.size(), plant.destinations.size());
+}
+
+// Everyone dials the replicas. Of two replicas, the later dials the earlier.
+bool dials(const Plant& plant, ProcessId from, ProcessId to) {
+  return plant.processes[to].role == Role::registry &&
+         (plant.processes[from].role != Role::registry || from > to);
+}
+
+}  // namespace
+
+class ControlNetwork::Exchange {
+ public:
+  Exchange(const Plant& plant, ProcessId self, PortLayout layout, Receiver receiver)
+      : plant_(plant), self_(self), layout_(std::move(layout)), receiver_(std::move(receiver)) {
+    connections_.resize(plant.processes.size());
+    for (ProcessId peer = 0; peer < plant.processes.size(); ++peer) {
+      if (dials(plant, self, peer) || dials(plant, peer, self)) peers_[greeting(plant, peer, self)] = peer;
+    }
+    if (plant.processes[self].role == Role::registry) listen();
+    asio::post(worker_.context(), [this] {
+      for (const ProcessId replica : plant_.replicas) {
+        if (dials(plant_, self_, replica)) dial(replica);
+      }
+    });
+  }
+
+  ~Exchange() { worker_.stop(); }
+
+  void send(ProcessId to, std::string message) {
+    std::unique_lock lock(outbox_mutex_);
+    outbox_.push_back({to, true_now(), std::move(message)});
+    if (outbox_.size() > 1) return;
+    lock.unlock();
+    asio::post(worker_.context(), [this] { send_outbox(); });
+  }
+
+  void count(const CounterSink& sink) const {
+    sink("control_messages_sent", sent_);
+    sink("control_messages_unconnected", unconnected_);
+    sink("control_messages_overflowed", overflowed_);
+    sink("control_connections_made", made_);
+    sink("control_connections_refused", refused_);
+  }
+
+ private:
+  struct Outgoing {
+    ProcessId to = 0;
+    TrueTime sent;
+    std::string message;
+  };
+
+  tcp::endpoint endpoint(ProcessId process) const {
+    return {asio::ip::make_address_v4(plant_.processes[process].address), layout_.control_port(process)};
+  }
+
+  void listen() try {
+    acceptor_.emplace(worker_.context(), endpoint(self_));
+    accept();
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot listen on TCP port {}:{}: {}",
+                                         plant_.processes[self_].address, layout_.control_port(self_),
+                                         error.code().message()));
+  }
+
+  void accept() {
+    if (!acceptor_) return;
+    acceptor_->async_accept([this](error_code error, tcp::socket socket) {
+      if (error) return after(kRedialTime, [this] { accept(); });  // such as too many open files
+      if (ungreeted_ < kMaxUngreeted) {
+        connect(std::move(socket), std::nullopt)->accept();
+      } else {
+        ++refused_;
+      }
+      accept();
+    });
+  }
+
+  void dial(ProcessId to) {
+    connect(tcp::socket(worker_.context()), to)->dial(endpoint(to), greeting(plant_, self_, to));
+  }
+
+  void after(Nanos delay, std::function<void()> action) {
+    auto timer = std::make_shared<asio::steady_timer>(worker_.context(), delay);
+    timer->async_wait([timer, action = std::move(action)](error_code) { action(); });
+  }
+
+  std::shared_ptr<ControlConnection> connect(tcp::socket socket, std::optional<ProcessId> dialled) {
+    ++ungreeted_;
+    auto peer = std::make_shared<std::optional<ProcessId>>();
+    auto on_message = [this, peer, dialled](ControlConnection& connection, TrueTime sent,
+                                            std::string message) {
+      if (*peer) return receiver_(**peer, sent, std::move(message));
+      *peer = greet(connection, message, dialled);
+    };
+    auto on_close = [this, peer, dialled](ControlConnection& connection) {
+      if (!*peer) {
+        --ungreeted_;
+        refused_ += !dialled;
+      } else if (connections_[**peer].get() == &connection) {
+        spdlog::info("lost the control connection to {}", plant_.processes[**peer].name);
+        connections_[**peer].reset();
+      }
+      if (dialled) after(kRedialTime, [this, to = *dialled] { dial(to); });
+    };
+    return std::make_shared<ControlConnection>(std::move(socket),
+                                               ControlConnection::Handlers{on_message, on_close});
+  }
+
+  std::optional<ProcessId> greet(ControlConnection& connection, const std::string& message,
+                                 std::optional<ProcessId> dialled) {
+    const auto found = peers_.find(message);
+    if (found == peers_.end() ||
+        (dialled ? found->second != *dialled : !dials(plant_, found->second, self_))) {
+      if (!std::exchange(warned_, true))
+        spdlog::warn("refused a control connection: it is not from this plant file");
+      connection.close();
+      return std::nullopt;
+    }
+    const ProcessId peer = found->second;
+    --ungreeted_;
+    ++made_;
+    connection.trust();
+    if (const auto old = std::exchange(connections_[peer], connection.shared_from_this())) old->close();
+    if (!dialled) connection.queue({}, greeting(plant_, self_, peer));
+    connection.flush();
+    return peer;
+  }
+
+  // Messages for one peer that have gathered meanwhile leave in one write.
+  void send_outbox() {
+    std::vector<Outgoing> batch;
+    {
+      const std::lock_guard lock(outbox_mutex_);
+      batch.swap(outbox_);
+    }
+    for (const auto& [to, sent, message] : batch) {
+      ++(!connections_[to] ? unconnected_ : connections_[to]->queue(sent, message) ? sent_ : overflowed_);
+    }
+    for (const Outgoing& outgoing : batch) {
+      if (connections_[outgoing.to]) connections_[outgoing.to]->flush();
+    }
+  }
+
+  const Plant& plant_;
+  ProcessId self_;
+  PortLayout layout_;
+  Receiver receiver_;
+  std::unordered_map<std::string, ProcessId> peers_;  // by greeting
+  std::size_t ungreeted_ = 0;
+  bool warned_ = false;
+
+  std::mutex outbox_mutex_;
+  std::vector<Outgoing> outbox_;
+  std::atomic<std::uint64_t> sent_, unconnected_, overflowed_, made_, refused_;
+
+  Worker worker_{"control"};
+  std::optional<tcp::acceptor> acceptor_;
+  std::vector<std::shared_ptr<ControlConnection>> connections_;  // by peer
+};
+
+ControlNetwork::ControlNetwork(const Plant& plant, ProcessId self, const PortLayout& layout,
+                               Receiver receiver)
+    : exchange_(std::make_unique<Exchange>(plant, self, layout, std::move(receiver))) {}
+
+ControlNetwork::~ControlNetwork() = default;
+
+void ControlNetwork::send(ProcessId to, std::string message) { exchange_->send(to, std::move(message)); }
+
+void ControlNetwork::count(const CounterSink& sink) const { exchange_->count(sink); }
+
+}  // namespace fabric::runtime

@@ -1,0 +1,32 @@
+// Keeps a connection between each replica and every other process, on a thread of its own.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "io/counters.h"
+#include "runtime/layout.h"
+
+namespace fabric::runtime {
+
+class ControlNetwork {
+ public:
+  // Called on the network's thread. `sent` is by the sender's true clock.
+  using Receiver = std::function<void(ProcessId from, TrueTime sent, std::string message)>;
+
+  // Throws if the port cannot be had.
+  ControlNetwork(const Plant& plant, ProcessId self, const PortLayout& layout, Receiver receiver);
+  ~ControlNetwork();
+
+  // For any thread. The message is dropped if there is no connection, or the peer is too far behind.
+  void send(ProcessId to, std::string message);
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  class Exchange;
+  std::unique_ptr<Exchange> exchange_;
+};
+
+}  // namespace fabric::runtime

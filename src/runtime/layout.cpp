@@ -1,0 +1,73 @@
+#include "runtime/layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+#include "runtime/address.h"
+#include "runtime/system.h"
+
+namespace fabric::runtime {
+namespace {
+
+// Above the well-known services, and below the ports that the kernel hands to outgoing connections.
+constexpr int kLowestTrialPort = 20'000;
+constexpr int kHighestTrialPort = 32'767;
+constexpr int kTrials = 100;
+
+void try_port(int type, const Address& address, const std::string& user) {
+  const Descriptor probe(checked(socket(AF_INET, type | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  const int on = type == SOCK_STREAM;  // as the listeners do, so that closed connections are no obstacle
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  const auto what = fmt::format("{} cannot listen on {} port {}", user, on ? "TCP" : "UDP", address.text());
+  checked(bind(probe.get(), address.generic(), sizeof(sockaddr_in)), what);
+}
+
+bool all_free(const Plant& plant, const PortLayout& layout) try {
+  for (ProcessId process = 0; process < plant.processes.size(); ++process)
+    check_ports_free(plant, layout, process);
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
+}  // namespace
+
+PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : first_{base_port} {
+  std::map<std::pair<ProcessId, ProcessId>, std::size_t> links_between;
+  std::vector<std::size_t> sets(plant.processes.size(), 1);
+  for (const Link& link : plant.links) {
+    const std::size_t set = links_between[std::minmax(link.a, link.b)]++;
+    link_sets_.push_back(set);
+    for (const ProcessId end : {link.a, link.b}) sets[end] = std::max(sets[end], set + 1);
+  }
+  for (const std::size_t count : sets) first_.push_back(first_.back() + count * kChannels);
+  if (base_port == 0 || first_.back() > 65'536) {
+    throw std::invalid_argument(fmt::format("the plant needs {} ports, so its base port must be from 1 to {}",
+                                            port_count(), 65'536 - static_cast<int>(port_count())));
+  }
+}
+
+void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process) {
+  const Process& user = plant.processes[process];
+  for (const std::uint16_t port : {layout.http_port(process), layout.control_port(process)}) {
+    try_port(SOCK_STREAM, {user.address, port}, user.name);
+  }
+  for (std::size_t i = 0; i < layout.set_count(process) * kChannels; ++i) {
+    try_port(SOCK_DGRAM, Address(user.address, layout.udp_port(process, 0, Traffic::live) + i), user.name);
+  }
+}
+
+std::uint16_t find_base_port(const Plant& plant) {
+  const int count = static_cast<int>(PortLayout(plant, 1).port_count());
+  std::random_device random;
+  for (int trial = 0; trial < kTrials && count <= kHighestTrialPort - kLowestTrialPort; ++trial) {
+    const int base = std::uniform_int_distribution(kLowestTrialPort, kHighestTrialPort - count)(random);
+    if (all_free(plant, PortLayout(plant, base))) return base;
+  }
+  throw std::runtime_error(fmt::format("found no {} free ports in a row", count));
+}
+
+}  // namespace fabric::runtime

@@ -1,0 +1,221 @@
+#include "runtime/links.h"
+
+#include <algorithm>
+
+#include "runtime/true_clock.h"
+
+namespace fabric::runtime {
+namespace {
+
+constexpr std::size_t kPoolBytes = std::size_t{1} << 30;
+constexpr std::size_t kMaxHeldBack = 1 << 18;
+constexpr std::size_t kMaxClockBytes = 1536;  // on the error queue a message has its link headers too
+constexpr std::size_t kMaxDepartures = 256;
+
+// A flood on one socket must leave the machine time to poll.
+constexpr int kMaxReceivesAtOnce = 512;
+
+constexpr Traffic kTraffic[] = {Traffic::live, Traffic::urgent, Traffic::clock};
+
+Address address_of(const Plant& plant, const PortLayout& layout, ProcessId process, std::size_t set,
+                   Traffic traffic) {
+  return {plant.processes[process].address, layout.udp_port(process, set, traffic)};
+}
+
+bool ends_with(Bytes whole, Bytes end) {
+  return whole.size() >= end.size() && std::ranges::equal(whole.last(end.size()), end);
+}
+
+}  // namespace
+
+Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults)
+    : faults_(faults), pool_(kPoolBytes), clock_batch_(kMaxClockBytes) {
+  for (std::size_t set = 0; set < layout.set_count(self); ++set) {
+    for (const Traffic traffic : kTraffic) {
+      sockets_.push_back({UdpSocket(address_of(plant, layout, self, set, traffic))});
+    }
+    socket(set, Traffic::live).udp.receive_batches();
+    socket(set, Traffic::urgent).udp.receive_batches();
+  }
+  for (const Port& port : plant.processes[self].ports) {
+    Neighbour neighbour{layout.set_of(port.link)};
+    for (const Traffic traffic : kTraffic) {
+      const Address address = address_of(plant, layout, port.peer, neighbour.set, traffic);
+      neighbour.addresses[index(traffic)] = address;
+      socket(neighbour.set, traffic).ports[address.key()] = neighbours_.size();
+    }
+    neighbours_.push_back(neighbour);
+  }
+}
+
+void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
+  const Traffic traffic = lane == Lane::live ? Traffic::live : Traffic::urgent;
+  const Neighbour& to = neighbours_[port];
+  ++counts_.sends;
+  counts_.bytes_sent += datagrams.bytes.size();
+  if (!socket(to.set, traffic).udp.send(to.addresses[index(traffic)], datagrams)) ++counts_.sends_failed;
+}
+
+void Links::send_clock(PortId port, Bytes message, std::uint32_t token) {
+  UdpSocket& udp = socket(neighbours_[port].set, Traffic::clock).udp;
+  const Address& to = neighbours_[port].addresses[index(Traffic::clock)];
+  ++counts_.sends;
+  if (!(token == 0 ? udp.send(to, {message}) : udp.send_stamped(to, message))) {
+    ++counts_.sends_failed;
+  } else if (token != 0) {
+    departures_.push_back({port, token, {message.begin(), message.end()}});
+  }
+  if (departures_.size() > kMaxDepartures) {
+    departures_.pop_front();
+    ++counts_.stamps_missing;
+  }
+}
+
+// A stamp is matched by the message that returns with it. The kernel's own numbering would slip by one if a
+// send failed halfway, and every later stamp would then be wrong.
+void Links::report_departures(const Oscillator& oscillator, Machine& machine) {
+  for (std::size_t set = 0; set * kChannels < sockets_.size(); ++set) {
+    for (bool more = true; more && !departures_.empty();) {
+      const auto batch = clock_batch_.receive(socket(set, Traffic::clock).udp.descriptor(), MSG_ERRQUEUE);
+      more = batch.size() == ReceiveBatch::kCount;
+      for (const Received& returned : batch) {
+        const auto found = std::ranges::find_if(
+            departures_, [&](const Departure& sent) { return ends_with(returned.bytes, sent.message); });
+        if (found == departures_.end() || !returned.stamp) continue;
+        const Departure departure = std::move(*found);
+        departures_.erase(found);
+        const TrueTime left{*returned.stamp + realtime_to_true_};
+        machine.on_clock_sent(departure.port, departure.token, oscillator.read(left));
+      }
+    }
+  }
+}
+
+std::vector<int> Links::urgent_descriptors() const {
+  std::vector<int> descriptors;
+  for (std::size_t i = index(Traffic::urgent); i < sockets_.size(); i += kChannels) {
+    descriptors.push_back(sockets_[i].udp.descriptor());
+  }
+  return descriptors;
+}
+
+void Links::receive(bool urgent) {
+  realtime_to_true_ = realtime_to_true();
+  backlogged_ = false;
+  for (std::size_t set = 0; set * kChannels < sockets_.size(); ++set) {
+    if (urgent) receive_trunks(socket(set, Traffic::urgent), Traffic::urgent);
+    receive_clocks(socket(set, Traffic::clock));
+    receive_trunks(socket(set, Traffic::live), Traffic::live);
+  }
+}
+
+// One call a batch, and not recvmmsg, because each batch must land right after the last to keep chunks dense.
+void Links::receive_trunks(Socket& socket, Traffic traffic) {
+  for (int i = 0; i < kMaxReceivesAtOnce; ++i) {
+    const MutableBytes space = pool_.space();
+    const std::optional<Received> received = socket.udp.receive(space);
+    if (!received) return;
+    if (space.empty()) {
+      ++counts_.no_memory;
+    } else {
+      admit(socket, traffic, *received);
+    }
+  }
+  backlogged_ = true;
+}
+
+void Links::receive_clocks(Socket& socket) {
+  for (std::size_t taken = 0; taken < kMaxReceivesAtOnce; taken += ReceiveBatch::kCount) {
+    const auto batch = clock_batch_.receive(socket.udp.descriptor());
+    for (Received received : batch) {
+      const MutableBytes space = pool_.space();
+      if (space.empty()) {
+        ++counts_.no_memory;
+        continue;
+      }
+      std::ranges::copy(received.bytes, space.begin());
+      received.bytes = space.first(received.bytes.size());
+      admit(socket, Traffic::clock, received);
+    }
+    if (batch.size() < ReceiveBatch::kCount) return;
+  }
+}
+
+void Links::admit(const Socket& socket, Traffic traffic, const Received& received) {
+  const auto port = socket.ports.find(received.from.key());
+  if (port == socket.ports.end()) {
+    ++counts_.strangers;
+    return;
+  }
+  if (received.bytes.empty() || received.truncated) {
+    ++counts_.malformed;
+    return;
+  }
+  // The kernel takes a moment to start stamping. A trunk can do without, but a clock cannot.
+  if (!received.stamp && traffic == Traffic::clock) {
+    ++counts_.stamps_missing;
+    return;
+  }
+  ++counts_.receives;
+  counts_.bytes_received += received.bytes.size();
+
+  // A stamp from before the host's date was set back reads as the future, and must not hold up the link.
+  const TrueTime now = true_now();
+  const TrueTime came = received.stamp ? std::min(now, TrueTime{*received.stamp + realtime_to_true_}) : now;
+  const std::size_t most = received.segment * kMaxBatchDatagrams;
+  for (std::size_t at = 0; at < received.bytes.size(); at += most) {
+    const MutableBytes part = received.bytes.subspan(at, std::min(most, received.bytes.size() - at));
+    hold_back(port->second, traffic, came, part, received.segment);
+  }
+}
+
+void Links::hold_back(PortId port, Traffic traffic, TrueTime came, MutableBytes bytes, std::size_t segment) {
+  DueQueue<Arrival>& queue = traffic == Traffic::urgent ? urgent_ : patient_;
+  if (queue.size() >= kMaxHeldBack) {
+    ++counts_.no_memory;
+    return;
+  }
+  const Datagrams batch{bytes, segment};
+  const Passage passage = faults_.pass(port, traffic, came, count_of(batch));
+  counts_.injected_losses += count_of(batch) - std::popcount(passage.delivered | passage.overtaken);
+  if (traffic == Traffic::clock) add_correction(bytes, passage.correction);
+
+  const BufferHold& hold = pool_.keep(bytes.size());
+  for_each_run(batch, passage.delivered, [&](Datagrams run) {
+    queue.push(passage.at, {port, traffic, run, hold});
+  });
+  for_each_run(batch, passage.overtaken, [&](Datagrams run) {
+    queue.push(passage.overtaken_at, {port, traffic, run, hold});
+  });
+}
+
+void Links::deliver(TrueTime now, const Oscillator& oscillator, Machine& machine) {
+  const LocalTime local = oscillator.read(now);
+  const auto hand_over = [&](TrueTime due, const Arrival& arrival) {
+    if (arrival.traffic == Traffic::clock) {
+      machine.on_clock(local, arrival.port, arrival.datagrams.bytes, oscillator.read(due));
+    } else {
+      machine.on_trunk(local, arrival.port, arrival.datagrams, arrival.hold);
+    }
+  };
+  patient_.release(now, hand_over);
+  urgent_.release(now, hand_over);
+}
+
+void Links::count(const CounterSink& sink) const {
+  std::uint64_t overflows = 0;
+  for (const Socket& socket : sockets_) overflows += socket.udp.overflows();
+  sink("socket_overflows", overflows);
+  sink("socket_sends", counts_.sends);
+  sink("socket_sends_failed", counts_.sends_failed);
+  sink("socket_receives", counts_.receives);
+  sink("socket_bytes_sent", counts_.bytes_sent);
+  sink("socket_bytes_received", counts_.bytes_received);
+  sink("datagrams_from_strangers", counts_.strangers);
+  sink("datagrams_of_bad_size", counts_.malformed);
+  sink("datagrams_without_memory", counts_.no_memory);
+  sink("datagrams_lost_by_injection", counts_.injected_losses);
+  sink("clock_stamps_missing", counts_.stamps_missing);
+}
+
+}  // namespace fabric::runtime

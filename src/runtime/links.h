@@ -1,0 +1,83 @@
+// A process's ends of its links: trunk and clock datagrams, held back by whatever is injected on each link.
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+#include <vector>
+
+#include "faults/injector.h"
+#include "io/counters.h"
+#include "oscillator/oscillator.h"
+#include "runtime/chunk_pool.h"
+#include "runtime/due_queue.h"
+#include "runtime/layout.h"
+#include "runtime/udp_socket.h"
+
+namespace fabric::runtime {
+
+class Links {
+ public:
+  Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults);
+
+  void send_trunk(PortId port, Lane lane, Datagrams datagrams);
+  void send_clock(PortId port, Bytes message, std::uint32_t token);
+
+  // The sockets whose traffic must wake this process.
+  std::vector<int> urgent_descriptors() const;
+
+  // Empties the sockets. `urgent` says whether any of those above is readable.
+  void receive(bool urgent);
+  void deliver(TrueTime now, const Oscillator& oscillator, Machine& machine);
+  void report_departures(const Oscillator& oscillator, Machine& machine);
+
+  TrueTime wake_by() const { return backlogged_ ? TrueTime::min() : urgent_.next_due(); }
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Neighbour {
+    std::size_t set = 0;
+    std::array<Address, kChannels> addresses;
+  };
+  struct Arrival {
+    PortId port = 0;
+    Traffic traffic = Traffic::live;
+    Datagrams datagrams;
+    BufferHold hold;
+  };
+  struct Departure {  // a clock message that awaits its transmit stamp
+    PortId port = 0;
+    std::uint32_t token = 0;
+    std::vector<std::uint8_t> message;
+  };
+  struct Socket {
+    UdpSocket udp;
+    std::unordered_map<std::uint64_t, PortId> ports;  // by the sender's Address::key
+  };
+
+  Socket& socket(std::size_t set, Traffic traffic) { return sockets_[set * kChannels + index(traffic)]; }
+  static std::size_t index(Traffic traffic) { return static_cast<std::size_t>(traffic); }
+
+  void receive_trunks(Socket& socket, Traffic traffic);
+  void receive_clocks(Socket& socket);
+  void admit(const Socket& socket, Traffic traffic, const Received& received);
+  void hold_back(PortId port, Traffic traffic, TrueTime came, MutableBytes bytes, std::size_t segment);
+
+  FaultInjector& faults_;
+  std::vector<Neighbour> neighbours_;
+  std::vector<Socket> sockets_;
+  ChunkPool pool_;
+  ReceiveBatch clock_batch_;
+  DueQueue<Arrival> urgent_;
+  DueQueue<Arrival> patient_;
+  std::deque<Departure> departures_;
+  Nanos realtime_to_true_{0};
+  bool backlogged_ = false;
+
+  struct {
+    std::uint64_t sends = 0, bytes_sent = 0, sends_failed = 0, receives = 0, bytes_received = 0;
+    std::uint64_t strangers = 0, malformed = 0, no_memory = 0, injected_losses = 0, stamps_missing = 0;
+  } counts_;
+};
+
+}  // namespace fabric::runtime

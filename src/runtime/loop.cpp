@@ -1,0 +1,130 @@
+#include "runtime/loop.h"
+
+#include <sys/prctl.h>
+
+#include <boost/asio/post.hpp>
+#include <random>
+
+#include "runtime/ring_file.h"
+#include "runtime/true_clock.h"
+
+namespace fabric::runtime {
+namespace {
+
+constexpr Nanos kLongestSleep = 1s;
+
+// Not from the plant's seed: a restarted process must not repeat its nonces.
+std::uint64_t fresh_seed() {
+  std::random_device device;
+  return std::uint64_t{device()} << 32 | device();
+}
+
+}  // namespace
+
+Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
+    : process_(plant.processes[self]),
+      dir_(options.dir),
+      layout_(plant, options.base_port),
+      oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
+      faults_(plant, self, options.seed),
+      links_(plant, self, layout_, faults_),
+      inbox_(plant, self, faults_, mailbox_),
+      network_(plant, self, layout_, std::bind_front(&ControlInbox::accept, &inbox_)),
+      watched_{{mailbox_.bell(), POLLIN, 0}},
+      dice_(fresh_seed()) {
+  for (const int descriptor : links_.urgent_descriptors()) watched_.push_back({descriptor, POLLIN, 0});
+}
+
+LocalTime Loop::now() const { return oscillator_.read(true_now()); }
+
+void Loop::run(Machine& machine) {
+  prctl(PR_SET_TIMERSLACK, 1);
+  for (bool urgent = true; running_; ++wake_ups_) urgent = sleep(step(machine, urgent));
+  if (disk_) disk_->stop();
+}
+
+void Loop::stop() {
+  post([this](LocalTime) { running_ = false; });
+}
+
+// Returns when to wake next.
+TrueTime Loop::step(Machine& machine, bool urgent) {
+  links_.receive(urgent);
+  const TrueTime woke = true_now();
+  faults_.act_out(woke, oscillator_, machine);
+  links_.report_departures(oscillator_, machine);
+  links_.deliver(woke, oscillator_, machine);
+  edges_.deliver(oscillator_, machine);
+
+  const TrueTime later = true_now();
+  mailbox_.run_tasks(oscillator_.read(later));
+  inbox_.deliver(later, oscillator_.read(later), machine);
+
+  const LocalTime polled = now();
+  const LocalTime wanted = std::clamp(machine.poll(polled), polled, polled + kLongestSleep);
+  links_.report_departures(oscillator_, machine);
+  if (!running_) return later;
+  return std::min({oscillator_.when(wanted), links_.wake_by(), inbox_.wake_by(), faults_.next_change()});
+}
+
+// Returns whether an urgent socket is readable.
+bool Loop::sleep(TrueTime until) {
+  const TrueTime from = true_now();
+  const timespec timeout = to_timespec(std::max(mailbox_.plan_sleep(until), from) - from);
+  const int ready = ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
+  const bool rung = ready > 0 && watched_.front().revents != 0;
+  if (rung) mailbox_.silence_bell();
+  return ready > (rung ? 1 : 0);
+}
+
+void Loop::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
+  links_.send_trunk(port, lane, datagrams);
+}
+
+void Loop::send_clock(PortId port, Bytes message, std::uint32_t token) {
+  links_.send_clock(port, message, token);
+}
+
+void Loop::send_control(ProcessId to, std::string message) { network_.send(to, std::move(message)); }
+
+EdgeSocket Loop::open_edge(const std::string& address, std::uint16_t port) {
+  return edges_.open({address, port});
+}
+
+void Loop::send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) {
+  edges_.send(socket, to, datagrams);
+}
+
+MutableBytes Loop::map_ring(std::size_t size) {
+  ring_ = open_ring(dir_, process_.name, size);
+  return ring_->bytes();
+}
+
+void Loop::offload(std::function<void()> work, std::function<void(LocalTime now)> done) {
+  if (!disk_) disk_.emplace("disk");
+  const TrueTime asked = true_now();
+  boost::asio::post(disk_->context(),
+                    [this, work = std::move(work), done = std::move(done), delay = faults_.disk_delay(asked),
+                     full = faults_.disk_full(asked)]() mutable {
+                      std::this_thread::sleep_for(delay);
+                      disk_full_ = full;
+                      std::exchange(work, nullptr)();
+                      if (done) post(std::move(done));
+                    });
+}
+
+void Loop::post(std::function<void(LocalTime now)> task) { mailbox_.post(std::move(task)); }
+
+std::uint64_t Loop::random() { return dice_.next(); }
+
+TrueTime Loop::true_time(LocalTime reading) const { return oscillator_.when(reading); }
+
+void Loop::count(const CounterSink& sink) const {
+  sink("wake_ups", wake_ups_);
+  links_.count(sink);
+  edges_.count(sink);
+  inbox_.count(sink);
+  network_.count(sink);
+}
+
+}  // namespace fabric::runtime

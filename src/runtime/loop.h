@@ -1,0 +1,75 @@
+// The real Io, and the loop that drives one machine with it.
+#pragma once
+
+#include <poll.h>
+
+#include <atomic>
+#include <optional>
+
+#include "runtime/control_inbox.h"
+#include "runtime/control_network.h"
+#include "runtime/edges.h"
+#include "runtime/links.h"
+#include "runtime/worker.h"
+
+namespace fabric::runtime {
+
+struct LoopOptions {
+  std::filesystem::path dir;
+  std::uint16_t base_port = 0;
+  std::uint64_t seed = 0;
+  TrueTime plant_start;
+};
+
+// The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is
+// collected at each wake-up. The machine must be destroyed after `run` returns and before the loop is.
+class Loop final : public Io {
+ public:
+  // Opens the process's ports, but for HTTP. Throws if one cannot be had.
+  Loop(const Plant& plant, ProcessId self, const LoopOptions& options);
+
+  LocalTime now() const;
+  void run(Machine& machine);
+
+  // For any thread.
+  void stop();
+  bool disk_full() const { return disk_full_; }  // for work given to `offload`
+
+  FaultInjector& faults() { return faults_; }
+
+  void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
+  void send_clock(PortId port, Bytes message, std::uint32_t token) override;
+  void send_control(ProcessId to, std::string message) override;
+  EdgeSocket open_edge(const std::string& address, std::uint16_t port) override;
+  void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) override;
+  MutableBytes map_ring(std::size_t size) override;
+  void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;
+  void post(std::function<void(LocalTime now)> task) override;
+  std::uint64_t random() override;
+  TrueTime true_time(LocalTime reading) const override;
+  void count(const CounterSink& sink) const override;
+
+ private:
+  TrueTime step(Machine& machine, bool urgent);
+  bool sleep(TrueTime until);
+
+  const Process& process_;
+  std::filesystem::path dir_;
+  PortLayout layout_;
+  Oscillator oscillator_;
+  FaultInjector faults_;
+  Mailbox mailbox_;
+  Links links_;
+  Edges edges_;
+  ControlInbox inbox_;
+  ControlNetwork network_;
+  std::unique_ptr<Mapping> ring_;
+  std::optional<Worker> disk_;
+  std::atomic<bool> disk_full_ = false;
+  std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
+  Dice dice_;
+  bool running_ = true;
+  std::uint64_t wake_ups_ = 0;
+};
+
+}  // namespace fabric::runtime

@@ -1,0 +1,144 @@
+#include "runtime/udp_socket.h"
+
+#include <linux/net_tstamp.h>
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include <cstring>
+#include <limits>
+
+namespace fabric::runtime {
+namespace {
+
+// The kernel lowers this to the most that it permits.
+constexpr int kLargestBuffer = std::numeric_limits<int>::max() / 2;
+
+template <class Value>
+int set_option(int socket, int level, int name, const Value& value) {
+  return setsockopt(socket, level, name, &value, sizeof value);
+}
+
+template <class Value>
+Value control_value(const cmsghdr* control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
+template <class Value>
+bool send_with(int socket, const Address& to, Bytes bytes, int level, int type, Value value) {
+  alignas(cmsghdr) std::uint8_t space[CMSG_SPACE(sizeof value)] = {};
+  iovec data{const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
+  const msghdr message{
+      const_cast<sockaddr_in*>(&to.raw()), sizeof(sockaddr_in), &data, 1, space, sizeof space};
+  cmsghdr* control = CMSG_FIRSTHDR(&message);
+  control->cmsg_len = CMSG_LEN(sizeof value);
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  return sendmsg(socket, &message, 0) >= 0;
+}
+
+bool send_plain(int socket, const Address& to, Bytes bytes) {
+  return sendto(socket, bytes.data(), bytes.size(), 0, to.generic(), sizeof(sockaddr_in)) >= 0;
+}
+
+}  // namespace
+
+msghdr ReceiveHeader::prepare(MutableBytes buffer) {
+  data = {buffer.data(), buffer.size()};
+  return {&from, sizeof from, &data, 1, control, sizeof control};
+}
+
+Received ReceiveHeader::read(msghdr& message, std::size_t size) const {
+  Received received{.bytes = {static_cast<std::uint8_t*>(data.iov_base), size},
+                    .segment = size,
+                    .from = Address(from),
+                    .truncated = (message.msg_flags & MSG_TRUNC) != 0};
+  for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
+    if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO) {
+      received.segment = control_value<int>(item);
+    } else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SO_TIMESTAMPING) {
+      received.stamp = to_nanos(control_value<timespec>(item));  // the software stamp is first of three
+    }
+  }
+  return received;
+}
+
+ReceiveBatch::ReceiveBatch(std::size_t datagram_bytes)
+    : datagram_bytes_(datagram_bytes), buffer_(kCount * datagram_bytes + kReadSlack) {
+  for (std::size_t i = 0; i < kCount; ++i) prepare(i);
+}
+
+void ReceiveBatch::prepare(std::size_t index) {
+  const MutableBytes buffer = MutableBytes(buffer_).subspan(index * datagram_bytes_, datagram_bytes_);
+  messages_[index].msg_hdr = headers_[index].prepare(buffer);
+}
+
+std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
+  const std::size_t count = std::max(0, recvmmsg(socket, messages_.data(), kCount, flags, nullptr));
+  for (std::size_t i = 0; i < count; ++i) {
+    received_[i] = headers_[i].read(messages_[i].msg_hdr, messages_[i].msg_len);
+    prepare(i);
+  }
+  return {received_.data(), count};
+}
+
+UdpSocket::UdpSocket(const Address& address)
+    : socket_(
+          checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot open a socket")) {
+  const int number = socket_.get();
+  set_option(number, SOL_SOCKET, SO_RCVBUF, kLargestBuffer);
+  set_option(number, SOL_SOCKET, SO_SNDBUF, kLargestBuffer);
+  const int stamps = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
+  checked(set_option(number, SOL_SOCKET, SO_TIMESTAMPING, stamps), "the kernel gives no packet timestamps");
+  offload_ = set_option(number, SOL_UDP, UDP_SEGMENT, 0) == 0;
+
+  if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
+  const std::string what = "cannot listen on UDP port " + address.text();
+  checked(bind(number, address.generic(), sizeof(sockaddr_in)), what);
+  if (address.multicast()) {
+    checked(set_option(number, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{address.raw().sin_addr, {INADDR_ANY}}),
+            what);
+  }
+}
+
+void UdpSocket::receive_batches() { set_option(socket_.get(), SOL_UDP, UDP_GRO, 1); }
+
+bool UdpSocket::send(const Address& to, Datagrams datagrams) {
+  const auto [bytes, segment] = datagrams;
+  if (segment == 0 || bytes.size() <= segment) return send_plain(socket_.get(), to, bytes);
+  if (offload_) {
+    if (send_with(socket_.get(), to, bytes, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment)))
+      return true;
+    // These say that this route cannot segment: no checksum offload, or a smaller MTU.
+    if (errno != EIO && errno != EINVAL && errno != EMSGSIZE) return false;
+  }
+  bool all = true;
+  for (std::size_t at = 0; at < bytes.size(); at += segment) {
+    all &= send_plain(socket_.get(), to, bytes.subspan(at, std::min(segment, bytes.size() - at)));
+  }
+  return all;
+}
+
+bool UdpSocket::send_stamped(const Address& to, Bytes datagram) {
+  return send_with(socket_.get(), to, datagram, SOL_SOCKET, SO_TIMESTAMPING,
+                   std::uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
+}
+
+std::optional<Received> UdpSocket::receive(MutableBytes buffer) {
+  ReceiveHeader header;
+  msghdr message = header.prepare(buffer);
+  const ssize_t size = recvmsg(socket_.get(), &message, 0);
+  if (size < 0) return std::nullopt;
+  return header.read(message, size);
+}
+
+std::uint64_t UdpSocket::overflows() const {
+  std::uint32_t figures[SK_MEMINFO_VARS] = {};
+  socklen_t size = sizeof figures;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, figures, &size);
+  return figures[SK_MEMINFO_DROPS];
+}
+
+}  // namespace fabric::runtime

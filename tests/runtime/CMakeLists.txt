@@ -1,0 +1,1 @@
+fabric_test(runtime fabric_runtime)

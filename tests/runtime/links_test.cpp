@@ -1,0 +1,138 @@
+#include <gmock/gmock.h>
+
+#include "bench.h"
+
+namespace fabric::runtime {
+namespace {
+
+class TwoRouters : public Bench {
+ protected:
+  void inject(Station& station, const std::string& json) {
+    station.run([&] { station.loop.faults().add(parse_faults(plant, json, true_now()).front()); });
+  }
+
+  Station a{plant, "a", options};
+  Station b{plant, "b", options};
+};
+
+TEST_F(TwoRouters, ABatchArrivesAsItsDatagramsAndNeverBeforeTheLinksDelay) {
+  const std::string batch = std::string(1000, 'x') + std::string(1000, 'y') + "z";
+  const LocalTime before = a.loop.now();
+  a.run([&] { a.loop.send_trunk(0, Lane::live, {bytes_of(batch), 1000}); });
+  for (const std::string& datagram : {std::string(1000, 'x'), std::string(1000, 'y'), std::string("z")}) {
+    const Event event = b.next();
+    EXPECT_EQ(event.bytes, datagram);
+    EXPECT_GE(event.time - before, 5ms);
+  }
+}
+
+TEST_F(TwoRouters, ParallelLinksAreToldApart) {
+  for (const Lane lane : {Lane::live, Lane::urgent}) {
+    for (const PortId port : {0, 1}) {
+      a.run([&] { a.loop.send_trunk(port, lane, {bytes_of("hello")}); });
+      EXPECT_EQ(b.next().from, plant.processes[a.id].ports[port].peer_port);
+    }
+  }
+}
+
+TEST_F(TwoRouters, ClockStampsLieTheLinksDelayApart) {
+  // The first messages may come before the kernel has begun to stamp.
+  std::optional<Event> arrival;
+  Event departure;
+  LocalTime before;
+  for (std::uint32_t token = 1; !arrival && token < 20; ++token) {
+    before = a.loop.now();
+    a.run([&] { a.loop.send_clock(1, bytes_of(std::string(44, static_cast<char>(token))), token); });
+    departure = a.next();
+    EXPECT_EQ(departure.bytes, std::to_string(token));
+    arrival = b.recorder.next(1s);
+  }
+  const Event arrived = arrival.value_or(Event{});
+  EXPECT_EQ(arrived.kind, Event::clock);
+  EXPECT_GE(departure.time, before);
+  EXPECT_GE(arrived.time - departure.time, 10ms);
+  EXPECT_LE(arrived.time, b.loop.now());
+}
+
+TEST_F(TwoRouters, StrangersAreDroppedAndCounted) {
+  UdpSocket stranger({"127.0.0.1", 0});
+  for (const Traffic traffic : {Traffic::live, Traffic::urgent, Traffic::clock}) {
+    stranger.send({"127.0.0.1", layout.udp_port(b.id, 0, traffic)}, {bytes_of("let me in")});
+  }
+  EXPECT_TRUE(b.reaches("datagrams_from_strangers", 3));
+  EXPECT_FALSE(b.recorder.next(20ms));
+}
+
+TEST_F(TwoRouters, ACutLinkDeliversNothing) {
+  inject(b, R"({"kind": "link_cut", "target": "a"})");
+  a.run([&] { a.loop.send_trunk(0, Lane::urgent, {bytes_of("lost")}); });
+  EXPECT_TRUE(b.reaches("datagrams_lost_by_injection", 1));
+  EXPECT_FALSE(b.recorder.next(20ms));
+}
+
+TEST_F(TwoRouters, ASocketThatOverflowsSaysSo) {
+  const std::string batch(60'000, 'x');
+  b.run([&] {  // keeps b from reading
+    a.run([&] {
+      for (int i = 0; i < 20'000; ++i) a.loop.send_trunk(0, Lane::live, {bytes_of(batch), 1000});
+    });
+  });
+  EXPECT_GT(b.counter("socket_overflows"), 0U);
+}
+
+TEST_F(TwoRouters, EdgeSocketsCarryPlainDatagrams) {
+  const std::uint16_t port =
+      layout.udp_port(plant.replicas[0], 0, Traffic::live);  // whose owner is not running
+  EdgeSocket input = 0;
+  b.run([&] { input = b.loop.open_edge("127.0.0.1", port); });
+  a.run([&] { a.loop.send_edge(a.loop.open_edge("127.0.0.1", 0), {.port = port}, {bytes_of("onetwo"), 3}); });
+  EXPECT_EQ(b.next().bytes, "one");
+  const Event second = b.next();
+  EXPECT_EQ(second.bytes, "two");
+  EXPECT_EQ(second.from, input);
+}
+
+TEST_F(TwoRouters, APortInUseIsNamed) {
+  const std::string port = std::to_string(layout.udp_port(a.id, 0, Traffic::live));
+  EXPECT_THAT(
+      [&] { Loop(plant, a.id, options); },
+      testing::ThrowsMessage<std::system_error>(testing::HasSubstr(port + ": Address already in use")));
+}
+
+TEST_F(TwoRouters, OffloadedWorkRunsInOrderOnAnotherThread) {
+  std::vector<int> order;
+  std::promise<void> finished;
+  a.run([&] {
+    const auto machine = std::this_thread::get_id();
+    for (int i = 0; i < 3; ++i) {
+      a.loop.offload(
+          [&order, i, machine] { order.push_back(std::this_thread::get_id() == machine ? -1 : i); },
+          [&finished, i, machine](LocalTime) {
+            EXPECT_EQ(std::this_thread::get_id(), machine);
+            if (i == 2) finished.set_value();
+          });
+    }
+  });
+  finished.get_future().wait();
+  a.run([] {});
+  EXPECT_EQ(order, (std::vector{0, 1, 2}));
+}
+
+TEST_F(Bench, PlainSendsGiveTheSameDatagramsAsOffload) {
+  const Address to("127.0.0.1", options.base_port);
+  UdpSocket receiver(to);
+  UdpSocket sender({"127.0.0.1", 0});
+  sender.send_without_offload();
+  ASSERT_TRUE(sender.send(to, {bytes_of("aabbc"), 2}));
+  ReceiveBatch batch(16);
+  std::vector<std::string> got;
+  for (pollfd readable{receiver.descriptor(), POLLIN, 0};
+       got.size() < 3 && ::poll(&readable, 1, 20'000) > 0;) {
+    for (const Received& one : batch.receive(receiver.descriptor()))
+      got.emplace_back(one.bytes.begin(), one.bytes.end());
+  }
+  EXPECT_EQ(got, (std::vector<std::string>{"aa", "bb", "c"}));
+}
+
+}  // namespace
+}  // namespace fabric::runtime

@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+
+#include "runtime/chunk_pool.h"
+#include "runtime/layout.h"
+#include "runtime/ring_file.h"
+
+namespace fabric::runtime {
+namespace {
+
+TEST(ChunkPool, PacksWhatIsHeldAndRewindsWhenNothingIs) {
+  ChunkPool pool(ChunkPool::kChunkBytes);
+  std::uint8_t* const start = pool.space().data();
+  BufferHold hold = pool.keep(128);
+  EXPECT_EQ(pool.space().data(), start + 128);
+  hold.reset();
+  EXPECT_EQ(pool.space().data(), start);
+}
+
+TEST(ChunkPool, IsBoundedAndReusesTheLastFreedFirst) {
+  ChunkPool pool(3 * ChunkPool::kChunkBytes);
+  std::vector<BufferHold> chunks;
+  while (!pool.space().empty()) {
+    const BufferHold& hold = pool.keep(60'000);
+    if (chunks.empty() || chunks.back() != hold) chunks.push_back(hold);
+  }
+  ASSERT_EQ(chunks.size(), 3U);
+  const void* const middle = chunks[1].get();
+  chunks[0].reset();
+  chunks[1].reset();
+  EXPECT_EQ(pool.space().data(), middle);
+}
+
+TEST(RingFile, IsKeptAtTheSameSizeAndReplacedAtAnother) {
+  const auto dir = std::filesystem::path(testing::TempDir()) / ("fabric-ring-" + std::to_string(getpid()));
+  open_ring(dir, "node", 4096)->bytes()[7] = 42;
+  const auto again = open_ring(dir, "node", 4096);
+  EXPECT_EQ(again->bytes()[7], 42);
+
+  EXPECT_EQ(open_ring(dir, "node", 8192)->bytes()[7], 0);
+  EXPECT_EQ(again->bytes()[7], 42) << "a reader of the old ring is not disturbed";
+
+  const auto memory = std::filesystem::read_symlink(ring_path(dir, "node"));
+  EXPECT_EQ(std::filesystem::file_size(memory), 8192U);
+  remove_ring(dir, "node");
+  EXPECT_FALSE(std::filesystem::exists(memory));
+  std::filesystem::remove_all(dir);
+}
+
+}  // namespace
+}  // namespace fabric::runtime
