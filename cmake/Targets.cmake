@@ -8,6 +8,9 @@ function(fabric_add_folders)
   endforeach()
 endfunction()
 
+# All that must exist before the sources can be linted.
+add_custom_target(generated_sources)
+
 # fabric_library(NAME DEPENDENCY...): the target fabric_NAME, from this folder's .cpp and .proto files.
 # Headers, generated ones too, are included as "folder/file.h".
 function(fabric_library name)
@@ -23,6 +26,9 @@ function(fabric_library name)
       OUTPUT ${generated}/${stem}.pb.cc ${generated}/${stem}.pb.h
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${proto}
       DEPENDS ${proto})
+    string(MAKE_C_IDENTIFIER generate_${stem} generator)
+    add_custom_target(${generator} DEPENDS ${generated}/${stem}.pb.h)
+    add_dependencies(generated_sources ${generator})
     list(APPEND sources ${generated}/${stem}.pb.cc)
     list(APPEND ARGN protobuf::libprotobuf-lite)
   endforeach()

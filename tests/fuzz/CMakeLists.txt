@@ -1,0 +1,15 @@
+# Each NAME_fuzz.cpp is a libFuzzer program in the fuzz preset. Elsewhere it is only compiled, so that it keeps up.
+# It is linked with the library of each folder that it includes a header from.
+file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
+foreach(source ${sources})
+  cmake_path(GET source STEM name)
+  file(STRINGS ${source} libraries REGEX "^#include \"[a-z_/]+/")
+  list(TRANSFORM libraries REPLACE "^#include \"([a-z_]+/)*([a-z_]+)/.*" "fabric_\\2")
+  if(FABRIC_SANITIZE MATCHES fuzzer)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_link_libraries(${name} PRIVATE ${libraries})
+endforeach()
