@@ -13,6 +13,9 @@ enum class Essence : std::uint8_t { video, audio, data };
 // One frame's ancillary packets travel as one RFC 8331 payload of at most this size.
 inline constexpr std::size_t kMaxDataBytes = 1400;
 
+inline constexpr std::uint32_t kMaxPictureSide = 8192;
+inline constexpr std::uint32_t kMaxChannels = 64;
+
 struct Format {
   Essence essence = Essence::video;
   Rate rate;  // for audio, the rate of the source or destination that it belongs to

@@ -63,7 +63,7 @@ class EndpointReader {
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
-        read_levels(entry, {"node", "lag", "via", "input", "payload_type"}, "input", folder_, plant_);
+        read_levels(entry, {"node", "lag", "via", "input", "sdp", "payload_type"}, "input", folder_, plant_);
     const double split = entry.number("split_audio", 0, 1, 0);
     if (split > 0 && nodes.size() < 2) entry.fail("split_audio", "it needs two or more nodes in `node`");
     const std::string label = entry.text("label", "");

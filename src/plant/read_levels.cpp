@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
+#include "plant/load.h"
+#include "plant/sdp.h"
 #include "plant/sections.h"
 #include "plant/timing.h"
 #include "plant/units.h"
@@ -9,7 +11,8 @@
 namespace fabric::plant_file {
 namespace {
 
-Keys format_keys(Essence essence) {
+Keys format_keys(Essence essence, bool from_sdp) {
+  if (from_sdp) return {essence == Essence::video ? "packets_per_frame" : "packet_time"};
   if (essence == Essence::video)
     return {"format", "width", "height", "depth", "interlaced", "packets_per_frame"};
   if (essence == Essence::audio) return {"format", "channels", "encoding", "packet_time"};
@@ -17,8 +20,8 @@ Keys format_keys(Essence essence) {
 }
 
 void read_picture(const Fields& level, Format& format) {
-  format.width = level.integer("width", 2, 8192);
-  format.height = level.integer("height", 1, 8192);
+  format.width = level.integer("width", 2, kMaxPictureSide);
+  format.height = level.integer("height", 1, kMaxPictureSide);
   format.depth = level.choice("depth", {"8", "10"}) == 0 ? 8 : 10;
   format.interlaced = level.flag("interlaced", false);
   if (format.width % 2 != 0) level.fail("width", "4:2:2 needs an even width");
@@ -34,20 +37,56 @@ void read_packet_sizes(const Fields& level, std::size_t room, Format& format) {
       level.fail("packets_per_frame", "two fields need an even number of packets");
     }
   } else if (format.essence == Essence::audio) {
-    const Nanos time = level.duration("packet_time", 20us, 10ms, 1ms);
+    const Nanos time = level.duration(
+        "packet_time", 20us, 10ms, std::min<Nanos>(1ms, Nanos{1s} * format.samples_per_packet / kSampleRate));
     format.samples_per_packet = (time.count() * kSampleRate + kNanosPerSecond / 2) / kNanosPerSecond;
   }
 }
 
 EdgeAddress parse_edge_address(const std::string& text) {
   const std::vector<std::string_view> parts = split(text, ':');
-  const double port = parse_number(parts.back());
-  if (parts.size() > 2 || port < 1 || port > 65'534 || port != static_cast<std::uint16_t>(port)) {
-    throw std::invalid_argument(fmt::format("\"{}\" is not a port from 1 to 65534, or ADDRESS:PORT", text));
-  }
-  EdgeAddress edge{.port = static_cast<std::uint16_t>(port)};
+  EdgeAddress edge{.port = static_cast<std::uint16_t>(parse_whole(parts.back(), 65'534))};
+  if (parts.size() > 2 || edge.port == 0)
+    throw std::invalid_argument(fmt::format("\"{}\" is not PORT or ADDRESS:PORT", text));
   if (parts.size() == 2) edge.address = checked_address(std::string(parts[0]));
   return edge;
+}
+
+void read_format(LevelSpec& level) {
+  if (level.format.essence == Essence::video) read_picture(level.fields, level.format);
+  if (level.format.essence == Essence::audio) {
+    level.format.channels = level.fields.integer("channels", 1, kMaxChannels, 2);
+    level.format.sample_bytes = 2 + level.fields.choice("encoding", {"L16", "L24"});
+  }
+}
+
+// Takes the first section of the level's essence, since a sender may describe all its streams in one file.
+void read_sdp_file(const std::filesystem::path& file, LevelSpec& level) {
+  try {
+    const std::vector<SdpMedia> sections = parse_sdp(read_text_file(file));
+    const auto media = std::ranges::find(sections, level.format.essence, essence_of);
+    if (media == sections.end()) throw SdpError(fmt::format("it describes no {}", level.name));
+    const Format format = format_of(*media, level.format.rate);
+    if (format.rate != level.format.rate) {
+      throw SdpError(fmt::format("it has {} frames/s, but the source's rate is {}", describe(format.rate),
+                                 describe(level.format.rate)));
+    }
+    level.format = format;
+    level.edge = media->address;
+    if (!level.fields.has("input"))
+      parse_edge_address(fmt::format("{}:{}", media->address.address, media->address.port));
+  } catch (const std::invalid_argument& error) {
+    level.fields.fail("sdp", fmt::format("{}: {}", file.string(), error.what()));
+  } catch (const PlantError& error) {
+    level.fields.fail("sdp", error.what());
+  }
+}
+
+void read_edge(std::string_view key, LevelSpec& level) {
+  const std::uint32_t usual_type =
+      level.edge ? level.edge->payload_type : 96 + static_cast<int>(level.format.essence);
+  if (level.fields.has(key)) level.edge = level.fields.parsed(key, parse_edge_address);
+  if (level.edge) level.edge->payload_type = level.fields.integer("payload_type", 96, 127, usual_type);
 }
 
 // The largest RTP packet that every media link carries.
@@ -77,7 +116,7 @@ const Keys& level_names() {
 }
 
 std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::string_view edge_key,
-                                   const std::filesystem::path& /*folder*/, const Plant& plant) {
+                                   const std::filesystem::path& folder, const Plant& plant) {
   const Rate rate = entry.has("rate") ? entry.parsed("rate", parse_rate) : plant.house_rate;
   const std::size_t room = plant_packet_room(plant);
   std::vector<LevelSpec> levels;
@@ -88,18 +127,15 @@ std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::
                                              : Essence::audio;
     LevelSpec level{entry.level(name), std::string(name), {.essence = essence, .rate = rate}};
     const Fields& fields = level.fields;
-    Keys keys = format_keys(essence);
+    Keys keys = format_keys(essence, fields.has("sdp"));
     keys.insert(keys.end(), extra.begin(), extra.end());
     fields.allow_only(keys);
-    if (essence == Essence::video) read_picture(fields, level.format);
-    if (essence == Essence::audio) {
-      level.format.channels = fields.integer("channels", 1, 64, 2);
-      level.format.sample_bytes = 2 + fields.choice("encoding", {"L16", "L24"});
+    if (fields.has("sdp")) {
+      read_sdp_file(folder / fields.text("sdp"), level);
+    } else {
+      read_format(level);
     }
-    if (fields.has(edge_key)) {
-      level.edge = fields.parsed(edge_key, parse_edge_address);
-      level.edge->payload_type = fields.integer("payload_type", 96, 127, 96 + static_cast<int>(essence));
-    }
+    read_edge(edge_key, level);
     read_packet_sizes(fields, room, level.format);
     check_packet_size(level, room);
     levels.push_back(std::move(level));

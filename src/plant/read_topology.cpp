@@ -153,8 +153,14 @@ PlaneSet read_planes(const Fields& entry) {
 
 std::string checked_address(const std::string& address) {
   in_addr parsed{};
-  if (inet_pton(AF_INET, address.c_str(), &parsed) == 1) return address;
-  throw std::invalid_argument(fmt::format("\"{}\" is not an IPv4 address", address));
+  if (inet_pton(AF_INET, address.c_str(), &parsed) != 1) {
+    throw std::invalid_argument(fmt::format("\"{}\" is not an IPv4 address", address));
+  }
+  if (IN_MULTICAST(ntohl(parsed.s_addr))) {
+    throw std::invalid_argument(
+        fmt::format("{} is a multicast address, and only unicast is supported", address));
+  }
+  return address;
 }
 
 void read_processes(const Fields& root, std::uint64_t seed, Plant& plant) {

@@ -86,6 +86,12 @@ double parse_number(std::string_view text) {
   throw std::invalid_argument(fmt::format("\"{}\" is not a number", text));
 }
 
+std::uint32_t parse_whole(std::string_view text, std::uint32_t most) {
+  const std::optional<std::int64_t> value = whole(text);
+  if (value && *value <= most) return *value;
+  throw std::invalid_argument(fmt::format("\"{}\" is not a whole number up to {}", text, most));
+}
+
 Nanos parse_duration(std::string_view text) {
   if (text == "0") return 0ns;
   const std::vector<std::string_view> terms = split(text, '+');

@@ -10,6 +10,7 @@
 namespace fabric {
 
 double parse_number(std::string_view text);
+std::uint32_t parse_whole(std::string_view text, std::uint32_t most = ~0U);
 Nanos parse_duration(std::string_view text);         // "1.5ms", or a sum: "9ms + 3ms"
 std::int64_t parse_bit_rate(std::string_view text);  // "10Gbit/s"
 Rate parse_rate(std::string_view text);              // "50", "59.94", "60000/1001"

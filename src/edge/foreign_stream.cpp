@@ -1,0 +1,156 @@
+#include "edge/foreign_stream.h"
+
+#include <algorithm>
+
+namespace fabric::edge {
+namespace {
+
+constexpr Nanos kFarJump = 1s;  // a timestamp this far from where its arrival puts it is another timeline
+constexpr Nanos kSilence = 1s;
+constexpr Nanos kReportLife = 30s;
+
+bool is_second_field(const Format& format, Bytes payload) {
+  if (format.essence == Essence::data) return payload.size() > 5 && payload[5] >> 6 == 3;
+  return format.interlaced && payload.size() > 4 && payload[4] >> 7 == 1;
+}
+
+}  // namespace
+
+ForeignStream::ForeignStream(const Flow& flow, Counts& counts)
+    : flow_(flow),
+      counts_(counts),
+      payload_type_(flow.input.value_or(EdgeAddress{}).payload_type),
+      headroom_(flow.lag + 2 * frame_period(flow.format.rate) + 200ms),
+      buffer_(make_buffer(flow.format, flow.lag + headroom_ + 2 * frame_period(flow.format.rate))) {}
+
+bool ForeignStream::active(PlantTime now) const {
+  return ssrc_ && now - last_arrival_ < kSilence + frame_period(flow_.format.rate);
+}
+
+std::int64_t ForeignStream::ticks_of(std::uint32_t timestamp) const {
+  return unwrap(timestamp - first_timestamp_, RtpTicks{last_ticks_}).value;
+}
+
+Nanos ForeignStream::time_of(std::int64_t ticks) const {
+  const bool audio = flow_.format.essence == Essence::audio;
+  return Nanos{scale_floor(ticks, kNanosPerSecond, audio ? kSampleRate : kVideoClockRate)};
+}
+
+bool ForeignStream::belongs(PlantTime arrived, const wire::RtpHeader& header) const {
+  return header.ssrc == ssrc_ &&
+         abs(arrived - time_of(ticks_of(header.timestamp)) - arrival_origin_) < kFarJump;
+}
+
+// Two packets in a row must agree, and the old stream must have stopped, so a second sender takes nothing
+// over.
+bool ForeignStream::confirms_restart(PlantTime arrived, const wire::RtpHeader& header) const {
+  const std::optional<wire::RtpPacket> before = wire::parse_rtp(stray_);
+  if (!before || before->header.ssrc != header.ssrc) return false;
+  if (wrapped_lead(header.sequence, before->header.sequence) != 1) return false;
+  return header.ssrc == ssrc_ || arrived - last_arrival_ > flow_.lag + frame_period(flow_.format.rate);
+}
+
+bool ForeignStream::on_rtp(PlantTime arrived, Bytes bytes) {
+  ++counts_.received;
+  const std::optional<wire::RtpPacket> packet = wire::parse_rtp(bytes);
+  if (!packet || packet->header.payload_type != payload_type_) {
+    ++(packet ? counts_.wrong_type : counts_.malformed);
+    return false;
+  }
+  if (belongs(arrived, packet->header)) {
+    stray_.clear();
+    take(arrived, *packet);
+    return false;
+  }
+  if (!active(arrived)) return start(arrived, *packet);
+  if (confirms_restart(arrived, packet->header)) {
+    const std::optional<wire::RtpPacket> before = wire::parse_rtp(stray_);
+    if (before && start(arrived, *before)) {
+      if (belongs(arrived, packet->header)) take(arrived, *packet);
+      return true;
+    }
+  } else {
+    ++counts_.stray;
+  }
+  stray_.assign(bytes.begin(), bytes.end());
+  return false;
+}
+
+bool ForeignStream::start(PlantTime arrived, const wire::RtpPacket& packet) {
+  if (is_second_field(flow_.format, packet.payload)) {
+    ++counts_.stray;
+    return false;
+  }
+  if (ssrc_ == packet.header.ssrc && report_arrived_ <= last_arrival_)
+    report_.reset();  // of the old timeline
+  buffer_->clear();
+  ssrc_.reset();
+  first_timestamp_ = packet.header.timestamp;
+  last_ticks_ = 0;
+  arrival_origin_ = arrived;
+  window_origin_.reset();
+  move_to(arrived);
+  if (!take(arrived, packet)) return false;
+  ssrc_ = packet.header.ssrc;
+  ++counts_.starts;
+  return true;
+}
+
+bool ForeignStream::take(PlantTime arrived, const wire::RtpPacket& packet) {
+  const std::int64_t ticks = ticks_of(packet.header.timestamp);
+  const PlantTime punctual_origin = arrived - time_of(ticks);
+  if (punctual_origin - origin_ < -headroom_) {
+    ++counts_.early;
+  } else if (const Buffer::Stored stored = buffer_->store(ticks, packet); stored != Buffer::Stored::yes) {
+    ++(stored == Buffer::Stored::repeated ? counts_.repeated : counts_.malformed);
+    return false;
+  } else if (punctual_origin - origin_ > flow_.lag && ticks != 0) {
+    ++counts_.late;
+  }
+  last_ticks_ = ticks;
+  last_arrival_ = arrived;
+  // A frame is of use only once its last packet is in.
+  if (flow_.format.essence == Essence::audio || packet.header.marker) {
+    window_origin_ = std::min(window_origin_.value_or(punctual_origin), punctual_origin);
+  }
+  return true;
+}
+
+void ForeignStream::on_rtcp(PlantTime arrived, Bytes bytes) {
+  if (!is_rtcp(bytes)) ++counts_.malformed;
+  const std::optional<SenderReport> report = parse_sender_report(bytes);
+  if (!report) return;
+  ++counts_.reports;
+  const bool flowing = arrived - last_arrival_ <= flow_.lag + frame_period(flow_.format.rate);
+  if (flowing && report->ssrc != ssrc_) return;
+  report_ = report;
+  report_arrived_ = arrived;
+}
+
+std::optional<ForeignStream::WallClock> ForeignStream::wall_clock() const {
+  if (!report_ || report_->ssrc != ssrc_ || last_arrival_ - report_arrived_ > kReportLife)
+    return std::nullopt;
+  return WallClock{.origin = report_->wall - time_of(ticks_of(report_->timestamp)),
+                   .lead = report_->wall - report_arrived_.time_since_epoch()};
+}
+
+void ForeignStream::move_to(PlantTime origin) {
+  const Rate rate = flow_.format.rate;
+  const bool audio = flow_.format.essence == Essence::audio;
+  origin_ = audio ? origin : frame_start(frame_at(origin + frame_period(rate) / 2, rate), rate);
+}
+
+void ForeignStream::close_window() {
+  arrival_origin_ = window_origin_.value_or(arrival_origin_);
+  window_origin_.reset();
+}
+
+bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) {
+  return buffer_->fetch(first - sample_at(origin_), out) > 0;
+}
+
+std::size_t ForeignStream::data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) {
+  return buffer_->fetch(frame - frame_at(origin_, flow_.format.rate), out);
+}
+
+}  // namespace fabric::edge

@@ -1,0 +1,75 @@
+// One plain RTP stream coming in, and its place on the node's timeline.
+#pragma once
+
+#include "edge/buffers.h"
+#include "edge/counts.h"
+#include "edge/rtcp.h"
+#include "media/input.h"
+#include "plant/plant.h"
+
+namespace fabric::edge {
+
+// Content is filed by the sender's timestamps and mapped when it is pulled, so moving the stream repeats or
+// skips content and leaves no hole. ForeignSource decides the moves.
+class ForeignStream final : public Input {
+ public:
+  ForeignStream(const Flow& flow, Counts& counts);
+
+  // Returns whether the stream has started, or started again, with this packet.
+  bool on_rtp(PlantTime arrived, Bytes bytes);
+  void on_rtcp(PlantTime arrived, Bytes bytes);
+
+  bool picture(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override {
+    return data(frame, {}, out) > 0;
+  }
+  bool samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) override;
+  std::size_t data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override;
+  bool assumed() const override { return true; }
+
+  const Flow& flow() const { return flow_; }
+  bool active(PlantTime now) const;
+
+  // The instant given to the stream's first timestamp. Video and data keep to the frame grid.
+  PlantTime origin() const { return origin_; }
+  void move_to(PlantTime origin);
+
+  // How long after its place on the timeline content came, at best, in the last window.
+  Nanos lateness() const { return arrival_origin_ - origin_; }
+  void close_window();
+
+  // By the latest sender report: the first timestamp on the sender's wall clock, and that clock's lead.
+  struct WallClock {
+    Nanos origin{0};
+    Nanos lead{0};
+  };
+  std::optional<WallClock> wall_clock() const;
+
+ private:
+  bool belongs(PlantTime arrived, const wire::RtpHeader& header) const;
+  bool confirms_restart(PlantTime arrived, const wire::RtpHeader& header) const;
+  bool start(PlantTime arrived, const wire::RtpPacket& packet);
+  bool take(PlantTime arrived, const wire::RtpPacket& packet);
+  std::int64_t ticks_of(std::uint32_t timestamp) const;
+  Nanos time_of(std::int64_t ticks) const;
+
+  const Flow& flow_;
+  Counts& counts_;
+  std::uint8_t payload_type_;
+  Nanos headroom_;  // how early content may come
+  std::unique_ptr<Buffer> buffer_;
+
+  std::optional<std::uint32_t> ssrc_;
+  std::uint32_t first_timestamp_ = 0;
+  std::int64_t last_ticks_ = 0;
+  PlantTime last_arrival_;
+  std::vector<std::uint8_t> stray_;  // the last packet that did not belong
+
+  PlantTime origin_;
+  PlantTime arrival_origin_;                // the origin that would make the lateness zero
+  std::optional<PlantTime> window_origin_;  // the same, for the window still open
+
+  std::optional<SenderReport> report_;  // may come before the stream's first packet
+  PlantTime report_arrived_;
+};
+
+}  // namespace fabric::edge

@@ -1,0 +1,51 @@
+// Session descriptions (RFC 8866) of RFC 4175 video, L16 and L24 audio, and RFC 8331 data.
+#pragma once
+
+#include <map>
+#include <span>
+#include <stdexcept>
+
+#include "plant/plant.h"
+
+namespace fabric {
+
+struct SdpError : std::invalid_argument {
+  using std::invalid_argument::invalid_argument;
+};
+
+// One media section as written, with what it inherits from the session. Names are in lower case.
+struct SdpMedia {
+  std::string type;  // "video", "audio"
+  EdgeAddress address;
+  std::string encoding;  // "raw", "L24", as spelt
+  std::uint32_t clock_rate = 0;
+  std::uint32_t channels = 1;
+  std::map<std::string, std::string> parameters;  // of fmtp; a bare flag has an empty value
+  std::map<std::string, std::string> attributes;  // the first of each name, such as "mid" or "ts-refclk"
+};
+
+// Takes any encoding, and throws SdpError with the line only for broken syntax.
+std::vector<SdpMedia> parse_sdp(std::string_view text);
+
+Essence essence_of(const SdpMedia& media);
+
+// Throws SdpError naming what is not supported. `rate` is used where the section states none.
+Format format_of(const SdpMedia& media, Rate rate);
+
+struct SdpStream {
+  Format format;
+  EdgeAddress address;
+  std::string mid;
+  Nanos delay{0};  // from a timestamp's instant to its first packet
+};
+
+struct SdpSession {
+  std::string name;
+  std::uint64_t id = 0;
+  std::string origin;           // the sender's address
+  std::string reference_clock;  // as ts-refclk has it
+};
+
+std::string write_sdp(const SdpSession& session, std::span<const SdpStream> streams);
+
+}  // namespace fabric

@@ -1,0 +1,130 @@
+// What a media section means under ST 2110-20, -30 and -40, in both directions.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
+
+#include "plant/sdp.h"
+#include "plant/units.h"
+
+namespace fabric {
+namespace {
+
+bool is(const SdpMedia& media, std::string_view encoding) {
+  return boost::iequals(media.encoding, encoding, std::locale::classic());
+}
+
+void require(bool supported, std::string_view what, std::string_view instead) {
+  if (!supported) throw SdpError(fmt::format("{} is not supported (only {})", what, instead));
+}
+
+const std::string& parameter(const SdpMedia& media, const std::string& name) {
+  const auto found = media.parameters.find(name);
+  if (found == media.parameters.end()) throw SdpError(fmt::format("the video's fmtp has no {}", name));
+  return found->second;
+}
+
+void read_picture(const SdpMedia& media, Format& format) {
+  const std::string& sampling = parameter(media, "sampling");
+  require(sampling == "YCbCr-4:2:2", "sampling " + sampling, "YCbCr-4:2:2");
+  const std::string& depth = parameter(media, "depth");
+  require(depth == "8" || depth == "10", "depth " + depth, "8 and 10");
+  format.depth = parse_whole(depth);
+  format.width = parse_whole(parameter(media, "width"));
+  format.height = parse_whole(parameter(media, "height"));
+  format.interlaced = media.parameters.contains("interlace");
+  const bool even = format.width % 2 == 0 && (!format.interlaced || format.height % 2 == 0);
+  require(even && std::min(format.width, format.height) > 0 &&
+              std::max(format.width, format.height) <= kMaxPictureSide,
+          fmt::format("the size {}x{}", format.width, format.height),
+          fmt::format("even widths, equal fields and sides up to {}", kMaxPictureSide));
+}
+
+void read_sound(const SdpMedia& media, Format& format) {
+  require(media.channels > 0 && media.channels <= kMaxChannels,
+          fmt::format("{}-channel audio", media.channels), fmt::format("1 to {} channels", kMaxChannels));
+  format.channels = media.channels;
+  format.sample_bytes = is(media, "L24") ? 3 : 2;
+  if (const auto time = media.attributes.find("ptime"); time != media.attributes.end()) {
+    format.samples_per_packet =
+        std::lround(std::clamp(parse_number(time->second) * kSampleRate / 1000, 1.0, 48'000.0));
+  }
+}
+
+Format read_format(const SdpMedia& media, Rate rate) {
+  Format format{.essence = essence_of(media), .rate = rate};
+  const bool audio = format.essence == Essence::audio;
+  const std::string name = media.encoding.empty()
+                               ? fmt::format("payload type {} with no rtpmap", media.address.payload_type)
+                               : "the encoding " + media.encoding;
+  require(audio ? is(media, "L16") || is(media, "L24") : is(media, "raw") || is(media, "smpte291"), name,
+          "raw, L16, L24 and smpte291");
+  const std::int64_t clock_rate = audio ? kSampleRate : kVideoClockRate;
+  require(media.clock_rate == clock_rate, fmt::format("{} at {} Hz", media.encoding, media.clock_rate),
+          fmt::format("{} Hz", clock_rate));
+  if (media.parameters.contains("exactframerate"))
+    format.rate = parse_rate(parameter(media, "exactframerate"));
+  if (format.essence == Essence::video) read_picture(media, format);
+  if (audio) read_sound(media, format);
+  return format;
+}
+
+std::string encoding_lines(const SdpStream& stream) {
+  const Format& format = stream.format;
+  const int type = stream.address.payload_type;
+  const std::string timing = fmt::format("TSMODE=SAMP; TSDELAY={}", stream.delay / 1us);
+  if (format.essence == Essence::audio) {
+    const std::string order = format.channels > 2    ? fmt::format("U{:02}", format.channels)
+                              : format.channels == 2 ? "ST"
+                                                     : "M";
+    return fmt::format(
+        "a=rtpmap:{0} L{1}/48000/{2}\r\na=fmtp:{0} channel-order=SMPTE2110.({3}); {4}\r\na=ptime:{5:.3g}\r\n",
+        type, 8 * format.sample_bytes, format.channels, order, timing,
+        format.samples_per_packet * 1000.0 / kSampleRate);
+  }
+  const std::string rate = format.rate.den == 1 ? fmt::to_string(format.rate.num)
+                                                : fmt::format("{}/{}", format.rate.num, format.rate.den);
+  if (format.essence == Essence::data) {
+    return fmt::format(
+        "a=rtpmap:{0} smpte291/90000\r\na=fmtp:{0} exactframerate={1}; SSN=ST2110-40:2018; {2}\r\n", type,
+        rate, timing);
+  }
+  return fmt::format(
+      "a=rtpmap:{0} raw/90000\r\na=fmtp:{0} sampling=YCbCr-4:2:2; width={1}; height={2}; exactframerate={3}; "
+      "depth={4}; {5}colorimetry=BT709; PM=2110GPM; SSN=ST2110-20:2017; TP=2110TPW; {6}\r\n",
+      type, format.width, format.height, rate, format.depth, format.interlaced ? "interlace; " : "", timing);
+}
+
+}  // namespace
+
+Essence essence_of(const SdpMedia& media) {
+  if (media.type == "audio") return Essence::audio;
+  return is(media, "smpte291") ? Essence::data : Essence::video;
+}
+
+Format format_of(const SdpMedia& media, Rate rate) {
+  try {
+    return read_format(media, rate);
+  } catch (const std::invalid_argument& error) {
+    throw SdpError(error.what());
+  }
+}
+
+std::string write_sdp(const SdpSession& session, std::span<const SdpStream> streams) {
+  std::string name = session.name;
+  std::ranges::replace_if(
+      name, [](unsigned char c) { return c < ' '; }, ' ');
+  std::string text =
+      fmt::format("v=0\r\no=- {} 1 IN IP4 {}\r\ns={}\r\nt=0 0\r\n", session.id, session.origin, name);
+  for (const SdpStream& stream : streams) {
+    text += fmt::format(
+        "m={} {} RTP/AVP {}\r\nc=IN IP4 {}\r\n{}a=ts-refclk:{}\r\na=mediaclk:direct=0\r\na=mid:{}\r\n",
+        stream.format.essence == Essence::audio ? "audio" : "video", stream.address.port,
+        stream.address.payload_type, stream.address.address, encoding_lines(stream), session.reference_clock,
+        stream.mid);
+  }
+  return text;
+}
+
+}  // namespace fabric
