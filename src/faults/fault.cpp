@@ -7,7 +7,7 @@
 #include <limits>
 #include <span>
 
-#include "faults/fields.h"
+#include "faults/json_fields.h"
 
 namespace fabric {
 namespace {
@@ -25,12 +25,6 @@ bool has_amount(FaultKind kind) {
          kind == FaultKind::clock_step || kind == FaultKind::disk_slow;
 }
 
-template <class Value>
-Value required(std::optional<Value> value, std::string_view key) {
-  if (!value) throw std::invalid_argument(fmt::format("\"{}\" is missing", key));
-  return *value;
-}
-
 FaultKind kind_named(const std::string& name) {
   const auto* found = std::ranges::find(kKindNames, name);
   if (found == std::end(kKindNames)) {
@@ -41,7 +35,7 @@ FaultKind kind_named(const std::string& name) {
 }
 
 // Each name is a source, or SOURCE/LEVEL.
-std::vector<FlowId> read_flows(const Plant& plant, Fields& fields) {
+std::vector<FlowId> read_flows(const Plant& plant, JsonFields& fields) {
   std::vector<FlowId> flows;
   for (const auto& name : fields.names("target")) {
     const std::size_t before = flows.size();
@@ -54,7 +48,7 @@ std::vector<FlowId> read_flows(const Plant& plant, Fields& fields) {
   return flows;
 }
 
-Impairment read_impairment(Fields& fields) {
+Impairment read_impairment(JsonFields& fields) {
   return {.delay = fields.time("delay").value_or(0ns),
           .jitter = fields.time("jitter").value_or(0ns),
           .loss = fields.number("loss", 0, 1).value_or(0),
@@ -62,7 +56,7 @@ Impairment read_impairment(Fields& fields) {
           .clump = fields.time("clump").value_or(0ns)};
 }
 
-void read_subjects(const Plant& plant, Fields& fields, Fault& fault) {
+void read_subjects(const Plant& plant, JsonFields& fields, Fault& fault) {
   if (fault.kind == FaultKind::essence_loss) {
     fault.flows = read_flows(plant, fields);
     for (const FlowId flow : fault.flows) fault.targets.push_back(plant.flows[flow].node);
@@ -110,7 +104,7 @@ bool Fault::covers(ProcessId from, ProcessId to) const {
 std::string_view name_of(FaultKind kind) { return kKindNames[static_cast<std::size_t>(kind)]; }
 
 Fault fault_from_json(const Plant& plant, const boost::json::value& json, TrueTime now) {
-  Fields fields(json);
+  JsonFields fields(json);
   Fault fault;
   fault.kind = kind_named(required(fields.text("kind"), "kind"));
   fault.id = fields.integer("id", 0, kLargest).value_or(0);

@@ -167,13 +167,14 @@ std::optional<ControlPassage> FaultInjector::pass_control(ProcessId from, TrueTi
   return ControlPassage{at, replay ? std::optional{at + *replay} : std::nullopt};
 }
 
-void FaultInjector::act(const Fault& fault, bool on, TrueTime when, Oscillator& oscillator,
+void FaultInjector::act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator,
                         Machine& machine) const {
+  const TrueTime when = on ? fault.start : fault.end;
   if (fault.kind == FaultKind::clock_step) oscillator.step(when, on ? fault.amount : -fault.amount);
   if (fault.kind == FaultKind::clock_rate) oscillator.change_rate(when, on ? fault.ppm : -fault.ppm);
   if (fault.kind == FaultKind::clock_rank) {
     const std::uint8_t priority = on ? fault.priority : plant_.processes[self_].clock.priority;
-    machine.on_clock_rank_fault(oscillator.read(when), priority, on && fault.insist);
+    machine.on_clock_rank_fault(oscillator.read(now), priority, on && fault.insist);
   }
   for (const FlowId flow : fault.flows) {
     const bool lost = std::ranges::any_of(faults_, [&](const Held& held) {
@@ -193,7 +194,7 @@ void FaultInjector::act_out(TrueTime now, Oscillator& oscillator, Machine& machi
     next_change_ = first == faults_.end() ? TrueTime::max() : next_edge(*first);
     if (next_change_ > now) return;
     first->acted = !first->acted;
-    act(first->fault, first->acted, next_change_, oscillator, machine);
+    act(first->fault, first->acted, now, oscillator, machine);
     if (!first->acted) faults_.erase(first);
   }
 }

@@ -67,7 +67,7 @@ class FaultInjector {
   void refresh(TrueTime now);
   void find_control_paths(TrueTime now);
   TrueTime cross(const Impairment& impairment, TrueTime sent);
-  void act(const Fault& fault, bool on, TrueTime when, Oscillator& oscillator, Machine& machine) const;
+  void act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator, Machine& machine) const;
 
   const Plant& plant_;
   ProcessId self_;

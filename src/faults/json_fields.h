@@ -3,6 +3,7 @@
 
 #include <boost/json/object.hpp>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -11,9 +12,9 @@
 namespace fabric {
 
 // Every call throws std::invalid_argument, naming the field, where one is not as it should be.
-class Fields {
+class JsonFields {
  public:
-  explicit Fields(const boost::json::value& json);  // it must outlive this
+  explicit JsonFields(const boost::json::value& json);  // it must outlive this
 
   const boost::json::value* find(std::string_view key);
   std::optional<std::string> text(std::string_view key);
@@ -35,6 +36,12 @@ class Fields {
   const boost::json::object* object_;
   std::vector<std::string> read_;
 };
+
+template <class Value>
+Value required(std::optional<Value> value, const std::string& key) {
+  if (!value) throw std::invalid_argument("\"" + key + "\" is missing");
+  return *std::move(value);
+}
 
 boost::json::value parse_json(std::string_view text);
 

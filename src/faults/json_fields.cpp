@@ -1,4 +1,4 @@
-#include "faults/fields.h"
+#include "faults/json_fields.h"
 
 #include <fmt/format.h>
 
@@ -6,6 +6,8 @@
 #include <boost/json/parse.hpp>
 #include <cmath>
 #include <span>
+
+#include "plant/names.h"
 
 namespace fabric {
 namespace {
@@ -24,24 +26,24 @@ bool matches(const Process& process, const std::string& name) {
 
 }  // namespace
 
-Fields::Fields(const boost::json::value& json) : object_(json.if_object()) {
+JsonFields::JsonFields(const boost::json::value& json) : object_(json.if_object()) {
   if (object_ == nullptr) throw std::invalid_argument("expected an object");
 }
 
-const boost::json::value* Fields::find(std::string_view key) {
+const boost::json::value* JsonFields::find(std::string_view key) {
   const auto* value = object_->if_contains(key);
   if (value != nullptr) read_.emplace_back(key);
   return value;
 }
 
-std::optional<std::string> Fields::text(std::string_view key) {
+std::optional<std::string> JsonFields::text(std::string_view key) {
   const auto* value = find(key);
   if (value == nullptr) return {};
   if (!value->is_string()) refuse(key, "a string");
   return std::string{value->get_string()};
 }
 
-std::optional<double> Fields::number(std::string_view key, double low, double high) {
+std::optional<double> JsonFields::number(std::string_view key, double low, double high) {
   const auto* value = find(key);
   if (value == nullptr) return {};
   const double number = value->is_number() ? value->to_number<double>() : NAN;
@@ -49,7 +51,7 @@ std::optional<double> Fields::number(std::string_view key, double low, double hi
   return number;
 }
 
-std::optional<std::int64_t> Fields::integer(std::string_view key, std::int64_t low, std::int64_t high) {
+std::optional<std::int64_t> JsonFields::integer(std::string_view key, std::int64_t low, std::int64_t high) {
   const auto* value = find(key);
   if (value == nullptr) return {};
   boost::json::error_code error;
@@ -58,14 +60,14 @@ std::optional<std::int64_t> Fields::integer(std::string_view key, std::int64_t l
   return number;
 }
 
-bool Fields::flag(std::string_view key, bool otherwise) {
+bool JsonFields::flag(std::string_view key, bool otherwise) {
   const auto* value = find(key);
   if (value == nullptr) return otherwise;
   if (!value->is_bool()) refuse(key, "true or false");
   return value->get_bool();
 }
 
-std::vector<std::string> Fields::names(std::string_view key) {
+std::vector<std::string> JsonFields::names(std::string_view key) {
   const auto* value = find(key);
   if (value == nullptr) return {};
   std::vector<std::string> names;
@@ -76,7 +78,7 @@ std::vector<std::string> Fields::names(std::string_view key) {
   return names;
 }
 
-std::optional<Nanos> Fields::time(std::string_view stem, bool may_be_negative) {
+std::optional<Nanos> JsonFields::time(std::string_view stem, bool may_be_negative) {
   constexpr std::pair<std::string_view, double> kUnits[] = {{"s", 1e9}, {"ms", 1e6}, {"us", 1e3}, {"ns", 1}};
   for (const auto& [unit, nanos] : kUnits) {
     const double limit = kLongestNanos / nanos;
@@ -87,27 +89,27 @@ std::optional<Nanos> Fields::time(std::string_view stem, bool may_be_negative) {
   return {};
 }
 
-std::vector<ProcessId> Fields::processes(std::string_view key, const Plant& plant) {
+std::vector<ProcessId> JsonFields::processes(std::string_view key, const Plant& plant) {
   std::vector<ProcessId> ids;
   for (const auto& name : names(key)) {
     const std::size_t before = ids.size();
     for (ProcessId id = 0; id < plant.processes.size(); ++id) {
       if (matches(plant.processes[id], name)) ids.push_back(id);
     }
-    if (ids.size() == before) throw std::invalid_argument(fmt::format("no process matches \"{}\"", name));
+    if (ids.size() == before) throw std::invalid_argument(unknown_name("process", name, plant.process_ids));
   }
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   return ids;
 }
 
-boost::json::object Fields::unread() const {
+boost::json::object JsonFields::unread() const {
   boost::json::object rest = *object_;
   for (const auto& key : read_) rest.erase(key);
   return rest;
 }
 
-void Fields::refuse_unread() const {
+void JsonFields::refuse_unread() const {
   if (const auto rest = unread(); !rest.empty()) {
     throw std::invalid_argument(fmt::format("unexpected field \"{}\"", std::string{rest.begin()->key()}));
   }

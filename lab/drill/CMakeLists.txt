@@ -1,0 +1,3 @@
+find_package(tomlplusplus REQUIRED)
+fabric_library(drill fabric_harness fabric_workload)
+target_link_libraries(fabric_drill PRIVATE tomlplusplus::tomlplusplus)

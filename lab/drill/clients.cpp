@@ -1,0 +1,170 @@
+#include "lab/drill/clients.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+
+#include "faults/json_fields.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr Nanos kPatience = 200ms;  // with no answer, before the next replica is asked as well
+constexpr Nanos kNodePoll = 250ms;
+constexpr std::size_t kMostAttempts = 6;
+
+}  // namespace
+
+web::Request salvo_request(const std::string& method, const std::string& id) {
+  return {method, "/api/v1/salvos/" + boost::urls::encode(id, boost::urls::unreserved_chars)};
+}
+
+web::Request post_salvo(std::string body) { return {"POST", "/api/v1/salvos", std::move(body)}; }
+
+std::string outcome_of(const std::optional<web::Response>& response) {
+  if (!response) return "unknown";
+  boost::json::error_code error;
+  const auto reply = boost::json::parse(response->body, error);
+  const auto* outcome = reply.find_pointer("/outcome", error);
+  if (outcome != nullptr && outcome->is_string()) return std::string{outcome->get_string()};
+  return response->status < 500 ? "rejected" : "unknown";
+}
+
+struct Clients::Errand {
+  ProcessId home = 0;
+  web::Request request;
+  TrueTime due;
+  OnResponse done;
+  std::size_t attempts = 0;
+  std::size_t open = 0;
+  bool ended = false;
+};
+
+Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge)
+    : plant_(plant),
+      harness_(harness),
+      judge_(judge),
+      silent_(plant.processes.size()),
+      leader_(plant.replicas.at(0)) {
+  for (const ProcessId replica : plant.replicas) {
+    const auto& ports = plant.processes[replica].ports;
+    desks_[replica] = ports.empty() ? replica : ports.front().peer;
+    for (const ProcessId end : {replica, desks_[replica]}) paths_.try_emplace(end, plant, end, seed);
+  }
+}
+
+void Clients::add_fault(const Fault& fault) {
+  for (auto& [end, path] : paths_) path.add(fault);
+}
+
+void Clients::record(ProcessId via, const web::Request& request, TrueTime due,
+                     const std::optional<web::Response>& response) {
+  Exchange exchange{request.method, request.target, request.body, via, due, harness_.now()};
+  if (response) {
+    exchange.status = response->status;
+    exchange.reply = response->body;
+  }
+  harness_.aside([&judge = judge_, exchange = std::move(exchange)] { judge.record(exchange); });
+}
+
+void Clients::ask(ProcessId via, web::Request request, TrueTime due, OnResponse done) {
+  ++waiting_;
+  if (!request.body.empty()) request.headers["content-type"] = "application/json";
+  harness_.request(via, request, [=, this, done = std::move(done)](std::optional<web::Response> response) {
+    --waiting_;
+    record(via, request, due, response);
+    if (done) done(std::move(response));
+  });
+}
+
+void Clients::operate(ProcessId home, web::Request request, TrueTime due, OnResponse done) {
+  request.headers["content-type"] = "application/json";
+  attempt(std::make_shared<Errand>(Errand{home, std::move(request), due, std::move(done)}));
+}
+
+// An operator always reaches the room's own replica, so that one that is cut off is asked too.
+void Clients::carry(ProcessId home, ProcessId from, ProcessId to, std::function<void(bool)> then) {
+  if (from == home || to == home) return then(true);
+  const auto passage = paths_.at(to).pass_control(from, harness_.now());
+  harness_.at(passage ? passage->at : harness_.now(),
+              [then = std::move(then), passage] { then(passage.has_value()); });
+}
+
+void Clients::attempt(const std::shared_ptr<Errand>& errand) {
+  const std::size_t number = ++errand->attempts;
+  const std::size_t first = std::ranges::find(plant_.replicas, errand->home) - plant_.replicas.begin();
+  const ProcessId via = plant_.replicas[(first + number - 1) % plant_.replicas.size()];
+  const ProcessId desk = desks_.at(errand->home);
+  const auto go_on = [this, errand, number] {
+    if (!errand->ended && errand->attempts == number && number < kMostAttempts) attempt(errand);
+  };
+  const auto answered = [=, this](std::optional<web::Response> response) {
+    --waiting_;
+    --errand->open;
+    record(via, errand->request, errand->due, response);
+    const bool known = response && (response->status < 300 || outcome_of(response) != "unknown");
+    if (!known) go_on();
+    if (errand->ended || (!known && errand->open > 0)) return;
+    errand->ended = true;
+    if (errand->done) errand->done(std::move(response));
+  };
+
+  ++waiting_;
+  ++errand->open;
+  harness_.at(harness_.now() + kPatience, go_on);
+  carry(errand->home, desk, via, [=, this](bool arrived) {
+    if (!arrived) return answered({});
+    harness_.request(via, errand->request, [=, this](std::optional<web::Response> response) {
+      carry(errand->home, via, desk, [answered, response = std::move(response)](bool back) {
+        answered(back ? response : std::nullopt);
+      });
+    });
+  });
+}
+
+ProcessId Clients::next_replica() {
+  ProcessId replica = 0;
+  for (std::size_t tries = 0; tries < plant_.replicas.size(); ++tries) {
+    replica = plant_.replicas[turn_++ % plant_.replicas.size()];
+    if (!silent_[replica]) break;
+  }
+  return replica;
+}
+
+void Clients::read_nodes(ProcessId via, const std::optional<web::Response>& response) {
+  silent_[via] = !response || response->status != 200;
+  if (!response || silent_[via]) return;
+  const auto nodes = parse_json(response->body);
+  for (const auto& node : nodes.as_array()) {
+    const auto* leads = node.as_object().if_contains("leader");
+    if (leads != nullptr && *leads == true)
+      leader_ = plant_.process_ids.at(std::string{node.at("name").as_string()});
+  }
+}
+
+void Clients::poll_nodes() {
+  if (!polling_) return;
+  const ProcessId via = plant_.replicas[node_polls_++ % plant_.replicas.size()];
+  ask(via, {"GET", "/api/v1/nodes"}, harness_.now(),
+      [this, via](const auto& response) { read_nodes(via, response); });
+  harness_.at(harness_.now() + kNodePoll, [this] { poll_nodes(); });
+}
+
+void Clients::poll_destinations(Nanos period) {
+  if (!polling_) return;
+  list_destinations(plant_.replicas[polls_++ % plant_.replicas.size()]);
+  look_up_salvos(false);
+  harness_.at(harness_.now() + period, [this, period] { poll_destinations(period); });
+}
+
+void Clients::list_destinations(ProcessId via, OnResponse done) {
+  ask(via, {"GET", "/api/v1/destinations"}, harness_.now(), std::move(done));
+}
+
+void Clients::look_up_salvos(bool last) {
+  for (const auto& id : judge_.lookups(harness_.now(), last)) {
+    ask(next_replica(), salvo_request("GET", id), harness_.now());
+  }
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,59 @@
+// The plant's clients: operators who send requests, and a monitor that polls status. The judge sees it all.
+#pragma once
+
+#include "lab/harness/harness.h"
+
+namespace fabric::lab {
+
+web::Request salvo_request(const std::string& method, const std::string& id);  // GET or DELETE
+web::Request post_salvo(std::string body);
+
+// A reply's `outcome`, or "unknown" where there is no reply.
+std::string outcome_of(const std::optional<web::Response>& response);
+
+class Clients {
+ public:
+  Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge);
+
+  // Asks one process, with no delay on the way.
+  void ask(ProcessId via, web::Request request, TrueTime due, OnResponse done = {});
+
+  // As an operator in the room of `home`, who goes on to the other replicas until one gives an outcome.
+  void operate(ProcessId home, web::Request request, TrueTime due, OnResponse done = {});
+
+  void add_fault(const Fault& fault);  // for the operators' paths
+
+  void poll_nodes();  // from now on
+  void poll_destinations(Nanos period);
+  void look_up_salvos(bool last);
+  void list_destinations(ProcessId via, OnResponse done = {});
+
+  ProcessId leader() const { return leader_; }  // as the replicas last said
+  ProcessId next_replica();                     // in turn, of those that last answered
+  std::size_t waiting() const { return waiting_; }
+  void stop_polling() { polling_ = false; }
+
+ private:
+  struct Errand;
+
+  void attempt(const std::shared_ptr<Errand>& errand);
+  void carry(ProcessId home, ProcessId from, ProcessId to, std::function<void(bool arrived)> then);
+  void record(ProcessId via, const web::Request& request, TrueTime due,
+              const std::optional<web::Response>& response);
+  void read_nodes(ProcessId via, const std::optional<web::Response>& response);
+
+  const Plant& plant_;
+  Harness& harness_;
+  Judge& judge_;
+  std::map<ProcessId, ProcessId> desks_;      // by replica: the router that its room's operators sit at
+  std::map<ProcessId, FaultInjector> paths_;  // to each replica and desk
+  std::vector<bool> silent_;
+  ProcessId leader_;
+  std::size_t turn_ = 0;
+  std::size_t polls_ = 0;
+  std::size_t node_polls_ = 0;
+  std::size_t waiting_ = 0;
+  bool polling_ = true;
+};
+
+}  // namespace fabric::lab

@@ -1,0 +1,45 @@
+// A drill as its file describes it. docs/drills.md gives the format.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <filesystem>
+#include <optional>
+
+#include "lab/judge/evidence.h"
+#include "lab/workload/workload.h"
+
+namespace fabric::lab {
+
+struct EventLine {
+  std::string where;  // its file and line, for errors
+  boost::json::value json;
+};
+
+// A bound on one number of the report, such as "take_ms.salvo.p99".
+struct Limit {
+  std::string field;
+  double value = 0;
+  bool at_most = true;
+};
+
+struct Drill {
+  std::string name;
+  std::filesystem::path plant_file;
+  std::uint64_t seed = 1;
+  std::optional<Nanos> length;      // measured; by default, until a little after the last event
+  Nanos warm_up = 1s;               // from all live to the measured time
+  Nanos settle = 4s;                // quiet, after it
+  Nanos poll = 1s;                  // between lists of destinations
+  std::optional<Nanos> wrap_after;  // simulated: from the launch until both RTP timestamps wrap
+
+  std::optional<WorkloadSpec> traffic;
+  JudgeOptions judge{.strict = true};  // in real time it is never strict
+  std::vector<Limit> limits;           // asserted in simulation
+  std::vector<EventLine> events;
+};
+
+// These throw with the file, the line where there is one, and the cause.
+Drill load_drill(const std::filesystem::path& file);
+std::vector<EventLine> load_events(const std::filesystem::path& file);
+
+}  // namespace fabric::lab

@@ -1,0 +1,135 @@
+#include "lab/drill/injuries.h"
+
+namespace fabric::lab {
+namespace {
+
+using Kind = FaultNote::Kind;
+
+constexpr Nanos kLongestOvertaking = 2ms;
+
+std::vector<LinkId> links_of(const Plant& plant, const Fault& fault) {
+  std::vector<LinkId> links;
+  for (LinkId id = 0; id < plant.links.size(); ++id) {
+    const Link& link = plant.links[id];
+    if (fault.covers(link.a, link.b) || fault.covers(link.b, link.a)) links.push_back(id);
+  }
+  return links;
+}
+
+std::vector<FaultNote> notes_on_impairment(const Plant& plant, const Fault& fault) {
+  const Impairment& added = fault.impairment;
+  const Nanos later =
+      added.delay + added.jitter + added.clump + (added.reorder > 0 ? kLongestOvertaking : 0ns);
+  std::vector<FaultNote> notes;
+  const auto note = [&](Kind kind, Nanos amount) {
+    notes.push_back({kind, fault.start, fault.end, {}, links_of(plant, fault), {}, amount});
+  };
+  if (added.loss > 0) note(added.loss < 1 ? Kind::loss : Kind::cut, 0ns);
+  if (later > 0ns) note(Kind::delay, later);
+  if (added.delay > 0ns) note(Kind::clock, 0ns);  // a clock cannot tell it from asymmetry
+  return notes;
+}
+
+}  // namespace
+
+std::vector<FaultNote> notes_on(const Plant& plant, const Fault& fault) {
+  const auto note = [&](Kind kind, std::vector<ProcessId> processes, std::vector<LinkId> links = {}) {
+    return std::vector<FaultNote>{
+        {kind, fault.start, fault.end, std::move(processes), std::move(links), fault.flows, fault.amount}};
+  };
+  switch (fault.kind) {
+    case FaultKind::link_cut:
+      return note(Kind::cut, {}, links_of(plant, fault));
+    case FaultKind::link_impair:
+      return notes_on_impairment(plant, fault);
+    case FaultKind::partition:
+      return note(Kind::partition, fault.targets,
+                  fault.control_only ? std::vector<LinkId>{} : links_of(plant, fault));
+    case FaultKind::control_delay:
+      return note(Kind::delay, fault.targets);
+    case FaultKind::control_replay:
+      return {};  // it excuses nothing
+    case FaultKind::down:
+      return note(Kind::down, fault.targets);
+    case FaultKind::clock_step:
+    case FaultKind::clock_rate:
+    case FaultKind::clock_rank:
+      return note(Kind::clock, fault.targets);
+    case FaultKind::disk_slow:
+    case FaultKind::disk_full:
+      return note(Kind::disk, fault.targets);
+    case FaultKind::essence_loss:
+      return note(Kind::essence, {});
+  }
+  return {};
+}
+
+Injuries::Injuries(const Plant& plant, Harness& harness, Clients& clients, Judge& judge)
+    : plant_(plant), harness_(harness), clients_(clients), judge_(judge), dead_(plant.processes.size()) {}
+
+void Injuries::spread(const Fault& fault) {
+  harness_.inject(fault);
+  clients_.add_fault(fault);
+}
+
+void Injuries::inject(Fault fault) {
+  fault.id = ++fault_ids_;
+  spread(fault);
+  for (const FaultNote& note : notes_on(plant_, fault)) judge_.note(note);
+}
+
+void Injuries::go_down(ProcessId process) {
+  const Fault fault{
+      .id = ++fault_ids_, .kind = FaultKind::down, .start = harness_.now(), .targets = {process}};
+  if (!down_.try_emplace(process, fault).second) return;
+  if (plant_.allow_faults && plant_.processes[process].role == Role::router) spread(fault);
+}
+
+void Injuries::come_up(ProcessId process) {
+  auto entry = down_.extract(process);
+  if (entry.empty()) return;
+  Fault& fault = entry.mapped();
+  fault.end = harness_.now();
+  if (plant_.allow_faults && plant_.processes[process].role == Role::router) spread(fault);
+  judge_.note(notes_on(plant_, fault).front());
+}
+
+void Injuries::finish() {
+  for (const auto& [process, fault] : down_) judge_.note(notes_on(plant_, fault).front());
+}
+
+void Injuries::start(ProcessId process, std::optional<DiskChange> disk) {
+  if (!dead_[process]) return;
+  dead_[process] = false;
+  if (disk) {
+    harness_.change_disk(process, *disk);
+    judge_.note({Kind::disk, harness_.now(), harness_.now(), {process}});
+  }
+  harness_.start(process);
+  come_up(process);
+}
+
+void Injuries::change(const ProcessChange& change) {
+  using enum ProcessChange::Kind;
+  for (const ProcessId process : change.targets) {
+    if (change.kind == save_disk) {
+      harness_.change_disk(process, DiskChange::save);
+    } else if (change.kind == ProcessChange::Kind::start) {
+      this->start(process, change.disk);
+    } else if (change.kind == pause || change.kind == resume) {
+      if (dead_[process]) continue;
+      harness_.set_paused(process, change.kind == pause);
+      change.kind == pause ? go_down(process) : come_up(process);
+    } else {
+      go_down(process);
+      harness_.kill(process, change.kind == power_loss);
+      dead_[process] = true;
+    }
+  }
+  if (!change.duration && change.kind != restart) return;
+  const ProcessChange undo{
+      change.kind == pause ? resume : ProcessChange::Kind::start, change.targets, {}, change.disk};
+  harness_.at(harness_.now() + change.duration.value_or(0ns), [this, undo] { this->change(undo); });
+}
+
+}  // namespace fabric::lab

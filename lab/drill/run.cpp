@@ -1,0 +1,189 @@
+#include "lab/drill/run.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+
+#include "faults/json_fields.h"
+#include "lab/drill/script.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr Nanos kLongestStart = 60s;
+constexpr Nanos kStep = 20ms;
+constexpr Nanos kLivePoll = 200ms;
+constexpr std::size_t kViolationsShown = 10;
+
+// 90 kHz and 48 kHz timestamps wrap together every 2^32 / 6,000 seconds. This is one such time, in 2027.
+constexpr TrueTime kBothWrap{Nanos{scale_floor(2'514LL << 32, kNanosPerSecond, 6'000)}};
+
+double seconds(Nanos time) { return std::chrono::duration<double>(time).count(); }
+
+TrueTime simulated_start(const Drill& drill) {
+  return kBothWrap - drill.wrap_after.value_or(Dice(drill.seed, 2).between(2h, 12h));
+}
+
+JudgeOptions judge_options(const Plant& plant, const Drill& drill, bool real) {
+  JudgeOptions options = drill.judge;
+  options.strict &= !real;
+  if (drill.traffic && drill.traffic->salvo_routes > 0) {
+    options.big_salvo = std::min(options.big_salvo, big_salvo_routes(plant, *drill.traffic));
+  }
+  return options;
+}
+
+bool all_live(const std::optional<web::Response>& response) {
+  if (!response || response->status != 200) return false;
+  const auto list = parse_json(response->body);
+  return std::ranges::all_of(list.as_array(), [](const boost::json::value& destination) {
+    return destination.at("status") == "live" || destination.at("status") == "idle";
+  });
+}
+
+// The time from the launch until outputs and status both say that everything plays.
+std::optional<Nanos> await_live(Harness& harness, Clients& clients, const Judge& judge) {
+  const auto live = std::make_shared<std::optional<Nanos>>();
+  const TrueTime deadline = harness.now() + kLongestStart;
+  for (TrueTime next_poll = harness.now(); !*live && harness.now() < deadline;) {
+    if (harness.now() >= next_poll && judge.all_playing()) {
+      next_poll = harness.now() + kLivePoll;
+      clients.list_destinations(clients.next_replica(), [live, &harness](const auto& response) {
+        if (!*live && all_live(response)) *live = harness.now() - harness.launched();
+      });
+    }
+    harness.run_until(harness.now() + kStep);
+  }
+  return *live;
+}
+
+void ask_last_questions(const Plant& plant, Harness& harness, Clients& clients) {
+  const auto await_replies = [&] {
+    while (clients.waiting() > 0) harness.run_until(harness.now() + kStep);
+    harness.flush();
+  };
+  clients.stop_polling();
+  await_replies();
+  clients.look_up_salvos(true);
+  await_replies();
+  for (const ProcessId replica : plant.replicas) clients.list_destinations(replica);
+  await_replies();
+}
+
+void add_violation(boost::json::object& report, const Violation& violation) {
+  report["violations"].as_array().push_back(boost::json::object{{"promise", violation.promise},
+                                                                {"kind", violation.kind},
+                                                                {"where", violation.where},
+                                                                {"at_s", violation.at_s},
+                                                                {"what", violation.what}});
+}
+
+void check_limits(const Drill& drill, boost::json::object& report) {
+  const boost::json::value figures = report;
+  for (const Limit& limit : drill.limits) {
+    std::string pointer = "/" + limit.field;
+    std::ranges::replace(pointer, '.', '/');
+    boost::json::error_code error;
+    const auto* found = figures.find_pointer(pointer, error);
+    const double figure = found != nullptr && found->is_number() ? found->to_number<double>() : NAN;
+    if (limit.at_most ? figure <= limit.value : figure >= limit.value) continue;
+    add_violation(report,
+                  {"drill", "limit", limit.field, 0,
+                   fmt::format("is {}, and must be at {} {}", found != nullptr ? serialize(*found) : "absent",
+                               limit.at_most ? "most" : "least", limit.value)});
+  }
+}
+
+boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
+                            Judge& judge) {
+  Clients clients(plant, drill.seed, harness, judge);
+  Injuries injuries(plant, harness, clients, judge);
+  clients.poll_nodes();
+  const std::optional<Nanos> launch = await_live(harness, clients, judge);
+  harness.run_until(harness.now() + drill.warm_up);
+
+  const Usage before = harness.usage();
+  const TrueTime begin = harness.now();
+  judge.begin(begin);
+  script.play(harness, clients, injuries);
+  clients.poll_destinations(drill.poll);
+  harness.run_until(begin + script.length());
+  judge.end(harness.now());
+  const Usage after = harness.usage();
+
+  harness.run_until(harness.now() + drill.settle);
+  ask_last_questions(plant, harness, clients);
+  injuries.finish();
+  const Verdict verdict = judge.finish(harness.now());
+
+  boost::json::object report = to_json(verdict);
+  report["clean_share"] =
+      static_cast<double>(verdict.clean) / static_cast<double>(std::max(verdict.frames, 1UL));
+  report["cores"] = (after.cpu_seconds - before.cpu_seconds) / seconds(script.length());
+  report["rss_mib"] = after.peak_rss_mib;
+  report["launch_s"] = launch ? boost::json::value(seconds(*launch)) : nullptr;
+  if (!launch)
+    add_violation(report, {"drill", "never_live", plant.name, 0, "not every destination went live"});
+  for (const Violation& violation : script.unmet()) add_violation(report, violation);
+  return report;
+}
+
+}  // namespace
+
+boost::json::object run_drill(const Plant& plant, const Drill& drill,
+                              const std::optional<RealOptions>& real) {
+  if (plant.replicas.empty()) throw std::invalid_argument("a drill needs a plant with a registry");
+  Script script(plant, drill);
+  Judge judge(plant, judge_options(plant, drill, real.has_value()));
+  const auto harness = real ? launch_plant(plant, drill.seed, *real, judge)
+                            : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
+  boost::json::object report{{"drill", drill.name},
+                             {"seed", drill.seed},
+                             {"simulated", !real},
+                             {"routers", std::ranges::count(plant.processes, Role::router, &Process::role)},
+                             {"sources", plant.sources.size()},
+                             {"destinations", plant.destinations.size()}};
+  try {
+    const auto findings = conduct(plant, drill, script, *harness, judge);
+    report.insert(findings.begin(), findings.end());
+  } catch (...) {
+    harness->flush();
+    judge.finish(harness->now());  // it must let go of the rings before the harness does
+    throw;
+  }
+  if (!real) check_limits(drill, report);
+  return report;
+}
+
+std::string summarise(const boost::json::object& report) {
+  const auto number = [&](std::string_view key) { return report.at(key).to_number<double>(); };
+  const auto& violations = report.at("violations").as_array();
+  std::string text =
+      fmt::format("{}: {}\n  {:.1f} s, {:.0f} route changes/s, {:.2f} cores, {:.0f} MiB{}\n",
+                  value_to<std::string>(report.at("drill")), violations.empty() ? "passed" : "FAILED",
+                  number("seconds"), number("route_changes_per_s"), number("cores"), number("rss_mib"),
+                  report.at("simulated") == true ? " (of the simulator)" : "");
+  text += fmt::format("  frames {}, {:.4f}% clean, {:.4f}% at the worst destination\n",
+                      serialize(report.at("frames")), 100 * number("clean_share"),
+                      100 * number("worst_destination_clean"));
+  for (const auto& entry : report.at("take_ms").as_object()) {
+    const auto& takes = entry.value();
+    const auto time = [&](std::string_view key) {
+      return takes.at(key).is_number() ? takes.at(key).to_number<double>() : INFINITY;
+    };
+    if (takes.at("count") == 0) continue;
+    text += fmt::format("  {}: {} takes, {} failed, p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n",
+                        std::string{entry.key()}, serialize(takes.at("count")), serialize(takes.at("failed")),
+                        time("p50"), time("p99"), time("max"));
+  }
+  for (const auto& violation : std::span{violations}.first(std::min(violations.size(), kViolationsShown))) {
+    const auto word = [&](std::string_view key) { return value_to<std::string>(violation.at(key)); };
+    text += fmt::format("  {} {} at {:.3f} s, {}: {}\n", word("promise"), word("kind"),
+                        violation.at("at_s").to_number<double>(), word("where"), word("what"));
+  }
+  if (violations.size() > kViolationsShown) text += "  and more, in the report\n";
+  return text;
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,16 @@
+// Runs a drill from launch to report.
+#pragma once
+
+#include "lab/drill/drill.h"
+#include "lab/harness/harness.h"
+
+namespace fabric::lab {
+
+// Simulates, unless `real` is given. Returns the report: the drill has passed if `violations` is empty.
+boost::json::object run_drill(const Plant& plant, const Drill& drill,
+                              const std::optional<RealOptions>& real = {});
+
+// A few lines for a person.
+std::string summarise(const boost::json::object& report);
+
+}  // namespace fabric::lab

@@ -1,0 +1,167 @@
+#include "lab/drill/script.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <set>
+
+#include "faults/json_fields.h"
+#include "lab/drill/errors.h"
+
+namespace fabric::lab {
+namespace {
+
+using Anchor = Event::Anchor;
+
+constexpr Nanos kAfterLastEvent = 3s;
+
+// A fault timed from the start is handed out this early, so that real processes all begin it together.
+constexpr Nanos kFaultNotice = 30ms;
+
+bool allowed(const boost::json::value& wanted, const boost::json::value& shown) {
+  const auto* choices = wanted.if_array();
+  return choices != nullptr ? std::ranges::find(*choices, shown) != choices->end() : wanted == shown;
+}
+
+}  // namespace
+
+Script::Script(const Plant& plant, const Drill& drill) : plant_(plant), drill_(drill), dice_(drill.seed, 1) {
+  std::vector<Cue> cues;
+  std::map<std::string, Nanos> salvo_times;
+  for (const EventLine& line : drill.events) {
+    Event& event = cues.emplace_back(Cue{&line, parse_event(plant, line, plant.replicas.at(0))}).event;
+    event.at += dice_.between(0ns, event.spread);
+    if (auto* call = std::get_if<Call>(&event.action); call != nullptr && call->kind == Call::Kind::salvo) {
+      if (call->drawn_routes > 0) placed(line.where, [&] { draw_routes(*call); });
+      salvo_times[call->id] =
+          salvo_times.contains(event.anchor_id) ? salvo_times[event.anchor_id] + event.at : event.at;
+      event.duration = call->scheduled_in.value_or(0ns);
+    }
+  }
+  for (const Cue& cue : cues) {
+    const Event& event = cue.event;
+    const auto time_of = [&](const std::string& id) {
+      if (salvo_times.contains(id)) return salvo_times[id];
+      throw std::invalid_argument(fmt::format("{}: no salvo event has the id \"{}\"", cue.line->where, id));
+    };
+    const auto* call = std::get_if<Call>(&event.action);
+    if (call != nullptr && call->kind == Call::Kind::resend) time_of(call->id);
+    const Nanos from = event.anchor == Anchor::start ? 0ns : time_of(event.anchor_id);
+    length_ = std::max(length_, from + event.at + event.duration);
+    cues_.emplace(std::pair{event.anchor, event.anchor_id}, cue);
+  }
+  length_ = drill.length.value_or(length_ + kAfterLastEvent);
+  if (drill.traffic) traffic_ = make_workload(plant, *drill.traffic, length_, drill.seed);
+}
+
+// The drill's own seed keeps the destinations that never switch the same as in its traffic.
+void Script::draw_routes(Call& call) {
+  WorkloadSpec spec = drill_.traffic.value_or(WorkloadSpec{});
+  spec.salvo_routes = call.drawn_routes;
+  spec.salvo_interval = 1s;
+  spec.changes_per_s = static_cast<double>(call.drawn_routes);
+  spec.cold_share = call.cold ? 1 : 0;
+  auto salvos = make_workload(plant_, spec, 10s + 2s * draws_, drill_.seed);
+  std::erase_if(salvos, [](const TimedSalvo& salvo) { return !salvo.big; });
+  if (salvos.empty()) throw std::invalid_argument("no such salvo can be drawn for this plant");
+  drawn_[call.id] = parse_json(salvos[draws_++ % salvos.size()].body).at("routes");
+}
+
+void Script::play(Harness& harness, Clients& clients, Injuries& injuries) {
+  harness_ = &harness;
+  clients_ = &clients;
+  injuries_ = &injuries;
+  start_ = harness.now();
+  trigger(Anchor::start, "");
+  send_traffic(0);
+}
+
+void Script::send_traffic(std::size_t index) {
+  if (index == traffic_.size()) return;
+  const TrueTime due = start_ + traffic_[index].at;
+  harness_->at(due, [this, index, due] {
+    clients_->operate(traffic_[index].via, post_salvo(std::move(traffic_[index].body)), due);
+    send_traffic(index + 1);
+  });
+}
+
+void Script::trigger(Anchor anchor, const std::string& id) {
+  const TrueTime from = anchor == Anchor::start ? start_ : harness_->now();
+  const auto [first, last] = cues_.equal_range({anchor, id});
+  for (auto entry = first; entry != last; ++entry) {
+    const TrueTime due = from + entry->second.event.at;
+    const bool early = anchor == Anchor::start && std::holds_alternative<Fault>(entry->second.event.action);
+    if (due > start_ + length_) continue;
+    harness_->at(early ? due - kFaultNotice : due, [this, cue = entry->second, due] { fire(cue, due); });
+  }
+  cues_.erase(first, last);
+}
+
+void Script::fire(const Cue& cue, TrueTime due) {
+  Event event = parse_event(plant_, *cue.line, clients_->leader());
+  if (auto* call = std::get_if<Call>(&event.action)) send(cue, std::move(*call), due);
+  if (const auto* expectation = std::get_if<Expectation>(&event.action)) check(cue, *expectation);
+  if (const auto* change = std::get_if<ProcessChange>(&event.action)) injuries_->change(*change);
+  if (auto* fault = std::get_if<Fault>(&event.action)) {
+    if (fault->end != TrueTime::max()) fault->end = due + event.duration;
+    fault->start = due;
+    injuries_->inject(std::move(*fault));
+  }
+}
+
+void Script::send(const Cue& cue, Call call, TrueTime due) {
+  if (call.kind == Call::Kind::salvo) {
+    if (call.drawn_routes > 0) call.body["routes"] = drawn_.at(call.id);
+    if (call.scheduled_in) {
+      call.body["frame"] =
+          frame_at(PlantTime{due.time_since_epoch() + *call.scheduled_in}, plant_.house_rate).value;
+    }
+    bodies_[call.id] = serialize(call.body);
+  }
+  const bool posts = call.kind == Call::Kind::salvo || call.kind == Call::Kind::resend;
+  if (posts && !bodies_.contains(call.id)) return;  // a resend before its salvo has nothing to repeat
+  if (posts) call.request = post_salvo(bodies_[call.id]);
+  if (call.kind == Call::Kind::cancel) call.request = salvo_request("DELETE", call.id);
+  if (call.body_from) call.request.body = replies_[*call.body_from];
+
+  const auto done = [this, cue, call, posts](const std::optional<web::Response>& response) {
+    const std::string outcome = outcome_of(response);
+    const std::string status = response ? std::to_string(response->status) : "no reply";
+    if (response && call.kind == Call::Kind::other) replies_[call.id] = response->body;
+    if (posts && outcome == "accepted") trigger(Anchor::acknowledged, call.id);
+    if (call.expect && *call.expect != outcome && *call.expect != status) {
+      report(cue, fmt::format("expected {}, got {}: {:.300}", *call.expect, status,
+                              response ? response->body : ""));
+    }
+  };
+  if (call.via || call.kind == Call::Kind::other) {
+    clients_->ask(call.via ? *call.via : clients_->next_replica(), call.request, due, done);
+  } else {
+    clients_->operate(dice_.pick(plant_.replicas), call.request, due, done);
+  }
+  if (posts) trigger(Anchor::sent, call.id);
+}
+
+void Script::check(const Cue& cue, const Expectation& expectation) {
+  const ProcessId via = expectation.via ? *expectation.via : clients_->next_replica();
+  clients_->list_destinations(via, [this, cue, expectation](const std::optional<web::Response>& response) {
+    if (!response || response->status != 200) return report(cue, "the replica gave no list of destinations");
+    const std::set<std::string_view> names(expectation.destinations.begin(), expectation.destinations.end());
+    const auto list = parse_json(response->body);
+    for (const auto& shown : list.as_array()) {
+      if (!names.empty() && !names.contains(shown.at("name").as_string())) continue;
+      for (const auto& field : expectation.fields) {
+        if (allowed(field.value(), shown.at(field.key()))) continue;
+        return report(cue,
+                      fmt::format("expected {}, got {}", serialize(expectation.fields), serialize(shown)));
+      }
+    }
+  });
+}
+
+void Script::report(const Cue& cue, std::string what) {
+  const double at_s = std::chrono::duration<double>(harness_->now() - start_).count();
+  unmet_.push_back({"drill", "unexpected", cue.line->where, at_s, std::move(what)});
+}
+
+}  // namespace fabric::lab

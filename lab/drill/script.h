@@ -1,0 +1,51 @@
+// Plays a drill's traffic and events on schedule, without waiting for replies.
+#pragma once
+
+#include "lab/drill/injuries.h"
+
+namespace fabric::lab {
+
+class Script {
+ public:
+  // Checks every event, and throws with the line and the cause.
+  Script(const Plant& plant, const Drill& drill);
+
+  Nanos length() const { return length_; }
+  void play(Harness& harness, Clients& clients, Injuries& injuries);
+
+  // The events' own expectations that were not met.
+  const std::vector<Violation>& unmet() const { return unmet_; }
+
+ private:
+  struct Cue {
+    const EventLine* line = nullptr;
+    Event event;  // with any replica for the leader
+  };
+
+  void draw_routes(Call& call);
+  void send_traffic(std::size_t index);
+  void trigger(Event::Anchor anchor, const std::string& id);
+  void fire(const Cue& cue, TrueTime due);
+  void send(const Cue& cue, Call call, TrueTime due);
+  void check(const Cue& cue, const Expectation& expectation);
+  void report(const Cue& cue, std::string what);
+
+  const Plant& plant_;
+  const Drill& drill_;
+  Dice dice_;
+  Nanos length_{0};
+  std::vector<TimedSalvo> traffic_;
+  std::multimap<std::pair<Event::Anchor, std::string>, Cue> cues_;
+  std::map<std::string, boost::json::value> drawn_;  // routes, by salvo
+  std::size_t draws_ = 0;
+  std::map<std::string, std::string> bodies_;   // of salvos sent
+  std::map<std::string, std::string> replies_;  // of other requests
+  std::vector<Violation> unmet_;
+
+  Harness* harness_ = nullptr;
+  Clients* clients_ = nullptr;
+  Injuries* injuries_ = nullptr;
+  TrueTime start_;
+};
+
+}  // namespace fabric::lab

@@ -1,0 +1,46 @@
+// The real processes of one plant and their folder. Nothing outlives this, nor the lab if it is killed.
+#pragma once
+
+#include <sys/types.h>
+
+#include "lab/harness/harness.h"
+
+namespace fabric::lab {
+
+class Children {
+ public:
+  Children(const Plant& plant, const std::filesystem::path& keep);
+  ~Children();
+  Children(const Children&) = delete;
+  Children& operator=(const Children&) = delete;
+
+  void launch(const RealOptions& options, std::uint64_t seed);
+  bool found();  // whether `up` has listed its processes; throws if it has given up
+
+  const std::filesystem::path& dir() const { return dir_; }
+  const std::string& url(ProcessId process) const { return processes_[process].url; }
+  bool alive(ProcessId process) const { return processes_[process].pid != 0; }
+
+  void start(ProcessId process);
+  void kill(ProcessId process);
+  void set_paused(ProcessId process, bool paused);
+  void change_disk(ProcessId replica, DiskChange change);
+  Usage usage() const;
+
+ private:
+  struct Child {
+    pid_t pid = 0;
+    bool paused = false;
+    std::vector<std::string> argv;
+    std::string url;
+  };
+
+  const Plant& plant_;
+  std::filesystem::path dir_;
+  bool temporary_;
+  pid_t up_ = 0;
+  std::vector<Child> processes_;
+  double cpu_of_the_dead_ = 0;
+};
+
+}  // namespace fabric::lab

@@ -1,0 +1,64 @@
+// A running plant, simulated or real, as a drill drives it. Tasks and callbacks run inside run_until.
+#pragma once
+
+#include <filesystem>
+
+#include "lab/judge/judge.h"
+#include "lab/sim/simulation.h"
+
+namespace fabric::lab {
+
+enum class DiskChange : std::uint8_t {
+  save,  // keeps a copy, for `old`
+  old,
+  empty,
+  corrupt,
+};
+
+struct Usage {
+  double cpu_seconds = 0;
+  double peak_rss_mib = 0;
+};
+
+class Harness {
+ public:
+  virtual ~Harness() = default;
+
+  virtual TrueTime launched() const = 0;
+  virtual TrueTime now() const = 0;
+  virtual void at(TrueTime time, std::function<void()> task) = 0;
+  virtual void run_until(TrueTime time) = 0;
+
+  // For slow work that must not hold up the schedule. It runs in order, and `flush` waits for it.
+  virtual void aside(std::function<void()> work) = 0;
+  virtual void flush() = 0;
+
+  // Gives up after kRequestTimeout.
+  virtual void request(ProcessId to, web::Request request, OnResponse done) = 0;
+
+  virtual void inject(const Fault& fault) = 0;
+  virtual void start(ProcessId process) = 0;
+  virtual void kill(ProcessId process, bool power_loss) = 0;
+  virtual void set_paused(ProcessId process, bool paused) = 0;
+  virtual void change_disk(ProcessId replica, DiskChange change) = 0;  // but for `save`, while it is dead
+
+  // So far, of all the plant's processes; in a simulation, of the simulator.
+  virtual Usage usage() = 0;
+};
+
+inline constexpr auto kRequestTimeout = 4s;
+
+struct RealOptions {
+  std::filesystem::path fabric;  // the program
+  std::filesystem::path plant_file;
+  std::filesystem::path keep;   // the plant's folder; empty: a temporary one
+  std::uint16_t base_port = 0;  // 0: any that is free
+  unsigned readers = 0;         // the judge's threads; 0: by the size of the plant
+};
+
+// Both attach the judge, which must finish before the harness is destroyed.
+std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge);
+std::unique_ptr<Harness> launch_plant(const Plant& plant, std::uint64_t seed, const RealOptions& options,
+                                      Judge& judge);
+
+}  // namespace fabric::lab

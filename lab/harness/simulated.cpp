@@ -1,0 +1,65 @@
+#include <unistd.h>
+
+#include "lab/harness/harness.h"
+#include "lab/harness/usage.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr Nanos kLaunchSpread = 20ms;
+
+class SimulatedPlant final : public Harness {
+ public:
+  SimulatedPlant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge)
+      : world_(plant, seed, start, start_role) {
+    world_.on_ring = [&judge](ProcessId node, Bytes ring) { judge.attach(node, ring); };
+    world_.on_output = [this, &judge](ProcessId node) { judge.scan(world_.now(), node); };
+    Dice dice(seed);
+    for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+      world_.at(start + dice.between(0ns, kLaunchSpread), [this, id] { world_.start(id); });
+    }
+  }
+
+  TrueTime launched() const override { return world_.started(); }
+  TrueTime now() const override { return world_.now(); }
+  void at(TrueTime time, std::function<void()> task) override { world_.at(time, std::move(task)); }
+  void run_until(TrueTime time) override { world_.run_until(time); }
+  void aside(std::function<void()> work) override { work(); }
+  void flush() override {}
+
+  void request(ProcessId to, web::Request request, OnResponse done) override {
+    const auto once = [waiting = std::make_shared<OnResponse>(std::move(done))](auto response) {
+      if (*waiting) std::exchange(*waiting, nullptr)(std::move(response));
+    };
+    world_.request(to, std::move(request), once);
+    world_.at(now() + kRequestTimeout, [once] { once(std::nullopt); });
+  }
+
+  void inject(const Fault& fault) override { world_.inject(fault); }
+  void start(ProcessId process) override { world_.start(process); }
+  void kill(ProcessId process, bool power_loss) override { world_.kill(process, power_loss); }
+  void set_paused(ProcessId process, bool paused) override { world_.set_paused(process, paused); }
+
+  void change_disk(ProcessId replica, DiskChange change) override {
+    log::MemoryStorage& disk = world_.disk(replica);
+    if (change == DiskChange::save) saved_[replica] = disk;
+    if (change == DiskChange::old) disk = saved_[replica];
+    if (change == DiskChange::empty) disk.erase();
+    if (change == DiskChange::corrupt) disk.corrupt();
+  }
+
+  Usage usage() override { return usage_of(getpid()); }
+
+ private:
+  Simulation world_;
+  std::map<ProcessId, log::MemoryStorage> saved_;
+};
+
+}  // namespace
+
+std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start,
+                                        Judge& judge) {
+  return std::make_unique<SimulatedPlant>(plant, seed, start, judge);
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,12 @@
+// What a process has cost, from /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include "lab/harness/harness.h"
+
+namespace fabric::lab {
+
+Usage usage_of(pid_t pid);  // zeros if it is gone
+
+}  // namespace fabric::lab

@@ -1,0 +1,106 @@
+// fabric-lab: drills, on real processes or in simulation.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "lab/drill/run.h"
+#include "lab/harness/files.h"
+#include "plant/load.h"
+#include "plant/names.h"
+
+namespace fabric::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kBroken = 1;
+constexpr int kCouldNotRun = 2;
+
+struct DrillArguments {
+  std::string name;
+  std::string plant;
+  std::string events;
+  std::string report;
+  bool simulate = false;
+  std::optional<std::uint64_t> seed;
+  std::optional<double> seconds;
+  RealOptions real;
+};
+
+fs::path program_folder() { return fs::read_symlink("/proc/self/exe").parent_path(); }
+
+fs::path find_drill(const std::string& name) {
+  if (name.ends_with(".toml")) return name;
+  const fs::path beside = program_folder().parent_path() / "drills";
+  const fs::path folder = fs::exists(beside) ? beside : fs::path{FABRIC_SOURCE_DIR} / "drills";
+  std::vector<std::string> names;
+  for (const auto& file : fs::directory_iterator(folder)) {
+    if (file.path().extension() == ".toml") names.push_back(file.path().stem());
+  }
+  if (std::ranges::find(names, name) == names.end())
+    throw std::invalid_argument(unknown_name("drill", name, names));
+  return folder / (name + ".toml");
+}
+
+int drill_command(DrillArguments& arguments) {
+  if (arguments.name.empty() && arguments.plant.empty())
+    throw std::invalid_argument("name a drill, or give --plant");
+  Drill drill = arguments.name.empty() ? Drill{.name = "events"} : load_drill(find_drill(arguments.name));
+  if (!arguments.plant.empty()) drill.plant_file = arguments.plant;
+  if (!arguments.events.empty())
+    std::ranges::move(load_events(arguments.events), std::back_inserter(drill.events));
+  if (arguments.seed) drill.seed = *arguments.seed;
+  if (arguments.seconds) drill.length = Nanos{std::llround(*arguments.seconds * 1e9)};
+
+  const Plant plant = load_plant(drill.plant_file, drill.seed);
+  if (!arguments.report.empty()) write_file(arguments.report, "");  // fail now, not after a long run
+  arguments.real.plant_file = fs::absolute(drill.plant_file);
+  arguments.real.fabric = program_folder() / "fabric";
+  const auto report =
+      run_drill(plant, drill, arguments.simulate ? std::nullopt : std::optional{arguments.real});
+  if (!arguments.report.empty()) write_file(arguments.report, serialize(report) + "\n");
+  fmt::print("{}", summarise(report));
+  return report.at("violations").as_array().empty() ? 0 : kBroken;
+}
+
+void add_drill_command(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<DrillArguments>();
+  auto* command =
+      app.add_subcommand("drill", "Run a plant through traffic and faults, and judge its outputs");
+  command->add_option("drill", arguments->name, "A drill's name, or its TOML file");
+  command->add_option("--plant", arguments->plant, "A plant file, in place of the drill's");
+  command->add_option("--events", arguments->events, "An events file, added to the drill's events");
+  command->add_option("--report", arguments->report, "Where to write the report, as JSON");
+  command->add_option("--seed", arguments->seed,
+                      "Draws the traffic, the clocks' errors and the network's noise");
+  command->add_option("--seconds", arguments->seconds, "How long to measure")->check(CLI::Range(0.001, 1e6));
+  auto* simulate =
+      command->add_flag("--simulate", arguments->simulate, "Run in virtual time, in this process");
+  command
+      ->add_option("--keep", arguments->real.keep, "A new folder in which to keep the plant's logs and data")
+      ->excludes(simulate);
+  command->add_option("--base-port", arguments->real.base_port,
+                      "The plant's first port; by default a free one");
+  command->add_option("--readers", arguments->real.readers, "The judge's threads")->check(CLI::Range(1, 64));
+  command->callback([arguments, &exit_code] { exit_code = drill_command(*arguments); });
+}
+
+}  // namespace
+}  // namespace fabric::lab
+
+int main(int argc, char** argv) {
+  CLI::App app{"Drills for the fabric", "fabric-lab"};
+  app.require_subcommand(1);
+  int exit_code = 0;
+  fabric::lab::add_drill_command(app, exit_code);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : fabric::lab::kCouldNotRun;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "fabric-lab: {}\n", error.what());
+    return fabric::lab::kCouldNotRun;
+  }
+  return exit_code;
+}

@@ -1,0 +1,1 @@
+fabric_library(sim fabric_faults fabric_log)

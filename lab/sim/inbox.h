@@ -1,0 +1,57 @@
+// What is on its way to one simulated process.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "io/io.h"
+
+namespace fabric::lab {
+
+struct Arrival {
+  enum class Kind : std::uint8_t { trunk, clock, clock_sent, control };
+
+  TrueTime at;
+  Kind kind = Kind::trunk;
+  std::uint32_t from = 0;  // the port, or a control message's sender
+  std::uint32_t word = 0;  // a batch's segment size, or a clock message's token
+  Bytes bytes;
+  BufferHold hold;
+  std::uint64_t order = 0;
+};
+
+// Earliest first; arrivals at one instant keep the order in which they were put.
+class Inbox {
+ public:
+  void put(Arrival arrival) {
+    arrival.order = ++count_;
+    bytes_ += arrival.bytes.size();
+    heap_.push_back(std::move(arrival));
+    std::push_heap(heap_.begin(), heap_.end(), Later{});
+  }
+
+  Arrival take() {
+    std::pop_heap(heap_.begin(), heap_.end(), Later{});
+    Arrival arrival = std::move(heap_.back());
+    heap_.pop_back();
+    bytes_ -= arrival.bytes.size();
+    return arrival;
+  }
+
+  TrueTime next() const { return heap_.empty() ? TrueTime::max() : heap_.front().at; }
+  std::size_t bytes() const { return bytes_; }
+
+ private:
+  struct Later {
+    bool operator()(const Arrival& a, const Arrival& b) const {
+      return a.at != b.at ? a.at > b.at : a.order > b.order;
+    }
+  };
+
+  std::vector<Arrival> heap_;
+  std::uint64_t count_ = 0;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace fabric::lab

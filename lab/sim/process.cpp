@@ -1,0 +1,183 @@
+#include "lab/sim/process.h"
+
+#include <cassert>
+#include <cmath>
+#include <cstring>
+
+#include "lab/sim/simulation.h"
+
+namespace fabric::lab {
+namespace {
+
+// As measured on a loaded host.
+constexpr Nanos kMessageWakeUp = 30us;
+constexpr Nanos kEarliestTimer = 30us;
+constexpr Nanos kLatestTimer = 150us;
+constexpr Nanos kQuickestWrite = 300us;
+constexpr Nanos kSlowestWrite = 600us;
+
+constexpr std::size_t kPausedSocketBytes = 4U << 20U;
+
+std::shared_ptr<std::uint8_t[]> copy_of(Bytes bytes) {
+  auto copy = std::make_shared_for_overwrite<std::uint8_t[]>(bytes.size() + kReadSlack);
+  std::ranges::copy(bytes, copy.get());
+  std::memset(copy.get() + bytes.size(), 0, kReadSlack);
+  return copy;
+}
+
+}  // namespace
+
+SimulatedProcess::SimulatedProcess(Simulation& world, ProcessId self, std::uint64_t seed)
+    : world_(world),
+      self_(self),
+      ports_(world.plant().processes[self].ports),
+      dice_(seed),
+      oscillator_(world.plant().processes[self].clock, world.started(), Dice(world.seed(), self).next()),
+      faults_(world.plant(), self, seed + 1),
+      timer_(world.now()) {}
+
+void SimulatedProcess::boot() {
+  const RoleOptions options{.storage = &world_.disk(self_), .test_signal = true};
+  role_ = world_.start_role()(world_.plant(), self_, *this, oscillator_.read(world_.now()), options);
+  schedule();
+}
+
+void SimulatedProcess::add_fault(const Fault& fault) {
+  faults_.add(fault);
+  schedule();
+}
+
+void SimulatedProcess::set_paused(bool paused) {
+  paused_ = paused;
+  schedule();
+}
+
+void SimulatedProcess::finish_write() {
+  if (!jobs_.empty()) run_job();
+}
+
+void SimulatedProcess::schedule() {
+  TrueTime next = std::min({timer_, waking_.next(), faults_.next_change()});
+  if (!jobs_.empty()) next = std::min(next, jobs_.front().due);
+  if (!posted_.empty()) next = world_.now();
+  world_.wake_at(self_, paused_ ? TrueTime::max() : std::max(next, world_.now()));
+}
+
+void SimulatedProcess::wake() {
+  const TrueTime now = world_.now();
+  faults_.act_out(now, oscillator_, *role_.machine);
+  const LocalTime local = oscillator_.read(now);
+  while (std::min(quiet_.next(), waking_.next()) <= now) {
+    deliver((quiet_.next() <= waking_.next() ? quiet_ : waking_).take(), local);
+  }
+  while (!jobs_.empty() && jobs_.front().due <= now) run_job();
+  for (; !posted_.empty(); posted_.pop_front()) posted_.front()(local);
+
+  // Drift is nothing beside a timer's lateness, so the wait is not converted.
+  const Nanos wait = std::min(std::max(role_.machine->poll(local), local) - local, Nanos{1h});
+  timer_ = now + wait + dice_.between(kEarliestTimer, kLatestTimer);
+  schedule();
+}
+
+void SimulatedProcess::deliver(const Arrival& arrival, LocalTime now) {
+  Machine& machine = *role_.machine;
+  switch (arrival.kind) {
+    case Arrival::Kind::trunk:
+      return machine.on_trunk(now, arrival.from, {arrival.bytes, arrival.word}, arrival.hold);
+    case Arrival::Kind::clock:
+      return machine.on_clock(now, arrival.from, arrival.bytes, oscillator_.read(arrival.at));
+    case Arrival::Kind::clock_sent:
+      return machine.on_clock_sent(arrival.from, arrival.word, oscillator_.read(arrival.at));
+    case Arrival::Kind::control:
+      return machine.on_control(now, arrival.from,
+                                {reinterpret_cast<const char*>(arrival.bytes.data()), arrival.bytes.size()});
+  }
+}
+
+void SimulatedProcess::run_job() {
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  world_.disk(self_).set_full(faults_.disk_full(world_.now()));
+  job.work();
+  if (job.done) posted_.push_back(std::move(job.done));
+}
+
+void SimulatedProcess::receive(Arrival arrival, bool wakes) {
+  Inbox& inbox = wakes ? waking_ : quiet_;
+  if (paused_ && arrival.kind != Arrival::Kind::control && inbox.bytes() > kPausedSocketBytes) return;
+  if (wakes) arrival.at += kMessageWakeUp;
+  inbox.put(std::move(arrival));
+  if (wakes) schedule();
+}
+
+void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
+  assert(datagrams.bytes.size() <= kMaxBatchBytes && count_of(datagrams) <= kMaxBatchDatagrams);
+  const Port& end = ports_[port];
+  SimulatedProcess* peer = world_.process(end.peer);
+  if (peer == nullptr) return;
+  const bool urgent = lane == Lane::urgent;
+  const Passage passage = peer->faults_.pass(end.peer_port, urgent ? Traffic::urgent : Traffic::live,
+                                             world_.now(), count_of(datagrams));
+  const auto arrive = [&](TrueTime at, Datagrams run) {
+    auto copy = copy_of(run.bytes);
+    const auto segment = static_cast<std::uint32_t>(run.segment);
+    peer->receive(
+        {at, Arrival::Kind::trunk, end.peer_port, segment, {copy.get(), run.bytes.size()}, std::move(copy)},
+        urgent);
+  };
+  for_each_run(datagrams, passage.delivered, [&](Datagrams run) { arrive(passage.at, run); });
+  for_each_run(datagrams, passage.overtaken, [&](Datagrams run) { arrive(passage.overtaken_at, run); });
+}
+
+// From a kernel's transmit stamp to its receive stamp: 1.3 us at the median and 2.9 at the 99th percentile,
+// with one in 200 over 5 us and the worst at 3.5 ms.
+Nanos SimulatedProcess::stamp_noise() {
+  const bool stalled = dice_.chance(0.005);
+  const double draw = 1 - dice_.fraction();
+  return Nanos{
+      static_cast<std::int64_t>(stalled ? std::min(5'000 / draw, 3.5e6) : 1'030 - 370 * std::log(draw))};
+}
+
+void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t token) {
+  if (token != 0) quiet_.put({world_.now(), Arrival::Kind::clock_sent, port, token});
+  const Port& end = ports_[port];
+  SimulatedProcess* peer = world_.process(end.peer);
+  if (peer == nullptr) return;
+  const Passage passage = peer->faults_.pass(end.peer_port, Traffic::clock, world_.now(), 1);
+  if (passage.delivered == 0) return;
+
+  auto copy = copy_of(message);
+  const MutableBytes bytes{copy.get(), message.size()};
+  add_correction(bytes, passage.correction);
+  TrueTime& last = last_clock_arrival_[port];  // a stalled message holds up those behind it
+  last = std::max(last, passage.at + stamp_noise());
+  peer->receive({last, Arrival::Kind::clock, end.peer_port, 0, bytes, std::move(copy)}, false);
+}
+
+void SimulatedProcess::send_control(ProcessId to, std::string message) {
+  SimulatedProcess* peer = world_.process(to);
+  if (peer == nullptr) return;
+  const auto passage = peer->faults_.pass_control(self_, world_.now());
+  if (!passage) return;
+  const auto text = std::make_shared<const std::string>(std::move(message));
+  const Bytes bytes{reinterpret_cast<const std::uint8_t*>(text->data()), text->size()};
+  peer->receive({passage->at, Arrival::Kind::control, self_, 0, bytes, text}, true);
+  if (passage->again_at)
+    peer->receive({*passage->again_at, Arrival::Kind::control, self_, 0, bytes, text}, true);
+}
+
+MutableBytes SimulatedProcess::map_ring(std::size_t size) { return world_.map_ring(self_, size); }
+
+void SimulatedProcess::offload(std::function<void()> work, std::function<void(LocalTime)> done) {
+  const TrueTime start = jobs_.empty() ? world_.now() : std::max(world_.now(), jobs_.back().due);
+  const Nanos length = dice_.between(kQuickestWrite, kSlowestWrite) + faults_.disk_delay(start);
+  jobs_.push_back({start + length, std::move(work), std::move(done)});
+  schedule();
+}
+
+void SimulatedProcess::post(std::function<void(LocalTime)> task) {
+  posted_.push_back(std::move(task));
+  schedule();
+}
+
+}  // namespace fabric::lab

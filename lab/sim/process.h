@@ -1,0 +1,70 @@
+// One run of one simulated process, from its start to its death.
+#pragma once
+
+#include <deque>
+
+#include "faults/injector.h"
+#include "lab/sim/inbox.h"
+#include "oscillator/oscillator.h"
+#include "roles/roles.h"
+
+namespace fabric::lab {
+
+class Simulation;
+
+class SimulatedProcess final : public Io {
+ public:
+  SimulatedProcess(Simulation& world, ProcessId self, std::uint64_t seed);
+
+  void boot();
+  void add_fault(const Fault& fault);
+  void set_paused(bool paused);
+  void finish_write();  // a killed process's write still reaches the disk
+  void wake();
+
+  const web::Handler& web() const { return role_.web; }
+
+  void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
+  void send_clock(PortId port, Bytes message, std::uint32_t token) override;
+  void send_control(ProcessId to, std::string message) override;
+  EdgeSocket open_edge(const std::string& /*address*/, std::uint16_t /*port*/) override { return edges_++; }
+  void send_edge(EdgeSocket /*socket*/, const EdgeAddress& /*to*/, Datagrams /*datagrams*/) override {}
+  MutableBytes map_ring(std::size_t size) override;
+  void offload(std::function<void()> work, std::function<void(LocalTime)> done) override;
+  void post(std::function<void(LocalTime)> task) override;
+  std::uint64_t random() override { return dice_.next(); }
+  TrueTime true_time(LocalTime reading) const override { return oscillator_.when(reading); }
+
+ private:
+  struct Job {
+    TrueTime due;
+    std::function<void()> work;
+    std::function<void(LocalTime)> done;
+  };
+
+  void receive(Arrival arrival, bool wakes);
+  void deliver(const Arrival& arrival, LocalTime now);
+  void run_job();
+  void schedule();
+  Nanos stamp_noise();
+
+  Simulation& world_;
+  ProcessId self_;
+  const std::vector<Port>& ports_;
+  Dice dice_;
+  Oscillator oscillator_;
+  FaultInjector faults_;
+
+  bool paused_ = false;
+  TrueTime timer_;
+  EdgeSocket edges_ = 0;
+  std::array<TrueTime, kMaxPorts> last_clock_arrival_{};
+  Inbox quiet_;
+  Inbox waking_;
+
+  RunningRole role_;  // before the tasks, which may refer to it and so must go first
+  std::deque<Job> jobs_;
+  std::deque<std::function<void(LocalTime)>> posted_;
+};
+
+}  // namespace fabric::lab

@@ -1,0 +1,68 @@
+// A whole plant in seeded virtual time, on one thread. The same seed and calls replay exactly.
+#pragma once
+
+#include <map>
+
+#include "lab/sim/process.h"
+#include "log/memory_storage.h"
+
+namespace fabric::lab {
+
+// Given nothing if the process is dead, or dies before it answers.
+using OnResponse = std::function<void(std::optional<web::Response>)>;
+
+class Simulation {
+ public:
+  using StartRole = std::function<RunningRole(const Plant&, ProcessId, Io&, LocalTime, const RoleOptions&)>;
+
+  // No process runs until it is started.
+  Simulation(const Plant& plant, std::uint64_t seed, TrueTime start, StartRole start_role);
+
+  TrueTime now() const { return now_; }
+  void at(TrueTime time, std::function<void()> task);
+  void run_until(TrueTime time);
+
+  void start(ProcessId process);
+  void kill(ProcessId process, bool power_loss);
+  void set_paused(ProcessId process, bool paused);
+  void inject(const Fault& fault);
+  void request(ProcessId to, web::Request request, OnResponse done);
+  log::MemoryStorage& disk(ProcessId process) { return hosts_[process].disk; }
+
+  std::function<void(ProcessId node, Bytes ring)> on_ring;  // when it is first mapped
+  std::function<void(ProcessId node)> on_output;            // after each wake-up of a process with a ring
+
+  // For the processes.
+  const Plant& plant() const { return plant_; }
+  std::uint64_t seed() const { return seed_; }
+  TrueTime started() const { return started_; }
+  const StartRole& start_role() const { return start_role_; }
+  SimulatedProcess* process(ProcessId process) { return hosts_[process].process.get(); }  // null if dead
+  void wake_at(ProcessId process, TrueTime time) { wake_ups_[process] = time; }
+  MutableBytes map_ring(ProcessId node, std::size_t size);
+
+ private:
+  // What outlives a process.
+  struct Host {
+    log::MemoryStorage disk;
+    std::vector<std::uint8_t> ring;
+    std::map<std::uint64_t, OnResponse> requests;
+    std::unique_ptr<SimulatedProcess> process;
+  };
+
+  void respond(ProcessId process, std::uint64_t request, std::optional<web::Response> response);
+
+  const Plant& plant_;
+  std::uint64_t seed_;
+  TrueTime started_;
+  TrueTime now_;
+  StartRole start_role_;
+  Dice dice_;
+  std::uint64_t requests_ = 0;
+  std::vector<Fault> faults_;
+  std::vector<TrueTime> wake_ups_;
+  std::multimap<TrueTime, std::function<void()>> tasks_;
+  std::vector<Host> hosts_;
+};
+
+}  // namespace fabric::lab
