@@ -1,0 +1,59 @@
+// When each packet of a flow is sent, and what it holds.
+//
+// A flow's packets are numbered from the epoch, and the number's low bits are the RTP sequence number. So a
+// sender that restarts carries on where it would have been, and a receiver can name any packet that it lacks.
+#pragma once
+
+#include "plant/timing.h"
+
+namespace fabric {
+
+using PacketNumber = Count<struct PacketUnit>;
+
+// The packets that hold one output frame's share of a flow.
+struct FrameParts {
+  PacketNumber first;
+  PacketNumber end;
+  std::uint32_t skip = 0;   // audio: bytes of the first packet that belong to the frame before
+  std::uint32_t bytes = 0;  // audio: the frame's size
+};
+
+class Cadence {
+ public:
+  Cadence(const Plant& plant, FlowId flow);
+
+  const Format& format() const { return *format_; }
+
+  // A unit is what a sender captures at once: a picture, a frame's data, or one packet of audio.
+  std::int64_t packets_per_unit() const { return per_unit_; }
+  std::int64_t unit_of(PacketNumber packet) const {
+    return per_unit_ == 1 ? packet.value : packet.value / per_unit_;
+  }
+  Rate unit_rate() const { return unit_rate_; }
+  std::size_t unit_bytes() const;
+  PlantTime capture_time(std::int64_t unit) const { return frame_start(FrameNumber{unit}, unit_rate_); }
+
+  std::uint32_t timestamp(std::int64_t unit) const {
+    if (format_->essence == Essence::audio) return unit * format_->samples_per_packet;
+    return frame_ticks(FrameNumber{unit}, unit_rate_).value;
+  }
+
+  PlantTime send_time(PacketNumber packet) const {
+    return frame_start({packet.value}, packet_rate_) + delay_;
+  }
+
+  // The first packet that is sent after `time`.
+  PacketNumber next_after(PlantTime time) const { return {frame_at(time - delay_, packet_rate_).value + 1}; }
+
+  // `rate` is the destination's, which for video and data is the flow's own.
+  FrameParts parts(FrameNumber frame, Rate rate) const;
+
+ private:
+  const Format* format_;
+  std::int64_t per_unit_;
+  Rate unit_rate_;
+  Rate packet_rate_;
+  Nanos delay_;
+};
+
+}  // namespace fabric

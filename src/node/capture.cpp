@@ -1,0 +1,151 @@
+#include "node/capture.h"
+
+#include "node/feeds.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::size_t kChunkBytes = 128 << 10;
+constexpr Nanos kLately = 200ms;
+constexpr std::uint8_t kPayloadTypes[] = {96, 97, 100};  // by Essence
+
+}  // namespace
+
+Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Forwarder& forwarder,
+                 Feeds& feeds, const InputOf& input_of)
+    : io_(io),
+      clock_(clock),
+      forwarder_(forwarder),
+      feeds_(feeds),
+      streams_(plant),
+      retention_(backlog_time(plant)) {
+  std::vector<FlowId> flows = plant.processes[self].flows;
+  std::ranges::sort(flows);
+  for (const FlowId flow : flows) {
+    Sender& sender =
+        senders_.emplace_back(Sender{.cadence = {plant, flow}, .input = input_of(flow), .flow = flow});
+    const Format& format = sender.cadence.format();
+    if (format.essence != Essence::video) continue;
+    const std::int64_t count = sender.cadence.packets_per_unit();
+    const std::array<std::int64_t, 7> key{format.width,    format.height,   format.depth, format.interlaced,
+                                          format.rate.num, format.rate.den, count};
+    sender.packer = &packers_.try_emplace(key, format, count).first->second;
+    sender.picture.resize(format.max_frame_bytes());
+  }
+}
+
+void Capture::poll(LocalTime now) {
+  if (senders_.empty() || !clock_.locked()) return;
+  polled_ = clock_.plant_time(now);
+  true_times_.fill({});
+  if (chunks_.empty()) start_chunk(now);
+  forwarder_.keep(now, chunks_.back());
+
+  const ClockStamp stamp = clock_.stamp(now);
+  const ClockStamp assumed = stamp.as_assumed();
+  for (Sender& sender : senders_) {
+    if (sender.due > polled_) continue;
+    if (polled_ - sender.due > retention_) {  // no destination could still use these
+      const bool starting = sender.next == PacketNumber{};
+      const PacketNumber next = sender.cadence.next_after(starting ? polled_ : polled_ - retention_);
+      packets_skipped_ += starting ? 0 : next - sender.next;
+      sender.next = next;
+      sender.due = sender.cadence.send_time(next);
+    }
+    const ClockStamp& own = sender.input->assumed() ? assumed : stamp;
+    for (; sender.due <= polled_; sender.due = sender.cadence.send_time(++sender.next)) {
+      if (sender.present) send_next(now, sender, own);
+    }
+  }
+}
+
+void Capture::send_next(LocalTime now, Sender& sender, const ClockStamp& stamp) {
+  constexpr std::size_t kHeaderBytes = wire::rtp_header_bytes(ClockStamp::kBytes);
+  if (chunk_used_ + kMaxRtpBytes + kReadSlack > kChunkBytes) start_chunk(now);
+  std::uint8_t* out = chunks_.back()->data() + chunk_used_;
+
+  const std::int64_t unit = sender.cadence.unit_of(sender.next);
+  wire::RtpHeader header{.payload_type = kPayloadTypes[static_cast<int>(sender.cadence.format().essence)],
+                         .sequence = static_cast<std::uint16_t>(sender.next.value),
+                         .timestamp = sender.cadence.timestamp(unit),
+                         .ssrc = sender.flow + 1};
+  const std::size_t payload_bytes = write_payload(sender, unit, header, out + kHeaderBytes);
+  if (payload_bytes == 0) return;
+  wire::write_rtp_header(out, header, stamp.bytes);
+
+  const Bytes packet(out, kHeaderBytes + payload_bytes);
+  chunk_used_ += packet.size();
+  for (const Plane plane : kPlanes) forwarder_.forward_live(streams_.of(sender.flow, plane), packet);
+  feeds_.receive_local(sender.flow, packet);
+  sender.last_sent = polled_;
+  ++packets_sent_;
+}
+
+// Returns 0 where the input has nothing.
+std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header,
+                                   std::uint8_t* out) {
+  const Cadence& cadence = sender.cadence;
+  const auto captured = [&] { return true_time(cadence.capture_time(unit)); };
+  switch (cadence.format().essence) {
+    case Essence::audio: {
+      const MutableBytes samples(out, cadence.unit_bytes());
+      const SampleNumber first{unit * cadence.format().samples_per_packet};
+      return sender.input->samples(first, captured(), samples) ? samples.size() : 0;
+    }
+    case Essence::data: {
+      header.marker = true;
+      const std::size_t size = sender.input->data(FrameNumber{unit}, captured(), {out, kMaxDataBytes});
+      wire::put16(out, unit >> 16);
+      return size;
+    }
+    case Essence::video: {
+      const std::size_t part = sender.next.value - unit * cadence.packets_per_unit();
+      if (std::exchange(sender.picture_frame, unit) != unit) {
+        sender.has_picture = sender.input->picture(FrameNumber{unit}, captured(), sender.picture);
+      }
+      header.marker = sender.packer->ends_field(part);
+      header.timestamp += sender.packer->tick_offset(part);
+      return sender.has_picture ? sender.packer->pack(part, sender.picture, sender.next.value, out) : 0;
+    }
+  }
+  return 0;
+}
+
+TrueTime Capture::true_time(PlantTime time) {
+  auto& [known, truth] =
+      true_times_[static_cast<std::uint64_t>(epoch_ns(time)) / 1'000'000 % true_times_.size()];
+  if (std::exchange(known, time) != time) truth = io_.true_time(clock_.local_time(time));
+  return truth;
+}
+
+void Capture::start_chunk(LocalTime now) {
+  if (!chunks_.empty() && chunks_.front().use_count() == 1) {
+    chunks_.push_back(std::move(chunks_.front()));
+    chunks_.pop_front();
+  } else {
+    chunks_.push_back(std::make_shared<std::vector<std::uint8_t>>(kChunkBytes));
+  }
+  chunk_used_ = 0;
+  forwarder_.keep(now, chunks_.back());
+}
+
+std::size_t Capture::index_of(FlowId flow) const {
+  const auto found = std::ranges::lower_bound(senders_, flow, {}, &Sender::flow);
+  return (found != senders_.end() && found->flow == flow ? found : senders_.end()) - senders_.begin();
+}
+
+bool Capture::capturing(FlowId flow) const {
+  const std::size_t index = index_of(flow);
+  return index < senders_.size() && clock_.locked() && polled_ - senders_[index].last_sent < kLately;
+}
+
+void Capture::set_present(FlowId flow, bool present) {
+  if (const std::size_t index = index_of(flow); index < senders_.size()) senders_[index].present = present;
+}
+
+void Capture::count(const CounterSink& sink) const {
+  sink("packets_captured", packets_sent_);
+  sink("packets_skipped_after_stall", packets_skipped_);
+}
+
+}  // namespace fabric

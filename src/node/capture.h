@@ -1,0 +1,72 @@
+// A node's senders: they pull each flow's content from its input, and stamp and pace its packets.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "clock/clock.h"
+#include "media/input.h"
+#include "node/cadence.h"
+#include "router/forwarder.h"
+#include "wire/video.h"
+
+namespace fabric {
+
+class Feeds;
+
+using InputOf = std::function<Input*(FlowId)>;
+
+class Capture {
+ public:
+  Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Forwarder& forwarder, Feeds& feeds,
+          const InputOf& input_of);
+
+  // Sends every packet that is due.
+  void poll(LocalTime now);
+
+  bool capturing(FlowId flow) const;
+  void set_present(FlowId flow, bool present);
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Sender {
+    PlantTime due;
+    PacketNumber next;
+    Cadence cadence;
+    Input* input;
+    FlowId flow;
+    bool present = true;
+    PlantTime last_sent;
+
+    // Video only.
+    const wire::VideoPacker* packer = nullptr;
+    std::vector<std::uint8_t> picture;
+    std::int64_t picture_frame = -1;
+    bool has_picture = false;
+  };
+  using Chunk = std::shared_ptr<std::vector<std::uint8_t>>;
+
+  void send_next(LocalTime now, Sender& sender, const ClockStamp& stamp);
+  std::size_t write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header, std::uint8_t* out);
+  TrueTime true_time(PlantTime time);
+  void start_chunk(LocalTime now);
+  std::size_t index_of(FlowId flow) const;
+
+  Io& io_;
+  const Clock& clock_;
+  Forwarder& forwarder_;
+  Feeds& feeds_;
+  Streams streams_;
+  Nanos retention_;
+  std::vector<Sender> senders_;  // in order of flow
+  std::map<std::array<std::int64_t, 7>, wire::VideoPacker> packers_;
+  std::deque<Chunk> chunks_;  // packets are written to the last, and the backlog holds on to them there
+  std::size_t chunk_used_ = 0;
+  std::array<std::pair<PlantTime, TrueTime>, 8> true_times_{};  // most flows ask for the same few instants
+  PlantTime polled_;
+  std::uint64_t packets_sent_ = 0;
+  std::uint64_t packets_skipped_ = 0;
+};
+
+}  // namespace fabric

@@ -1,0 +1,179 @@
+#include "node/playout.h"
+
+#include "wire/video.h"
+
+namespace fabric {
+namespace {
+
+// After a stall, frames up to this late are still written, so that a recording has no gap.
+constexpr Nanos kLatest = 100ms;
+
+bool fits(const Format& flow, const Format& level) {
+  if (flow.essence != level.essence) return false;
+  if (flow.essence == Essence::audio) return flow.instant_bytes() == level.instant_bytes();
+  return flow.rate == level.rate && flow.max_frame_bytes() == level.max_frame_bytes();
+}
+
+std::size_t write_blank(const Destination& destination, const Format& format, FrameNumber frame,
+                        MutableBytes out) {
+  if (format.essence == Essence::data) return 0;
+  if (format.essence == Essence::video) {
+    wire::fill_black(format, out.first(format.max_frame_bytes()));
+    return format.max_frame_bytes();
+  }
+  const std::int64_t samples =
+      first_sample(frame + 1, destination.rate) - first_sample(frame, destination.rate);
+  std::memset(out.data(), 0, samples * format.instant_bytes());
+  return samples * format.instant_bytes();
+}
+
+}  // namespace
+
+Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds,
+                 FrameSink sent_out)
+    : plant_(plant),
+      clock_(clock),
+      feeds_(feeds),
+      sent_out_(std::move(sent_out)),
+      ring_(plant, self, io),
+      index_of_(plant.destinations.size()) {
+  for (const DestinationId id : plant.processes[self].destinations) {
+    const Destination& destination = plant.destinations[id];
+    const auto alike = [&](const Group& group) {
+      return group.rate == destination.rate && group.link_offset == destination.link_offset;
+    };
+    const std::size_t group = std::ranges::find_if(groups_, alike) - groups_.begin();
+    if (group == groups_.size()) groups_.push_back({destination.rate, destination.link_offset});
+    groups_[group].members.push_back(outputs_.size());
+    index_of_[id] = outputs_.size();
+    const auto has_output = [](const Level& level) { return level.output.has_value(); };
+    outputs_.push_back({id, group, std::ranges::any_of(destination.levels, has_output)});
+  }
+}
+
+FrameNumber Playout::next_frame(LocalTime now, DestinationId destination) const {
+  const Output& output = outputs_[index_of_[destination]];
+  const Group& group = groups_[output.group];
+  if (group.frame != FrameNumber{}) return std::max(output.next, group.frame);
+  return first_frame_due(clock_.plant_time(now), group.rate, group.link_offset);
+}
+
+void Playout::begin_frame(Group& group, FrameNumber frame) {
+  group.frame = frame;
+  group.start = frame_start(frame, group.rate);
+  group.end = frame_start(frame + 1, group.rate);
+  group.due = frame_due(frame, group.rate, group.link_offset);
+  group.waiting = group.members;
+}
+
+LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
+  LocalTime wake = LocalTime::max();
+  if (!clock_.locked()) return wake;
+  const PlantTime time = clock_.plant_time(now);
+  for (Group& group : groups_) {
+    if (time - group.due > kLatest) {
+      const FrameNumber frame = first_frame_due(time, group.rate, group.link_offset);
+      if (group.frame != FrameNumber{}) frames_skipped_ += (frame - group.frame) * group.members.size();
+      begin_frame(group, frame);
+    }
+    while (time >= group.due - kWriteAhead) {
+      std::erase_if(group.waiting, [&](std::size_t index) {
+        return try_output(now, switcher, group, index, time >= group.due);
+      });
+      if (!group.waiting.empty()) break;
+      begin_frame(group, group.frame + 1);
+    }
+    // A microsecond on, so that rounding cannot wake the node just short of the time.
+    wake = std::min(wake, clock_.local_time(group.due) + 1us);
+  }
+  return wake;
+}
+
+bool Playout::try_output(LocalTime now, Switcher& switcher, const Group& group, std::size_t index,
+                         bool last_chance) {
+  Output& output = outputs_[index];
+  const Destination& destination = plant_.destinations[output.id];
+  const RouteChoice choice = switcher.choose(output.id, group.frame, last_chance);
+  if ((choice.wait && !last_chance) || !gather(destination, choice.route, group, last_chance)) return false;
+
+  const std::span levels(levels_.data(), destination.levels.size());
+  OutputFrame frame{output.id, group.frame, group.due, align(levels.size(), group), levels};
+  const auto unconfirmed = [](const OutputLevel& level) { return level.mark == Mark::clock_unconfirmed; };
+  if (!last_chance && std::ranges::any_of(levels, unconfirmed)) return false;
+
+  write(index, destination, frame);
+  output.next = group.frame + 1;
+  switcher.played(now, frame);
+  if (output.sent_out) sent_out_(frame);
+  return true;
+}
+
+// Finds each level's packets. False if it is worth waiting for more.
+bool Playout::gather(const Destination& destination, const Route* route, const Group& group,
+                     bool last_chance) {
+  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
+    OutputLevel& level = levels_[i];
+    Part& part = parts_[i];
+    level.flow = route == nullptr ? kNoFlow : (*route)[i];
+    if (level.flow == kNoFlow) {
+      level.mark = route == nullptr ? Mark::no_routes_yet : Mark::unrouted;
+      continue;
+    }
+    part.feed = feeds_.find(level.flow);
+    level.mark = Mark::missing;
+    if (part.feed != nullptr && fits(part.feed->cadence().format(), destination.levels[i].format)) {
+      part.packets = part.feed->cadence().parts(group.frame, group.rate);
+      level.mark = part.feed->check(part.packets, part.stamps);
+    }
+    if (level.mark != Mark::none && !last_chance) return false;
+  }
+  return true;
+}
+
+// A level plays only if it agrees with every level before it that plays. Video is first, so the picture
+// stays.
+Alignment Playout::align(std::size_t level_count, const Group& group) {
+  Alignment alignment = Alignment::none;
+  for (std::size_t i = 0; i < level_count; ++i) {
+    Mark& mark = levels_[i].mark;
+    bool assumed = false;
+    // The first level to play is compared with itself, which tells whether it is a foreign stream.
+    const std::size_t end = alignment == Alignment::none ? i + 1 : i;
+    for (std::size_t other = 0; other < end && mark == Mark::none; ++other) {
+      if (levels_[other].mark != Mark::none) continue;
+      const Agreement agreement =
+          feeds_.ledger().judge(parts_[other].stamps, parts_[i].stamps, group.start, group.end);
+      assumed |= agreement == Agreement::assumed;
+      if (other == i) break;
+      if (agreement == Agreement::unconfirmed) mark = Mark::clock_unconfirmed;
+      if (agreement == Agreement::too_wide) mark = Mark::clock_bound;
+    }
+    if (mark == Mark::none) alignment = std::max(alignment, assumed ? Alignment::assumed : Alignment::proven);
+  }
+  return alignment;
+}
+
+void Playout::write(std::size_t index, const Destination& destination, OutputFrame& frame) {
+  MutableBytes room = ring_.begin(index);
+  bool marked = false;
+  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
+    OutputLevel& level = levels_[i];
+    const Format& format = destination.levels[i].format;
+    const std::size_t size = level.mark == Mark::none ? parts_[i].feed->copy(parts_[i].packets, room)
+                                                      : write_blank(destination, format, frame.frame, room);
+    level.bytes = room.first(size);
+    room = room.subspan(RingWriter::level_room(format));
+    marked |= level.mark != Mark::none && level.mark != Mark::unrouted;
+  }
+  ring_.finish(index, frame);
+  ++frames_written_;
+  frames_marked_ += marked ? 1 : 0;
+}
+
+void Playout::count(const CounterSink& sink) const {
+  sink("frames_written", frames_written_);
+  sink("frames_marked", frames_marked_);
+  sink("frames_skipped_after_stall", frames_skipped_);
+}
+
+}  // namespace fabric

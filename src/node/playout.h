@@ -1,0 +1,73 @@
+// Outputs each destination's frames at its link offset: whole, aligned, or marked with the reason.
+#pragma once
+
+#include <functional>
+
+#include "media/switching.h"
+#include "node/feeds.h"
+#include "node/ring_writer.h"
+
+namespace fabric {
+
+using FrameSink = std::function<void(const OutputFrame&)>;
+
+class Playout {
+ public:
+  // `sent_out` is given the frames of destinations that also have plain RTP outputs.
+  Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds, FrameSink sent_out);
+
+  // Writes what is ready. Returns when a frame that is still waiting falls due.
+  LocalTime poll(LocalTime now, Switcher& switcher);
+
+  FrameNumber next_frame(LocalTime now, DestinationId destination) const;
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Output {
+    DestinationId id;
+    std::size_t group;
+    bool sent_out;
+    FrameNumber next;
+  };
+
+  // Destinations with one rate and link offset, whose frames fall due together.
+  struct Group {
+    Rate rate;
+    Nanos link_offset;
+    std::vector<std::size_t> members;
+    std::vector<std::size_t> waiting;  // have not yet had `frame`
+    FrameNumber frame;
+    PlantTime start;  // of its capture
+    PlantTime end;
+    PlantTime due;
+  };
+
+  // One level of the frame being put together.
+  struct Part {
+    Feed* feed;
+    FrameParts packets;
+    StampSpan stamps;
+  };
+
+  void begin_frame(Group& group, FrameNumber frame);
+  bool try_output(LocalTime now, Switcher& switcher, const Group& group, std::size_t index, bool last_chance);
+  bool gather(const Destination& destination, const Route* route, const Group& group, bool last_chance);
+  Alignment align(std::size_t level_count, const Group& group);
+  void write(std::size_t index, const Destination& destination, OutputFrame& frame);
+
+  const Plant& plant_;
+  const Clock& clock_;
+  Feeds& feeds_;
+  FrameSink sent_out_;
+  RingWriter ring_;
+  std::vector<Output> outputs_;
+  std::vector<std::uint32_t> index_of_;  // by destination
+  std::vector<Group> groups_;
+  std::array<OutputLevel, kMaxLevels> levels_;
+  std::array<Part, kMaxLevels> parts_{};
+  std::uint64_t frames_written_ = 0;
+  std::uint64_t frames_marked_ = 0;
+  std::uint64_t frames_skipped_ = 0;
+};
+
+}  // namespace fabric

@@ -1,0 +1,81 @@
+#include "roles/node_role.h"
+
+#include "signal/generator.h"
+
+namespace fabric {
+
+NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal, LocalTime now)
+    : Station(plant, self, io, now),
+      plant_(plant),
+      now_(now),
+      edges_(plant, self, io),
+      feeds_(plant, self, clock(), paths(), joins(), forwarder()),
+      capture_(plant, self, io, clock(), forwarder(), feeds_,
+               [&](FlowId flow) { return open_input(flow, test_signal); }),
+      playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
+      agent_(plant, self, io, clock(), *this, now) {}
+
+Input* NodeRole::open_input(FlowId flow, bool test_signal) {
+  if (Input* foreign = edges_.input(flow)) return foreign;
+  const Signal signal = test_signal ? Signal::test : plant_.sources[plant_.flows[flow].source].signal;
+  return generators_.emplace_back(make_generator(plant_, flow, signal)).get();
+}
+
+void NodeRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) {
+  receive(now, port, datagrams,
+          [&](StreamId stream, Bytes packet, bool live) { feeds_.receive(stream, packet, live); });
+}
+
+void NodeRole::on_control(LocalTime now, ProcessId from, std::string_view message) {
+  now_ = now;
+  agent_.on_control(now, from, message);
+}
+
+void NodeRole::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) {
+  if (clock().locked()) edges_.on_packet(clock().plant_time(arrived), socket, packet);
+}
+
+LocalTime NodeRole::work(LocalTime now, bool tick) {
+  now_ = now;
+  if (tick) capture_.poll(now);
+  const LocalTime frame_due = playout_.poll(now, agent_);
+  const LocalTime agent_due = agent_.poll(now);
+  if (tick) feeds_.repair(now);
+  const PlantTime edge_due = clock().locked() ? edges_.poll(clock().plant_time(now)) : PlantTime::max();
+  return std::min({frame_due, agent_due,
+                   edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
+}
+
+void NodeRole::hold(DestinationId destination, FlowId flow, FrameNumber from) {
+  feeds_.hold(now_, plant_.destinations[destination], flow, from);
+}
+
+void NodeRole::release(DestinationId destination, FlowId flow) {
+  feeds_.release(plant_.destinations[destination], flow);
+}
+
+bool NodeRole::complete(DestinationId destination, FlowId flow, FrameNumber frame) const {
+  Feed* feed = feeds_.find(flow);
+  StampSpan stamps;
+  return feed != nullptr && feed->check(feed->cadence().parts(frame, plant_.destinations[destination].rate),
+                                        stamps) == Mark::none;
+}
+
+FrameNumber NodeRole::next_frame(DestinationId destination) const {
+  return playout_.next_frame(now_, destination);
+}
+
+Protection NodeRole::protection(DestinationId destination, FlowId flow) const {
+  return feeds_.protection(now_, plant_.destinations[destination], flow);
+}
+
+void NodeRole::count(const CounterSink& sink) const {
+  Station::count(sink);
+  capture_.count(sink);
+  edges_.count(sink);
+  feeds_.count(sink);
+  playout_.count(sink);
+  agent_.count(sink);
+}
+
+}  // namespace fabric

@@ -1,0 +1,35 @@
+// A replica of the registry. Its trunks carry no media, only hellos and link states.
+#pragma once
+
+#include "registry/registry.h"
+#include "router/station.h"
+
+namespace fabric {
+
+class ReplicaRole final : public Station {
+ public:
+  ReplicaRole(const Plant& plant, ProcessId self, Io& io, log::Storage& storage, LocalTime now)
+      : Station(plant, self, io, now), registry_(plant, self, io, clock(), paths(), storage, now) {}
+
+  Registry& registry() { return registry_; }
+
+  void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) override {
+    receive(now, port, datagrams, [](StreamId, Bytes, bool) {});
+  }
+
+  void on_control(LocalTime now, ProcessId from, std::string_view message) override {
+    registry_.on_control(now, from, message);
+  }
+
+  void count(const CounterSink& sink) const override {
+    Station::count(sink);
+    registry_.count(sink);
+  }
+
+ private:
+  LocalTime work(LocalTime now, bool /*tick*/) override { return registry_.poll(now); }
+
+  Registry registry_;
+};
+
+}  // namespace fabric

@@ -1,0 +1,25 @@
+// A router: it forwards whatever its neighbours have joined.
+#pragma once
+
+#include "agent/heartbeat.h"
+#include "router/station.h"
+
+namespace fabric {
+
+class RouterRole final : public Station {
+ public:
+  RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now);
+
+  void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override;
+  void on_control(LocalTime now, ProcessId from, std::string_view message) override;
+  void count(const CounterSink& sink) const override;
+
+ private:
+  LocalTime work(LocalTime now, bool tick) override;
+
+  Heartbeat heartbeat_;
+  std::uint64_t packets_forwarded_ = 0;
+  std::uint64_t packets_unwanted_ = 0;
+};
+
+}  // namespace fabric

@@ -1,0 +1,1 @@
+fabric_library(router fabric_clock fabric_wire)

@@ -1,0 +1,184 @@
+#include "router/forwarder.h"
+
+#include "plant/timing.h"
+
+namespace fabric {
+namespace {
+
+// One salvo's joins reach a router within about this, and need only one answer from upstream.
+constexpr Nanos kSameRequest = 4ms;
+
+// How much of a link's unused capacity backfill may save up.
+constexpr Nanos kBurst = 2ms;
+constexpr std::size_t kMaxRequests = 1 << 16;  // waiting on one port
+
+std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
+  return scale_floor(time.count(), bits_per_second, 8 * kNanosPerSecond);
+}
+
+}  // namespace
+
+Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now)
+    : fanouts_(Streams(plant).count()),
+      backlog_(backlog_time(plant)),
+      trunks_(trunks),
+      joins_(joins),
+      plant_(plant),
+      self_(self),
+      relays_(plant.processes[self].role == Role::router),
+      streams_(plant),
+      retention_(backlog_time(plant)),
+      asked_(relays_ ? streams_.count() : 0) {
+  for (const Port& port : plant.processes[self].ports) {
+    downstreams_.push_back(
+        {.joined = StreamSet(streams_), .capacity = plant.links[port.link].capacity, .allowed_at = now});
+  }
+}
+
+void Forwarder::forward_backlog(StreamId stream, Bytes packet) {
+  backlog_.add(fanouts_[stream].chain, packet, false);
+  for (PortMask ports = asked_[stream].ports & fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
+    trunks_.backlog(std::countr_zero(ports)).add(stream, packet);
+  }
+}
+
+// A message that a later one has overtaken may still add a stream, since the next hello removes it if need
+// be.
+void Forwarder::on_message(LocalTime now, PortId port, const wire::TrunkMessage& message) {
+  Downstream& downstream = downstreams_[port];
+  if (message.sequence() > downstream.sequence) {
+    for (const StreamId stream : message.leaves()) {
+      if (stream < streams_.count()) unsubscribe(port, stream);
+    }
+    if (message.has_hello()) on_restatement(port, message.hello());
+  }
+  for (const wire::Want& want : message.wants()) on_want(now, port, want);
+  if (message.wants_size() > 0) downstream.sequence = std::max(downstream.sequence, message.sequence());
+}
+
+bool Forwarder::may_carry(StreamId stream, PortId port) const {
+  if (stream >= streams_.count()) return false;
+  const Link& link = plant_.links[plant_.processes[self_].ports[port].link];
+  const bool has_it = relays_ || plant_.flows[streams_.flow(stream)].node == self_;
+  return has_it && link.media && link.planes.has(streams_.plane(stream));
+}
+
+void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
+  Downstream& downstream = downstreams_[port];
+  const StreamId stream = want.stream();
+  if (!may_carry(stream, port) || want.count() > PacketRange::kLongest ||
+      downstream.requests.size() >= kMaxRequests) {
+    ++wants_refused_;
+    return;
+  }
+  subscribe(port, stream);
+  const PacketRange range{static_cast<std::uint16_t>(want.first()), static_cast<std::uint16_t>(want.count())};
+  if (relays_ && !joins_.joined(stream)) {
+    joins_.join(stream, want.has_first() ? std::optional(range.first) : std::nullopt);
+    await(now, stream, port_bit(port));
+    if (want.has_first()) asked_[stream].range = PacketRange{range.first};
+  } else if (want.has_first()) {
+    downstream.requests.push_back({stream, range, now});
+  }
+}
+
+void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
+  const Bytes known = downstreams_[port].joined.bytes();
+  const std::size_t end = std::min(std::size_t{hello.first_byte()} + hello.byte_count(), known.size());
+  for (std::size_t at = hello.first_byte(); at < end; ++at) {
+    const std::size_t index = at - hello.first_byte();
+    const std::uint8_t stated = index < hello.joined().size() ? hello.joined()[index] : 0;
+    for (unsigned changed = stated ^ known[at]; changed != 0; changed &= changed - 1) {
+      const int bit = std::countr_zero(changed);
+      const StreamId stream = 8 * at + bit;
+      if ((stated >> bit & 1) == 0) {
+        unsubscribe(port, stream);
+      } else if (may_carry(stream, port)) {
+        subscribe(port, stream);
+        if (relays_ && !joins_.joined(stream)) joins_.join(stream, std::nullopt);
+      }
+    }
+  }
+}
+
+void Forwarder::subscribe(PortId port, StreamId stream) {
+  fanouts_[stream].ports |= port_bit(port);
+  downstreams_[port].joined.add(stream);
+}
+
+void Forwarder::unsubscribe(PortId port, StreamId stream) {
+  fanouts_[stream].ports &= ~port_bit(port);
+  downstreams_[port].joined.remove(stream);
+  if (!relays_ || fanouts_[stream].ports != 0) return;
+  joins_.leave(stream);
+  fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
+}
+
+void Forwarder::drop_subscriptions(PortId port) {
+  Downstream& downstream = downstreams_[port];
+  for (StreamId stream = 0; stream < streams_.count(); ++stream) {
+    if (downstream.joined.has(stream)) unsubscribe(port, stream);
+  }
+  downstream.requests.clear();
+  downstream.sequence = 0;
+}
+
+std::optional<std::uint16_t> Forwarder::resume(LocalTime now, StreamId stream) {
+  if (!relays_) return std::nullopt;
+  await(now, stream, fanouts_[stream].ports);
+  return backlog_.next_sequence(fanouts_[stream].chain);
+}
+
+bool Forwarder::serve(LocalTime now) {
+  bool waiting = false;
+  for (PortId port = 0; port < downstreams_.size(); ++port) {
+    Downstream& downstream = downstreams_[port];
+    if (downstream.requests.empty()) continue;
+    // Live packets count against the allowance but never wait for it, so backfill gets what they leave.
+    const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(downstream.allowed_at, now), 0ns, 1h);
+    downstream.allowance = std::min(downstream.allowance + bytes_in(elapsed, downstream.capacity),
+                                    trunks_.bytes_sent(port) + bytes_in(kBurst, downstream.capacity));
+    for (; !downstream.requests.empty(); downstream.requests.pop_front()) {
+      if (now - downstream.requests.front().at > retention_) {
+        ++requests_expired_;
+      } else if (trunks_.bytes_sent(port) < downstream.allowance) {
+        answer(now, port, downstream.requests.front());
+      } else {
+        waiting = true;
+        break;
+      }
+    }
+  }
+  return waiting;
+}
+
+void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
+  const Backlog::Found found = backlog_.find(fanouts_[request.stream].chain, request.range);
+  for (const Bytes packet : found.packets) trunks_.backlog(port).add(request.stream, packet);
+  if (relays_ && found.missing) ask_upstream(now, port_bit(port), request.stream, *found.missing);
+  ++requests_answered_;
+}
+
+void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range) {
+  Asked& asked = asked_[stream];
+  if (now - asked.at < kSameRequest && asked.range && asked.range->covers(range)) {
+    asked.ports |= waiting;
+    return;
+  }
+  await(now, stream, waiting);
+  asked.range = range;
+  joins_.request(stream, range);
+}
+
+void Forwarder::await(LocalTime now, StreamId stream, PortMask ports) {
+  Asked& asked = asked_[stream];
+  asked = {.ports = (now - asked.at < retention_ ? asked.ports : 0) | ports, .at = now};
+}
+
+void Forwarder::count(const CounterSink& sink) const {
+  sink("backlog_requests_answered", requests_answered_);
+  sink("backlog_requests_expired", requests_expired_);
+  sink("joins_refused", wants_refused_);
+}
+
+}  // namespace fabric

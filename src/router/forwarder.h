@@ -1,0 +1,99 @@
+// Sends each stream to the neighbours that have joined it, and answers their requests from the backlog.
+#pragma once
+
+#include <bit>
+
+#include "router/backlog.h"
+#include "router/joins.h"
+
+namespace fabric {
+
+class Forwarder {
+ public:
+  Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now);
+
+  // Names the buffer that the next packets lie in.
+  void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }
+
+  void forward_live(StreamId stream, Bytes packet) {
+    Fanout& fanout = fanouts_[stream];
+    backlog_.add(fanout.chain, packet, true);
+    for (PortMask ports = fanout.ports; ports != 0; ports &= ports - 1) {
+      trunks_.live(std::countr_zero(ports)).add(stream, packet);
+    }
+  }
+
+  // An answer from upstream goes only to those who asked.
+  void forward_backlog(StreamId stream, Bytes packet);
+
+  // For a node's own destinations.
+  std::span<const Bytes> recall(StreamId stream, PacketRange range) {
+    return backlog_.find(fanouts_[stream].chain, range).packets;
+  }
+
+  void on_message(LocalTime now, PortId port, const wire::TrunkMessage& message);
+  void drop_subscriptions(PortId port);
+
+  // Where a stream that has moved to another path should take up again.
+  std::optional<std::uint16_t> resume(LocalTime now, StreamId stream);
+
+  // Answers requests as far as each link's spare capacity allows. True if some still wait.
+  bool serve(LocalTime now);
+  void expire(LocalTime now) { backlog_.expire(now); }
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Fanout {
+    PortMask ports = 0;
+    Backlog::Chain chain;
+  };
+
+  // The last request that went upstream, and who waits for answers.
+  struct Asked {
+    PortMask ports = 0;
+    LocalTime at;
+    std::optional<PacketRange> range;
+  };
+
+  struct Request {
+    StreamId stream;
+    PacketRange range;
+    LocalTime at;
+  };
+
+  struct Downstream {
+    StreamSet joined;
+    std::int64_t capacity;         // bits a second
+    std::uint64_t sequence = 0;    // of its latest joins or leaves
+    std::deque<Request> requests;  // not yet answered
+    std::uint64_t allowance = 0;   // backlog may go while the link's count of bytes sent is under this
+    LocalTime allowed_at;
+  };
+
+  bool may_carry(StreamId stream, PortId port) const;
+  void on_want(LocalTime now, PortId port, const wire::Want& want);
+  void on_restatement(PortId port, const wire::Hello& hello);
+  void subscribe(PortId port, StreamId stream);
+  void unsubscribe(PortId port, StreamId stream);
+  void answer(LocalTime now, PortId port, const Request& request);
+  void ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range);
+  void await(LocalTime now, StreamId stream, PortMask ports);
+
+  std::vector<Fanout> fanouts_;
+  Backlog backlog_;
+  Trunks& trunks_;
+  Joins& joins_;
+  const Plant& plant_;
+  ProcessId self_;
+  bool relays_;  // a router; any other process sends only its own flows
+  Streams streams_;
+  Nanos retention_;
+  std::vector<Asked> asked_;
+  std::vector<Downstream> downstreams_;
+  std::uint64_t requests_answered_ = 0;
+  std::uint64_t requests_expired_ = 0;
+  std::uint64_t wants_refused_ = 0;
+};
+
+}  // namespace fabric

@@ -1,0 +1,94 @@
+#include "router/link_states.h"
+
+#include <boost/container_hash/hash.hpp>
+
+namespace fabric {
+namespace {
+
+// Processes start one after another, and a plant that starts whole should flood nothing.
+constexpr Nanos kStartGrace = 1s;
+constexpr PortMask kAllPorts = ~PortMask{0};
+constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change still on its way
+
+std::uint64_t digest_of(ProcessId origin, std::uint64_t version, PortMask down) {
+  return version == 0 ? 0 : boost::hash_value(std::tuple(origin, version, down));
+}
+
+}  // namespace
+
+LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks& trunks, LocalTime now)
+    : plant_(plant),
+      self_(self),
+      paths_(paths),
+      trunks_(trunks),
+      neighbours_(trunks.port_count(), Neighbour{now + kStartGrace}),
+      states_(plant.processes.size()) {}
+
+void LinkStates::fill(LocalTime now, PortId port, wire::Hello& hello) const {
+  hello.set_hears_you(now < neighbours_[port].silent_at);
+  hello.set_digest(digest_);
+}
+
+void LinkStates::on_hello(PortId port, const wire::Hello& hello) {
+  Neighbour& neighbour = neighbours_[port];
+  neighbour.hears_us = hello.hears_you();
+  neighbour.digests_differed = hello.digest() == digest_ ? 0 : neighbour.digests_differed + 1;
+  if (neighbour.digests_differed < kDigestPatience) return;
+  neighbour.digests_differed = 0;
+  for (ProcessId origin = 0; origin < states_.size(); ++origin) {
+    if (states_[origin].version != 0) untold_[origin] |= port_bit(port);
+  }
+}
+
+// News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
+void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
+  const State news{state.version(), state.down()};
+  if (state.origin() < states_.size() && news > states_[state.origin()]) {
+    adopt(state.origin(), news, ~port_bit(port));
+  }
+}
+
+void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
+  const State old = std::exchange(states_[origin], state);
+  digest_ ^= digest_of(origin, old.version, old.down) ^ digest_of(origin, state.version, state.down);
+  untold_[origin] = tell;
+  const std::vector<Port>& ports = plant_.processes[origin].ports;
+  for (PortId id = 0; id < ports.size(); ++id) {
+    const Port& port = ports[id];
+    const bool up =
+        (state.down & port_bit(id)) == 0 && (states_[port.peer].down & port_bit(port.peer_port)) == 0;
+    if (up != paths_.link_up(port.link)) paths_.set_link_up(port.link, up);
+  }
+}
+
+PortMask LinkStates::poll(LocalTime now) {
+  PortMask silent = 0;
+  PortMask down = 0;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    if (now >= neighbours_[port].silent_at) silent |= port_bit(port);
+    if (!neighbours_[port].hears_us) down |= port_bit(port);
+  }
+  down |= silent;
+  if (down != states_[self_].down) adopt(self_, {states_[self_].version + 1, down}, kAllPorts);
+  if (!untold_.empty()) flood();
+  return silent & ~std::exchange(silent_, silent);
+}
+
+void LinkStates::flood() {
+  constexpr std::size_t kStateBytes = 30;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    for (const auto& [origin, ports] : untold_) {
+      if ((ports & port_bit(port)) == 0) continue;
+      wire::LinkState& state = *message_.add_link_states();
+      state.set_origin(origin);
+      state.set_version(states_[origin].version);
+      state.set_down(states_[origin].down);
+      const bool full = (message_.link_states_size() + 1) * kStateBytes > trunks_.control_room(port);
+      if (full) trunks_.send(port, Lane::live, message_);
+    }
+    if (message_.link_states_size() > 0) trunks_.send(port, Lane::live, message_);
+  }
+  untold_.clear();
+}
+
+}  // namespace fabric

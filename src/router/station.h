@@ -1,0 +1,64 @@
+// What every process has: a clock, trunks to its neighbours, and a view of the plant's links.
+#pragma once
+
+#include "clock/clock.h"
+#include "router/forwarder.h"
+#include "router/link_states.h"
+
+namespace fabric {
+
+// A role derives from this, and adds what it does with media and control messages.
+class Station : public Machine {
+ public:
+  void on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) final;
+  void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) final;
+  void on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool insist) final;
+  LocalTime poll(LocalTime now) final;
+
+  virtual void count(const CounterSink& sink) const;
+
+  const Clock& clock() const { return clock_; }
+  const Paths& paths() const { return paths_; }
+
+ protected:
+  Station(const Plant& plant, ProcessId self, Io& io, LocalTime now);
+
+  // The role's share of a poll. Returns when it must run again at the latest; the next tick comes anyway.
+  virtual LocalTime work(LocalTime now, bool tick) = 0;
+
+  // Acts on control datagrams, and calls media(stream, packet, live) for each packet.
+  template <class Media>
+  void receive(LocalTime now, PortId port, Datagrams datagrams, Media media) {
+    link_states_.heard(now, port);
+    wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
+      const bool live = kind == wire::TrunkKind::live;
+      const auto visit = [&](StreamId stream, Bytes packet) { media(stream, packet, live); };
+      const bool good = live || kind == wire::TrunkKind::backlog
+                            ? wire::for_each_packet(body, streams_.count(), visit)
+                            : kind == wire::TrunkKind::control && on_trunk_control(now, port, body);
+      if (!good) ++datagrams_malformed_;
+    });
+  }
+
+  Joins& joins() { return joins_; }
+  Forwarder& forwarder() { return forwarder_; }
+
+ private:
+  bool on_trunk_control(LocalTime now, PortId port, Bytes body);
+  void watch_links(LocalTime now);
+
+  Streams streams_;
+  Clock clock_;
+  Paths paths_;
+  Trunks trunks_;
+  LinkStates link_states_;
+  Joins joins_;
+  Forwarder forwarder_;
+  Nanos tick_;
+  LocalTime next_tick_;
+  LocalTime next_hello_;
+  wire::TrunkMessage message_;
+  std::uint64_t datagrams_malformed_ = 0;
+};
+
+}  // namespace fabric

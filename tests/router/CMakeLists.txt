@@ -1,0 +1,1 @@
+fabric_test(router fabric_router)
