@@ -66,9 +66,10 @@ struct Status {
   Index first = 0;  // the oldest entry kept
   Index applied = 0;
   Index last = 0;
-  std::vector<Replica> awaited;  // while not serving: the replicas that must start before any can lead
+  std::vector<Replica> awaited;  // while there is no leader: the replicas that are silent
   bool alone = false;            // after a forced recovery, until another replica has caught up
   std::string disk_error;        // why writes fail, while they do
+  std::string damage;            // why the disk was emptied at this start, until the replica has caught up
 };
 
 class Log {

@@ -6,13 +6,12 @@ namespace fabric::log {
 
 Stored MemoryStorage::load() {
   if (corrupt_) {
-    const bool full = full_;
-    erase();
-    full_ = full;
-    return {.damage = "a checksum does not match"};
+    disk_ = {.damage = "a checksum does not match"};
+    last_write_.reset();
+    corrupt_ = false;
   }
   settle();
-  Stored stored{.ballot = disk_.ballot, .snapshot = disk_.snapshot};
+  Stored stored{.ballot = disk_.ballot, .snapshot = disk_.snapshot, .damage = disk_.damage};
   for (const auto& [index, entry] : disk_.entries) {
     assert(index == stored.snapshot.index + stored.entries.size() + 1);
     stored.entries.push_back(entry);
@@ -32,6 +31,7 @@ void MemoryStorage::settle() {
   if (!last_write_) return;
   Batch batch = std::move(*last_write_);
   last_write_.reset();
+  disk_.damage.clear();
   if (batch.ballot) disk_.ballot = *batch.ballot;
   for (auto& piece : batch.staged) {
     disk_.staged.resize(piece.number);

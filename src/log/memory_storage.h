@@ -27,6 +27,7 @@ class MemoryStorage final : public Storage {
     Snapshot snapshot;
     std::vector<std::string> staged;
     std::map<Index, Entry> entries;
+    std::string damage;
   };
 
   void settle();

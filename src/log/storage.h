@@ -19,10 +19,10 @@ struct Entry {
   std::shared_ptr<const std::string> data;  // never null; empty in the log's own entries
 };
 
+// No vote is kept: a replica never votes in a term that it read from its disk.
 struct Ballot {
   Epoch epoch = 0;
   Term term = 0;
-  std::optional<std::uint32_t> voted_for;
 
   bool operator==(const Ballot&) const = default;
 };
@@ -37,7 +37,7 @@ struct Stored {
   Ballot ballot;
   Snapshot snapshot;
   std::vector<Entry> entries;  // from snapshot.index + 1
-  std::string damage;          // if the disk was corrupt and has been emptied, how
+  std::string damage;          // why the disk was emptied, if it was corrupt; told until the next write
 };
 
 // One atomic change, in the order of the fields.

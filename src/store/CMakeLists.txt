@@ -1,1 +1,2 @@
-fabric_library(store fabric_log)
+find_package(SQLite3 REQUIRED)
+fabric_library(store fabric_log SQLite::SQLite3 Boost::headers fmt::fmt)

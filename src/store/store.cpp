@@ -1,0 +1,240 @@
+// The log in one SQLite file, in WAL mode: one fsync a batch. docs/recovery.md describes the folder.
+#include "store/store.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <boost/crc.hpp>
+#include <boost/endian/conversion.hpp>
+#include <system_error>
+
+#include "store/database.h"
+
+namespace fabric::store {
+namespace {
+
+namespace fs = std::filesystem;
+using log::StorageError;
+
+constexpr std::uint64_t kFormat = 1;
+constexpr std::string_view kFile = "log.sqlite";
+constexpr std::string_view kSetAside = "corrupt.sqlite";
+
+// Entries that a snapshot covers go a few at a time, so that no one write is slow.
+constexpr std::uint64_t kTrimPerWrite = 32;
+
+constexpr std::string_view kSettings[] = {
+    "PRAGMA locking_mode = EXCLUSIVE", "PRAGMA journal_mode = WAL",
+    "PRAGMA synchronous = FULL",       "PRAGMA secure_delete = OFF",
+    "PRAGMA wal_autocheckpoint = 200", "PRAGMA journal_size_limit = 4194304",
+};
+
+constexpr std::string_view kSchema[] = {
+    "BEGIN",
+    "CREATE TABLE head(id INTEGER PRIMARY KEY, epoch, term, generation, through, through_term, pieces, sum)",
+    "CREATE TABLE pieces(generation, number, data, sum, PRIMARY KEY(generation, number))",
+    "CREATE TABLE entries(id INTEGER PRIMARY KEY, term, data, sum)",
+    "PRAGMA user_version = 1",
+    "COMMIT",
+};
+
+// SQLite checks its own structure, but not what the rows hold.
+std::uint64_t checksum(std::initializer_list<std::uint64_t> numbers, std::string_view data = {}) {
+  boost::crc_32_type sum;
+  for (const std::uint64_t number : numbers) {
+    const std::uint64_t little = boost::endian::native_to_little(number);
+    sum.process_bytes(&little, sizeof little);
+  }
+  sum.process_bytes(data.data(), data.size());
+  return sum.checksum();
+}
+
+struct Head {
+  log::Ballot ballot;
+  std::uint64_t generation = 0;  // of the snapshot's pieces; those being staged have the next
+  log::Batch::Seal snapshot;
+
+  std::uint64_t sum() const {
+    return checksum({ballot.epoch, ballot.term, generation, snapshot.index, snapshot.term, snapshot.pieces});
+  }
+};
+
+class FolderLock {
+ public:
+  explicit FolderLock(const fs::path& folder) {
+    std::error_code error;
+    fs::create_directories(folder, error);
+    if (error) throw StorageError(error.message());
+    descriptor_ = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor_ >= 0 && ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return;
+    const int cause = errno;
+    if (descriptor_ >= 0) ::close(descriptor_);
+    throw StorageError(cause == EWOULDBLOCK ? "another process is using it"
+                                            : std::generic_category().message(cause));
+  }
+  FolderLock(const FolderLock&) = delete;
+  FolderLock& operator=(const FolderLock&) = delete;
+  ~FolderLock() { ::close(descriptor_); }
+
+ private:
+  int descriptor_ = -1;
+};
+
+class Store final : public log::Storage {
+ public:
+  explicit Store(const fs::path& folder) : folder_(folder), lock_(folder) {
+    try {
+      connect();
+      if (database_->number("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") != 0) {
+        throw Corrupt("its pages are damaged");
+      }
+      load();
+    } catch (const Corrupt& corrupt) {
+      cause_ = fmt::format(" ({})", corrupt.what());
+      set_aside();
+      connect();
+    }
+  }
+
+  log::Stored load() override {
+    log::Stored stored;
+    if (!read_head() && fs::exists(folder_ / kSetAside)) {
+      stored.damage =
+          fmt::format("the log was corrupt{} and is set aside as {}", cause_, (folder_ / kSetAside).string());
+    }
+    stored.ballot = head_.ballot;
+    stored.snapshot = {head_.snapshot.index, head_.snapshot.term, read_pieces()};
+    stored.entries = read_entries();
+    return stored;
+  }
+
+  void write(const log::Batch& batch) override {
+    try {
+      database_->run("BEGIN");
+      const Head head = write_head(batch);
+      write_entries(batch, head.snapshot.index);
+      database_->run("COMMIT");
+      head_ = head;
+    } catch (const StorageError&) {
+      database_->roll_back();
+      throw;
+    }
+  }
+
+ private:
+  void connect() {
+    head_ = {};
+    database_ = std::make_unique<Database>(folder_ / kFile);
+    for (const std::string_view setting : kSettings) database_->run(setting);
+    const std::uint64_t format = database_->number("PRAGMA user_version");
+    if (format > kFormat) {
+      throw StorageError(fmt::format("it has format {}, and this version reads up to {}", format, kFormat));
+    }
+    if (format != 0) return;
+    for (const std::string_view step : kSchema) database_->run(step);
+  }
+
+  void set_aside() {
+    database_.reset();
+    for (const std::string_view suffix : {"-wal", ""}) {
+      const fs::path file = folder_ / fmt::format("{}{}", kFile, suffix);
+      const fs::path aside = folder_ / fmt::format("{}{}", kSetAside, suffix);
+      fs::remove(aside);
+      if (fs::exists(file)) fs::rename(file, aside);
+    }
+  }
+
+  bool read_head() {
+    Rows row =
+        database_->query("SELECT epoch, term, generation, through, through_term, pieces, sum FROM head");
+    if (!row.next()) return false;
+    head_ = {{row.number(0), row.number(1)}, row.number(2), {row.number(3), row.number(4), row.number(5)}};
+    if (row.number(6) != head_.sum()) throw Corrupt("the head fails its checksum");
+    return true;
+  }
+
+  std::vector<std::string> read_pieces() {
+    std::vector<std::string> pieces;
+    Rows rows = database_->query("SELECT data, sum FROM pieces WHERE generation = ? ORDER BY number",
+                                 {head_.generation});
+    while (rows.next()) {
+      if (rows.number(1) != checksum({head_.generation, pieces.size()}, rows.bytes(0))) {
+        throw Corrupt("the snapshot fails its checksum");
+      }
+      pieces.emplace_back(rows.bytes(0));
+    }
+    if (pieces.size() != head_.snapshot.pieces) throw Corrupt("part of the snapshot is missing");
+    return pieces;
+  }
+
+  std::vector<log::Entry> read_entries() {
+    std::vector<log::Entry> entries;
+    log::Index index = head_.snapshot.index;
+    Rows rows = database_->query("SELECT term, data, sum FROM entries WHERE id > ? ORDER BY id", {index});
+    while (rows.next()) {
+      const log::Term term = rows.number(0);
+      if (rows.number(2) != checksum({++index, term}, rows.bytes(1)) || term > head_.ballot.term) {
+        throw Corrupt(fmt::format("entry {} fails its checksum", index));
+      }
+      entries.push_back({term, std::make_shared<const std::string>(rows.bytes(1))});
+    }
+    return entries;
+  }
+
+  Head write_head(const log::Batch& batch) {
+    Head head = head_;
+    const std::uint64_t staging = head.generation + 1;
+    for (const auto& [number, data] : batch.staged) {
+      database_->run("DELETE FROM pieces WHERE generation = ? AND number >= ?", {staging, number});
+      database_->run("INSERT INTO pieces VALUES(?, ?, ?, ?)",
+                     {staging, number, data, checksum({staging, number}, data)});
+    }
+    if (batch.seal) {
+      head.generation = staging;
+      head.snapshot = *batch.seal;
+      database_->run("DELETE FROM pieces WHERE generation != ? OR number >= ?",
+                     {staging, batch.seal->pieces});
+    }
+    head.ballot = batch.ballot.value_or(head.ballot);
+    if (batch.ballot || batch.seal) {
+      database_->run("REPLACE INTO head VALUES(0, ?, ?, ?, ?, ?, ?, ?)",
+                     {head.ballot.epoch, head.ballot.term, head.generation, head.snapshot.index,
+                      head.snapshot.term, head.snapshot.pieces, head.sum()});
+    }
+    return head;
+  }
+
+  void write_entries(const log::Batch& batch, log::Index covered) {
+    database_->run(
+        "DELETE FROM entries WHERE id IN (SELECT id FROM entries WHERE id <= ? ORDER BY id LIMIT ?)",
+        {covered, kTrimPerWrite + 2 * batch.entries.size()});
+    if (batch.first == 0) return;
+    database_->run("DELETE FROM entries WHERE id >= ?", {batch.first});
+    log::Index index = batch.first;
+    for (const auto& [term, data] : batch.entries) {
+      database_->run("INSERT INTO entries VALUES(?, ?, ?, ?)",
+                     {index, term, *data, checksum({index, term}, *data)});
+      ++index;
+    }
+  }
+
+  fs::path folder_;
+  FolderLock lock_;
+  std::unique_ptr<Database> database_;
+  Head head_;
+  std::string cause_;
+};
+
+}  // namespace
+
+std::unique_ptr<log::Storage> open(const fs::path& folder) {
+  try {
+    return std::make_unique<Store>(folder);
+  } catch (const std::runtime_error& error) {
+    throw StorageError(fmt::format("cannot open the data folder {}: {}", folder.string(), error.what()));
+  }
+}
+
+}  // namespace fabric::store

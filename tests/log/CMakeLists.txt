@@ -1,0 +1,1 @@
+fabric_test(log fabric_log fmt::fmt)

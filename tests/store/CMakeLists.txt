@@ -1,0 +1,1 @@
+fabric_test(store fabric_store)
