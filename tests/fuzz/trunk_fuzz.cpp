@@ -1,0 +1,79 @@
+// Trunk datagrams, at a router and at a node: labels, control messages, RTP and each essence's payload.
+#include "node/feeds.h"
+#include "plant/load.h"
+#include "router/station.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::string_view kPlant = R"(
+formats.small = { width = 8, height = 4, depth = 10, packets_per_frame = 2 }
+formats.mono = { channels = 1, encoding = "L16", packet_time = "125us" }
+registry = [{ name = "reg" }]
+router = [{ name = "hub" }]
+node = [{ name = "{in,out}" }]
+link = [{ a = "{in,out,reg}", b = "hub" }]
+source = [{ name = "cam", node = "in", video = "small", audio = "mono", data = true }]
+destination = [{ name = "mon", node = "out", video = "small", audio = "mono", data = true, link_offset = "40ms" }]
+)";
+
+class SilentIo final : public Io {
+  void send_trunk(PortId, Lane, Datagrams) override {}
+  void send_clock(PortId, Bytes, std::uint32_t) override {}
+  void send_control(ProcessId, std::string) override {}
+  EdgeSocket open_edge(const std::string&, std::uint16_t) override { return 0; }
+  void send_edge(EdgeSocket, const EdgeAddress&, Datagrams) override {}
+  MutableBytes map_ring(std::size_t) override { return {}; }
+  void offload(std::function<void()>, std::function<void(LocalTime)>) override {}
+  void post(std::function<void(LocalTime)>) override {}
+  std::uint64_t random() override { return 0; }
+  TrueTime true_time(LocalTime) const override { return {}; }
+};
+
+// Relays like a router, and stores like a node.
+class Target final : public Station {
+ public:
+  Target(const Plant& plant, Io& io, LocalTime now)
+      : Station(plant, plant.process_ids.at("hub"), io, now), streams_(plant), ledger_(plant) {
+    for (FlowId flow = 0; flow < plant.flows.size(); ++flow) cadences_.emplace_back(plant, flow);
+    for (const Cadence& cadence : cadences_) feeds_.emplace_back().open(cadence, 80ms, {65536});
+  }
+
+  void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override {
+    forwarder().keep(now, hold);
+    receive(now, port, datagrams, [&](StreamId stream, Bytes packet, bool live) {
+      live ? forwarder().forward_live(stream, packet) : forwarder().forward_backlog(stream, packet);
+      Feed& feed = feeds_[streams_.flow(stream)];
+      const PacketNumber number = feed.number_of(wire::rtp_sequence(packet.data()));
+      if (!feed.has(number)) feed.store(number, packet, ledger_);
+    });
+  }
+
+ private:
+  LocalTime work(LocalTime, bool) override { return LocalTime::max(); }
+
+  Streams streams_;
+  ClockLedger ledger_;
+  std::vector<Cadence> cadences_;
+  std::vector<Feed> feeds_;
+};
+
+}  // namespace
+}  // namespace fabric
+
+// The input is a series of datagrams, each behind a byte for its port and a byte for its size.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace fabric;
+  static const Plant plant = parse_plant(kPlant);
+  SilentIo io;
+  LocalTime now{1'800'000'000s};
+  Target target(plant, io, now);
+  for (Bytes rest(data, size); rest.size() > 2; now += 5ms) {
+    const Bytes datagram = rest.subspan(2, std::min<std::size_t>(rest[1], rest.size() - 2));
+    const auto copy = std::make_shared<std::vector<std::uint8_t>>(datagram.begin(), datagram.end());
+    target.on_trunk(now, rest[0] % 3, {*copy, copy->size()}, copy);
+    target.poll(now);
+    rest = rest.subspan(2 + datagram.size());
+  }
+  return 0;
+}
