@@ -1,0 +1,1 @@
+fabric_library(api fabric_http fabric_registry)

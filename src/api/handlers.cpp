@@ -1,0 +1,161 @@
+#include "api/handlers.h"
+
+#include "api/json_text.h"
+#include "api/metrics.h"
+#include "api/origins.h"
+#include "api/salvo_json.h"
+#include "api/status_json.h"
+#include "api/words.h"
+#include "registry/registry.h"
+
+namespace fabric::api {
+namespace {
+
+using Snapshot = std::shared_ptr<const StatusSnapshot>;
+
+web::Response health(const Process& process, std::string_view problem) {
+  JsonText json;
+  json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
+  json.key("ok").flag(problem.empty());
+  if (!problem.empty()) json.key("reason").text(problem);
+  return json.close('}').finish(problem.empty() ? 200 : 503);
+}
+
+web::Response readiness(const ProcessView& process, LocalTime now) {
+  return health(process.plant.processes[process.self], process.not_ready ? process.not_ready(now) : "");
+}
+
+web::Response index_of(const std::vector<Endpoint>& endpoints) {
+  JsonText json;
+  json.open('[');
+  for (const Endpoint& endpoint : endpoints) {
+    json.open('{').key("method").text(endpoint.method).key("path").text(endpoint.path).key("query").open('[');
+    for (const std::string& parameter : endpoint.query) json.text(parameter);
+    json.close(']').close('}');
+  }
+  return json.close(']').finish();
+}
+
+// Each action reads its request where it is called, does only the registry's own work on the machine's
+// thread, and leaves the reply to be written by whoever takes it.
+class Replica : public std::enable_shared_from_this<Replica> {
+ public:
+  Replica(const ProcessView& process, Registry& registry)
+      : process_(process), registry_(registry), names_(process.plant) {}
+
+  void submit(const Call& call, web::Reply reply) {
+    SalvoRequest request = read_salvo(call.request.body, names_);
+    request.who = who_asks(call.request);
+    process_.io.post([&registry = registry_, request = std::move(request),
+                      done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
+      registry.submit(now, std::move(request), std::move(done));
+    });
+  }
+
+  void look_up(const Call& call, web::Reply reply) {
+    process_.io.post([&registry = registry_, id = salvo_id(call),
+                      done = answer(SalvoVerb::look_up, std::move(reply))](LocalTime now) {
+      registry.lookup(now, id, done);
+    });
+  }
+
+  void cancel(const Call& call, web::Reply reply) {
+    process_.io.post([&registry = registry_, id = salvo_id(call), who = who_asks(call.request),
+                      done = answer(SalvoVerb::cancel, std::move(reply))](LocalTime now) {
+      registry.cancel(now, id, who, done);
+    });
+  }
+
+  template <StatusView (*choose)(const Call&, const Names&)>
+  void show(const Call& call, web::Reply reply) {
+    with_status([self = shared_from_this(), view = choose(call, names_), reply = std::move(reply)](
+                    LocalTime, Snapshot status) {
+      reply([self, view, status = std::move(status)] { return view(*status); });
+    });
+  }
+
+  void metrics(const Call&, web::Reply reply) {
+    with_status([&process = process_, reply = std::move(reply)](LocalTime, Snapshot status) {
+      reply([&plant = process.plant, self = process.self, counts = gather_counts(process),
+             status = std::move(status)] { return write_metrics(plant, self, counts, status.get()); });
+    });
+  }
+
+  void ready(const Call&, web::Reply reply) {
+    with_status([&process = process_, reply = std::move(reply)](LocalTime now, const Snapshot& status) {
+      const Process& self = process.plant.processes[process.self];
+      reply(web::Ready{status->confirmed() ? readiness(process, now) : health(self, "it has no quorum")});
+    });
+  }
+
+ private:
+  static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
+
+  SalvoCallback answer(SalvoVerb verb, web::Reply reply) {
+    return [self = shared_from_this(), verb,
+            reply = std::move(reply)](std::shared_ptr<const SalvoResult> result) {
+      reply([self, verb, result = std::move(result)] { return write_salvo(*result, verb, self->names_); });
+    };
+  }
+
+  // `use` runs on the machine's thread, and is told when the read began.
+  void with_status(std::function<void(LocalTime, Snapshot)> use) {
+    process_.io.post([self = shared_from_this(), use = std::move(use)](LocalTime now) {
+      self->registry_.read_status(now, [self, use, now](Snapshot status) { use(now, std::move(status)); });
+    });
+  }
+
+  const ProcessView process_;
+  Registry& registry_;
+  const Names names_;
+};
+
+}  // namespace
+
+Router process_routes(const ProcessView& process) {
+  Router router;
+  // By way of the machine's thread, so that a process which has hung does not look healthy.
+  router.add({"GET", "/healthz"}, [process](const Call&, const web::Reply& reply) {
+    process.io.post([process, reply](LocalTime) {
+      reply(web::Ready{health(process.plant.processes[process.self], "")});
+    });
+  });
+  router.add({"GET", "/readyz"}, [process](const Call&, const web::Reply& reply) {
+    process.io.post([process, reply](LocalTime now) { reply(web::Ready{readiness(process, now)}); });
+  });
+  router.add({"GET", "/metrics"}, [process](const Call&, const web::Reply& reply) {
+    process.io.post([process, reply](LocalTime) {
+      reply([process, counts = gather_counts(process)] {
+        return write_metrics(process.plant, process.self, counts, nullptr);
+      });
+    });
+  });
+  return router;
+}
+
+Router replica_routes(const ProcessView& process, Registry& registry) {
+  Router router = process_routes(process);
+  const auto replica = std::make_shared<Replica>(process, registry);
+  const auto add = [&](Endpoint endpoint, void (Replica::*action)(const Call&, web::Reply)) {
+    router.add(std::move(endpoint), std::bind_front(action, replica));
+  };
+  add({"GET", "/readyz"}, &Replica::ready);
+  add({"GET", "/metrics"}, &Replica::metrics);
+  add({"POST", "/api/v1/salvos"}, &Replica::submit);
+  add({"GET", "/api/v1/salvos/{id}"}, &Replica::look_up);
+  add({"DELETE", "/api/v1/salvos/{id}"}, &Replica::cancel);
+  add({"GET", "/api/v1/plant"}, &Replica::show<plant_view>);
+  add({"GET", "/api/v1/destinations", {"name", "site", "node", "status"}}, &Replica::show<destinations_view>);
+  add({"GET", "/api/v1/destinations/{name}"}, &Replica::show<destination_view>);
+  add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
+  add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
+  return router;
+}
+
+web::Handler make_handler(Router router, const Plant& plant) {
+  router.add({"GET", "/api/v1"}, [index = index_of(router.endpoints())](
+                                     const Call&, const web::Reply& reply) { reply(web::Ready{index}); });
+  return guard_origins(std::move(router), plant);
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,40 @@
+// The web API of each kind of process. It uses no sockets and reads no clock, so simulations call it too.
+#pragma once
+
+#include "api/router.h"
+#include "io/counters.h"
+#include "io/io.h"
+
+namespace fabric {
+class Registry;
+}
+
+namespace fabric::api {
+
+// Everything named here must outlive the handler. The two functions run on the machine's thread.
+struct ProcessView {
+  const Plant& plant;
+  ProcessId self;
+  Io& io;
+  std::function<void(const CounterSink&)> count;
+  std::function<std::string(LocalTime now)> not_ready;  // the cause, or nothing; may be unset
+};
+
+// /metrics, /healthz and /readyz.
+Router process_routes(const ProcessView& process);
+
+// Those, and salvos and status under /api/v1.
+Router replica_routes(const ProcessView& process, Registry& registry);
+
+// Adds the index of endpoints, and the guard against other sites' pages.
+web::Handler make_handler(Router router, const Plant& plant);
+
+inline web::Handler process_handler(const ProcessView& process) {
+  return make_handler(process_routes(process), process.plant);
+}
+
+inline web::Handler replica_handler(const ProcessView& process, Registry& registry) {
+  return make_handler(replica_routes(process, registry), process.plant);
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,78 @@
+#include "api/names.h"
+
+#include <fmt/core.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "api/json_text.h"
+#include "plant/describe.h"
+#include "plant/names.h"
+
+namespace fabric::api {
+namespace {
+
+std::string fold(std::string_view name) {
+  return boost::to_lower_copy(std::string(name), std::locale::classic());
+}
+
+template <class Endpoint>
+std::string fixed_fields(const Endpoint& endpoint, const Plant& plant) {
+  const Process& node = plant.processes[endpoint.node];
+  std::string fields = fmt::format(R"("name":{},"node":{},"site":{})", quote(endpoint.name), quote(node.name),
+                                   quote(node.site));
+  if (!endpoint.label.empty() && endpoint.label != endpoint.name)
+    fields += ",\"label\":" + quote(endpoint.label);
+  return fields;
+}
+
+}  // namespace
+
+NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind) {
+  for (const auto& [name, id] : ids) {
+    exact_.emplace(name, id);
+    const auto [entry, first] = folded_.emplace(fold(name), id);
+    if (!first) entry->second.reset();
+  }
+}
+
+std::optional<std::uint32_t> NameIndex::find(std::string_view name) const {
+  if (const auto found = exact_.find(name); found != exact_.end()) return found->second;
+  const auto found = folded_.find(fold(name));
+  return found == folded_.end() ? std::nullopt : found->second;
+}
+
+std::string NameIndex::unknown(std::string_view name, bool suggest) const {
+  return suggest ? unknown_name(kind_, name, exact_) : unknown_name_message(kind_, name, "");
+}
+
+Names::Names(const Plant& plant)
+    : plant_(plant),
+      sources_("source", plant.source_ids),
+      destinations_("destination", plant.destination_ids) {
+  for (const Source& source : plant.sources) {
+    quoted_sources_.push_back(quote(source.name));
+    source_fields_.push_back(fixed_fields(source, plant));
+  }
+  for (const Flow& flow : plant.flows)
+    quoted_flows_.push_back(quote(plant.sources[flow.source].name + ':' + flow.level));
+  for (const Destination& destination : plant.destinations) {
+    quoted_destinations_.push_back(quote(destination.name));
+    destination_fields_.push_back(fixed_fields(destination, plant));
+  }
+}
+
+FlowId Names::flow_for(SourceId source, std::string_view level) const {
+  const FlowId same = flow_on_level(plant_, source, level);
+  if (same != kNoFlow || !level.starts_with("audio")) return same;
+  const auto& flows = plant_.sources[source].flows;
+  const auto is_audio = [&](FlowId flow) { return plant_.flows[flow].format.essence == Essence::audio; };
+  return std::ranges::count_if(flows, is_audio) == 1 ? *std::ranges::find_if(flows, is_audio) : kNoFlow;
+}
+
+std::string_view Names::quoted_flow(FlowId flow, std::string_view level) const {
+  const Flow& named = plant_.flows[flow];
+  const bool plain = named.level == level || flow_for(named.source, level) == flow;
+  return plain ? quoted_sources_[named.source] : quoted_flows_[flow];
+}
+
+}  // namespace fabric::api

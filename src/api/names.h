@@ -1,0 +1,60 @@
+// A plant's names as the API reads and writes them, prepared once. Any thread may use them.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+
+#include "plant/plant.h"
+
+namespace fabric::api {
+
+class NameIndex {
+ public:
+  using Ids = std::unordered_map<std::string, std::uint32_t>;
+
+  NameIndex(std::string_view kind, const Ids& ids);
+
+  // The exact name, or else the only one that differs from it in letter case alone.
+  std::optional<std::uint32_t> find(std::string_view name) const;
+
+  // Suggesting the nearest name visits them all.
+  std::string unknown(std::string_view name, bool suggest) const;
+
+ private:
+  std::string_view kind_;
+  boost::unordered_flat_map<std::string_view, std::uint32_t> exact_;
+  std::unordered_map<std::string, std::optional<std::uint32_t>> folded_;
+};
+
+class Names {
+ public:
+  explicit Names(const Plant& plant);
+
+  const Plant& plant() const { return plant_; }
+  const NameIndex& sources() const { return sources_; }
+  const NameIndex& destinations() const { return destinations_; }
+
+  // The flow that a source's name stands for on one level: that of the same level, or else its only audio.
+  FlowId flow_for(SourceId source, std::string_view level) const;
+
+  std::string_view quoted_destination(DestinationId id) const { return quoted_destinations_[id]; }
+
+  // "SOURCE", or "SOURCE:LEVEL" where the name alone would stand for another flow on this level.
+  std::string_view quoted_flow(FlowId flow, std::string_view level) const;
+
+  // The JSON members that never change: name, label, node and site.
+  std::string_view source_fields(SourceId id) const { return source_fields_[id]; }
+  std::string_view destination_fields(DestinationId id) const { return destination_fields_[id]; }
+
+ private:
+  const Plant& plant_;
+  NameIndex sources_;
+  NameIndex destinations_;
+  std::vector<std::string> quoted_destinations_;
+  std::vector<std::string> quoted_sources_;
+  std::vector<std::string> quoted_flows_;
+  std::vector<std::string> source_fields_;
+  std::vector<std::string> destination_fields_;
+};
+
+}  // namespace fabric::api

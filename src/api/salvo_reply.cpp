@@ -1,0 +1,51 @@
+#include "api/json_text.h"
+#include "api/salvo_json.h"
+#include "api/words.h"
+
+namespace fabric::api {
+namespace {
+
+int http_status(const SalvoResult& result, SalvoVerb verb) {
+  if (result.outcome == Outcome::not_found) return 404;
+  if (result.outcome == Outcome::unknown) return 504;
+  if (result.outcome == Outcome::accepted) {
+    return verb == SalvoVerb::submit && !result.dry_run && !result.resent ? 201 : 200;
+  }
+  if (result.refusal == Refusal::unavailable) return 503;
+  return result.refusal == Refusal::id_reused || verb == SalvoVerb::cancel ? 409 : 200;
+}
+
+void write_route(JsonText& json, const RouteResult& route, const Names& names) {
+  json.open('{').key("destination");
+  route.destination == kNoDestination ? json.text(route.name)
+                                      : json.raw(names.quoted_destination(route.destination));
+  json.key("state").plain(word(route.state)).key("frame");
+  route.state == RouteState::rejected ? json.null() : json.number(route.frame.value);
+  if (route.renamed) json.key("renamed").flag(true);
+  if (!route.reason.empty()) json.key("reason").text(route.reason);
+  json.close('}');
+}
+
+}  // namespace
+
+web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names) {
+  JsonText json;
+  json.open('{').key("id").text(result.id).key("outcome").plain(word(result.outcome));
+  if (result.refusal != Refusal::none) json.key("refusal").plain(word(result.refusal));
+  if (!result.reason.empty()) json.key("reason").text(result.reason);
+  if (result.frame.value == 0) {
+    json.key("frame").null().key("time").null().key("time_ns").null();
+  } else {
+    json.key("frame").number(result.frame.value).key("time").plain(time_text(result.time));
+    json.key("time_ns").number(epoch_ns(result.time));
+  }
+  if (result.dry_run) json.key("dry_run").flag(true);
+  if (result.resent) json.key("resent").flag(true);
+  if (!result.who.empty()) json.key("who").text(result.who).key("asked").plain(time_text(result.asked));
+  json.key("rejected").number(std::ranges::count(result.routes, RouteState::rejected, &RouteResult::state));
+  json.key("routes").open('[');
+  for (const RouteResult& route : result.routes) write_route(json, route, names);
+  return json.close(']').close('}').finish(http_status(result, verb));
+}
+
+}  // namespace fabric::api

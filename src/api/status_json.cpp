@@ -1,0 +1,170 @@
+#include "api/status_json.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <boost/algorithm/string/split.hpp>
+
+#include "api/json_text.h"
+#include "api/words.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::string_view kProcessWords[] = {"alive", "stale"};
+constexpr std::size_t kMaxPatterns = 64;
+
+// Keeps the rows that match every parameter given. A parameter is a list of shell patterns, any of which will
+// do.
+class Filter {
+ public:
+  Filter(const Call& call, std::span<const std::string_view> statuses)
+      : name_(patterns(call, "name")),
+        site_(patterns(call, "site")),
+        node_(patterns(call, "node")),
+        status_(patterns(call, "status")) {
+    for (const std::string& status : status_) {
+      if (std::ranges::count(statuses, status) > 0) continue;
+      throw BadRequest(
+          fmt::format("unknown status \"{}\"; it is one of {}", status, fmt::join(statuses, ", ")));
+    }
+  }
+
+  bool keeps(const std::string& name, const Process& node, std::string_view status) const {
+    return matches(name_, name) && matches(site_, node.site) && matches(node_, node.name) &&
+           (status_.empty() || std::ranges::count(status_, status) > 0);
+  }
+
+ private:
+  using Patterns = std::vector<std::string>;
+
+  static Patterns patterns(const Call& call, std::string_view parameter) {
+    Patterns list;
+    if (const auto value = call.find(parameter)) boost::split(list, *value, [](char c) { return c == ','; });
+    if (list.size() > kMaxPatterns) {
+      throw BadRequest(fmt::format("\"{}\" has more than {} values", parameter, kMaxPatterns));
+    }
+    return list;
+  }
+
+  static bool matches(const Patterns& patterns, const std::string& text) {
+    return patterns.empty() || std::ranges::any_of(patterns, [&](const std::string& pattern) {
+             return fnmatch(pattern.c_str(), text.c_str(), FNM_CASEFOLD) == 0;
+           });
+  }
+
+  Patterns name_, site_, node_, status_;
+};
+
+void write_route(JsonText& json, const Names& names, const Destination& destination,
+                 std::span<const FlowId> flows) {
+  json.open('{');
+  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
+    const std::string& level = destination.levels[i].name;
+    json.key(level);
+    i < flows.size() && flows[i] != kNoFlow ? json.raw(names.quoted_flow(flows[i], level)) : json.null();
+  }
+  json.close('}');
+}
+
+void write_destination(JsonText& json, const Names& names, DestinationId id,
+                       const DestinationStatus& status) {
+  const Destination& destination = names.plant().destinations[id];
+  json.open('{').raw(names.destination_fields(id));
+  write_route(json.key("wanted"), names, destination, status.wanted);
+  write_route(json.key("active"), names, destination, status.active);
+  json.key("status").plain(word(status.status));
+  json.key("alignment").plain(word(status.alignment));
+  json.key("protection").plain(word(status.protection));
+  if (!status.reason.empty()) json.key("reason").text(status.reason);
+  if (!status.alarm.empty()) json.key("alarm").text(status.alarm);
+  json.close('}');
+}
+
+// A list stays a bare array, so what is true of the whole read goes in headers.
+web::Response finish(JsonText& json, const StatusSnapshot& status) {
+  web::Response response = json.finish();
+  response.headers["fabric-confirmed"] = status.confirmed() ? "true" : "false";
+  response.headers["fabric-revision"] = std::to_string(status.revision());
+  return response;
+}
+
+}  // namespace
+
+StatusView plant_view(const Call&, const Names& names) {
+  return [&plant = names.plant()](const StatusSnapshot& status) {
+    JsonText json;
+    json.open('{').key("name").text(plant.name);
+    json.key("rate").open('{').key("numerator").number(plant.house_rate.num);
+    json.key("denominator").number(plant.house_rate.den).close('}');
+    json.key("frame").number(frame_at(status.time(), plant.house_rate).value);
+    json.key("time").plain(time_text(status.time()));
+    json.key("confirmed").flag(status.confirmed()).key("revision").number(status.revision());
+    json.key("sources").number(plant.sources.size()).key("destinations").number(plant.destinations.size());
+    return finish(json.close('}'), status);
+  };
+}
+
+StatusView destinations_view(const Call& call, const Names& names) {
+  return [&names, filter = Filter(call, kLivenessWords)](const StatusSnapshot& status) {
+    const Plant& plant = names.plant();
+    JsonText json;
+    json.open('[');
+    for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
+      const Destination& destination = plant.destinations[id];
+      const DestinationStatus row = status.destination(id);
+      if (filter.keeps(destination.name, plant.processes[destination.node], word(row.status))) {
+        write_destination(json, names, id, row);
+      }
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+StatusView destination_view(const Call& call, const Names& names) {
+  const std::string& name = call.arguments.at("name");
+  const auto id = names.destinations().find(name);
+  if (!id) throw BadRequest(names.destinations().unknown(name, true), 404);
+  return [&names, id = *id](const StatusSnapshot& status) {
+    JsonText json;
+    write_destination(json, names, id, status.destination(id));
+    return finish(json, status);
+  };
+}
+
+StatusView sources_view(const Call& call, const Names& names) {
+  return [&names, filter = Filter(call, kPresenceWords)](const StatusSnapshot& status) {
+    const Plant& plant = names.plant();
+    JsonText json;
+    json.open('[');
+    for (SourceId id = 0; id < plant.sources.size(); ++id) {
+      const Source& source = plant.sources[id];
+      const std::string_view presence = word(status.source(id));
+      if (!filter.keeps(source.name, plant.processes[source.node], presence)) continue;
+      json.open('{').raw(names.source_fields(id)).key("levels").open('[');
+      for (const FlowId flow : source.flows) json.plain(plant.flows[flow].level);
+      json.close(']').key("status").plain(presence).close('}');
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+StatusView nodes_view(const Call& call, const Names& names) {
+  return [&plant = names.plant(), filter = Filter(call, kProcessWords)](const StatusSnapshot& status) {
+    JsonText json;
+    json.open('[');
+    for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+      const Process& process = plant.processes[id];
+      const ProcessStatus row = status.process(id);
+      const std::string_view state = kProcessWords[row.alive ? 0 : 1];
+      if (!filter.keeps(process.name, process, state)) continue;
+      json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
+      json.key("site").text(process.site).key("status").plain(state);
+      if (process.role == Role::registry) json.key("leader").flag(row.leader);
+      json.close('}');
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+}  // namespace fabric::api

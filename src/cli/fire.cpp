@@ -1,0 +1,125 @@
+#include "cli/fire.h"
+
+#include <fmt/core.h>
+
+#include <boost/json/serialize.hpp>
+#include <cmath>
+#include <iostream>
+#include <map>
+#include <random>
+
+#include "cli/print.h"
+
+namespace fabric::cli {
+namespace {
+
+namespace json = boost::json;
+
+std::string new_id() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}", random(), random());
+}
+
+std::int64_t frame_after(Replicas& replicas, double seconds) {
+  const json::value plant = replicas.read("/api/v1/plant").body;
+  const json::value& rate = plant.at("rate");
+  const double frames =
+      seconds * rate.at("numerator").to_number<double>() / rate.at("denominator").to_number<double>();
+  return plant.at("frame").to_number<std::int64_t>() + std::llround(frames);
+}
+
+// One replica's refusal says nothing of an earlier copy that another may still hold.
+void admit_doubt(json::object& salvo) {
+  if (salvo.at("outcome") != "rejected" || salvo.contains("resent") || salvo.contains("dry_run")) return;
+  salvo["outcome"] = "unknown";
+  salvo["reason"] = "one attempt got no answer, and a later one was refused: " + text_of(salvo, "reason");
+  salvo.erase("refusal");
+}
+
+std::string headline(const json::value& salvo) {
+  const std::string outcome = text_of(salvo, "outcome");
+  std::string line = fmt::format("salvo {}: ", text_of(salvo, "id"));
+  if (outcome == "not_found") return line + "not on record";
+  if (salvo.as_object().contains("dry_run")) line += "dry run, would be ";
+  line += outcome;
+  if (outcome == "accepted") line += " for frame " + text_of(salvo, "frame");
+  if (salvo.as_object().contains("resent")) line += " (already on record; nothing new was done)";
+  if (const std::string reason = text_of(salvo, "reason"); !reason.empty()) line += ": " + reason;
+  return line;
+}
+
+// Every route of a short salvo, and only those worth a look of a long one.
+void print_routes(const json::array& routes, const std::vector<std::size_t>& rows) {
+  constexpr std::size_t kShort = 20;
+  std::vector<Cells> table;
+  std::map<std::string, std::size_t> states;
+  for (std::size_t i = 0; i < routes.size(); ++i) {
+    const std::string state = text_of(routes[i], "state");
+    const std::string frame = text_of(routes[i], "frame");
+    std::string note = text_of(routes[i], "reason");
+    if (routes[i].as_object().contains("renamed")) note.insert(0, "it missed the salvo's frame. ");
+    ++states[state];
+    if (routes.size() > kShort && note.empty()) continue;
+    if (!note.empty() && i < rows.size()) note.insert(0, fmt::format("row {}: ", rows[i]));
+    table.push_back(
+        {"", text_of(routes[i], "destination"), state, frame.empty() ? "" : "frame " + frame, note});
+  }
+  print_table(table);
+  if (routes.size() <= 1) return;
+  std::cout << counted(routes.size(), "route");
+  for (const auto& [state, count] : states) std::cout << ", " << count << ' ' << state;
+  std::cout << '\n';
+}
+
+Exit exit_for(const json::value& salvo) {
+  const std::string outcome = text_of(salvo, "outcome");
+  if (outcome == "not_found") return Exit::not_found;
+  if (outcome == "rejected") return Exit::rejected;
+  if (outcome != "accepted") return Exit::unknown;
+  const json::array& routes = salvo.at("routes").as_array();
+  const auto lost = std::ranges::count_if(routes, [](const json::value& route) {
+    return route.at("state") == "rejected" || route.at("state") == "failed";
+  });
+  if (lost == 0) return Exit::ok;
+  return lost == std::ssize(routes) ? Exit::rejected : Exit::partly_rejected;
+}
+
+}  // namespace
+
+Exit fire(json::object salvo, const FireOptions& options, const std::vector<std::size_t>& rows) {
+  Replicas replicas(options.client);
+  if (!options.id.empty()) salvo["id"] = options.id;
+  salvo.emplace("id", new_id());
+  if (options.frame) salvo["frame"] = *options.frame;
+  if (options.delay_s) salvo["frame"] = frame_after(replicas, *options.delay_s);
+  if (!options.require.empty()) salvo["require"] = options.require;
+  if (options.force) salvo["force"] = true;
+  if (options.dry_run) salvo["dry_run"] = true;
+
+  try {
+    return report_salvo(replicas.ask("POST", "/api/v1/salvos", json::serialize(salvo)), options.client.json,
+                        rows);
+  } catch (const Failure& failure) {
+    if (failure.exit != Exit::unknown) throw;
+    const json::value silence{{"id", salvo["id"]},      {"outcome", "unknown"}, {"reason", failure.what()},
+                              {"frame", nullptr},       {"time", nullptr},      {"rejected", 0},
+                              {"routes", json::array()}};
+    return report_salvo({.body = silence}, options.client.json);
+  }
+}
+
+Exit report_salvo(Answer answer, bool json, const std::vector<std::size_t>& rows) {
+  if (answer.in_doubt) admit_doubt(answer.body.as_object());
+  const Exit exit = exit_for(answer.body);
+  if (json) {
+    print_json(answer.body);
+    return exit;
+  }
+  std::cout << printable(headline(answer.body)) << '\n';
+  print_routes(answer.body.at("routes").as_array(), rows);
+  if (exit == Exit::unknown)
+    std::cout << "Ask later with `fabric lookup`, or send it again with the same --id.\n";
+  return exit;
+}
+
+}  // namespace fabric::cli

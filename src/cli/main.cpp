@@ -1,0 +1,60 @@
+#include <boost/json/object.hpp>
+#include <iostream>
+
+#include "cli/command.h"
+#include "cli/print.h"
+
+namespace {
+
+using namespace fabric::cli;
+
+constexpr auto kFooter = R"(Examples:
+  fabric up plants/demo.toml --dir run --base-port 7000
+  fabric take mon1 cam2 --dir run
+  fabric status --dir run
+
+Exit codes:
+  0 done             3 some routes rejected   6 no replica reachable
+  1 bad input        4 all rejected           7 no such salvo
+  2 wrong arguments  5 outcome unknown        8 a check found something)";
+
+bool wants_json(const CLI::App& app) {
+  return std::ranges::any_of(app.get_subcommands(), [](const CLI::App* command) {
+    const CLI::Option* option = command->get_option_no_throw("--json");
+    return option != nullptr && option->count() > 0;
+  });
+}
+
+int report(const CLI::App& app, const char* cause, Exit exit) {
+  std::cerr << "fabric: " << printable(cause) << '\n';
+  if (wants_json(app)) print_json(boost::json::object{{"error", cause}});
+  return static_cast<int>(exit);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  CLI::App app("Routes video, audio and data in a live production plant.", "fabric");
+  app.set_version_flag("--version", "fabric " FABRIC_VERSION);
+  app.require_subcommand(1);
+
+  int exit_code = 0;
+  Commands commands(app, exit_code);
+  for (const auto add :
+       {add_take, add_salvo, add_lookup_and_cancel, add_status, add_watch, add_export, add_check})
+    add(commands);
+  app.footer(kFooter);  // last, or every command would inherit it
+
+  try {
+    app.parse(argc, argv);
+    return exit_code;
+  } catch (const CLI::ParseError& error) {
+    if (app.exit(error) == 0) return 0;
+    if (wants_json(app)) print_json(boost::json::object{{"error", error.what()}});
+    return static_cast<int>(Exit::usage);
+  } catch (const Failure& failure) {
+    return report(app, failure.what(), failure.exit);
+  } catch (const std::exception& error) {
+    return report(app, error.what(), Exit::error);
+  }
+}

@@ -1,0 +1,56 @@
+#include "cli/options.h"
+
+#include <fmt/format.h>
+
+namespace fabric::cli {
+
+void declare_options(CLI::App& app, ClientOptions& options) {
+  auto* dir = app.add_option("--dir", options.dir, "The folder given to `fabric up` (or FABRIC_DIR)")
+                  ->type_name("DIR");
+  app.add_option("--url", options.urls, "Replicas' addresses, separated by commas (or FABRIC_URL)")
+      ->type_name("URL")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(dir);
+  app.add_option("--timeout", options.timeout_s, "How long to keep trying (10)")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.01, 3600.0).description(""));
+  app.add_flag("--json", options.json, "Print JSON");
+}
+
+void declare_options(CLI::App& app, FireOptions& options) {
+  app.add_option("--id", options.id, "Sending the same id again never cuts twice (a new one by default)");
+  auto* frame = app.add_option("--frame", options.frame, "Cut on this house frame, counted from the epoch");
+  app.add_option("--in", options.delay_s, "Cut this long from now")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.0, 1e7).description(""))
+      ->excludes(frame);
+  app.add_option("--require", options.require, "all: one bad route rejects every route (any by default)")
+      ->check(CLI::IsMember({"all", "any"}));
+  app.add_flag("--force", options.force, "Take sources that are known to be absent");
+  app.add_flag("--dry-run", options.dry_run, "Check the routes and change nothing");
+  declare_options(app, options.client);
+}
+
+void declare_options(CLI::App& app, Selection& selection) {
+  app.add_option("name", selection.names, "Only these names; * and ? match as in a shell");
+  app.add_option("--site", selection.sites, "Only at these sites")->delimiter(',')->allow_extra_args(false);
+  app.add_option("--status", selection.statuses, "Only with these statuses")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+std::string Selection::query() const {
+  std::string text;
+  const auto add = [&](std::string_view key, const std::vector<std::string>& values) {
+    if (values.empty()) return;
+    text += fmt::format("{}{}={}", text.empty() ? '?' : '&', key,
+                        percent_encoded(fmt::to_string(fmt::join(values, ","))));
+  };
+  add("name", names);
+  add("site", sites);
+  add("status", statuses);
+  return text;
+}
+
+}  // namespace fabric::cli

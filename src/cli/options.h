@@ -1,0 +1,24 @@
+// Options that several commands have.
+#pragma once
+
+#include "cli/command.h"
+#include "cli/fire.h"
+#include "cli/replicas.h"
+
+namespace fabric::cli {
+
+void declare_options(CLI::App& app, ClientOptions& options);
+void declare_options(CLI::App& app, FireOptions& options);
+
+// Which rows of a list to show.
+struct Selection {
+  std::vector<std::string> names;
+  std::vector<std::string> sites;
+  std::vector<std::string> statuses;
+
+  std::string query() const;
+};
+
+void declare_options(CLI::App& app, Selection& selection);
+
+}  // namespace fabric::cli

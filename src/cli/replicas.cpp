@@ -1,0 +1,147 @@
+#include "cli/replicas.h"
+
+#include <fmt/format.h>
+
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <thread>
+
+#include "api/json_text.h"
+#include "cli/exit.h"
+#include "cli/files.h"
+#include "cli/print.h"
+#include "plant/units.h"
+
+namespace fabric::cli {
+namespace {
+
+using std::chrono::milliseconds;
+using Steady = std::chrono::steady_clock;
+
+// A working replica answers well within this. One that does not is given longer on each later round.
+constexpr milliseconds kFirstPatience{1'000};
+constexpr milliseconds kLastPatience{4'000};
+constexpr milliseconds kPause{50};
+
+std::string environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+std::vector<std::string> urls_in(const std::filesystem::path& dir) {
+  const std::filesystem::path file = dir / "plant.json";
+  if (!std::filesystem::exists(file)) {
+    throw Failure(Exit::unreachable,
+                  file.string() + " does not exist; `fabric up` writes it once the plant plays");
+  }
+  const std::string text = read_file(file);
+  std::vector<std::string> urls;
+  try {
+    const boost::json::value plant = api::parse_json(text);
+    for (const auto& process : plant.at("processes").as_array()) {
+      if (text_of(process, "role") == "registry") urls.push_back(text_of(process, "url"));
+    }
+  } catch (const std::exception&) {
+    throw Failure(Exit::error, file.string() + " is not as `fabric up` writes it");
+  }
+  return urls;
+}
+
+std::vector<std::string> find_urls(const ClientOptions& options) {
+  if (!options.urls.empty()) return options.urls;
+  if (!options.dir.empty()) return urls_in(options.dir);
+  if (const std::string list = environment("FABRIC_URL"); !list.empty()) {
+    const auto urls = split(list, ',');
+    return {urls.begin(), urls.end()};
+  }
+  if (const std::string dir = environment("FABRIC_DIR"); !dir.empty()) return urls_in(dir);
+  throw Failure(Exit::usage,
+                "say where the plant is, with --dir DIR or --url URL, or in FABRIC_DIR or FABRIC_URL");
+}
+
+boost::json::value unless_error(boost::json::value body, int status) {
+  if (!body.is_object() || !body.get_object().contains("error")) return body;
+  throw Failure(status >= 500 ? Exit::unreachable : Exit::error, text_of(body, "error"));
+}
+
+}  // namespace
+
+Replicas::Replicas(const ClientOptions& options)
+    : timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)) {
+  for (const std::string& given : find_urls(options)) {
+    const std::string url = given.find("://") == std::string::npos ? "http://" + given : given;
+    replicas_.push_back({url, std::make_unique<http::BlockingClient>(url), "not tried in time"});
+  }
+  if (replicas_.empty()) throw Failure(Exit::unreachable, "plant.json lists no replica; name one with --url");
+}
+
+http::Result Replicas::attempt(web::Request request, milliseconds timeout) {
+  if (const std::string user = environment("USER"); !user.empty()) request.headers["from"] = user;
+  Replica& replica = replicas_[current_];
+  http::Result result = replica.client->send(std::move(request), timeout);
+  replica.problem = result.response ? fmt::format("status {}", result.response->status) : result.error;
+  return result;
+}
+
+boost::json::value Replicas::body_of(const web::Response& response) const {
+  try {
+    return api::parse_json(response.body);
+  } catch (const std::exception&) {
+    throw Failure(Exit::error, replicas_[current_].url + " is not a replica: its answer is not JSON");
+  }
+}
+
+Answer Replicas::ask(const std::string& method, const std::string& target, const std::string& body) {
+  const auto deadline = Steady::now() + timeout_;
+  const auto left = [&] { return std::chrono::ceil<milliseconds>(deadline - Steady::now()); };
+  std::optional<Answer> last;
+  bool in_doubt = false;
+  bool reached = true;
+  // A round in which no replica even takes the connection means that the plant is down.
+  for (int round = 1; reached && left().count() > 0; ++round) {
+    reached = false;
+    for (std::size_t tried = 0; tried < replicas_.size() && left().count() > 0; ++tried, pass_on()) {
+      const http::Result result =
+          attempt({method, target, body}, std::min({left(), round * kFirstPatience, kLastPatience}));
+      const int status = result.response ? result.response->status : 0;
+      if (result.response && status < 500)
+        return {status, unless_error(body_of(*result.response), status), in_doubt};
+      reached |= result.sent;
+      in_doubt |= result.sent && status != 503 && method != "GET";
+      if (!result.response) continue;
+      boost::json::value answer = body_of(*result.response);
+      if (answer.is_object() && answer.get_object().contains("outcome"))
+        last = Answer{status, std::move(answer)};
+    }
+    if (reached) std::this_thread::sleep_for(kPause);
+  }
+  if (!last) throw Failure(in_doubt ? Exit::unknown : Exit::unreachable, problems());
+  last->in_doubt = in_doubt;
+  return std::move(*last);
+}
+
+Replicas::Reading Replicas::read(const std::string& target) {
+  std::optional<Reading> unconfirmed;
+  for (std::size_t tried = 0; tried < replicas_.size(); ++tried, pass_on()) {
+    http::Result result = attempt({"GET", target}, std::min(timeout_, kLastPatience));
+    if (!result.response || result.response->status >= 500) continue;
+    Reading reading{unless_error(body_of(*result.response), result.response->status),
+                    result.response->headers["fabric-confirmed"] == "true"};
+    if (reading.confirmed) return reading;
+    unconfirmed = std::move(reading);
+  }
+  if (!unconfirmed) throw Failure(Exit::unreachable, problems());
+  return std::move(*unconfirmed);
+}
+
+std::string Replicas::problems() const {
+  std::string text = "no replica answered";
+  for (const Replica& replica : replicas_) text += fmt::format("\n  {}: {}", replica.url, replica.problem);
+  return text;
+}
+
+std::string percent_encoded(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
+
+}  // namespace fabric::cli

@@ -1,0 +1,62 @@
+// Finds a plant's replicas, and asks whichever answers.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "http/client.h"
+
+namespace fabric::cli {
+
+struct ClientOptions {
+  std::vector<std::string> urls;
+  std::string dir;
+  double timeout_s = 10;
+  bool json = false;
+};
+
+struct Answer {
+  int status = 0;
+  boost::json::value body;
+  bool in_doubt = false;  // an earlier attempt got no verdict, and may yet take effect
+};
+
+class Replicas {
+ public:
+  // From the options, or else FABRIC_URL or FABRIC_DIR. Throws Failure if there are none.
+  explicit Replicas(const ClientOptions& options);
+
+  // Sends the same request to each replica in turn until one gives a verdict or time runs out, and then
+  // returns the last answer. Throws Failure if there was none, or if it is {"error"}.
+  Answer ask(const std::string& method, const std::string& target, const std::string& body = "");
+
+  // Tries each replica once, and prefers one that has a quorum. `confirmed` says whether it had.
+  struct Reading {
+    boost::json::value body;
+    bool confirmed = false;
+  };
+  Reading read(const std::string& target);
+
+ private:
+  struct Replica {
+    std::string url;
+    std::unique_ptr<http::BlockingClient> client;
+    std::string problem;  // the last
+  };
+
+  http::Result attempt(web::Request request, std::chrono::milliseconds timeout);
+  boost::json::value body_of(const web::Response& response) const;
+  void pass_on() { current_ = (current_ + 1) % replicas_.size(); }
+  std::string problems() const;
+
+  std::vector<Replica> replicas_;
+  std::size_t current_ = 0;
+  std::chrono::milliseconds timeout_;
+};
+
+// For one segment of a path, or one value in a query.
+std::string percent_encoded(std::string_view text);
+
+}  // namespace fabric::cli

@@ -1,0 +1,23 @@
+// Delimited text as rows of cells.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace fabric::sheet {
+
+using Row = std::vector<std::string>;
+
+struct Table {
+  std::vector<Row> rows;    // blank ones too, so that positions match the spreadsheet's
+  bool open_quote = false;  // the text ended inside a quoted cell, on the row after these
+};
+
+// Cells are trimmed, and lose the apostrophe that write_cell gave them.
+Table split_cells(std::string_view text, char separator);
+
+// Quoted, and with an apostrophe before anything that a spreadsheet would evaluate.
+std::string write_cell(std::string_view text);
+
+}  // namespace fabric::sheet

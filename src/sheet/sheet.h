@@ -1,0 +1,30 @@
+// Salvos as spreadsheets. docs/command-line.md describes the columns.
+#pragma once
+
+#include <boost/json/array.hpp>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace fabric::sheet {
+
+// The message names the row and the cause.
+struct SheetError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// In a cell, or on the command line: disconnect this level.
+inline constexpr std::string_view kNothing = "(none)";
+
+struct Sheet {
+  boost::json::array routes;      // as POST /api/v1/salvos takes them
+  std::vector<std::size_t> rows;  // where each route stands, as a spreadsheet counts
+};
+
+Sheet read_sheet(std::string_view text);
+
+// The wanted routes of destinations as GET /api/v1/destinations lists them. No cell runs as a formula.
+std::string write_sheet(const boost::json::array& destinations);
+
+}  // namespace fabric::sheet
