@@ -16,14 +16,14 @@
 #include <mutex>
 
 #include "http/message.h"
+#include "security/socket.h"
 
 namespace fabric::http {
 namespace {
 
 using asio::ip::tcp;
 using beast::error_code;
-using Strand = asio::strand<asio::io_context::executor_type>;
-using Socket = asio::basic_stream_socket<tcp, Strand>;
+using security::Socket;
 using Steady = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxReplyBytes = 256 << 20;
@@ -34,7 +34,7 @@ constexpr std::chrono::seconds kMaxIdleTime{20};  // well short of when a server
 // An idle connection has nothing to read, unless the server has closed it.
 bool still_open(Socket& socket) {
   char byte = 0;
-  return recv(socket.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
+  return recv(socket.next_layer().native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
 }
 
 }  // namespace
@@ -45,10 +45,14 @@ struct Client::Origin {
     Steady::time_point since;
   };
 
-  Origin(asio::io_context& context, const boost::urls::url_view& url)
+  Origin(asio::io_context& context, const boost::urls::url_view& url, const Access& access)
       : context(context),
+        tls(url.scheme() == "https" ? security::web_client_tls(access.authority_file) : nullptr),
+        token(tls ? access.token : ""),
         host(url.host_address()),
-        port(url.has_port() ? url.port() : "80"),
+        port(url.has_port() ? url.port()
+             : tls          ? "443"
+                            : "80"),
         authority(url.encoded_host_and_port()) {}
 
   // An idle connection, or else a socket that is not open yet.
@@ -59,7 +63,7 @@ struct Client::Origin {
       idle.pop_back();
       if (Steady::now() - last.since < kMaxIdleTime && still_open(last.socket)) return std::move(last.socket);
     }
-    return Socket(asio::make_strand(context));
+    return Socket(security::TcpSocket(asio::make_strand(context)), tls);
   }
 
   void keep(Socket socket) {
@@ -68,6 +72,8 @@ struct Client::Origin {
   }
 
   asio::io_context& context;
+  const security::Tls tls;
+  const std::string token;
   const std::string host;
   const std::string port;
   const std::string authority;
@@ -87,6 +93,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.target(request.target);
     request_.set(beast::http::field::host, origin_->authority);
     if (!request.body.empty()) request_.set(beast::http::field::content_type, "application/json");
+    if (!origin_->token.empty()) request.headers.emplace("authorization", "Bearer " + origin_->token);
     set_headers(request_, request.headers);
     request_.body() = std::move(request.body);
     request_.prepare_payload();
@@ -101,7 +108,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
       self->timer_.async_wait([self, timeout](error_code) {
         self->fail("no answer within " + std::to_string(timeout.count()) + " ms");
       });
-      self->socket_.is_open() ? self->write() : self->find_server();
+      self->socket_.next_layer().is_open() ? self->write() : self->find_server();
     });
   }
 
@@ -125,11 +132,16 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void connect(const tcp::resolver::results_type& endpoints) {
-    asio::async_connect(socket_, endpoints, then([this](const tcp::endpoint&) {
+    asio::async_connect(socket_.next_layer(), endpoints, then([this](const tcp::endpoint&) {
                           error_code ignored;
-                          socket_.set_option(tcp::no_delay(true), ignored);
-                          write();
+                          socket_.next_layer().set_option(tcp::no_delay(true), ignored);
+                          shake_hands();
                         }));
+  }
+
+  void shake_hands() {
+    socket_.handshake_as_client(
+        origin_->host, [next = then([this](int) { write(); })](error_code error) { next(error, 0); });
   }
 
   void write() {
@@ -154,7 +166,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   void fail(std::string cause) {
     if (!done_) return;
     error_code ignored;
-    socket_.close(ignored);
+    socket_.next_layer().close(ignored);
     resolver_.cancel();
     finish({.error = std::move(cause), .sent = sent_});
   }
@@ -175,21 +187,22 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   bool sent_ = false;
 };
 
-Client::Client(asio::io_context& context, std::string_view url) {
+Client::Client(asio::io_context& context, std::string_view url, const Access& access) {
   const auto parsed = boost::urls::parse_uri(url);
-  if (!parsed || parsed->scheme() != "http" || parsed->encoded_host().empty()) {
+  if (!parsed || (parsed->scheme() != "http" && parsed->scheme() != "https") ||
+      parsed->encoded_host().empty()) {
     throw std::invalid_argument("\"" + std::string(url) +
                                 "\" is not an address such as http://127.0.0.1:8080");
   }
-  origin_ = std::make_shared<Origin>(context, *parsed);
+  origin_ = std::make_shared<Origin>(context, *parsed, access);
 }
 
 void Client::send(web::Request request, std::function<void(Result)> done, std::chrono::milliseconds timeout) {
   std::make_shared<Exchange>(origin_, std::move(request), std::move(done))->start(timeout);
 }
 
-BlockingClient::BlockingClient(std::string_view url)
-    : context_(std::make_unique<asio::io_context>()), client_(*context_, url) {}
+BlockingClient::BlockingClient(std::string_view url, const Access& access)
+    : context_(std::make_unique<asio::io_context>()), client_(*context_, url, access) {}
 
 BlockingClient::~BlockingClient() = default;
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -22,14 +23,20 @@ struct Result {
   bool sent = false;  // false: the server cannot have seen the request
 };
 
+// For a server that has credentials.
+struct Access {
+  std::filesystem::path authority_file;  // vouches for its certificate; empty: the system's authorities do
+  std::string token;                     // sent only over TLS
+};
+
 inline constexpr std::chrono::milliseconds kDefaultTimeout{5'000};
 
 // Talks to one server. Requests never wait for each other: each takes an idle connection or opens one.
 // Nothing is resent. Any thread may call `send`; `done` runs once, on one of the context's threads.
 class Client {
  public:
-  // `url` is such as "http://127.0.0.1:8080". Throws std::invalid_argument for any other kind.
-  Client(boost::asio::io_context& context, std::string_view url);
+  // `url` is such as "http://127.0.0.1:8080", or https. Throws std::invalid_argument for any other kind.
+  Client(boost::asio::io_context& context, std::string_view url, const Access& access = {});
 
   void send(web::Request request, std::function<void(Result)> done,
             std::chrono::milliseconds timeout = kDefaultTimeout);
@@ -43,7 +50,7 @@ class Client {
 // The same, for one thread that waits for each reply.
 class BlockingClient {
  public:
-  explicit BlockingClient(std::string_view url);
+  explicit BlockingClient(std::string_view url, const Access& access = {});
   ~BlockingClient();
 
   Result send(web::Request request, std::chrono::milliseconds timeout = kDefaultTimeout);

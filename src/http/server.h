@@ -8,6 +8,7 @@
 #include <string>
 
 #include "io/web.h"
+#include "security/tls.h"
 
 namespace boost::asio {
 class io_context;
@@ -33,6 +34,7 @@ struct ServerOptions {
   std::string address = "127.0.0.1";
   std::uint16_t port = 0;  // 0: any free one
   Limits limits;
+  security::Tls tls;
 };
 
 // The message names the server, the address, the port and the cause.

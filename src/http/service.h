@@ -13,11 +13,13 @@
 #include <unordered_map>
 
 #include "http/server.h"
+#include "security/socket.h"
 
 namespace fabric::http {
 
-using Strand = boost::asio::strand<boost::asio::io_context::executor_type>;
-using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, Strand>;
+using security::Socket;
+using security::Strand;
+using security::TcpSocket;
 
 class Service;
 

@@ -34,16 +34,19 @@ class Session : public Connection {
 
   void start(bool over_limit) {
     error_code ignored;
-    socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-    peer_ = socket_.remote_endpoint(ignored).address().to_string();
-    if (over_limit)
-      return refuse(503, fmt::format("the limit of {} connections is reached", limits_.connections));
-    await_request();
+    socket_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored);
+    peer_ = socket_.next_layer().remote_endpoint(ignored).address().to_string();
+    set_deadline(limits_.transfer, &Session::disconnect);
+    socket_.handshake_as_server([self = shared_as<Session>(), over_limit](error_code error) {
+      if (error) return self->disconnect();
+      if (!over_limit) return self->await_request();
+      self->refuse(503, fmt::format("the limit of {} connections is reached", self->limits_.connections));
+    });
   }
 
   void disconnect() override {
     error_code ignored;
-    socket_.close(ignored);
+    socket_.next_layer().close(ignored);
     clear_deadline();
   }
 
@@ -86,7 +89,7 @@ class Session : public Connection {
   void interrupt_read() {
     too_slow_ = true;
     error_code ignored;
-    socket_.shutdown(Socket::shutdown_receive, ignored);
+    socket_.next_layer().shutdown(TcpSocket::shutdown_receive, ignored);
     set_deadline(kLinger, &Session::disconnect);
   }
 
@@ -184,7 +187,7 @@ class Session : public Connection {
     std::string().swap(response_.body());
     if (error) return disconnect();
     if (keep_alive_) return await_request();
-    socket_.shutdown(Socket::shutdown_send, error);
+    socket_.next_layer().shutdown(TcpSocket::shutdown_send, error);
     set_deadline(kLinger, &Session::disconnect);
     drain(error, 0);
   }

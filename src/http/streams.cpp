@@ -8,6 +8,16 @@
 #include <boost/beast/websocket/stream.hpp>
 #include <deque>
 
+namespace fabric::security {
+
+// Beast finds this by the socket's type. A WebSocket marks its own end, so TLS need not say so again.
+template <class Handler>
+void async_teardown(boost::beast::role_type role, Socket& socket, Handler&& handler) {
+  boost::beast::websocket::async_teardown(role, socket.next_layer(), std::forward<Handler>(handler));
+}
+
+}  // namespace fabric::security
+
 namespace fabric::http {
 namespace {
 
@@ -38,7 +48,7 @@ class Outlet : public Connection {
   void disconnect() final {
     backlog_->ended = true;
     error_code ignored;
-    socket().close(ignored);
+    socket().next_layer().close(ignored);
   }
 
  protected:
@@ -125,8 +135,9 @@ class BodyOutlet final : public Outlet {
   Socket& socket() override { return socket_; }
 
   void read() override {
-    socket_.async_wait(Socket::wait_read,
-                       [self = shared_as<BodyOutlet>()](error_code) { self->disconnect(); });
+    socket_.async_read_some(
+        asio::buffer(&unwanted_, 1),
+        [self = shared_as<BodyOutlet>()](error_code, std::size_t) { self->disconnect(); });
   }
 
   void write(const std::string& message) override {
@@ -137,6 +148,7 @@ class BodyOutlet final : public Outlet {
 
   Socket socket_;
   BeastResponse opening_;
+  char unwanted_ = 0;
 };
 
 class WebSocketOutlet final : public Outlet {

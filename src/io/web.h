@@ -16,6 +16,7 @@ struct Request {
   std::string body;
   Headers headers;
   std::string peer;  // the client's address
+  std::string rank;  // of its token, in a plant with credentials
 };
 
 // The sending side of a long-lived reply. Any thread may use it, and no call blocks.

@@ -1,1 +1,1 @@
-fabric_library(launch fabric_runtime fabric_roles fabric_store fabric_http Boost::json)
+fabric_library(launch fabric_runtime fabric_roles fabric_store fabric_http Boost::json Boost::url)

@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "launch/up.h"
+#include "plant/load.h"
+#include "security/credentials.h"
 
 namespace fabric::launch {
 namespace {
@@ -13,6 +15,7 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
   command.add_option("--base-port", options.base_port, "The first of the plant's ports")
       ->capture_default_str();
   command.add_option("--seed", options.seed, "Draws the simulated clock errors and link impairments");
+  command.add_option("--credentials", options.credentials, "The folder made by `fabric credentials`");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
 }
 
@@ -38,10 +41,24 @@ void add_up(CLI::App& app, int& exit_code) {
   command.callback([options, &exit_code] { exit_code = run_up(*options); });
 }
 
+void add_credentials(CLI::App& app) {
+  auto options = std::make_shared<PlantOptions>();
+  CLI::App& command =
+      *app.add_subcommand("credentials", "Create the keys and tokens that a plant needs beyond loopback");
+  command.add_option("plant", options->plant_file, "The plant file")->required();
+  command.add_option("folder", options->credentials, "A new folder for them")->required();
+  command.callback([options] {
+    security::create_credentials(load_plant(options->plant_file), options->credentials);
+    std::cout << "Created " << options->credentials.string()
+              << ". Copy it to each host, and pass it to --credentials.\n";
+  });
+}
+
 }  // namespace
 
 void add_commands(CLI::App& app, int& exit_code) {
   add_up(app, exit_code);
+  add_credentials(app);
   add_role(app, Role::registry, "Run one replica of the registry", exit_code);
   add_role(app, Role::router, "Run one router", exit_code);
   add_role(app, Role::node, "Run one node", exit_code);

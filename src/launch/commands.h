@@ -1,4 +1,4 @@
-// The commands that run processes: `registry`, `router`, `node` and `up`.
+// The commands that run processes: `registry`, `router`, `node` and `up`, and `credentials` for them.
 #pragma once
 
 #include <CLI/App.hpp>

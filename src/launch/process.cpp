@@ -8,6 +8,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "http/server.h"
+#include "launch/access.h"
 #include "launch/fault_endpoint.h"
 #include "launch/signals.h"
 #include "plant/load.h"
@@ -49,9 +50,9 @@ ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
   return found->second;
 }
 
-runtime::LoopOptions loop_options(const PlantOptions& options) {
+runtime::LoopOptions loop_options(const PlantOptions& options, const Credentials& credentials) {
   const TrueTime start = options.started_ns != 0 ? TrueTime{Nanos{options.started_ns}} : runtime::true_now();
-  return {options.dir, options.base_port, options.seed, start};
+  return {options.dir, options.base_port, options.seed, start, credentials};
 }
 
 }  // namespace
@@ -61,26 +62,33 @@ int run_process(const ProcessOptions& options) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
   const Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
   const ProcessId self = find_self(plant, options);
+  const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   runtime::adopt_time_anchor(options.plant.dir);
 
-  runtime::Worker web("http");  // first, because the others may hold replies that refer to it
-  runtime::Loop loop(plant, self, loop_options(options.plant));
+  runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
+  runtime::Loop loop(plant, self, loop_options(options.plant, credentials));
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
   const RunningRole role =
       start_role(plant, self, loop, loop.now(),
                  {.storage = disk ? &*disk : nullptr, .test_signal = options.plant.test_signal});
 
-  const http::ServerOptions where{options.name, plant.processes[self].address,
-                                  runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
-  const http::Server server(web.context(), where, with_fault_endpoint(plant, loop, role.web));
+  http::ServerOptions where{options.name, plant.processes[self].address,
+                            runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
+  web::Handler handler = with_fault_endpoint(plant, loop, role.web);
+  if (credentials) {
+    where.tls = security::web_server_tls(*credentials);
+    handler = with_tokens(*credentials, std::move(handler));
+  }
+  const http::Server server(worker.context(), where, std::move(handler));
   boost::asio::posix::stream_descriptor signals(
-      web.context(), runtime::checked(signalfd(-1, &stop_signals, SFD_CLOEXEC), "cannot watch for signals"));
+      worker.context(),
+      runtime::checked(signalfd(-1, &stop_signals, SFD_CLOEXEC), "cannot watch for signals"));
   signals.async_wait(signals.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
 
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
   loop.run(*role.machine);
-  web.stop();
+  worker.stop();
   spdlog::info("stopped");
   return 0;
 }

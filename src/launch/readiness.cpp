@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <boost/json.hpp>
 
-#include "http/client.h"
-
 namespace fabric::launch {
 namespace {
 
@@ -50,12 +48,8 @@ bool settled(const Plant& plant, const json::value& destination) {
 
 }  // namespace
 
-std::string url_of(const Plant& plant, const runtime::PortLayout& layout, ProcessId process) {
-  return fmt::format("http://{}:{}", plant.processes[process].address, layout.http_port(process));
-}
-
-Readiness ask_readiness(const Plant& plant, const std::string& replica_url) try {
-  http::BlockingClient client(replica_url);
+Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access) try {
+  http::BlockingClient client(replica_url, access);
   const json::array processes = fetch_list(client, "/api/v1/nodes");
   for (const json::value& process : processes) {
     if (text(process, "status") != "alive") return {Readiness::starting, state_of(process)};

@@ -3,7 +3,8 @@
 
 #include <string>
 
-#include "runtime/layout.h"
+#include "http/client.h"
+#include "plant/plant.h"
 
 namespace fabric::launch {
 
@@ -18,9 +19,7 @@ struct Readiness {
   std::string awaited;  // what keeps it from the next stage
 };
 
-std::string url_of(const Plant& plant, const runtime::PortLayout& layout, ProcessId process);
-
 // Destinations that want a foreign stream are not waited for, since it may start later.
-Readiness ask_readiness(const Plant& plant, const std::string& replica_url);
+Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access);
 
 }  // namespace fabric::launch

@@ -8,10 +8,12 @@
 #include <fstream>
 #include <iostream>
 
+#include "launch/access.h"
 #include "launch/children.h"
 #include "launch/readiness.h"
 #include "launch/signals.h"
 #include "plant/load.h"
+#include "runtime/layout.h"
 #include "runtime/ring_file.h"
 #include "runtime/true_clock.h"
 
@@ -32,6 +34,7 @@ fs::path listing_path(const PlantOptions& options) { return options.dir / "plant
 PlantOptions pinned(PlantOptions options) {
   options.plant_file = fs::absolute(options.plant_file);
   options.dir = fs::absolute(options.dir);
+  if (!options.credentials.empty()) options.credentials = fs::absolute(options.credentials);
   if (options.started_ns == 0) options.started_ns = epoch_ns(true_now());
   return options;
 }
@@ -47,6 +50,7 @@ std::vector<std::string> argv_of(const Process& process, const PlantOptions& opt
   add("--base-port", options.base_port);
   add("--seed", options.seed);
   add("--started", options.started_ns);
+  if (!options.credentials.empty()) add("--credentials", options.credentials.string());
   if (options.test_signal) argv.emplace_back("--test-signal");
   return argv;
 }
@@ -85,6 +89,7 @@ class Supervisor {
         options_(pinned(options.plant)),
         spans_hosts_(!options.host.empty()),
         here_(processes_on(plant, options.host)),
+        credentials_(credentials_for(plant, here_, options_.credentials)),
         layout_(plant, options_.base_port),
         lock_(lock_folder(options_.dir)),
         janitor_([this] { tidy(); }) {}
@@ -101,7 +106,7 @@ class Supervisor {
     TrueTime deadline = spans_hosts_ ? TrueTime::max() : true_now() + kTimeToRun;
     for (std::size_t turn = 0; pause(kLookInterval); ++turn) {
       const ProcessId replica = plant_.replicas[turn % plant_.replicas.size()];
-      const Readiness readiness = ask_readiness(plant_, url_of(plant_, layout_, replica));
+      const Readiness readiness = ask_readiness(plant_, url_of(replica), access());
       for (const Children::Ending& ending : children_.reap()) throw std::runtime_error(ending.account);
       if (readiness.stage == Readiness::playing) return true;
       if (readiness.stage == Readiness::running) deadline = std::min(deadline, true_now() + kTimeToPlay);
@@ -119,7 +124,7 @@ class Supervisor {
     write_whole(listing_path(options_), json::object{{"processes", listing_}});
     std::cout << fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}/",
                              plant_.name, here_.size(), (options_.dir / "logs").string(),
-                             url_of(plant_, layout_, plant_.replicas[0]))
+                             url_of(plant_.replicas[0]))
               << std::endl;
   }
 
@@ -142,6 +147,16 @@ class Supervisor {
   }
 
  private:
+  std::string url_of(ProcessId id) const {
+    return fmt::format("{}://{}:{}", credentials_ ? "https" : "http", plant_.processes[id].address,
+                       layout_.http_port(id));
+  }
+
+  http::Access access() const {
+    if (!credentials_) return {};
+    return {credentials_->authority_file(), credentials_->token(security::Rank::viewer)};
+  }
+
   void start(ProcessId id) {
     const Process& process = plant_.processes[id];
     const std::vector<std::string> argv = argv_of(process, options_);
@@ -152,7 +167,7 @@ class Supervisor {
                                     {"role", name_of(process.role)},
                                     {"pid", pid},
                                     {"argv", json::value_from(argv)},
-                                    {"url", url_of(plant_, layout_, id)},
+                                    {"url", url_of(id)},
                                     {"data_dir", data.string()}});
   }
 
@@ -173,6 +188,7 @@ class Supervisor {
   PlantOptions options_;
   bool spans_hosts_;
   std::vector<ProcessId> here_;
+  Credentials credentials_;
   runtime::PortLayout layout_;
   runtime::Descriptor lock_;
   Janitor janitor_;

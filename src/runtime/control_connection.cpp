@@ -26,19 +26,24 @@ struct FrameHeader {
 
 }  // namespace
 
-ControlConnection::ControlConnection(asio::ip::tcp::socket socket, Handlers handlers)
+ControlConnection::ControlConnection(security::Socket socket, Handlers handlers)
     : socket_(std::move(socket)), deadline_(socket_.get_executor()), handlers_(std::move(handlers)) {}
 
 void ControlConnection::accept() {
   limit_time();
-  begin();
+  tune();
+  socket_.handshake_as_server(std::bind_front(&ControlConnection::begin, shared_from_this()));
 }
 
 void ControlConnection::dial(const asio::ip::tcp::endpoint& to, const std::string& greeting) {
   limit_time();
   queue({}, greeting);
-  socket_.async_connect(
-      to, [self = shared_from_this()](error_code error) { error ? self->close() : self->begin(); });
+  socket_.next_layer().async_connect(to, [self = shared_from_this(), to](error_code error) {
+    if (error) return self->close();
+    self->tune();
+    self->socket_.handshake_as_client(to.address().to_string(),
+                                      std::bind_front(&ControlConnection::begin, self));
+  });
 }
 
 void ControlConnection::limit_time() {
@@ -53,11 +58,15 @@ void ControlConnection::trust() {
   deadline_.cancel();
 }
 
-void ControlConnection::begin() {
+void ControlConnection::tune() {
   error_code shows_in_the_read;
-  socket_.set_option(asio::ip::tcp::no_delay(true), shows_in_the_read);
-  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMs,
+  socket_.next_layer().set_option(asio::ip::tcp::no_delay(true), shows_in_the_read);
+  setsockopt(socket_.next_layer().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMs,
              sizeof kUnacknowledgedMs);
+}
+
+void ControlConnection::begin(error_code error) {
+  if (error) return close();
   flush();
   read();
 }
@@ -112,7 +121,7 @@ void ControlConnection::take_frames() {
 void ControlConnection::close() {
   if (std::exchange(closed_, true)) return;
   error_code already_closed;
-  socket_.close(already_closed);
+  socket_.next_layer().close(already_closed);
   deadline_.cancel();
   handlers_.on_close(*this);
 }

@@ -1,4 +1,4 @@
-// One TCP connection that carries framed control messages. All calls are for the thread that runs its socket.
+// One connection that carries framed control messages. All calls are for the one thread that runs its socket.
 //
 //   frame:  length of the message (4) | true time of sending (8) | message        big-endian
 #pragma once
@@ -10,6 +10,7 @@
 #include <string>
 #include <utility>
 
+#include "security/socket.h"
 #include "time/instant.h"
 
 namespace fabric::runtime {
@@ -24,7 +25,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
     std::function<void(ControlConnection&)> on_close;  // called once
   };
 
-  ControlConnection(boost::asio::ip::tcp::socket socket, Handlers handlers);
+  ControlConnection(security::Socket socket, Handlers handlers);
 
   // Until `trust` is called, messages must be short and the connection lasts only briefly.
   void accept();
@@ -39,11 +40,13 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
 
  private:
   void limit_time();
-  void begin();
+  void tune();
+
+  void begin(boost::system::error_code error);
   void read();
   void take_frames();
 
-  boost::asio::ip::tcp::socket socket_;
+  security::Socket socket_;
   boost::asio::steady_timer deadline_;
   Handlers handlers_;
   bool trusted_ = false;

@@ -17,6 +17,7 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
+using security::TcpSocket;
 
 constexpr auto kRedialTime = 40ms;
 constexpr std::size_t kMaxUngreeted = 1024;
@@ -37,8 +38,12 @@ bool dials(const Plant& plant, ProcessId from, ProcessId to) {
 
 class ControlNetwork::Exchange {
  public:
-  Exchange(const Plant& plant, ProcessId self, PortLayout layout, Receiver receiver)
-      : plant_(plant), self_(self), layout_(std::move(layout)), receiver_(std::move(receiver)) {
+  Exchange(const Plant& plant, ProcessId self, PortLayout layout, security::Tls tls, Receiver receiver)
+      : plant_(plant),
+        self_(self),
+        layout_(std::move(layout)),
+        tls_(std::move(tls)),
+        receiver_(std::move(receiver)) {
     connections_.resize(plant.processes.size());
     for (ProcessId peer = 0; peer < plant.processes.size(); ++peer) {
       if (dials(plant, self, peer) || dials(plant, peer, self)) peers_[greeting(plant, peer, self)] = peer;
@@ -91,7 +96,7 @@ class ControlNetwork::Exchange {
 
   void accept() {
     if (!acceptor_) return;
-    acceptor_->async_accept([this](error_code error, tcp::socket socket) {
+    acceptor_->async_accept(asio::make_strand(worker_.context()), [this](error_code error, TcpSocket socket) {
       if (error) return after(kRedialTime, [this] { accept(); });  // such as too many open files
       if (ungreeted_ < kMaxUngreeted) {
         connect(std::move(socket), std::nullopt)->accept();
@@ -103,7 +108,8 @@ class ControlNetwork::Exchange {
   }
 
   void dial(ProcessId to) {
-    connect(tcp::socket(worker_.context()), to)->dial(endpoint(to), greeting(plant_, self_, to));
+    connect(TcpSocket(asio::make_strand(worker_.context())), to)
+        ->dial(endpoint(to), greeting(plant_, self_, to));
   }
 
   void after(Nanos delay, std::function<void()> action) {
@@ -111,7 +117,7 @@ class ControlNetwork::Exchange {
     timer->async_wait([timer, action = std::move(action)](error_code) { action(); });
   }
 
-  std::shared_ptr<ControlConnection> connect(tcp::socket socket, std::optional<ProcessId> dialled) {
+  std::shared_ptr<ControlConnection> connect(TcpSocket socket, std::optional<ProcessId> dialled) {
     ++ungreeted_;
     auto peer = std::make_shared<std::optional<ProcessId>>();
     auto on_message = [this, peer, dialled](ControlConnection& connection, TrueTime sent,
@@ -129,7 +135,7 @@ class ControlNetwork::Exchange {
       }
       if (dialled) after(kRedialTime, [this, to = *dialled] { dial(to); });
     };
-    return std::make_shared<ControlConnection>(std::move(socket),
+    return std::make_shared<ControlConnection>(security::Socket(std::move(socket), tls_),
                                                ControlConnection::Handlers{on_message, on_close});
   }
 
@@ -171,6 +177,7 @@ class ControlNetwork::Exchange {
   const Plant& plant_;
   ProcessId self_;
   PortLayout layout_;
+  security::Tls tls_;
   Receiver receiver_;
   std::unordered_map<std::string, ProcessId> peers_;  // by greeting
   std::size_t ungreeted_ = 0;
@@ -186,8 +193,8 @@ class ControlNetwork::Exchange {
 };
 
 ControlNetwork::ControlNetwork(const Plant& plant, ProcessId self, const PortLayout& layout,
-                               Receiver receiver)
-    : exchange_(std::make_unique<Exchange>(plant, self, layout, std::move(receiver))) {}
+                               security::Tls tls, Receiver receiver)
+    : exchange_(std::make_unique<Exchange>(plant, self, layout, std::move(tls), std::move(receiver))) {}
 
 ControlNetwork::~ControlNetwork() = default;
 

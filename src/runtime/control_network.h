@@ -7,6 +7,7 @@
 
 #include "io/counters.h"
 #include "runtime/layout.h"
+#include "security/tls.h"
 
 namespace fabric::runtime {
 
@@ -16,7 +17,8 @@ class ControlNetwork {
   using Receiver = std::function<void(ProcessId from, TrueTime sent, std::string message)>;
 
   // Throws if the port cannot be had.
-  ControlNetwork(const Plant& plant, ProcessId self, const PortLayout& layout, Receiver receiver);
+  ControlNetwork(const Plant& plant, ProcessId self, const PortLayout& layout, security::Tls tls,
+                 Receiver receiver);
   ~ControlNetwork();
 
   // For any thread. The message is dropped if there is no connection, or the peer is too far behind.

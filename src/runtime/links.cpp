@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/true_clock.h"
+#include "wire/trunk.h"
 
 namespace fabric::runtime {
 namespace {
@@ -22,13 +23,20 @@ Address address_of(const Plant& plant, const PortLayout& layout, ProcessId proce
   return {plant.processes[process].address, layout.udp_port(process, set, traffic)};
 }
 
+static_assert(security::Seal::kBytes <= wire::kControlSpare && security::Seal::kChannels == kChannels);
+
+bool needs_seal(Traffic traffic, Bytes datagram) {
+  return traffic == Traffic::clock || wire::TrunkKind{datagram.front()} == wire::TrunkKind::control;
+}
+
 bool ends_with(Bytes whole, Bytes end) {
   return whole.size() >= end.size() && std::ranges::equal(whole.last(end.size()), end);
 }
 
 }  // namespace
 
-Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults)
+Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults,
+             const std::string& key)
     : faults_(faults), pool_(kPoolBytes), clock_batch_(kMaxClockBytes) {
   for (std::size_t set = 0; set < layout.set_count(self); ++set) {
     for (const Traffic traffic : kTraffic) {
@@ -45,12 +53,16 @@ Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, Fault
       socket(neighbour.set, traffic).ports[address.key()] = neighbours_.size();
     }
     neighbours_.push_back(neighbour);
+    if (!key.empty()) seals_.emplace_back(key, port.link, self, port.peer);
   }
 }
 
 void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   const Traffic traffic = lane == Lane::live ? Traffic::live : Traffic::urgent;
   const Neighbour& to = neighbours_[port];
+  if (!seals_.empty() && needs_seal(traffic, datagrams.bytes)) {
+    datagrams = {seals_[port].close(index(traffic), datagrams.bytes)};
+  }
   ++counts_.sends;
   counts_.bytes_sent += datagrams.bytes.size();
   if (!socket(to.set, traffic).udp.send(to.addresses[index(traffic)], datagrams)) ++counts_.sends_failed;
@@ -59,6 +71,7 @@ void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
 void Links::send_clock(PortId port, Bytes message, std::uint32_t token) {
   UdpSocket& udp = socket(neighbours_[port].set, Traffic::clock).udp;
   const Address& to = neighbours_[port].addresses[index(Traffic::clock)];
+  if (!seals_.empty()) message = seals_[port].close(index(Traffic::clock), message);
   ++counts_.sends;
   if (!(token == 0 ? udp.send(to, {message}) : udp.send_stamped(to, message))) {
     ++counts_.sends_failed;
@@ -162,31 +175,53 @@ void Links::admit(const Socket& socket, Traffic traffic, const Received& receive
   // A stamp from before the host's date was set back reads as the future, and must not hold up the link.
   const TrueTime now = true_now();
   const TrueTime came = received.stamp ? std::min(now, TrueTime{*received.stamp + realtime_to_true_}) : now;
+  const Entry entry{port->second, traffic, came, pool_.keep(received.bytes.size())};
   const std::size_t most = received.segment * kMaxBatchDatagrams;
   for (std::size_t at = 0; at < received.bytes.size(); at += most) {
     const MutableBytes part = received.bytes.subspan(at, std::min(most, received.bytes.size() - at));
-    hold_back(port->second, traffic, came, part, received.segment);
+    seals_.empty() ? hold_back(entry, part, received.segment) : unseal(entry, part, received.segment);
   }
 }
 
-void Links::hold_back(PortId port, Traffic traffic, TrueTime came, MutableBytes bytes, std::size_t segment) {
-  DueQueue<Arrival>& queue = traffic == Traffic::urgent ? urgent_ : patient_;
+// Sealed datagrams are sent alone, but GRO may put one anywhere in a batch.
+void Links::unseal(const Entry& entry, MutableBytes bytes, std::size_t segment) {
+  using Verdict = security::Seal::Verdict;
+  std::size_t media_from = 0;
+  for (std::size_t at = 0; at < bytes.size(); at += segment) {
+    const MutableBytes datagram = bytes.subspan(at, std::min(segment, bytes.size() - at));
+    if (!needs_seal(entry.traffic, datagram)) continue;
+    if (at > media_from) hold_back(entry, bytes.subspan(media_from, at - media_from), segment);
+    media_from = at + datagram.size();
+
+    const Verdict verdict = seals_[entry.port].open(index(entry.traffic), datagram);
+    if (verdict == Verdict::fresh) {
+      const std::size_t size = datagram.size() - security::Seal::kBytes;
+      hold_back(entry, datagram.first(size), size);
+    } else {
+      ++(verdict == Verdict::stale ? counts_.stale : counts_.forged);
+    }
+  }
+  if (media_from < bytes.size()) hold_back(entry, bytes.subspan(media_from), segment);
+}
+
+void Links::hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment) {
+  DueQueue<Arrival>& queue = entry.traffic == Traffic::urgent ? urgent_ : patient_;
   if (queue.size() >= kMaxHeldBack) {
     ++counts_.no_memory;
     return;
   }
   const Datagrams batch{bytes, segment};
-  const Passage passage = faults_.pass(port, traffic, came, count_of(batch));
+  const Passage passage = faults_.pass(entry.port, entry.traffic, entry.came, count_of(batch));
   counts_.injected_losses += count_of(batch) - std::popcount(passage.delivered | passage.overtaken);
-  if (traffic == Traffic::clock) add_correction(bytes, passage.correction);
+  if (entry.traffic == Traffic::clock) add_correction(bytes, passage.correction);
 
-  const BufferHold& hold = pool_.keep(bytes.size());
-  for_each_run(batch, passage.delivered, [&](Datagrams run) {
-    queue.push(passage.at, {port, traffic, run, hold});
-  });
-  for_each_run(batch, passage.overtaken, [&](Datagrams run) {
-    queue.push(passage.overtaken_at, {port, traffic, run, hold});
-  });
+  const auto queue_runs = [&](std::uint64_t mask, TrueTime due) {
+    for_each_run(batch, mask, [&](Datagrams run) {
+      queue.push(due, {entry.port, entry.traffic, run, entry.hold});
+    });
+  };
+  queue_runs(passage.delivered, passage.at);
+  queue_runs(passage.overtaken, passage.overtaken_at);
 }
 
 void Links::deliver(TrueTime now, const Oscillator& oscillator, Machine& machine) {
@@ -212,6 +247,8 @@ void Links::count(const CounterSink& sink) const {
   sink("socket_bytes_sent", counts_.bytes_sent);
   sink("socket_bytes_received", counts_.bytes_received);
   sink("datagrams_from_strangers", counts_.strangers);
+  sink("datagrams_forged", counts_.forged);
+  sink("datagrams_replayed_or_early", counts_.stale);
   sink("datagrams_of_bad_size", counts_.malformed);
   sink("datagrams_without_memory", counts_.no_memory);
   sink("datagrams_lost_by_injection", counts_.injected_losses);

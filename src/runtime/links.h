@@ -12,12 +12,15 @@
 #include "runtime/due_queue.h"
 #include "runtime/layout.h"
 #include "runtime/udp_socket.h"
+#include "security/seal.h"
 
 namespace fabric::runtime {
 
 class Links {
  public:
-  Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults);
+  // With a `key`, clock messages and trunk control datagrams are sealed.
+  Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults,
+        const std::string& key);
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams);
   void send_clock(PortId port, Bytes message, std::uint32_t token);
@@ -45,6 +48,12 @@ class Links {
     Datagrams datagrams;
     BufferHold hold;
   };
+  struct Entry {  // how a batch came in
+    PortId port = 0;
+    Traffic traffic = Traffic::live;
+    TrueTime came;
+    const BufferHold& hold;
+  };
   struct Departure {  // a clock message that awaits its transmit stamp
     PortId port = 0;
     std::uint32_t token = 0;
@@ -61,10 +70,12 @@ class Links {
   void receive_trunks(Socket& socket, Traffic traffic);
   void receive_clocks(Socket& socket);
   void admit(const Socket& socket, Traffic traffic, const Received& received);
-  void hold_back(PortId port, Traffic traffic, TrueTime came, MutableBytes bytes, std::size_t segment);
+  void unseal(const Entry& entry, MutableBytes bytes, std::size_t segment);
+  void hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment);
 
   FaultInjector& faults_;
   std::vector<Neighbour> neighbours_;
+  std::vector<security::Seal> seals_;  // by port, or none
   std::vector<Socket> sockets_;
   ChunkPool pool_;
   ReceiveBatch clock_batch_;
@@ -77,6 +88,7 @@ class Links {
   struct {
     std::uint64_t sends = 0, bytes_sent = 0, sends_failed = 0, receives = 0, bytes_received = 0;
     std::uint64_t strangers = 0, malformed = 0, no_memory = 0, injected_losses = 0, stamps_missing = 0;
+    std::uint64_t forged = 0, stale = 0;
   } counts_;
 };
 

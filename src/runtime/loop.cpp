@@ -27,9 +27,11 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       layout_(plant, options.base_port),
       oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
       faults_(plant, self, options.seed),
-      links_(plant, self, layout_, faults_),
+      links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : ""),
       inbox_(plant, self, faults_, mailbox_),
-      network_(plant, self, layout_, std::bind_front(&ControlInbox::accept, &inbox_)),
+      network_(plant, self, layout_,
+               options.credentials ? security::control_tls(*options.credentials) : nullptr,
+               std::bind_front(&ControlInbox::accept, &inbox_)),
       watched_{{mailbox_.bell(), POLLIN, 0}},
       dice_(fresh_seed()) {
   for (const int descriptor : links_.urgent_descriptors()) watched_.push_back({descriptor, POLLIN, 0});

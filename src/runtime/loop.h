@@ -11,6 +11,7 @@
 #include "runtime/edges.h"
 #include "runtime/links.h"
 #include "runtime/worker.h"
+#include "security/credentials.h"
 
 namespace fabric::runtime {
 
@@ -19,6 +20,7 @@ struct LoopOptions {
   std::uint16_t base_port = 0;
   std::uint64_t seed = 0;
   TrueTime plant_start;
+  std::optional<security::Credentials> credentials;
 };
 
 // The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is

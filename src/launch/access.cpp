@@ -1,0 +1,93 @@
+#include "launch/access.h"
+
+#include <fmt/format.h>
+#include <openssl/evp.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/url/parse.hpp>
+
+#include "http/error.h"
+#include "runtime/address.h"
+
+namespace fabric::launch {
+namespace {
+
+using security::Rank;
+
+void insist_on_loopback(const Process& process, const std::string& address) {
+  if (runtime::Address(address, 0).loopback()) return;
+  throw std::invalid_argument(
+      fmt::format("{} would listen on {}, beyond loopback. Create credentials with `fabric credentials`, "
+                  "and pass them with --credentials",
+                  process.name, address));
+}
+
+// A browser can ask its user for a password and then send it with everything, so a token may come as one.
+std::string basic_password(std::string_view base64) {
+  std::string pair(base64.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(pair.data()),
+                                   reinterpret_cast<const unsigned char*>(base64.data()), base64.size());
+  if (size < 0) return "";
+  return pair.c_str() + (pair.find(':') + 1);  // padding decodes as zeros, which end the text
+}
+
+std::string token_of(const web::Request& request) {
+  const auto found = request.headers.find("authorization");
+  if (found == request.headers.end()) return "";
+  const std::string& value = found->second;
+  const std::string proof = value.substr(value.find_last_of(' ') + 1);
+  if (boost::istarts_with(value, "Bearer ")) return proof;
+  return boost::istarts_with(value, "Basic ") ? basic_password(proof) : "";
+}
+
+// Any change that is not listed here is for an admin, so a new endpoint starts closed.
+Rank rank_needed(const web::Request& request) {
+  const auto url = boost::urls::parse_origin_form(request.target);
+  const std::string path = url ? url->path() + '/' : "";
+  if (!url || path.starts_with("/api/v1/admin/")) return Rank::admin;
+  if (request.method == "GET") return Rank::viewer;
+  return path.starts_with("/api/v1/salvos/") || path.starts_with("/x-nmos/") ? Rank::operator_ : Rank::admin;
+}
+
+web::Response ask_for_token() {
+  web::Response response =
+      http::error_response(401, "this plant needs one of its tokens: Authorization: Bearer TOKEN");
+  response.headers["www-authenticate"] = R"(Basic realm="fabric", Bearer realm="fabric")";
+  return response;
+}
+
+}  // namespace
+
+Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& processes,
+                            const std::filesystem::path& folder) {
+  if (!folder.empty()) return security::Credentials(folder);
+  for (const ProcessId id : processes) {
+    const Process& process = plant.processes[id];
+    insist_on_loopback(process, process.address);
+    for (const FlowId flow : process.flows) {
+      if (const auto& input = plant.flows[flow].input) insist_on_loopback(process, input->address);
+    }
+  }
+  return std::nullopt;
+}
+
+web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
+  return [credentials = std::move(credentials), next = std::move(next)](web::Request request,
+                                                                        const web::Reply& reply) {
+    // A browser's preflight never carries a token, and neither shows nor changes anything.
+    if (request.method == "OPTIONS" && request.headers.contains("origin"))
+      return next(std::move(request), reply);
+
+    const std::optional<Rank> rank = credentials.rank_of(token_of(request));
+    if (!rank) return reply(web::Ready{ask_for_token()});
+    if (const Rank needed = rank_needed(request); *rank < needed) {
+      const auto cause = fmt::format("this needs the {} token", security::name_of(needed));
+      return reply(web::Ready{http::error_response(403, cause)});
+    }
+    request.headers.erase("authorization");
+    request.rank = security::name_of(*rank);
+    next(std::move(request), reply);
+  };
+}
+
+}  // namespace fabric::launch

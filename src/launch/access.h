@@ -1,0 +1,20 @@
+// Who may reach a process, and what each may ask of it.
+#pragma once
+
+#include <vector>
+
+#include "io/web.h"
+#include "security/credentials.h"
+
+namespace fabric::launch {
+
+using Credentials = std::optional<security::Credentials>;
+
+// None if `folder` is empty. Throws in that case if one of the processes would listen beyond loopback.
+Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& processes,
+                            const std::filesystem::path& folder);
+
+// Passes on only the requests whose token has the rank for them.
+web::Handler with_tokens(security::Credentials credentials, web::Handler next);
+
+}  // namespace fabric::launch

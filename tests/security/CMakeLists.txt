@@ -1,0 +1,1 @@
+fabric_test(security fabric_security)
