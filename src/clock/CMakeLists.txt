@@ -1,1 +1,1 @@
-fabric_library(clock fabric_io)
+fabric_library(clock fabric_io Boost::headers)

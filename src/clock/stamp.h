@@ -1,28 +1,78 @@
 // What a sender says about its clock in every packet, and what a receiver may conclude from it.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <cstdint>
+#include <vector>
 
 #include "plant/plant.h"
 
 namespace fabric {
 
 // The body of the RTP header extension: the clock's identity, timescale, bound and confirmed-through time.
+//
+//   bits:  1        15     4    14   14            8      8       24
+//          assumed  clock  run  era  previous era  bound  bridge  confirmed through
 struct ClockStamp {
   static constexpr std::size_t kBytes = 11;  // 11 or 15, so that the extension needs no padding
+  static constexpr Nanos kBoundUnit = 100ns;
+  static constexpr unsigned kNoBound = 255;
+  static constexpr unsigned kRuns = 16;
+  static constexpr int kTimeShift = 16;   // confirmed-through counts units of 65.5 us, and wraps
+  static constexpr Nanos kHorizon = 60s;  // it is never this far from the media that it speaks for
+
+  struct Fields {
+    ProcessId clock = 0;
+    unsigned run = 0;  // changes whenever confirmation breaks off
+    unsigned era = 0;  // the root's term, which `bound` counts from
+    unsigned previous_era = 0;
+    Nanos bound{0};
+    Nanos bridge{0};      // the most that the two eras differ
+    PlantTime confirmed;  // the oscillator had not stepped by then, in this run
+  };
+  static ClockStamp of(const Fields& fields);
+
   std::array<std::uint8_t, kBytes> bytes{};
 
   bool operator==(const ClockStamp&) const = default;
 
   // The same stamp, for a foreign stream that was put on this clock's timeline without proof.
   ClockStamp as_assumed() const;
+
+  // All but the confirmed-through time, which is what changes from one tick to the next.
+  std::uint64_t claim() const { return boost::endian::load_big_u64(bytes.data()); }
+
+  // Scaled to wrap at 32 bits.
+  std::uint32_t confirmed() const { return boost::endian::load_big_u32(&bytes[7]) << 8; }
+
+  bool assumed() const { return (bytes[0] & 0x80) != 0; }
+  std::uint16_t clock() const { return (claim() >> 48) & 0x7FFF; }
+  std::uint8_t run() const { return bytes[2] >> 4; }
 };
 
 // The stamps on the packets of one frame of one essence, summed up. Small and trivially copyable.
 class StampSpan {
  public:
-  void add(const ClockStamp& stamp);
+  void add(const ClockStamp& stamp) {
+    const std::uint64_t claim = stamp.claim();
+    if (sources_ == Sources::none) {
+      claim_ = claim;
+      sources_ = Sources::one;
+    } else if (claim != claim_) {
+      merge(claim);
+    }
+  }
+
+ private:
+  friend class ClockLedger;
+  enum class Sources : std::uint8_t { none, one, several };
+
+  void merge(std::uint64_t claim);
+
+  std::uint64_t claim_ = 0;  // as in a stamp, and true of every packet
+  Sources sources_ = Sources::none;
 };
 
 // Whether two essences of one frame may play together.
@@ -39,10 +89,28 @@ class ClockLedger {
   explicit ClockLedger(const Plant& plant);
 
   // Stamps come late, repeated and out of order.
-  void note(const ClockStamp& stamp);
+  void note(const ClockStamp& stamp) {
+    const std::size_t index = std::size_t{stamp.clock()} * ClockStamp::kRuns + stamp.run();
+    if (index >= confirmed_.size()) return;
+    // What is held stays only if it is a little ahead. Far ahead, it is left from an old run and has wrapped.
+    if (confirmed_[index] - stamp.confirmed() > kHorizon) confirmed_[index] = stamp.confirmed();
+  }
 
   // `a` and `b` cover media captured from `start` to `end`. With `a` for both, it tells proven from assumed.
-  Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end) const;
+  Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime /*start*/, PlantTime end) const {
+    const bool one_clock = a.sources_ == StampSpan::Sources::one && b.sources_ == StampSpan::Sources::one &&
+                           (a.claim_ ^ b.claim_) << 1 >> 49 == 0;
+    if (!one_clock) return judge_two_clocks(a, b, end);
+    return (a.claim_ | b.claim_) >> 63 != 0 ? Agreement::assumed : Agreement::proven;
+  }
+
+ private:
+  static constexpr std::uint32_t kHorizon = ClockStamp::kHorizon.count() >> (ClockStamp::kTimeShift - 8);
+
+  Agreement judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime end) const;
+  bool confirmed(const StampSpan& span, PlantTime end) const;
+
+  std::vector<std::uint32_t> confirmed_;  // by clock and run
 };
 
 }  // namespace fabric

@@ -1,0 +1,59 @@
+// What a clock tells its neighbours about plant time.
+#pragma once
+
+#include <tuple>
+
+#include "clock/estimate.h"
+
+namespace fabric::clock {
+
+inline constexpr unsigned kEraBits = 14;
+
+// An error too large to matter, in nanoseconds. Larger ones are held at this.
+inline constexpr double kUnknown = 4e9;
+
+// One root's term. Bounds count from the root, so only bounds of one era, or of bridged eras, can be added.
+struct Era {
+  std::uint16_t id = 0;
+  std::uint16_t previous = 0;
+  ProcessId root = 0;
+  BaseTime founded;             // when the first of its line began
+  std::int32_t generation = 0;  // low for the part of a plant that has been disturbed least
+  BaseTime began;
+
+  bool same(const Era& other) const { return id == other.id && root == other.root; }
+
+  // Where two live eras meet, the plant keeps the one that comes first.
+  bool precedes(const Era& other) const {
+    return std::tie(founded, generation, root, id) <
+           std::tie(other.founded, other.generation, other.root, other.id);
+  }
+};
+
+// A clock's knowledge of an era.
+struct Timescale {
+  Era era;
+  BaseTime beat;             // the root vouched for all this then
+  double bridge = kUnknown;  // the most that this era differs from the previous, while the beat is fresh
+  Slew slew;
+  Estimate<BaseTime> base;
+};
+
+// A bid to lead, and where the bidder wants the plant.
+struct Bid {
+  ProcessId process = 0;
+  std::uint8_t priority = 255;
+  BaseTime at;
+  bool steers = false;  // it has led for long enough to be sure, and the rest is set
+  Nanos offset{0};      // of the leader's time from base time, at `at`
+  double rate = 0;
+};
+
+struct Advert {
+  bool has_time = false;  // the rest is set
+  std::uint16_t hops = 0;
+  Timescale timescale;
+  Bid leader;
+};
+
+}  // namespace fabric::clock

@@ -1,0 +1,44 @@
+// What the error bound takes on trust. docs/clocks.md says what happens past each limit.
+#pragma once
+
+#include "plant/plant.h"
+
+namespace fabric::clock {
+
+// How far an exchange may stray from what its link predicts, and still agree.
+inline constexpr Nanos kAgreement = 3us;
+
+// A confirmed clock may be this far outside its bound. One fault at a time, so a pair counts it once.
+inline constexpr Nanos kUndetectableStep = 4us;
+
+// The best round trip in a window is within this, and its spread, of an undelayed one.
+inline constexpr Nanos kStampSlack = 600ns;
+
+// A slew changes the plant's rate by at most this much, and is announced this long ahead.
+inline constexpr double kMaxSlew = 1e-6;
+inline constexpr Nanos kSlewNotice = 2s;
+
+// The root vouches for its timescale this often.
+inline constexpr Nanos kBeatPeriod = 62500us;
+
+// The limits that depend on the plant file.
+struct Assumptions {
+  explicit Assumptions(const Plant& plant);
+
+  double drift = 20e-6;    // of any oscillator from true time
+  double wander = 20e-18;  // the change in two oscillators' relative rate, each nanosecond
+  Nanos longest_link{0};
+  Nanos longest_lag{0};  // of any flow, from capture to sending
+
+  // A root whose latest beat is older than this is lost.
+  Nanos root_timeout() const { return 400ms + 6 * longest_link; }
+};
+
+constexpr double to_double(Nanos span) { return static_cast<double>(span.count()); }
+
+// To the nearest, without a call into the maths library.
+constexpr Nanos to_nanos(double span) {
+  return Nanos{static_cast<std::int64_t>(span + (span < 0 ? -0.5 : 0.5))};
+}
+
+}  // namespace fabric::clock

@@ -1,0 +1,212 @@
+#include "clock/follower.h"
+
+#include "faults/sabotage.h"
+
+namespace fabric::clock {
+namespace {
+
+// In nanoseconds of error: a parent is kept until another is clearly better, and a leaf is the last resort.
+constexpr double kLoyalty = 200;
+constexpr double kLeafHandicap = 2000;
+
+// Candidates for root wait their turn, so that as a rule only one steps forward.
+constexpr Nanos kTurn = 100ms;
+constexpr std::uint32_t kLastTurn = 12;
+
+constexpr std::int32_t kUnbridgedGenerations = 10'000;
+constexpr std::int64_t kMaxGeneration = 1 << 30;
+
+Nanos turn(std::uint32_t place) { return kTurn * std::min(place, kLastTurn); }
+
+}  // namespace
+
+Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assumed, Io& io)
+    : self_(self),
+      processes_(plant.processes.size()),
+      assumed_(assumed),
+      io_(io),
+      ranking_(plant),
+      election_(plant, self, ranking_, assumed) {}
+
+void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed) {
+  if (is_root()) beat(now, confirmed);
+  gather(now, neighbours);
+  const std::optional<Era> era = best_era(now);
+  if (era) {
+    follow(now, *era);
+  } else if (trusted_) {
+    follow(now, Era{timescale_.era});
+  }
+  // A clock that may just have stepped must not define the time.
+  if (abs(now - confirmed) < assumed_.root_timeout() / 4) consider_rooting(now, neighbours, era.has_value());
+  if (!trusted_) return;
+
+  const BaseTime base = timescale_.base.value_at(now);
+  for (const Offer& offer : offers_) election_.hear(neighbours[offer.port].advert(now)->leader, base);
+  election_.update(now, timescale_);
+}
+
+void Follower::distrust() {
+  trusted_ = false;
+  rooted_ = false;
+  parent_.reset();
+  checker_.reset();
+  waiting_.reset();
+  election_.forget_own_time();
+}
+
+bool Follower::live(const Timescale& timescale, LocalTime now) const {
+  return abs(timescale.base.value_at(now) - timescale.beat) < assumed_.root_timeout();
+}
+
+void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
+  offers_.clear();
+  for (PortId port = 0; port < neighbours.size(); ++port) {
+    const Advert* advert = neighbours[port].advert(now);
+    if (advert == nullptr || advert->timescale.era.root >= processes_) continue;
+    Offer& offer =
+        offers_.emplace_back(Offer{port, advert->timescale, advert->timescale.base.error, 0, advert->hops});
+    offer.timescale.base =
+        through(neighbours[port].link().estimate(now), advert->timescale.base, assumed_.wander);
+    offer.cost = offer.timescale.base.error + (neighbours[port].is_router() ? 0 : kLeafHandicap) -
+                 (port == parent_ ? kLoyalty : 0);
+  }
+}
+
+std::optional<Era> Follower::best_era(LocalTime now) const {
+  std::optional<Era> best;
+  if (fresh(now)) best = timescale_.era;
+  for (const Offer& offer : offers_) {
+    const Era& era = offer.timescale.era;
+    if (live(offer.timescale, now) && (!best || era.precedes(*best))) best = era;
+  }
+  return best;
+}
+
+// An echo of this clock's own interval is wider and no newer, so it never replaces it, and loops die out.
+void Follower::follow(LocalTime now, const Era& era) {
+  const bool member = trusted_ && timescale_.era.same(era);
+  if (member && rooted_) return;
+  std::erase_if(offers_, [&](const Offer& offer) { return !offer.timescale.era.same(era); });
+  BaseTime newest = member ? timescale_.beat : BaseTime{};
+  for (const Offer& offer : offers_) newest = std::max(newest, offer.timescale.beat);
+  const BaseTime oldest = newest - 5 * kBeatPeriod / 2 - 2 * assumed_.longest_link;
+
+  const Offer* best = nullptr;
+  bool holding = member && timescale_.beat >= oldest;
+  for (const Offer& offer : offers_) {
+    if (offer.timescale.beat < oldest) continue;
+    if (offer.port == parent_) holding = false;
+    if (best == nullptr || offer.cost < best->cost) best = &offer;
+  }
+  if (best == nullptr || (holding && timescale_.base.error_at(now, assumed_.wander) < best->cost)) {
+    parent_.reset();
+    checker_.reset();
+    return;
+  }
+  if (!member) joined_ = now;
+  timescale_ = best->timescale;
+  has_time_ = trusted_ = true;
+  rooted_ = false;
+  parent_ = best->port;
+  hops_ = best->hops + 1;
+  cross_check(*best);
+}
+
+// Two intervals that do not meet cannot both be right, and nothing says which is. The bound covers both.
+void Follower::cross_check(const Offer& chosen) {
+  const Estimate<BaseTime>& base = chosen.timescale.base;
+  const Offer* second = nullptr;
+  for (const Offer& offer : offers_) {
+    const Estimate<BaseTime>& other = offer.timescale.base;
+    const bool downstream = offer.own_error > base.error + kLeafHandicap;
+    if (&offer == &chosen || downstream) continue;
+    if (second == nullptr || offer.cost < second->cost) second = &offer;
+    const double apart = to_double(abs(other.value - base.value));
+    if (apart > base.error + other.error && !SABOTAGED("clock-trusts-one-parent")) {
+      timescale_.base.error = std::max(timescale_.base.error, apart + other.error);
+    }
+  }
+  checker_ = second != nullptr ? std::optional(second->port) : std::nullopt;
+}
+
+void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool era_live) {
+  const Nanos own_turn = turn(ranking_.as_root(self_));
+  if (era_live) {
+    waiting_.reset();
+    // Stamps bridge one change of era at a time, so each era but the first is left to spread.
+    const Nanos settle = timescale_.era.began == timescale_.era.founded ? 0s : 2s;
+    const bool more_central = ranking_.reach(self_) < ranking_.reach(timescale_.era.root);
+    if (more_central && now - joined_ >= settle + own_turn) begin_era(now, -1);
+    return;
+  }
+  // A neighbour that still has the time will make a better root, or soon offer one.
+  const auto has_time = [now](const Neighbour& neighbour) { return neighbour.has_time(now); };
+  if (!waiting_ || (!trusted_ && std::ranges::any_of(neighbours, has_time))) waiting_ = now;
+  const Nanos wait = trusted_    ? own_turn
+                     : has_time_ ? 1s + own_turn
+                                 : kTurn + turn(ranking_.as_founder(self_));
+  if (now - *waiting_ < wait) return;
+  begin_era(now, trusted_ ? 1 + static_cast<std::int32_t>(ranking_.as_root(self_)) : kUnbridgedGenerations);
+}
+
+// The new era is the line that this clock held to be the old one, so nothing moves.
+void Follower::begin_era(LocalTime now, std::int32_t generations) {
+  previous_ = trusted_ ? std::optional(timescale_) : std::nullopt;
+  Era& era = timescale_.era;
+  if (!has_time_) {
+    era.founded = BaseTime{now.time_since_epoch()};
+    timescale_.base = {now, era.founded};
+    timescale_.slew = {.from = era.founded};
+    election_.on_founded(now);
+  }
+  timescale_.base = {now, timescale_.base.value_at(now), timescale_.base.rate};
+  constexpr std::uint32_t kEras = 1U << kEraBits;
+  era.previous = era.id;
+  era.id = static_cast<std::uint16_t>((era.id + 1 + io_.random() % (kEras - 1)) % kEras);
+  era.root = self_;
+  era.began = timescale_.base.value;
+  era.generation = static_cast<std::int32_t>(
+      std::clamp(std::int64_t{era.generation} + generations, -kMaxGeneration, kMaxGeneration));
+  has_time_ = trusted_ = rooted_ = true;
+  parent_.reset();
+  checker_.reset();
+  hops_ = 0;
+  joined_ = now;
+  timescale_.beat = {};
+  beat(now, now);
+}
+
+// A beat is a time through which the root's oscillator is confirmed, so a root that steps falls silent.
+void Follower::beat(LocalTime now, LocalTime confirmed) {
+  const BaseTime vouched = timescale_.base.value_at(confirmed);
+  if (vouched - timescale_.beat < kBeatPeriod * 3 / 4) return;
+  timescale_.beat = vouched;
+  // The root's line is exact by definition. Moving its anchor keeps the allowance for wander at nothing.
+  timescale_.base = {now, timescale_.base.value_at(now), timescale_.base.rate};
+  if (const auto slew = election_.next_slew(timescale_, timescale_.base.value)) timescale_.slew = *slew;
+
+  timescale_.bridge = kUnknown;
+  if (!previous_) return;
+  const LocalTime until = now + assumed_.root_timeout();
+  timescale_.bridge = previous_->base.error_at(until, assumed_.wander) +
+                      2 * missed_slews(timescale_.base.value_at(until) - previous_->beat);
+}
+
+Estimate<PlantTime> Follower::target(LocalTime now) const {
+  const BaseTime base = timescale_.base.value_at(now);
+  return {.at = now,
+          .value = timescale_.slew.apply(base),
+          .rate = timescale_.base.rate + timescale_.slew.rate_at(base),
+          .error = timescale_.base.error_at(now, assumed_.wander) + missed_slews(base - timescale_.beat) + 2};
+}
+
+Advert Follower::advert(LocalTime now) const {
+  Advert advert{.has_time = trusted_, .hops = hops_, .leader = election_.leader()};
+  if (!trusted_) return advert;
+  advert.timescale = timescale_;
+  advert.timescale.base = timescale_.base.moved_to(now, assumed_.wander);
+  return advert;
+}
+
+}  // namespace fabric::clock

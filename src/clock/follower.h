@@ -1,0 +1,75 @@
+// Keeps one clock's timescale: taken from the best neighbour, held over, or defined here as the root.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "clock/election.h"
+#include "clock/neighbour.h"
+
+namespace fabric::clock {
+
+// Each neighbour's interval holds the root's time by whatever way it came, so there is no tree to agree on.
+class Follower {
+ public:
+  Follower(const Plant& plant, ProcessId self, const Assumptions& assumed, Io& io);
+
+  // `confirmed` is the latest time through which some link shows that this oscillator has not stepped.
+  void update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed);
+
+  // This oscillator has stepped, or has lost every link that could show it. The timescale is only held over.
+  void distrust();
+
+  bool has_time() const { return has_time_; }
+  bool trusted() const { return trusted_; }
+  bool is_root() const { return trusted_ && timescale_.era.root == self_ && rooted_; }
+  bool fresh(LocalTime now) const { return trusted_ && live(timescale_, now); }
+  const Timescale& timescale() const { return timescale_; }
+  std::optional<PortId> parent() const { return parent_; }
+  std::optional<PortId> checker() const { return checker_; }
+  Election& election() { return election_; }
+  const Election& election() const { return election_; }
+
+  // Plant time as best known. Its error counts the slews that may have been missed.
+  Estimate<PlantTime> target(LocalTime now) const;
+  Advert advert(LocalTime now) const;
+
+ private:
+  struct Offer {
+    PortId port = 0;
+    Timescale timescale;
+    double own_error = 0;  // the neighbour's, without the link's
+    double cost = 0;
+    std::uint16_t hops = 0;
+  };
+
+  bool live(const Timescale& timescale, LocalTime now) const;
+  void gather(LocalTime now, std::span<const Neighbour> neighbours);
+  std::optional<Era> best_era(LocalTime now) const;
+  void follow(LocalTime now, const Era& era);
+  void cross_check(const Offer& chosen);
+  void consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool era_live);
+  void begin_era(LocalTime now, std::int32_t generations);
+  void beat(LocalTime now, LocalTime confirmed);
+
+  ProcessId self_;
+  std::size_t processes_;
+  const Assumptions& assumed_;
+  Io& io_;
+  Ranking ranking_;
+  Election election_;
+
+  bool has_time_ = false;
+  bool trusted_ = false;
+  bool rooted_ = false;  // this era began here, since this process started
+  Timescale timescale_;
+  std::optional<Timescale> previous_;  // at the root: the era before, held over
+  std::optional<PortId> parent_;
+  std::optional<PortId> checker_;
+  std::uint16_t hops_ = 0;
+  LocalTime joined_;                  // this era
+  std::optional<LocalTime> waiting_;  // since when no era has been live
+  std::vector<Offer> offers_;
+};
+
+}  // namespace fabric::clock

@@ -1,0 +1,167 @@
+#include "clock/link_filter.h"
+
+#include <span>
+
+#include "faults/sabotage.h"
+
+namespace fabric::clock {
+namespace {
+
+constexpr std::size_t kBlockSize = 8;
+constexpr double kBlockSpan = 50e6;
+constexpr std::size_t kNoiseBlocks = 16;
+constexpr double kAnyRate = 2500e-6;
+
+// A best sample gives way at least this fast, so that a step too small to detect is soon measured.
+constexpr double kLeastDecay = 1e-6;
+
+constexpr int kJumpCount = 8;
+constexpr Nanos kJumpSpan = 100ms;
+
+// A change in the round trip below this moves the offset by less than an undetectable step.
+constexpr double kDelayDeadband = 1500;
+
+}  // namespace
+
+LinkFilter::LinkFilter(Nanos max_asymmetry, double wander)
+    : asymmetry_(to_double(max_asymmetry)), wander_(wander) {
+  restart();
+}
+
+void LinkFilter::restart() {
+  blocks_seen_ = 0;
+  block_size_ = 0;
+  disagreement_ = 0;
+  rate_ = 0;
+  rate_error_ = kAnyRate;
+  rate_at_ = 0;
+}
+
+LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
+  const bool first = !measuring();
+  if (first) origin_ = in;
+  const auto offset = [this](const Crossing& crossing) {
+    return to_double((crossing.there - origin_.there) - (crossing.here - origin_.here));
+  };
+  const Pair pair{{since_origin(in.here), -offset(in)}, {since_origin(out.here), offset(out)}};
+  const LocalTime when = std::min(in.here, out.here);
+
+  // A step delays one direction and advances the other. Noise can hide the advance, but never the delay.
+  if (ready() && !SABOTAGED("clock-follows-steps")) {
+    const double excess_in = level_in(pair.in) - level_in(best_.in);
+    const double excess_out = level_out(pair.out) - level_out(best_.out);
+    if (std::abs(excess_in) > tolerance_ || std::abs(excess_out) > tolerance_) {
+      return disagree(in.here, excess_in, excess_out);
+    }
+    disagreement_ = std::max(disagreement_ - 1, 0);
+  }
+
+  confirmed_ = first ? when : std::max(confirmed_, when);
+  if (first) best_ = pair;
+  keep_better(best_, pair, std::max(rate_error_, kLeastDecay));
+  if (block_size_++ == 0) {
+    block_ = pair;
+    block_began_ = pair.in.at;
+  }
+  keep_better(block_, pair, 0);
+  if (block_size_ >= kBlockSize && pair.in.at - block_began_ >= kBlockSpan) close_block(in.here);
+  return Verdict::agreed;
+}
+
+LinkFilter::Verdict LinkFilter::disagree(LocalTime when, double excess_in, double excess_out) {
+  double& least_in = least_excess_.in.transit;
+  double& least_out = least_excess_.out.transit;
+  if (disagreement_++ == 0) disagreeing_since_ = when;
+  // The first few may straddle the change.
+  const bool early = disagreement_ <= kJumpCount / 2;
+  least_in = early ? excess_in : std::min(least_in, excess_in);
+  least_out = early ? excess_out : std::min(least_out, excess_out);
+  if (disagreement_ < kJumpCount || when - disagreeing_since_ < kJumpSpan) return Verdict::discarded;
+
+  // A path that changed alike in both directions is as symmetric as it was.
+  if (first_delay_ && std::abs(least_in - least_out) < kDelayDeadband)
+    first_delay_->value += least_in + least_out;
+  return Verdict::jumped;
+}
+
+void LinkFilter::keep_better(Pair& kept, const Pair& pair, double decay) const {
+  if (level_in(pair.in) <= level_in(kept.in) + decay * (pair.in.at - kept.in.at)) kept.in = pair.in;
+  if (level_out(pair.out) <= level_out(kept.out) + decay * (pair.out.at - kept.out.at)) kept.out = pair.out;
+}
+
+void LinkFilter::close_block(LocalTime now) {
+  blocks_[blocks_seen_++ % kBlocks] = block_;
+  block_size_ = 0;
+  measure_noise();
+  if (blocks_seen_ > 1) measure_rate(since_origin(now));
+  if (blocks_seen_ == kWarmBlocks) ready_since_ = now;
+  if (ready()) compare_delay();
+}
+
+// The further the blocks' round trips lie above the best, the less likely it is that the best was undelayed.
+void LinkFilter::measure_noise() {
+  const std::size_t held = std::min(blocks_seen_, kBlocks);
+  floor_ = round_trip(blocks_[0]);
+  for (const Pair& block : std::span(blocks_).first(held)) floor_ = std::min(floor_, round_trip(block));
+
+  const std::size_t recent = std::min(held, kNoiseBlocks);
+  double spread = 0;
+  for (std::size_t age = 1; age <= recent; ++age) {
+    spread += round_trip(blocks_[(blocks_seen_ - age) % kBlocks]) - floor_;
+  }
+  spread /= static_cast<double>(recent);
+
+  slack_ = to_double(kStampSlack) + spread * (0.5 + 12.0 / static_cast<double>(held));
+  tolerance_ = std::max(to_double(kAgreement), 4 * spread);
+  noise_ = (round_trip(best_) - lowest_round_trip()) / 2;
+}
+
+double LinkFilter::lowest_round_trip() const { return std::min(floor_, round_trip(best_)) - slack_; }
+
+// An old crossing one way and a new one the other way limit the mean rate between them.
+void LinkFilter::measure_rate(double now) {
+  const double lowest = lowest_round_trip();
+  const auto limit = [&](const Sample& old, const Sample& recent) {
+    const double span = recent.at - old.at;
+    if (span < kBlockSpan / 2) return kAnyRate;
+    return (old.transit + recent.transit - lowest) / span + wander_ * (now - (old.at + recent.at) / 2);
+  };
+  double high = kAnyRate;
+  double low = -kAnyRate;
+  for (const Pair& block : std::span(blocks_).first(std::min(blocks_seen_, kBlocks))) {
+    high = std::min(high, limit(block.in, best_.out));
+    low = std::max(low, -limit(block.out, best_.in));
+  }
+  rate_ = std::clamp((high + low) / 2, -kAnyRate, kAnyRate);
+  rate_error_ = std::min(std::abs(high - low) / 2, kAnyRate);
+  rate_at_ = now;
+}
+
+// The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
+void LinkFilter::compare_delay() {
+  const Delay delay{floor_, std::max(slack_, kDelayDeadband)};
+  if (!first_delay_) first_delay_ = delay;
+  const double change = std::abs(delay.value - first_delay_->value);
+  const bool changed = change > std::max(delay.doubt, first_delay_->doubt);
+  path_change_ = changed && !SABOTAGED("clock-ignores-path-change") ? change : 0;
+  if (!changed && delay.doubt < 0.75 * first_delay_->doubt) first_delay_ = delay;
+}
+
+double LinkFilter::ageing(const Sample& sample, double now) const {
+  const double age = std::abs(now - sample.at);
+  return age * (rate_error_ + wander_ * (age + std::abs(now - rate_at_)));
+}
+
+Estimate<LocalTime> LinkFilter::estimate(LocalTime now) const {
+  const double at = since_origin(now);
+  const double in = level_in(best_.in);
+  const double out = level_out(best_.out);
+  const double aged = std::max(ageing(best_.in, at), ageing(best_.out, at));
+  return {.at = now,
+          .value = origin_.there + (now - origin_.here) + to_nanos((out - in) / 2 + rate_ * at),
+          .rate = rate_,
+          .error = (in + out - lowest_round_trip() + asymmetry_ + path_change_) / 2 + aged,
+          .rate_error = rate_error_ + wander_ * std::abs(at - rate_at_)};
+}
+
+}  // namespace fabric::clock

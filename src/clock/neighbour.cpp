@@ -1,0 +1,106 @@
+#include "clock/neighbour.h"
+
+namespace fabric::clock {
+namespace {
+
+constexpr std::uint32_t kSyncToken = 0x10000;  // with the sequence number
+
+}  // namespace
+
+Duty duty_of(const Process& process) {
+  if (process.role == Role::router) return Duty::router;
+  return process.flows.empty() ? Duty::listener : Duty::source;
+}
+
+Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId self, PortId port, Io& io)
+    : io_(io),
+      self_(self),
+      port_(port),
+      peer_(plant.processes[self].ports[port].peer),
+      peer_duty_(duty_of(plant.processes[peer_])),
+      answers_(duty_of(plant.processes[self]) == Duty::router && !is_router()),
+      drift_(assumed.drift),
+      patience_(200ms + 2 * assumed.longest_link),
+      link_(plant.links[plant.processes[self].ports[port].link].max_asymmetry, assumed.wander),
+      sync_sequence_(static_cast<std::uint16_t>(io.random())) {}
+
+std::optional<LinkFilter::Verdict> Neighbour::on_message(LocalTime now, const ptp::Message& message,
+                                                         LocalTime arrived) {
+  heard_ = now;
+  if (const auto* follow_up = std::get_if<ptp::FollowUp>(&message.body)) {
+    return on_departure({message.sequence, follow_up->sent});
+  }
+  if (const auto* advert = std::get_if<Advert>(&message.body)) {
+    advert_ = *advert;
+    advert_arrived_ = arrived;
+    return std::nullopt;
+  }
+  return on_sync(now, message, arrived);
+}
+
+std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::Message& message,
+                                                      LocalTime arrived) {
+  // The correction is in true time. Taking off the least that it can be in ours leaves the rest as delay.
+  const Nanos correction = message.correction - to_nanos(drift_ * to_double(message.correction));
+  next_sync_.received = {message.sequence, arrived - correction};
+  arrivals_.put(*next_sync_.received);
+  if (answers_) send_sync(now);
+
+  const auto& sync = std::get<ptp::Sync>(message.body);
+  if (sync.received) {
+    if (const auto left = departures_.take(sync.received->sequence)) {
+      out_ = {*left, sync.received->time};
+      out_uses_left_ = 2;
+    }
+  }
+  return sync.sent ? on_departure(*sync.sent) : std::nullopt;
+}
+
+std::optional<LinkFilter::Verdict> Neighbour::on_departure(const ptp::Stamped& sent) {
+  const auto arrived = arrivals_.take(sent.sequence);
+  if (!arrived || out_uses_left_ == 0) return std::nullopt;
+  --out_uses_left_;
+  return link_.add({*arrived, sent.time}, out_);
+}
+
+void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
+  const ptp::Stamped sent{static_cast<std::uint16_t>(token), left};
+  departures_.put(sent);
+  next_sync_.sent = sent;
+  if (answers_ && peer_duty_ == Duty::source) send(sent.sequence, ptp::FollowUp{left}, 0);
+}
+
+void Neighbour::send_sync(LocalTime now) {
+  asked_ = now;
+  ++sync_sequence_;
+  send(sync_sequence_, next_sync_, kSyncToken | sync_sequence_);
+}
+
+void Neighbour::announce(const Advert& advert) { send(++announce_sequence_, advert, 0); }
+
+void Neighbour::send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token) {
+  ptp::Buffer buffer;
+  const ptp::Message message{.sender = self_, .port = port_ + 1, .sequence = sequence, .body = body};
+  io_.send_clock(port_, ptp::write(message, buffer), token);
+}
+
+void Neighbour::restart() {
+  link_.restart();
+  departures_.clear();
+  arrivals_.clear();
+  out_uses_left_ = 0;
+}
+
+bool Neighbour::has_time(LocalTime now) const {
+  return advert_.has_time && abs(now - advert_arrived_) < 2 * patience_;
+}
+
+// A neighbour that has stepped takes far longer than `patience_` to advertise again, and by then its
+// exchanges have stopped agreeing. So an advert for its new readings never meets a measurement of the old.
+const Advert* Neighbour::advert(LocalTime now) const {
+  if (!link_.ready() || !has_time(now) || now - link_.confirmed() > patience_) return nullptr;
+  const Nanos age = link_.estimate(now).value - advert_.timescale.base.at;
+  return abs(age) < 4 * patience_ ? &advert_ : nullptr;
+}
+
+}  // namespace fabric::clock

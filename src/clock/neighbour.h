@@ -1,0 +1,89 @@
+// PTP on one port: the exchange of stamps, what they measure, and what the other end last announced.
+#pragma once
+
+#include "clock/link_filter.h"
+#include "clock/ptp.h"
+#include "io/io.h"
+
+namespace fabric::clock {
+
+// How a process keeps time. A leaf asks, and its router answers at once, so both share each exchange.
+enum class Duty : std::uint8_t { router, source, listener };
+Duty duty_of(const Process& process);
+
+class Neighbour {
+ public:
+  Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId self, PortId port, Io& io);
+
+  // Returns what the link's filter made of the exchange that this message completes, if any.
+  std::optional<LinkFilter::Verdict> on_message(LocalTime now, const ptp::Message& message,
+                                                LocalTime arrived);
+  void on_sent(std::uint32_t token, LocalTime left);
+
+  bool answers() const { return answers_; }
+  LocalTime asked() const { return asked_; }
+  void send_sync(LocalTime now);
+  void announce(const Advert& advert);
+
+  // Starts measuring afresh.
+  void restart();
+
+  ProcessId peer() const { return peer_; }
+  bool is_router() const { return peer_duty_ == Duty::router; }
+  const LinkFilter& link() const { return link_; }
+  LocalTime heard() const { return heard_; }
+  bool has_time(LocalTime now) const;
+
+  // The latest advert, if it is fresh and is about the same oscillator as the link's measurements.
+  const Advert* advert(LocalTime now) const;
+
+ private:
+  std::optional<LinkFilter::Verdict> on_sync(LocalTime now, const ptp::Message& message, LocalTime arrived);
+  std::optional<LinkFilter::Verdict> on_departure(const ptp::Stamped& sent);
+  void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);
+
+  // The stamps of recent Syncs, by sequence number.
+  template <std::size_t Size>
+  class Recent {
+   public:
+    void put(const ptp::Stamped& stamped) { slots_[stamped.sequence % Size] = stamped; }
+    void clear() { slots_.fill(std::nullopt); }
+
+    // Each is given out once, so a repeated message measures nothing.
+    std::optional<LocalTime> take(std::uint16_t sequence) {
+      std::optional<ptp::Stamped>& slot = slots_[sequence % Size];
+      if (!slot || slot->sequence != sequence) return std::nullopt;
+      const LocalTime time = slot->time;
+      slot.reset();
+      return time;
+    }
+
+   private:
+    std::array<std::optional<ptp::Stamped>, Size> slots_;
+  };
+
+  Io& io_;
+  ProcessId self_;
+  PortId port_;
+  ProcessId peer_;
+  Duty peer_duty_;
+  bool answers_;
+  double drift_;
+  Nanos patience_;
+  LinkFilter link_;
+
+  std::uint16_t sync_sequence_;
+  std::uint16_t announce_sequence_ = 0;
+  ptp::Sync next_sync_;
+  Recent<256> departures_;
+  Recent<8> arrivals_;
+  Crossing out_;
+  int out_uses_left_ = 0;
+
+  LocalTime asked_;
+  LocalTime heard_;
+  Advert advert_;
+  LocalTime advert_arrived_;
+};
+
+}  // namespace fabric::clock

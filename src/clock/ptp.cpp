@@ -1,0 +1,247 @@
+#include "clock/ptp.h"
+
+#include <bit>
+#include <boost/endian/conversion.hpp>
+
+#include "time/rate.h"
+
+namespace fabric::clock::ptp {
+namespace {
+
+struct Kind {
+  std::uint8_t type;
+  std::uint16_t length;
+  std::uint8_t control;
+  std::int8_t log_interval;
+};
+
+// In the order of Message::body.
+constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 216, 5, -4}};
+
+constexpr std::uint8_t kVersion = 2;
+constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
+constexpr std::uint16_t kTwoStep = 0x0200;
+constexpr std::uint16_t kOrganizationExtension = 3;
+constexpr std::uint32_t kOrganization = 0x02FAB0;  // locally administered
+constexpr std::uint64_t kIdentityPrefix = std::uint64_t{kOrganization} << 40;
+
+// These keep all later arithmetic within 64 bits.
+constexpr std::uint64_t kMaxSeconds = 0xFFFF'FFFF;
+constexpr Nanos kMaxOffset = 2400h;
+constexpr double kMaxRate = 0.01;
+
+// Writer and Reader have the same calls, so that each layout is written down once.
+class Writer {
+ public:
+  explicit Writer(Buffer& buffer) : begin_(buffer.data()), at_(begin_) {}
+
+  template <std::size_t Size>
+  void fixed(std::uint64_t value) {
+    boost::endian::endian_store<std::uint64_t, Size, boost::endian::order::big>(at_, value);
+    at_ += Size;
+  }
+  template <std::size_t Size>
+  void informative(std::uint64_t value) {
+    fixed<Size>(value);
+  }
+  template <std::size_t Size, class Number>
+  void number(Number value) {
+    fixed<Size>(static_cast<std::uint64_t>(value));
+  }
+  template <class Scale>
+  void time(Instant<Scale> time) {
+    fixed<6>(epoch_ns(time) / kNanosPerSecond);
+    fixed<4>(epoch_ns(time) % kNanosPerSecond);
+  }
+  void stamped(const std::optional<Stamped>& stamped) {
+    fixed<1>(stamped.has_value());
+    fixed<2>(stamped.value_or(Stamped{}).sequence);
+    time(stamped.value_or(Stamped{}).time);
+  }
+  void offset(Nanos offset) { number<8>(offset.count()); }
+  void rate(double rate) { fixed<8>(std::bit_cast<std::uint64_t>(rate)); }
+  void error(double error) { number<4>(std::min(error, kUnknown) + 1); }
+  void correction(Nanos correction) { number<8>(correction.count() << 16); }
+
+  std::size_t offset() const { return at_ - begin_; }
+
+ private:
+  std::uint8_t* begin_;
+  std::uint8_t* at_;
+};
+
+// The caller has checked the message's length.
+class Reader {
+ public:
+  explicit Reader(Bytes bytes) : begin_(bytes.data()), at_(begin_) {}
+
+  template <std::size_t Size>
+  void fixed(std::uint64_t value) {
+    require(take<Size>() == value);
+  }
+  template <std::size_t Size>
+  void informative(std::uint64_t /*value*/) {
+    at_ += Size;
+  }
+  template <std::size_t Size, class Number>
+  void number(Number& value) {
+    value = static_cast<Number>(take<Size>());
+  }
+  template <class Scale>
+  void time(Instant<Scale>& time) {
+    const std::uint64_t seconds = take<6>();
+    const std::uint64_t nanos = take<4>();
+    require(seconds <= kMaxSeconds && nanos < kNanosPerSecond);
+    if (good_) time = Instant<Scale>{Nanos{seconds * kNanosPerSecond + nanos}};
+  }
+  void stamped(std::optional<Stamped>& stamped) {
+    const bool present = take<1>() != 0;
+    Stamped value;
+    number<2>(value.sequence);
+    time(value.time);
+    if (present) stamped = value;
+  }
+  void offset(Nanos& offset) {
+    offset = Nanos{static_cast<std::int64_t>(take<8>())};
+    require(offset >= -kMaxOffset && offset <= kMaxOffset);
+  }
+  void rate(double& rate) {
+    rate = std::bit_cast<double>(take<8>());
+    require(std::abs(rate) <= kMaxRate);
+  }
+  void error(double& error) { number<4>(error); }
+  void correction(Nanos& correction) {
+    correction = Nanos{static_cast<std::int64_t>(take<8>()) >> 16};
+    require(correction >= 0ns);
+  }
+
+  std::size_t offset() const { return at_ - begin_; }
+  bool good() const { return good_; }
+
+ private:
+  template <std::size_t Size>
+  std::uint64_t take() {
+    at_ += Size;
+    return boost::endian::endian_load<std::uint64_t, Size, boost::endian::order::big>(at_ - Size);
+  }
+  void require(bool condition) { good_ = good_ && condition; }
+
+  const std::uint8_t* begin_;
+  const std::uint8_t* at_;
+  bool good_ = true;
+};
+
+// Matches T and const T.
+template <class Given, class T>
+concept Is = std::is_same_v<std::remove_const_t<Given>, T>;
+
+template <class Codec>
+void tlv_header(Codec& codec, const Kind& kind) {
+  codec.template fixed<2>(kOrganizationExtension);
+  codec.template fixed<2>(kind.length - codec.offset() - 2);
+  codec.template fixed<3>(kOrganization);
+  codec.template fixed<3>(kind.type + 1U);
+}
+
+template <class Codec>
+void empty_origin(Codec& codec) {
+  codec.template informative<6>(0);
+  codec.template informative<4>(0);
+}
+
+template <class Codec>
+void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
+  empty_origin(codec);
+  tlv_header(codec, kind);
+  codec.stamped(sync.sent);
+  codec.stamped(sync.received);
+}
+
+template <class Codec>
+void layout(Codec& codec, const Kind& /*kind*/, Is<FollowUp> auto& follow_up) {
+  codec.time(follow_up.sent);
+}
+
+template <class Codec>
+void timescale_layout(Codec& codec, Is<Timescale> auto& timescale) {
+  codec.template number<2>(timescale.era.id);
+  codec.template number<2>(timescale.era.previous);
+  codec.template number<4>(timescale.era.root);
+  codec.time(timescale.era.founded);
+  codec.template number<4>(timescale.era.generation);
+  codec.time(timescale.era.began);
+  codec.time(timescale.beat);
+  codec.error(timescale.bridge);
+  codec.time(timescale.slew.from);
+  codec.offset(timescale.slew.offset);
+  codec.rate(timescale.slew.rate_before);
+  codec.rate(timescale.slew.rate_after);
+  codec.time(timescale.base.value);
+  codec.rate(timescale.base.rate);
+  codec.error(timescale.base.error);
+  codec.rate(timescale.base.rate_error);
+}
+
+template <class Codec>
+void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
+  codec.time(advert.timescale.base.at);
+  codec.template informative<2>(37);  // currentUtcOffset
+  codec.template informative<1>(0);
+  codec.template number<1>(advert.leader.priority);
+  codec.template informative<4>(0xF8FE'FFFF);  // grandmasterClockQuality: default class, unknown accuracy
+  codec.template informative<1>(128);          // grandmasterPriority2
+  codec.template fixed<4>(kIdentityPrefix >> 32);
+  codec.template number<4>(advert.leader.process);
+  codec.template number<2>(advert.hops);
+  codec.template informative<1>(0xA0);  // timeSource: an internal oscillator
+  tlv_header(codec, kind);
+  codec.template number<1>(advert.has_time);
+  codec.template number<1>(advert.leader.steers);
+  codec.time(advert.leader.at);
+  codec.offset(advert.leader.offset);
+  codec.rate(advert.leader.rate);
+  codec.template informative<4>(0);
+  timescale_layout(codec, advert.timescale);
+}
+
+template <class Codec>
+void layout(Codec& codec, Is<Message> auto& message) {
+  const Kind& kind = kKinds[message.body.index()];
+  codec.template fixed<1>(kind.type);
+  codec.template fixed<1>(kVersion);
+  codec.template fixed<2>(kind.length);
+  codec.template fixed<1>(kDomain);
+  codec.template informative<1>(0);
+  codec.template informative<2>(std::holds_alternative<Sync>(message.body) ? kTwoStep : 0);
+  codec.correction(message.correction);
+  codec.template informative<4>(0);
+  codec.template fixed<4>(kIdentityPrefix >> 32);
+  codec.template number<4>(message.sender);
+  codec.template number<2>(message.port);
+  codec.template number<2>(message.sequence);
+  codec.template informative<1>(kind.control);
+  codec.template informative<1>(static_cast<std::uint8_t>(kind.log_interval));
+  std::visit([&](auto& body) { layout(codec, kind, body); }, message.body);
+}
+
+}  // namespace
+
+Bytes write(const Message& message, Buffer& buffer) {
+  Writer writer(buffer);
+  layout(writer, message);
+  return {buffer.data(), writer.offset()};
+}
+
+std::optional<Message> parse(Bytes bytes) {
+  if (bytes.empty()) return std::nullopt;
+  Message message;
+  if (bytes[0] == kKinds[1].type) message.body = FollowUp{};
+  if (bytes[0] == kKinds[2].type) message.body = Advert{};
+  if (bytes.size() != kKinds[message.body.index()].length) return std::nullopt;
+  Reader reader(bytes);
+  layout(reader, message);
+  if (!reader.good()) return std::nullopt;
+  return message;
+}
+
+}  // namespace fabric::clock::ptp

@@ -1,0 +1,45 @@
+// The PTPv2 messages that clocks exchange (IEEE 1588-2008, clauses 13 and 14).
+#pragma once
+
+#include <array>
+#include <optional>
+#include <variant>
+
+#include "clock/advert.h"
+#include "io/bytes.h"
+
+namespace fabric::clock::ptp {
+
+// When the Sync with this sequence number left or arrived.
+struct Stamped {
+  std::uint16_t sequence = 0;
+  LocalTime time;
+};
+
+// Both ends of a link send two-step Syncs, and each is the other's delay request. A TLV carries the stamps.
+struct Sync {
+  std::optional<Stamped> sent;      // the sender's latest Sync before this
+  std::optional<Stamped> received;  // the latest that it had from the other end
+};
+
+// Saves waiting for the next Sync, on the links of source nodes.
+struct FollowUp {
+  LocalTime sent;
+};
+
+struct Message {
+  ProcessId sender = 0;
+  PortId port = 0;
+  std::uint16_t sequence = 0;
+  Nanos correction{0};
+  std::variant<Sync, FollowUp, Advert> body;  // an advert travels as an Announce
+};
+
+using Buffer = std::array<std::uint8_t, 256>;
+
+Bytes write(const Message& message, Buffer& buffer);
+
+// None for anything else, or for values that no clock can have.
+std::optional<Message> parse(Bytes bytes);
+
+}  // namespace fabric::clock::ptp

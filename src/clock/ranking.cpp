@@ -1,0 +1,53 @@
+#include "clock/ranking.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+namespace fabric::clock {
+namespace {
+
+constexpr std::uint32_t kUnreached = 1 << 16;
+
+std::vector<std::uint32_t> hops_from(const Plant& plant, ProcessId start) {
+  std::vector<std::uint32_t> hops(plant.processes.size(), kUnreached);
+  std::vector<ProcessId> queue{start};
+  hops[start] = 0;
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    for (const Port& port : plant.processes[queue[next]].ports) {
+      if (hops[port.peer] != kUnreached) continue;
+      hops[port.peer] = hops[queue[next]] + 1;
+      queue.push_back(port.peer);
+    }
+  }
+  return hops;
+}
+
+template <class Key>
+std::vector<std::uint32_t> places(std::size_t count, Key key) {
+  std::vector<ProcessId> order(count);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, key);
+  std::vector<std::uint32_t> place(count);
+  for (std::uint32_t index = 0; index < count; ++index) place[order[index]] = index;
+  return place;
+}
+
+}  // namespace
+
+Ranking::Ranking(const Plant& plant) : reach_(plant.processes.size()) {
+  const auto& processes = plant.processes;
+  for (ProcessId source = 0; source < processes.size(); ++source) {
+    if (processes[source].flows.empty()) continue;
+    const std::vector<std::uint32_t> hops = hops_from(plant, source);
+    for (ProcessId id = 0; id < processes.size(); ++id) reach_[id] = std::max(reach_[id], hops[id]);
+  }
+  for (ProcessId id = 0; id < processes.size(); ++id) {
+    if (processes[id].role != Role::router) reach_[id] += kUnreached;
+  }
+  const auto priority = [&](ProcessId id) { return processes[id].clock.priority; };
+  as_root_ = places(processes.size(), [&](ProcessId id) { return std::tuple(reach_[id], priority(id)); });
+  as_founder_ = places(processes.size(), [&](ProcessId id) { return std::tuple(priority(id), reach_[id]); });
+}
+
+}  // namespace fabric::clock

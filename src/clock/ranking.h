@@ -1,0 +1,29 @@
+// The orders in which processes take up the roles of root and leader. Every process works out the same.
+#pragma once
+
+#include <vector>
+
+#include "plant/plant.h"
+
+namespace fabric::clock {
+
+class Ranking {
+ public:
+  explicit Ranking(const Plant& plant);
+
+  // The hops to the furthest source node. Bounds are narrowest when they count from where this is least.
+  std::uint32_t reach(ProcessId process) const { return reach_[process]; }
+
+  // From 0, for the most central router.
+  std::uint32_t as_root(ProcessId process) const { return as_root_[process]; }
+
+  // By the priorities in the plant file, and then as for the root.
+  std::uint32_t as_founder(ProcessId process) const { return as_founder_[process]; }
+
+ private:
+  std::vector<std::uint32_t> reach_;
+  std::vector<std::uint32_t> as_root_;
+  std::vector<std::uint32_t> as_founder_;
+};
+
+}  // namespace fabric::clock

@@ -1,0 +1,117 @@
+#include "clock/stamp.h"
+
+#include "clock/advert.h"
+#include "faults/sabotage.h"
+#include "time/rate.h"
+
+namespace fabric {
+namespace {
+
+constexpr unsigned kNoBound = ClockStamp::kNoBound;
+constexpr unsigned kEraMask = (1U << clock::kEraBits) - 1;
+
+// What two bounds may sum to. Rounding down to whole units leaves room for the nanoseconds of the sample
+// grid.
+constexpr unsigned kBudget =
+    (Nanos{kNanosPerSecond / kSampleRate} - clock::kUndetectableStep) / ClockStamp::kBoundUnit;
+
+// The first eight bytes of a stamp.
+struct Claim {
+  bool assumed;
+  unsigned clock;
+  unsigned run;
+  unsigned era;
+  unsigned previous_era;
+  unsigned bound;
+  unsigned bridge;
+
+  static Claim of(std::uint64_t bits) {
+    const auto field = [bits](int shift, unsigned mask) {
+      return static_cast<unsigned>(bits >> shift) & mask;
+    };
+    return {field(63, 1) != 0,   field(48, 0x7FFF), field(44, 15), field(30, kEraMask),
+            field(16, kEraMask), field(8, 255),     field(0, 255)};
+  }
+
+  std::uint64_t bits() const {
+    const auto field = [](unsigned value, int shift) { return std::uint64_t{value} << shift; };
+    return field(assumed, 63) | field(clock & 0x7FFF, 48) | field(run & 15, 44) | field(era & kEraMask, 30) |
+           field(previous_era & kEraMask, 16) | field(std::min(bound, kNoBound), 8) |
+           std::min(bridge, kNoBound);
+  }
+
+  unsigned bound_from(unsigned some_era) const {
+    if (some_era == era) return bound;
+    return some_era == previous_era ? bound + bridge : kNoBound;
+  }
+};
+
+unsigned in_units(Nanos bound) {
+  return static_cast<unsigned>(std::min<std::int64_t>(bound / ClockStamp::kBoundUnit + 1, kNoBound));
+}
+
+std::uint32_t wrapped(PlantTime time) {
+  return static_cast<std::uint32_t>(epoch_ns(time) >> ClockStamp::kTimeShift) << 8;
+}
+
+}  // namespace
+
+ClockStamp ClockStamp::of(const Fields& fields) {
+  const Claim claim{false,
+                    fields.clock,
+                    fields.run,
+                    fields.era,
+                    fields.previous_era,
+                    in_units(fields.bound),
+                    in_units(fields.bridge)};
+  ClockStamp stamp;
+  boost::endian::store_big_u64(stamp.bytes.data(), claim.bits());
+  boost::endian::store_big_u24(&stamp.bytes[8], wrapped(fields.confirmed) >> 8);
+  return stamp;
+}
+
+ClockStamp ClockStamp::as_assumed() const {
+  ClockStamp stamp = *this;
+  stamp.bytes[0] |= 0x80;
+  return stamp;
+}
+
+void StampSpan::merge(std::uint64_t claim) {
+  const Claim held = Claim::of(claim_);
+  const Claim added = Claim::of(claim);
+  if (held.clock != added.clock) sources_ = Sources::several;
+
+  // Where the era changes within the frame, the bounds count from the one that both stamps know.
+  Claim both = held;
+  if (added.bound_from(held.era) >= kNoBound) both.era = held.previous_era;
+  const auto worst_from = [&](unsigned era) { return std::max(held.bound_from(era), added.bound_from(era)); };
+  both.assumed = held.assumed || added.assumed;
+  both.bound = held.run == added.run ? worst_from(both.era) : kNoBound;
+  both.bridge = std::max(worst_from(both.previous_era), both.bound) - both.bound;
+  claim_ = both.bits();
+}
+
+ClockLedger::ClockLedger(const Plant& plant) : confirmed_(plant.processes.size() * ClockStamp::kRuns) {}
+
+Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime end) const {
+  using enum StampSpan::Sources;
+  if (a.sources_ == none || b.sources_ == none) return Agreement::unconfirmed;
+  const Claim first = Claim::of(a.claim_);
+  const Claim second = Claim::of(b.claim_);
+  if (SABOTAGED("clock-ignores-bounds")) return Agreement::proven;
+
+  const auto sum_from = [&](unsigned era) { return first.bound_from(era) + second.bound_from(era); };
+  const bool narrow = std::min(sum_from(first.era), sum_from(first.previous_era)) <= kBudget;
+  if (a.sources_ == several || b.sources_ == several || !narrow) return Agreement::too_wide;
+  if (!confirmed(a, end) || !confirmed(b, end)) return Agreement::unconfirmed;
+  return first.assumed || second.assumed ? Agreement::assumed : Agreement::proven;
+}
+
+bool ClockLedger::confirmed(const StampSpan& span, PlantTime end) const {
+  const Claim claim = Claim::of(span.claim_);
+  const std::size_t index = std::size_t{claim.clock} * ClockStamp::kRuns + claim.run;
+  // Both times were rounded down, so only a later unit is sure to be later.
+  return index < confirmed_.size() && confirmed_[index] - wrapped(end) - 1 < kHorizon;
+}
+
+}  // namespace fabric
