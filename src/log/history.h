@@ -33,6 +33,7 @@ class History {
   const std::shared_ptr<const Snapshot>& snapshot() const { return snapshot_; }
   void replace_all(Snapshot snapshot);
   void build_snapshot(Index index, SnapshotPieces pieces);
+  void abandon_snapshot() { build_.reset(); }
   bool building_snapshot() const { return build_ != nullptr; }
 
   // Starts the next write, if one is wanted and none is running. Returns when to call again at the latest.

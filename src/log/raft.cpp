@@ -120,6 +120,8 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
   while (epoch % options_.replicas != options_.self) ++epoch;
   enter_term({epoch, term() + 1});
   if (state) history_.replace_all({history_.last() + 1, term(), std::move(*state)});
+  // The application starts over from the snapshot, which must not move ahead of it meanwhile.
+  history_.abandon_snapshot();
   commit_ = history_.snapshot()->index;
   restore_due_ = true;
   for (Peer& other : peers_) other.unproven = true;

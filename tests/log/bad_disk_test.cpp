@@ -143,6 +143,17 @@ TEST_F(BadDisk, AForcedRecoveryWorksAloneAndTheOthersAdoptIt) {
   EXPECT_THAT(cluster.violations(a), IsEmpty());
 }
 
+TEST_F(BadDisk, AForcedRecoveryMayComeWhileASnapshotIsBuilt) {
+  for (std::size_t entries = 115; entries < 135; ++entries) {
+    Cluster single(1, {.replicas = 1, .snapshot_entries = 120});
+    single.await_leader();
+    for (std::size_t count = 0; count < entries; ++count, single.run(500us)) single.propose(0);
+    single.start_epoch(0);
+    single.commit(single.await_leader(), 150);
+    EXPECT_THAT(single.violations(0), IsEmpty());
+  }
+}
+
 TEST_F(BadDisk, ARestoreReplacesTheStateOnRunningReplicas) {
   cluster.commit(a, 10);
   cluster.acknowledged.clear();
