@@ -1,0 +1,1 @@
+fabric_test(admission fabric_admission)

@@ -1,0 +1,1 @@
+fabric_test(edge fabric_edge)

@@ -1,0 +1,13 @@
+#include "admission/check_plant.h"
+#include "plant/load.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string_view text(reinterpret_cast<const char*>(data), size);
+  if (text.find("sdp") != std::string_view::npos) return -1;  // it would open files
+  try {
+    const fabric::Plant plant = fabric::parse_plant(text);
+    if (plant.flows.size() + plant.destinations.size() < 1000) fabric::check_plant(plant);
+  } catch (const fabric::PlantError&) {
+  }
+  return 0;
+}

@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "plant/names.h"
+#include "plant/timing.h"
+#include "tests/plant/small_plant.h"
+
+namespace fabric {
+namespace {
+
+using testing::HasSubstr;
+
+template <class Load>
+auto fails_with(const Load& load, const std::string& message) {
+  EXPECT_THAT(load, testing::ThrowsMessage<PlantError>(HasSubstr(message)));
+}
+
+TEST(PlantFile, MistakesGiveFileLineAndCause) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"house_rate = ", "test.toml:7: "},
+      {"\nhuose_rate = 50", R"(test.toml:8: unknown key "huose_rate" (did you mean "house_rate"?))"},
+      {"house_rate = 29.9", R"(7: house_rate: "29.9" is not a frame rate)"},
+      {"allow_faults = 1", "7: allow_faults: expected true or false"},
+      {"[link]\na = 'r1'", "7: link: expected entries written as [[link]]"},
+      {"[[link]]\na = 'r1'", "7: b: this key is required"},
+      {"[[link]]\na = 'r1'\nb = 'otu'", R"(9: b: unknown process "otu" (did you mean "out"?))"},
+      {"link = [{a = 'r1', b = 'r1'}]", R"(joins "r1" to itself)"},
+      {"link = [{a = 'r1', b = 'r2', delay = 5}]", R"(delay: "5" is not a time such as)"},
+      {"link = [{a = 'r1', b = 'r2', delay = '-1ms'}]", "-1ms is not from 0 ms to 1000 ms"},
+      {"link = [{a = 'r1', b = 'r2', loss = nan}]", "is not a number"},
+      {"link = [{a = 'r1', b = 'r2', plane = 'green'}]", "is not one of both, red, blue"},
+      {"link = [{a = 'r1', b = 'r2', capacity = '10GB'}]", "is not a rate such as"},
+      {"link = [{a = 'r1', b = 'r2', a_to_b.delay = '1ms'}]", "differ by 1 ms, more than it declares"},
+      {"link = [{a = 'r1', b = 'r{2,3}', count = 33}]", R"("r1" would have more than 64 links)"},
+      {"link = [{a = 'r{n}', b = 'in'}]", "{n} is not a range, a choice or a list in `each`"},
+      {"lists.venue = 'r1'\nlink = [{each = 'venu'}]", R"(8: unknown list "venu" (did you mean "venue"?))"},
+      {"source = [{name = 'a'}, {name = 'a'}]", R"("a" is used twice)"},
+      {"source = [{name = 'a{1..999999999}'}]", "more than 524288 names"},
+      {"source = [{name = 'a', node = 'r1'}]", R"("r1" is not a node)"},
+      {"source = [{name = 'a', video = 'smal'}]", R"(unknown format "smal" (did you mean "small"?))"},
+      {"source = [{name = 'a', video.width = 33}]", "needs an even width"},
+      {"source = [{name = 'a', audio17 = true}]", R"(unknown key "audio17")"},
+      {"source = [{name = 'a', video = false, audio = false}]", "no video, audio or data"},
+      {"source = [{name = 'a', audio.channels = 16}]", "packets of 1568 bytes, and the limit is 1452"},
+      {"source = [{name = 'a', video.width = 320}]", "packets_per_frame: 320x18p50 8-bit would need packets"},
+      {"link = [{a = 'r1', b = 'r2', mtu = 600}]\nsource = [{name = 'a', audio.channels = 8}]", "the smallest link mtu leaves 552"},
+      {"formats.uhd = {width = 3840, height = 2160}\nsource = [{name = 'a', video = 'uhd'}]\ndestination = [{name = 'b'}]",
+       "in the 80 ms of backlog (the largest link offset and two frames), and the limit is 30000"},
+      {"source = [{name = 'a', video.input = 5004, audio.input = 5005}]", "port 5005 is used twice"},
+      {"source = [{name = 'a', video.input = '239.1.1.1:5004'}]", "only unicast is supported"},
+      {"source = [{name = 'a', video.sdp = 'absent.sdp'}]", "7: sdp: absent.sdp: No such file"},
+      {"source = [{name = 'a', rate = 25}]\ndestination = [{name = 'b', route = 'a'}]",
+       R"(8: route: "a" sends 32x18p25 8-bit, but "b" takes 32x18p50 8-bit)"},
+  };
+  for (const auto& row : cases) fails_with([&] { small_plant(row.first); }, row.second);
+  fails_with([] { parse_plant("registry = [{name = '{a,b}'}]"); }, "one or three replicas, not 2");
+  fails_with([] { parse_plant("registry = [{name = '../a'}]"); }, "names a folder");
+  fails_with([] { load_plant(FABRIC_SOURCE_DIR); }, "Is a directory");
+}
+
+TEST(PlantFile, TakesAByteOrderMarkAndWindowsLineEnds) {
+  EXPECT_EQ(parse_plant("\xEF\xBB\xBFname = 'a'\r\n[[registry]]\r\nname = 'r'\r\n").name, "a");
+}
+
+TEST(PlantFile, LevelsBuildOnDefaults) {
+  const Plant plant = small_plant(R"(
+source = [{ name = "a", rate = 59.94, lag = "1ms", audio = { node = "in2", lag = "3ms" }, audio2 = { encoding = "L24", packet_time = "125us" } },
+          { name = "b", video = false }]
+destination = [{ name = "d{08..11}", node = "{out,out2}", rate = "60000/1001", route = { source = "a", audio = "b" } }])");
+  ASSERT_EQ(plant.flows.size(), 4);
+  EXPECT_EQ(plant.flows[0].format.rate, (Rate{60'000, 1001}));
+  EXPECT_EQ(plant.flows[0].lag, 1ms);
+  EXPECT_EQ(plant.flows[1].lag, 3ms);
+  EXPECT_EQ(plant.flows[1].format.channels, 1);
+  EXPECT_EQ(plant.processes[plant.flows[1].node].name, "in2");
+  EXPECT_EQ(plant.flows[2].format.samples_per_packet, 6);
+  EXPECT_EQ(plant.flows[2].format.instant_bytes(), 6);
+  EXPECT_EQ(plant.destinations[1].name, "d09");
+  EXPECT_EQ(plant.processes[plant.destinations[2].node].name, "out2");
+  EXPECT_EQ(plant.destinations[3].first_route, (Route{0, 3}));
+}
+
+TEST(PlantFile, AnInputMayBeGivenAsAnSdpFile) {
+  const std::string file = testing::TempDir() + "fabric-input-" + std::to_string(getpid()) + ".sdp";
+  std::ofstream(file) << "v=0\nc=IN IP4 127.0.0.1\nm=audio 5006 RTP/AVP 101\na=rtpmap:101 L24/48000/2\n"
+                         "m=video 5004 RTP/AVP 99\na=rtpmap:99 raw/90000\n"
+                         "a=fmtp:99 sampling=YCbCr-4:2:2; width=64; height=36; depth=10; exactframerate=50\n";
+  const std::string source = "source = [{ name = 'a', video.sdp = '" + file + "', audio.sdp = '" + file + "'";
+  const Plant plant = small_plant(source + ", audio.input = 6000 }]");
+  EXPECT_EQ(plant.flows[0].format.max_frame_bytes(), 5760);
+  EXPECT_EQ(plant.flows[0].input.value_or(EdgeAddress{}).port, 5004);
+  EXPECT_EQ(plant.flows[1].input.value_or(EdgeAddress{}).port, 6000);
+  EXPECT_EQ(plant.flows[1].input.value_or(EdgeAddress{}).payload_type, 101);
+  fails_with([&] { small_plant(source + ", rate = 25 }]"); }, "it has 50 frames/s, but the source's rate is 25");
+  std::filesystem::remove(file);
+}
+
+TEST(PlantFile, TheTickLeavesRoomInTheTightestLinkOffset) {
+  const auto tick = [](const std::string& offset) {
+    return small_plant("link = [{ a = 'r1', b = '{in,out}', delay = '1ms' }]\nsource = [{ name = 'a' }]\n"
+                       "destination = [{ name = 'roomy', link_offset = '1s' }, { name = 'tight', link_offset = '" + offset + "' }]").tick;
+  };
+  EXPECT_EQ(tick("22ms"), 4ms);  // 2 ms of delay, 8 for two clocks, and three ticks
+  EXPECT_EQ(tick("21ms"), 2ms);
+  EXPECT_EQ(tick("15ms"), 1ms);
+  EXPECT_EQ(tick("5ms"), 500us);
+  EXPECT_EQ(small_plant("tick = '250us'").tick, 250us);
+}
+
+TEST(Timing, BitRatesCountEveryHeader) {
+  const Plant plant = small_plant("source = [{ name = 'a' }]");
+  EXPECT_EQ(trunk_bit_rate(plant.flows[0].format), 8 * 300 * (4 + 32 + 2 + 3 * 6 + 192));
+  EXPECT_EQ(trunk_bit_rate(plant.flows[1].format), 8 * 1000 * (4 + 32 + 96));
+}
+
+TEST(Names, SuggestsOnlyWhatIsNear) {
+  const std::vector<std::string> names{"cam1", "cam12", "replay"};
+  EXPECT_EQ(nearest_name("CAM12", names), "cam12");
+  EXPECT_EQ(nearest_name("relpay", names), "replay");
+  EXPECT_EQ(nearest_name("graphics", names), "");
+  EXPECT_EQ(nearest_name(std::string(5000, 'x'), names), "");
+}
+
+}  // namespace
+}  // namespace fabric
