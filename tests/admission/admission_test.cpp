@@ -19,11 +19,13 @@ using testing::HasSubstr;
 Plant two_planes(const std::string& blue_capacity, const std::string& link_offset) {
   return small_plant(R"(tick = "1ms"
 link = [{ a = "r1", b = "r2", plane = "red", delay = "5ms", jitter = "1ms" },
-        { a = "r3", b = "r4", plane = "blue", delay = "8ms", capacity = ")" + blue_capacity + R"(" },
+        { a = "r3", b = "r4", plane = "blue", delay = "8ms", capacity = ")" +
+                     blue_capacity + R"(" },
         { a = "r1", b = "{in,in2}", plane = "red" }, { a = "r2", b = "{out,out2}", plane = "red" },
         { a = "r3", b = "{in,in2}", plane = "blue" }, { a = "r4", b = "{out,out2}", plane = "blue" }]
 source = [{ name = "{a,b}" }, { name = "c", node = "in2" }, { name = "slow", rate = 25 }]
-destination = [{ name = "d{0,1}", node = "{out,out2}", link_offset = ")" + link_offset + R"(" },
+destination = [{ name = "d{0,1}", node = "{out,out2}", link_offset = ")" +
+                     link_offset + R"(" },
                { name = "red", plane = "red", link_offset = "10ms" }])");
 }
 
@@ -32,7 +34,9 @@ struct Bench {
   Paths paths{plant};
   Admission admission{plant, paths};
 
-  std::string refusal(DestinationId destination, const Route& route) { return admission.check(destination, route).refusal; }
+  std::string refusal(DestinationId destination, const Route& route) {
+    return admission.check(destination, route).refusal;
+  }
   void reserve(DestinationId destination, const Route& route, Use use) {
     for (const FlowId flow : route) admission.reserve(destination, flow, use);
   }
@@ -40,13 +44,15 @@ struct Bench {
 
 TEST(Admission, RefusesOtherFormats) {
   Bench bench{two_planes("1Gbit/s", "40ms")};
-  EXPECT_THAT(bench.refusal(0, {6, 7}), HasSubstr(R"(the video of "slow" is 32x18p25 8-bit, but "d0" takes 32x18p50 8-bit)"));
+  EXPECT_THAT(bench.refusal(0, {6, 7}),
+              HasSubstr(R"(the video of "slow" is 32x18p25 8-bit, but "d0" takes 32x18p50 8-bit)"));
   EXPECT_EQ(bench.refusal(0, {0, 7}), "");
   EXPECT_EQ(bench.refusal(0, {kNoFlow, kNoFlow}), "");
 }
 
 TEST(Admission, TheSlowerPlaneAndTwoClocksMustFitTheLinkOffset) {
-  EXPECT_THAT(Bench{two_planes("1Gbit/s", "11ms")}.refusal(0, {0, 1}), HasSubstr("takes up to 12 ms on the blue plane"));
+  EXPECT_THAT(Bench{two_planes("1Gbit/s", "11ms")}.refusal(0, {0, 1}),
+              HasSubstr("takes up to 12 ms on the blue plane"));
   Bench bench{two_planes("1Gbit/s", "19ms")};
   EXPECT_EQ(bench.refusal(0, {0, 3}), "");
   EXPECT_EQ(bench.refusal(2, {0, 1}), "");
@@ -59,7 +65,9 @@ TEST(Admission, CountsAFlowOnceALinkAndOldAndNewTogether) {
   Bench bench{two_planes("3Mbit/s", "40ms")};
   bench.reserve(0, {0, 1}, Use::playing);
   EXPECT_EQ(bench.refusal(1, {0, 1}), "");
-  EXPECT_THAT(bench.refusal(0, {2, 3}), HasSubstr(R"(from "r3" to "r4" lacks capacity: "d0" needs 1.65 Mbit/s more, and 1.35 of 3.00)"));
+  EXPECT_THAT(
+      bench.refusal(0, {2, 3}),
+      HasSubstr(R"(from "r3" to "r4" lacks capacity: "d0" needs 1.65 Mbit/s more, and 1.35 of 3.00)"));
   EXPECT_EQ(bench.refusal(2, {2, 3}), "");
   EXPECT_EQ(bench.refusal(0, {0, 3}), "");
   bench.reserve(0, {3}, Use::planned);
@@ -96,13 +104,15 @@ std::vector<std::int64_t> recount(const Bench& bench, const std::vector<Held>& h
   std::set<std::tuple<LinkId, bool, FlowId, Plane>> crossings;
   for (const Held& each : held) {
     for (const Plane plane : kPlanes) {
-      for (const Port& port : bench.paths.path(bench.plant.destinations[each.destination].node, each.flow, plane)) {
+      for (const Port& port :
+           bench.paths.path(bench.plant.destinations[each.destination].node, each.flow, plane)) {
         crossings.emplace(port.link, port.peer == bench.plant.links[port.link].a, each.flow, plane);
       }
     }
   }
   std::vector<std::int64_t> ways(2 * bench.plant.links.size());
-  for (const auto& [link, forward, flow, plane] : crossings) ways[2 * link + forward] += trunk_bit_rate(bench.plant.flows[flow].format);
+  for (const auto& [link, forward, flow, plane] : crossings)
+    ways[2 * link + forward] += trunk_bit_rate(bench.plant.flows[flow].format);
   return ways;
 }
 
@@ -113,13 +123,15 @@ link = [{ mesh = "r{1..6}" }, { a = "r{1,2}", b = "{in,in2}" }, { a = "r{3,4}", 
   SeededDraws draws(1);
   std::vector<Held> held;
   for (int step = 0; step < 3000; ++step) {
-    if (step % 7 == 0) bench.paths.set_link_up(draws.next() % bench.plant.links.size(), draws.next() % 3 != 0);
+    if (step % 7 == 0)
+      bench.paths.set_link_up(draws.next() % bench.plant.links.size(), draws.next() % 3 != 0);
     if (draws.next() % 40 < held.size()) {
       draws.shuffle(held);
       bench.admission.release(held.back().destination, held.back().flow, held.back().use);
       held.pop_back();
     } else {
-      held.push_back({static_cast<DestinationId>(draws.next() % 6), static_cast<FlowId>(draws.next() % 12), static_cast<Use>(draws.next() % 2)});
+      held.push_back({static_cast<DestinationId>(draws.next() % 6), static_cast<FlowId>(draws.next() % 12),
+                      static_cast<Use>(draws.next() % 2)});
       bench.admission.reserve(held.back().destination, held.back().flow, held.back().use);
     }
     const std::vector<std::int64_t> ways = recount(bench, held);
@@ -145,9 +157,10 @@ TEST(CheckPlant, NamesSlowPathsAndSinglePoints) {
 link = [{ a = "r1", b = "{in,out,reg}", delay = "30ms" }]
 source = [{ name = "a" }]
 destination = [{ name = "d", route = "a" }, { name = "island", node = "out2" }])"));
-  for (const char* expected : {R"(no links lead from "out2")", R"(first route: the video of "a" takes up to 63 ms)",
-                               R"(no path leads from "in" to "island")", R"(losing router "r1")",
-                               R"(losing the link between "r1" and "in")", "the only replica"}) {
+  for (const char* expected :
+       {R"(no links lead from "out2")", R"(first route: the video of "a" takes up to 63 ms)",
+        R"(no path leads from "in" to "island")", R"(losing router "r1")",
+        R"(losing the link between "r1" and "in")", "the only replica"}) {
     EXPECT_THAT(found, HasSubstr(expected));
   }
 }

@@ -11,9 +11,9 @@ constexpr PlantTime kStart{1'800'000'000s + 13ms};
 constexpr Nanos kLag = 100ms;
 
 Packet rtp(const wire::RtpHeader& header, Bytes payload) {
-  Packet packet(wire::kRtpHeaderBytes);
+  Packet packet(wire::kRtpHeaderBytes + payload.size());
   wire::write_rtp_header(packet.data(), header);
-  packet.insert(packet.end(), payload.begin(), payload.end());
+  std::ranges::copy(payload, packet.begin() + wire::kRtpHeaderBytes);
   return packet;
 }
 
@@ -45,34 +45,44 @@ class Ingest : public testing::Test, public EdgeBench {
       if (sender.reports && ms % 5000 == 0) {
         const Nanos wall = 1'000'000s + ms * 1ms;
         arrivals.insert({now, {kVideo + 1, edge::write_sender_report({sender.ssrc, wall, ticks}, "x")}});
-        arrivals.insert({now + sender.audio_delay, {kAudio + 1, edge::write_sender_report({sender.ssrc, wall, samples}, "x")}});
+        arrivals.insert({now + sender.audio_delay,
+                         {kAudio + 1, edge::write_sender_report({sender.ssrc, wall, samples}, "x")}});
       }
       Packet content(256);
       wire::put32(content.data(), sender.first_number + ms / 40);
       for (std::uint32_t part = 0; part < 2 && ms % 40 == 0; ++part) {
         Packet payload(wire::kMaxRtpBytes);
         payload.resize(packer.pack(part, content, 0, payload.data()));
-        arrivals.insert({now, {kVideo, rtp({part == 1, 96, static_cast<std::uint16_t>(65'500 + ms / 20 + part), ticks, sender.ssrc}, payload)}});
+        arrivals.insert({now,
+                         {kVideo, rtp({part == 1, 96, static_cast<std::uint16_t>(65'500 + ms / 20 + part),
+                                       ticks, sender.ssrc},
+                                      payload)}});
       }
       content.resize(192);
-      for (std::uint32_t i = 0; i < 48; ++i) wire::put32(&content[4 * i], sender.first_number * 1920 + 48 * ms + i);
-      arrivals.insert({now + sender.audio_delay, {kAudio, rtp({false, 97, static_cast<std::uint16_t>(ms), samples, sender.ssrc}, content)}});
+      for (std::uint32_t i = 0; i < 48; ++i)
+        wire::put32(&content[4 * i], sender.first_number * 1920 + 48 * ms + i);
+      arrivals.insert(
+          {now + sender.audio_delay,
+           {kAudio, rtp({false, 97, static_cast<std::uint16_t>(ms), samples, sender.ssrc}, content)}});
     }
   }
 
-  // Delivers everything, and pulls as a node does. Frames before the first picture and after the last are left out.
+  // Delivers everything, and pulls as a node does. Frames before the first picture and after the last are
+  // left out.
   std::vector<Pulled> play() {
     std::vector<Pulled> frames;
     const PlantTime end = arrivals.rbegin()->first + 100ms;
     for (FrameNumber frame = frame_at(kStart, {25, 1}) - 5; frame_start(frame, {25, 1}) < end; ++frame) {
       const PlantTime now = frame_start(frame, {25, 1}) + kLag;
-      for (auto next = arrivals.begin(); next != arrivals.end() && next->first <= now; next = arrivals.erase(next)) {
+      for (auto next = arrivals.begin(); next != arrivals.end() && next->first <= now;
+           next = arrivals.erase(next)) {
         edges.on_packet(next->first, next->second.first, next->second.second);
       }
       Packet bytes(256);
       Pulled pulled;
       if (edges.input(0)->picture(frame, {}, bytes)) pulled.picture = wire::get32(bytes.data());
-      if (edges.input(1)->samples(first_sample(frame, {25, 1}), {}, {bytes.data(), 192})) pulled.sample = wire::get32(bytes.data());
+      if (edges.input(1)->samples(first_sample(frame, {25, 1}), {}, {bytes.data(), 192}))
+        pulled.sample = wire::get32(bytes.data());
       if (!frames.empty() || pulled.picture >= 0) frames.push_back(pulled);
     }
     while (!frames.empty() && frames.back().picture < 0) frames.pop_back();
@@ -111,7 +121,8 @@ TEST_F(Ingest, RepeatsReorderingAndASecondSenderChangeNothing) {
   schedule({});
   for (const auto& [time, packet] : decltype(arrivals)(arrivals)) arrivals.insert({time + 7ms, packet});
   std::vector<decltype(arrivals)::node_type> held;
-  while (arrivals.upper_bound(kStart + 1s)->first < kStart + 1050ms) held.push_back(arrivals.extract(arrivals.upper_bound(kStart + 1s)));
+  while (arrivals.upper_bound(kStart + 1s)->first < kStart + 1050ms)
+    held.push_back(arrivals.extract(arrivals.upper_bound(kStart + 1s)));
   for (auto& packet : held) {
     packet.key() = kStart + 2050ms - (packet.key() - kStart);  // in reverse order
     arrivals.insert(std::move(packet));
@@ -130,9 +141,12 @@ TEST_F(Ingest, ALostPacketLosesItsFrameAndNoOther) {
 }
 
 TEST_F(Ingest, MalformedPacketsAreCountedAndStartNothing) {
-  const std::pair<EdgeSocket, Packet> bad[] = {{kVideo, {0x80, 96}}, {kVideo, rtp({}, Packet(40, 0xFF))},
-      {kAudio, rtp({.payload_type = 97}, Packet(7))}, {kData, rtp({.payload_type = 98}, Packet(12, 1))},
-      {kVideo + 1, {0x80, 200, 0, 9}}, {kAudio, rtp({}, Packet(8))}};
+  const std::pair<EdgeSocket, Packet> bad[] = {{kVideo, {0x80, 96}},
+                                               {kVideo, rtp({}, Packet(40, 0xFF))},
+                                               {kAudio, rtp({.payload_type = 97}, Packet(7))},
+                                               {kData, rtp({.payload_type = 98}, Packet(12, 1))},
+                                               {kVideo + 1, {0x80, 200, 0, 9}},
+                                               {kAudio, rtp({}, Packet(8))}};
   for (const auto& packet : bad) arrivals.insert({kStart - 10ms, packet});
   schedule({});
   expect_whole_and_in_sync(play(), 75);
@@ -145,7 +159,12 @@ class Restart : public Ingest, public testing::WithParamInterface<std::tuple<std
 TEST_P(Restart, ASenderThatStartsAgainPlaysAgainInSync) {
   const auto [ssrc, pause] = GetParam();
   schedule({.reports = true});
-  schedule({.start = kStart + 3s + pause, .ssrc = ssrc, .first_timestamp = 0x40000000, .audio_delay = 10ms, .reports = true, .first_number = 500});
+  schedule({.start = kStart + 3s + pause,
+            .ssrc = ssrc,
+            .first_timestamp = 0x40000000,
+            .audio_delay = 10ms,
+            .reports = true,
+            .first_number = 500});
   const std::vector<Pulled> frames = play();
   ASSERT_GE(frames.size(), 70);
   for (std::int64_t i = 0; i < 70; ++i) {
@@ -154,7 +173,9 @@ TEST_P(Restart, ASenderThatStartsAgainPlaysAgainInSync) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Ingest, Restart, testing::Combine(testing::Values(1, 2), testing::Values(Nanos{17ms}, Nanos{317ms}, Nanos{5s})));
+INSTANTIATE_TEST_SUITE_P(Ingest, Restart,
+                         testing::Combine(testing::Values(1, 2),
+                                          testing::Values(Nanos{17ms}, Nanos{317ms}, Nanos{5s})));
 
 class Drift : public Ingest, public testing::WithParamInterface<std::tuple<double, bool>> {};
 

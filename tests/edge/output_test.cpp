@@ -23,7 +23,9 @@ class Output : public testing::TestWithParam<const char*>, public EdgeBench {
   }
 
   static PlantTime due(FrameNumber frame) { return frame_due(frame, kRate, 40ms); }
-  Packet picture(FrameNumber frame) const { return content(plant.flows[0].format.max_frame_bytes(), frame.value); }
+  Packet picture(FrameNumber frame) const {
+    return content(plant.flows[0].format.max_frame_bytes(), frame.value);
+  }
 
   // Each frame comes from another source, as if it were a cut.
   void write(FrameNumber frame) {
@@ -31,7 +33,8 @@ class Output : public testing::TestWithParam<const char*>, public EdgeBench {
     const Packet video = picture(frame);
     const Packet sound = content(4 * (first_sample(frame + 1, kRate) - first), 4 * first.value);
     const auto flow = static_cast<FlowId>(frame.value);
-    const OutputLevel levels[] = {{flow, Mark::none, video}, {flow, Mark::none, sound}, {kNoFlow, Mark::unrouted}};
+    const OutputLevel levels[] = {
+        {flow, Mark::none, video}, {flow, Mark::none, sound}, {kNoFlow, Mark::unrouted}};
     edges.write({.frame = frame, .due = due(frame), .levels = levels});
   }
 
@@ -84,7 +87,8 @@ TEST_P(Output, EverySampleLeavesOnceInWholePackets) {
 
 TEST_P(Output, AnotherNodeTakesThePicturesBackIn) {
   play(5);
-  EXPECT_EQ(stream(kVideo).at(16).header.timestamp, static_cast<std::uint32_t>(frame_ticks(kFirst + 4, kRate).value));
+  EXPECT_EQ(stream(kVideo).at(16).header.timestamp,
+            static_cast<std::uint32_t>(frame_ticks(kFirst + 4, kRate).value));
   for (const Packet& packet : io.sent[kVideo]) edges.on_packet(frame_start(kFirst, kRate), kVideo, packet);
   for (FrameNumber frame = kFirst; frame < kFirst + 5; ++frame) {
     Packet back(picture(frame).size());
@@ -102,10 +106,12 @@ TEST_P(Output, AStallLosesNoPacket) {
 TEST_P(Output, ReportsTieTimestampsToPlantTime) {
   play(70);
   ASSERT_EQ(io.sent[kAudio + 1].size(), 2);
-  const edge::SenderReport report = edge::parse_sender_report(io.sent[kAudio + 1][1]).value_or(edge::SenderReport{});
+  const edge::SenderReport report =
+      edge::parse_sender_report(io.sent[kAudio + 1][1]).value_or(edge::SenderReport{});
   EXPECT_EQ(report.ssrc, stream(kAudio)[0].header.ssrc);
   EXPECT_EQ(report.timestamp, static_cast<std::uint32_t>(sample_at(PlantTime{report.wall}).value));
-  EXPECT_THAT(output_sdp(plant, 0, plant.destinations[0].levels), testing::HasSubstr("m=audio 20 RTP/AVP 97\r\n"));
+  EXPECT_THAT(output_sdp(plant, 0, plant.destinations[0].levels),
+              testing::HasSubstr("m=audio 20 RTP/AVP 97\r\n"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Pictures, Output, testing::Values("", ", interlaced = true, depth = 10"));

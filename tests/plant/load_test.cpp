@@ -45,8 +45,10 @@ TEST(PlantFile, MistakesGiveFileLineAndCause) {
       {"source = [{name = 'a', video = false, audio = false}]", "no video, audio or data"},
       {"source = [{name = 'a', audio.channels = 16}]", "packets of 1568 bytes, and the limit is 1452"},
       {"source = [{name = 'a', video.width = 320}]", "packets_per_frame: 320x18p50 8-bit would need packets"},
-      {"link = [{a = 'r1', b = 'r2', mtu = 600}]\nsource = [{name = 'a', audio.channels = 8}]", "the smallest link mtu leaves 552"},
-      {"formats.uhd = {width = 3840, height = 2160}\nsource = [{name = 'a', video = 'uhd'}]\ndestination = [{name = 'b'}]",
+      {"link = [{a = 'r1', b = 'r2', mtu = 600}]\nsource = [{name = 'a', audio.channels = 8}]",
+       "the smallest link mtu leaves 552"},
+      {"formats.uhd = {width = 3840, height = 2160}\nsource = [{name = 'a', video = 'uhd'}]\ndestination = "
+       "[{name = 'b'}]",
        "in the 80 ms of backlog (the largest link offset and two frames), and the limit is 30000"},
       {"source = [{name = 'a', video.input = 5004, audio.input = 5005}]", "port 5005 is used twice"},
       {"source = [{name = 'a', video.input = '239.1.1.1:5004'}]", "only unicast is supported"},
@@ -93,14 +95,18 @@ TEST(PlantFile, AnInputMayBeGivenAsAnSdpFile) {
   EXPECT_EQ(plant.flows[0].input.value_or(EdgeAddress{}).port, 5004);
   EXPECT_EQ(plant.flows[1].input.value_or(EdgeAddress{}).port, 6000);
   EXPECT_EQ(plant.flows[1].input.value_or(EdgeAddress{}).payload_type, 101);
-  fails_with([&] { small_plant(source + ", rate = 25 }]"); }, "it has 50 frames/s, but the source's rate is 25");
+  fails_with([&] { small_plant(source + ", rate = 25 }]"); },
+             "it has 50 frames/s, but the source's rate is 25");
   std::filesystem::remove(file);
 }
 
 TEST(PlantFile, TheTickLeavesRoomInTheTightestLinkOffset) {
   const auto tick = [](const std::string& offset) {
-    return small_plant("link = [{ a = 'r1', b = '{in,out}', delay = '1ms' }]\nsource = [{ name = 'a' }]\n"
-                       "destination = [{ name = 'roomy', link_offset = '1s' }, { name = 'tight', link_offset = '" + offset + "' }]").tick;
+    return small_plant(
+               "link = [{ a = 'r1', b = '{in,out}', delay = '1ms' }]\nsource = [{ name = 'a' }]\n"
+               "destination = [{ name = 'roomy', link_offset = '1s' }, { name = 'tight', link_offset = '" +
+               offset + "' }]")
+        .tick;
   };
   EXPECT_EQ(tick("22ms"), 4ms);  // 2 ms of delay, 8 for two clocks, and three ticks
   EXPECT_EQ(tick("21ms"), 2ms);

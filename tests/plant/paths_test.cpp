@@ -13,7 +13,8 @@ namespace {
 
 std::string walk(const Plant& plant, const Paths& paths, FlowId flow, Plane plane = Plane::red) {
   std::string names;
-  for (const Port& port : paths.path(plant.process_ids.at("out"), flow, plane)) names += plant.processes[port.peer].name + " ";
+  for (const Port& port : paths.path(plant.process_ids.at("out"), flow, plane))
+    names += plant.processes[port.peer].name + " ";
   return names;
 }
 
@@ -46,9 +47,12 @@ link = [{ a = "in", b = "r{1..3}" }, { a = "r{1..3}", b = "r{4..5}" }, { a = "r{
 }
 
 TEST(Paths, ParallelLinksShareTheFlowsAndEssencesHashSeparately) {
-  const Plant plant = small_plant("source = [{ name = 'a{1..2000}' }]\nlink = [{ a = 'in', b = 'out', count = 4 }]");
+  const Plant plant =
+      small_plant("source = [{ name = 'a{1..2000}' }]\nlink = [{ a = 'in', b = 'out', count = 4 }]");
   const Paths paths(plant);
-  const auto link = [&](FlowId flow) { return paths.path(plant.process_ids.at("out"), flow, Plane::red).at(0).link; };
+  const auto link = [&](FlowId flow) {
+    return paths.path(plant.process_ids.at("out"), flow, Plane::red).at(0).link;
+  };
   std::map<LinkId, int> flows;
   int together = 0;
   for (FlowId flow = 0; flow < plant.flows.size(); ++flow) {

@@ -14,9 +14,13 @@ namespace {
 using Change = std::pair<std::string, std::string>;
 
 std::string video_with(const Change& change) {
-  return boost::replace_all_copy(std::string("v=0\no=- 1 1 IN IP4 127.0.0.1\ns=x\nt=0 0\nm=video 5004 RTP/AVP 96\nc=IN IP4 127.0.0.1\n"
-      "a=rtpmap:96 raw/90000\na=ts-refclk:ptp=IEEE1588-2008:39-A7-94-FF-FE-07-CB-D0:37\na=mediaclk:direct=0\n"
-      "a=fmtp:96 sampling=YCbCr-4:2:2; width=64; height=36; exactframerate=60000/1001; depth=10\n"), change.first, change.second);
+  return boost::replace_all_copy(
+      std::string(
+          "v=0\no=- 1 1 IN IP4 127.0.0.1\ns=x\nt=0 0\nm=video 5004 RTP/AVP 96\nc=IN IP4 127.0.0.1\n"
+          "a=rtpmap:96 "
+          "raw/90000\na=ts-refclk:ptp=IEEE1588-2008:39-A7-94-FF-FE-07-CB-D0:37\na=mediaclk:direct=0\n"
+          "a=fmtp:96 sampling=YCbCr-4:2:2; width=64; height=36; exactframerate=60000/1001; depth=10\n"),
+      change.first, change.second);
 }
 
 std::string meaning(const std::string& sdp) {
@@ -28,18 +32,30 @@ std::string meaning(const std::string& sdp) {
 }
 
 TEST(Sdp, EverySpellingMeansTheSame) {
-  const Change spellings[] = {{"\n", "\r\n"}, {"\n", "\n\n"}, {"=10\n", "=10"}, {"=10\n", "=10;\n"}, {"=10\n", "=10; \n"},
-      {"; ", ";"}, {":96 ", ":96  "}, {"v=0", "\xEF\xBB\xBFv=0"}, {"raw", "RAW"}, {"A7-94-FF", "a7-94-ff"}, {":37", ""},
-      {"IEEE1588-2008:39-A7-94-FF-FE-07-CB-D0:37", "traceable"}, {"direct=0", "direct=0 rate=90000"},
-      {"t=0 0\n", "t=0 0\na=ts-refclk:localmac=02-00-00-00-00-01\na=x-unknown\n"},
-      {"AVP 96\n", "AVP 96 97\na=rtpmap:97 H264/90000\n"}};
-  for (const Change& change : spellings) EXPECT_EQ(meaning(video_with(change)), "64x36p59.94 10-bit") << change.second;
+  const Change spellings[] = {{"\n", "\r\n"},
+                              {"\n", "\n\n"},
+                              {"=10\n", "=10"},
+                              {"=10\n", "=10;\n"},
+                              {"=10\n", "=10; \n"},
+                              {"; ", ";"},
+                              {":96 ", ":96  "},
+                              {"v=0", "\xEF\xBB\xBFv=0"},
+                              {"raw", "RAW"},
+                              {"A7-94-FF", "a7-94-ff"},
+                              {":37", ""},
+                              {"IEEE1588-2008:39-A7-94-FF-FE-07-CB-D0:37", "traceable"},
+                              {"direct=0", "direct=0 rate=90000"},
+                              {"t=0 0\n", "t=0 0\na=ts-refclk:localmac=02-00-00-00-00-01\na=x-unknown\n"},
+                              {"AVP 96\n", "AVP 96 97\na=rtpmap:97 H264/90000\n"}};
+  for (const Change& change : spellings)
+    EXPECT_EQ(meaning(video_with(change)), "64x36p59.94 10-bit") << change.second;
   EXPECT_EQ(meaning(video_with({"exactframerate=60000/1001", "interlace"})), "64x36i25 10-bit");
 }
 
 TEST(Sdp, SectionsInheritFromTheSession) {
-  const auto media = parse_sdp("v=0\nc=IN IP4 239.0.0.1/32\na=mediaclk:direct=7\nm=audio 5004 RTP/AVP 97\na=rtpmap:97 L24/48000/8\n"
-                               "a=fmtp:97\na=ptime:0.12\nm=video 5006 RTP/AVP 100\na=rtpmap:100 smpte291/90000\na=mediaclk:direct=0");
+  const auto media = parse_sdp(
+      "v=0\nc=IN IP4 239.0.0.1/32\na=mediaclk:direct=7\nm=audio 5004 RTP/AVP 97\na=rtpmap:97 L24/48000/8\n"
+      "a=fmtp:97\na=ptime:0.12\nm=video 5006 RTP/AVP 100\na=rtpmap:100 smpte291/90000\na=mediaclk:direct=0");
   ASSERT_EQ(media.size(), 2);
   EXPECT_EQ(media[1].address.address, "239.0.0.1");
   EXPECT_EQ(media[0].attributes.at("mediaclk"), "direct=7");
@@ -49,21 +65,31 @@ TEST(Sdp, SectionsInheritFromTheSession) {
 }
 
 TEST(Sdp, RefusalsNameTheCause) {
-  const std::pair<Change, std::string> cases[] = {
-      {{"raw", "jxsv"}, "the encoding jxsv is not supported"}, {{"YCbCr-4:2:2", "RGB"}, "sampling RGB is not supported"},
-      {{"depth=10", "depth=12"}, "depth 12 is not supported"}, {{"width=64; ", ""}, "fmtp has no width"},
-      {{"width=64", "width=0"}, "the size 0x36"}, {{"90000", "48000"}, "raw at 48000 Hz"},
-      {{"5004", "70000"}, "SDP line 5: \"70000\""}, {{"RTP/AVP", "RTP/SAVP"}, "the protocol RTP/SAVP"},
-      {{"c=IN IP4 127.0.0.1\n", ""}, "no c= line"}, {{"v=0", "\xFF\xFEv"}, "starts with v=0, in UTF-8"}};
-  for (const auto& [change, cause] : cases) EXPECT_THAT(meaning(video_with(change)), testing::HasSubstr(cause));
+  const std::pair<Change, std::string> cases[] = {{{"raw", "jxsv"}, "the encoding jxsv is not supported"},
+                                                  {{"YCbCr-4:2:2", "RGB"}, "sampling RGB is not supported"},
+                                                  {{"depth=10", "depth=12"}, "depth 12 is not supported"},
+                                                  {{"width=64; ", ""}, "fmtp has no width"},
+                                                  {{"width=64", "width=0"}, "the size 0x36"},
+                                                  {{"90000", "48000"}, "raw at 48000 Hz"},
+                                                  {{"5004", "70000"}, "SDP line 5: \"70000\""},
+                                                  {{"RTP/AVP", "RTP/SAVP"}, "the protocol RTP/SAVP"},
+                                                  {{"c=IN IP4 127.0.0.1\n", ""}, "no c= line"},
+                                                  {{"v=0", "\xFF\xFEv"}, "starts with v=0, in UTF-8"}};
+  for (const auto& [change, cause] : cases)
+    EXPECT_THAT(meaning(video_with(change)), testing::HasSubstr(cause));
 }
 
 TEST(Sdp, WhatIsWrittenReadsBack) {
   const SdpStream streams[] = {
-      {{.rate = {30'000, 1001}, .width = 1920, .height = 1080, .depth = 10, .interlaced = true}, {"127.0.0.2", 5004, 96}, "video"},
-      {{.essence = Essence::audio, .channels = 16, .sample_bytes = 3, .samples_per_packet = 16}, {"127.0.0.2", 5006, 97}, "audio"},
+      {{.rate = {30'000, 1001}, .width = 1920, .height = 1080, .depth = 10, .interlaced = true},
+       {"127.0.0.2", 5004, 96},
+       "video"},
+      {{.essence = Essence::audio, .channels = 16, .sample_bytes = 3, .samples_per_packet = 16},
+       {"127.0.0.2", 5006, 97},
+       "audio"},
       {{.essence = Essence::data}, {"127.0.0.2", 5008, 98}, "data"}};
-  const auto media = parse_sdp(write_sdp({"a\r\nm=audio 1 RTP/AVP 0", 1, "127.0.0.1", "localmac=02-00-00-00-00-01"}, streams));
+  const auto media = parse_sdp(
+      write_sdp({"a\r\nm=audio 1 RTP/AVP 0", 1, "127.0.0.1", "localmac=02-00-00-00-00-01"}, streams));
   ASSERT_EQ(media.size(), 3);
   for (std::size_t i = 0; i < media.size(); ++i) {
     EXPECT_TRUE(can_feed(format_of(media[i], {1, 1}), streams[i].format));
@@ -79,7 +105,9 @@ TEST(Sdp, SamplesParseAndOnlyCompressedVideoIsRefused) {
   if (!folder) GTEST_SKIP() << "FABRIC_SDP_SAMPLES names no folder";
   for (const auto& file : std::filesystem::directory_iterator(folder)) {
     if (file.path().extension() != ".sdp") continue;
-    EXPECT_THAT(meaning(read_text_file(file)), testing::ContainsRegex("-bit$|-channel$|frames/s$|^the encoding (H264|jxsv)")) << file;
+    EXPECT_THAT(meaning(read_text_file(file)),
+                testing::ContainsRegex("-bit$|-channel$|frames/s$|^the encoding (H264|jxsv)"))
+        << file;
   }
 }
 

@@ -15,7 +15,8 @@ defaults.destination = { video = "small", audio = { channels = 1 }, node = "out"
 registry = [{ name = "reg" }]
 router = [{ name = "r{1..6}" }]
 node = [{ name = "{in,in2,out,out2}" }]
-)" + rest, "test.toml");
+)" + rest,
+                     "test.toml");
 }
 
 }  // namespace fabric
