@@ -1,1 +1,1 @@
-fabric_library(admission fabric_plant Boost::headers)
+fabric_library(admission fabric_plant)

@@ -10,12 +10,12 @@
 namespace fabric {
 namespace {
 
-bool has_two_clocks(const Plant& plant, const Route& route) {
+bool has_two_clocks(const FlowTrees& trees, const Route& route) {
   std::optional<ProcessId> clock;
   for (const FlowId flow : route) {
     if (flow == kNoFlow) continue;
-    if (clock && *clock != plant.flows[flow].node) return true;
-    clock = plant.flows[flow].node;
+    if (clock && *clock != trees.origin(flow)) return true;
+    clock = trees.origin(flow);
   }
   return false;
 }
@@ -66,7 +66,12 @@ std::string Admission::check_capacity(const Destination& destination) const {
 
 Admitted Admission::check(DestinationId id, const Route& route) {
   const Destination& destination = plant_.destinations[id];
-  Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(plant_, route)};
+  for (const FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    trees_.prefetch(flow);
+    __builtin_prefetch(&plant_.flows[flow].format);
+  }
+  Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(trees_, route)};
   if (!result.refusal.empty()) return result;
   trees_.refresh();
   demands_.clear();

@@ -20,7 +20,7 @@ struct Admitted {
   Fetch fetch;               // the longest round trip and the most hops among its flows
 };
 
-// Follows `paths`: after a link changes, the next call counts everything again.
+// Follows `paths`: after a link changes, the next call moves the reservations concerned.
 class Admission {
  public:
   Admission(const Plant& plant, const Paths& paths);

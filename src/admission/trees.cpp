@@ -1,6 +1,8 @@
 #include "admission/trees.h"
 
+#include <algorithm>
 #include <cassert>
+#include <utility>
 
 #include "plant/timing.h"
 
@@ -9,9 +11,7 @@ namespace {
 
 using Micros = std::chrono::microseconds;
 
-std::uint64_t key(ProcessId at, FlowId flow, Plane plane) {
-  return std::uint64_t{flow} << 32 | at << 1 | static_cast<unsigned>(plane);
-}
+std::uint32_t place_of(ProcessId at, Plane plane) { return at * 2 + static_cast<unsigned>(plane); }
 
 std::int32_t micros(Nanos time) {
   return static_cast<std::int32_t>(std::chrono::floor<Micros>(time).count());
@@ -19,8 +19,22 @@ std::int32_t micros(Nanos time) {
 
 }  // namespace
 
+// A binary search with no branch to mispredict.
+std::size_t FlowTrees::Tree::position(std::uint32_t place) const {
+  if (branches.empty()) return 0;
+  std::size_t first = 0;
+  for (std::size_t count = branches.size(); count > 1; count -= count / 2) {
+    first += branches[first + count / 2 - 1].place < place ? count / 2 : 0;
+  }
+  return first + (branches[first].place < place ? 1 : 0);
+}
+
 FlowTrees::FlowTrees(const Plant& plant, const Paths& paths)
-    : plant_(plant), paths_(paths), version_(paths.version()), loads_(plant.links.size() * 2) {
+    : plant_(plant),
+      paths_(paths),
+      intact_(plant),
+      up_(plant.links.size(), true),
+      loads_(plant.links.size() * 2) {
   for (const Link& link : plant.links) {
     const Nanos round_trip = worst_delay(link.a_to_b) + worst_delay(link.b_to_a);
     ways_.push_back({link.a, micros(worst_delay(link.a_to_b) + plant.tick), round_trip});
@@ -28,35 +42,62 @@ FlowTrees::FlowTrees(const Plant& plant, const Paths& paths)
   }
   for (FlowId id = 0; id < plant.flows.size(); ++id) {
     const Flow& flow = plant.flows[id];
-    flows_.push_back({flow.node, micros(live_transit(plant, id, {})), trunk_bit_rate(flow.format)});
+    trees_.push_back({.bit_rate = trunk_bit_rate(flow.format),
+                      .node = flow.node,
+                      .start_us = micros(live_transit(plant, id, {})),
+                      .via = !flow.via.empty()});
   }
-  // Growing the table would stall a salvo.
-  branches_.reserve(16 * plant.destinations.size());
 }
 
+// Without `via`, a lost link moves only the flows that crossed it, and a returning one only those on a
+// detour.
 void FlowTrees::refresh() {
   if (version_ == paths_.version()) return;
   version_ = paths_.version();
-  std::vector<std::pair<std::uint64_t, Branch>> leaves;
-  for (const auto& entry : branches_) {
-    if (plant_.processes[static_cast<ProcessId>(entry.first) >> 1].role == Role::node)
-      leaves.emplace_back(entry);
+  bool returned = false;
+  bool lost = false;
+  all_up_ = true;
+  for (LinkId link = 0; link < up_.size(); ++link) {
+    const bool up = paths_.link_up(link);
+    returned = returned || (up && !up_[link]);
+    lost = lost || (!up && loads_[2 * link] + loads_[2 * link + 1] > 0);
+    all_up_ = all_up_ && up;
+    up_[link] = up;
   }
-  branches_.clear();
-  loads_.assign(loads_.size(), 0);
-  for (const auto& [id, leaf] : leaves) {
+  const auto broken = [&](const Branch& branch) { return branch.way != kNoWay && !up_[branch.way / 2]; };
+  for (FlowId flow = 0; flow < trees_.size(); ++flow) {
+    const Tree& tree = trees_[flow];
+    if (tree.via || (returned && tree.detoured) || (lost && std::ranges::any_of(tree.branches, broken)))
+      recount(flow);
+  }
+}
+
+void FlowTrees::recount(FlowId flow) {
+  Tree& tree = trees_[flow];
+  const std::vector<Branch> old = std::exchange(tree.branches, {});
+  tree.branches.reserve(old.size());
+  tree.detoured = false;
+  for (const Branch& branch : old) {
+    if (branch.way != kNoWay) loads_[branch.way] -= tree.bit_rate;
+    if (plant_.processes[branch.place / 2].role != Role::node) continue;
     for (const Use use : {Use::planned, Use::playing}) {
-      const std::uint32_t count = leaf.holders[static_cast<int>(use)];
-      if (count > 0) add(static_cast<ProcessId>(id) >> 1, id >> 32, static_cast<Plane>(id & 1), use, count);
+      const std::uint32_t count = branch.holders[static_cast<int>(use)];
+      if (count > 0) attach(branch.place / 2, flow, static_cast<Plane>(branch.place % 2), use, count);
     }
   }
 }
 
-FlowTrees::Way FlowTrees::way_in(ProcessId at, FlowId flow, Plane plane) const {
-  const std::optional<PortId> port = paths_.upstream(at, flow, plane);
+FlowTrees::Way FlowTrees::way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const {
+  const std::optional<PortId> port = paths.upstream(at, flow, plane);
   if (!port) return kNoWay;
   const Way a_to_b = plant_.processes[at].ports[*port].link * 2;
   return ways_[a_to_b].from == at ? a_to_b + 1 : a_to_b;
+}
+
+void FlowTrees::prefetch(FlowId flow) const {
+  const std::vector<Branch>& branches = trees_[flow].branches;
+  for (std::size_t at = 0; at < std::min<std::size_t>(branches.size(), 48); at += 3)
+    __builtin_prefetch(&branches[at]);
 }
 
 void FlowTrees::add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint32_t count) {
@@ -65,55 +106,62 @@ void FlowTrees::add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint
 
 // Returns the transit to `at`.
 std::int32_t FlowTrees::attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count) {
-  if (at == flows_[flow].node) return flows_[flow].start_us;
-  const auto [entry, added] = branches_.try_emplace(key(at, flow, plane));
-  Branch& branch = entry->second;
-  if (added) branch.way = way_in(at, flow, plane);
-  const Way way = branch.way;
-  const bool first = (branch.holders[static_cast<int>(use)] += count) == count;
-  if (!first || way == kNoWay) return branch.transit_us;
-  const std::int32_t transit = attach(ways_[way].from, flow, plane, use, 1) + ways_[way].transit_us;
-  if (added) {
-    loads_[way] += flows_[flow].bit_rate;
-    branches_[key(at, flow, plane)].transit_us = transit;  // `branch` may have moved
+  Tree& tree = trees_[flow];
+  if (at == tree.node) return tree.start_us;
+  const std::uint32_t place = place_of(at, plane);
+  if (const std::size_t found = tree.position(place); tree.has(found, place)) {
+    Branch& branch = tree.branches[found];
+    const bool first = (branch.holders[static_cast<int>(use)] += count) == count;
+    const std::int32_t transit = branch.transit_us;
+    if (first && branch.way != kNoWay) attach(ways_[branch.way].from, flow, plane, use, 1);
+    return transit;
   }
-  return transit;
+  Branch branch{.place = place, .way = way_in(paths_, at, flow, plane)};
+  branch.holders[static_cast<int>(use)] = count;
+  if (!all_up_ && branch.way != way_in(intact_, at, flow, plane)) tree.detoured = true;
+  if (branch.way != kNoWay) {
+    branch.transit_us = attach(ways_[branch.way].from, flow, plane, use, 1) + ways_[branch.way].transit_us;
+    loads_[branch.way] += tree.bit_rate;
+  }
+  tree.branches.insert(tree.branches.begin() + static_cast<std::ptrdiff_t>(tree.position(place)), branch);
+  return branch.transit_us;
 }
 
 void FlowTrees::remove(ProcessId node, FlowId flow, Plane plane, Use use) {
-  for (ProcessId at = node; at != flows_[flow].node;) {
-    const auto entry = branches_.find(key(at, flow, plane));
-    assert(entry != branches_.end() && entry->second.holders[static_cast<int>(use)] > 0);
-    Branch& branch = entry->second;
+  Tree& tree = trees_[flow];
+  for (ProcessId at = node; at != tree.node;) {
+    const std::size_t found = tree.position(place_of(at, plane));
+    assert(tree.has(found, place_of(at, plane)) && tree.branches[found].holders[static_cast<int>(use)] > 0);
+    Branch& branch = tree.branches[found];
     if (--branch.holders[static_cast<int>(use)] > 0) return;
     const Way way = branch.way;
     const bool unused = branch.holders[0] + branch.holders[1] == 0;
-    if (unused) branches_.erase(entry);
+    if (unused) tree.branches.erase(tree.branches.begin() + static_cast<std::ptrdiff_t>(found));
     if (way == kNoWay) return;
-    if (unused) loads_[way] -= flows_[flow].bit_rate;
+    if (unused) loads_[way] -= tree.bit_rate;
     at = ways_[way].from;
   }
 }
 
 std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, Plane plane,
                                                    std::vector<Demand>& demands) const {
-  const FlowFacts& facts = flows_[flow];
+  const Tree& tree = trees_[flow];
   Survey found;
-  for (ProcessId at = node; at != facts.node; ++found.hops) {
-    const auto entry = branches_.find(key(at, flow, plane));
-    const bool reserved = entry != branches_.end();
-    const Way way = reserved ? entry->second.way : way_in(at, flow, plane);
+  for (ProcessId at = node; at != tree.node; ++found.hops) {
+    const std::size_t position = tree.position(place_of(at, plane));
+    const Branch* branch = tree.has(position, place_of(at, plane)) ? &tree.branches[position] : nullptr;
+    const Way way = branch ? branch->way : way_in(paths_, at, flow, plane);
     if (way == kNoWay) return std::nullopt;
-    if (reserved && entry->second.holders[static_cast<int>(Use::playing)] > 0) {
-      found.transit += Micros{entry->second.transit_us};
+    if (branch && branch->holders[static_cast<int>(Use::playing)] > 0) {
+      found.transit += Micros{branch->transit_us};
       return found;
     }
-    if (!reserved) demands.push_back({way, facts.bit_rate});
+    if (!branch) demands.push_back({way, tree.bit_rate});
     found.transit += Micros{ways_[way].transit_us};
     found.round_trip += ways_[way].round_trip;
     at = ways_[way].from;
   }
-  found.transit += Micros{facts.start_us};
+  found.transit += Micros{tree.start_us};
   return found;
 }
 

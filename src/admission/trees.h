@@ -1,8 +1,6 @@
 // Which links each reserved flow crosses, and the load that this puts on them.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "plant/paths.h"
 
 namespace fabric {
@@ -10,7 +8,8 @@ namespace fabric {
 // Both take capacity. Only a playing flow shortens a later fetch.
 enum class Use : std::uint8_t { planned, playing };
 
-// A flow's receivers share one tree in each plane, so every walk stops where it meets that tree.
+// A flow's receivers share one tree in each plane, so every walk stops where it meets that tree. A flow's
+// branches lie together in memory, because cache misses are most of the cost.
 class FlowTrees {
  public:
   using Way = std::uint32_t;  // one direction of a link: its id times two, plus one for b to a
@@ -28,7 +27,7 @@ class FlowTrees {
 
   FlowTrees(const Plant& plant, const Paths& paths);
 
-  // Counts everything again if a link has changed. Call it before the others.
+  // Counts again the flows that a change of links may have moved. Call it before add() and survey().
   void refresh();
 
   void add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint32_t count = 1);
@@ -37,16 +36,33 @@ class FlowTrees {
   // Appends the links that the flow would newly cross to `demands`. None if there is no path.
   std::optional<Survey> survey(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
 
+  void prefetch(FlowId flow) const;
+  ProcessId origin(FlowId flow) const { return trees_[flow].node; }
   std::int64_t load(Way way) const { return loads_[way]; }
 
  private:
   static constexpr Way kNoWay = ~Way{0};
 
-  // One flow's arrival at one process.
+  // One flow's arrival at one process in one plane.
   struct Branch {
-    std::uint32_t holders[2] = {};  // by Use: reservations at a node, branches at a router
+    std::uint32_t place = 0;        // the process times two, plus the plane
     Way way = kNoWay;               // none at a node with no path
+    std::uint32_t holders[2] = {};  // by Use: reservations at a node, branches at a router
     std::int32_t transit_us = 0;
+  };
+
+  struct Tree {
+    std::vector<Branch> branches;  // in order of place
+    std::int64_t bit_rate = 0;
+    ProcessId node = 0;
+    std::int32_t start_us = 0;  // from capture to leaving its node
+    bool via = false;
+    bool detoured = false;  // it may differ from its tree with every link up
+
+    std::size_t position(std::uint32_t place) const;
+    bool has(std::size_t at, std::uint32_t place) const {
+      return at < branches.size() && branches[at].place == place;
+    }
   };
 
   struct WayFacts {
@@ -55,22 +71,19 @@ class FlowTrees {
     Nanos round_trip{0};
   };
 
-  struct FlowFacts {
-    ProcessId node = 0;
-    std::int32_t start_us = 0;  // from capture to leaving its node
-    std::int64_t bit_rate = 0;
-  };
-
-  Way way_in(ProcessId at, FlowId flow, Plane plane) const;
+  Way way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const;
   std::int32_t attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count);
+  void recount(FlowId flow);
 
   const Plant& plant_;
   const Paths& paths_;
-  std::uint64_t version_;
+  const Paths intact_;
+  std::uint64_t version_ = 0;
+  std::vector<bool> up_;  // by link, as last counted
+  bool all_up_ = true;
   std::vector<WayFacts> ways_;
-  std::vector<FlowFacts> flows_;
-  std::vector<std::int64_t> loads_;                            // by way
-  boost::unordered_flat_map<std::uint64_t, Branch> branches_;  // by flow, process and plane
+  std::vector<std::int64_t> loads_;  // by way
+  std::vector<Tree> trees_;          // by flow
 };
 
 }  // namespace fabric

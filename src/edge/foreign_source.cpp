@@ -61,9 +61,9 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     const PlantTime target = reported.value_or(before + stream->lateness() - leader->lateness());
     const Nanos tolerance =
         reported ? kReportTolerance : stream->flow().lag / 2 + frame_period(stream->flow().format.rate);
-    if (started == leader || started == stream.get() || abs(target - before) > tolerance)
-      stream->move_to(target);
-    if (started != stream.get() && stream->origin() != before) ++counts_.slips;
+    const bool unplayed = now < before + stream->flow().lag;  // so a move costs nothing
+    if (unplayed || started == leader || abs(target - before) > tolerance) stream->move_to(target);
+    if (!unplayed && stream->origin() != before) ++counts_.slips;
   }
 }
 

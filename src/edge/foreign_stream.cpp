@@ -81,8 +81,9 @@ bool ForeignStream::start(PlantTime arrived, const wire::RtpPacket& packet) {
     ++counts_.stray;
     return false;
   }
-  if (ssrc_ == packet.header.ssrc && report_arrived_ <= last_arrival_)
-    report_.reset();  // of the old timeline
+  const bool announced = last_heard_ && last_heard_->said.ssrc == packet.header.ssrc &&
+                         (ssrc_ != packet.header.ssrc || last_heard_->arrived > last_arrival_);
+  report_ = announced ? last_heard_ : std::nullopt;
   buffer_->clear();
   ssrc_.reset();
   first_timestamp_ = packet.header.timestamp;
@@ -121,17 +122,14 @@ void ForeignStream::on_rtcp(PlantTime arrived, Bytes bytes) {
   const std::optional<SenderReport> report = parse_sender_report(bytes);
   if (!report) return;
   ++counts_.reports;
-  const bool flowing = arrived - last_arrival_ <= flow_.lag + frame_period(flow_.format.rate);
-  if (flowing && report->ssrc != ssrc_) return;
-  report_ = report;
-  report_arrived_ = arrived;
+  last_heard_ = Report{*report, arrived};
+  if (report->ssrc == ssrc_) report_ = last_heard_;
 }
 
 std::optional<ForeignStream::WallClock> ForeignStream::wall_clock() const {
-  if (!report_ || report_->ssrc != ssrc_ || last_arrival_ - report_arrived_ > kReportLife)
-    return std::nullopt;
-  return WallClock{.origin = report_->wall - time_of(ticks_of(report_->timestamp)),
-                   .lead = report_->wall - report_arrived_.time_since_epoch()};
+  if (!report_ || last_arrival_ - report_->arrived > kReportLife) return std::nullopt;
+  return WallClock{.origin = report_->said.wall - time_of(ticks_of(report_->said.timestamp)),
+                   .lead = report_->said.wall - report_->arrived.time_since_epoch()};
 }
 
 void ForeignStream::move_to(PlantTime origin) {

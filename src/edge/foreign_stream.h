@@ -68,8 +68,12 @@ class ForeignStream final : public Input {
   PlantTime arrival_origin_;                // the origin that would make the lateness zero
   std::optional<PlantTime> window_origin_;  // the same, for the window still open
 
-  std::optional<SenderReport> report_;  // may come before the stream's first packet
-  PlantTime report_arrived_;
+  struct Report {
+    SenderReport said;
+    PlantTime arrived;
+  };
+  std::optional<Report> report_;      // of the running stream
+  std::optional<Report> last_heard_;  // from anyone: a sender's first report may come before its packets
 };
 
 }  // namespace fabric::edge

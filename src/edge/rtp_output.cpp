@@ -32,6 +32,7 @@ RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::st
                      Io& io, Counts& counts)
     : format_(level.format),
       to_(level.output.value_or(EdgeAddress{})),
+      link_offset_(destination.link_offset),
       delay_(output_delay(destination, format_)),
       cname_(std::move(cname)),
       socket_(socket),
@@ -65,7 +66,7 @@ void RtpOutput::write(FrameNumber frame, Bytes content) {
 }
 
 void RtpOutput::write_picture(const wire::VideoPacker& packer, FrameNumber frame, Bytes picture) {
-  const PlantTime due = frame_start(frame, format_.rate) + delay_;
+  const PlantTime due = frame_due(frame, format_.rate, link_offset_);
   const auto count = static_cast<std::int64_t>(packer.packet_count());
   const std::int64_t ticks = frame_ticks(frame, format_.rate).value;
   for (std::int64_t packet = 0; packet < count; ++packet) {
@@ -94,7 +95,7 @@ void RtpOutput::write_samples(FrameNumber frame, Bytes samples) {
 
 // ST 2110-40 wants a packet for every frame, even an empty one.
 void RtpOutput::write_data(FrameNumber frame, Bytes payload) {
-  queue(frame_start(frame, format_.rate) + delay_, frame_ticks(frame, format_.rate).value, true,
+  queue(frame_due(frame, format_.rate, link_offset_), frame_ticks(frame, format_.rate).value, true,
         [&](std::uint8_t* out) {
           std::ranges::copy(payload, out);
           wire::put16(out, sequence_ >> 16);

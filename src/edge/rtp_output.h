@@ -42,6 +42,7 @@ class RtpOutput {
 
   Format format_;
   EdgeAddress to_;
+  Nanos link_offset_;
   Nanos delay_;
   std::string cname_;
   EdgeSocket socket_;

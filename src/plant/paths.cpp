@@ -8,6 +8,8 @@
 namespace fabric {
 namespace {
 
+constexpr std::uint8_t kUnknown = 0xFF;
+constexpr std::uint8_t kSeveral = 0xFE;
 constexpr PlaneSet kNeither{false, false};
 
 PlaneSet media_planes(const Link& link) { return link.media ? link.planes : kNeither; }
@@ -17,7 +19,8 @@ std::size_t slot(std::size_t id, Plane plane) { return id * 2 + static_cast<std:
 }  // namespace
 
 Paths::Paths(const Plant& plant)
-    : plant_(plant), up_(plant.links.size(), true), hops_(plant.processes.size() * 2) {
+    : plant_(plant), up_(plant.links.size(), true), toward_(plant.processes.size() * 2) {
+  for (const Flow& flow : plant.flows) origins_.push_back({flow.node, !flow.via.empty()});
   for (const Link& link : plant.links) usable_.push_back(media_planes(link));
   for (const Process& process : plant.processes) forwards_.push_back(process.role == Role::router);
 }
@@ -27,7 +30,11 @@ void Paths::set_link_up(LinkId link, bool up) {
   up_[link] = up;
   usable_[link] = up ? media_planes(plant_.links[link]) : kNeither;
   ++version_;
-  for (Hops& hops : hops_) hops.clear();
+  for (ProcessId node = 0; node < plant_.processes.size(); ++node) {
+    for (const Plane plane : kPlanes) {
+      if (media_planes(plant_.links[link]).has(plane)) toward_[slot(node, plane)].hops.clear();
+    }
+  }
   via_hops_.clear();
 }
 
@@ -47,11 +54,16 @@ Paths::Hops Paths::search(ProcessId origin, Plane plane, const std::vector<Proce
   return hops;
 }
 
-const Paths::Hops& Paths::hops_to(ProcessId node, Plane plane) const {
-  Hops& hops = hops_[slot(node, plane)];
-  if (hops.empty()) hops = search(node, plane, {});
-  return hops;
+Paths::Toward& Paths::toward(ProcessId node, Plane plane) const {
+  Toward& known = toward_[slot(node, plane)];
+  if (known.hops.empty()) {
+    known.hops = search(node, plane, {});
+    known.only_port.assign(known.hops.size(), kUnknown);
+  }
+  return known;
 }
+
+const Paths::Hops& Paths::hops_to(ProcessId node, Plane plane) const { return toward(node, plane).hops; }
 
 bool Paths::leads_closer(ProcessId at, const Port& port, Plane plane, const Hops& hops) const {
   const int distance = hops[port.peer];
@@ -95,11 +107,19 @@ const Paths::Hops& Paths::hops_to_via(FlowId flow, Plane plane) const {
 }
 
 std::optional<PortId> Paths::upstream(ProcessId at, FlowId flow, Plane plane) const {
-  if (!plant_.flows[flow].via.empty()) {
+  if (origins_[flow].via) {
     const Hops& hops = hops_to_via(flow, plane);
     if (!hops.empty() && hops[at] != 0 && hops[at] != kUnreachable) return descend(at, flow, plane, hops);
   }
-  return descend(at, flow, plane, hops_to(plant_.flows[flow].node, plane));
+  Toward& known = toward(origins_[flow].node, plane);
+  std::uint8_t& only = known.only_port[at];
+  if (only < kMaxPorts) return only;
+  const std::optional<PortId> port = descend(at, flow, plane, known.hops);
+  if (port && only == kUnknown) {
+    const auto closer = [&](const Port& each) { return leads_closer(at, each, plane, known.hops); };
+    only = std::ranges::count_if(plant_.processes[at].ports, closer) == 1 ? *port : kSeveral;
+  }
+  return port;
 }
 
 std::vector<Port> Paths::path(ProcessId at, FlowId flow, Plane plane) const {

@@ -37,6 +37,19 @@ class Paths {
   bool leads_closer(ProcessId at, const Port& port, Plane plane, const Hops& hops) const;
 
  private:
+  // What is known of the way to one node in one plane.
+  struct Toward {
+    Hops hops;
+    std::vector<std::uint8_t> only_port;  // by process, where there is no choice to make
+  };
+
+  // Kept apart from Flow, so that a look-up touches little memory.
+  struct Origin {
+    ProcessId node : 31;
+    bool via : 1;
+  };
+
+  Toward& toward(ProcessId node, Plane plane) const;
   bool usable(LinkId link, Plane plane) const { return usable_[link].has(plane); }
   Hops search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const;
   std::optional<PortId> descend(ProcessId at, FlowId flow, Plane plane, const Hops& hops) const;
@@ -47,7 +60,8 @@ class Paths {
   std::vector<PlaneSet> usable_;        // by link
   std::vector<std::uint8_t> forwards_;  // by process
   std::uint64_t version_ = 0;
-  mutable std::vector<Hops> hops_;                            // by node and plane
+  std::vector<Origin> origins_;                               // by flow
+  mutable std::vector<Toward> toward_;                        // by node and plane
   mutable std::unordered_map<std::uint64_t, Hops> via_hops_;  // by flow and plane
 };
 

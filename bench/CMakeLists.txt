@@ -1,0 +1,5 @@
+find_package(benchmark REQUIRED)
+
+add_executable(admission_bench admission_bench.cpp)
+target_link_libraries(admission_bench PRIVATE fabric_admission benchmark::benchmark_main)
+target_compile_definitions(admission_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
