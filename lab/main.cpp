@@ -1,4 +1,4 @@
-// fabric-lab: drills, on real processes or in simulation.
+// fabric-lab: drills, on real processes or in simulation, and the seeded search.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -6,6 +6,7 @@
 
 #include "lab/drill/run.h"
 #include "lab/harness/files.h"
+#include "lab/search/search.h"
 #include "plant/load.h"
 #include "plant/names.h"
 
@@ -86,6 +87,18 @@ void add_drill_command(CLI::App& app, int& exit_code) {
   command->callback([arguments, &exit_code] { exit_code = drill_command(*arguments); });
 }
 
+void add_search_command(CLI::App& app, int& exit_code) {
+  const auto options = std::make_shared<SearchOptions>();
+  auto* command = app.add_subcommand("search", "Simulate tiny plants under seeded mixes of all the faults");
+  command->add_option("--seeds", options->seeds, "How many to try")->capture_default_str();
+  command->add_option("--first", options->first, "The first seed")->capture_default_str();
+  command->add_option("--jobs", options->jobs, "How many run at once")->check(CLI::Range(1, 1024));
+  command->add_option("--stop-after", options->stop_after, "Stop once this many seeds have failed")
+      ->capture_default_str();
+  command->add_option("--keep", options->keep, "A folder in which to write each failing seed as a drill");
+  command->callback([options, &exit_code] { exit_code = search(*options) == 0 ? 0 : kBroken; });
+}
+
 }  // namespace
 }  // namespace fabric::lab
 
@@ -94,6 +107,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   int exit_code = 0;
   fabric::lab::add_drill_command(app, exit_code);
+  fabric::lab::add_search_command(app, exit_code);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

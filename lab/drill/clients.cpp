@@ -13,6 +13,11 @@ constexpr Nanos kPatience = 200ms;  // with no answer, before the next replica i
 constexpr Nanos kNodePoll = 250ms;
 constexpr std::size_t kMostAttempts = 6;
 
+bool confirmed(const web::Response& response) {
+  const auto header = response.headers.find("fabric-confirmed");
+  return header != response.headers.end() && header->second == "true";
+}
+
 }  // namespace
 
 web::Request salvo_request(const std::string& method, const std::string& id) {
@@ -40,10 +45,11 @@ struct Clients::Errand {
   bool ended = false;
 };
 
-Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge)
+Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history)
     : plant_(plant),
       harness_(harness),
       judge_(judge),
+      history_(history),
       silent_(plant.processes.size()),
       leader_(plant.replicas.at(0)) {
   for (const ProcessId replica : plant.replicas) {
@@ -64,6 +70,7 @@ void Clients::record(ProcessId via, const web::Request& request, TrueTime due,
     exchange.status = response->status;
     exchange.reply = response->body;
   }
+  if (history_ != nullptr) history_->record(exchange, response && confirmed(*response));
   harness_.aside([&judge = judge_, exchange = std::move(exchange)] { judge.record(exchange); });
 }
 
@@ -162,7 +169,8 @@ void Clients::list_destinations(ProcessId via, OnResponse done) {
 }
 
 void Clients::look_up_salvos(bool last) {
-  for (const auto& id : judge_.lookups(harness_.now(), last)) {
+  const bool all = last && history_ != nullptr;
+  for (const auto& id : all ? history_->ids() : judge_.lookups(harness_.now(), last)) {
     ask(next_replica(), salvo_request("GET", id), harness_.now());
   }
 }

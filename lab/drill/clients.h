@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/harness/harness.h"
+#include "lab/history/history.h"
 
 namespace fabric::lab {
 
@@ -13,7 +14,7 @@ std::string outcome_of(const std::optional<web::Response>& response);
 
 class Clients {
  public:
-  Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge);
+  Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history);
 
   // Asks one process, with no delay on the way.
   void ask(ProcessId via, web::Request request, TrueTime due, OnResponse done = {});
@@ -45,6 +46,7 @@ class Clients {
   const Plant& plant_;
   Harness& harness_;
   Judge& judge_;
+  History* history_;                          // may be null
   std::map<ProcessId, ProcessId> desks_;      // by replica: the router that its room's operators sit at
   std::map<ProcessId, FaultInjector> paths_;  // to each replica and desk
   std::vector<bool> silent_;

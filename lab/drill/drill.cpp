@@ -83,6 +83,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   take(drill.warm_up, fields.time("warm_up"));
   take(drill.settle, fields.time("settle"));
   drill.poll = std::max<Nanos>(fields.time("poll").value_or(drill.poll), 10ms);
+  drill.linearizable = fields.flag("linearizable");
   drill.wrap_after = fields.time("wrap_after");
   if (const auto* traffic = fields.find("traffic")) drill.traffic = read_traffic(*traffic);
   if (const auto* judge = fields.find("judge")) drill.judge = read_judge(*judge);
@@ -101,15 +102,17 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
 
 }  // namespace
 
-Drill load_drill(const std::filesystem::path& file) {
+Drill parse_drill(std::string_view toml, const std::filesystem::path& file) {
   try {
-    const toml::table table = toml::parse(read_file(file));
+    const toml::table table = toml::parse(toml);
     return placed(file, [&] { return read_drill(table, file); });
   } catch (const toml::parse_error& error) {
     throw std::invalid_argument(
         fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
   }
 }
+
+Drill load_drill(const std::filesystem::path& file) { return parse_drill(read_file(file), file); }
 
 std::vector<EventLine> load_events(const std::filesystem::path& file) {
   std::string text = read_file(file);

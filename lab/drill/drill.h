@@ -32,6 +32,7 @@ struct Drill {
   Nanos poll = 1s;                  // between lists of destinations
   std::optional<Nanos> wrap_after;  // simulated: from the launch until both RTP timestamps wrap
 
+  bool linearizable = false;  // also check the history of routes; for small plants
   std::optional<WorkloadSpec> traffic;
   JudgeOptions judge{.strict = true};  // in real time it is never strict
   std::vector<Limit> limits;           // asserted in simulation
@@ -39,6 +40,7 @@ struct Drill {
 };
 
 // These throw with the file, the line where there is one, and the cause.
+Drill parse_drill(std::string_view toml, const std::filesystem::path& file);
 Drill load_drill(const std::filesystem::path& file);
 std::vector<EventLine> load_events(const std::filesystem::path& file);
 

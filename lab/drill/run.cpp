@@ -97,7 +97,8 @@ void check_limits(const Drill& drill, boost::json::object& report) {
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
                             Judge& judge) {
-  Clients clients(plant, drill.seed, harness, judge);
+  History history(plant);
+  Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr);
   Injuries injuries(plant, harness, clients, judge);
   clients.poll_nodes();
   const std::optional<Nanos> launch = await_live(harness, clients, judge);
@@ -125,6 +126,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   report["launch_s"] = launch ? boost::json::value(seconds(*launch)) : nullptr;
   if (!launch)
     add_violation(report, {"drill", "never_live", plant.name, 0, "not every destination went live"});
+  for (const Violation& violation : history.check(begin)) add_violation(report, violation);
   for (const Violation& violation : script.unmet()) add_violation(report, violation);
   return report;
 }
@@ -156,6 +158,12 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   return report;
 }
 
+std::string describe_violation(const boost::json::value& violation) {
+  const auto word = [&](std::string_view key) { return value_to<std::string>(violation.at(key)); };
+  return fmt::format("{} {} at {:.3f} s, {}: {}", word("promise"), word("kind"),
+                     violation.at("at_s").to_number<double>(), word("where"), word("what"));
+}
+
 std::string summarise(const boost::json::object& report) {
   const auto number = [&](std::string_view key) { return report.at(key).to_number<double>(); };
   const auto& violations = report.at("violations").as_array();
@@ -178,9 +186,7 @@ std::string summarise(const boost::json::object& report) {
                         time("p50"), time("p99"), time("max"));
   }
   for (const auto& violation : std::span{violations}.first(std::min(violations.size(), kViolationsShown))) {
-    const auto word = [&](std::string_view key) { return value_to<std::string>(violation.at(key)); };
-    text += fmt::format("  {} {} at {:.3f} s, {}: {}\n", word("promise"), word("kind"),
-                        violation.at("at_s").to_number<double>(), word("where"), word("what"));
+    text += "  " + describe_violation(violation) + "\n";
   }
   if (violations.size() > kViolationsShown) text += "  and more, in the report\n";
   return text;

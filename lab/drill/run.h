@@ -12,5 +12,6 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
 
 // A few lines for a person.
 std::string summarise(const boost::json::object& report);
+std::string describe_violation(const boost::json::value& violation);
 
 }  // namespace fabric::lab

@@ -1,1 +1,1 @@
-fabric_library(harness fabric_sim fabric_judge fabric_roles fabric_runtime fabric_http)
+fabric_library(harness fabric_sim fabric_judge fabric_launch)

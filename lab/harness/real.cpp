@@ -10,7 +10,7 @@
 #include <list>
 
 #include "http/client.h"
-#include "lab/harness/children.h"
+#include "lab/harness/processes.h"
 #include "runtime/layout.h"
 #include "runtime/mapping.h"
 #include "runtime/true_clock.h"
@@ -27,18 +27,18 @@ constexpr std::size_t kDestinationsPerReader = 2'500;
 class RealPlant final : public Harness {
  public:
   RealPlant(const Plant& plant, std::uint64_t seed, const RealOptions& options, Judge& judge)
-      : plant_(plant), children_(plant, options.keep), told_(plant.processes.size()) {
+      : plant_(plant), processes_(plant, options.keep), told_(plant.processes.size()) {
     signals_.async_wait([](const auto& error, int) {
       if (!error) throw std::runtime_error("interrupted");
     });
-    children_.launch(options, seed);
-    while (!children_.found()) {
+    processes_.launch(options, seed);
+    while (!processes_.found()) {
       if (now() > launched_ + kLongestLaunch) throw std::runtime_error("the plant did not start in time");
       run_until(now() + 10ms);
     }
-    runtime::adopt_time_anchor(children_.dir());
+    runtime::adopt_time_anchor(processes_.dir());
     for (ProcessId id = 0; id < plant.processes.size(); ++id) {
-      clients_.emplace_back(context_, children_.url(id));
+      clients_.emplace_back(context_, processes_.url(id));
       if (!plant.processes[id].destinations.empty()) judge.attach(id, map_ring(id));
     }
     const auto needed = static_cast<unsigned>(1 + plant.destinations.size() / kDestinationsPerReader);
@@ -69,19 +69,19 @@ class RealPlant final : public Harness {
   }
 
   void start(ProcessId process) override {
-    children_.start(process);
+    processes_.start(process);
     tell(process);
   }
 
   // Only a simulation can drop unsynced writes: here the page cache survives.
   void kill(ProcessId process, bool /*power_loss*/) override {
-    children_.kill(process);
+    processes_.kill(process);
     told_[process] = {.life = told_[process].life + 1};
   }
 
-  void set_paused(ProcessId process, bool paused) override { children_.set_paused(process, paused); }
-  void change_disk(ProcessId replica, DiskChange change) override { children_.change_disk(replica, change); }
-  Usage usage() override { return children_.usage(); }
+  void set_paused(ProcessId process, bool paused) override { processes_.set_paused(process, paused); }
+  void change_disk(ProcessId replica, DiskChange change) override { processes_.change_disk(replica, change); }
+  Usage usage() override { return processes_.usage(); }
 
  private:
   // How many of the faults one life of a process has been given.
@@ -92,7 +92,7 @@ class RealPlant final : public Harness {
   };
 
   Bytes map_ring(ProcessId node) {
-    const auto path = runtime::ring_path(children_.dir(), plant_.processes[node].name);
+    const auto path = runtime::ring_path(processes_.dir(), plant_.processes[node].name);
     const runtime::Descriptor file{
         runtime::checked(open(path.c_str(), O_RDWR), "cannot open " + path.string())};
     return rings_.emplace_back(std::filesystem::file_size(path), MAP_SHARED, file.get()).bytes();
@@ -101,7 +101,7 @@ class RealPlant final : public Harness {
   // One request at a time keeps the faults in order. A process that is starting or paused is asked again.
   void tell(ProcessId process) {
     Told& told = told_[process];
-    if (told.busy || told.count == faults_.size() || !children_.alive(process)) return;
+    if (told.busy || told.count == faults_.size() || !processes_.alive(process)) return;
     told.busy = true;
     const boost::json::array news(faults_.begin() + static_cast<std::ptrdiff_t>(told.count), faults_.end());
     web::Request post{"POST", "/debug/faults", serialize(news), {{"content-type", "application/json"}}};
@@ -119,7 +119,7 @@ class RealPlant final : public Harness {
   asio::io_context context_{1};
   asio::signal_set signals_{context_, SIGINT, SIGTERM};
   TrueTime launched_ = runtime::true_now();
-  Children children_;
+  PlantProcesses processes_;
   std::vector<http::Client> clients_;
   std::list<runtime::Mapping> rings_;
   boost::json::array faults_;

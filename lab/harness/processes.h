@@ -4,15 +4,16 @@
 #include <sys/types.h>
 
 #include "lab/harness/harness.h"
+#include "launch/children.h"
 
 namespace fabric::lab {
 
-class Children {
+class PlantProcesses {
  public:
-  Children(const Plant& plant, const std::filesystem::path& keep);
-  ~Children();
-  Children(const Children&) = delete;
-  Children& operator=(const Children&) = delete;
+  PlantProcesses(const Plant& plant, const std::filesystem::path& keep);
+  ~PlantProcesses();
+  PlantProcesses(const PlantProcesses&) = delete;
+  PlantProcesses& operator=(const PlantProcesses&) = delete;
 
   void launch(const RealOptions& options, std::uint64_t seed);
   bool found();  // whether `up` has listed its processes; throws if it has given up
@@ -38,6 +39,7 @@ class Children {
   const Plant& plant_;
   std::filesystem::path dir_;
   bool temporary_;
+  launch::Children children_;  // `up`, and those started again
   pid_t up_ = 0;
   std::vector<Child> processes_;
   double cpu_of_the_dead_ = 0;

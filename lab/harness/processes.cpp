@@ -1,10 +1,7 @@
-#include "lab/harness/children.h"
+#include "lab/harness/processes.h"
 
-#include <fcntl.h>
 #include <poll.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 
 #include <boost/json/value_to.hpp>
 #include <csignal>
@@ -23,30 +20,12 @@ namespace fs = std::filesystem;
 
 constexpr int kLongestExitMs = 10'000;
 
-pid_t spawn(std::vector<std::string> argv, const fs::path& log) {
-  std::vector<char*> words;
-  words.reserve(argv.size() + 1);
-  for (auto& word : argv) words.push_back(word.data());
-  words.push_back(nullptr);
-  const runtime::Descriptor output{runtime::checked(
-      open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), "cannot write " + log.string())};
-  const pid_t pid = runtime::checked(fork(), "cannot start " + argv[0]);
-  if (pid > 0) return pid;
-  prctl(PR_SET_PDEATHSIG, SIGTERM);
-  dup2(output.get(), STDOUT_FILENO);
-  dup2(output.get(), STDERR_FILENO);
-  closefrom(STDERR_FILENO + 1);
-  execv(words[0], words.data());
-  _exit(127);
-}
-
 // Returns once the process has let go of its ports and files. It need not be our own child.
-void end_process(pid_t pid, int signal) {
+void kill_and_wait(pid_t pid) {
   const runtime::Descriptor handle{static_cast<int>(syscall(SYS_pidfd_open, pid, 0))};
-  if (::kill(pid, signal) != 0) return;
+  if (::kill(pid, SIGKILL) != 0) return;
   pollfd ended{.fd = handle.get(), .events = POLLIN};
   poll(&ended, 1, kLongestExitMs);
-  waitpid(pid, nullptr, WNOHANG);
 }
 
 void scribble_on(const fs::path& folder) {
@@ -57,7 +36,7 @@ void scribble_on(const fs::path& folder) {
 
 }  // namespace
 
-Children::Children(const Plant& plant, const fs::path& keep)
+PlantProcesses::PlantProcesses(const Plant& plant, const fs::path& keep)
     : plant_(plant), dir_(keep), temporary_(keep.empty()), processes_(plant.processes.size()) {
   if (temporary_) {
     std::string name = fs::temp_directory_path() / "fabric-drill-XXXXXX";
@@ -69,28 +48,25 @@ Children::Children(const Plant& plant, const fs::path& keep)
     throw std::invalid_argument(dir_.string() + " is not empty: a drill starts afresh");
 }
 
-Children::~Children() {
+PlantProcesses::~PlantProcesses() {
   for (const Child& child : processes_) {
     if (child.pid != 0) ::kill(child.pid, SIGKILL);
   }
-  if (up_ != 0) end_process(up_, SIGTERM);
+  children_.stop();
   std::error_code ignored;
   if (temporary_) fs::remove_all(dir_, ignored);
 }
 
-void Children::launch(const RealOptions& options, std::uint64_t seed) {
+void PlantProcesses::launch(const RealOptions& options, std::uint64_t seed) {
   if (!fs::exists(options.fabric)) throw std::runtime_error(options.fabric.string() + " has not been built");
   const int base_port = options.base_port != 0 ? options.base_port : runtime::find_base_port(plant_);
-  up_ = spawn({options.fabric, "up", options.plant_file, "--dir", dir_, "--base-port",
+  up_ = children_.start("fabric up", {options.fabric, "up", options.plant_file, "--dir", dir_, "--base-port",
                std::to_string(base_port), "--seed", std::to_string(seed), "--test-signal"},
               dir_ / "up.log");
 }
 
-bool Children::found() {
-  if (waitpid(up_, nullptr, WNOHANG) == up_) {
-    up_ = 0;
-    throw std::runtime_error("the plant did not start:\n" + read_file(dir_ / "up.log"));
-  }
+bool PlantProcesses::found() {
+  if (!children_.reap().empty()) throw std::runtime_error("the plant did not start:\n" + read_file(dir_ / "up.log"));
   if (!fs::exists(dir_ / "plant.json")) return false;
   const auto listing = parse_json(read_file(dir_ / "plant.json"));
   for (const auto& entry : listing.at("processes").as_array()) {
@@ -102,27 +78,28 @@ bool Children::found() {
   return true;
 }
 
-void Children::start(ProcessId process) {
+void PlantProcesses::start(ProcessId process) {
   Child& child = processes_[process];
-  if (child.pid == 0) child.pid = spawn(child.argv, runtime::log_path(dir_, plant_.processes[process].name));
+  const std::string& name = plant_.processes[process].name;
+  if (child.pid == 0) child.pid = children_.start(name, child.argv, runtime::log_path(dir_, name));
 }
 
-void Children::kill(ProcessId process) {
+void PlantProcesses::kill(ProcessId process) {
   Child& child = processes_[process];
   if (child.pid == 0) return;
   cpu_of_the_dead_ += usage_of(child.pid).cpu_seconds;
-  end_process(std::exchange(child.pid, 0), SIGKILL);
+  kill_and_wait(std::exchange(child.pid, 0));
   child.paused = false;
 }
 
-void Children::set_paused(ProcessId process, bool paused) {
+void PlantProcesses::set_paused(ProcessId process, bool paused) {
   Child& child = processes_[process];
   if (child.pid == 0) return;
   ::kill(child.pid, paused ? SIGSTOP : SIGCONT);
   child.paused = paused;
 }
 
-void Children::change_disk(ProcessId replica, DiskChange change) {
+void PlantProcesses::change_disk(ProcessId replica, DiskChange change) {
   const std::string& name = plant_.processes[replica].name;
   const fs::path disk = runtime::data_path(dir_, name);
   const fs::path saved = dir_ / ("saved-" + name);
@@ -137,7 +114,7 @@ void Children::change_disk(ProcessId replica, DiskChange change) {
   }
 }
 
-Usage Children::usage() const {
+Usage PlantProcesses::usage() const {
   Usage total = usage_of(up_);
   total.cpu_seconds += cpu_of_the_dead_;
   for (const Child& child : processes_) {

@@ -1,0 +1,1 @@
+fabric_library(history fabric_faults Boost::url)

@@ -1,0 +1,162 @@
+#include "lab/history/history.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/value_to.hpp>
+#include <boost/url/pct_string_view.hpp>
+
+#include "faults/json_fields.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr std::string_view kSalvos = "/api/v1/salvos";
+
+// Plant time is not true time, and a replica may count a frame from its start or its end.
+constexpr Nanos kClockSlack = 60ms;
+
+const boost::json::value& field(const boost::json::value& json, std::string_view key) {
+  static const boost::json::value kNull;
+  const auto* value = json.is_object() ? json.get_object().if_contains(key) : nullptr;
+  return value != nullptr ? *value : kNull;
+}
+
+std::string text(const boost::json::value& json) {
+  return json.is_string() ? std::string{json.get_string()} : "";
+}
+
+const boost::json::value& state_of(const boost::json::value& answer, std::size_t route) {
+  return answer.at("routes").at(route).at("state");
+}
+
+bool withdrawn(const boost::json::value& state) { return state == "cancelled" || state == "failed"; }
+
+}  // namespace
+
+void History::record(const Exchange& exchange, bool confirmed) {
+  const auto answer = [&] { return Answer{exchange.due, exchange.answered, parse_json(exchange.reply)}; };
+  if (exchange.target == "/api/v1/destinations" && confirmed) lists_.push_back(answer());
+  if (!exchange.target.starts_with(kSalvos)) return;
+
+  const bool posted = exchange.method == "POST";
+  const auto request = posted ? parse_json(exchange.body) : nullptr;
+  if (field(request, "dry_run") == true) return;
+  const std::string escaped = exchange.target.substr(std::min(exchange.target.size(), kSalvos.size() + 1));
+  Salvo& salvo =
+      salvos_[posted ? text(field(request, "id")) : boost::urls::pct_string_view(escaped).decode()];
+  if (posted) {
+    salvo.sent = std::min(salvo.sent, exchange.due);
+    salvo.request = request;
+  }
+  if (exchange.method == "DELETE") salvo.cancel_sent = std::min(salvo.cancel_sent, exchange.due);
+  if (exchange.status == 0) return;
+  Answer given = answer();
+  if (field(given.json, "outcome") == "accepted") {
+    salvo.accepted.push_back(std::move(given));
+  } else if (exchange.status == 404) {
+    salvo.absent.push_back(std::move(given));
+  }
+}
+
+std::vector<std::string> History::ids() const {
+  std::vector<std::string> ids;
+  ids.reserve(salvos_.size());
+  for (const auto& [id, salvo] : salvos_) ids.push_back(id);
+  return ids;
+}
+
+// A salvo only moves forward: from absent to accepted on one frame, and then perhaps to withdrawn.
+std::optional<std::string> History::contradiction(const Salvo& salvo) {
+  const Answer& first = salvo.accepted.front();
+  if (std::ranges::any_of(salvo.absent, [&](const Answer& answer) { return answer.from > first.until; })) {
+    return "it was not found after it had been accepted";
+  }
+  for (const Answer& answer : salvo.accepted) {
+    if (answer.json.at("frame") != first.json.at("frame")) return "two answers named different frames";
+    for (const Answer& earlier : salvo.accepted) {
+      for (std::size_t route = 0; route < answer.json.at("routes").as_array().size(); ++route) {
+        if (earlier.until < answer.from && withdrawn(state_of(earlier.json, route)) &&
+            !withdrawn(state_of(answer.json, route))) {
+          return "a route was accepted again after it had been withdrawn";
+        }
+      }
+    }
+  }
+  return {};
+}
+
+void History::add_takes(const Salvo& salvo, std::size_t route, Levels& levels) const {
+  const Answer& first = salvo.accepted.front();
+  if (state_of(first.json, route) == "rejected") return;
+  const auto& asked = salvo.request.at("routes").at(route);
+  const DestinationId id = plant_.destination_ids.at(text(asked.at("destination")));
+  const Destination& destination = plant_.destinations[id];
+  const PlantTime named{Nanos{value_to<std::int64_t>(first.json.at("time_ns"))}};
+  const TrueTime due{named.time_since_epoch()};
+  const bool immediate = field(salvo.request, "frame").is_null();
+  const auto ended = std::ranges::find_if(
+      salvo.accepted, [&](const Answer& answer) { return withdrawn(state_of(answer.json, route)); });
+
+  for (std::size_t level = 0; level < destination.levels.size(); ++level) {
+    const auto& own = field(asked, destination.levels[level].name);
+    const std::string source = text(own.is_null() ? field(asked, "source") : own);
+    if (source.empty()) continue;
+    auto& [takes, steps] = levels[{id, level}];
+    const std::size_t take = takes.size();
+    takes.push_back({source, first_frame_due(named, destination.rate, destination.link_offset), immediate});
+    steps.push_back({Step::Kind::commit, salvo.sent, first.until, take});
+    if (!immediate)
+      steps.push_back(
+          {Step::Kind::come_due, due - kClockSlack, std::max(due + kClockSlack, first.until), take});
+    if (ended != salvo.accepted.end()) {
+      const bool cancelled = state_of(ended->json, route) == "cancelled";
+      steps.push_back({Step::Kind::withdraw, cancelled ? salvo.cancel_sent : salvo.sent, ended->until, take});
+    }
+  }
+}
+
+void History::add_reads(const Answer& list, Levels& levels) const {
+  for (const auto& row : list.json.as_array()) {
+    const DestinationId id = plant_.destination_ids.at(text(row.at("name")));
+    const auto& destination = plant_.destinations[id];
+    for (std::size_t level = 0; level < destination.levels.size(); ++level) {
+      const std::string source = text(field(row.at("wanted"), destination.levels[level].name));
+      levels[{id, level}].steps.push_back({Step::Kind::read, list.from, list.until, 0, source});
+    }
+  }
+}
+
+std::vector<Violation> History::check(TrueTime begin) const {
+  std::vector<Violation> violations;
+  const auto report = [&](const std::string& where, TrueTime at, std::string what) {
+    violations.push_back({"P1", "not_linearizable", where, std::chrono::duration<double>(at - begin).count(),
+                          std::move(what)});
+  };
+  Levels levels;
+  for (const auto& [id, salvo] : salvos_) {
+    if (salvo.accepted.empty() || salvo.request.is_null()) continue;
+    if (auto what = contradiction(salvo)) report(id, salvo.sent, std::move(*what));
+    for (std::size_t route = 0; route < salvo.request.at("routes").as_array().size(); ++route) {
+      add_takes(salvo, route, levels);
+    }
+  }
+  for (const Answer& list : lists_) add_reads(list, levels);
+
+  for (const auto& [key, history] : levels) {
+    const Destination& destination = plant_.destinations[key.first];
+    const FlowId flow =
+        key.second < destination.first_route.size() ? destination.first_route[key.second] : kNoFlow;
+    const std::string first = flow == kNoFlow ? "" : plant_.sources[plant_.flows[flow].source].name;
+    const Step* step = find_unexplained(first, history.takes, history.steps);
+    if (step == nullptr) continue;
+    const bool read = step->kind == Step::Kind::read;
+    report(destination.name, step->until,
+           fmt::format("no order of the answers explains {} \"{}\" for its {}",
+                       read ? "the list that wanted" : "the take of",
+                       read ? step->source : history.takes[step->take].source,
+                       destination.levels[key.second].name));
+  }
+  return violations;
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,1 @@
+fabric_library(search fabric_drill)

@@ -1,0 +1,241 @@
+#include "lab/search/scenario.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+#include <vector>
+
+#include "faults/dice.h"
+
+namespace fabric::lab {
+namespace {
+
+using Words = std::vector<std::string_view>;
+
+constexpr Nanos kBusy = 3s;     // salvos and faults start within this
+constexpr Nanos kLongest = 3s;  // and all but a rare few faults end within this
+
+constexpr std::string_view kPlant = R"(house_rate = "{rate}"
+tick = "4ms"
+allow_faults = true
+formats.small = {{ width = 32, height = 2 }}
+formats.mono = {{ channels = 1, encoding = "L16", packet_time = "4ms" }}
+defaults.source = {{ video = "small", audio = "mono", data = true }}
+defaults.destination = {{ video = "small", audio = "mono", data = true, link_offset = "{offset}ms" }}
+defaults.process.clock = {{ max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }}
+defaults.link = {{ max_asymmetry = "1us", asymmetry = "random" }}
+registry = [{{ name = "reg1", site = "venue" }}, {{ name = "reg{{2..3}}", site = "room" }}]
+router = [{{ name = "{{red,blue}}1", site = "venue" }}, {{ name = "{{red,blue}}2", site = "room" }}]
+node = [{{ name = "in{{1..2}}", site = "venue" }}, {{ name = "out{{1..2}}", site = "room" }}]
+link = [
+  {{ a = "red1", b = "{{in1,in2,reg1}}", plane = "red" }},
+  {{ a = "blue1", b = "{{in1,in2,reg1}}", plane = "blue" }},
+  {{ a = "red1", b = "red2", plane = "red", delay = "{red}us", jitter = "{jitter}us" }},
+  {{ a = "blue1", b = "blue2", plane = "blue", delay = "{blue}us", jitter = "{jitter}us" }},
+  {{ a = "red2", b = "{{out1,out2,reg2}}", plane = "red" }},
+  {{ a = "blue2", b = "{{out1,out2,reg2}}", plane = "blue" }},
+  {{ a = "red2", b = "reg3", plane = "red", delay = "{far}us" }},
+  {{ a = "blue2", b = "reg3", plane = "blue", delay = "{far}us" }},
+]
+source = [{{ name = "cam{{1..3}}", node = "in{{1..2}}" }}, {{ name = "cam4", node = "in1", audio.node = "in2" }}]
+destination = [{{ name = "mon{{1..4}}", node = "out{{1..2}}", route = "cam{{1,4}}" }}]
+)";
+
+constexpr std::string_view kDrill = R"(plant = "plants/{}.toml"
+seed = {}
+warm_up_ms = 200
+poll_ms = 200
+seconds = {}
+settle_s = 3
+linearizable = true
+event = [
+{}]
+)";
+
+const Words kReplicas = {"registry:leader", "registry:leader", "registry:follower", "reg1", "reg2", "reg3"};
+const Words kRouters = {"red1", "red2", "blue1", "blue2"};
+const Words kNodes = {"in1", "in2", "out1", "out2"};
+const Words kLinks = {R"(target = "red1", peer = "red2")", R"(target = "blue2", peer = "blue1")",
+                      R"(target = "in1", peer = "red1")",  R"(target = "blue1", peer = "in2")",
+                      R"(target = "red2", peer = "out1")", R"(target = "out2", peer = "blue2")"};
+
+class Author {
+ public:
+  explicit Author(std::uint64_t seed) : seed_(seed), dice_(seed, 3) {}
+
+  Scenario write() {
+    const std::string name = fmt::format("seed-{}", seed_);
+    const std::string plant = write_plant();
+    for (int count = roll(4, 14); count > 0; --count) add_salvo();
+    for (int count = roll(1, 4); count > 0; --count) add_fault();
+    if (dice_.chance(0.25)) add_bad_disk();
+    if (dice_.chance(0.25)) add_clock_fault();
+    return {name, plant, fmt::format(kDrill, name, seed_, (kBusy + longest_) / 1ms / 1000.0, events_)};
+  }
+
+ private:
+  int roll(int low, int high) { return low + static_cast<int>(dice_.below(high - low + 1)); }
+  std::string_view one_of(const Words& words) { return dice_.pick(words); }
+  std::string any_time() { return fmt::format("at_us = {}", dice_.between(0ns, kBusy - 500ms) / 1us); }
+
+  // Give each call one draw at most: the order in which arguments are evaluated is not defined.
+  template <class... Values>
+  void add(fmt::format_string<Values...> format, Values&&... values) {
+    line_ += (line_.empty() ? "" : ", ") + fmt::format(format, std::forward<Values>(values)...);
+  }
+  void begin(std::string_view kind, const std::string& when) { add("kind = \"{}\", {}", kind, when); }
+  void end() { events_ += fmt::format("  {{ {} }},\n", std::exchange(line_, "")); }
+
+  std::string write_plant() {
+    const auto rate = one_of({"25", "50", "29.97", "59.94"});
+    const int offset = roll(50, 80);
+    const int red = roll(200, 4000);
+    const int blue = red + roll(0, 3000);
+    const int jitter = roll(0, 500);
+    return fmt::format(kPlant, fmt::arg("rate", rate), fmt::arg("offset", offset), fmt::arg("red", red),
+                       fmt::arg("blue", blue), fmt::arg("jitter", jitter), fmt::arg("far", roll(0, 2000)));
+  }
+
+  // Half of all events fall in the few milliseconds in which some salvo is on its way.
+  std::string when() {
+    if (salvos_ == 0 || dice_.chance(0.5)) return any_time();
+    const int salvo = roll(1, salvos_);
+    const auto anchor = one_of({"after_sent", "after_sent", "after_ack"});
+    return fmt::format("{} = \"s{}\", at_us = {}", anchor, salvo,
+                       roll(0, dice_.chance(0.7) ? 12'000 : 100'000));
+  }
+
+  std::string routes() {
+    std::vector<std::string> routes;
+    for (int mask = roll(1, 15), destination = 1; mask != 0; mask >>= 1, ++destination) {
+      if (mask % 2 == 0) continue;
+      const auto level = one_of({"source", "source", "source", "source", "video", "audio"});
+      routes.push_back(
+          fmt::format(R"({{ destination = "mon{}", {} = "cam{}" }})", destination, level, roll(1, 4)));
+    }
+    return fmt::format("routes = [{}]", fmt::join(routes, ", "));
+  }
+
+  void add_salvo() {
+    const bool scheduled = dice_.chance(0.35);
+    const int wait_ms = scheduled ? roll(30, 1500) : 30;
+    begin("salvo", when());
+    add("id = \"s{}\", {}", ++salvos_, routes());
+    if (scheduled) add("scheduled_in_ms = {}", wait_ms);
+    if (dice_.chance(0.1)) add("require = \"all\"");
+    if (dice_.chance(0.05)) add("force = true");
+    if (dice_.chance(0.2)) add("via = \"reg{}\"", roll(1, 3));
+    end();
+    if (dice_.chance(scheduled ? 0.5 : 0.1)) add_follow_up("cancel", wait_ms);
+    if (dice_.chance(0.25)) add_follow_up("resend", dice_.chance(0.5) ? 10 : 1500);
+  }
+
+  void add_follow_up(std::string_view kind, int within_ms) {
+    begin(kind, fmt::format("after_sent = \"s{}\", at_us = {}", salvos_, roll(0, within_ms * 1000)));
+    add("id = \"s{}\"", salvos_);
+    end();
+  }
+
+  // Mostly short. A few outlast a lease.
+  void end_after_a_while() {
+    Nanos duration = dice_.between(1ms, dice_.chance(0.4) ? 300ms : kLongest);
+    if (dice_.chance(0.01)) duration = 14s;
+    longest_ = std::max(longest_, duration);
+    add("duration_ms = {}", duration / 1ms);
+    end();
+  }
+
+  void aim_at(const Words& targets) { add("target = \"{}\"", one_of(targets)); }
+
+  void add_fault() {
+    const std::string time = when();
+    const int choice = roll(1, 100);
+    if (choice <= 40) {
+      begin(one_of({"kill", "power_loss", "pause"}), time);
+      aim_at(choice <= 24 ? kReplicas : choice <= 32 ? kRouters : kNodes);
+    } else if (choice <= 44) {
+      begin("power_loss", time);
+      aim_at({"role:registry"});
+    } else if (choice <= 66) {
+      add_partition(time);
+    } else if (choice <= 80) {
+      add_link_fault(time);
+    } else if (choice <= 88) {
+      begin(one_of({"control_delay", "control_replay"}), time);
+      aim_at(dice_.chance(0.5) ? kReplicas : kNodes);
+      add("amount_ms = {}", roll(1, dice_.chance(0.5) ? 50 : 4000));
+    } else if (choice <= 94) {
+      begin("essence_loss", time);
+      aim_at({"cam1", "cam2", "cam3", "cam1/audio", "cam2/video", "cam4/audio"});
+    } else {
+      begin(choice <= 97 ? "disk_slow" : "disk_full", time);
+      aim_at(kReplicas);
+      if (choice <= 97) add("amount_ms = {}", roll(1, 200));
+    }
+    end_after_a_while();
+  }
+
+  void add_partition(const std::string& time) {
+    begin("partition", time);
+    const int choice = roll(1, 10);
+    const Words& side = choice <= 5 ? kReplicas : kNodes;
+    if (choice == 10) {
+      aim_at({"site:venue", "site:room"});
+    } else if (choice % 4 == 0) {
+      add(R"(target = "role:registry", peer = "{}")", one_of(side));
+    } else {
+      aim_at(side);
+    }
+    if (dice_.chance(0.4)) add("one_way = true");
+    if (dice_.chance(0.6)) add("control_only = true");
+  }
+
+  void add_link_fault(const std::string& time) {
+    const int choice = roll(1, 6);
+    begin(choice <= 2 ? "link_cut" : "link_impair", time);
+    add("{}", one_of(kLinks));
+    if (dice_.chance(0.3)) add("one_way = true");
+    if (choice == 3) add("loss = {}", roll(1, 30) / 100.0);
+    if (choice == 4) add("reorder = {}", roll(1, 50) / 100.0);
+    if (choice == 5) add("jitter_ms = {}", roll(1, 20));
+    if (choice == 6) add("clump_ms = {}", roll(1, 20));
+  }
+
+  void add_bad_disk() {
+    const int replica = roll(1, 3);
+    begin("save_disk", "at_us = 0");
+    add("target = \"reg{}\"", replica);
+    end();
+    begin("kill", when());
+    add(R"(target = "reg{}", disk = "{}")", replica, one_of({"old", "old", "empty", "corrupt"}));
+    end_after_a_while();
+  }
+
+  void add_clock_fault() {
+    const int choice = roll(1, 4);
+    const int sign = dice_.chance(0.5) ? 1 : -1;
+    begin(choice <= 2 ? "clock_step" : choice == 3 ? "clock_rank" : "link_impair", any_time());
+    if (choice == 4) {
+      add("{}, one_way = true", one_of(kLinks));
+      add("delay_us = {}", roll(1, 300));
+      return end_after_a_while();
+    }
+    aim_at(dice_.chance(0.5) ? kRouters : kNodes);
+    if (choice <= 2) add("amount_us = {}", sign * roll(1, choice == 1 ? 50 : 2000));
+    if (choice == 3) add("priority = 0, insist = {}", dice_.chance(0.5));
+    end();
+  }
+
+  std::uint64_t seed_;
+  Dice dice_;
+  int salvos_ = 0;
+  Nanos longest_ = 1500ms;
+  std::string line_;
+  std::string events_;
+};
+
+}  // namespace
+
+Scenario make_scenario(std::uint64_t seed) { return Author(seed).write(); }
+
+}  // namespace fabric::lab

@@ -1,0 +1,18 @@
+// One seed's tiny plant and its drill, as the text of their files.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace fabric::lab {
+
+struct Scenario {
+  std::string name;  // the drill is NAME.toml, and its plant is plants/NAME.toml beside it
+  std::string plant;
+  std::string drill;
+};
+
+// The faults stay within what the promises assume: one clock fault and one bad disk at most.
+Scenario make_scenario(std::uint64_t seed);
+
+}  // namespace fabric::lab

@@ -1,0 +1,77 @@
+#include "lab/search/search.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <boost/json/value_to.hpp>
+#include <cstring>
+
+#include "lab/drill/run.h"
+#include "lab/harness/files.h"
+#include "lab/search/scenario.h"
+#include "plant/load.h"
+#include "runtime/system.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr unsigned kLongestSeedSeconds = 120;
+constexpr std::uint64_t kProgressEvery = 10'000;
+
+bool passes(std::uint64_t seed) {
+  try {
+    const Scenario scenario = make_scenario(seed);
+    const Plant plant = parse_plant(scenario.plant, scenario.name, seed);
+    const auto report = run_drill(plant, parse_drill(scenario.drill, scenario.name));
+    const auto& violations = report.at("violations").as_array();
+    if (!violations.empty()) fmt::print("seed {}: {}\n", seed, describe_violation(violations.front()));
+    return violations.empty();
+  } catch (const std::exception& error) {
+    fmt::print("seed {}: {}\n", seed, error.what());
+    return false;
+  }
+}
+
+pid_t start_seed(std::uint64_t seed) {
+  std::fflush(stdout);
+  const pid_t pid = runtime::checked(fork(), "cannot start a process");
+  if (pid != 0) return pid;
+  alarm(kLongestSeedSeconds);
+  const bool passed = passes(seed);
+  std::fflush(stdout);
+  _exit(passed ? 0 : 1);
+}
+
+void keep(std::uint64_t seed, const std::filesystem::path& folder) {
+  const Scenario scenario = make_scenario(seed);
+  std::filesystem::create_directories(folder / "plants");
+  write_file(folder / "plants" / (scenario.name + ".toml"), scenario.plant);
+  write_file(folder / (scenario.name + ".toml"), scenario.drill);
+}
+
+}  // namespace
+
+std::uint64_t search(const SearchOptions& options) {
+  const auto began = std::chrono::steady_clock::now();
+  std::map<pid_t, std::uint64_t> running;
+  std::uint64_t started = 0;
+  std::uint64_t failed = 0;
+  while (true) {
+    while (started < options.seeds && failed < options.stop_after && running.size() < options.jobs) {
+      running[start_seed(options.first + started)] = options.first + started;
+      if (++started % kProgressEvery == 0) fmt::print("{} seeds so far\n", started);
+    }
+    if (running.empty()) break;
+    int status = 0;
+    const std::uint64_t seed = running.extract(runtime::checked(wait(&status), "cannot wait")).mapped();
+    if (status == 0) continue;
+    ++failed;
+    if (WIFSIGNALED(status)) fmt::print("seed {}: {}\n", seed, strsignal(WTERMSIG(status)));
+    if (!options.keep.empty()) keep(seed, options.keep);
+  }
+  const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
+  fmt::print("{} of {} seeds failed, in {:.1f} s\n", failed, started, took.count());
+  return failed;
+}
+
+}  // namespace fabric::lab

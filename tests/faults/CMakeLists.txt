@@ -1,0 +1,1 @@
+fabric_test(faults fabric_faults)

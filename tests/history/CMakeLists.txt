@@ -1,0 +1,1 @@
+fabric_test(history fabric_history)

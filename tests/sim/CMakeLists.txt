@@ -1,0 +1,1 @@
+fabric_test(sim fabric_sim)
