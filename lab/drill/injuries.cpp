@@ -16,6 +16,12 @@ std::vector<LinkId> links_of(const Plant& plant, const Fault& fault) {
   return links;
 }
 
+// The processes that a partition parts from every other replica, if there are any.
+std::vector<ProcessId> side_cut_off(const Plant& plant, const Fault& fault) {
+  if (fault.peers.empty() || std::ranges::includes(fault.peers, plant.replicas)) return fault.targets;
+  return std::ranges::includes(fault.targets, plant.replicas) ? fault.peers : std::vector<ProcessId>{};
+}
+
 std::vector<FaultNote> notes_on_impairment(const Plant& plant, const Fault& fault) {
   const Impairment& added = fault.impairment;
   const Nanos later =
@@ -42,11 +48,13 @@ std::vector<FaultNote> notes_on(const Plant& plant, const Fault& fault) {
       return note(Kind::cut, {}, links_of(plant, fault));
     case FaultKind::link_impair:
       return notes_on_impairment(plant, fault);
-    case FaultKind::partition:
-      return note(Kind::partition, fault.targets,
+    case FaultKind::partition: {
+      const auto side = side_cut_off(plant, fault);
+      return note(side.empty() ? Kind::cut : Kind::partition, side,
                   fault.control_only ? std::vector<LinkId>{} : links_of(plant, fault));
+    }
     case FaultKind::control_delay:
-      return note(Kind::delay, fault.targets);
+      return note(Kind::cut, {});  // of no links: it may hold up a salvo, but excuses no frame
     case FaultKind::control_replay:
       return {};  // it excuses nothing
     case FaultKind::down:

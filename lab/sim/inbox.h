@@ -10,12 +10,12 @@
 namespace fabric::lab {
 
 struct Arrival {
-  enum class Kind : std::uint8_t { trunk, clock, clock_sent, control };
+  enum class Kind : std::uint8_t { trunk, clock, control };
 
   TrueTime at;
   Kind kind = Kind::trunk;
   std::uint32_t from = 0;  // the port, or a control message's sender
-  std::uint32_t word = 0;  // a batch's segment size, or a clock message's token
+  std::uint32_t segment = 0;
   Bytes bytes;
   BufferHold hold;
   std::uint64_t order = 0;

@@ -75,6 +75,10 @@ void SimulatedProcess::wake() {
 
   // Drift is nothing beside a timer's lateness, so the wait is not converted.
   const Nanos wait = std::min(std::max(role_.machine->poll(local), local) - local, Nanos{1h});
+  for (std::size_t i = 0; i < departures_.size(); ++i) {  // each may add another
+    role_.machine->on_clock_sent(departures_[i].first, departures_[i].second, local);
+  }
+  departures_.clear();
   timer_ = now + wait + dice_.between(kEarliestTimer, kLatestTimer);
   schedule();
 }
@@ -83,11 +87,9 @@ void SimulatedProcess::deliver(const Arrival& arrival, LocalTime now) {
   Machine& machine = *role_.machine;
   switch (arrival.kind) {
     case Arrival::Kind::trunk:
-      return machine.on_trunk(now, arrival.from, {arrival.bytes, arrival.word}, arrival.hold);
+      return machine.on_trunk(now, arrival.from, {arrival.bytes, arrival.segment}, arrival.hold);
     case Arrival::Kind::clock:
       return machine.on_clock(now, arrival.from, arrival.bytes, oscillator_.read(arrival.at));
-    case Arrival::Kind::clock_sent:
-      return machine.on_clock_sent(arrival.from, arrival.word, oscillator_.read(arrival.at));
     case Arrival::Kind::control:
       return machine.on_control(now, arrival.from,
                                 {reinterpret_cast<const char*>(arrival.bytes.data()), arrival.bytes.size()});
@@ -139,7 +141,7 @@ Nanos SimulatedProcess::stamp_noise() {
 }
 
 void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t token) {
-  if (token != 0) quiet_.put({world_.now(), Arrival::Kind::clock_sent, port, token});
+  if (token != 0) departures_.emplace_back(port, token);
   const Port& end = ports_[port];
   SimulatedProcess* peer = world_.process(end.peer);
   if (peer == nullptr) return;

@@ -59,6 +59,7 @@ class SimulatedProcess final : public Io {
   TrueTime timer_;
   EdgeSocket edges_ = 0;
   std::array<TrueTime, kMaxPorts> last_clock_arrival_{};
+  std::vector<std::pair<PortId, std::uint32_t>> departures_;  // clock messages of this wake-up
   Inbox quiet_;
   Inbox waking_;
 
