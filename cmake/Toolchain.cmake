@@ -14,6 +14,8 @@ if(FABRIC_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=${FABRIC_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${FABRIC_SANITIZE})
+  # ThreadSanitizer ignores Asio's fences, which can only make it report more.
+  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>")
 endif()
 
 find_program(CCACHE ccache)
