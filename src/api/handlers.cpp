@@ -4,6 +4,7 @@
 #include "api/metrics.h"
 #include "api/origins.h"
 #include "api/salvo_json.h"
+#include "api/sdp_reply.h"
 #include "api/status_json.h"
 #include "api/words.h"
 #include "registry/registry.h"
@@ -73,6 +74,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
       reply([self, view, status = std::move(status)] { return view(*status); });
     });
   }
+
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): every action has this signature
+  void sdp(const Call& call, web::Reply reply) { reply(web::Ready{destination_sdp(call, names_)}); }
 
   void metrics(const Call&, web::Reply reply) {
     with_status([&process = process_, reply = std::move(reply)](LocalTime, Snapshot status) {
@@ -147,6 +151,8 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
   add({"GET", "/api/v1/plant"}, &Replica::show<plant_view>);
   add({"GET", "/api/v1/destinations", {"name", "site", "node", "status"}}, &Replica::show<destinations_view>);
   add({"GET", "/api/v1/destinations/{name}"}, &Replica::show<destination_view>);
+  add({"GET", "/api/v1/destinations/{name}/sdp"}, &Replica::sdp);
+  add({"GET", "/api/v1/destinations/{name}/sdp/{level}"}, &Replica::sdp);
   add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
   add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
   return router;
