@@ -40,8 +40,8 @@ std::vector<FaultNote> notes_on_impairment(const Plant& plant, const Fault& faul
 
 std::vector<FaultNote> notes_on(const Plant& plant, const Fault& fault) {
   const auto note = [&](Kind kind, std::vector<ProcessId> processes, std::vector<LinkId> links = {}) {
-    return std::vector<FaultNote>{
-        {kind, fault.start, fault.end, std::move(processes), std::move(links), fault.flows, fault.amount}};
+    return std::vector<FaultNote>{{kind, fault.start, fault.end, std::move(processes), std::move(links),
+                                   fault.flows, fault.amount, fault.peers}};
   };
   switch (fault.kind) {
     case FaultKind::link_cut:

@@ -47,7 +47,7 @@ struct FaultNote {
     cut,        // `links` carry nothing, one way or both
     partition,  // `processes` lose control contact with all others, one way or both; `links` as for a cut
     loss,       // `links` lose packets
-    delay,      // `links`, or all that `processes` send, are up to `amount` later: delay, jitter or clumps
+    delay,      // `links`, or the control messages of `processes`, are up to `amount` later
     clock,      // a step, drift or change of rank in `processes`, or asymmetry on `links`
     essence,    // `flows` are absent at their source
     disk,       // the disks of `processes` are old, empty, corrupt or full
@@ -60,6 +60,7 @@ struct FaultNote {
   std::vector<LinkId> links;
   std::vector<FlowId> flows;
   Nanos amount{0};
+  std::vector<ProcessId> peers;  // if any, a partition parts `processes` from these alone
 };
 
 }  // namespace fabric::lab

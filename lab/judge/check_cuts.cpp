@@ -1,0 +1,182 @@
+// Walks each destination's tape and demands, for every change of source, an entry that named that frame.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lab/judge/hearing.h"
+
+namespace fabric::lab {
+namespace {
+
+using State = Take::State;
+
+// A level changed to `flow` somewhere from `earliest` to `frame`. They differ where frames were not seen.
+struct Cut {
+  std::size_t level = 0;
+  FlowId flow = kNoFlow;
+  std::int64_t earliest = 0;
+  std::int64_t frame = 0;
+  Window window;
+};
+
+// What a take has to do with a cut, from the best explanation to the worst.
+enum class Fit : std::uint8_t {
+  named,
+  unresolved,
+  excused,
+  undoes_later,
+  twice,
+  withdrawn,
+  rejected,
+  unnamed,
+  none
+};
+
+class CutCheck {
+ public:
+  CutCheck(Hearing& hearing, DestinationId id)
+      : hearing_(hearing),
+        id_(id),
+        destination_(hearing.plant.destinations[id]),
+        tape_(hearing.tapes[id]),
+        timeline_(hearing.ledger.takes_for(id)),
+        levels_(destination_.levels.size()) {
+    for (std::size_t i = 0; i < destination_.first_route.size(); ++i)
+      levels_[i].flow = destination_.first_route[i];
+  }
+
+  void run() {
+    const Run* previous = nullptr;
+    for (const Run& run : tape_.runs()) {
+      if (!run.route_known) continue;
+      for (std::size_t level = 0; level < levels_.size(); ++level) {
+        if (tape_.route(run)[level] == levels_[level].flow) continue;
+        explain({level,
+                 tape_.route(run)[level],
+                 previous ? previous->end : 0,
+                 run.frame,
+                 {previous ? previous->last_due : run.due, run.due}});
+      }
+      if (std::ranges::any_of(levels_, &LevelState::wrong)) discount(run);
+      previous = &run;
+    }
+    check_put_back();
+  }
+
+ private:
+  struct LevelState {
+    FlowId flow = kNoFlow;
+    const Take* owner = nullptr;
+    FlowId rightful = kNoFlow;  // what played before a withdrawn take fired
+    bool wrong = false;
+  };
+
+  bool restarted(const Cut& cut) const {
+    return cut.earliest < cut.frame &&
+           hearing_.faults.any(cut.window, FaultNote::Kind::down, destination_.node);
+  }
+
+  Fit fit(const Take& take, const Cut& cut) const {
+    const Salvo& salvo = *take.salvo;
+    if (take.flows[cut.level] != cut.flow || salvo.due > cut.window.until) return Fit::none;
+    if (take.state == State::rejected || salvo.all_attempts_rejected) return Fit::rejected;
+    if (take.fired && *take.fired != cut.frame && !restarted(cut)) {
+      return take.named.empty() || take.named.back() >= cut.earliest ? Fit::twice : Fit::none;
+    }
+    if (take.state == State::unknown)
+      return salvo.forgotten < cut.window.until ? Fit::unresolved : Fit::unnamed;
+
+    const auto in_gap = [&](std::int64_t frame) {
+      return frame <= cut.frame && (frame >= cut.earliest || restarted(cut));
+    };
+    if (std::ranges::none_of(take.named, in_gap)) return take.withdrawn() ? Fit::withdrawn : Fit::unnamed;
+    if (take.withdrawn())
+      return hearing_.faults.any({salvo.due, cut.window.until}) ? Fit::excused : Fit::withdrawn;
+    const Take* owner = levels_[cut.level].owner;
+    return owner && !owner->withdrawn() && take.precedes(*owner) ? Fit::undoes_later : Fit::named;
+  }
+
+  void explain(const Cut& cut) {
+    Take* best = nullptr;
+    Fit best_fit = Fit::none;
+    for (Take* take : timeline_) {
+      const Fit found = fit(*take, cut);
+      if (found == Fit::none || found > best_fit) continue;
+      best = take;
+      best_fit = found;
+      if (found == Fit::named && !take->fired) take->fired = cut.frame;
+    }
+
+    LevelState& level = levels_[cut.level];
+    const bool was_withdrawn = level.owner && level.owner->withdrawn();
+    if (was_withdrawn && best_fit > Fit::excused && cut.flow == level.rightful) {
+      level = {cut.flow};  // put back
+      return;
+    }
+    if (best && !best->fired && !best->named.empty()) best->fired = cut.frame;
+    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::excused};
+    if (level.wrong) accuse(best_fit, best, cut);
+  }
+
+  void accuse(Fit found, const Take* take, const Cut& cut) {
+    const std::string what = fmt::format("it cut to {} on frame {}", hearing_.describe(cut.flow), cut.frame);
+    const auto blame = [&](std::string_view promise, const std::string& kind, std::string_view why) {
+      const std::string by =
+          take ? fmt::format("; salvo {} (frames [{}]) ", take->salvo->id, fmt::join(take->named, ", "))
+               : "; ";
+      hearing_.accuse(promise, kind, destination_.name, cut.window.until,
+                      fmt::format("{}{}{}", what, by, why));
+    };
+    switch (found) {
+      case Fit::undoes_later:
+        return blame("P2", "undid_later", "undid a later take");
+      case Fit::twice:
+        return blame("P1", "cut_twice", "had fired already");
+      case Fit::withdrawn:
+        return blame("P5", "withdrawn_fired", "was cancelled or had failed");
+      case Fit::rejected:
+        return blame("P5", "rejected_fired", "was rejected");
+      case Fit::unnamed:
+        return blame("P2", "unnamed_cut", "did not name that frame");
+      default:
+        return blame("P2", "wrong_source", "no request asked for that");
+    }
+  }
+
+  // Frames from a source that should not be playing are not clean.
+  void discount(const Run& run) {
+    const std::int64_t frames = std::min(run.end, tape_.first_due_at(hearing_.measured.until)) -
+                                std::max(run.frame, tape_.first_due_at(hearing_.measured.from));
+    if (run.flaw == Flaw::none && frames > 0) hearing_.wrong_frames[id_] += frames;
+  }
+
+  void check_put_back() {
+    if (hearing_.faults.any({hearing_.finished - 3s, hearing_.finished})) return;
+    for (const LevelState& level : levels_) {
+      if (!level.owner || !level.owner->withdrawn() || level.wrong) continue;
+      const auto wants_it_too = [&](const Take* take) {
+        return take->state == State::accepted && take->flows[&level - levels_.data()] == level.flow &&
+               !take->precedes(*level.owner);
+      };
+      if (std::ranges::any_of(timeline_, wants_it_too)) continue;
+      hearing_.accuse("P5", "withdrawn_fired", destination_.name, hearing_.finished,
+                      fmt::format("salvo {} fired though cancelled or failed, and was never put back",
+                                  level.owner->salvo->id));
+    }
+  }
+
+  Hearing& hearing_;
+  DestinationId id_;
+  const Destination& destination_;
+  const Tape& tape_;
+  std::span<Take* const> timeline_;
+  std::vector<LevelState> levels_;
+};
+
+}  // namespace
+
+void check_cuts(Hearing& hearing) {
+  for (DestinationId id = 0; id < hearing.tapes.size(); ++id) CutCheck(hearing, id).run();
+}
+
+}  // namespace fabric::lab

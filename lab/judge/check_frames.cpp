@@ -1,0 +1,183 @@
+// Counts the frames, and finds those that break a promise by themselves.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lab/judge/excuses.h"
+#include "lab/judge/inspector.h"
+
+namespace fabric::lab {
+namespace {
+
+// Even where timing is not promised, a mute this long is the product's doing.
+constexpr Nanos kLastingMute = 2s;
+
+std::string cause_of(const Run& run) {
+  constexpr std::string_view kMarks[] = {
+      "", "", "no_routes_yet", "missing", "incomplete", "clock_unconfirmed", "clock_bound"};
+  if (run.flaw != Flaw::marked) return std::string(name_of(run.flaw));
+  return fmt::format("marked_{}", kMarks[static_cast<std::size_t>(run.mark)]);
+}
+
+class FrameCheck {
+ public:
+  FrameCheck(Hearing& hearing, DestinationId id)
+      : hearing_(hearing),
+        verdict_(hearing.verdict),
+        wrong_frames_(hearing.wrong_frames[id]),
+        destination_(hearing.plant.destinations[id]),
+        tape_(hearing.tapes[id]) {}
+
+  void run() {
+    if (tape_.runs().empty()) return never_played();
+    count();
+    for (const Run& run : tape_.from(hearing_.measured.from)) check(run);
+    for (const Finding& repeat : tape_.repeats()) {
+      accuse("P2", "repeated", repeat.seen,
+             fmt::format("frame {} was output again, or out of order", repeat.frame));
+    }
+  }
+
+ private:
+  void accuse(std::string_view promise, const std::string& kind, TrueTime when, std::string what) {
+    hearing_.accuse(promise, kind, destination_.name, when, std::move(what));
+  }
+
+  void never_played() {
+    const auto frames = (hearing_.measured.until - hearing_.measured.from) / tape_.grid().period();
+    verdict_.unclean["skipped"] += frames;
+    add_totals(frames, 0);
+    if (hearing_.faults.any({hearing_.measured.from, hearing_.finished}, FaultNote::Kind::down,
+                            destination_.node))
+      return;
+    accuse("P3", "muted", hearing_.measured.from, "it never output a frame");
+  }
+
+  void count() {
+    const std::int64_t first = tape_.first_due_at(hearing_.measured.from);
+    const std::int64_t end = tape_.first_due_at(hearing_.measured.until);
+    std::int64_t total = end - first;
+    std::int64_t clean = 0;
+    std::int64_t absent = total;
+    for (const Run& run : tape_.from(first)) {
+      const std::int64_t frames = std::min(end, run.end) - std::max(first, run.frame);
+      if (frames <= 0) break;
+      absent -= frames;
+      if (std::ranges::count(tape_.route(run), kNoFlow) == std::ssize(destination_.levels)) {
+        total -= frames;  // idle
+        continue;
+      }
+      if (run.flaw != Flaw::none) verdict_.unclean[cause_of(run)] += frames;
+      if (run.flaw == Flaw::none) clean += frames;
+      if (run.marked_levels != 0) verdict_.marked += frames;
+      if (run.flaw == Flaw::misaligned) verdict_.misaligned += frames;
+      verdict_.worst_skew = std::max(verdict_.worst_skew, run.skew);
+    }
+    if (absent > 0) verdict_.unclean["skipped"] += absent;
+    if (wrong_frames_ > 0) verdict_.unclean["wrong_source"] += wrong_frames_;
+    add_totals(total, std::max<std::int64_t>(0, clean - wrong_frames_));
+  }
+
+  void add_totals(std::int64_t total, std::int64_t clean) {
+    verdict_.frames += total;
+    verdict_.clean += clean;
+    const double share = total > 0 ? static_cast<double>(clean) / static_cast<double>(total) : 1;
+    if (share >= verdict_.worst_destination_clean) return;
+    verdict_.worst_destination_clean = share;
+    verdict_.worst_destination = destination_.name;
+  }
+
+  std::string frames_of(const Run& run) const {
+    return fmt::format("{} frames from {}, showing {}", run.end - run.frame, run.frame,
+                       hearing_.describe(tape_.route(run)[0]));
+  }
+
+  void check(const Run& run) {
+    if (run.flaw != Flaw::marked && run.flaw != Flaw::skipped && run.flaw != Flaw::unread) muted_ = 0ns;
+    switch (run.flaw) {
+      case Flaw::corrupt:
+        return accuse("P2", "corrupt", run.due, frames_of(run) + ", hold bytes that no one source sent");
+      case Flaw::misaligned:
+        if (stepped_as_one(run)) return;
+        return accuse("P3", "misaligned", run.due,
+                      fmt::format("{}, are up to {:.1f} us apart", frames_of(run), to_ms(run.skew) * 1e3));
+      case Flaw::slipped:
+        return accuse("P2", "slipped", run.due,
+                      frames_of(run) + ", hold the samples or picture of another time");
+      case Flaw::mislabelled:
+        return accuse("P2", "mislabelled", run.due, frames_of(run) + ", name another source or due time");
+      case Flaw::marked:
+        check_clock_mark(run);
+        [[fallthrough]];
+      case Flaw::late:
+      case Flaw::skipped:
+        return check_excuses(run);
+      default:
+        return;
+    }
+  }
+
+  // The generator reads true time for each essence at a slightly different moment, and a step can come
+  // between. The frame still counts as misaligned, and is no violation only if every sample is in its place.
+  bool stepped_as_one(const Run& run) const {
+    const auto route = tape_.route(run);
+    if (run.end - run.frame > 1 || !run.in_place || !on_one_clock(hearing_.plant, route, run.marked_levels))
+      return false;
+    const TrueTime captured = run.due - destination_.link_offset - tape_.grid().period();
+    const auto near = [&](TrueTime time) { return time > captured - 20ms && time < captured + 20ms; };
+    return std::ranges::any_of(hearing_.faults.all(), [&](const FaultNote& fault) {
+      return fault.kind == FaultNote::Kind::clock && (near(fault.from) || near(fault.until)) &&
+             std::ranges::any_of(route, [&](FlowId flow) {
+               return flow < hearing_.plant.flows.size() && aims_at(fault, hearing_.plant.flows[flow].node);
+             });
+    });
+  }
+
+  void check_clock_mark(const Run& run) {
+    if (!is_clock_mark(run.mark)) return;
+    if (on_one_clock(hearing_.plant, tape_.route(run))) {
+      accuse("P3", "muted_one_clock", run.due,
+             frames_of(run) + ", were marked for their clock, and have only one");
+    } else if (destination_.levels[0].format.essence == Essence::video && !run.plays(0)) {
+      accuse("P3", "muted_picture", run.due,
+             frames_of(run) + ", lost the picture where muting the audio would do");
+    }
+  }
+
+  void check_excuses(const Run& run) {
+    const Excuses excuses(hearing_, destination_, run, tape_.route(run));
+    std::int64_t frames = 0;
+    TrueTime first;
+    for (std::int64_t frame = run.frame; frame < run.end; ++frame) {
+      const TrueTime due = run.due + (frame - run.frame) * tape_.grid().period();
+      if (due >= hearing_.measured.from && !excuses.cover(due) && frames++ == 0) first = due;
+    }
+    verdict_.unexcused += frames;
+    if (run.flaw != Flaw::late) muted_ += frames * tape_.grid().period();
+    if (frames == 0 || (!hearing_.options.strict && muted_ < kLastingMute)) return;
+
+    muted_ = 0ns;
+    const std::string what =
+        fmt::format("{} frames from {} were {}", frames, tape_.first_due_at(first - 1ms), cause_of(run));
+    if (hearing_.faults.any({first - 3s, run.last_due})) {
+      accuse("P6", "lost_frames", first, what + ", under faults that should have cost none");
+    } else {
+      accuse("P3", run.flaw == Flaw::late ? "late" : "muted", first, what + ", with no fault");
+    }
+  }
+
+  Hearing& hearing_;
+  Verdict& verdict_;
+  std::int64_t wrong_frames_;
+  const Destination& destination_;
+  const Tape& tape_;
+  Nanos muted_{0};
+};
+
+}  // namespace
+
+void check_frames(Hearing& hearing) {
+  for (DestinationId id = 0; id < hearing.tapes.size(); ++id) FrameCheck(hearing, id).run();
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,128 @@
+// Holds each salvo to what its clients were told.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lab/judge/hearing.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr Nanos kRejectWithin = 1s;
+constexpr Nanos kRenameWithin = 2s;
+
+// The registry's history is bounded, but must reach back this far.
+constexpr std::size_t kRememberedRoutes = 10'000;
+constexpr std::size_t kRememberedSalvos = 1'000;
+
+// A take that missed its frame is dropped if later ones claim its levels before it is renamed.
+bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
+  const Tape& tape = hearing.tapes[id];
+  const TrueTime missed = tape.due(take.named.back());
+  const auto shown = tape.route(*tape.known_from(take.named.back()));
+  for (std::size_t level = 0; level < take.flows.size(); ++level) {
+    if (take.flows[level] == kLeftAlone || take.flows[level] == shown[level]) continue;
+    const auto claims = [&](const Take* other) {
+      if (other == &take || other->flows[level] == kLeftAlone || other->named.empty() || other->withdrawn())
+        return false;
+      const TrueTime due = tape.due(other->planned);
+      return !other->precedes(take) &&
+             (due < missed + kRenameWithin || hearing.faults.any({due - kRenameWithin, due}));
+    };
+    if (std::ranges::none_of(hearing.ledger.takes_for(id), claims)) return false;
+  }
+  return true;
+}
+
+void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
+  const Tape& tape = hearing.tapes[id];
+  if (standing_of(take, tape, hearing.ledger.takes_for(id)) != Standing::missing) return;
+  const std::string& where = hearing.plant.destinations[id].name;
+  const TrueTime due = tape.due(cut_frame(take));
+  if (take.fired) {
+    return hearing.accuse(
+        "P2", "torn", where, due,
+        fmt::format("on frame {} only some essences of salvo {} cut", *take.fired, take.salvo->id));
+  }
+  const TrueTime settled = hearing.finished - kRenameWithin;
+  const bool still_troubled = !hearing.faults.at_most_one_replica_fails({settled, hearing.finished});
+  if (due > settled || still_troubled || take.salvo->may_be_cancelled() || overtaken(hearing, take, id))
+    return;
+  hearing.accuse("P1", "lost_change", where, due,
+                 fmt::format("salvo {} was acknowledged for frames [{}] and never cut", take.salvo->id,
+                             fmt::join(take.named, ", ")));
+}
+
+void check_cut_off(Hearing& hearing, const Salvo& salvo, const Destination& destination) {
+  if (!hearing.faults.lacks_quorum(destination.node, {salvo.due - kRejectWithin, salvo.acknowledged})) return;
+  hearing.accuse("P5", "accepted_while_cut_off", destination.name, salvo.due,
+                 fmt::format("salvo {} was accepted over 1 s after its node lost the registry", salvo.id));
+}
+
+// Destinations differ in rate and link offset, so one instant is anything within a period of it.
+void check_split(Hearing& hearing, const Salvo& salvo) {
+  Nanos first_end = Nanos::max();
+  Nanos last_start = Nanos::min();
+  std::size_t on_time = 0;
+  std::size_t never = 0;
+  for (const Take& take : salvo.takes) {
+    if (!take.destination || take.named.empty() || take.state == Take::State::cancelled) continue;
+    const Tape& tape = hearing.tapes[*take.destination];
+    never += take.state == Take::State::failed;
+    if (!take.fired) continue;
+    // Where frames were skipped, the cut is taken to be on the frame named.
+    const auto named = std::ranges::upper_bound(take.named, *take.fired);
+    const std::int64_t frame = named == take.named.begin() ? *take.fired : *std::prev(named);
+    first_end = std::min(first_end, tape.grid().due(frame));
+    last_start = std::max(last_start, tape.grid().due(frame - 1));
+    on_time += frame == take.planned;
+  }
+  if (last_start < first_end && (never == 0 || on_time == 0)) return;
+  ++hearing.verdict.split_salvos;
+  const TrueTime named{salvo.asked_frame ? first_end : salvo.due.time_since_epoch()};
+  if (!hearing.options.strict || !hearing.faults.at_most_one_replica_fails({salvo.due - 3s, named + 1s}))
+    return;
+  hearing.accuse(
+      "P2", "split_salvo", salvo.id, salvo.due,
+      fmt::format("{} of its {} routes cut on the frame first named, and the others not together with them",
+                  on_time, salvo.takes.size()));
+}
+
+void check_remembered(Hearing& hearing, const Salvo& salvo) {
+  if (salvo.forgotten < salvo.acknowledged) return;
+  std::size_t salvos = 0;
+  std::size_t routes = 0;
+  for (const Salvo& later : hearing.ledger.salvos) {
+    if (later.due < salvo.due || later.due > salvo.forgotten) continue;
+    ++salvos;
+    routes += later.takes.size();
+  }
+  if (salvos > kRememberedSalvos || routes > kRememberedRoutes) return;
+  hearing.accuse("P1", "forgotten", salvo.id, salvo.forgotten,
+                 "it was acknowledged, and a later lookup found no such salvo");
+}
+
+}  // namespace
+
+void check_salvos(Hearing& hearing) {
+  for (const Salvo& salvo : hearing.ledger.salvos) {
+    if (!salvo.accepted()) continue;
+    if (salvo.contradicted || salvo.all_attempts_rejected) {
+      hearing.accuse("P1", "outcome_changed", salvo.id, salvo.due,
+                     "one answer says accepted, and another rejected");
+    }
+    if (salvo.misnamed) {
+      hearing.accuse("P2", "misnamed", salvo.id, salvo.due,
+                     "an answer's frames do not follow from the frame asked for or named");
+    }
+    check_remembered(hearing, salvo);
+    check_split(hearing, salvo);
+    for (const Take& take : salvo.takes) {
+      if (!take.destination || take.named.empty()) continue;
+      check_cut_off(hearing, salvo, hearing.plant.destinations[*take.destination]);
+      if (take.state == Take::State::accepted) check_applied(hearing, take, *take.destination);
+    }
+  }
+}
+
+}  // namespace fabric::lab

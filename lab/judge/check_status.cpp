@@ -1,0 +1,184 @@
+// Holds every status answer against what the outputs really did.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lab/judge/hearing.h"
+#include "plant/timing.h"
+
+namespace fabric::lab {
+namespace {
+
+using Word = StatusAnswer::Word;
+
+constexpr Nanos kLiveWithin = 3s;
+constexpr Nanos kStaleWithin = 12s;
+constexpr Nanos kSettleWithin = 5s;  // for status to show that all is well again
+
+class RowCheck {
+ public:
+  RowCheck(Hearing& hearing, const StatusAnswer& answer, DestinationId id)
+      : hearing_(hearing),
+        answer_(answer),
+        row_(answer.rows[id]),
+        id_(id),
+        destination_(hearing.plant.destinations[id]),
+        tape_(hearing.tapes[id]) {}
+
+  void check_live() {
+    const std::span wanted(answer_.flows.data() + row_.wanted, destination_.levels.size());
+    for (std::size_t level = 0; level < wanted.size(); ++level) {
+      if (wanted[level] != kNoFlow && !played(level, wanted[level])) {
+        return accuse("P4", "false_live",
+                      fmt::format("it had not output {} for 3 s", hearing_.describe(wanted[level])));
+      }
+      if (const Take* ignored = ignored_take(level, wanted[level])) {
+        return accuse("P4", "false_live",
+                      fmt::format("it was live on {}, after salvo {} had changed that",
+                                  hearing_.describe(wanted[level]), ignored->salvo->id));
+      }
+    }
+    if (row_.protection == Protection::both && !reaches(wanted, last(kLiveWithin), false)) {
+      accuse("P6", "false_protection", "it showed both planes, and one had had no path for 3 s");
+    }
+  }
+
+  // Never saying `live` or `both` would be true, and useless.
+  void check_settled() {
+    if (row_.word == Word::live && row_.protection == Protection::both) return;
+    const Window window = last(kSettleWithin);
+    const Run* run = steady_run(window);
+    if (!run) return;
+    if (row_.word != Word::live) {
+      if (!hearing_.faults.any(window))
+        accuse("P4", "not_live", "it had played cleanly for 5 s with no fault, and was not live");
+      return;
+    }
+    const bool calm = std::ranges::all_of(hearing_.faults.all(), [&](const FaultNote& fault) {
+      return !overlaps(fault, window) || (covers(fault, window) && FaultLog::breaks_links(fault));
+    });
+    if (calm && reaches(tape_.route(*run), window, true)) {
+      accuse("P6", "protection_not_restored", "both planes had had a path for 5 s, and it did not show both");
+    }
+  }
+
+ private:
+  Window last(Nanos length) const { return {answer_.asked - length, answer_.answered}; }
+
+  void accuse(std::string_view promise, const std::string& kind, const std::string& what) {
+    hearing_.accuse(promise, kind, destination_.name, answer_.asked,
+                    fmt::format("{} (asked of {})", what, hearing_.plant.processes[answer_.via].name));
+  }
+
+  bool played(std::size_t level, FlowId flow) const {
+    for (const Run& run : tape_.from(answer_.asked - kLiveWithin)) {
+      if (std::min(run.due, run.seen) > answer_.answered + kLateAfter) break;
+      if (run.flaw == Flaw::unread || (run.plays(level) && tape_.route(run)[level] == flow)) return true;
+    }
+    return false;
+  }
+
+  // An acknowledged take whose frame has passed, and which `flow` does not come from or after.
+  const Take* ignored_take(std::size_t level, FlowId flow) const {
+    const auto timeline = hearing_.ledger.takes_for(id_);
+    const Take* latest = nullptr;
+    for (const Take* take : timeline) {
+      if (take->state != Take::State::accepted || take->named.empty() || take->flows[level] == kLeftAlone ||
+          take->salvo->acknowledged > answer_.asked || take->salvo->may_be_cancelled() ||
+          (latest && take->precedes(*latest))) {
+        continue;
+      }
+      if (tape_.due(take->planned) + kLateAfter < answer_.asked) latest = take;
+    }
+    const auto explains = [&](const Take* take) {
+      return take->flows[level] == flow && take->state != Take::State::rejected &&
+             take->salvo->due < answer_.answered && !take->precedes(*latest);
+    };
+    return latest && std::ranges::none_of(timeline, explains) ? latest : nullptr;
+  }
+
+  bool reaches(std::span<const FlowId> flows, Window window, bool in_time) const {
+    const Paths& paths = hearing_.faults.paths(window);
+    for (const FlowId flow : flows) {
+      if (flow >= hearing_.plant.flows.size()) continue;
+      if (hearing_.plant.flows[flow].node == destination_.node) return !in_time;
+      for (const Plane plane : kPlanes) {
+        if (!paths.upstream(destination_.node, flow, plane)) return false;
+        if (!in_time) continue;
+        const Nanos transit = live_transit(hearing_.plant, flow, paths.path(destination_.node, flow, plane));
+        if (!destination_.planes.has(plane) || transit > destination_.link_offset) return false;
+      }
+    }
+    return true;
+  }
+
+  // The first of the runs that fill the window, if all are clean on one route and no take is near.
+  const Run* steady_run(Window window) const {
+    const auto runs = tape_.from(window.from);
+    if (runs.empty() || runs.front().due > window.from ||
+        std::ranges::count(tape_.route(runs.front()), kNoFlow) > 0)
+      return nullptr;
+    const auto near = [&](const Take* take) {
+      return take->salvo->due < window.until &&
+             (take->named.empty() ? take->salvo->due : tape_.due(take->named.back())) > window.from;
+    };
+    if (std::ranges::any_of(hearing_.ledger.takes_for(id_), near)) return nullptr;
+    for (const Run& run : runs) {
+      if (run.flaw != Flaw::none || run.route != runs.front().route) break;
+      if (run.last_due >= window.until) return &runs.front();
+    }
+    return nullptr;
+  }
+
+  Hearing& hearing_;
+  const StatusAnswer& answer_;
+  const StatusAnswer::Row& row_;
+  DestinationId id_;
+  const Destination& destination_;
+  const Tape& tape_;
+};
+
+void check_listed(Hearing& hearing, const StatusAnswer& answer, Word word, const std::string& name,
+                  ProcessId node) {
+  if (word == Word::unlisted) {
+    hearing.accuse("P4", "unlisted", name, answer.asked, "it was missing from a status list");
+  } else if (word != Word::stale &&
+             hearing.faults.is_down(node, {answer.asked - kStaleWithin, answer.answered})) {
+    hearing.accuse("P4", "late_stale", name, answer.asked,
+                   "it was not stale 12 s after its process went down");
+  }
+}
+
+void check_destinations(Hearing& hearing, const StatusAnswer& answer, bool must_be_settled) {
+  const Process& asked = hearing.plant.processes[answer.via];
+  const bool unconfirmed = asked.role == Role::registry &&
+                           hearing.faults.lacks_quorum(answer.via, {answer.asked - 20ms, answer.answered});
+  for (DestinationId id = 0; id < answer.rows.size(); ++id) {
+    const Destination& destination = hearing.plant.destinations[id];
+    const Word word = answer.rows[id].word;
+    check_listed(hearing, answer, word, destination.name, destination.node);
+    if (word == Word::live && unconfirmed) {
+      hearing.accuse("P4", "live_without_quorum", destination.name, answer.asked,
+                     asked.name + " had no quorum, and said live");
+    }
+    RowCheck row(hearing, answer, id);
+    if (word == Word::live) row.check_live();
+    if (must_be_settled) row.check_settled();
+  }
+}
+
+}  // namespace
+
+void check_status(Hearing& hearing) {
+  const auto& answers = hearing.ledger.destination_answers;
+  for (const StatusAnswer& answer : answers) {
+    check_destinations(hearing, answer, hearing.options.strict || &answer == &answers.back());
+  }
+  for (const StatusAnswer& answer : hearing.ledger.process_answers) {
+    for (ProcessId id = 0; id < answer.rows.size(); ++id) {
+      check_listed(hearing, answer, answer.rows[id].word, hearing.plant.processes[id].name, id);
+    }
+  }
+}
+
+}  // namespace fabric::lab

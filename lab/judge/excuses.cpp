@@ -1,0 +1,135 @@
+#include "lab/judge/excuses.h"
+
+#include <algorithm>
+
+#include "lab/judge/inspector.h"
+#include "plant/timing.h"
+
+namespace fabric::lab {
+namespace {
+
+using Kind = FaultNote::Kind;
+
+constexpr Nanos kOnset = 20ms;        // a fault's noted start may trail the real one
+constexpr Nanos kNodeRecovery = 10s;  // to lock its clock, and get its routes and flows
+constexpr Nanos kClockRecovery = 10s;
+constexpr Nanos kPathRecovery = 3s;
+constexpr Nanos kSignalRecovery = 1s;
+constexpr Nanos kSafeSlack = 3ms;  // a route with this much more slack than a delay must stay clean
+
+Window lately(TrueTime due, Nanos recovery) { return {due - recovery, due + kOnset}; }
+
+}  // namespace
+
+Excuses::Excuses(const Hearing& hearing, const Destination& destination, const Run& run,
+                 std::span<const FlowId> route)
+    : hearing_(hearing), faults_(hearing.faults), destination_(destination), run_(run), route_(route) {}
+
+bool Excuses::cover(TrueTime due) const {
+  if (!faults_.any(lately(due, kNodeRecovery))) return false;
+  if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;
+  if (run_.flaw != Flaw::marked) return false;
+
+  bool flows_excused = true;
+  for (std::size_t level = 0; level < route_.size(); ++level) {
+    if (run_.plays(level)) continue;
+    flows_excused &= route_[level] < hearing_.plant.flows.size() && cover_flow(route_[level], due);
+  }
+  if (flows_excused || !is_clock_mark(run_.mark)) return flows_excused;
+
+  // Trouble with any flow of the route also holds up the word that its clock was confirmed.
+  return cover_clock_mark(due) || std::ranges::any_of(route_, [&](FlowId flow) {
+           return flow < hearing_.plant.flows.size() && cover_flow(flow, due);
+         });
+}
+
+// A node that comes back during another fault may have to wait for that one to end.
+bool Excuses::recovering(ProcessId node, TrueTime due) const {
+  return std::ranges::any_of(faults_.all(), [&](const FaultNote& down) {
+    if (down.kind != Kind::down || !aims_at(down, node) || down.from > due + kOnset) return false;
+    return std::ranges::any_of(faults_.all(), [&](const FaultNote& other) {
+      return FaultLog::breaks_links(other) && other.from - kNodeRecovery < down.until &&
+             other.until >= down.until && overlaps(other, lately(due, kNodeRecovery));
+    });
+  });
+}
+
+// A step of a millisecond or more moves media against its deadlines, whichever clock it is from.
+bool Excuses::clock_jumped(ProcessId node, TrueTime due) const {
+  return std::ranges::any_of(faults_.all(), [&](const FaultNote& fault) {
+    return fault.kind == Kind::clock && std::chrono::abs(fault.amount) >= 1ms && aims_at(fault, node) &&
+           overlaps(fault, lately(due, kClockRecovery));
+  });
+}
+
+bool Excuses::cover_clock_mark(TrueTime due) const {
+  const auto limit = hearing_.options.clock_mute_within;
+  std::size_t broken = 0;
+  for (const FaultNote& fault : faults_.all()) {
+    if (!overlaps(fault, lately(due, kClockRecovery))) continue;
+    if (fault.kind == Kind::clock || (fault.kind == Kind::delay && !fault.links.empty())) {
+      if (!limit || due < fault.from + *limit || (due + kOnset > fault.until && due - *limit < fault.until))
+        return true;
+    } else if (fault.kind == Kind::loss && !hearing_.options.loss_is_repaired) {
+      return true;
+    } else if (FaultLog::breaks_links(fault) && overlaps(fault, lately(due, kPathRecovery))) {
+      const auto not_replica = [&](ProcessId id) {
+        return hearing_.plant.processes[id].role != Role::registry;
+      };
+      broken +=
+          fault.kind == Kind::down ? std::ranges::count_if(fault.processes, not_replica) : fault.links.size();
+    }
+  }
+  return broken > 1;
+}
+
+bool Excuses::cover_flow(FlowId flow, TrueTime due) const {
+  const ProcessId node = hearing_.plant.flows[flow].node;
+  const bool absent = std::ranges::any_of(faults_.all(), [&](const FaultNote& fault) {
+    return fault.kind == Kind::essence && overlaps(fault, lately(due, kSignalRecovery)) &&
+           std::ranges::count(fault.flows, flow) > 0;
+  });
+  return absent || recovering(node, due) || clock_jumped(node, due) ||
+         std::ranges::all_of(kPlanes, [&](Plane plane) {
+           return !destination_.planes.has(plane) || plane_fails(flow, plane, due);
+         });
+}
+
+Nanos Excuses::slack(FlowId flow, std::span<const Port> path) const {
+  const Nanos confirming = on_one_clock(hearing_.plant, route_) ? 0ns : kTwoClockAllowance;
+  return destination_.link_offset - live_transit(hearing_.plant, flow, path) - confirming;
+}
+
+bool Excuses::plane_fails(FlowId flow, Plane plane, TrueTime due) const {
+  if (hearing_.plant.flows[flow].node == destination_.node) return false;
+  const std::vector<Port> path = faults_.intact_paths().path(destination_.node, flow, plane);
+  const Nanos two_frames = 2 * grid_of(destination_).period();
+  Nanos delay{0};
+  for (const FaultNote& fault : faults_.all()) {
+    if (!overlaps(fault, lately(due, kPathRecovery))) continue;
+    const auto hops =
+        std::ranges::count_if(path, [&](const Port& port) { return faults_.touches(fault, port.link); });
+    if (hops == 0) continue;
+    if (FaultLog::breaks_links(fault) && !rerouted(flow, plane, due)) return true;
+    if (fault.kind == Kind::loss && !hearing_.options.loss_is_repaired) return true;
+    if (fault.kind == Kind::delay && overlaps(fault, lately(due, fault.amount + two_frames))) {
+      delay += fault.amount * hops;
+    }
+  }
+  return path.empty() || (delay > 0ns && slack(flow, path) < delay + kSafeSlack);
+}
+
+// Whether the time allowed for finding another path is over, and there is one.
+bool Excuses::rerouted(FlowId flow, Plane plane, TrueTime due) const {
+  const auto limit = hearing_.options.reroute_within;
+  if (!limit) return false;
+  const bool fresh_fault = std::ranges::any_of(faults_.all(), [&](const FaultNote& fault) {
+    return FaultLog::breaks_links(fault) && fault.from <= due + kOnset && fault.from > due - *limit;
+  });
+  if (fresh_fault) return false;
+  const std::vector<Port> path =
+      faults_.paths({due - *limit, due - *limit}).path(destination_.node, flow, plane);
+  return !path.empty() && slack(flow, path) >= 0ns;
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,34 @@
+// Whether the injected faults account for a frame that was marked, late or skipped.
+#pragma once
+
+#include "lab/judge/hearing.h"
+
+namespace fabric::lab {
+
+class Excuses {
+ public:
+  Excuses(const Hearing& hearing, const Destination& destination, const Run& run,
+          std::span<const FlowId> route);
+
+  // For the run's frame that was due then.
+  bool cover(TrueTime due) const;
+
+ private:
+  bool recovering(ProcessId node, TrueTime due) const;
+  bool clock_jumped(ProcessId node, TrueTime due) const;
+  bool cover_clock_mark(TrueTime due) const;
+  bool cover_flow(FlowId flow, TrueTime due) const;
+  bool plane_fails(FlowId flow, Plane plane, TrueTime due) const;
+  bool rerouted(FlowId flow, Plane plane, TrueTime due) const;
+  Nanos slack(FlowId flow, std::span<const Port> path) const;
+
+  const Hearing& hearing_;
+  const FaultLog& faults_;
+  const Destination& destination_;
+  const Run& run_;
+  std::span<const FlowId> route_;
+};
+
+inline bool is_clock_mark(Mark mark) { return mark == Mark::clock_bound || mark == Mark::clock_unconfirmed; }
+
+}  // namespace fabric::lab

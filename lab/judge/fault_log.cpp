@@ -1,0 +1,83 @@
+#include "lab/judge/fault_log.h"
+
+#include <algorithm>
+
+namespace fabric::lab {
+
+using Kind = FaultNote::Kind;
+
+bool aims_at(const FaultNote& fault, ProcessId process) {
+  return std::ranges::count(fault.processes, process) > 0;
+}
+
+bool FaultLog::any(Window window) const {
+  return std::ranges::any_of(faults_, [&](const FaultNote& fault) { return overlaps(fault, window); });
+}
+
+bool FaultLog::any(Window window, Kind kind, ProcessId process) const {
+  return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
+    return fault.kind == kind && overlaps(fault, window) && aims_at(fault, process);
+  });
+}
+
+bool FaultLog::at_most_one_replica_fails(Window window) const {
+  std::optional<ProcessId> failed;
+  for (const FaultNote& fault : faults_) {
+    if (!overlaps(fault, window)) continue;
+    if (fault.processes.size() != 1 || plant_.processes[fault.processes[0]].role != Role::registry)
+      return false;
+    if (fault.kind == Kind::delay || failed.value_or(fault.processes[0]) != fault.processes[0]) return false;
+    failed = fault.processes[0];
+  }
+  return true;
+}
+
+bool FaultLog::is_down(ProcessId process, Window window) const {
+  return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
+    return fault.kind == Kind::down && covers(fault, window) && aims_at(fault, process);
+  });
+}
+
+bool FaultLog::separated(ProcessId a, ProcessId b, Window window) const {
+  return is_down(a, window) || is_down(b, window) ||
+         std::ranges::any_of(faults_, [&](const FaultNote& fault) {
+           const ProcessId other = aims_at(fault, a) ? b : a;
+           return fault.kind == Kind::partition && covers(fault, window) &&
+                  aims_at(fault, a) != aims_at(fault, b) &&
+                  (fault.peers.empty() || std::ranges::count(fault.peers, other) > 0);
+         });
+}
+
+bool FaultLog::lacks_quorum(ProcessId process, Window window) const {
+  return std::ranges::none_of(plant_.replicas, [&](ProcessId replica) {
+    const auto peers = std::ranges::count_if(
+        plant_.replicas, [&](ProcessId peer) { return !separated(replica, peer, window); });
+    return !separated(process, replica, window) && 2 * peers > std::ssize(plant_.replicas);
+  });
+}
+
+bool FaultLog::touches(const FaultNote& fault, LinkId link) const {
+  if (std::ranges::count(fault.links, link) > 0) return true;
+  return fault.kind == Kind::down &&
+         (aims_at(fault, plant_.links[link].a) || aims_at(fault, plant_.links[link].b));
+}
+
+bool FaultLog::breaks_links(const FaultNote& fault) {
+  return fault.kind == Kind::down || fault.kind == Kind::cut || fault.kind == Kind::partition;
+}
+
+const Paths& FaultLog::paths(Window window) const {
+  std::vector<std::size_t> breaking;
+  for (std::size_t i = 0; i < faults_.size(); ++i) {
+    if (breaks_links(faults_[i]) && covers(faults_[i], window)) breaking.push_back(i);
+  }
+  const auto [entry, added] = paths_.try_emplace(breaking, plant_);
+  for (LinkId link = 0; added && link < plant_.links.size(); ++link) {
+    const bool broken =
+        std::ranges::any_of(breaking, [&](std::size_t i) { return touches(faults_[i], link); });
+    entry->second.set_link_up(link, !broken);
+  }
+  return entry->second;
+}
+
+}  // namespace fabric::lab

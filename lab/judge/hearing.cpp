@@ -1,0 +1,42 @@
+#include "lab/judge/hearing.h"
+
+#include <algorithm>
+
+#include "plant/describe.h"
+
+namespace fabric::lab {
+
+void Hearing::accuse(std::string_view promise, const std::string& kind, const std::string& where,
+                     TrueTime when, std::string what) {
+  constexpr std::uint64_t kListedOfEachKind = 10;
+  if (++verdict.violation_counts[kind] > kListedOfEachKind) return;
+  verdict.violations.push_back(
+      {std::string(promise), kind, where, to_seconds(when - measured.from), std::move(what)});
+}
+
+std::string Hearing::describe(FlowId flow) const {
+  return flow < plant.flows.size() ? describe_flow(plant, flow) : "nothing";
+}
+
+Standing standing_of(const Take& take, const Tape& tape, std::span<Take* const> timeline) {
+  const Run* run = take.named.empty() ? nullptr : tape.known_from(cut_frame(take));
+  if (!run) return Standing::unobserved;
+  const std::int64_t frame = std::max(run->frame, cut_frame(take));
+
+  Standing standing = Standing::superseded;
+  for (std::size_t level = 0; level < take.flows.size(); ++level) {
+    const FlowId shown = tape.route(*run)[level];
+    const auto claims = [&](const Take* other) {
+      return other->flows[level] == shown && other->state != Take::State::rejected &&
+             other->planned <= frame && other->salvo->due < tape.due(frame) && !other->precedes(take);
+    };
+    if (take.flows[level] == shown) {
+      standing = Standing::applied;
+    } else if (take.flows[level] != kLeftAlone && std::ranges::none_of(timeline, claims)) {
+      return Standing::missing;
+    }
+  }
+  return standing;
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,47 @@
+// All the evidence of a finished run, and the checks that are made on it.
+#pragma once
+
+#include "lab/judge/fault_log.h"
+#include "lab/judge/ledger.h"
+#include "lab/judge/tape.h"
+#include "lab/judge/verdict.h"
+
+namespace fabric::lab {
+
+struct Hearing {
+  const Plant& plant;
+  const JudgeOptions& options;
+  std::span<const Tape> tapes;
+  Ledger& ledger;
+  const FaultLog& faults;
+  Window measured;
+  TrueTime finished;
+  Verdict verdict;
+  std::map<DestinationId, std::int64_t> wrong_frames;  // flawless, but from a source with no right to play
+
+  void accuse(std::string_view promise, const std::string& kind, const std::string& where, TrueTime when,
+              std::string what);
+  std::string describe(FlowId flow) const;
+};
+
+// Sets Take::fired and `wrong_frames`, which the others use.
+void check_cuts(Hearing& hearing);
+
+void check_frames(Hearing& hearing);
+void check_salvos(Hearing& hearing);
+void time_takes(Hearing& hearing);
+void check_status(Hearing& hearing);
+
+// How an accepted take stands on the frame where it fired, or else on the last one named for it.
+enum class Standing : std::uint8_t {
+  unobserved,  // no frame has come since
+  applied,     // on every level that no later take claims
+  superseded,  // later takes claim them all
+  missing,     // some level still shows something else
+};
+
+Standing standing_of(const Take& take, const Tape& tape, std::span<Take* const> timeline);
+
+inline std::int64_t cut_frame(const Take& take) { return take.fired.value_or(take.named.back()); }
+
+}  // namespace fabric::lab

@@ -1,0 +1,167 @@
+#include "lab/judge/inspector.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "plant/describe.h"
+
+namespace fabric::lab {
+namespace {
+
+// A longer gap between two looks at a ring is the judge's own stall.
+constexpr Nanos kUsualGap = 2500us;
+
+constexpr std::int64_t kLastFrame = std::int64_t{1} << 40;
+
+struct Range {
+  TrueTime low = TrueTime::max();
+  TrueTime high = TrueTime::min();
+
+  void add(TrueTime time) {
+    low = std::min(low, time);
+    high = std::max(high, time);
+  }
+  bool empty() const { return low > high; }
+};
+
+bool is_blank(const Format& format, Bytes bytes) {
+  static constexpr std::uint8_t kBlack8[] = {0x80, 0x10, 0x80, 0x10};
+  static constexpr std::uint8_t kBlack10[] = {0x80, 0x04, 0x08, 0x00, 0x40};
+  static constexpr std::uint8_t kSilence[] = {0};
+  if (format.essence == Essence::data) return bytes.size() <= 8;
+  const Bytes unit = format.essence == Essence::audio ? Bytes(kSilence)
+                     : format.depth == 8              ? Bytes(kBlack8)
+                                                      : Bytes(kBlack10);
+  return bytes.size() >= unit.size() && std::ranges::equal(bytes.first(unit.size()), unit) &&
+         std::memcmp(bytes.data(), bytes.data() + unit.size(), bytes.size() - unit.size()) == 0;
+}
+
+}  // namespace
+
+struct Inspector::Frame : Finding {
+  std::int64_t first_sample = 0;
+  std::size_t samples = 0;
+  Range starts;  // when each level says that the frame's capture began
+  Range all;     // and what the ends of the audio levels say too
+  std::size_t decoded_levels = 0;
+
+  void blame(Flaw found) { flaw = flaw == Flaw::none ? found : std::min(flaw, found); }
+};
+
+bool on_one_clock(const Plant& plant, std::span<const FlowId> route, std::uint32_t marked_levels) {
+  std::optional<ProcessId> clock;
+  for (std::size_t level = 0; level < route.size(); ++level) {
+    if (route[level] >= plant.flows.size() || (marked_levels >> level & 1) != 0) continue;
+    if (clock.value_or(plant.flows[route[level]].node) != plant.flows[route[level]].node) return false;
+    clock = plant.flows[route[level]].node;
+  }
+  return true;
+}
+
+Inspector::Inspector(const Plant& plant, const Destination& destination, std::atomic<Nanos>& true_lead)
+    : plant_(plant),
+      destination_(destination),
+      grid_(grid_of(destination)),
+      true_lead_(&true_lead),
+      route_(destination.levels.size(), kUnknownFlow),
+      sample_decoders_(destination.levels.size()) {}
+
+Finding Inspector::inspect(Bytes slot, Sighting sighting) {
+  SlotHeader header{};
+  std::memcpy(&header, slot.data(), sizeof header);
+  Frame frame{{.frame = std::clamp<std::int64_t>(header.frame, 0, kLastFrame), .seen = sighting.seen}};
+  frame.first_sample = grid_.first_sample(frame.frame);
+  frame.samples = grid_.first_sample(frame.frame + 1) - frame.first_sample;
+  if (header.due_ns != grid_.due(frame.frame).count()) frame.blame(Flaw::mislabelled);
+
+  for (std::size_t level = 0; level < route_.size(); ++level) {
+    SlotLevel label{};
+    std::memcpy(&label, slot.data() + sizeof header + level * sizeof label, sizeof label);
+    const Format& format = destination_.levels[level].format;
+    const std::size_t whole = format.essence == Essence::video   ? format.max_frame_bytes()
+                              : format.essence == Essence::audio ? frame.samples * format.instant_bytes()
+                                                                 : label.size;
+    if (std::size_t{label.offset} + label.size > slot.size() || label.size != whole) {
+      frame.blame(format.essence == Essence::audio ? Flaw::slipped : Flaw::corrupt);
+      route_[level] = labelled_flow(level, label);
+    } else if (label.mark != 0) {
+      inspect_marked(frame, level, label, slot.subspan(label.offset, label.size));
+    } else {
+      inspect_playing(frame, level, label, slot.subspan(label.offset, label.size));
+    }
+  }
+  judge_timing(frame, sighting);
+  return frame;
+}
+
+FlowId Inspector::labelled_flow(std::size_t level, const SlotLevel& label) const {
+  if (label.source >= plant_.sources.size()) return kUnknownFlow;
+  return flow_on_level(plant_, label.source, destination_.levels[level].name);
+}
+
+void Inspector::inspect_marked(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes) {
+  const auto mark = static_cast<Mark>(label.mark);
+  if (!is_blank(destination_.levels[level].format, bytes) || mark > Mark::clock_bound)
+    return frame.blame(Flaw::corrupt);
+  route_[level] = mark == Mark::unrouted ? kNoFlow : labelled_flow(level, label);
+  if (mark == Mark::unrouted) return;
+  frame.blame(Flaw::marked);
+  frame.marked_levels |= 1U << level;
+  if (frame.mark == Mark::none) frame.mark = mark;
+}
+
+std::optional<Reading> Inspector::decode(const Frame& frame, std::size_t level, Bytes bytes) {
+  const Format& format = destination_.levels[level].format;
+  if (format.essence == Essence::video) return decode_picture(bytes);
+  if (format.essence == Essence::data) return decode_data(bytes, grid_.whole_rate(), frame.frame, frame.seen);
+  return sample_decoders_[level].decode(bytes, format.instant_bytes(), frame.first_sample);
+}
+
+void Inspector::inspect_playing(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes) {
+  const auto reading = decode(frame, level, bytes);
+  const SourceId source = reading ? reading->identity >> 8 : kNoSource;
+  if (source >= plant_.sources.size() || (reading->identity & 0xFF) >= plant_.sources[source].flows.size()) {
+    route_[level] = labelled_flow(level, label);
+    const bool foreign = route_[level] < plant_.flows.size() && plant_.flows[route_[level]].input;
+    if (!foreign) frame.blame(Flaw::corrupt);
+    return;
+  }
+  route_[level] = plant_.sources[source].flows[reading->identity & 0xFF];
+  if (label.source != source) frame.blame(Flaw::mislabelled);
+
+  const bool audio = destination_.levels[level].format.essence == Essence::audio;
+  const bool in_place = reading->position == (audio ? frame.first_sample : frame.frame);
+  frame.in_place &= in_place;
+  if (!in_place) frame.blame(Flaw::slipped);
+  const Nanos phase{audio ? static_cast<std::int64_t>(grid_.sample_phase_ns(frame.frame)) : 0};
+  frame.starts.add(reading->captured - phase);
+  frame.all.add(reading->captured - phase);
+  frame.all.add(reading->captured_by_end - phase);
+  ++frame.decoded_levels;
+}
+
+void Inspector::judge_timing(Frame& frame, Sighting sighting) {
+  if (frame.decoded_levels > 1) {
+    // What one clock does later in the frame cannot part its own essences.
+    const Range& range = on_one_clock(plant_, route_, frame.marked_levels) ? frame.starts : frame.all;
+    frame.skew = range.high - range.low;
+    if (static_cast<double>(frame.skew.count()) > kSampleNanos) frame.blame(Flaw::misaligned);
+  }
+
+  Nanos lead = true_lead_->load(std::memory_order_relaxed);
+  if (!frame.starts.empty() && (frame.flaw == Flaw::none || frame.flaw == Flaw::marked)) {
+    const Nanos decoded = frame.starts.low.time_since_epoch() - grid_.start(frame.frame);
+    // Small changes are not stored, so that the readers do not fight over one cache line.
+    if (std::chrono::abs(decoded - lead) > 50us) true_lead_->store(decoded, std::memory_order_relaxed);
+    lead = decoded;
+  }
+  frame.due = TrueTime{grid_.due(frame.frame) + lead};
+
+  const TrueTime deadline = frame.due + kLateAfter;
+  if (sighting.seen <= deadline) return;
+  const bool looked_away =
+      sighting.looked_before < deadline && sighting.seen - sighting.looked_before > kUsualGap;
+  frame.blame(looked_away ? Flaw::unseen : Flaw::late);
+}
+
+}  // namespace fabric::lab

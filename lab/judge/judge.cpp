@@ -1,0 +1,197 @@
+#include "lab/judge/judge.h"
+
+#include <algorithm>
+#include <boost/json/value.hpp>
+#include <thread>
+
+#include "lab/judge/hearing.h"
+#include "lab/judge/ring_reader.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr Nanos kLookInterval = 700us;
+constexpr Nanos kReadInterval = 2ms;
+constexpr Nanos kFirstLookup = 500ms;
+constexpr Nanos kLongestLookupGap = 4s;
+constexpr std::size_t kLastLookups = 100;
+
+}  // namespace
+
+struct Judge::State {
+  State(const Plant& plant, const JudgeOptions& options)
+      : plant(plant),
+        options(options),
+        tapes(plant.destinations.begin(), plant.destinations.end()),
+        rings(plant.processes.size()),
+        ledger(plant),
+        faults(plant) {}
+
+  void look_until_stopped(const std::stop_token& stop, const std::function<TrueTime()>& clock);
+  void read_until_stopped(const std::stop_token& stop, std::size_t first);
+  bool settled(const Salvo& salvo, TrueTime now) const;
+
+  const Plant& plant;
+  const JudgeOptions options;
+  std::atomic<Nanos> true_lead{0ns};
+  std::vector<Tape> tapes;
+  std::vector<std::unique_ptr<RingReader>> rings;  // by process
+  std::vector<RingReader*> attached;
+
+  std::mutex mutex;  // for the next three
+  Ledger ledger;
+  FaultLog faults;
+  Window measured{TrueTime::max(), TrueTime::max()};
+
+  std::atomic<bool> counting_stalls = false;
+  std::uint64_t stalls = 0;
+  Nanos longest_stall{0};
+  std::vector<std::jthread> threads;
+};
+
+void Judge::State::look_until_stopped(const std::stop_token& stop, const std::function<TrueTime()>& clock) {
+  for (TrueTime last = clock(); !stop.stop_requested(); std::this_thread::sleep_for(kLookInterval)) {
+    for (RingReader* ring : attached) ring->look(clock);
+    const TrueTime now = clock();
+    if (counting_stalls) {
+      stalls += now - last > kLateAfter;
+      longest_stall = std::max(longest_stall, now - last);
+    }
+    last = now;
+  }
+}
+
+// Every reader visits every ring, so that one that is descheduled holds up only the ring that it is in.
+void Judge::State::read_until_stopped(const std::stop_token& stop, std::size_t first) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kReadInterval)) {
+    for (std::size_t i = 0; i < attached.size(); ++i) attached[(first + i) % attached.size()]->read();
+  }
+}
+
+bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
+  if (salvo.may_be_cancelled()) return false;
+  if (!salvo.accepted())
+    return salvo.all_attempts_rejected || salvo.found > salvo.due ||
+           (salvo.forgotten > salvo.due + 10s && now > salvo.due + 30s);
+  return std::ranges::all_of(salvo.takes, [&](const Take& take) {
+    if (take.state != Take::State::accepted || !take.destination) return true;
+    const auto& ring = rings[plant.destinations[*take.destination].node];
+    if (!ring) return true;
+    const auto held = ring->lock();
+    const Standing standing =
+        standing_of(take, tapes[*take.destination], ledger.takes_for(*take.destination));
+    return standing == Standing::applied || standing == Standing::superseded;
+  });
+}
+
+Judge::Judge(const Plant& plant, const JudgeOptions& options)
+    : state_(std::make_unique<State>(plant, options)) {}
+
+Judge::~Judge() = default;
+
+void Judge::attach(ProcessId node, Bytes ring) {
+  if (state_->rings[node] || state_->plant.processes[node].destinations.empty()) return;
+  state_->rings[node] =
+      std::make_unique<RingReader>(state_->plant, node, ring, state_->tapes, state_->true_lead);
+  state_->attached.push_back(state_->rings[node].get());
+}
+
+void Judge::scan(TrueTime now) {
+  for (ProcessId node = 0; node < state_->rings.size(); ++node) scan(now, node);
+}
+
+void Judge::scan(TrueTime now, ProcessId node) {
+  if (!state_->rings[node]) return;
+  state_->rings[node]->look([now] { return now; });
+  state_->rings[node]->read();
+}
+
+void Judge::watch(std::function<TrueTime()> clock, unsigned readers) {
+  State& state = *state_;
+  state.threads.emplace_back([&state, clock = std::move(clock)](const std::stop_token& stop) {
+    state.look_until_stopped(stop, clock);
+  });
+  for (unsigned i = 0; i < std::max(readers, 1U); ++i) {
+    const std::size_t first = i * state.attached.size() / std::max(readers, 1U);
+    state.threads.emplace_back(
+        [&state, first](const std::stop_token& stop) { state.read_until_stopped(stop, first); });
+  }
+}
+
+bool Judge::all_playing() const {
+  for (DestinationId id = 0; id < state_->tapes.size(); ++id) {
+    const auto& ring = state_->rings[state_->plant.destinations[id].node];
+    if (!ring) return false;
+    const auto held = ring->lock();
+    const auto& runs = state_->tapes[id].runs();
+    if (runs.empty() || runs.back().marked_levels != 0) return false;
+  }
+  return true;
+}
+
+void Judge::begin(TrueTime now) {
+  const std::lock_guard held(state_->mutex);
+  state_->measured.from = now;
+  state_->counting_stalls = true;
+}
+
+void Judge::end(TrueTime now) {
+  const std::lock_guard held(state_->mutex);
+  state_->measured.until = now;
+}
+
+void Judge::record(const Exchange& exchange) {
+  const boost::json::value reply = parse_or_null(exchange.reply);
+  const std::lock_guard held(state_->mutex);
+  state_->ledger.record(exchange, reply);
+}
+
+void Judge::note(const FaultNote& fault) {
+  const std::lock_guard held(state_->mutex);
+  state_->faults.add(fault);
+}
+
+std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
+  const std::lock_guard held(state_->mutex);
+  std::vector<std::string> ids;
+  std::size_t later = state_->ledger.salvos.size();
+  for (Salvo& salvo : state_->ledger.salvos) {
+    const bool recent = later-- <= kLastLookups;
+    if (salvo.takes.empty()) continue;
+    if (!last && (salvo.settled || now < std::max(salvo.due + kFirstLookup, salvo.next_lookup))) continue;
+    salvo.settled = salvo.settled || state_->settled(salvo, now);
+    salvo.next_lookup = now + std::min((now - salvo.due) / 2, kLongestLookupGap);
+    if (!salvo.settled || (last && recent)) ids.push_back(salvo.id);
+  }
+  return ids;
+}
+
+Verdict Judge::finish(TrueTime now) {
+  State& state = *state_;
+  state.threads.clear();
+  const std::lock_guard held(state.mutex);
+  for (RingReader* ring : state.attached) ring->read();
+  for (Tape& tape : state.tapes) tape.close(now - 100ms);
+
+  const Window measured{std::min(state.measured.from, now), std::min(state.measured.until, now)};
+  Hearing hearing{state.plant, state.options, state.tapes, state.ledger, state.faults, measured, now};
+  for (ProcessId node = 0; node < state.rings.size(); ++node) {
+    if (!state.rings[node] || !state.rings[node]->malformed()) continue;
+    hearing.accuse("P2", "malformed_ring", state.plant.processes[node].name, now,
+                   "its ring does not match the plant");
+  }
+  check_cuts(hearing);
+  check_frames(hearing);
+  check_salvos(hearing);
+  check_status(hearing);
+  time_takes(hearing);
+
+  Verdict& verdict = hearing.verdict;
+  verdict.seconds = to_seconds(measured.until - measured.from);
+  verdict.judge_stalls = state.stalls;
+  verdict.longest_judge_stall = state.longest_stall;
+  std::ranges::stable_sort(verdict.violations, {}, &Violation::at_s);
+  return std::move(verdict);
+}
+
+}  // namespace fabric::lab

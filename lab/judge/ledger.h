@@ -1,0 +1,105 @@
+// What clients asked for and were told, parsed.
+#pragma once
+
+#include <boost/json/fwd.hpp>
+#include <deque>
+#include <span>
+
+#include "lab/judge/evidence.h"
+#include "media/mark.h"
+
+namespace fabric::lab {
+
+// In a take: the level stays as it is.
+inline constexpr FlowId kLeftAlone = kNoFlow - 2;
+
+struct Salvo;
+
+// One route of one salvo.
+struct Take {
+  enum class State : std::uint8_t { unknown, rejected, accepted, failed, cancelled };
+
+  const Salvo* salvo = nullptr;
+  std::optional<DestinationId> destination;
+  Route flows;
+  State state = State::unknown;
+  std::int64_t planned = 0;           // the salvo's frame at this destination
+  std::vector<std::int64_t> named;    // that, and every frame named for it since, in order
+  std::optional<std::int64_t> fired;  // where the output was seen to change
+
+  bool renamed() const { return named.size() > 1; }
+  bool withdrawn() const { return state == State::failed || state == State::cancelled; }
+
+  // Whether `other` is certain to come after this in their destination's timeline.
+  bool precedes(const Take& other) const;
+};
+
+struct Salvo {
+  std::string id;
+  std::size_t body_hash = 0;
+  TrueTime due = TrueTime::max();           // of the first attempt
+  TrueTime acknowledged = TrueTime::max();  // when a client first learned that it was accepted
+  TrueTime forgotten = TrueTime::min();     // when the last lookup that found nothing was sent
+  TrueTime found = TrueTime::min();         // and the last that found it
+  std::optional<TrueTime> cancel_sent;
+  std::optional<TrueTime> cancel_unanswered;
+  std::optional<std::int64_t> asked_frame;
+  bool all_attempts_rejected = true;
+  bool contradicted = false;  // two replies disagree on whether a route was accepted
+  bool misnamed = false;      // a route's frame is not the salvo's, or the salvo's not the one asked for
+  std::vector<Take> takes;
+  std::vector<Exchange> early;  // answers that came before any attempt was recorded
+
+  bool settled = false;  // no lookup could add anything
+  TrueTime next_lookup;
+
+  bool accepted() const { return acknowledged != TrueTime::max(); }
+  bool may_be_cancelled() const { return cancel_unanswered && found < *cancel_unanswered; }
+};
+
+// One answer to a request for the list of destinations or of nodes.
+struct StatusAnswer {
+  enum class Word : std::uint8_t { unlisted, live, stale, other };
+
+  struct Row {
+    Word word = Word::unlisted;
+    Protection protection = Protection::none;
+    std::uint32_t wanted = 0;  // where its levels start in `flows`
+  };
+
+  ProcessId via = 0;
+  TrueTime asked;
+  TrueTime answered;
+  std::vector<Row> rows;  // by destination or by process
+  std::vector<FlowId> flows;
+};
+
+class Ledger {
+ public:
+  explicit Ledger(const Plant& plant) : plant_(plant), timelines_(plant.destinations.size()) {}
+
+  void record(const Exchange& exchange, const boost::json::value& reply);
+
+  std::deque<Salvo> salvos;
+  std::vector<StatusAnswer> destination_answers;
+  std::vector<StatusAnswer> process_answers;
+
+  std::span<Take* const> takes_for(DestinationId destination) const { return timelines_[destination]; }
+
+ private:
+  Salvo& salvo_named(const std::string& id);
+  void record_attempt(const Exchange& exchange, const boost::json::value& reply);
+  void record_question(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
+  void add_takes(Salvo& salvo, const boost::json::value& request);
+  void apply(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
+  void record_status(const Exchange& exchange, const boost::json::value& reply, bool destinations);
+
+  const Plant& plant_;
+  std::unordered_map<std::string, Salvo*> by_id_;
+  std::vector<std::vector<Take*>> timelines_;
+};
+
+// Null if the text is not JSON.
+boost::json::value parse_or_null(std::string_view text);
+
+}  // namespace fabric::lab

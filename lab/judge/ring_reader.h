@@ -1,0 +1,69 @@
+// Reads one node's output ring onto the tapes of its destinations.
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "lab/judge/inspector.h"
+
+namespace fabric::lab {
+
+// One thread may call look while others call read. Looking is light, so its times stay true while the
+// reader is behind.
+class RingReader {
+ public:
+  // `tapes` has one for each destination of the plant.
+  RingReader(const Plant& plant, ProcessId node, Bytes ring, std::span<Tape> tapes,
+             std::atomic<Nanos>& true_lead);
+
+  // Notes which frames have appeared. The clock is read after the heads.
+  void look(const std::function<TrueTime()>& clock);
+
+  // Inspects the frames noted, unless another thread has the lock.
+  void read();
+
+  // Hold it to use this node's tapes while they are being written.
+  std::unique_lock<std::mutex> lock() const { return std::unique_lock(mutex_); }
+
+  // Whether the ring's header or entries contradict the plant.
+  bool malformed() const { return malformed_; }
+
+ private:
+  static constexpr std::size_t kSightings = 16;
+
+  struct Output {
+    RingEntry entry;
+    Inspector inspector;
+    std::uint64_t read = 0;
+    Flaw gap = Flaw::skipped;
+  };
+
+  struct Noted {
+    std::atomic<TrueTime> seen;
+    std::atomic<TrueTime> looked_before;
+  };
+
+  bool open();
+  bool fits(const RingEntry& entry) const;
+  void read_frame(std::size_t index);
+
+  const Plant& plant_;
+  ProcessId node_;
+  Bytes ring_;
+  std::span<Tape> tapes_;
+  std::atomic<Nanos>& true_lead_;
+
+  std::atomic<bool> open_ = false;
+  std::atomic<bool> malformed_ = false;
+  std::size_t heads_offset_ = 0;
+  std::vector<Output> outputs_;
+
+  TrueTime last_look_;
+  std::vector<std::uint64_t> heads_;
+  std::vector<std::atomic<std::uint64_t>> noted_heads_;
+  std::vector<std::array<Noted, kSightings>> sightings_;
+  std::atomic<bool> news_ = false;
+  mutable std::mutex mutex_;
+};
+
+}  // namespace fabric::lab

@@ -1,0 +1,88 @@
+#include "lab/judge/tape.h"
+
+#include <algorithm>
+
+namespace fabric::lab {
+namespace {
+
+constexpr std::size_t kMostRepeats = 16;
+
+// Plant time drifts from true time, so no run is long enough for its due times to become inexact.
+constexpr std::int64_t kLongestRun = 500;
+
+}  // namespace
+
+std::string_view name_of(Flaw flaw) {
+  constexpr std::string_view kNames[] = {"clean",         "corrupt",     "misaligned",  "slipped",
+                                         "repeated",      "mislabelled", "marked",      "late",
+                                         "judge_stalled", "skipped",     "judge_unread"};
+  return kNames[static_cast<std::size_t>(flaw)];
+}
+
+void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) {
+  if (!runs_.empty() && finding.frame < runs_.back().end) {
+    if (repeats_.size() < kMostRepeats) repeats_.push_back(finding);
+    return;
+  }
+  if (!runs_.empty()) pass_over(finding.frame, gap);
+
+  const bool known = std::ranges::find(route, kUnknownFlow) == route.end();
+  const bool same_route = !runs_.empty() && std::ranges::equal(route, this->route(runs_.back()));
+  if (same_route) {
+    Run& last = runs_.back();
+    if (last.flaw == finding.flaw && last.mark == finding.mark &&
+        last.marked_levels == finding.marked_levels && last.end - last.frame < kLongestRun) {
+      ++last.end;
+      last.last_due = finding.due;
+      last.skew = std::max(last.skew, finding.skew);
+      return;
+    }
+  } else {
+    flows_.insert(flows_.end(), route.begin(), route.end());
+  }
+  runs_.push_back(
+      {finding, finding.frame + 1, finding.due, static_cast<std::uint32_t>(flows_.size() - levels_), known});
+}
+
+void Tape::pass_over(std::int64_t end, Flaw flaw) {
+  const Run& last = runs_.back();
+  if (end <= last.end) return;
+  const TrueTime first_due = due(last.end);
+  runs_.push_back({{.frame = last.end, .flaw = flaw, .due = first_due, .seen = first_due},
+                   end,
+                   due(end - 1),
+                   last.route,
+                   false});
+}
+
+void Tape::close(TrueTime time) {
+  if (!runs_.empty()) pass_over(first_due_at(time), Flaw::skipped);
+}
+
+std::span<const Run> Tape::from(std::int64_t frame) const {
+  return {std::ranges::upper_bound(runs_, frame, {}, &Run::end), runs_.end()};
+}
+
+std::span<const Run> Tape::from(TrueTime due) const {
+  return {std::ranges::lower_bound(runs_, due, {}, &Run::last_due), runs_.end()};
+}
+
+const Run* Tape::known_from(std::int64_t frame) const {
+  const auto later = from(frame);
+  const auto found = std::ranges::find_if(later, &Run::route_known);
+  return found == later.end() ? nullptr : &*found;
+}
+
+TrueTime Tape::due(std::int64_t frame) const {
+  const auto later = from(frame);
+  if (later.empty()) return runs_.back().last_due + (grid_.due(frame) - grid_.due(runs_.back().end - 1));
+  return later.front().due + (grid_.due(frame) - grid_.due(later.front().frame));
+}
+
+std::int64_t Tape::first_due_at(TrueTime time) const {
+  const auto later = from(time);
+  const Run& near = later.empty() ? runs_.back() : later.front();
+  return grid_.first_due_at(grid_.due(near.end - 1) + (time - near.last_due));
+}
+
+}  // namespace fabric::lab

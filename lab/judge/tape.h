@@ -1,0 +1,92 @@
+// Everything that one destination output, as runs of like frames.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "lab/judge/grid.h"
+#include "media/mark.h"
+
+namespace fabric::lab {
+
+// Why a frame is not clean. A frame with several flaws gets the first.
+enum class Flaw : std::uint8_t {
+  none,
+  corrupt,      // some byte is not the test signal's, or a marked level is not black or silent
+  misaligned,   // by more than one sample, in true capture time
+  slipped,      // other frames or samples than its number says, so some are lost or repeated
+  repeated,     // its number was output before
+  mislabelled,  // the slot names another source or due time than it holds
+  marked,
+  late,
+  unseen,   // it may have been on time, but the judge was not looking
+  skipped,  // never written
+  unread,   // overwritten before the judge read it
+};
+
+std::string_view name_of(Flaw flaw);
+
+// On a level of which nothing is known, as before a restarted node has its routes.
+inline constexpr FlowId kUnknownFlow = kNoFlow - 1;
+
+// What the judge made of one frame.
+struct Finding {
+  std::int64_t frame = 0;
+  Flaw flaw = Flaw::none;
+  Mark mark = Mark::none;           // of the first marked level
+  std::uint32_t marked_levels = 0;  // one bit a level
+  bool in_place = true;             // every level holds the picture or samples of this frame
+  Nanos skew{0};
+  TrueTime due;
+  TrueTime seen;
+};
+
+struct Run : Finding {
+  std::int64_t end = 0;  // `frame` is the first, and this is one past the last
+  TrueTime last_due;
+  std::uint32_t route = 0;  // where its flows are kept
+  bool route_known = false;
+
+  bool written() const { return flaw != Flaw::skipped && flaw != Flaw::unread; }
+  bool plays(std::size_t level) const { return flaw != Flaw::skipped && (marked_levels >> level & 1) == 0; }
+};
+
+class Tape {
+ public:
+  explicit Tape(const Destination& destination)
+      : grid_(grid_of(destination)), levels_(destination.levels.size()) {}
+
+  // Frames that were passed over since the last call get `gap` as their flaw.
+  void add(const Finding& finding, std::span<const FlowId> route, Flaw gap);
+
+  // Frames due before `time` that never came count as skipped.
+  void close(TrueTime time);
+
+  const Grid& grid() const { return grid_; }
+  const std::vector<Run>& runs() const { return runs_; }
+  const std::vector<Finding>& repeats() const { return repeats_; }  // the first few
+  std::span<const FlowId> route(const Run& run) const { return {flows_.data() + run.route, levels_}; }
+
+  // The run that holds the frame, and all later ones.
+  std::span<const Run> from(std::int64_t frame) const;
+  std::span<const Run> from(TrueTime due) const;
+
+  // The first run with a known route that holds this frame or a later one.
+  const Run* known_from(std::int64_t frame) const;
+
+  // Between true time and frames, by the nearest run. The tape must not be empty.
+  TrueTime due(std::int64_t frame) const;
+  std::int64_t first_due_at(TrueTime time) const;
+
+ private:
+  void pass_over(std::int64_t end, Flaw flaw);
+
+  Grid grid_;
+  std::size_t levels_;
+  std::vector<Run> runs_;
+  std::vector<FlowId> flows_;
+  std::vector<Finding> repeats_;
+};
+
+}  // namespace fabric::lab

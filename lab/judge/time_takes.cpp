@@ -1,0 +1,129 @@
+// Take time: from when a request was due to be sent until the last of its destinations shows a clean new
+// frame.
+#include <algorithm>
+#include <limits>
+
+#include "lab/judge/hearing.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr double kNever = std::numeric_limits<double>::infinity();
+
+// Who was showing each flow, and when.
+class Audience {
+ public:
+  explicit Audience(const Hearing& hearing) : viewings_(hearing.plant.flows.size()) {
+    for (DestinationId id = 0; id < hearing.tapes.size(); ++id) {
+      const Tape& tape = hearing.tapes[id];
+      const Process& node = hearing.plant.processes[hearing.plant.destinations[id].node];
+      for (const Run& run : tape.runs()) {
+        for (const FlowId flow : tape.route(run)) {
+          if (flow < viewings_.size())
+            add(viewings_[flow], {{run.due - tape.grid().period() - 1ms, run.last_due}, &node});
+        }
+      }
+    }
+  }
+
+  // Anywhere, or in the given site.
+  bool shows(FlowId flow, TrueTime time, const std::string* site = nullptr) const {
+    return flow < viewings_.size() && std::ranges::any_of(viewings_[flow], [&](const Viewing& viewing) {
+             return viewing.window.from <= time && time <= viewing.window.until &&
+                    (!site || viewing.node->site == *site);
+           });
+  }
+
+ private:
+  struct Viewing {
+    Window window;
+    const Process* node;
+  };
+
+  static void add(std::vector<Viewing>& list, Viewing next) {
+    if (list.empty() || list.back().node != next.node || next.window.from < list.back().window.from ||
+        next.window.from > list.back().window.until) {
+      list.push_back(next);
+    } else {
+      list.back().window.until = std::max(list.back().window.until, next.window.until);
+    }
+  }
+
+  std::vector<std::vector<Viewing>> viewings_;
+};
+
+// None if it cut to black, skipped its frame, or was replaced before any frame was clean.
+std::optional<TrueTime> first_clean_frame(const Take& take, const Tape& tape) {
+  const std::int64_t named = std::min(cut_frame(take), take.named.back());
+  const std::uint32_t route = tape.known_from(cut_frame(take))->route;
+  for (const Run& run : tape.from(named)) {
+    if (run.route_known && run.route > route) break;
+    if (run.flaw == Flaw::none && run.route == route)
+      return run.frame < named ? tape.due(named) : std::max(run.due, run.seen);
+    if (run.frame <= named && (run.flaw == Flaw::marked || run.flaw == Flaw::skipped)) break;
+  }
+  return std::nullopt;
+}
+
+struct Timing {
+  std::optional<double> ms;  // none if every route was superseded
+  bool renamed = false;
+};
+
+Timing time_salvo(const Hearing& hearing, const Salvo& salvo) {
+  Timing timing;
+  for (const Take& take : salvo.takes) {
+    if (take.state != Take::State::accepted || !take.destination) return {kNever};
+    const Tape& tape = hearing.tapes[*take.destination];
+    const Standing standing = standing_of(take, tape, hearing.ledger.takes_for(*take.destination));
+    timing.renamed |= take.renamed();
+    if (standing == Standing::superseded) continue;
+    const auto shown = standing == Standing::applied ? first_clean_frame(take, tape) : std::nullopt;
+    timing.ms = std::max(timing.ms.value_or(0), shown ? to_ms(*shown - salvo.due) : kNever);
+  }
+  return timing;
+}
+
+std::vector<const char*> classes_of(const Hearing& hearing, const Audience& audience, const Salvo& salvo) {
+  if (salvo.takes.size() == 1) {
+    const Take& take = salvo.takes.front();
+    if (!take.destination) return {"single"};
+    const std::string& room =
+        hearing.plant.processes[hearing.plant.destinations[*take.destination].node].site;
+    const auto at_hand = [&](FlowId flow) {
+      return flow >= kLeftAlone || audience.shows(flow, salvo.due, &room);
+    };
+    if (std::ranges::all_of(take.flows, at_hand)) return {"single", "single_in_room"};
+    return {"single"};
+  }
+  if (salvo.takes.size() < hearing.options.big_salvo) return {"small_salvo"};
+  const auto warm = std::ranges::count_if(salvo.takes, [&](const Take& take) {
+    return std::ranges::any_of(take.flows, [&](FlowId flow) { return audience.shows(flow, salvo.due); });
+  });
+  if (warm * 10 > std::ssize(salvo.takes)) return {"salvo"};
+  return {"salvo", "cold_salvo"};
+}
+
+}  // namespace
+
+void time_takes(Hearing& hearing) {
+  Verdict& verdict = hearing.verdict;
+  const Audience audience(hearing);
+  for (const Salvo& salvo : hearing.ledger.salvos) {
+    if (salvo.due < hearing.measured.from || salvo.due >= hearing.measured.until) continue;
+    verdict.route_changes += salvo.takes.size();
+    if (salvo.asked_frame || salvo.cancel_sent) continue;
+
+    const Timing timing = time_salvo(hearing, salvo);
+    if (timing.renamed && timing.ms) verdict.take_ms["renamed"].push_back(*timing.ms);
+    if (!timing.ms && !timing.renamed) {
+      ++verdict.superseded_takes;
+      continue;
+    }
+    for (const char* name : classes_of(hearing, audience, salvo)) {
+      verdict.take_ms[name].push_back(timing.renamed ? kNever : timing.ms.value_or(kNever));
+    }
+  }
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,177 @@
+#include "lab/workload/desk.h"
+
+#include <algorithm>
+#include <boost/json/value.hpp>
+#include <cmath>
+#include <tuple>
+
+#include "plant/describe.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr Nanos kCoolingTime = 1s;
+constexpr SourceId kNothing = ~SourceId{0};
+constexpr const char* kEssenceKeys[] = {"video", "audio", "data"};
+
+auto shape_of(const Format& f) {
+  return std::tuple(f.essence, f.rate.num, f.rate.den, f.width, f.height, f.depth, f.interlaced, f.channels,
+                    f.sample_bytes);
+}
+
+bool fits(const Plant& plant, SourceId source, const Destination& destination) {
+  return std::ranges::all_of(destination.levels, [&](const Level& level) {
+    const FlowId flow = flow_on_level(plant, source, level.name);
+    return flow != kNoFlow && !plant.flows[flow].input && can_feed(plant.flows[flow].format, level.format);
+  });
+}
+
+// Puts `count` items, drawn at random, at the front.
+template <class Item>
+void shuffle_front(std::vector<Item>& items, std::size_t count, Dice& dice) {
+  for (std::size_t i = 0; i < count; ++i) std::swap(items[i], items[i + dice.below(items.size() - i)]);
+}
+
+}  // namespace
+
+Desk::Desk(const Plant& plant, const WorkloadSpec& spec, Dice dice)
+    : plant_(plant),
+      spec_(spec),
+      dice_(dice),
+      outputs_(plant.destinations.size()),
+      watches_(plant.sources.size()) {
+  for (DestinationId id = 0; id < outputs_.size(); ++id) {
+    outputs_[id].showing.fill(kNothing);
+    for (const FlowId flow : plant.destinations[id].first_route) {
+      if (flow == kNoFlow) continue;
+      watches_[plant.flows[flow].source].cold = false;
+      outputs_[id].showing[static_cast<std::size_t>(plant.flows[flow].format.essence)] =
+          plant.flows[flow].source;
+    }
+  }
+
+  std::map<std::vector<std::pair<std::string, decltype(shape_of({}))>>, std::size_t> pool_of_shape;
+  for (DestinationId id = 0; id < outputs_.size(); ++id) {
+    const Destination& destination = plant.destinations[id];
+    decltype(pool_of_shape)::key_type shape;
+    for (const Level& level : destination.levels) shape.emplace_back(level.name, shape_of(level.format));
+    const auto [known, added] = pool_of_shape.emplace(shape, pools_.size());
+    if (added) pools_.push_back(make_pool(destination));
+    outputs_[id].pool = known->second;
+
+    const bool fixed = std::floor((id + 1) * spec.fixed_share) > std::floor(id * spec.fixed_share);
+    if (fixed || pools_[known->second].warm.empty()) continue;
+    switching_.push_back(id);
+    switching_by_site_[plant.processes[destination.node].site].push_back(id);
+  }
+}
+
+Desk::Pool Desk::make_pool(const Destination& destination) {
+  Pool pool;
+  for (SourceId id = 0; id < plant_.sources.size(); ++id) {
+    if (fits(plant_, id, destination)) (watches_[id].cold ? pool.cold : pool.warm).push_back(id);
+  }
+  // A take needs a choice of at least two.
+  while (pool.warm.size() < 2 && !pool.cold.empty()) {
+    watches_[pool.cold.back()].cold = false;
+    pool.warm.push_back(pool.cold.back());
+    pool.cold.pop_back();
+  }
+  shuffle_front(pool.warm, pool.warm.size(), dice_);
+  double total = 0;
+  for (std::size_t rank = 1; rank <= pool.warm.size(); ++rank) {
+    pool.cumulative_weight.push_back(total += std::pow(rank, -spec_.zipf));
+  }
+  return pool;
+}
+
+bool Desk::unwatched(SourceId source, Nanos now) const {
+  const Watch& watch = watches_[source];
+  return watch.cold && watch.viewers == 0 && now - watch.left_at >= kCoolingTime;
+}
+
+std::vector<SourceId> Desk::cold_choices(const Pool& pool, Nanos now) const {
+  std::vector<SourceId> choices;
+  std::ranges::copy_if(pool.cold, std::back_inserter(choices),
+                       [&](SourceId id) { return unwatched(id, now); });
+  return choices;
+}
+
+bool Desk::cold_ready(Nanos now) const {
+  return std::ranges::any_of(
+      pools_, [&](const Pool& pool) { return 2 * cold_choices(pool, now).size() > pool.cold.size(); });
+}
+
+SourceId Desk::popular_source(const Output& output, Essence essence) {
+  const Pool& pool = pools_[output.pool];
+  const auto drawn =
+      std::ranges::lower_bound(pool.cumulative_weight, dice_.fraction() * pool.cumulative_weight.back());
+  const std::size_t rank = drawn - pool.cumulative_weight.begin();
+  const bool already_shown = pool.warm[rank] == output.showing[static_cast<std::size_t>(essence)];
+  return pool.warm[(rank + already_shown) % pool.warm.size()];
+}
+
+boost::json::value Desk::take(Nanos now, DestinationId destination, SourceId source) {
+  Output& output = outputs_[destination];
+  if (output.on_cold) {
+    --watches_[output.showing[0]].viewers;
+    watches_[output.showing[0]].left_at = now;
+  }
+  output.showing.fill(source);
+  output.on_cold = watches_[source].cold;
+  watches_[source].viewers += output.on_cold;
+  return {{"destination", plant_.destinations[destination].name}, {"source", plant_.sources[source].name}};
+}
+
+boost::json::value Desk::breakaway(DestinationId destination) {
+  Output& output = outputs_[destination];
+  const Essence essence = dice_.pick(plant_.destinations[destination].levels).format.essence;
+  const auto index = static_cast<std::size_t>(essence);
+  output.showing[index] = popular_source(output, essence);
+  return {{"destination", plant_.destinations[destination].name},
+          {kEssenceKeys[index], plant_.sources[output.showing[index]].name}};
+}
+
+boost::json::array Desk::big_salvo(Nanos now, std::size_t routes, bool cold) {
+  shuffle_front(switching_, switching_.size(), dice_);
+  std::ranges::stable_partition(switching_, [&](DestinationId id) { return outputs_[id].on_cold; });
+  std::vector<std::vector<SourceId>> choices(pools_.size());
+  for (std::size_t pool = 0; cold && pool < pools_.size(); ++pool)
+    choices[pool] = cold_choices(pools_[pool], now);
+
+  boost::json::array list;
+  for (const DestinationId id : switching_) {
+    if (list.size() == routes) break;
+    const auto& cold_sources = choices[outputs_[id].pool];
+    if (cold && cold_sources.empty()) continue;
+    const Essence first = plant_.destinations[id].levels.front().format.essence;
+    list.push_back(
+        take(now, id,
+             cold ? cold_sources[list.size() % cold_sources.size()] : popular_source(outputs_[id], first)));
+  }
+  return list;
+}
+
+boost::json::array Desk::small_salvo(Nanos now, std::size_t routes, const std::string& site) {
+  const auto room = switching_by_site_.find(site);
+  auto& near = room != switching_by_site_.end() && room->second.size() >= routes ? room->second : switching_;
+  shuffle_front(near, routes, dice_);
+  boost::json::array list;
+  for (std::size_t i = 0; i < routes; ++i) {
+    const DestinationId id = near[i];
+    const Essence first = plant_.destinations[id].levels.front().format.essence;
+    const bool breaks_away = dice_.chance(spec_.breakaway_share) && !outputs_[id].on_cold;
+    list.push_back(breaks_away ? breakaway(id) : take(now, id, popular_source(outputs_[id], first)));
+  }
+  return list;
+}
+
+void Desk::shift_popularity() {
+  for (Pool& pool : pools_) {
+    for (std::size_t rank = 0; rank * 20 < pool.warm.size(); ++rank) {
+      if (dice_.chance(0.25)) std::swap(pool.warm[rank], pool.warm[dice_.below(pool.warm.size())]);
+    }
+  }
+}
+
+}  // namespace fabric::lab
