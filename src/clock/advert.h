@@ -37,6 +37,8 @@ struct Timescale {
   double bridge = kUnknown;  // the most that this era differs from the previous, while the beat is fresh
   Slew slew;
   Estimate<BaseTime> base;
+  double doubt = 0;           // more error, because two parents disagree here or on the way
+  std::uint16_t detours = 0;  // nodes and replicas on the way
 };
 
 // A bid to lead, and where the bidder wants the plant.

@@ -72,7 +72,7 @@ class Clock::Parts {
     const auto verdict = neighbour.on_message(now, message, arrived);
     if (!verdict) return;
     ++exchanges;
-    if (verdict == LinkFilter::Verdict::agreed) return custody.extend(neighbour.link());
+    if (verdict == LinkFilter::Verdict::agreed) return custody.extend(neighbour.link(), neighbours);
     ++discarded;
     if (verdict != LinkFilter::Verdict::jumped) return;
     ++jumps;
@@ -179,7 +179,7 @@ class Clock::Parts {
     if (!dial.set() && timescale.base.value_at(now) - timescale.era.founded < kSettling) return;
     if (follower.trusted()) stepped = false;
     dial.turn_to(follower.target(now));
-    recent_bounds.add(now, bound(now));
+    recent_bounds.add(now, follower.trusted() ? bound(now) : kUnknown);
   }
 
   // News of the root floods out at once. The timer covers for losses, and for a root that has gone.
@@ -238,17 +238,15 @@ ClockStamp Clock::stamp(LocalTime now) const {
   const bool proving = parts.confirmed(now) && parts.follower.trusted();
   const double bound =
       std::max(parts.bound(now), parts.recent_bounds.peak()) + parts.custody.extra_blindness();
-  const bool unchecked = !parts.confirmed(now) || SABOTAGED("clock-skips-confirmation");
-  return ClockStamp::of(
-      {.clock = parts.self,
-       .run = parts.custody.run(),
-       .era = timescale.era.id,
-       .previous_era = timescale.era.previous,
-       .bound = to_nanos(proving ? bound : kUnknown),
-       .bridge = to_nanos(parts.follower.fresh(now) ? std::min(timescale.bridge, kUnknown) : kUnknown),
-       .confirmed = !parts.confirmed(now) ? plant_time(now) - ClockStamp::kHorizon / 2
-                    : unchecked           ? plant_time(now) + kLinkTimeout
-                                          : plant_time(parts.custody.through())});
+  const double bridge = parts.follower.fresh(now) ? std::min(timescale.bridge, kUnknown) : kUnknown;
+  const LocalTime through = SABOTAGED("clock-skips-confirmation") ? now + 1s : parts.custody.through();
+  return ClockStamp::of({.clock = parts.self,
+                         .run = parts.custody.run(),
+                         .era = timescale.era.id,
+                         .previous_era = timescale.era.previous,
+                         .bound = to_nanos(proving ? bound : kUnknown),
+                         .bridge = to_nanos(bridge),
+                         .confirmed = plant_time(proving ? through : now)});
 }
 
 ClockState Clock::state(LocalTime now) const {

@@ -20,8 +20,10 @@ void Custody::survey(std::span<const Neighbour> neighbours) {
   }
 }
 
-void Custody::extend(const LinkFilter& link) {
-  if (!link.ready() || link.blind_spot() > blind_spot_) return;
+void Custody::extend(const LinkFilter& link, std::span<const Neighbour> neighbours) {
+  if (!link.ready()) return;
+  if (link.blind_spot() > blind_spot_) survey(neighbours);
+  if (link.blind_spot() > blind_spot_) return;
   if (running_ && link.ready_since() > through_) return;
   through_ = running_ ? std::max(through_, link.confirmed()) : std::max(link.ready_since(), link.confirmed());
   running_ = true;

@@ -16,7 +16,7 @@ class Custody {
   void survey(std::span<const Neighbour> neighbours);
 
   // After each exchange that agreed.
-  void extend(const LinkFilter& link);
+  void extend(const LinkFilter& link, std::span<const Neighbour> neighbours);
 
   // Whether another link shows that it was not this oscillator that made `jumped` disagree.
   static bool cleared(const LinkFilter& jumped, std::span<const Neighbour> neighbours);

@@ -7,7 +7,7 @@ namespace {
 
 // In nanoseconds of error: a parent is kept until another is clearly better, and a leaf is the last resort.
 constexpr double kLoyalty = 200;
-constexpr double kLeafHandicap = 2000;
+constexpr double kDetourCost = 20'000;
 
 // Candidates for root wait their turn, so that as a rule only one steps forward.
 constexpr Nanos kTurn = 100ms;
@@ -59,17 +59,26 @@ bool Follower::live(const Timescale& timescale, LocalTime now) const {
   return abs(timescale.base.value_at(now) - timescale.beat) < assumed_.root_timeout();
 }
 
+double Follower::base_error(const Timescale& timescale, LocalTime now) const {
+  return timescale.base.error_at(now, assumed_.wander) + timescale.doubt;
+}
+
+// Doubt is left out: to flee from it would be to side with one of two parents that disagree.
+double Follower::cost(const Timescale& timescale, LocalTime now) const {
+  return timescale.base.error_at(now, assumed_.wander) + kDetourCost * timescale.detours;
+}
+
 void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
   offers_.clear();
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const Advert* advert = neighbours[port].advert(now);
     if (advert == nullptr || advert->timescale.era.root >= processes_) continue;
     Offer& offer =
-        offers_.emplace_back(Offer{port, advert->timescale, advert->timescale.base.error, 0, advert->hops});
+        offers_.emplace_back(Offer{port, advert->timescale, neighbours[port].is_router(), advert->hops});
     offer.timescale.base =
         through(neighbours[port].link().estimate(now), advert->timescale.base, assumed_.wander);
-    offer.cost = offer.timescale.base.error + (neighbours[port].is_router() ? 0 : kLeafHandicap) -
-                 (port == parent_ ? kLoyalty : 0);
+    offer.timescale.detours += offer.from_router ? 0 : 1;
+    offer.cost = cost(offer.timescale, now) - (port == parent_ ? kLoyalty : 0);
   }
 }
 
@@ -99,7 +108,7 @@ void Follower::follow(LocalTime now, const Era& era) {
     if (offer.port == parent_) holding = false;
     if (best == nullptr || offer.cost < best->cost) best = &offer;
   }
-  if (best == nullptr || (holding && timescale_.base.error_at(now, assumed_.wander) < best->cost)) {
+  if (best == nullptr || (holding && cost(timescale_, now) < best->cost)) {
     parent_.reset();
     checker_.reset();
     return;
@@ -119,12 +128,11 @@ void Follower::cross_check(const Offer& chosen) {
   const Offer* second = nullptr;
   for (const Offer& offer : offers_) {
     const Estimate<BaseTime>& other = offer.timescale.base;
-    const bool downstream = offer.own_error > base.error + kLeafHandicap;
-    if (&offer == &chosen || downstream) continue;
+    if (&offer == &chosen || !offer.from_router) continue;
     if (second == nullptr || offer.cost < second->cost) second = &offer;
     const double apart = to_double(abs(other.value - base.value));
     if (apart > base.error + other.error && !SABOTAGED("clock-trusts-one-parent")) {
-      timescale_.base.error = std::max(timescale_.base.error, apart + other.error);
+      timescale_.doubt = std::max(timescale_.doubt, apart + other.error - base.error);
     }
   }
   checker_ = second != nullptr ? std::optional(second->port) : std::nullopt;
@@ -173,6 +181,8 @@ void Follower::begin_era(LocalTime now, std::int32_t generations) {
   checker_.reset();
   hops_ = 0;
   joined_ = now;
+  timescale_.doubt = 0;
+  timescale_.detours = 0;
   timescale_.beat = {};
   beat(now, now);
 }
@@ -189,8 +199,8 @@ void Follower::beat(LocalTime now, LocalTime confirmed) {
   timescale_.bridge = kUnknown;
   if (!previous_) return;
   const LocalTime until = now + assumed_.root_timeout();
-  timescale_.bridge = previous_->base.error_at(until, assumed_.wander) +
-                      2 * missed_slews(timescale_.base.value_at(until) - previous_->beat);
+  timescale_.bridge =
+      base_error(*previous_, until) + 2 * missed_slews(timescale_.base.value_at(until) - previous_->beat);
 }
 
 Estimate<PlantTime> Follower::target(LocalTime now) const {
@@ -198,7 +208,7 @@ Estimate<PlantTime> Follower::target(LocalTime now) const {
   return {.at = now,
           .value = timescale_.slew.apply(base),
           .rate = timescale_.base.rate + timescale_.slew.rate_at(base),
-          .error = timescale_.base.error_at(now, assumed_.wander) + missed_slews(base - timescale_.beat) + 2};
+          .error = base_error(timescale_, now) + missed_slews(base - timescale_.beat) + 2};
 }
 
 Advert Follower::advert(LocalTime now) const {

@@ -38,12 +38,14 @@ class Follower {
   struct Offer {
     PortId port = 0;
     Timescale timescale;
-    double own_error = 0;  // the neighbour's, without the link's
-    double cost = 0;
+    bool from_router = false;
     std::uint16_t hops = 0;
+    double cost = 0;
   };
 
   bool live(const Timescale& timescale, LocalTime now) const;
+  double base_error(const Timescale& timescale, LocalTime now) const;
+  double cost(const Timescale& timescale, LocalTime now) const;
   void gather(LocalTime now, std::span<const Neighbour> neighbours);
   std::optional<Era> best_era(LocalTime now) const;
   void follow(LocalTime now, const Era& era);

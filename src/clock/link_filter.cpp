@@ -29,6 +29,7 @@ LinkFilter::LinkFilter(Nanos max_asymmetry, double wander)
 }
 
 void LinkFilter::restart() {
+  pairs_seen_ = 0;
   blocks_seen_ = 0;
   block_size_ = 0;
   disagreement_ = 0;
@@ -58,6 +59,7 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
 
   confirmed_ = first ? when : std::max(confirmed_, when);
   if (first) best_ = pair;
+  round_trips_[pairs_seen_++ % round_trips_.size()] = round_trip(pair);
   keep_better(best_, pair, std::max(rate_error_, kLeastDecay));
   if (block_size_++ == 0) {
     block_ = pair;
@@ -112,8 +114,15 @@ void LinkFilter::measure_noise() {
   spread /= static_cast<double>(recent);
 
   slack_ = to_double(kStampSlack) + spread * (0.5 + 12.0 / static_cast<double>(held));
-  tolerance_ = std::max(to_double(kAgreement), 4 * spread);
+  tolerance_ = std::max(to_double(kAgreement), 2 * (usual_round_trip() - floor_));
   noise_ = (round_trip(best_) - lowest_round_trip()) / 2;
+}
+
+double LinkFilter::usual_round_trip() const {
+  auto copy = round_trips_;
+  const std::size_t held = std::min(pairs_seen_, copy.size());
+  std::nth_element(copy.begin(), copy.begin() + held / 2, copy.begin() + held);
+  return copy[held / 2];
 }
 
 double LinkFilter::lowest_round_trip() const { return std::min(floor_, round_trip(best_)) - slack_; }

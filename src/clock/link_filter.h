@@ -29,7 +29,7 @@ class LinkFilter {
   // Forgets all but the path's first delay.
   void restart();
 
-  bool measuring() const { return blocks_seen_ > 0 || block_size_ > 0; }
+  bool measuring() const { return pairs_seen_ > 0; }
   bool ready() const { return blocks_seen_ >= kWarmBlocks; }
   LocalTime ready_since() const { return ready_since_; }
 
@@ -67,6 +67,7 @@ class LinkFilter {
   double round_trip(const Pair& pair) const { return level_in(pair.in) + level_out(pair.out); }
   double ageing(const Sample& sample, double now) const;
   double lowest_round_trip() const;
+  double usual_round_trip() const;
 
   Verdict disagree(LocalTime when, double excess_in, double excess_out);
   void keep_better(Pair& kept, const Pair& pair, double decay) const;
@@ -86,6 +87,8 @@ class LinkFilter {
   double block_began_ = 0;
   std::array<Pair, kBlocks> blocks_;  // the best of each recent block
   std::size_t blocks_seen_ = 0;
+  std::array<double, 32> round_trips_{};
+  std::size_t pairs_seen_ = 0;
 
   double rate_ = 0;
   double rate_error_ = 0;

@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 216, 5, -4}};
+constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 218, 5, -4}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -60,7 +60,7 @@ class Writer {
   }
   void offset(Nanos offset) { number<8>(offset.count()); }
   void rate(double rate) { fixed<8>(std::bit_cast<std::uint64_t>(rate)); }
-  void error(double error) { number<4>(std::min(error, kUnknown) + 1); }
+  void error(double error) { number<4>(std::ceil(std::min(error, kUnknown))); }
   void correction(Nanos correction) { number<8>(correction.count() << 16); }
 
   std::size_t offset() const { return at_ - begin_; }
@@ -180,6 +180,8 @@ void timescale_layout(Codec& codec, Is<Timescale> auto& timescale) {
   codec.rate(timescale.base.rate);
   codec.error(timescale.base.error);
   codec.rate(timescale.base.rate_error);
+  codec.error(timescale.doubt);
+  codec.template number<2>(timescale.detours);
 }
 
 template <class Codec>
@@ -200,7 +202,6 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
   codec.time(advert.leader.at);
   codec.offset(advert.leader.offset);
   codec.rate(advert.leader.rate);
-  codec.template informative<4>(0);
   timescale_layout(codec, advert.timescale);
 }
 

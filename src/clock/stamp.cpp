@@ -50,9 +50,7 @@ unsigned in_units(Nanos bound) {
   return static_cast<unsigned>(std::min<std::int64_t>(bound / ClockStamp::kBoundUnit + 1, kNoBound));
 }
 
-std::uint32_t wrapped(PlantTime time) {
-  return static_cast<std::uint32_t>(epoch_ns(time) >> ClockStamp::kTimeShift) << 8;
-}
+std::int64_t in_units(PlantTime time) { return epoch_ns(time) >> ClockStamp::kTimeShift; }
 
 }  // namespace
 
@@ -66,7 +64,7 @@ ClockStamp ClockStamp::of(const Fields& fields) {
                     in_units(fields.bridge)};
   ClockStamp stamp;
   boost::endian::store_big_u64(stamp.bytes.data(), claim.bits());
-  boost::endian::store_big_u24(&stamp.bytes[8], wrapped(fields.confirmed) >> 8);
+  boost::endian::store_big_u24(&stamp.bytes[8], static_cast<std::uint32_t>(in_units(fields.confirmed)));
   return stamp;
 }
 
@@ -111,7 +109,7 @@ bool ClockLedger::confirmed(const StampSpan& span, PlantTime end) const {
   const Claim claim = Claim::of(span.claim_);
   const std::size_t index = std::size_t{claim.clock} * ClockStamp::kRuns + claim.run;
   // Both times were rounded down, so only a later unit is sure to be later.
-  return index < confirmed_.size() && confirmed_[index] - wrapped(end) - 1 < kHorizon;
+  return index < confirmed_.size() && shortly_after(confirmed_[index], in_units(end));
 }
 
 }  // namespace fabric

@@ -20,8 +20,7 @@ struct ClockStamp {
   static constexpr Nanos kBoundUnit = 100ns;
   static constexpr unsigned kNoBound = 255;
   static constexpr unsigned kRuns = 16;
-  static constexpr int kTimeShift = 16;   // confirmed-through counts units of 65.5 us, and wraps
-  static constexpr Nanos kHorizon = 60s;  // it is never this far from the media that it speaks for
+  static constexpr int kTimeShift = 16;  // confirmed-through counts units of 65.5 us, and wraps
 
   struct Fields {
     ProcessId clock = 0;
@@ -44,9 +43,13 @@ struct ClockStamp {
   // All but the confirmed-through time, which is what changes from one tick to the next.
   std::uint64_t claim() const { return boost::endian::load_big_u64(bytes.data()); }
 
-  // Scaled to wrap at 32 bits.
-  std::uint32_t confirmed() const { return boost::endian::load_big_u32(&bytes[7]) << 8; }
+  // In units, unwrapped to lie within nine minutes of `near`.
+  std::int64_t confirmed(std::int64_t near) const {
+    const std::uint32_t scaled = boost::endian::load_big_u32(&bytes[7]) << 8;
+    return near + (static_cast<std::int32_t>(scaled - (static_cast<std::uint32_t>(near) << 8)) >> 8);
+  }
 
+  bool bounded() const { return bytes[6] != kNoBound; }
   bool assumed() const { return (bytes[0] & 0x80) != 0; }
   std::uint16_t clock() const { return (claim() >> 48) & 0x7FFF; }
   std::uint8_t run() const { return bytes[2] >> 4; }
@@ -88,12 +91,15 @@ class ClockLedger {
  public:
   explicit ClockLedger(const Plant& plant);
 
-  // Stamps come late, repeated and out of order.
+  // Call at every wake-up. A stamp's time wraps, and is taken to be near this.
+  void advance(PlantTime now) { now_ = epoch_ns(now) >> ClockStamp::kTimeShift; }
+
+  // Stamps come late, repeated and out of order. One with no bound may be from a clock that is far out.
   void note(const ClockStamp& stamp) {
     const std::size_t index = std::size_t{stamp.clock()} * ClockStamp::kRuns + stamp.run();
-    if (index >= confirmed_.size()) return;
-    // What is held stays only if it is a little ahead. Far ahead, it is left from an old run and has wrapped.
-    if (confirmed_[index] - stamp.confirmed() > kHorizon) confirmed_[index] = stamp.confirmed();
+    if (index >= confirmed_.size() || !stamp.bounded()) return;
+    const std::int64_t through = stamp.confirmed(now_);
+    if (!shortly_after(confirmed_[index], through)) confirmed_[index] = through;
   }
 
   // `a` and `b` cover media captured from `start` to `end`. With `a` for both, it tells proven from assumed.
@@ -105,12 +111,16 @@ class ClockLedger {
   }
 
  private:
-  static constexpr std::uint32_t kHorizon = ClockStamp::kHorizon.count() >> (ClockStamp::kTimeShift - 8);
+  // A time further ahead than any link offset is left from a fault of this node's own clock.
+  static bool shortly_after(std::int64_t later, std::int64_t earlier) {
+    return later > earlier && later - earlier < Nanos{60s}.count() >> ClockStamp::kTimeShift;
+  }
 
   Agreement judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime end) const;
   bool confirmed(const StampSpan& span, PlantTime end) const;
 
-  std::vector<std::uint32_t> confirmed_;  // by clock and run
+  std::int64_t now_ = 0;
+  std::vector<std::int64_t> confirmed_;  // by clock and run
 };
 
 }  // namespace fabric

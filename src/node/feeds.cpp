@@ -131,6 +131,7 @@ Protection Feeds::protection(LocalTime now, const Destination& destination, Flow
 void Feeds::repair(LocalTime now) {
   if (!clock_.locked()) return;
   const PlantTime time = clock_.plant_time(now);
+  ledger_.advance(time);
   if (!std::exchange(clock_known_, true)) {  // holds made so far went by a guess at the time
     for (const auto& held : open_) {
       held->wanted_from = held->whole_to = held->feed.cadence().next_after(time);

@@ -1,0 +1,1 @@
+fabric_test(clock fabric_clock fabric_oscillator)

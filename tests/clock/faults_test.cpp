@@ -1,0 +1,198 @@
+#include "tests/clock/plants.h"
+
+namespace fabric::test {
+namespace {
+
+// Real stamps are sometimes late, and then one more exchange is needed.
+constexpr Nanos kRoomyAllowance = 16ms;
+
+class TwoPlanes : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.allowance = kRoomyAllowance;
+    settle(network);
+  }
+
+  Network network{two_planes()};
+};
+
+class StepIn : public testing::TestWithParam<const char*> {};
+
+TEST_P(StepIn, NeverLeaksAtAnySizeOrPhase) {
+  Network network(two_planes(1), 1);
+  network.allowance = kRoomyAllowance;
+  settle(network);
+  Dice dice(7);
+  for (const Nanos size :
+       std::initializer_list<Nanos>{1us, 2500ns, 3500ns, 5us, 9us, 15us, 22us, 100us, 3ms}) {
+    for (const int sign : {1, -1}) {
+      SCOPED_TRACE(sign * size.count());
+      network[GetParam()].oscillator.step(network.now() + dice.between(0ms, 20ms), sign * size);
+      expect_recovery(network);
+    }
+  }
+  EXPECT_EQ(network.total("clock_time_steps"), 0U);
+}
+
+TEST_P(StepIn, IsUndoneWhenItIsHuge) {
+  for (const Nanos size : std::initializer_list<Nanos>{50ms, -50ms, 700ms, -700ms, 1h, -1h}) {
+    SCOPED_TRACE(size.count());
+    Network network(two_planes(2), 2);
+    network.allowance = kRoomyAllowance;
+    settle(network, 1s);
+    const Nanos before = network.plant_offset("east");
+    network[GetParam()].oscillator.step(network.now(), size);
+    expect_recovery(network);
+    EXPECT_LT(abs(network.plant_offset(GetParam()) - before), 1ms);
+  }
+}
+
+TEST_P(StepIn, RateNeverLeaks) {
+  Network network(two_planes(3), 3);
+  network.allowance = kRoomyAllowance;
+  settle(network);
+  for (const double ppm : {0.3, -1.0, 3.0, -10.0, 100.0}) {
+    SCOPED_TRACE(ppm);
+    network[GetParam()].oscillator.change_rate(network.now(), ppm);
+    EXPECT_EQ(network.run(12s).leaked, 0U);
+    expect_clean(network.run(2s));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, StepIn, testing::Values("west", "west-red", "core-red"));
+
+TEST_F(TwoPlanes, AStepInARouterMutesNothing) {
+  for (const char* router : {"west-red", "core-red", "core-blue"}) {
+    network[router].oscillator.step(network.now(), 100us);
+    expect_clean(network.run(5s));
+  }
+}
+
+TEST_F(TwoPlanes, AnyOneLinkCanGo) {
+  for (const Link& link : network.plant().links) {
+    const std::string& a = network.plant().processes[link.a].name;
+    const std::string& b = network.plant().processes[link.b].name;
+    SCOPED_TRACE(a + " to " + b);
+    network.cut(a, b);
+    expect_clean(network.run(2s));
+    network.cut(a, b, false);
+    expect_clean(network.run(2s));
+  }
+}
+
+TEST_F(TwoPlanes, TheRootCanStallForAnyTime) {
+  for (const Nanos stall : {30ms, 300ms, 450ms, 600ms, 900ms, 1100ms, 3000ms}) {
+    SCOPED_TRACE(stall.count());
+    network[network.state("west").root].paused_until = network.now() + stall;
+    expect_clean(network.run(stall + 4s));
+  }
+}
+
+TEST_F(TwoPlanes, ARestartedSourceRejoins) {
+  network["west"].start(network.now());
+  EXPECT_LT(network.run_until_locked(), 1s);
+  expect_recovery(network);
+}
+
+TEST_F(TwoPlanes, OnePathTurningAsymmetricIsAvoided) {
+  network.way("core-red", "west-red").impairment.delay += 60us;
+  expect_clean(network.run(5s));
+  EXPECT_EQ(network.state("west").parents.at(0), network.id("west-blue"));
+}
+
+TEST_F(TwoPlanes, EveryPathTurningAsymmetricMutesUntilItIsOver) {
+  for (const Nanos change : {60us, -60us}) {
+    const auto shift = [&](Nanos by) {
+      for (const char* plane : {"red", "blue"}) {
+        network.way(std::string("core-") + plane, std::string("west-") + plane).impairment.delay += by;
+      }
+    };
+    shift(change);
+    EXPECT_EQ(network.run(5s).leaked, 0U);
+    EXPECT_GT(network.state("west").bound, 30us);
+    shift(-change);
+    expect_recovery(network);
+  }
+}
+
+TEST_F(TwoPlanes, AsymmetryThatCreepsInNeverLeaks) {
+  for (int step = 0; step < 300; ++step) {
+    network.way("core-red", "west-red").impairment.delay -= 200ns;
+    network.way("core-blue", "west-blue").impairment.delay -= 200ns;
+    ASSERT_EQ(network.run(100ms).leaked, 0U);
+  }
+  EXPECT_GT(network.state("west").bound, 25us);
+}
+
+TEST_F(TwoPlanes, APathThatGrowsAlikeBothWaysIsUsedAgain) {
+  network.cut("core-blue", "west-blue");
+  network.way("core-red", "west-red").impairment.delay += 3ms;
+  network.way("west-red", "core-red").impairment.delay += 3ms;
+  expect_recovery(network);
+}
+
+TEST_F(TwoPlanes, LossOnEveryLinkMutesNothing) {
+  for (ProcessId id = 0; id < network.plant().processes.size(); ++id) {
+    for (Host::Way& way : network[id].ways) way.impairment.loss = 0.01;
+  }
+  expect_clean(network.run(30s));
+}
+
+TEST_F(TwoPlanes, TheBoundGrowsInHoldoverAndStaysTrue) {
+  network.isolate("west");
+  const Tally tally = network.run(120s);
+  EXPECT_EQ(tally.out_of_bound, 0U);
+  EXPECT_EQ(tally.leaked, 0U);
+  EXPECT_TRUE(network.state("west").holdover);
+  EXPECT_GT(network.state("west").bound, 100us);
+  network.isolate("west", false);
+  expect_recovery(network);
+  EXPECT_EQ(network.total("clock_time_steps"), 0U);
+}
+
+TEST_F(TwoPlanes, ASiteThatWasCutOffGivesWayToThePlant) {
+  const ProcessId root = network.state("east").root;
+  const auto cut_site = [&](bool cut) {
+    network.cut("core-red", "west-red", cut);
+    network.cut("core-blue", "west-blue", cut);
+  };
+  cut_site(true);
+  EXPECT_EQ(network.run(100s).leaked, 0U);
+  EXPECT_NE(network.state("west").root, root);
+  cut_site(false);
+  expect_recovery(network);
+  EXPECT_EQ(network.state("west").root, root);
+  EXPECT_EQ(network.total("clock_time_steps"), 0U);
+}
+
+TEST(TwoParents, CatchAnAsymmetryThatWasNeverDeclared) {
+  Network network(two_planes());
+  network.way("west-red", "west").impairment.delay += 60us;
+  settle(network);
+  const Tally tally = network.run(10s);
+  EXPECT_EQ(tally.leaked, 0U);
+  EXPECT_GT(network.state("west").bound, 30us);
+}
+
+class Jitter : public testing::TestWithParam<int> {};
+
+TEST_P(Jitter, ThatIsNotCorrectedWidensTheBoundHonestly) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    Plant plant = two_planes(seed);
+    for (Link& link : plant.links) {
+      link.ptp_aware = false;
+      link.a_to_b.jitter = link.b_to_a.jitter = Nanos{GetParam() * 1us};
+    }
+    Network network(plant, seed);
+    ASSERT_LT(network.run_until_locked(), 5s);
+    const Tally tally = network.run(10s);
+    EXPECT_EQ(tally.out_of_bound, 0U);
+    EXPECT_EQ(tally.leaked, 0U);
+    EXPECT_FALSE(network.state("west").holdover);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Microseconds, Jitter, testing::Values(3, 10, 50, 500, 3000));
+
+}  // namespace
+}  // namespace fabric::test

@@ -1,0 +1,128 @@
+#include "clock/stamp.h"
+
+#include <gtest/gtest.h>
+
+namespace fabric {
+namespace {
+
+using Fields = ClockStamp::Fields;
+using enum Agreement;
+
+constexpr Nanos kWrap{std::int64_t{1} << 40};
+constexpr PlantTime kEnd{1'800'000'000s};
+
+Fields good(ProcessId clock, Nanos bound = 5us) {
+  return {.clock = clock, .era = 7, .previous_era = 6, .bound = bound, .bridge = 1s, .confirmed = kEnd + 1ms};
+}
+
+Fields next_era(Fields fields, unsigned era, Nanos bridge) {
+  fields.previous_era = fields.era;
+  fields.era = era;
+  fields.bridge = bridge;
+  return fields;
+}
+
+class Ledger : public testing::Test {
+ protected:
+  Ledger() { ledger.advance(kEnd); }
+
+  StampSpan span(std::initializer_list<Fields> packets) {
+    StampSpan all;
+    for (const Fields& fields : packets) {
+      all.add(ClockStamp::of(fields));
+      ledger.note(ClockStamp::of(fields));
+    }
+    return all;
+  }
+  Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime end = kEnd) const {
+    const Agreement agreement = ledger.judge(a, b, end - 20ms, end);
+    EXPECT_EQ(ledger.judge(b, a, end - 20ms, end), agreement);
+    return agreement;
+  }
+
+  ClockLedger ledger{Plant{.processes = std::vector<Process>(3)}};
+};
+
+TEST_F(Ledger, OneClockNeedsNoBound) {
+  EXPECT_EQ(judge(span({{.clock = 1, .bound = 1s}}), span({{.clock = 1, .run = 3, .era = 9}})), proven);
+}
+
+TEST_F(Ledger, TwoBoundsAndAStepMustFitInOneSample) {
+  EXPECT_EQ(judge(span({good(0, 8350ns)}), span({good(1, 8350ns)})), proven);
+  EXPECT_EQ(judge(span({good(0, 8350ns)}), span({good(1, 8500ns)})), too_wide);
+  EXPECT_EQ(judge(span({good(0)}), span({good(1), good(1, 12us), good(1)})), too_wide);
+}
+
+TEST_F(Ledger, ALaterPacketConfirms) {
+  Fields early = good(1);
+  early.confirmed = kEnd - 1ns;
+  const StampSpan video = span({good(0)});
+  const StampSpan audio = span({early});
+  EXPECT_EQ(judge(video, audio), unconfirmed);
+  span({good(1), early});
+  EXPECT_EQ(judge(video, audio), proven);
+}
+
+TEST_F(Ledger, ALaterRunConfirmsNothingOfAnEarlier) {
+  Fields before = good(1);
+  before.confirmed = kEnd - 5ms;
+  Fields after = good(1);
+  after.run = 1;
+  const StampSpan audio = span({before});
+  span({after});
+  EXPECT_EQ(judge(span({good(0)}), audio), unconfirmed);
+  EXPECT_EQ(judge(span({good(0)}), span({before, after})), too_wide);
+}
+
+TEST_F(Ledger, ErasMeetOnlyByABridge) {
+  const Fields bridged = next_era(good(1), 8, 3us);
+  EXPECT_EQ(judge(span({good(0)}), span({bridged})), proven);
+  EXPECT_EQ(judge(span({good(0)}), span({good(1), bridged})), proven);
+  EXPECT_EQ(judge(span({next_era(good(0), 8, 3us)}), span({bridged, good(1)})), proven);
+  EXPECT_EQ(judge(span({next_era(good(0), 9, 3us)}), span({bridged})), proven);
+  EXPECT_EQ(judge(span({good(0)}), span({next_era(good(1), 8, 7us)})), too_wide);
+  EXPECT_EQ(judge(span({good(0)}), span({next_era(bridged, 9, 0us)})), too_wide);
+}
+
+TEST_F(Ledger, ConfirmationWorksAcrossTheWrap) {
+  const PlantTime wrap = kEnd - kEnd.time_since_epoch() % kWrap + kWrap;
+  for (PlantTime end = wrap - 50ms; end < wrap + 50ms; end += 1ms) {
+    ledger.advance(end);
+    const auto through = [&](ProcessId clock, Nanos after_end) {
+      Fields fields = good(clock);
+      fields.confirmed = end + after_end;
+      return span({fields});
+    };
+    EXPECT_EQ(judge(through(0, 500us), through(1, -100us), end), unconfirmed);
+    EXPECT_EQ(judge(through(0, 500us), through(1, 500us), end), proven);
+  }
+}
+
+TEST_F(Ledger, AConfirmationOneWrapOldConfirmsNothing) {
+  span({good(1)});
+  const PlantTime end = kEnd + kWrap - 1s;
+  ledger.advance(end);
+  Fields video = good(0);
+  Fields audio = good(1);
+  video.confirmed = end + 1ms;
+  audio.confirmed = end - 1ms;
+  EXPECT_EQ(judge(span({video}), span({audio}), end), unconfirmed);
+}
+
+TEST_F(Ledger, AForeignStreamIsNeverProven) {
+  const StampSpan own = span({good(0)});
+  StampSpan foreign;
+  foreign.add(ClockStamp::of(good(0)).as_assumed());
+  EXPECT_EQ(judge(foreign, foreign), assumed);
+  EXPECT_EQ(judge(own, foreign), assumed);
+  EXPECT_EQ(judge(span({good(1)}), foreign), assumed);
+}
+
+TEST_F(Ledger, NothingIsProvenOfAnUnknownClockOrOfNoPackets) {
+  EXPECT_EQ(judge(span({good(0)}), span({good(999)})), unconfirmed);
+  EXPECT_EQ(judge(span({good(0)}), span({})), unconfirmed);
+  EXPECT_EQ(judge(span({good(0)}), span({good(0), good(1)})), too_wide);
+}
+
+}  // namespace
+}  // namespace fabric
