@@ -1,0 +1,1 @@
+fabric_test(judge fabric_judge fabric_signal)

@@ -1,0 +1,86 @@
+// A make-believe plant that writes a ring and answers requests exactly as a test tells it to, faults and all.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "lab/judge/judge.h"
+#include "media/input.h"
+#include "media/mark.h"
+#include "media/ring_layout.h"
+
+namespace fabric::lab {
+
+// How one frame of one destination is to be written.
+struct Shot {
+  std::int64_t number = 0;  // from the start of the test, as all frames here are
+  std::string destination;
+  std::array<std::string, 3> sources;  // video, audio, data
+  std::array<std::int64_t, 3> slip{};  // content from this many frames or samples later
+  std::array<Nanos, 3> clock_error{};  // in true capture time
+  std::array<Mark, 3> marks{};
+  Nanos written_after_due = -4ms;
+  bool skip = false;
+  bool twice = false;
+  std::function<void(MutableBytes slot)> damage;
+
+  void show(const std::string& source) { sources.fill(source); }
+};
+
+struct RouteAnswer {
+  std::string destination;
+  std::string source;
+  std::string state = "accepted";
+  std::optional<std::int64_t> renamed_to;
+};
+
+// Sources cam1 to cam3, and "split" with its audio on a second clock. Destinations mon1 and mon2 start on
+// cam1, and mon3 on "split". Only red1, red2 and blue1 lie between.
+class Stage {
+ public:
+  explicit Stage(JudgeOptions options = {.strict = true}, std::string_view rate = "50");
+
+  const Plant& plant() const { return plant_; }
+  Judge& judge() { return judge_; }
+  Bytes ring() const { return {reinterpret_cast<const std::uint8_t*>(ring_.data()), ring_.size() * 8}; }
+  TrueTime due(std::int64_t frame) const;
+
+  // Writes frames up to `end`. `direct` may change each, and the sources that it sets stay.
+  void play(std::int64_t end, const std::function<void(Shot&)>& direct = {});
+  bool judge_looks = true;
+
+  // Sent 50 ms before frame `sent`, and answered 10 ms later.
+  void post(const std::string& id, std::int64_t sent, std::string_view outcome, std::int64_t frame,
+            const std::vector<RouteAnswer>& routes);
+  void ask(const std::string& method, const std::string& id, std::int64_t sent, std::string_view outcome,
+           std::int64_t frame, const std::vector<RouteAnswer>& routes);
+
+  // A list of destinations, in which the first three values are those of mon1.
+  void status(std::int64_t sent, std::string_view status, const std::string& wanted,
+              std::string_view protection = "both", std::string_view others = "live");
+  void fault(FaultNote::Kind kind, const std::vector<std::string>& processes, std::int64_t from,
+             std::int64_t until);
+
+  Verdict finish();
+
+ private:
+  void write(std::size_t destination, const Shot& shot);
+  SlotLevel fill(const Shot& shot, std::size_t level, std::uint32_t offset, MutableBytes slot);
+  void record(std::string method, std::string target, std::string body, std::int64_t sent, int status,
+              std::string reply);
+  std::string reply(const std::string& id, std::string_view outcome, std::int64_t frame,
+                    const std::vector<RouteAnswer>& routes) const;
+
+  Plant plant_;
+  Judge judge_;
+  FrameNumber origin_;
+  std::vector<std::uint64_t> ring_;
+  std::map<std::pair<std::string, FlowId>, std::unique_ptr<Input>> generators_;  // each is pulled in order
+  std::vector<std::array<std::string, 3>> showing_;
+  std::int64_t next_ = 0;
+};
+
+std::vector<std::string> kinds(const Verdict& verdict);
+
+}  // namespace fabric::lab

@@ -1,0 +1,223 @@
+// Cuts are held against what clients asked for and were told.
+#include <boost/json.hpp>
+#include <cmath>
+
+#include "tests/judge/stage.h"
+
+namespace fabric::lab {
+namespace {
+
+using testing::DoubleNear;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = FaultNote::Kind;
+
+constexpr std::int64_t kEnd = 350;  // long enough for any rename to be overdue
+const std::vector<RouteAnswer> kOne = {{"mon1", "cam2"}};
+const std::vector<RouteAnswer> kTwo = {{"mon1", "cam2"}, {"mon2", "cam2"}};
+
+struct CutAt {
+  std::int64_t frame;
+  std::string destination;
+  std::string source;
+};
+
+Verdict play(Stage& stage, const std::vector<CutAt>& cuts, const std::function<void(Shot&)>& also = {}) {
+  stage.play(kEnd, [&](Shot& shot) {
+    for (const CutAt& cut : cuts) {
+      if (cut.frame == shot.number && cut.destination == shot.destination) shot.show(cut.source);
+    }
+    if (also) also(shot);
+  });
+  return stage.finish();
+}
+
+auto takes(double ms) { return ElementsAre(DoubleNear(ms, 0.01)); }
+auto failed() { return ElementsAre(INFINITY); }
+
+TEST(Takes, AGoodSalvoIsTimedFromWhenItWasDueToItsFrame) {
+  Stage stage({.strict = true, .big_salvo = 2});
+  stage.post("a", 10, "accepted", 11, kTwo);
+  stage.post("b", 20, "accepted", 20, {{"mon3", "cam2"}});
+  stage.post("c", 30, "accepted", 32, {{"mon3", "cam3"}});
+  stage.post("d", 40, "accepted", 40, {{"mon1", "cam3"}, {"mon2", "cam3"}});
+  Verdict verdict = play(stage, {{11, "mon1", "cam2"},
+                                 {11, "mon2", "cam2"},
+                                 {20, "mon3", "cam2"},
+                                 {32, "mon3", "cam3"},
+                                 {40, "mon1", "cam3"},
+                                 {40, "mon2", "cam3"}});
+  EXPECT_THAT(kinds(verdict), IsEmpty());
+  EXPECT_THAT(verdict.take_ms["salvo"], ElementsAre(70, 50));
+  EXPECT_THAT(verdict.take_ms["cold_salvo"], takes(70));
+  EXPECT_THAT(verdict.take_ms["single"], ElementsAre(50, 90));
+  EXPECT_THAT(verdict.take_ms["single_in_room"], takes(50));
+  EXPECT_EQ(verdict.route_changes, 6U);
+}
+
+TEST(Takes, ALateFirstFrameLengthensTheTakeAndABlackOneFailsIt) {
+  for (const bool black : {false, true}) {
+    Stage stage({.strict = false});
+    stage.post("a", 10, "accepted", 10, kOne);
+    Verdict verdict = play(stage, {{10, "mon1", "cam2"}}, [&](Shot& shot) {
+      if (shot.number != 10) return;
+      shot.written_after_due = 6ms;
+      if (black) shot.marks[0] = Mark::incomplete;
+    });
+    EXPECT_THAT(verdict.take_ms["single"], ElementsAre(black ? INFINITY : 70));
+  }
+}
+
+TEST(Takes, ARejectedTakeFailsAndShowsInThePercentiles) {
+  Stage stage;
+  stage.post("a", 10, "rejected", 0, {{"mon1", "cam2", "rejected"}});
+  stage.post("b", 10, "accepted", 10, {{"mon2", "cam2"}});
+  const Verdict verdict = play(stage, {{10, "mon2", "cam2"}});
+  EXPECT_THAT(kinds(verdict), IsEmpty());
+  EXPECT_EQ(serialize(to_json(verdict)["take_ms"].at("single")),
+            R"({"count":2,"failed":1,"p50":5E1,"p99":null,"max":null,"samples":[5E1,null]})");
+}
+
+TEST(Takes, ACutAFrameLateOrEarlyIsCaught) {
+  for (const std::int64_t frame : {9, 11}) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 10, kOne);
+    EXPECT_THAT(kinds(play(stage, {{frame, "mon1", "cam2"}})), ElementsAre("unnamed_cut"));
+  }
+}
+
+TEST(Takes, TheWrongSourceIsCaughtAndIsNotClean) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, kOne);
+  Verdict verdict = play(stage, {{10, "mon1", "cam3"}});
+  EXPECT_THAT(kinds(verdict), ElementsAre("lost_change", "wrong_source"));
+  EXPECT_EQ(verdict.clean, 2 * kEnd + 10);
+  EXPECT_THAT(verdict.take_ms["single"], failed());
+}
+
+TEST(Takes, ATornCutIsCaught) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, kOne);
+  const auto audio_follows_later = [](Shot& shot) {
+    if (shot.destination == "mon1") shot.sources[1] = shot.number > 10 ? "cam2" : "cam1";
+  };
+  EXPECT_THAT(kinds(play(stage, {{10, "mon1", "cam2"}}, audio_follows_later)), testing::Contains("torn"));
+}
+
+TEST(Takes, ALostChangeIsCaughtEvenIfALaterTakeCoversIt) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, kOne);
+  stage.post("b", 200, "accepted", 200, {{"mon1", "cam3"}});
+  EXPECT_THAT(kinds(play(stage, {{200, "mon1", "cam3"}})), ElementsAre("lost_change"));
+}
+
+TEST(Takes, ARenamedFrameIsFoundByLookupAndReportedApart) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, kOne);
+  stage.post("b", 10, "accepted", 10, {{"mon2", "cam2"}});
+  stage.play(50, [](Shot& shot) {
+    if (shot.number == (shot.destination == "mon1" ? 15 : 10) && shot.destination != "mon3")
+      shot.show("cam2");
+  });
+  EXPECT_THAT(stage.judge().lookups(stage.due(50)), ElementsAre("a"));
+  stage.ask("GET", "a", 55, "accepted", 10, {{"mon1", "cam2", "accepted", 15}});
+  EXPECT_THAT(stage.judge().lookups(stage.due(200)), IsEmpty());
+  Verdict verdict = play(stage, {});
+  EXPECT_THAT(kinds(verdict), IsEmpty());
+  EXPECT_THAT(verdict.take_ms["single"], ElementsAre(INFINITY, 50));
+  EXPECT_THAT(verdict.take_ms["renamed"], takes(150));
+}
+
+TEST(Takes, ASplitSalvoIsAViolationUnlessMoreThanOneReplicaFailed) {
+  for (const bool two : {false, true}) {
+    Stage stage;
+    stage.fault(Kind::down, {"reg1"}, 9, 20);
+    if (two) stage.fault(Kind::down, {"reg2"}, 9, 20);
+    stage.post("a", 10, "accepted", 10, kTwo);
+    stage.ask("GET", "a", 50, "accepted", 10, {{"mon1", "cam2"}, {"mon2", "cam2", "accepted", 11}});
+    Verdict verdict = play(stage, {{10, "mon1", "cam2"}, {11, "mon2", "cam2"}});
+    EXPECT_EQ(verdict.split_salvos, 1U);
+    EXPECT_EQ(verdict.violation_counts["split_salvo"], two ? 0U : 1U);
+  }
+}
+
+TEST(Takes, OnOneFrameTheLaterEntryMustWin) {
+  for (const std::string winner : {"cam2", "cam3"}) {
+    Stage stage;
+    stage.post("a", 8, "accepted", 10, kOne);
+    stage.post("b", 10, "accepted", 10, {{"mon1", "cam3"}});
+    const Verdict verdict = play(stage, {{10, "mon1", winner}});
+    EXPECT_EQ(kinds(verdict),
+              winner == "cam3" ? std::vector<std::string>{} : std::vector<std::string>{"lost_change"});
+    EXPECT_EQ(verdict.superseded_takes, winner == "cam3" ? 1U : 0U);
+  }
+}
+
+TEST(Takes, ARenamedTakeMustNotUndoALaterOne) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, kOne);
+  stage.post("b", 12, "accepted", 12, {{"mon1", "cam3"}});
+  stage.ask("GET", "a", 50, "accepted", 10, {{"mon1", "cam2", "accepted", 20}});
+  EXPECT_THAT(kinds(play(stage, {{12, "mon1", "cam3"}, {20, "mon1", "cam2"}})), ElementsAre("undid_later"));
+}
+
+TEST(Takes, ARejectedTakeMustNotFire) {
+  Stage stage;
+  stage.post("b", 10, "rejected", 0, kOne);
+  EXPECT_THAT(kinds(play(stage, {{30, "mon1", "cam2"}})), ElementsAre("rejected_fired"));
+}
+
+TEST(Takes, ATakeWithNoReplyMayFireUnlessALaterLookupFindsNothing) {
+  for (const bool looked_up : {false, true}) {
+    Stage stage;
+    stage.post("a", 10, "", 0, kOne);
+    EXPECT_THAT(stage.judge().lookups(stage.due(50)), ElementsAre("a"));
+    if (looked_up) stage.ask("GET", "a", 55, "not_found", 0, {});
+    EXPECT_EQ(play(stage, {{30, "mon1", "cam2"}}).violations.empty(), !looked_up);
+  }
+}
+
+TEST(Takes, ACancelledTakeMayFireOnlyWhenCutOffAndMustThenBePutBack) {
+  const auto judged = [](bool cut_off, bool put_back) {
+    Stage stage;
+    if (cut_off) stage.fault(Kind::partition, {"out"}, 15, 60);
+    stage.post("a", 10, "accepted", 30, kOne);
+    stage.ask("DELETE", "a", 20, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+    return kinds(play(stage, {{30, "mon1", "cam2"}, {70, "mon1", put_back ? "cam1" : "cam2"}}));
+  };
+  EXPECT_THAT(judged(false, true), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(judged(true, false), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(judged(true, true), IsEmpty());
+}
+
+TEST(Takes, AResendMustNotCutTwice) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, kOne);
+  stage.post("b", 20, "accepted", 20, {{"mon1", "cam3"}});
+  stage.post("a", 30, "accepted", 30, kOne);
+  EXPECT_THAT(kinds(play(stage, {{10, "mon1", "cam2"}, {20, "mon1", "cam3"}, {30, "mon1", "cam2"}})),
+              ElementsAre("cut_twice"));
+}
+
+TEST(Takes, AnAcknowledgedSalvoMustStayOnRecordWithItsOutcome) {
+  for (const std::string outcome : {"not_found", "rejected"}) {
+    Stage stage;
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.ask("GET", "a", 50, outcome, 0, {});
+    EXPECT_THAT(kinds(play(stage, {{10, "mon1", "cam2"}})),
+                ElementsAre(outcome == "rejected" ? "outcome_changed" : "forgotten"));
+  }
+}
+
+TEST(Takes, ARouteToANodeCutOffForASecondMustBeRejected) {
+  for (const std::int64_t sent : {55, 65}) {
+    Stage stage;
+    stage.fault(Kind::partition, {"out"}, 10, 100);
+    stage.post("a", sent, "accepted", sent, kOne);
+    EXPECT_EQ(play(stage, {{sent, "mon1", "cam2"}}).violation_counts["accepted_while_cut_off"],
+              sent == 65 ? 1U : 0U);
+  }
+}
+
+}  // namespace
+}  // namespace fabric::lab

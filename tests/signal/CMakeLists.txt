@@ -1,0 +1,1 @@
+fabric_test(signal fabric_signal fabric_judge)

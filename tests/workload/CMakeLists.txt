@@ -1,0 +1,1 @@
+fabric_test(workload fabric_workload)
