@@ -35,7 +35,7 @@ std::string token_of(const web::Request& request) {
   const auto found = request.headers.find("authorization");
   if (found == request.headers.end()) return "";
   const std::string& value = found->second;
-  const std::string proof = value.substr(value.find_last_of(' ') + 1);
+  std::string proof = value.substr(value.find_last_of(' ') + 1);
   if (boost::istarts_with(value, "Bearer ")) return proof;
   return boost::istarts_with(value, "Basic ") ? basic_password(proof) : "";
 }

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <boost/asio/post.hpp>
+#include <boost/crc.hpp>
 #include <mutex>
 
 #include "runtime/control_connection.h"
@@ -22,10 +23,17 @@ using security::TcpSocket;
 constexpr auto kRedialTime = 40ms;
 constexpr std::size_t kMaxUngreeted = 1024;
 
-// Each end sends this first. It names the tables' sizes because messages refer to positions in them.
-std::string greeting(const Plant& plant, ProcessId from, ProcessId to) {
-  return fmt::format("fabric-control 1 {} {} {} {} {} {}", from, to, plant.processes.size(),
-                     plant.links.size(), plant.flows.size(), plant.destinations.size());
+// Messages name things by their positions in the plant's tables, so both ends must have the same tables.
+std::uint32_t fingerprint(const Plant& plant) {
+  boost::crc_32_type crc;
+  const auto add = [&](const std::string& name) { crc.process_bytes(name.c_str(), name.size() + 1); };
+  for (const Process& process : plant.processes) add(process.name);
+  for (const Link& link : plant.links) add(fmt::format("{} {}", link.a, link.b));
+  for (const Flow& flow : plant.flows) add(plant.sources[flow.source].name + ' ' + flow.level);
+  for (const Destination& destination : plant.destinations) {
+    for (const Level& level : destination.levels) add(destination.name + ' ' + level.name);
+  }
+  return crc.checksum();
 }
 
 // Everyone dials the replicas. Of two replicas, the later dials the earlier.
@@ -46,7 +54,7 @@ class ControlNetwork::Exchange {
         receiver_(std::move(receiver)) {
     connections_.resize(plant.processes.size());
     for (ProcessId peer = 0; peer < plant.processes.size(); ++peer) {
-      if (dials(plant, self, peer) || dials(plant, peer, self)) peers_[greeting(plant, peer, self)] = peer;
+      if (dials(plant, self, peer) || dials(plant, peer, self)) peers_[greeting(peer, self)] = peer;
     }
     if (plant.processes[self].role == Role::registry) listen();
     asio::post(worker_.context(), [this] {
@@ -81,6 +89,11 @@ class ControlNetwork::Exchange {
     std::string message;
   };
 
+  // Each end sends this first.
+  std::string greeting(ProcessId from, ProcessId to) const {
+    return fmt::format("fabric-control 1 {:08x} {} {}", fingerprint_, from, to);
+  }
+
   tcp::endpoint endpoint(ProcessId process) const {
     return {asio::ip::make_address_v4(plant_.processes[process].address), layout_.control_port(process)};
   }
@@ -108,8 +121,7 @@ class ControlNetwork::Exchange {
   }
 
   void dial(ProcessId to) {
-    connect(TcpSocket(asio::make_strand(worker_.context())), to)
-        ->dial(endpoint(to), greeting(plant_, self_, to));
+    connect(TcpSocket(asio::make_strand(worker_.context())), to)->dial(endpoint(to), greeting(self_, to));
   }
 
   void after(Nanos delay, std::function<void()> action) {
@@ -154,7 +166,7 @@ class ControlNetwork::Exchange {
     ++made_;
     connection.trust();
     if (const auto old = std::exchange(connections_[peer], connection.shared_from_this())) old->close();
-    if (!dialled) connection.queue({}, greeting(plant_, self_, peer));
+    if (!dialled) connection.queue({}, greeting(self_, peer));
     connection.flush();
     return peer;
   }
@@ -175,6 +187,7 @@ class ControlNetwork::Exchange {
   }
 
   const Plant& plant_;
+  std::uint32_t fingerprint_ = fingerprint(plant_);
   ProcessId self_;
   PortLayout layout_;
   security::Tls tls_;

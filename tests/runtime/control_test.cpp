@@ -55,6 +55,14 @@ TEST_F(Control, NothingWaitsForAConnectionAndOneIsMadeAfterEachRestart) {
   }
 }
 
+TEST_F(Control, AProcessWithAnotherPlantFileIsRefused) {
+  Plant edited = plant;
+  edited.processes.back().name = "renamed";
+  Station replica(edited, "reg1", options);
+  EXPECT_TRUE(replica.reaches("control_connections_refused", 2));
+  EXPECT_EQ(replica.counter("control_connections_made"), 0U);
+}
+
 TEST_F(Control, AConnectionThatDoesNotGreetIsClosed) {
   Station replica(plant, "reg1", options);
   const std::string too_long(12, '\xff');
