@@ -2,6 +2,7 @@
  * The log's start-up rule (src/log), for three replicas.
  *
  * Each step is one message with its effect, so elections, replication and restarts interleave freely.
+ * The tests search 2 terms; -DTERMS=3 takes about a minute.
  * Any replica may restart at any time. One of them, once, comes back with an earlier copy of its disk,
  * which may be the empty one. An entry is its term: with one leader a term, index and term identify it.
  *
@@ -10,6 +11,7 @@
  *   TRUST_DISK     a restarted replica counts at once
  *   ANY_MAJORITY   unproven replicas elect by majority, not only all together
  *   OLD_WITNESS    an entry committed before the restart proves a replica
+ *   ANY_NONCE      a replica may answer a canvass from before its start (needs 3 terms)
  */
 #ifndef TERMS
 #define TERMS 2
@@ -32,6 +34,7 @@ typedef Memory {
   byte role;
   bool proven;
   bool may_vote;
+  bool asked[3]; /* the canvass names the nonce that this replica still has */
   bool voted[3];
   bool proven_vote;
   byte commit;
@@ -64,7 +67,12 @@ inline step_down(a) {
   memory[a].role = FOLLOWER;
   memory[a].proven_vote = false;
   memory[a].commit = 0;
-  for (k : 0 .. 2) { memory[a].voted[k] = false; memory[a].witness[k] = 0; memory[a].vouched[k] = false }
+  for (k : 0 .. 2) {
+    memory[a].asked[k] = false;
+    memory[a].voted[k] = false;
+    memory[a].witness[k] = 0;
+    memory[a].vouched[k] = false
+  }
 }
 
 inline hear_term(a, heard) {
@@ -76,23 +84,36 @@ inline hear_term(a, heard) {
 
 inline append(a) { disk[a].entry[disk[a].length] = disk[a].term; disk[a].length++ }
 
-/* The others see a new nonce, and forget what they had planned for the old one. */
+/* What the others had meant for the old nonce no longer reaches it. A vote that it gave still stands. */
 inline restart(a) {
   step_down(a);
   memory[a].may_vote = false;
 #ifndef TRUST_DISK
   memory[a].proven = false;
 #endif
-  for (k : 0 .. 2) { memory[k].witness[a] = 0; memory[k].vouched[a] = false; memory[k].voted[a] = false }
+  for (k : 0 .. 2) {
+    memory[k].witness[a] = 0;
+    memory[k].vouched[a] = false;
+#ifndef ANY_NONCE
+    memory[k].asked[a] = false
+#endif
+  }
   skip
 }
 
-inline stand(a) { step_down(a); disk[a].term++; memory[a].role = CANDIDATE; memory[a].may_vote = false }
+inline stand(a) {
+  step_down(a);
+  disk[a].term++;
+  memory[a].role = CANDIDATE;
+  memory[a].may_vote = false;
+  memory[a].asked[(a + 1) % 3] = true;
+  memory[a].asked[(a + 2) % 3] = true
+}
 
 inline canvass(a, b) {
   hear_term(b, disk[a].term);
   if
-  :: disk[b].term == disk[a].term && memory[b].may_vote && as_advanced(a, b) ->
+  :: memory[a].asked[b] && disk[b].term == disk[a].term && memory[b].may_vote && as_advanced(a, b) ->
     memory[b].may_vote = false;
     memory[a].voted[b] = true;
     memory[a].proven_vote = memory[a].proven_vote || memory[b].proven
@@ -103,10 +124,10 @@ inline canvass(a, b) {
 inline lead(a) {
   append(a);
   for (k : 0 .. 2) {
-    memory[a].vouched[k] = k != a && all_voted(a);
+    memory[a].vouched[k] = memory[a].asked[k] && all_voted(a);
     memory[a].witness[k] = (memory[a].vouched[k] -> disk[a].length : 0)
   }
-  for (k : 0 .. 2) { memory[a].voted[k] = false }
+  for (k : 0 .. 2) { memory[a].asked[k] = false; memory[a].voted[k] = false }
   memory[a].proven_vote = false;
   memory[a].role = LEADER;
   memory[a].proven = true
@@ -159,7 +180,7 @@ inline replicate(a, b, n) {
 #define BETWEEN(a, b) \
   :: d_step { memory[a].role == CANDIDATE -> canvass(a, b) } \
   :: d_step { leads(a) && has_room(a) && !memory[b].proven && memory[a].witness[b] == 0 -> add_witness(a, b) } \
-  REPLICATE(a, b, 1) REPLICATE(a, b, 2) REPLICATE(a, b, ENTRIES)
+  REPLICATE(a, b, 1) REPLICATE(a, b, 2) REPLICATE(a, b, ENTRIES - 1) REPLICATE(a, b, ENTRIES)
 
 #define REPLICA(a) \
   :: d_step { restart(a) } \

@@ -69,6 +69,8 @@ void Raft::stand() {
   ++elections_;
 }
 
+// Sent once a round, to the nonces known now, so every vote is cast after every voter's start. A vote from
+// before another's disk was lost would make a false unanimity: see ANY_NONCE in models/startup.pml.
 void Raft::canvass() {
   const bool trial = role_ == Role::pre_candidate;
   canvassed_ = stamp_;

@@ -11,7 +11,9 @@ namespace {
 
 class Subject final : public Application {
  public:
-  Subject(const std::uint8_t* data, std::size_t size) : input_(reinterpret_cast<const char*>(data), size) { restart(); }
+  Subject(const std::uint8_t* data, std::size_t size) : input_(reinterpret_cast<const char*>(data), size) {
+    restart();
+  }
 
   void apply(LocalTime, const Committed&) override {}
   void restore(LocalTime, Index, std::span<const std::string>) override {}

@@ -10,4 +10,5 @@ endfunction()
 
 if(NOT FABRIC_SANITIZE)
   fabric_model(startup TRUST_DISK ANY_MAJORITY OLD_WITNESS)
+  fabric_model(salvo LEADER_PUSHES ALWAYS_TIMELY FIRST_WINS SHORT_LEAD)
 endif()

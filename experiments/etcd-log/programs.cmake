@@ -1,0 +1,10 @@
+# Included into the product's build by ./run, once the libraries are defined.
+function(add_etcd_log_programs)
+  find_package(PkgConfig REQUIRED)
+  pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++)
+  foreach(program replica driver)
+    add_executable(etcd_log_${program} ${PROJECT_SOURCE_DIR}/experiments/etcd-log/${program}.cpp)
+    target_link_libraries(etcd_log_${program} PRIVATE fabric_runtime fabric_store PkgConfig::GRPC)
+  endforeach()
+endfunction()
+cmake_language(DEFER CALL add_etcd_log_programs)
