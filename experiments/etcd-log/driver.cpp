@@ -64,8 +64,8 @@ void load(Trio& trio, int rate) {
   answered.wait();
   const double cores = (trio.cpu_seconds() - cpu) * 1000 / ms_since(start);
   std::ranges::sort(took);
-  fmt::print("  {} a second: p50 {:.2f} ms, p99 {:.2f}, worst {:.1f}; {:.2f} cores\n", rate, took[took.size() / 2],
-             took[took.size() * 99 / 100], took.back(), cores);
+  fmt::print("  {} a second: p50 {:.2f} ms, p99 {:.2f}, worst {:.1f}; {:.2f} cores\n", rate,
+             took[took.size() / 2], took[took.size() * 99 / 100], took.back(), cores);
 }
 
 void failovers(Trio& trio) {
@@ -119,16 +119,16 @@ void old_disk(Trio& trio) {
   const auto kept = std::ranges::count_if(acknowledged, [&](int key) {
     return trio.ask(last, kv::kRange, get(key)).value().find(kValue) != std::string::npos;
   });
-  fmt::print("  old disk: {} without the third; {} of {} acknowledged puts kept\n", served ? "served" : "waited", kept,
-             acknowledged.size());
+  fmt::print("  old disk: {} without the third; {} of {} acknowledged puts kept\n",
+             served ? "served" : "waited", kept, acknowledged.size());
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
   if (argc != 3) return 2;
-  const std::vector<std::function<void(Trio&)>> trials = {[](Trio& trio) { load(trio, 600); },
-                                                          [](Trio& trio) { load(trio, 6000); }, failovers, old_disk};
+  const std::vector<std::function<void(Trio&)>> trials = {
+      [](Trio& trio) { load(trio, 600); }, [](Trio& trio) { load(trio, 6000); }, failovers, old_disk};
   for (std::size_t index = 0; index < trials.size(); ++index) {
     Trio trio(argv[1], std::filesystem::path(argv[2]) / std::to_string(index));
     sleep_for(2s);

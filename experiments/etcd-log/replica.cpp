@@ -40,7 +40,8 @@ class Replica final : public Machine, public log::Application {
   void restore(LocalTime now, log::Index index, std::span<const std::string> pieces) override {
     puts.clear();
     for (const std::string_view piece : pieces) {
-      for (std::size_t at = 0; at < piece.size(); at += kRecord) apply(now, {index, piece.substr(at, kRecord)});
+      for (std::size_t at = 0; at < piece.size(); at += kRecord)
+        apply(now, {index, piece.substr(at, kRecord)});
     }
   }
   log::SnapshotPieces snapshot() override {
@@ -106,13 +107,15 @@ int main(int argc, char** argv) {
   const std::filesystem::path folder = argv[2];
   const Plant plant = parse_plant(kPlant);
   const auto storage = store::open(folder);
-  runtime::Loop loop(plant, self,
-                     {folder.parent_path(), static_cast<std::uint16_t>(std::stoi(argv[3])), 0, runtime::true_now()});
+  runtime::Loop loop(
+      plant, self,
+      {folder.parent_path(), static_cast<std::uint16_t>(std::stoi(argv[3])), 0, runtime::true_now()});
   Replica replica(self, loop, *storage);
   Service service(loop, replica);
-  const auto server = grpc::ServerBuilder()
-                          .AddListeningPort(std::string("127.0.0.1:") + argv[4], grpc::InsecureServerCredentials())
-                          .RegisterCallbackGenericService(&service)
-                          .BuildAndStart();
+  const auto server =
+      grpc::ServerBuilder()
+          .AddListeningPort(std::string("127.0.0.1:") + argv[4], grpc::InsecureServerCredentials())
+          .RegisterCallbackGenericService(&service)
+          .BuildAndStart();
   loop.run(replica);
 }

@@ -18,7 +18,8 @@ class Trio {
  public:
   using Done = std::function<void(std::optional<std::string> reply)>;
 
-  Trio(std::string program, std::filesystem::path folder) : program_(std::move(program)), folder_(std::move(folder)) {
+  Trio(std::string program, std::filesystem::path folder)
+      : program_(std::move(program)), folder_(std::move(folder)) {
     std::filesystem::create_directories(folder_);
     for (int id = 0; id < 3; ++id) start(id);
   }
@@ -89,7 +90,8 @@ class Trio {
   // etcd's timers are as near to ours as it allows.
   std::vector<std::string> command(int id) const {
     if (!is_etcd()) {
-      return {program_, std::to_string(id), disk(id), std::to_string(kPeerPort), std::to_string(kClientPort + id)};
+      return {program_, std::to_string(id), disk(id), std::to_string(kPeerPort),
+              std::to_string(kClientPort + id)};
     }
     const auto url = [](int port) { return fmt::format("http://127.0.0.1:{}", port); };
     return {program_,
@@ -99,7 +101,8 @@ class Trio {
             "--advertise-client-urls=" + url(kClientPort + id),
             "--listen-peer-urls=" + url(kPeerPort + id),
             "--initial-advertise-peer-urls=" + url(kPeerPort + id),
-            fmt::format("--initial-cluster=e0={},e1={},e2={}", url(kPeerPort), url(kPeerPort + 1), url(kPeerPort + 2)),
+            fmt::format("--initial-cluster=e0={},e1={},e2={}", url(kPeerPort), url(kPeerPort + 1),
+                        url(kPeerPort + 2)),
             "--heartbeat-interval=10",
             "--election-timeout=80",
             "--pre-vote",
