@@ -27,8 +27,9 @@ std::string fixed_fields(const Endpoint& endpoint, const Plant& plant) {
 
 }  // namespace
 
-NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind) {
+NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind), by_id_(ids.size()) {
   for (const auto& [name, id] : ids) {
+    by_id_.at(id) = {name, letters_of(name)};
     exact_.emplace(name, id);
     const auto [entry, first] = folded_.emplace(fold(name), id);
     if (!first) entry->second.reset();
@@ -42,7 +43,32 @@ std::optional<std::uint32_t> NameIndex::find(std::string_view name) const {
 }
 
 std::string NameIndex::unknown(std::string_view name, bool suggest) const {
-  return suggest ? unknown_name(kind_, name, exact_) : unknown_name_message(kind_, name, "");
+  return suggest ? unknown_name(kind_, name, shortlist(name)) : unknown_name_message(kind_, name, "");
+}
+
+NameIndex::Letters NameIndex::letters_of(std::string_view name) {
+  Letters letters{};
+  for (const unsigned char c : name) ++letters[std::toupper(c) % letters.size()];
+  return letters;
+}
+
+// The names made of most nearly the same letters. Edit distances to all of a large plant's would hold up the
+// requests behind this one for milliseconds.
+std::vector<std::string_view> NameIndex::shortlist(std::string_view name) const {
+  constexpr std::size_t kLength = 256;
+  const Letters wanted = letters_of(name);
+  std::vector<std::pair<int, std::uint32_t>> ranked;
+  ranked.reserve(by_id_.size());
+  for (const auto& entry : by_id_) {
+    int difference = 0;
+    for (std::size_t i = 0; i < wanted.size(); ++i) difference += std::abs(wanted[i] - entry.second[i]);
+    ranked.emplace_back(difference, ranked.size());
+  }
+  const auto end = ranked.begin() + std::min(kLength, ranked.size());
+  std::nth_element(ranked.begin(), end, ranked.end());
+  std::vector<std::string_view> names;
+  for (auto best = ranked.begin(); best != end; ++best) names.push_back(by_id_[best->second].first);
+  return names;
 }
 
 Names::Names(const Plant& plant)

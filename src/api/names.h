@@ -1,6 +1,7 @@
 // A plant's names as the API reads and writes them, prepared once. Any thread may use them.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
@@ -17,11 +18,17 @@ class NameIndex {
   // The exact name, or else the only one that differs from it in letter case alone.
   std::optional<std::uint32_t> find(std::string_view name) const;
 
-  // Suggesting the nearest name visits them all.
+  // Suggesting the nearest name glances at them all.
   std::string unknown(std::string_view name, bool suggest) const;
 
  private:
+  using Letters = std::array<std::uint8_t, 64>;  // how often each occurs
+
+  static Letters letters_of(std::string_view name);
+  std::vector<std::string_view> shortlist(std::string_view name) const;
+
   std::string_view kind_;
+  std::vector<std::pair<std::string_view, Letters>> by_id_;
   boost::unordered_flat_map<std::string_view, std::uint32_t> exact_;
   std::unordered_map<std::string, std::optional<std::uint32_t>> folded_;
 };

@@ -13,7 +13,7 @@ SalvoRequest read_salvo(std::string_view body, const Names& names);
 // Throws BadRequest unless `id` can be a salvo's.
 std::string checked_id(std::string_view id);
 
-// For the record: the client's address, and the name that it gives in a From header.
+// For the record: the client's address, its token's rank, and the name that it gives in a From header.
 std::string who_asks(const web::Request& request);
 
 enum class SalvoVerb : std::uint8_t { submit, look_up, cancel };

@@ -214,11 +214,13 @@ std::string checked_id(std::string_view id) {
 
 std::string who_asks(const web::Request& request) {
   const auto from = request.headers.find("from");
-  if (from == request.headers.end()) return request.peer;
+  std::string known =
+      request.rank.empty() ? request.peer : fmt::format("{} ({})", request.peer, request.rank);
+  if (from == request.headers.end()) return known;
   if (from->second.size() > kMaxWhoBytes || !is_plain_text(from->second)) {
     throw BadRequest(fmt::format("the From header must be UTF-8 text of at most {} bytes", kMaxWhoBytes));
   }
-  return fmt::format("{} at {}", from->second, request.peer);
+  return fmt::format("{} at {}", from->second, known);
 }
 
 }  // namespace fabric::api

@@ -1,4 +1,4 @@
-fabric_library(cli fabric_admission fabric_sheet)
+fabric_library(cli fabric_admission fabric_security fabric_sheet)
 
 add_executable(fabric main.cpp)
 target_link_libraries(fabric PRIVATE fabric_cli)

@@ -34,6 +34,8 @@ void admit_doubt(json::object& salvo) {
   salvo["outcome"] = "unknown";
   salvo["reason"] = "one attempt got no answer, and a later one was refused: " + text_of(salvo, "reason");
   salvo.erase("refusal");
+  salvo["rejected"] = 0;
+  salvo["routes"].emplace_array();
 }
 
 std::string headline(const json::value& salvo) {

@@ -12,6 +12,11 @@ void declare_options(CLI::App& app, ClientOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(dir);
+  app.add_option("--token-file", options.token_file,
+                 "For a plant with credentials (or the token in FABRIC_TOKEN)")
+      ->type_name("FILE");
+  app.add_option("--ca", options.authority_file, "The authority that vouches for the plant (or FABRIC_CA)")
+      ->type_name("FILE");
   app.add_option("--timeout", options.timeout_s, "How long to keep trying (10)")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.01, 3600.0).description(""));

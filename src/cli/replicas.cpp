@@ -11,6 +11,7 @@
 #include "cli/files.h"
 #include "cli/print.h"
 #include "plant/units.h"
+#include "security/credentials.h"
 
 namespace fabric::cli {
 namespace {
@@ -59,6 +60,14 @@ std::vector<std::string> find_urls(const ClientOptions& options) {
                 "say where the plant is, with --dir DIR or --url URL, or in FABRIC_DIR or FABRIC_URL");
 }
 
+// A token is never an argument, which every user of the machine could read.
+http::Access find_access(const ClientOptions& options) {
+  return {
+      .authority_file = options.authority_file.empty() ? environment("FABRIC_CA") : options.authority_file,
+      .token = options.token_file.empty() ? environment("FABRIC_TOKEN")
+                                          : security::read_secret(options.token_file)};
+}
+
 boost::json::value unless_error(boost::json::value body, int status) {
   if (!body.is_object() || !body.get_object().contains("error")) return body;
   throw Failure(status >= 500 ? Exit::unreachable : Exit::error, text_of(body, "error"));
@@ -68,9 +77,10 @@ boost::json::value unless_error(boost::json::value body, int status) {
 
 Replicas::Replicas(const ClientOptions& options)
     : timeout_(static_cast<std::int64_t>(options.timeout_s * 1000)) {
+  const http::Access access = find_access(options);
   for (const std::string& given : find_urls(options)) {
     const std::string url = given.find("://") == std::string::npos ? "http://" + given : given;
-    replicas_.push_back({url, std::make_unique<http::BlockingClient>(url), "not tried in time"});
+    replicas_.push_back({url, std::make_unique<http::BlockingClient>(url, access), "not tried in time"});
   }
   if (replicas_.empty()) throw Failure(Exit::unreachable, "plant.json lists no replica; name one with --url");
 }

@@ -13,6 +13,8 @@ namespace fabric::cli {
 struct ClientOptions {
   std::vector<std::string> urls;
   std::string dir;
+  std::string token_file;
+  std::string authority_file;
   double timeout_s = 10;
   bool json = false;
 };
