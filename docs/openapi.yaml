@@ -1,0 +1,327 @@
+openapi: 3.1.0
+info:
+  title: fabric
+  version: "1"
+  description: >
+    Salvos and status of a live-production routing fabric. Every replica serves all of this. Routers and nodes
+    serve /api/v1, /metrics, /healthz and /readyz. docs/api.md explains the meanings.
+paths:
+  /api/v1:
+    get:
+      operationId: listEndpoints
+      summary: What this process serves
+      responses:
+        "200":
+          description: Its endpoints
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [method, path, query]
+                  properties:
+                    method: {type: string}
+                    path: {type: string}
+                    query: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/salvos:
+    post:
+      operationId: fireSalvo
+      summary: Switch destinations on one frame
+      parameters: [{$ref: "#/components/parameters/from"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SalvoRequest"}
+      responses:
+        "200": {$ref: "#/components/responses/Salvo", description: "A resend, a dry run, or a rejected salvo"}
+        "201": {$ref: "#/components/responses/Salvo", description: Accepted and durable}
+        "409": {$ref: "#/components/responses/Salvo", description: The id is on record with other contents}
+        "503": {$ref: "#/components/responses/SalvoOrError", description: This sending was rejected; try again}
+        "504": {$ref: "#/components/responses/SalvoOrError", description: Unknown; look it up or resend it}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/salvos/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: lookUpSalvo
+      summary: What became of a salvo
+      responses:
+        "200": {$ref: "#/components/responses/Salvo"}
+        "404": {$ref: "#/components/responses/Salvo", description: Not on record}
+        "503": {$ref: "#/components/responses/SalvoOrError"}
+        "504": {$ref: "#/components/responses/SalvoOrError"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelSalvo
+      summary: Cancel a scheduled salvo
+      parameters: [{$ref: "#/components/parameters/from"}]
+      responses:
+        "200": {$ref: "#/components/responses/Salvo", description: Cancelled}
+        "404": {$ref: "#/components/responses/Salvo", description: Not on record}
+        "409": {$ref: "#/components/responses/Salvo", description: Too late; nothing changed}
+        "503": {$ref: "#/components/responses/SalvoOrError"}
+        "504": {$ref: "#/components/responses/SalvoOrError"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/plant:
+    get:
+      operationId: getPlant
+      summary: The plant's rate and present frame
+      responses:
+        "200":
+          description: The plant
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Plant"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/destinations:
+    get:
+      operationId: listDestinations
+      summary: What each destination should play, and whether it does
+      parameters: &filters
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/site"}
+        - {$ref: "#/components/parameters/node"}
+        - {$ref: "#/components/parameters/status"}
+      responses:
+        "200":
+          description: In the plant file's order
+          headers: &read
+            Fabric-Confirmed: {description: Whether a quorum confirmed this read, schema: {type: boolean}}
+            Fabric-Revision: {description: The last log entry applied, schema: {type: integer}}
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Destination"}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/destinations/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getDestination
+      summary: One destination
+      responses:
+        "200":
+          description: The destination
+          headers: *read
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Destination"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/destinations/{name}/sdp:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getDestinationSdp
+      summary: The SDP of everything that a destination sends out as plain RTP
+      responses: &sdp
+        "200": {description: The session description, content: {application/sdp: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/destinations/{name}/sdp/{level}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: level, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getLevelSdp
+      summary: The same, for one level
+      responses: *sdp
+  /api/v1/sources:
+    get:
+      operationId: listSources
+      summary: Sources, and whether they send
+      parameters: *filters
+      responses:
+        "200":
+          description: In the plant file's order
+          headers: *read
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/nodes:
+    get:
+      operationId: listProcesses
+      summary: Every replica, router and node
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/site"}
+        - {$ref: "#/components/parameters/status"}
+      responses:
+        "200":
+          description: Every process, dead ones too
+          headers: *read
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Process"}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Counts in the Prometheus text format
+      responses:
+        "200": {description: The counts, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Whether the process's own thread runs
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Whether the process can do its work
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/Health"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  parameters:
+    name: {name: name, in: query, description: "Shell patterns, separated by commas", schema: {type: string}}
+    site: {name: site, in: query, description: "Shell patterns, separated by commas", schema: {type: string}}
+    node: {name: node, in: query, description: "Shell patterns, separated by commas", schema: {type: string}}
+    status: {name: status, in: query, description: "Statuses, separated by commas", schema: {type: string}}
+    from: {name: From, in: header, description: "Who asks, for the record", schema: {type: string, maxLength: 64}}
+  responses:
+    Error:
+      description: Refused; nothing changed
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Salvo:
+      description: The salvo
+      content: {application/json: {schema: {$ref: "#/components/schemas/Salvo"}}}
+    SalvoOrError:
+      description: No verdict
+      content:
+        application/json:
+          schema: {oneOf: [{$ref: "#/components/schemas/Salvo"}, {$ref: "#/components/schemas/Error"}]}
+    Health:
+      description: The process
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [name, role, ok]
+            properties:
+              name: {type: string}
+              role: {$ref: "#/components/schemas/Role"}
+              ok: {type: boolean}
+              reason: {type: string}
+  schemas:
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties: {error: {type: string}}
+    Role: {enum: [registry, router, node]}
+    Time: {type: [string, "null"], pattern: "^[0-9]+:[0-9]+$", description: "TAI, as SECONDS:NANOSECONDS"}
+    Levels:
+      type: object
+      description: Each level's source, or null where there is none
+      additionalProperties: false
+      patternProperties: &levels
+        "^(video|data|audio([2-9]|1[0-6])?)$": {type: [string, "null"]}
+    SalvoRequest:
+      type: object
+      additionalProperties: false
+      required: [id, routes]
+      properties:
+        id: {type: string, minLength: 1, maxLength: 128}
+        frame: {type: [integer, "null"], minimum: 0}
+        require: {enum: [all, any], default: any}
+        force: {type: boolean, default: false}
+        dry_run: {type: boolean, default: false}
+        routes:
+          type: array
+          minItems: 1
+          maxItems: 100000
+          items:
+            type: object
+            additionalProperties: false
+            required: [destination]
+            properties:
+              destination: {type: string}
+              source: {type: [string, "null"]}
+            patternProperties: *levels
+    Salvo:
+      type: object
+      additionalProperties: false
+      required: [id, outcome, frame, time, time_ns, rejected, routes]
+      properties:
+        id: {type: string}
+        outcome: {enum: [accepted, rejected, unknown, not_found]}
+        refusal: {enum: [invalid, id_reused, too_late, unavailable]}
+        reason: {type: string}
+        frame: {type: [integer, "null"]}
+        time: {$ref: "#/components/schemas/Time"}
+        time_ns: {type: [integer, "null"], format: int64}
+        dry_run: {const: true}
+        resent: {const: true}
+        who: {type: string}
+        asked: {$ref: "#/components/schemas/Time"}
+        rejected: {type: integer}
+        routes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [destination, state, frame]
+            properties:
+              destination: {type: string}
+              state: {enum: [accepted, rejected, cancelled, failed]}
+              frame: {type: [integer, "null"]}
+              renamed: {const: true}
+              reason: {type: string}
+    Plant:
+      type: object
+      additionalProperties: false
+      required: [name, rate, frame, time, confirmed, revision, sources, destinations]
+      properties:
+        name: {type: string}
+        rate:
+          type: object
+          required: [numerator, denominator]
+          additionalProperties: {type: integer}
+        frame: {type: integer}
+        time: {$ref: "#/components/schemas/Time"}
+        confirmed: {type: boolean}
+        revision: {type: integer}
+        sources: {type: integer}
+        destinations: {type: integer}
+    Destination:
+      type: object
+      additionalProperties: false
+      required: [name, node, site, wanted, active, status, alignment, protection]
+      properties:
+        name: {type: string}
+        label: {type: string}
+        node: {type: string}
+        site: {type: string}
+        wanted: {$ref: "#/components/schemas/Levels"}
+        active: {$ref: "#/components/schemas/Levels"}
+        status: {enum: [live, pending, marked, stale, idle, unverified]}
+        alignment: {enum: [none, proven, assumed]}
+        protection: {enum: [none, single, both]}
+        reason: {type: string}
+        alarm: {type: string}
+    Source:
+      type: object
+      additionalProperties: false
+      required: [name, node, site, levels, status]
+      properties:
+        name: {type: string}
+        label: {type: string}
+        node: {type: string}
+        site: {type: string}
+        levels: {type: array, items: {type: string}}
+        status: {enum: [present, absent, unknown]}
+    Process:
+      type: object
+      additionalProperties: false
+      required: [name, role, site, status]
+      properties:
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        site: {type: string}
+        status: {enum: [alive, stale]}
+        leader: {type: boolean}

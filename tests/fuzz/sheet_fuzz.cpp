@@ -1,0 +1,16 @@
+// Any text is a sheet or a SheetError, and a sheet's routes are valid JSON.
+#include <boost/json/serialize.hpp>
+#include <cassert>
+
+#include "api/json_text.h"
+#include "sheet/sheet.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  try {
+    const fabric::sheet::Sheet sheet = fabric::sheet::read_sheet({reinterpret_cast<const char*>(data), size});
+    assert(sheet.rows.size() == sheet.routes.size());
+    assert(fabric::api::parse_json(boost::json::serialize(sheet.routes)) == sheet.routes);
+  } catch (const fabric::sheet::SheetError&) {
+  }
+  return 0;
+}

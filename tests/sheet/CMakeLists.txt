@@ -1,0 +1,1 @@
+fabric_test(sheet fabric_sheet)
