@@ -9,6 +9,12 @@ constexpr Nanos kJoinRetryTime = 1s;  // after this, hellos keep a silent flow's
 constexpr Nanos kPlaneSilence = 100ms;
 constexpr int kMaxGapsAsked = 8;
 
+// When packets are late because the plant is overloaded, asking for them again adds to the load. So a node
+// may ask for a small share of what it receives, and for a few packets more in any case.
+constexpr double kRepairShare = 0.02;
+constexpr double kRepairsPerSecond = 2000;
+constexpr double kRepairsSaved = 1000;
+
 PacketRange range_of(PacketNumber first, PacketNumber end) {
   return {static_cast<std::uint16_t>(first.value),
           static_cast<std::uint16_t>(std::min<std::int64_t>(end - first, PacketRange::kLongest))};
@@ -36,6 +42,7 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
                                         cadence.next_after(time - retention_), cadence.next_after(time));
   const bool fresh = held_[flow] == nullptr;
   Held& held = fresh ? open(flow, first) : *held_[flow];
+  held.useful_for = std::max(held.useful_for, destination.link_offset + frame_period(destination.rate));
   const PacketNumber had_from = held.wanted_from;
   if (first < had_from) held.wanted_from = held.whole_to = first;
 
@@ -81,6 +88,7 @@ Feeds::Held& Feeds::open(FlowId flow, PacketNumber first) {
   held.flow = flow;
   held.feed.open(held.cadence.emplace(plant_, flow), retention_, first);
   held.delivered = {};
+  held.useful_for = 0ns;
   held.wanted_from = held.whole_to = first;
   held_[flow] = &held;
   return held;
@@ -139,6 +147,10 @@ void Feeds::repair(LocalTime now) {
       held->joined_at = held->quiet_until = check_at_[held->index] = time;
     }
   }
+  const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];
+  const double earned = kRepairShare * (stored - std::exchange(stored_when_paid_, stored)) +
+                        kRepairsPerSecond * std::chrono::duration<double>(plant_.tick).count();
+  repair_budget_ = std::min(repair_budget_ + earned, kRepairsSaved);
   for (std::size_t index = 0; index < check_at_.size(); ++index) {
     if (check_at_[index] <= time) check_at_[index] = check(*open_[index], time);
   }
@@ -153,7 +165,7 @@ PlantTime Feeds::check(Held& held, PlantTime now) {
   if (overdue_at > now && held.whole_to > held.feed.newest()) return overdue_at;
 
   held.feed.keep_near(cadence.next_after(now));
-  held.whole_to = std::max(held.whole_to, cadence.next_after(now - retention_));
+  held.whole_to = std::max(held.whole_to, cadence.next_after(now - held.useful_for));
   const bool flowing = cadence.send_time(held.feed.newest() + 1) + retention_ > now;
   if (is_local(held) || !(flowing || now - held.joined_at < kJoinRetryTime)) return now + kShortestRetry;
   if (now < held.quiet_until) return held.quiet_until;
@@ -168,6 +180,7 @@ PlantTime Feeds::check(Held& held, PlantTime now) {
       std::max(passed.value_or(PacketNumber{}), cadence.next_after(now - held.transit));
   while (held.feed.has(held.whole_to)) ++held.whole_to;
   if (held.whole_to >= lost_to) return now;
+  if (repair_budget_ <= 0) return now + kShortestRetry;
   request_missing(held, lost_to);
   return held.quiet_until = now + std::max(kShortestRetry, held.round_trip / 2);
 }
@@ -178,7 +191,8 @@ void Feeds::request_missing(const Held& held, PacketNumber end) {
     const PacketNumber first = next;
     while (next < end && (gap == kMaxGapsAsked || !held.feed.has(next))) ++next;
     for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range_of(first, next));
-    ++repairs_asked_;
+    repair_budget_ -= next - first;
+    repairs_asked_ += next - first;
     while (next < end && held.feed.has(next)) ++next;
   }
 }
@@ -189,7 +203,7 @@ void Feeds::count(const CounterSink& sink) const {
   sink("packets_late", arrivals_[static_cast<int>(Arrival::late)]);
   sink("packets_malformed", arrivals_[static_cast<int>(Arrival::malformed)]);
   sink("packets_unwanted", packets_unwanted_);
-  sink("repairs_asked", repairs_asked_);
+  sink("packets_asked_again", repairs_asked_);
 }
 
 }  // namespace fabric

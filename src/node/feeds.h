@@ -55,6 +55,7 @@ class Feeds {
     PlantTime joined_at;
     PlantTime quiet_until;  // an answer may be on its way
     std::uint64_t paths_version = 0;
+    Nanos useful_for{0};  // a packet older than this is past every holder's due time
     Nanos transit{0};     // of live packets, on the slower plane
     Nanos round_trip{0};  // to the source, on the faster plane
   };
@@ -89,6 +90,8 @@ class Feeds {
   Joins& joins_;
   Forwarder& forwarder_;
   Nanos retention_;
+  double repair_budget_ = 0;  // in packets
+  std::uint64_t stored_when_paid_ = 0;
   bool clock_known_ = false;
   std::vector<std::unique_ptr<Held>> open_;
   std::vector<PlantTime> check_at_;
