@@ -1,11 +1,37 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 namespace fabric {
 
 using Bytes = std::span<const std::uint8_t>;
 using MutableBytes = std::span<std::uint8_t>;
+
+inline constexpr std::size_t kCacheLine = 64;
+
+// For packets. Given a size that it knows to be small, GCC writes `rep movs`, which is slow to start.
+inline void copy_short(std::uint8_t* out, Bytes bytes) {
+  constexpr std::size_t kStep = 32;
+  if (bytes.size() < kStep) {
+    std::memmove(out, bytes.data(), bytes.size());
+    return;
+  }
+  const std::size_t last = bytes.size() - kStep;
+  for (std::size_t at = 0; at < last; at += kStep) {
+    std::memcpy(out + at, &bytes[at], kStep);
+    asm("");  // or the loop is turned back into one call
+  }
+  std::memcpy(out + last, &bytes[last], kStep);
+}
+
+// A process wakes with cold caches, so the media path asks for its memory a few packets ahead.
+template <bool kToWrite = false>
+void prefetch(const void* start, std::size_t size) {
+  const auto* bytes = static_cast<const std::uint8_t*>(start);
+  for (std::size_t at = 0; at < size; at += kCacheLine) __builtin_prefetch(bytes + at, kToWrite);
+  __builtin_prefetch(bytes + size - 1, kToWrite);
+}
 
 }  // namespace fabric

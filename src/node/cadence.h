@@ -18,41 +18,55 @@ struct FrameParts {
   std::uint32_t bytes = 0;  // audio: the frame's size
 };
 
-class Cadence {
+// What all flows of one format share.
+class Packing {
  public:
-  Cadence(const Plant& plant, FlowId flow);
+  explicit Packing(const Format& format);
 
-  const Format& format() const { return *format_; }
+  const Format& format() const { return format_; }
 
   // A unit is what a sender captures at once: a picture, a frame's data, or one packet of audio.
   std::int64_t packets_per_unit() const { return per_unit_; }
   std::int64_t unit_of(PacketNumber packet) const {
-    return per_unit_ == 1 ? packet.value : packet.value / per_unit_;
+    return format_.essence == Essence::video ? packet.value / per_unit_ : packet.value;
   }
+  std::size_t unit_bytes() const { return unit_bytes_; }
   Rate unit_rate() const { return unit_rate_; }
-  std::size_t unit_bytes() const;
+  Rate packet_rate() const { return {unit_rate_.num * per_unit_, unit_rate_.den}; }
   PlantTime capture_time(std::int64_t unit) const { return frame_start(FrameNumber{unit}, unit_rate_); }
+  PlantTime packet_start(PacketNumber packet) const { return frame_start({packet.value}, packet_rate()); }
 
   std::uint32_t timestamp(std::int64_t unit) const {
-    if (format_->essence == Essence::audio) return unit * format_->samples_per_packet;
+    if (format_.essence == Essence::audio) return unit * format_.samples_per_packet;
     return frame_ticks(FrameNumber{unit}, unit_rate_).value;
   }
-
-  PlantTime send_time(PacketNumber packet) const {
-    return frame_start({packet.value}, packet_rate_) + delay_;
-  }
-
-  // The first packet that is sent after `time`.
-  PacketNumber next_after(PlantTime time) const { return {frame_at(time - delay_, packet_rate_).value + 1}; }
 
   // `rate` is the destination's, which for video and data is the flow's own.
   FrameParts parts(FrameNumber frame, Rate rate) const;
 
  private:
-  const Format* format_;
+  Format format_;
   std::int64_t per_unit_;
+  std::size_t unit_bytes_;
   Rate unit_rate_;
-  Rate packet_rate_;
+};
+
+// One flow's pacing.
+class Cadence {
+ public:
+  Cadence(const Packing& packing, const Flow& flow);
+
+  const Packing& packing() const { return *packing_; }
+  Nanos delay() const { return delay_; }
+  PlantTime send_time(PacketNumber packet) const { return packing_->packet_start(packet) + delay_; }
+
+  // The first packet that is sent after `time`.
+  PacketNumber next_after(PlantTime time) const {
+    return {frame_at(time - delay_, packing_->packet_rate()).value + 1};
+  }
+
+ private:
+  const Packing* packing_;
   Nanos delay_;
 };
 

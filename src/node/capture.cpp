@@ -1,11 +1,14 @@
 #include "node/capture.h"
 
+#include <algorithm>
+
 #include "node/feeds.h"
 
 namespace fabric {
 namespace {
 
 constexpr std::size_t kChunkBytes = 128 << 10;
+constexpr std::size_t kWriteLead = 2048;
 constexpr Nanos kLately = 200ms;
 constexpr std::uint8_t kPayloadTypes[] = {96, 97, 100};  // by Essence
 
@@ -22,14 +25,15 @@ Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
   std::vector<FlowId> flows = plant.processes[self].flows;
   std::ranges::sort(flows);
   for (const FlowId flow : flows) {
-    Sender& sender =
-        senders_.emplace_back(Sender{.cadence = {plant, flow}, .input = input_of(flow), .flow = flow});
-    const Format& format = sender.cadence.format();
+    const Format& format = plant.flows[flow].format;
+    auto shape =
+        std::ranges::find(shapes_, format, [](const Shape& known) { return known.packing.format(); });
+    if (shape == shapes_.end()) shape = shapes_.insert(shape, {Packing(format)});
+    Sender& sender = senders_.emplace_back(
+        Sender{.cadence = {shape->packing, plant.flows[flow]}, .input = input_of(flow), .flow = flow});
     if (format.essence != Essence::video) continue;
-    const std::int64_t count = sender.cadence.packets_per_unit();
-    const std::array<std::int64_t, 7> key{format.width,    format.height,   format.depth, format.interlaced,
-                                          format.rate.num, format.rate.den, count};
-    sender.packer = &packers_.try_emplace(key, format, count).first->second;
+    sender.packer =
+        shape->packer ? &*shape->packer : &shape->packer.emplace(format, shape->packing.packets_per_unit());
     sender.picture.resize(format.max_frame_bytes());
   }
 }
@@ -43,6 +47,14 @@ void Capture::poll(LocalTime now) {
 
   const ClockStamp stamp = clock_.stamp(now);
   const ClockStamp assumed = stamp.as_assumed();
+  prefetch<true>(senders_.data(), senders_.size() * sizeof(Sender));
+  for (const Sender& sender : senders_) {
+    if (sender.due > polled_) continue;
+    __builtin_prefetch(sender.input);
+    for (const Plane plane : kPlanes) forwarder_.expect(streams_.of(sender.flow, plane));
+    if (sender.packer != nullptr)
+      prefetch(sender.picture.data(), std::min(sender.picture.size(), kMaxRtpBytes));
+  }
   for (Sender& sender : senders_) {
     if (sender.due > polled_) continue;
     if (polled_ - sender.due > retention_) {  // no destination could still use these
@@ -61,13 +73,14 @@ void Capture::poll(LocalTime now) {
 
 void Capture::send_next(LocalTime now, Sender& sender, const ClockStamp& stamp) {
   constexpr std::size_t kHeaderBytes = wire::rtp_header_bytes(ClockStamp::kBytes);
-  if (chunk_used_ + kMaxRtpBytes + kReadSlack > kChunkBytes) start_chunk(now);
+  if (chunk_used_ + kMaxRtpBytes + kWriteLead > kChunkBytes) start_chunk(now);
   std::uint8_t* out = chunks_.back()->data() + chunk_used_;
 
-  const std::int64_t unit = sender.cadence.unit_of(sender.next);
-  wire::RtpHeader header{.payload_type = kPayloadTypes[static_cast<int>(sender.cadence.format().essence)],
+  const Packing& packing = sender.cadence.packing();
+  const std::int64_t unit = packing.unit_of(sender.next);
+  wire::RtpHeader header{.payload_type = kPayloadTypes[static_cast<int>(packing.format().essence)],
                          .sequence = static_cast<std::uint16_t>(sender.next.value),
-                         .timestamp = sender.cadence.timestamp(unit),
+                         .timestamp = packing.timestamp(unit),
                          .ssrc = sender.flow + 1};
   const std::size_t payload_bytes = write_payload(sender, unit, header, out + kHeaderBytes);
   if (payload_bytes == 0) return;
@@ -75,6 +88,7 @@ void Capture::send_next(LocalTime now, Sender& sender, const ClockStamp& stamp) 
 
   const Bytes packet(out, kHeaderBytes + payload_bytes);
   chunk_used_ += packet.size();
+  prefetch<true>(out + kWriteLead, packet.size());
   for (const Plane plane : kPlanes) forwarder_.forward_live(streams_.of(sender.flow, plane), packet);
   feeds_.receive_local(sender.flow, packet);
   sender.last_sent = polled_;
@@ -84,12 +98,12 @@ void Capture::send_next(LocalTime now, Sender& sender, const ClockStamp& stamp) 
 // Returns 0 where the input has nothing.
 std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header,
                                    std::uint8_t* out) {
-  const Cadence& cadence = sender.cadence;
-  const auto captured = [&] { return true_time(cadence.capture_time(unit)); };
-  switch (cadence.format().essence) {
+  const Packing& packing = sender.cadence.packing();
+  const auto captured = [&] { return true_time(packing.capture_time(unit)); };
+  switch (packing.format().essence) {
     case Essence::audio: {
-      const MutableBytes samples(out, cadence.unit_bytes());
-      const SampleNumber first{unit * cadence.format().samples_per_packet};
+      const MutableBytes samples(out, packing.unit_bytes());
+      const SampleNumber first{unit * packing.format().samples_per_packet};
       return sender.input->samples(first, captured(), samples) ? samples.size() : 0;
     }
     case Essence::data: {
@@ -99,7 +113,7 @@ std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpH
       return size;
     }
     case Essence::video: {
-      const std::size_t part = sender.next.value - unit * cadence.packets_per_unit();
+      const std::size_t part = sender.next.value - unit * packing.packets_per_unit();
       if (std::exchange(sender.picture_frame, unit) != unit) {
         sender.has_picture = sender.input->picture(FrameNumber{unit}, captured(), sender.picture);
       }

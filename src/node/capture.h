@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 
 #include "clock/clock.h"
 #include "media/input.h"
@@ -30,6 +29,11 @@ class Capture {
   void count(const CounterSink& sink) const;
 
  private:
+  struct Shape {
+    Packing packing;
+    std::optional<wire::VideoPacker> packer;
+  };
+
   struct Sender {
     PlantTime due;
     PacketNumber next;
@@ -60,7 +64,7 @@ class Capture {
   Streams streams_;
   Nanos retention_;
   std::vector<Sender> senders_;  // in order of flow
-  std::map<std::array<std::int64_t, 7>, wire::VideoPacker> packers_;
+  std::deque<Shape> shapes_;
   std::deque<Chunk> chunks_;  // packets are written to the last, and the backlog holds on to them there
   std::size_t chunk_used_ = 0;
   std::array<std::pair<PlantTime, TrueTime>, 8> true_times_{};  // most flows ask for the same few instants

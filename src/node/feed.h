@@ -1,6 +1,8 @@
 // One flow as a node receives it: the first copy of each packet, from either plane, kept until playout.
 #pragma once
 
+#include <memory>
+
 #include "clock/stamp.h"
 #include "io/bytes.h"
 #include "media/mark.h"
@@ -10,16 +12,49 @@ namespace fabric {
 
 enum class Arrival : std::uint8_t { stored, repeated, late, malformed };
 
+// The layout that the feeds of one format share, and their memory, which is reused so that a take touches no
+// new page. It must outlive them.
+class FeedShelf {
+ public:
+  // Each feed keeps at least `retention` of its flow.
+  FeedShelf(const Format& format, Nanos retention);
+
+  const Packing& packing() const { return packing_; }
+
+ private:
+  friend class Feed;
+
+  struct Record {
+    std::uint32_t tag;
+    ClockStamp stamp;
+  };
+  struct Return {
+    FeedShelf* shelf;
+    void operator()(Record* block) const { shelf->spare_.push_back(block); }
+  };
+
+  // One feed's records, all empty, followed by room for its content.
+  using Block = std::unique_ptr<Record, Return>;
+  Block take();
+
+  Packing packing_;
+  std::size_t units_;
+  std::size_t records_;
+  std::int64_t reach_;  // how many packets back from the newest are still intact
+  std::vector<std::vector<Record>> blocks_;
+  std::vector<Record*> spare_;
+};
+
 class Feed {
  public:
-  // Keeps at least `retention` of the flow, and expects it from packet `first` on.
-  void open(const Cadence& cadence, Nanos retention, PacketNumber first);
+  // Expects the flow from packet `first` on.
+  Feed(FeedShelf& shelf, PacketNumber first) : newest_(first - 1), block_(shelf.take()) {}
 
-  const Cadence& cadence() const { return *cadence_; }
+  const Packing& packing() const { return shelf().packing_; }
   PacketNumber newest() const { return newest_; }
   PacketNumber number_of(std::uint16_t sequence) const { return unwrap(sequence, newest_); }
 
-  // Half of all packets are second copies, so this test reads only the feed's first cache line if it can.
+  // Half of all packets are second copies, so this test reads nothing outside the feed itself if it can.
   bool has(PacketNumber packet) const {
     const std::int64_t age = newest_ - packet;
     if (age < kWindow) return age >= 0 && (window_ >> age & 1) != 0;
@@ -32,40 +67,31 @@ class Feed {
   void keep_near(PacketNumber expected);
 
   // Mark::none once every packet of the frame is here. `stamps` then sums up their clock stamps.
-  Mark check(const FrameParts& parts, StampSpan& stamps);
+  Mark check(const FrameParts& parts, StampSpan& stamps) const;
 
   // Of a frame that check() has just found complete. Returns the size.
   std::size_t copy(const FrameParts& parts, MutableBytes out) const;
 
+  // Fetch the memory that store(), or check() and copy(), are about to use.
+  void expect_store(PacketNumber number) const;
+  void expect_copy(const FrameParts& parts) const;
+
  private:
+  using Record = FeedShelf::Record;
   static constexpr std::int64_t kWindow = 64;
 
-  struct Record {
-    std::uint32_t tag;
-    ClockStamp stamp;
-  };
-
   static std::uint32_t tag_of(PacketNumber packet) { return packet.value << 1 | 1; }
-  Record& record(PacketNumber packet) { return records_[packet.value & record_mask_]; }
-  const Record& record(PacketNumber packet) const { return records_[packet.value & record_mask_]; }
-  std::size_t position(std::int64_t unit) const { return (unit & unit_mask_) * unit_bytes_; }
+  const FeedShelf& shelf() const { return *block_.get_deleter().shelf; }
+  Record& record(PacketNumber packet) const { return block_.get()[packet.value & (shelf().records_ - 1)]; }
+  std::uint8_t* content(std::int64_t unit) const {
+    auto* start = reinterpret_cast<std::uint8_t*>(block_.get() + shelf().records_);
+    return start + (unit & (shelf().units_ - 1)) * packing().unit_bytes();
+  }
   bool store_payload(std::int64_t unit, std::uint32_t timestamp, Bytes payload);
 
   PacketNumber newest_;
   std::uint64_t window_ = 0;  // bit n: the packet n before the newest is here
-  std::uint32_t record_mask_ = 0;
-  std::uint32_t unit_mask_ = 0;
-  std::uint32_t unit_bytes_ = 0;
-  std::uint32_t reach_ = 0;  // how many packets back from the newest are still intact
-  ClockStamp noted_;
-  const Cadence* cadence_ = nullptr;
-  std::vector<Record> records_;
-  std::vector<std::uint8_t> content_;
-
-  // The frame last found complete, since many destinations may ask about it.
-  PacketNumber complete_first_;
-  PacketNumber complete_end_;
-  StampSpan complete_stamps_;
+  FeedShelf::Block block_;
 };
 
 }  // namespace fabric

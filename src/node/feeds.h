@@ -7,6 +7,11 @@
 
 namespace fabric {
 
+inline PacketRange range_of(PacketNumber first, PacketNumber end) {
+  return {static_cast<std::uint16_t>(first.value),
+          static_cast<std::uint16_t>(std::min<std::int64_t>(end - first, PacketRange::kLongest))};
+}
+
 class Feeds {
  public:
   Feeds(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Joins& joins,
@@ -15,26 +20,19 @@ class Feeds {
   void hold(LocalTime now, const Destination& destination, FlowId flow, FrameNumber from);
   void release(const Destination& destination, FlowId flow);
 
-  // Null unless the flow is held.
-  Feed* find(FlowId flow) const { return held_[flow] == nullptr ? nullptr : &held_[flow]->feed; }
+  // Null unless the flow is held. Valid until the next hold or release.
+  const Feed* find(FlowId flow) const {
+    return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed;
+  }
   Protection protection(LocalTime now, const Destination& destination, FlowId flow) const;
   const ClockLedger& ledger() const { return ledger_; }
 
-  void receive(StreamId stream, Bytes packet, bool live) {
-    Held* held = held_[streams_.flow(stream)];
-    if (held == nullptr) {
-      ++packets_unwanted_;
-      return;
-    }
-    const PacketNumber number = held->feed.number_of(wire::rtp_sequence(packet.data()));
-    if (live) held->delivered[static_cast<int>(streams_.plane(stream))] = number;
-    accept(*held, number, packet);
-  }
+  void expect(StreamId stream) const { __builtin_prefetch(&index_[streams_.flow(stream)]); }
+  void receive(std::span<const TrunkPacket> packets, bool live);
 
   // A packet captured on this node.
   void receive_local(FlowId flow, Bytes packet) {
-    if (held_[flow] == nullptr) return;
-    for (const Plane plane : kPlanes) receive(streams_.of(flow, plane), packet, true);
+    if (!lines_.empty() && index_[flow] != kNotHeld) loop_back(flow, packet);
   }
 
   // Asks for the packets that should have come by now.
@@ -42,42 +40,48 @@ class Feeds {
   void count(const CounterSink& sink) const;
 
  private:
-  struct alignas(64) Held {
-    std::array<PacketNumber, 2> delivered;  // each plane's latest live packet
-    Feed feed;
+  static constexpr Nanos kShortestRetry = 5ms;
+  static constexpr std::uint32_t kNotHeld = ~std::uint32_t{0};
 
-    std::optional<Cadence> cadence;
-    FlowId flow = kNoFlow;
-    std::size_t index = 0;                 // in open_ and check_at_
-    std::array<std::uint32_t, 2> holds{};  // by plane
-    PacketNumber wanted_from;
-    PacketNumber whole_to;  // every packet from wanted_from up to here has come, or is past use
-    PlantTime joined_at;
-    PlantTime quiet_until;  // an answer may be on its way
-    std::uint64_t paths_version = 0;
-    Nanos useful_for{0};  // a packet older than this is past every holder's due time
-    Nanos transit{0};     // of live packets, on the slower plane
-    Nanos round_trip{0};  // to the source, on the faster plane
+  // All that a healthy flow's packets touch, in one cache line.
+  struct alignas(kCacheLine) Line {
+    Feed feed;
+    std::array<PacketNumber, 2> delivered;  // each plane's latest live packet
+    Nanos overdue_after{0};                 // from the start of a packet's time
+    bool gapless = false;                   // nothing wanted is missing, up to the newest
   };
 
-  void accept(Held& held, PacketNumber number, Bytes packet) {
-    if (held.feed.has(number)) {
-      ++arrivals_[static_cast<int>(Arrival::repeated)];
-      return;
-    }
-    if (number - held.feed.newest() > 1) check_at_[held.index] = {};
-    ++arrivals_[static_cast<int>(held.feed.store(number, packet, ledger_))];
-  }
+  struct Held {
+    FlowId flow;
+    Cadence cadence;
+    PacketNumber wanted_from;
+    PacketNumber whole_to;                 // unless gapless: every packet up to here has come, or is past use
+    std::array<std::uint32_t, 2> holds{};  // by plane
+    PlantTime joined_at;
+    PlantTime quiet_until;  // an answer may be on its way
+    Nanos useful_for{0};    // a packet older than this is past every holder's due time
+    Nanos transit{0};       // of live packets, on the slower plane
+    Nanos round_trip{0};    // to the source, on the faster plane
+  };
 
-  Held& open(FlowId flow, PacketNumber first);
-  void close(Held& held);
-  void measure_paths(Held& held) const;
-  bool is_local(const Held& held) const { return plant_.flows[held.flow].node == self_; }
-  bool delivers(const Held& held, Plane plane, PlantTime now) const;
-  PlantTime check(Held& held, PlantTime now);
-  void request_missing(const Held& held, PacketNumber end);
+  void accept(std::size_t index, PacketNumber number, Bytes packet);
+  void loop_back(FlowId flow, Bytes packet);
+  void open(FlowId flow, const Cadence& cadence, FeedShelf& shelf, PacketNumber first);
+  void close(std::size_t index);
+  FeedShelf& shelf_for(const Format& format);
+  void measure_paths(std::size_t index);
+  bool is_local(FlowId flow) const { return plant_.flows[flow].node == self_; }
+  bool delivers(std::size_t index, Plane plane, PlantTime now) const;
+  void start_on_clock(PlantTime now);
+  PlantTime check(std::size_t index, PlantTime now);
+  PlantTime check_gaps(std::size_t index, PlantTime now);
+  void request_missing(std::size_t index, PacketNumber end);
 
-  std::vector<Held*> held_;  // by flow
+  std::deque<FeedShelf> shelves_;
+  std::vector<std::uint32_t> index_;  // by flow, into the next three
+  std::vector<Line> lines_;
+  std::vector<Held> held_;
+  std::vector<PlantTime> check_at_;
   Streams streams_;
   ClockLedger ledger_;
   std::array<std::uint64_t, 4> arrivals_{};
@@ -90,12 +94,10 @@ class Feeds {
   Joins& joins_;
   Forwarder& forwarder_;
   Nanos retention_;
+  std::uint64_t paths_version_ = 0;
   double repair_budget_ = 0;  // in packets
   std::uint64_t stored_when_paid_ = 0;
   bool clock_known_ = false;
-  std::vector<std::unique_ptr<Held>> open_;
-  std::vector<PlantTime> check_at_;
-  std::array<std::vector<std::unique_ptr<Held>>, 3> spare_;  // by essence, so that a take touches no new page
 };
 
 }  // namespace fabric

@@ -1,5 +1,7 @@
 #include "node/playout.h"
 
+#include <algorithm>
+
 #include "wire/video.h"
 
 namespace fabric {
@@ -14,15 +16,13 @@ bool fits(const Format& flow, const Format& level) {
   return flow.rate == level.rate && flow.max_frame_bytes() == level.max_frame_bytes();
 }
 
-std::size_t write_blank(const Destination& destination, const Format& format, FrameNumber frame,
-                        MutableBytes out) {
+std::size_t write_blank(Rate rate, const Format& format, FrameNumber frame, MutableBytes out) {
   if (format.essence == Essence::data) return 0;
   if (format.essence == Essence::video) {
     wire::fill_black(format, out.first(format.max_frame_bytes()));
     return format.max_frame_bytes();
   }
-  const std::int64_t samples =
-      first_sample(frame + 1, destination.rate) - first_sample(frame, destination.rate);
+  const std::int64_t samples = first_sample(frame + 1, rate) - first_sample(frame, rate);
   std::memset(out.data(), 0, samples * format.instant_bytes());
   return samples * format.instant_bytes();
 }
@@ -31,19 +31,21 @@ std::size_t write_blank(const Destination& destination, const Format& format, Fr
 
 Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds,
                  FrameSink sent_out)
-    : plant_(plant),
-      clock_(clock),
+    : clock_(clock),
       feeds_(feeds),
       sent_out_(std::move(sent_out)),
       ring_(plant, self, io),
       index_of_(plant.destinations.size()) {
   for (const DestinationId id : plant.processes[self].destinations) {
     const Destination& destination = plant.destinations[id];
+    std::vector<Format> formats;
+    for (const Level& level : destination.levels) formats.push_back(level.format);
     const auto alike = [&](const Group& group) {
-      return group.rate == destination.rate && group.link_offset == destination.link_offset;
+      return group.rate == destination.rate && group.link_offset == destination.link_offset &&
+             group.formats == formats;
     };
-    const std::size_t group = std::ranges::find_if(groups_, alike) - groups_.begin();
-    if (group == groups_.size()) groups_.push_back({destination.rate, destination.link_offset});
+    const std::uint32_t group = std::ranges::find_if(groups_, alike) - groups_.begin();
+    if (group == groups_.size()) groups_.push_back({destination.rate, destination.link_offset, formats});
     groups_[group].members.push_back(outputs_.size());
     index_of_[id] = outputs_.size();
     const auto has_output = [](const Level& level) { return level.output.has_value(); };
@@ -64,6 +66,14 @@ void Playout::begin_frame(Group& group, FrameNumber frame) {
   group.end = frame_start(frame + 1, group.rate);
   group.due = frame_due(frame, group.rate, group.link_offset);
   group.waiting = group.members;
+  group.parts.assign(group.formats.size(), {});
+}
+
+const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed& feed) {
+  auto& [packing, parts] = group.parts[level];
+  if (std::exchange(packing, &feed.packing()) != &feed.packing())
+    parts = packing->parts(group.frame, group.rate);
+  return parts;
 }
 
 LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
@@ -77,9 +87,7 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
       begin_frame(group, frame);
     }
     while (time >= group.due - kWriteAhead) {
-      std::erase_if(group.waiting, [&](std::size_t index) {
-        return try_output(now, switcher, group, index, time >= group.due);
-      });
+      output_ready(now, switcher, group, time >= group.due);
       if (!group.waiting.empty()) break;
       begin_frame(group, group.frame + 1);
     }
@@ -89,19 +97,44 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
   return wake;
 }
 
-bool Playout::try_output(LocalTime now, Switcher& switcher, const Group& group, std::size_t index,
-                         bool last_chance) {
-  Output& output = outputs_[index];
-  const Destination& destination = plant_.destinations[output.id];
-  const RouteChoice choice = switcher.choose(output.id, group.frame, last_chance);
-  if ((choice.wait && !last_chance) || !gather(destination, choice.route, group, last_chance)) return false;
+// Routes are settled first, so that each destination's media can be fetched while the one before is written.
+void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance) {
+  settled_.clear();
+  std::erase_if(group.waiting, [&](std::size_t index) {
+    const RouteChoice choice = switcher.choose(outputs_[index].id, group.frame, last_chance);
+    if (choice.wait && !last_chance) return false;
+    Settled& settled = settled_.emplace_back(Settled{index, choice.route != nullptr});
+    settled.flows.fill(kNoFlow);
+    if (settled.has_route) std::ranges::copy(*choice.route, settled.flows.begin());
+    return true;
+  });
+  for (std::size_t i = 0; i < settled_.size(); ++i) {
+    if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
+    if (!try_output(now, switcher, group, settled_[i], last_chance))
+      group.waiting.push_back(settled_[i].index);
+  }
+}
 
-  const std::span levels(levels_.data(), destination.levels.size());
-  OutputFrame frame{output.id, group.frame, group.due, align(levels.size(), group), levels};
+void Playout::expect(Group& group, const Settled& settled) const {
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
+    const Feed* feed = settled.flows[i] == kNoFlow ? nullptr : feeds_.find(settled.flows[i]);
+    if (feed == nullptr) continue;
+    feed->expect_copy(parts_of(group, i, *feed));
+    ring_.expect_flow(settled.flows[i]);
+  }
+  ring_.expect(settled.index);
+}
+
+bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled,
+                         bool last_chance) {
+  if (!gather(group, settled, last_chance)) return false;
+  Output& output = outputs_[settled.index];
+  const std::span levels(levels_.data(), group.formats.size());
+  const OutputFrame frame{output.id, group.frame, group.due, align(group), levels};
   const auto unconfirmed = [](const OutputLevel& level) { return level.mark == Mark::clock_unconfirmed; };
   if (!last_chance && std::ranges::any_of(levels, unconfirmed)) return false;
 
-  write(index, destination, frame);
+  write(settled.index, group, frame);
   output.next = group.frame + 1;
   switcher.played(now, frame);
   if (output.sent_out) sent_out_(frame);
@@ -109,20 +142,19 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, const Group& group, 
 }
 
 // Finds each level's packets. False if it is worth waiting for more.
-bool Playout::gather(const Destination& destination, const Route* route, const Group& group,
-                     bool last_chance) {
-  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
+bool Playout::gather(Group& group, const Settled& settled, bool last_chance) {
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
     OutputLevel& level = levels_[i];
     Part& part = parts_[i];
-    level.flow = route == nullptr ? kNoFlow : (*route)[i];
+    level.flow = settled.flows[i];
     if (level.flow == kNoFlow) {
-      level.mark = route == nullptr ? Mark::no_routes_yet : Mark::unrouted;
+      level.mark = settled.has_route ? Mark::unrouted : Mark::no_routes_yet;
       continue;
     }
     part.feed = feeds_.find(level.flow);
     level.mark = Mark::missing;
-    if (part.feed != nullptr && fits(part.feed->cadence().format(), destination.levels[i].format)) {
-      part.packets = part.feed->cadence().parts(group.frame, group.rate);
+    if (part.feed != nullptr && fits(part.feed->packing().format(), group.formats[i])) {
+      part.packets = parts_of(group, i, *part.feed);
       level.mark = part.feed->check(part.packets, part.stamps);
     }
     if (level.mark != Mark::none && !last_chance) return false;
@@ -132,9 +164,9 @@ bool Playout::gather(const Destination& destination, const Route* route, const G
 
 // A level plays only if it agrees with every level before it that plays. Video is first, so the picture
 // stays.
-Alignment Playout::align(std::size_t level_count, const Group& group) {
+Alignment Playout::align(const Group& group) {
   Alignment alignment = Alignment::none;
-  for (std::size_t i = 0; i < level_count; ++i) {
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
     Mark& mark = levels_[i].mark;
     bool assumed = false;
     // The first level to play is compared with itself, which tells whether it is a foreign stream.
@@ -153,19 +185,19 @@ Alignment Playout::align(std::size_t level_count, const Group& group) {
   return alignment;
 }
 
-void Playout::write(std::size_t index, const Destination& destination, OutputFrame& frame) {
+void Playout::write(std::size_t index, const Group& group, const OutputFrame& frame) {
   MutableBytes room = ring_.begin(index);
   bool marked = false;
-  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
     OutputLevel& level = levels_[i];
-    const Format& format = destination.levels[i].format;
+    const Format& format = group.formats[i];
     const std::size_t size = level.mark == Mark::none ? parts_[i].feed->copy(parts_[i].packets, room)
-                                                      : write_blank(destination, format, frame.frame, room);
+                                                      : write_blank(group.rate, format, frame.frame, room);
     level.bytes = room.first(size);
     room = room.subspan(RingWriter::level_room(format));
     marked |= level.mark != Mark::none && level.mark != Mark::unrouted;
   }
-  ring_.finish(index, frame);
+  ring_.finish(index, frame, group.formats);
   ++frames_written_;
   frames_marked_ += marked ? 1 : 0;
 }

@@ -25,37 +25,48 @@ class Playout {
  private:
   struct Output {
     DestinationId id;
-    std::size_t group;
+    std::uint32_t group;
     bool sent_out;
     FrameNumber next;
   };
 
-  // Destinations with one rate and link offset, whose frames fall due together.
+  // Destinations with the same formats and link offset, whose frames fall due together.
   struct Group {
     Rate rate;
     Nanos link_offset;
+    std::vector<Format> formats;  // by level
     std::vector<std::size_t> members;
     std::vector<std::size_t> waiting;  // have not yet had `frame`
     FrameNumber frame;
     PlantTime start;  // of its capture
     PlantTime end;
     PlantTime due;
+    std::vector<std::pair<const Packing*, FrameParts>> parts;  // by level, for the packing last seen there
+  };
+
+  // A destination whose route for the frame is settled.
+  struct Settled {
+    std::size_t index;
+    bool has_route;
+    std::array<FlowId, kMaxLevels> flows;
   };
 
   // One level of the frame being put together.
   struct Part {
-    Feed* feed;
+    const Feed* feed;
     FrameParts packets;
     StampSpan stamps;
   };
 
-  void begin_frame(Group& group, FrameNumber frame);
-  bool try_output(LocalTime now, Switcher& switcher, const Group& group, std::size_t index, bool last_chance);
-  bool gather(const Destination& destination, const Route* route, const Group& group, bool last_chance);
-  Alignment align(std::size_t level_count, const Group& group);
-  void write(std::size_t index, const Destination& destination, OutputFrame& frame);
+  static void begin_frame(Group& group, FrameNumber frame);
+  static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
+  void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
+  void expect(Group& group, const Settled& settled) const;
+  bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
+  bool gather(Group& group, const Settled& settled, bool last_chance);
+  Alignment align(const Group& group);
+  void write(std::size_t index, const Group& group, const OutputFrame& frame);
 
-  const Plant& plant_;
   const Clock& clock_;
   Feeds& feeds_;
   FrameSink sent_out_;
@@ -63,6 +74,7 @@ class Playout {
   std::vector<Output> outputs_;
   std::vector<std::uint32_t> index_of_;  // by destination
   std::vector<Group> groups_;
+  std::vector<Settled> settled_;
   std::array<OutputLevel, kMaxLevels> levels_;
   std::array<Part, kMaxLevels> parts_{};
   std::uint64_t frames_written_ = 0;

@@ -22,7 +22,7 @@ void publish(std::uint64_t& word, std::uint64_t value) {
 
 std::size_t RingWriter::level_room(const Format& format) { return whole_lines(format.max_frame_bytes()); }
 
-RingWriter::RingWriter(const Plant& plant, ProcessId self, Io& io) : plant_(plant) {
+RingWriter::RingWriter(const Plant& plant, ProcessId self, Io& io) {
   const std::vector<DestinationId>& destinations = plant.processes[self].destinations;
   if (destinations.empty()) return;
   for (const Flow& flow : plant.flows) source_of_.push_back(flow.source);
@@ -68,6 +68,11 @@ std::uint8_t* RingWriter::slot(const Place& place) const {
   return &ring_[place.slots_offset + place.head % kSlots * place.slot_bytes];
 }
 
+void RingWriter::expect(std::size_t index) const {
+  constexpr std::uint32_t kLongest = 3328;
+  prefetch<true>(slot(places_[index]), std::min(places_[index].slot_bytes, kLongest));
+}
+
 MutableBytes RingWriter::begin(std::size_t index) {
   const Place& place = places_[index];
   publish(at<SlotHeader>(slot(place))->sequence, 0);
@@ -77,21 +82,20 @@ MutableBytes RingWriter::begin(std::size_t index) {
   return {slot(place) + place.content_offset, place.slot_bytes - place.content_offset};
 }
 
-void RingWriter::finish(std::size_t index, const OutputFrame& frame) {
+void RingWriter::finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats) {
   Place& place = places_[index];
   std::uint8_t* start = slot(place);
   SlotHeader& header = *at<SlotHeader>(start);
   header.frame = frame.frame.value;
   header.due_ns = epoch_ns(frame.due);
   header.alignment = static_cast<std::uint8_t>(frame.alignment);
-  const std::vector<Level>& formats = plant_.destinations[frame.destination].levels;
   for (std::size_t i = 0; i < frame.levels.size(); ++i) {
     const OutputLevel& level = frame.levels[i];
     at<SlotLevel>(start, sizeof(SlotHeader))[i] = {
         .source = level.flow == kNoFlow ? kNoSource : source_of_[level.flow],
         .offset = static_cast<std::uint32_t>(level.bytes.data() - start),
         .size = static_cast<std::uint32_t>(level.bytes.size()),
-        .essence = static_cast<std::uint8_t>(formats[i].format.essence),
+        .essence = static_cast<std::uint8_t>(formats[i].essence),
         .mark = static_cast<std::uint8_t>(level.mark)};
   }
   publish(header.sequence, ++place.head);

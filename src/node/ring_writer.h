@@ -15,8 +15,12 @@ class RingWriter {
   // Takes the destination's next slot from its readers, and returns the room for the levels' bytes.
   MutableBytes begin(std::size_t index);
 
+  // Fetches the start of that slot.
+  void expect(std::size_t index) const;
+  void expect_flow(FlowId flow) const { __builtin_prefetch(&source_of_[flow]); }
+
   // Describes the levels, whose bytes lie in that room, and publishes the slot.
-  void finish(std::size_t index, const OutputFrame& frame);
+  void finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats);
 
   // What one level's bytes may take up in the room.
   static std::size_t level_room(const Format& format);
@@ -32,7 +36,6 @@ class RingWriter {
 
   std::uint8_t* slot(const Place& place) const;
 
-  const Plant& plant_;
   MutableBytes ring_;
   std::uint64_t* heads_ = nullptr;
   std::vector<Place> places_;

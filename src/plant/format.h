@@ -32,6 +32,8 @@ struct Format {
   std::uint32_t sample_bytes = 2;  // 2 for L16, 3 for L24
   std::uint32_t samples_per_packet = 48;
 
+  constexpr bool operator==(const Format&) const = default;
+
   constexpr std::size_t group_bytes() const { return depth == 8 ? 4 : 5; }  // of two pixels
   constexpr std::size_t row_bytes() const { return width / 2 * group_bytes(); }
   constexpr std::size_t instant_bytes() const { return std::size_t{channels} * sample_bytes; }

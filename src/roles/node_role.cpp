@@ -22,8 +22,9 @@ Input* NodeRole::open_input(FlowId flow, bool test_signal) {
 }
 
 void NodeRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) {
-  receive(now, port, datagrams,
-          [&](StreamId stream, Bytes packet, bool live) { feeds_.receive(stream, packet, live); });
+  receive(
+      now, port, datagrams, [&](StreamId stream) { feeds_.expect(stream); },
+      [&](std::span<const TrunkPacket> packets, bool live) { feeds_.receive(packets, live); });
 }
 
 void NodeRole::on_control(LocalTime now, ProcessId from, std::string_view message) {
@@ -55,9 +56,9 @@ void NodeRole::release(DestinationId destination, FlowId flow) {
 }
 
 bool NodeRole::complete(DestinationId destination, FlowId flow, FrameNumber frame) const {
-  Feed* feed = feeds_.find(flow);
+  const Feed* feed = feeds_.find(flow);
   StampSpan stamps;
-  return feed != nullptr && feed->check(feed->cadence().parts(frame, plant_.destinations[destination].rate),
+  return feed != nullptr && feed->check(feed->packing().parts(frame, plant_.destinations[destination].rate),
                                         stamps) == Mark::none;
 }
 

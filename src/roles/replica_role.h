@@ -14,7 +14,8 @@ class ReplicaRole final : public Station {
   Registry& registry() { return registry_; }
 
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) override {
-    receive(now, port, datagrams, [](StreamId, Bytes, bool) {});
+    receive(
+        now, port, datagrams, [](StreamId) {}, [](std::span<const TrunkPacket>, bool) {});
   }
 
   void on_control(LocalTime now, ProcessId from, std::string_view message) override {

@@ -8,15 +8,21 @@ RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now
 // A stream is taken only from the neighbour that it was asked of, so no packet can circle.
 void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
   forwarder().keep(now, hold);
-  receive(now, port, datagrams, [&](StreamId stream, Bytes packet, bool live) {
-    if (!joins().comes_from(stream, port)) {
-      ++packets_unwanted_;
-    } else if (live) {
-      forwarder().forward_live(stream, packet);
-      ++packets_forwarded_;
-    } else {
-      forwarder().forward_backlog(stream, packet);
+  const auto expect = [&](StreamId stream) {
+    joins().expect(stream);
+    forwarder().expect(stream);
+  };
+  receive(now, port, datagrams, expect, [&](std::span<const TrunkPacket> packets, bool live) {
+    for (const TrunkPacket& packet : packets) {
+      if (!joins().comes_from(packet.stream, port)) {
+        ++packets_unwanted_;
+      } else if (live) {
+        forwarder().forward_live(packet.stream, packet.bytes());
+      } else {
+        forwarder().forward_backlog(packet.stream, packet.bytes());
+      }
     }
+    packets_received_ += packets.size();
   });
 }
 
@@ -31,7 +37,7 @@ LocalTime RouterRole::work(LocalTime now, bool tick) {
 
 void RouterRole::count(const CounterSink& sink) const {
   Station::count(sink);
-  sink("packets_forwarded", packets_forwarded_);
+  sink("packets_received", packets_received_);
   sink("packets_unwanted", packets_unwanted_);
 }
 

@@ -18,7 +18,7 @@ class RouterRole final : public Station {
   LocalTime work(LocalTime now, bool tick) override;
 
   Heartbeat heartbeat_;
-  std::uint64_t packets_forwarded_ = 0;
+  std::uint64_t packets_received_ = 0;
   std::uint64_t packets_unwanted_ = 0;
 };
 

@@ -30,6 +30,7 @@ class Backlog {
         .back = static_cast<std::uint32_t>(chain.newest < oldest_ ? 0 : next_ - chain.newest),
         .sequence = wire::rtp_sequence(packet.data()),
         .size_and_order = static_cast<std::uint16_t>(packet.size() << 1 | (in_order ? 1 : 0))};
+    __builtin_prefetch(&entries_[(next_ + 32) & mask_], 1);
     chain.newest = next_++;
   }
 

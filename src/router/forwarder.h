@@ -15,6 +15,8 @@ class Forwarder {
   // Names the buffer that the next packets lie in.
   void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }
 
+  void expect(StreamId stream) const { __builtin_prefetch(&fanouts_[stream], 1); }
+
   void forward_live(StreamId stream, Bytes packet) {
     Fanout& fanout = fanouts_[stream];
     backlog_.add(fanout.chain, packet, true);

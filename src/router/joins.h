@@ -13,6 +13,7 @@ class Joins {
   Joins(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks);
 
   bool joined(StreamId stream) const { return port_of_[stream] != kNotJoined; }
+  void expect(StreamId stream) const { __builtin_prefetch(&port_of_[stream]); }
   bool comes_from(StreamId stream, PortId port) const { return port_of_[stream] == port; }
 
   // Joins toward the stream's source, or as soon as there is a path. `from` asks for backfill too.

@@ -45,12 +45,12 @@ LocalTime Station::poll(LocalTime now) {
   const bool tick = now >= next_tick_;
   if (tick) next_tick_ += ((now - next_tick_) / tick_ + 1) * tick_;
 
+  clock_.poll(now);
   LocalTime wake = std::min(next_tick_, work(now, tick));
   joins_.flush();
   if (tick) trunks_.flush_live();
   if (forwarder_.serve(now)) wake = std::min(wake, now + kBackfillPause);
   trunks_.flush_backlog();
-  clock_.poll(now);
   if (tick) watch_links(now);
   joins_.flush();
   return wake;

@@ -26,18 +26,35 @@ class Station : public Machine {
   // The role's share of a poll. Returns when it must run again at the latest; the next tick comes anyway.
   virtual LocalTime work(LocalTime now, bool tick) = 0;
 
-  // Acts on control datagrams, and calls media(stream, packet, live) for each packet.
-  template <class Media>
-  void receive(LocalTime now, PortId port, Datagrams datagrams, Media media) {
+  // Acts on control datagrams, and calls media(packets, live) for the rest. Every stream is first shown to
+  // `expect`, so that the tables it needs can be fetched while the other labels are read.
+  template <class Expect, class Media>
+  void receive(LocalTime now, PortId port, Datagrams datagrams, Expect expect, Media media) {
     link_states_.heard(now, port);
+    packets_.resize(std::max(packets_.size(), datagrams.bytes.size() / wire::kRtpHeaderBytes));
+    TrunkPacket* end = packets_.data();
+    wire::TrunkKind gathered = wire::TrunkKind::live;
+    const auto hand_over = [&] {
+      if (end != packets_.data())
+        media(std::span<const TrunkPacket>(packets_.data(), end), gathered == wire::TrunkKind::live);
+      end = packets_.data();
+    };
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
-      const bool live = kind == wire::TrunkKind::live;
-      const auto visit = [&](StreamId stream, Bytes packet) { media(stream, packet, live); };
-      const bool good = live || kind == wire::TrunkKind::backlog
-                            ? wire::for_each_packet(body, streams_.count(), visit)
+      if (kind != gathered) hand_over();
+      gathered = kind;
+      const auto gather = [&](StreamId stream, Bytes packet) {
+        // Each label says where the next is, so without this the walk would wait for every one.
+        for (std::size_t line = 0; line < 3; ++line)
+          __builtin_prefetch(packet.data() + 2048 + line * kCacheLine);
+        expect(stream);
+        *end++ = {packet.data(), static_cast<std::uint32_t>(packet.size()), stream};
+      };
+      const bool good = kind == wire::TrunkKind::live || kind == wire::TrunkKind::backlog
+                            ? wire::for_each_packet(body, streams_.count(), gather)
                             : kind == wire::TrunkKind::control && on_trunk_control(now, port, body);
       if (!good) ++datagrams_malformed_;
     });
+    hand_over();
   }
 
   Joins& joins() { return joins_; }
@@ -58,6 +75,7 @@ class Station : public Machine {
   LocalTime next_tick_;
   LocalTime next_hello_;
   wire::TrunkMessage message_;
+  std::vector<TrunkPacket> packets_;
   std::uint64_t datagrams_malformed_ = 0;
 };
 

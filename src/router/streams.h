@@ -28,6 +28,14 @@ class Streams {
   std::uint32_t flows_;
 };
 
+struct TrunkPacket {
+  const std::uint8_t* data;
+  std::uint32_t size;
+  StreamId stream;
+
+  Bytes bytes() const { return {data, size}; }
+};
+
 // A set of streams, in the form that hellos carry.
 class StreamSet {
  public:

@@ -1,8 +1,6 @@
 // The sending ends of one process's trunks.
 #pragma once
 
-#include <cstring>
-
 #include "io/counters.h"
 #include "router/streams.h"
 #include "wire/trunk.pb.h"
@@ -20,7 +18,9 @@ class TrunkPacker {
       if (!start_datagram(size)) return;
     }
     wire::write_label(next_, stream, packet.size());
-    std::memcpy(next_ + wire::kLabelBytes, packet.data(), packet.size());
+    copy_short(next_ + wire::kLabelBytes, packet);
+    __builtin_prefetch(next_ + 512, 1);
+    __builtin_prefetch(next_ + 512 + kCacheLine, 1);
     next_ += size;
   }
 

@@ -6,7 +6,6 @@ namespace fabric::runtime {
 namespace {
 
 constexpr std::size_t kHugePage = 2 << 20;
-constexpr std::size_t kCacheLine = 64;
 
 constexpr std::size_t padding(std::size_t size, std::size_t unit) { return (unit - size % unit) % unit; }
 

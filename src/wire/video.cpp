@@ -13,7 +13,8 @@ constexpr std::size_t kRowHeaderBytes = 6;
 constexpr std::uint16_t kFlag = 0x8000;
 
 // Where a row header's bytes belong in the picture, if they lie inside one of its rows.
-std::optional<std::size_t> position_of(const Format& format, const std::uint8_t* header) {
+[[gnu::always_inline]] inline std::optional<std::size_t> position_of(const Format& format,
+                                                                     const std::uint8_t* header) {
   const std::size_t length = get16(header);
   const bool second_field = (get16(header + 2) & kFlag) != 0;
   const std::size_t field_row = get16(header + 2) & ~kFlag;
@@ -62,7 +63,7 @@ std::size_t VideoPacker::pack(std::size_t packet, Bytes picture, std::uint32_t s
     put16(header, segment.length);
     put16(header + 2, segment.row);
     put16(header + 4, segment.offset | (&segment == &segments.back() ? 0 : kFlag));
-    std::memcpy(data, &picture[segment.position], segment.length);
+    copy_short(data, picture.subspan(segment.position, segment.length));
     header += kRowHeaderBytes;
     data += segment.length;
   }
@@ -84,7 +85,7 @@ std::optional<std::size_t> unpack_video(const Format& format, Bytes payload, Mut
   const std::uint8_t* data = payload.data() + headers_end;
   for (std::size_t at = kSequenceBytes; at < headers_end; at += kRowHeaderBytes) {
     const std::size_t length = get16(&payload[at]);
-    std::memcpy(picture.data() + position_of(format, &payload[at]).value_or(0), data, length);
+    copy_short(picture.data() + position_of(format, &payload[at]).value_or(0), {data, length});
     data += length;
   }
   return total;

@@ -35,18 +35,21 @@ class Target final : public Station {
  public:
   Target(const Plant& plant, Io& io, LocalTime now)
       : Station(plant, plant.process_ids.at("hub"), io, now), streams_(plant), ledger_(plant) {
-    for (FlowId flow = 0; flow < plant.flows.size(); ++flow) cadences_.emplace_back(plant, flow);
-    for (const Cadence& cadence : cadences_) feeds_.emplace_back().open(cadence, 80ms, {65536});
+    for (const Flow& flow : plant.flows) feeds_.emplace_back(shelves_.emplace_back(flow.format, 80ms), PacketNumber{65536});
   }
 
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override {
     forwarder().keep(now, hold);
-    receive(now, port, datagrams, [&](StreamId stream, Bytes packet, bool live) {
-      live ? forwarder().forward_live(stream, packet) : forwarder().forward_backlog(stream, packet);
-      Feed& feed = feeds_[streams_.flow(stream)];
-      const PacketNumber number = feed.number_of(wire::rtp_sequence(packet.data()));
-      if (!feed.has(number)) feed.store(number, packet, ledger_);
-    });
+    const auto take = [&](std::span<const TrunkPacket> packets, bool live) {
+      for (const TrunkPacket& packet : packets) {
+        live ? forwarder().forward_live(packet.stream, packet.bytes())
+             : forwarder().forward_backlog(packet.stream, packet.bytes());
+        Feed& feed = feeds_[streams_.flow(packet.stream)];
+        const PacketNumber number = feed.number_of(wire::rtp_sequence(packet.data));
+        if (!feed.has(number)) feed.store(number, packet.bytes(), ledger_);
+      }
+    };
+    receive(now, port, datagrams, [](StreamId) {}, take);
   }
 
  private:
@@ -54,7 +57,7 @@ class Target final : public Station {
 
   Streams streams_;
   ClockLedger ledger_;
-  std::vector<Cadence> cadences_;
+  std::deque<FeedShelf> shelves_;
   std::vector<Feed> feeds_;
 };
 

@@ -1,0 +1,1 @@
+fabric_test(node fabric_node)
