@@ -11,14 +11,14 @@ constexpr Nanos kWindow = 500ms;
 // Reports are good to about a millisecond, and a move is heard as a click.
 constexpr Nanos kReportTolerance = 3ms;
 
-// Reports whose wall clocks differ by more come from unrelated senders.
+// Wall clocks that differ by more belong to unrelated senders, or are wrong guesses.
 constexpr Nanos kSameWallClock = 100ms;
 
 std::optional<PlantTime> reported_origin(const ForeignStream& stream, const ForeignStream& leader) {
   const auto own = stream.wall_clock();
   const auto leaders = leader.wall_clock();
-  if (!own || !leaders || abs(own->lead - leaders->lead) > kSameWallClock) return std::nullopt;
-  const PlantTime origin = leader.origin() + (own->origin - leaders->origin);
+  if (abs(own.lead - leaders.lead) > kSameWallClock) return std::nullopt;
+  const PlantTime origin = leader.origin() + (own.origin - leaders.origin);
   // Reports that part the streams by more than the buffers hold would leave one of them mute.
   const Nanos parted = stream.lateness() + (stream.origin() - origin) - leader.lateness();
   if (abs(parted) > stream.flow().lag + 100ms) return std::nullopt;
@@ -72,7 +72,9 @@ void ForeignSource::follow_drift(PlantTime now) {
   Nanos margin = Nanos::max();
   for (const auto& stream : streams_) {
     if (!stream->active(now)) continue;
-    latest = std::max(latest, stream->lateness());
+    // A paced picture is of use only once its last packet is in.
+    latest =
+        std::max(latest, stream->lateness() + std::max(stream->spread() - stream->flow().lag * 2 / 5, 0ns));
     margin = std::min(margin, stream->flow().lag / 2);
   }
   const Nanos frame = frame_period(streams_.front()->flow().format.rate);

@@ -6,7 +6,7 @@
 namespace fabric::edge {
 
 // The first active stream leads: the video, where there is one. The others are placed against it by their
-// sender reports, or else by arrival. When the sender's clock has drifted far enough, all of them move by
+// senders' clocks, or else by arrival. When the sender's clock has drifted far enough, all of them move by
 // whole frames, as in a frame synchroniser, so nothing is resampled and lip sync is kept.
 class ForeignSource {
  public:

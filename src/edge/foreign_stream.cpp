@@ -31,9 +31,12 @@ std::int64_t ForeignStream::ticks_of(std::uint32_t timestamp) const {
   return unwrap(timestamp - first_timestamp_, RtpTicks{last_ticks_}).value;
 }
 
+std::int64_t ForeignStream::clock_rate() const {
+  return flow_.format.essence == Essence::audio ? kSampleRate : kVideoClockRate;
+}
+
 Nanos ForeignStream::time_of(std::int64_t ticks) const {
-  const bool audio = flow_.format.essence == Essence::audio;
-  return Nanos{scale_floor(ticks, kNanosPerSecond, audio ? kSampleRate : kVideoClockRate)};
+  return Nanos{scale_ceil(ticks, kNanosPerSecond, clock_rate())};
 }
 
 bool ForeignStream::belongs(PlantTime arrived, const wire::RtpHeader& header) const {
@@ -89,7 +92,7 @@ bool ForeignStream::start(PlantTime arrived, const wire::RtpPacket& packet) {
   first_timestamp_ = packet.header.timestamp;
   last_ticks_ = 0;
   arrival_origin_ = arrived;
-  window_origin_.reset();
+  window_ = {};
   move_to(arrived);
   if (!take(arrived, packet)) return false;
   ssrc_ = packet.header.ssrc;
@@ -110,10 +113,9 @@ bool ForeignStream::take(PlantTime arrived, const wire::RtpPacket& packet) {
   }
   last_ticks_ = ticks;
   last_arrival_ = arrived;
-  // A frame is of use only once its last packet is in.
-  if (flow_.format.essence == Essence::audio || packet.header.marker) {
-    window_origin_ = std::min(window_origin_.value_or(punctual_origin), punctual_origin);
-  }
+  window_.any_packet = std::min(window_.any_packet, punctual_origin);
+  if (packet.header.marker && flow_.format.essence != Essence::audio)
+    window_.last_packet = std::min(window_.last_packet, punctual_origin);
   return true;
 }
 
@@ -126,8 +128,12 @@ void ForeignStream::on_rtcp(PlantTime arrived, Bytes bytes) {
   if (report->ssrc == ssrc_) report_ = last_heard_;
 }
 
-std::optional<ForeignStream::WallClock> ForeignStream::wall_clock() const {
-  if (!report_ || last_arrival_ - report_->arrived > kReportLife) return std::nullopt;
+ForeignStream::WallClock ForeignStream::wall_clock() const {
+  if (!report_ || last_arrival_ - report_->arrived > kReportLife) {
+    const RtpTicks near{scale_floor(epoch_ns(arrival_origin_), clock_rate(), kNanosPerSecond)};
+    const Nanos origin = time_of(unwrap(first_timestamp_, near).value);
+    return {origin, origin - arrival_origin_.time_since_epoch()};
+  }
   return WallClock{.origin = report_->said.wall - time_of(ticks_of(report_->said.timestamp)),
                    .lead = report_->said.wall - report_->arrived.time_since_epoch()};
 }
@@ -139,8 +145,9 @@ void ForeignStream::move_to(PlantTime origin) {
 }
 
 void ForeignStream::close_window() {
-  arrival_origin_ = window_origin_.value_or(arrival_origin_);
-  window_origin_.reset();
+  if (window_.any_packet != PlantTime::max()) arrival_origin_ = window_.any_packet;
+  if (window_.last_packet != PlantTime::max()) spread_ = window_.last_packet - window_.any_packet;
+  window_ = {};
 }
 
 bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) {

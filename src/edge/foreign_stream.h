@@ -35,14 +35,16 @@ class ForeignStream final : public Input {
 
   // How long after its place on the timeline content came, at best, in the last window.
   Nanos lateness() const { return arrival_origin_ - origin_; }
+  Nanos spread() const { return spread_; }  // from a frame's first packet to its last
   void close_window();
 
-  // By the latest sender report: the first timestamp on the sender's wall clock, and that clock's lead.
+  // The first timestamp on the sender's wall clock, and that clock's lead on ours. It comes from the latest
+  // sender report, or else from supposing that timestamps count from the epoch, as ST 2110's do.
   struct WallClock {
     Nanos origin{0};
     Nanos lead{0};
   };
-  std::optional<WallClock> wall_clock() const;
+  WallClock wall_clock() const;
 
  private:
   bool belongs(PlantTime arrived, const wire::RtpHeader& header) const;
@@ -50,6 +52,7 @@ class ForeignStream final : public Input {
   bool start(PlantTime arrived, const wire::RtpPacket& packet);
   bool take(PlantTime arrived, const wire::RtpPacket& packet);
   std::int64_t ticks_of(std::uint32_t timestamp) const;
+  std::int64_t clock_rate() const;
   Nanos time_of(std::int64_t ticks) const;
 
   const Flow& flow_;
@@ -65,8 +68,15 @@ class ForeignStream final : public Input {
   std::vector<std::uint8_t> stray_;  // the last packet that did not belong
 
   PlantTime origin_;
-  PlantTime arrival_origin_;                // the origin that would make the lateness zero
-  std::optional<PlantTime> window_origin_;  // the same, for the window still open
+  PlantTime arrival_origin_;  // the origin that would make the lateness zero
+  Nanos spread_{0};
+
+  // The least such origins in the window still open.
+  struct Window {
+    PlantTime any_packet = PlantTime::max();
+    PlantTime last_packet = PlantTime::max();
+  };
+  Window window_;
 
   struct Report {
     SenderReport said;

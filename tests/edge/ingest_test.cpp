@@ -26,6 +26,7 @@ struct Sender {
   double ppm = 0;
   Nanos audio_delay{0};
   bool reports = false;
+  bool st2110 = false;  // timestamps count from the epoch, and pictures are paced
   std::uint32_t first_number = 0;
 };
 
@@ -40,8 +41,10 @@ class Ingest : public testing::Test, public EdgeBench {
     const wire::VideoPacker packer(plant.flows[0].format, 2);
     for (std::uint32_t ms = 0; ms < sender.length / 1ms; ++ms) {
       const PlantTime now = sender.start + Nanos{static_cast<std::int64_t>(ms * (1e6 - sender.ppm))};
-      const std::uint32_t ticks = sender.first_timestamp + 90 * ms;
-      const std::uint32_t samples = sender.first_timestamp + 48 * ms;
+      const std::uint32_t ticks =
+          (sender.st2110 ? kStart.time_since_epoch() / 40ms * 3600 : sender.first_timestamp) + 90 * ms;
+      const std::uint32_t samples =
+          (sender.st2110 ? kStart.time_since_epoch() / 40ms * 1920 : sender.first_timestamp) + 48 * ms;
       if (sender.reports && ms % 5000 == 0) {
         const Nanos wall = 1'000'000s + ms * 1ms;
         arrivals.insert({now, {kVideo + 1, edge::write_sender_report({sender.ssrc, wall, ticks}, "x")}});
@@ -53,7 +56,7 @@ class Ingest : public testing::Test, public EdgeBench {
       for (std::uint32_t part = 0; part < 2 && ms % 40 == 0; ++part) {
         Packet payload(wire::kMaxRtpBytes);
         payload.resize(packer.pack(part, content, 0, payload.data()));
-        arrivals.insert({now,
+        arrivals.insert({now + (sender.st2110 ? part * 38ms : 0ms),
                          {kVideo, rtp({part == 1, 96, static_cast<std::uint16_t>(65'500 + ms / 20 + part),
                                        ticks, sender.ssrc},
                                       payload)}});
@@ -114,6 +117,11 @@ TEST_F(Ingest, SenderReportsAlignAudioThatArrivesLater) {
 
 TEST_F(Ingest, SenderReportsAlignAudioThatArrivesFirst) {
   schedule({.audio_delay = -30ms, .reports = true});
+  expect_whole_and_in_sync(play(), 75);
+}
+
+TEST_F(Ingest, TimestampsFromTheEpochAlignWithoutReports) {
+  schedule({.audio_delay = 12ms, .st2110 = true});
   expect_whole_and_in_sync(play(), 75);
 }
 

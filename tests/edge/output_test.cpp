@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "edge/output_sdp.h"
+#include "plant/seeded.h"
+#include "plant/timing.h"
 #include "tests/edge/edge_bench.h"
 
 namespace fabric {
@@ -112,6 +114,24 @@ TEST_P(Output, ReportsTieTimestampsToPlantTime) {
   EXPECT_EQ(report.timestamp, static_cast<std::uint32_t>(sample_at(PlantTime{report.wall}).value));
   EXPECT_THAT(output_sdp(plant, 0, plant.destinations[0].levels),
               testing::HasSubstr("m=audio 20 RTP/AVP 97\r\n"));
+}
+
+TEST(PacketSizes, ThePlantFilesBoundHoldsForThePacker) {
+  SeededDraws draws(1);
+  Packet payload(2 * kMaxRtpBytes);
+  for (int round = 0; round < 300; ++round) {
+    const Format format{.width = static_cast<std::uint32_t>(2 + draws.next() % (round + 1) * 4),
+                        .height = static_cast<std::uint32_t>(2 + draws.next() % 40 * 2),
+                        .depth = round % 2 == 0 ? 8U : 10U,
+                        .interlaced = round % 3 == 0};
+    ASSERT_LE(largest_packet(format), kMaxRtpBytes);
+    const wire::VideoPacker packer(format, packets_per_frame(format));
+    const Packet picture(format.max_frame_bytes());
+    for (std::size_t packet = 0; packet < packer.packet_count(); ++packet) {
+      ASSERT_LE(wire::rtp_header_bytes(15) + packer.pack(packet, picture, 0, payload.data()),
+                largest_packet(format));
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Pictures, Output, testing::Values("", ", interlaced = true, depth = 10"));
