@@ -168,11 +168,17 @@ void Clients::list_destinations(ProcessId via, OnResponse done) {
   ask(via, {"GET", "/api/v1/destinations"}, harness_.now(), std::move(done));
 }
 
+// The judge may be busy with a long list, and no request must wait for that.
 void Clients::look_up_salvos(bool last) {
-  const bool all = last && history_ != nullptr;
-  for (const auto& id : all ? history_->ids() : judge_.lookups(harness_.now(), last)) {
-    ask(next_replica(), salvo_request("GET", id), harness_.now());
-  }
+  ++waiting_;
+  harness_.aside([this, last, &harness = harness_] {
+    harness.at(harness.now(), [this, last, ids = judge_.lookups(harness.now(), last)] {
+      --waiting_;
+      for (const auto& id : last&& history_ != nullptr ? history_->ids() : ids) {
+        ask(next_replica(), salvo_request("GET", id), harness_.now());
+      }
+    });
+  });
 }
 
 }  // namespace fabric::lab

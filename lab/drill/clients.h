@@ -15,6 +15,7 @@ std::string outcome_of(const std::optional<web::Response>& response);
 class Clients {
  public:
   Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history);
+  ~Clients() { harness_.flush(); }
 
   // Asks one process, with no delay on the way.
   void ask(ProcessId via, web::Request request, TrueTime due, OnResponse done = {});

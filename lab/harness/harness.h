@@ -29,7 +29,8 @@ class Harness {
   virtual void at(TrueTime time, std::function<void()> task) = 0;
   virtual void run_until(TrueTime time) = 0;
 
-  // For slow work that must not hold up the schedule. It runs in order, and `flush` waits for it.
+  // For slow work that must not hold up the schedule. It runs in order, may call `at`, and `flush` waits for
+  // it.
   virtual void aside(std::function<void()> work) = 0;
   virtual void flush() = 0;
 

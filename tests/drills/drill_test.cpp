@@ -1,0 +1,59 @@
+#include <gmock/gmock.h>
+
+#include "lab/drill/run.h"
+#include "lab/search/scenario.h"
+#include "plant/load.h"
+
+namespace fabric::lab {
+namespace {
+
+boost::json::object run(const std::string& drill) {
+  static const Plant plant = load_plant(FABRIC_SOURCE_DIR "/drills/plants/small.toml");
+  return run_drill(plant, parse_drill("plant = 'small'\nwarm_up_s = 0\nsettle_s = 0\n" + drill, "my.toml"));
+}
+
+std::vector<std::string> kinds(const boost::json::object& report) {
+  std::vector<std::string> kinds;
+  for (const auto& violation : report.at("violations").as_array())
+    kinds.emplace_back(violation.at("kind").as_string());
+  return kinds;
+}
+
+TEST(Drill, ASeedReplaysExactly) {
+  const auto replay = [] {
+    const Scenario scenario = make_scenario(5);
+    auto report = run_drill(parse_plant(scenario.plant), parse_drill(scenario.drill, scenario.name));
+    report.erase("cores");
+    report.erase("rss_mib");
+    return report;
+  };
+  EXPECT_EQ(replay(), replay());
+}
+
+TEST(Drill, FailsOnAMissedLimitOrExpectation) {
+  const auto report = run(R"(
+    seconds = 0.5
+    at_most.frames.total = 1
+    event = [{ kind = "expect", status = "live" }, { kind = "expect", status = "stale" }])");
+  EXPECT_THAT(kinds(report), testing::ElementsAre("unexpected", "limit"));
+}
+
+TEST(Drill, MistakesAreNamedBeforeAnythingStarts) {
+  const std::pair<const char*, const char*> rows[] = {
+      {"seconds = ", "my.toml:4:"},
+      {"secs = 1", "my.toml: unexpected field \"secs\""},
+      {"[[event]]\nkind = 'kill'\ntarget = 'rge1'",
+       "my.toml:4: unknown process \"rge1\" (did you mean \"reg1\"?)"},
+      {"event = [{ kind = 'kill', target = 'in1', disk = 'old' }]", "only a registry replica has a disk"},
+      {"event = [{ kind = 'kill', target = 'in1', at = 3 }]", "unexpected field \"at\""},
+      {"event = [{ kind = 'kill', target = 'in1', after_ack = 'x' }]", "no salvo event has the id \"x\""},
+      {"event = [{ kind = 'salvo', id = 'x' }]", "\"routes\" is missing"},
+  };
+  for (const auto& row : rows) {
+    EXPECT_THAT([&] { run(row.first); },
+                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(row.second)));
+  }
+}
+
+}  // namespace
+}  // namespace fabric::lab
