@@ -3,3 +3,6 @@ find_package(benchmark REQUIRED)
 add_executable(admission_bench admission_bench.cpp)
 target_link_libraries(admission_bench PRIVATE fabric_admission benchmark::benchmark_main)
 target_compile_definitions(admission_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+
+add_executable(signal_bench signal_bench.cpp)
+target_link_libraries(signal_bench PRIVATE fabric_signal fabric_judge benchmark::benchmark_main)
