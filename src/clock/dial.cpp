@@ -1,5 +1,7 @@
 #include "clock/dial.h"
 
+#include "faults/sabotage.h"
+
 namespace fabric::clock {
 namespace {
 
@@ -39,7 +41,7 @@ LocalTime Dial::local_time(PlantTime time) const {
 
 void Dial::turn_to(const Estimate<PlantTime>& target) {
   const PlantTime shown = plant_time(target.at);
-  if (!set() || abs(target.value - shown) > kBeyondRepair) {
+  if (!set() || abs(target.value - shown) > kBeyondRepair || SABOTAGED("clock-handover-jumps")) {
     steps_ += set() ? 1 : 0;
     count_ = 0;
     push({target});

@@ -7,13 +7,14 @@
 #include "clock/clock.h"
 #include "faults/dice.h"
 #include "oscillator/oscillator.h"
+#include "tests/io/silent_io.h"
 
 namespace fabric::test {
 
 inline constexpr TrueTime kStart{1'800'000'000s};
 
 // One process. It is its clock's Io, and wakes once a tick.
-class Host : public Io {
+class Host : public SilentIo {
  public:
   struct Way {  // out of one port
     Impairment impairment;
@@ -53,15 +54,6 @@ class Host : public Io {
   };
 
   Nanos stamp_noise();
-
-  void send_trunk(PortId, Lane, Datagrams) override {}
-  void send_control(ProcessId, std::string) override {}
-  EdgeSocket open_edge(const std::string&, std::uint16_t) override { return 0; }
-  void send_edge(EdgeSocket, const EdgeAddress&, Datagrams) override {}
-  MutableBytes map_ring(std::size_t) override { return {}; }
-  void offload(std::function<void()>, std::function<void(LocalTime)>) override {}
-  void post(std::function<void(LocalTime)>) override {}
-  TrueTime true_time(LocalTime reading) const override { return oscillator.when(reading); }
 
   const Plant& plant_;
   ProcessId self_;

@@ -2,6 +2,7 @@
 #include "node/feeds.h"
 #include "plant/load.h"
 #include "router/station.h"
+#include "tests/io/silent_io.h"
 
 namespace fabric {
 namespace {
@@ -16,19 +17,6 @@ link = [{ a = "{in,out,reg}", b = "hub" }]
 source = [{ name = "cam", node = "in", video = "small", audio = "mono", data = true }]
 destination = [{ name = "mon", node = "out", video = "small", audio = "mono", data = true, link_offset = "40ms" }]
 )";
-
-class SilentIo final : public Io {
-  void send_trunk(PortId, Lane, Datagrams) override {}
-  void send_clock(PortId, Bytes, std::uint32_t) override {}
-  void send_control(ProcessId, std::string) override {}
-  EdgeSocket open_edge(const std::string&, std::uint16_t) override { return 0; }
-  void send_edge(EdgeSocket, const EdgeAddress&, Datagrams) override {}
-  MutableBytes map_ring(std::size_t) override { return {}; }
-  void offload(std::function<void()>, std::function<void(LocalTime)>) override {}
-  void post(std::function<void(LocalTime)>) override {}
-  std::uint64_t random() override { return 0; }
-  TrueTime true_time(LocalTime) const override { return {}; }
-};
 
 // Relays like a router, and stores like a node.
 class Target final : public Station {
@@ -68,7 +56,7 @@ class Target final : public Station {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;
   static const Plant plant = parse_plant(kPlant);
-  SilentIo io;
+  test::SilentIo io;
   LocalTime now{1'800'000'000s};
   Target target(plant, io, now);
   for (Bytes rest(data, size); rest.size() > 2; now += 5ms) {
