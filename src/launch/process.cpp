@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -39,6 +40,14 @@ class Disk final : public log::Storage {
   const runtime::Loop& loop_;
 };
 
+// A replica holds a connection to every process, which in a large plant is more than the usual soft limit.
+void raise_file_limit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
 ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
   const auto found = plant.process_ids.find(options.name);
   if (found == plant.process_ids.end()) {
@@ -63,6 +72,7 @@ int run_process(const ProcessOptions& options) {
   const Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
+  raise_file_limit();
   runtime::adopt_time_anchor(options.plant.dir);
 
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it

@@ -3,8 +3,8 @@
 #include <netinet/tcp.h>
 
 #include <boost/asio/write.hpp>
-#include <boost/endian/buffers.hpp>
-#include <cstring>
+
+#include "runtime/control_frame.h"
 
 namespace fabric::runtime {
 namespace {
@@ -14,15 +14,11 @@ using boost::system::error_code;
 
 constexpr std::size_t kMaxGreetingBytes = 256;
 constexpr std::size_t kReadBytes = 16 << 10;
+constexpr std::size_t kKeptBytes = 1 << 20;
 constexpr auto kGreetingTime = 2s;
 
 // A peer whose machine lost power sends no reset. Giving up soon also avoids TCP's long retry intervals.
 constexpr int kUnacknowledgedMs = 2'000;
-
-struct FrameHeader {
-  boost::endian::big_uint32_buf_t length;
-  boost::endian::big_int64_buf_t sent;
-};
 
 }  // namespace
 
@@ -73,10 +69,7 @@ void ControlConnection::begin(error_code error) {
 
 bool ControlConnection::queue(TrueTime sent, const std::string& message) {
   if (message.size() > kMaxMessageBytes || queued_.size() >= kMaxQueuedBytes) return false;
-  FrameHeader header;
-  header.length = message.size();
-  header.sent = epoch_ns(sent);
-  queued_.append(reinterpret_cast<const char*>(&header), sizeof header).append(message);
+  append_frame(queued_, sent, message);
   return true;
 }
 
@@ -104,18 +97,15 @@ void ControlConnection::read() {
 
 void ControlConnection::take_frames() {
   std::string_view rest(input_.data(), filled_);
-  FrameHeader header;
-  while (!closed_ && rest.size() >= sizeof header) {
-    std::memcpy(&header, rest.data(), sizeof header);
-    const std::size_t length = header.length.value();
-    if (length > (trusted_ ? kMaxMessageBytes : kMaxGreetingBytes)) return close();
-    if (rest.size() < sizeof header + length) break;
-    handlers_.on_message(*this, TrueTime{Nanos{header.sent.value()}},
-                         std::string(rest.substr(sizeof header, length)));
-    rest.remove_prefix(sizeof header + length);
+  while (const std::optional<Frame> frame = first_frame(rest)) {
+    if (closed_ || frame->length > (trusted_ ? kMaxMessageBytes : kMaxGreetingBytes)) return close();
+    if (!frame->whole()) break;
+    handlers_.on_message(*this, frame->sent, std::string(frame->message));
+    rest.remove_prefix(frame->size());
   }
   if (rest.size() < filled_) std::memmove(input_.data(), rest.data(), rest.size());
   filled_ = rest.size();
+  if (filled_ == 0 && input_.size() > kKeptBytes) std::string().swap(input_);
 }
 
 void ControlConnection::close() {

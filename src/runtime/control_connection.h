@@ -1,6 +1,4 @@
 // One connection that carries framed control messages. All calls are for the one thread that runs its socket.
-//
-//   frame:  length of the message (4) | true time of sending (8) | message        big-endian
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>

@@ -1,1 +1,1 @@
-fabric_test(runtime fabric_runtime)
+fabric_test(runtime fabric_runtime fabric_clock)
