@@ -116,6 +116,7 @@ Fault fault_from_json(const Plant& plant, const boost::json::value& json, TrueTi
     fault.amount = required(fields.time("amount", fault.kind == FaultKind::clock_step), "amount_ms");
   } else if (fault.kind == FaultKind::link_impair) {
     fault.impairment = read_impairment(fields);
+    fault.queue = fields.flag("queue");
   } else if (fault.kind == FaultKind::partition) {
     fault.control_only = fields.flag("control_only");
   } else if (fault.kind == FaultKind::clock_rate) {
@@ -156,6 +157,7 @@ boost::json::value to_json(const Plant& plant, const Fault& fault) {
                  {"loss", impairment.loss},
                  {"reorder", impairment.reorder},
                  {"clump_ns", impairment.clump.count()}});
+    if (fault.queue) json["queue"] = true;
   }
   return json;
 }

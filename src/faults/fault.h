@@ -13,7 +13,7 @@ namespace fabric {
 enum class FaultKind : std::uint8_t {
   // On traffic between `targets` and `peers`.
   link_cut,        // of the links that join them; control messages go round
-  link_impair,     // adds `impairment` to those links
+  link_impair,     // adds `impairment` to those links, and with `queue` holds them to their capacity
   partition,       // those links and all control messages, or with `control_only` just the messages
   control_delay,   // control messages take `amount` longer
   control_replay,  // each control message comes again, `amount` later
@@ -39,6 +39,7 @@ struct Fault {
   bool control_only = false;
 
   Impairment impairment;
+  bool queue = false;
   std::vector<FlowId> flows;
   Nanos amount{0};
   double ppm = 0;

@@ -37,6 +37,7 @@ FaultInjector::FaultInjector(const Plant& plant, ProcessId self, std::uint64_t s
       self_(self),
       dice_(seed, self),
       last_on_port_(plant.processes[self].ports.size()),
+      busy_until_(last_on_port_.size()),
       last_control_(plant.processes.size()) {}
 
 void FaultInjector::add(const Fault& fault) {
@@ -74,9 +75,17 @@ void FaultInjector::refresh(TrueTime now) {
       const Link& link = plant_.links[way / 2];
       if (!(way % 2 == 0 ? fault.covers(link.a, link.b) : fault.covers(link.b, link.a))) continue;
       ways_[way].cut |= fault.kind != FaultKind::link_impair;
+      ways_[way].queue |= fault.queue;
       worsen(ways_[way].impairment, fault.impairment);
     }
   }
+}
+
+// Both lanes share one queue, and each datagram takes as long as a full one.
+TrueTime FaultInjector::queue_for(PortId port, TrueTime sent, std::size_t datagrams) {
+  const Link& link = plant_.links[plant_.processes[self_].ports[port].link];
+  const Nanos sending{scale_ceil(datagrams * link.mtu * 8, kNanosPerSecond, link.capacity)};
+  return busy_until_[port] = std::max(busy_until_[port], sent) + sending;
 }
 
 TrueTime FaultInjector::cross(const Impairment& impairment, TrueTime sent) {
@@ -87,11 +96,12 @@ TrueTime FaultInjector::cross(const Impairment& impairment, TrueTime sent) {
 Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams) {
   if (sent >= ways_until_) refresh(sent);
   const Port& end = plant_.processes[self_].ports[port];
-  const auto& [impairment, cut] = ways_[way_from(end.peer, end.link)];
+  const auto& [impairment, cut, queue] = ways_[way_from(end.peer, end.link)];
   TrueTime& last = last_on_port_[port][static_cast<std::size_t>(traffic)];
   if (cut) return {.at = std::max(last, sent)};
 
-  last = std::max(last, cross(impairment, sent));
+  const bool waits = queue && traffic != Traffic::clock;
+  last = std::max(last, cross(impairment, waits ? queue_for(port, sent, datagrams) : sent));
   Passage passage{.at = last, .delivered = datagrams < 64 ? (1ULL << datagrams) - 1 : ~0ULL};
   if (plant_.links[end.link].ptp_aware) passage.correction = last - sent - impairment.delay;
   if (impairment.loss == 0 && impairment.reorder == 0) return passage;
@@ -130,7 +140,7 @@ void FaultInjector::find_control_paths(TrueTime now) {
     if (delay > best[at] || (at != self_ && !carries(at))) continue;
     for (const Port& port : plant_.processes[at].ports) {
       const std::size_t way = way_from(port.peer, port.link);
-      const auto& [impairment, cut] = ways_[way];
+      const auto& [impairment, cut, queue] = ways_[way];
       const Nanos total = delay + impairment.delay + (impairment.jitter + impairment.clump) / 2 + 1ns;
       if (cut || impairment.loss >= 1 || total >= best[port.peer]) continue;
       hops_[port.peer] = Hop{way, at};

@@ -57,6 +57,7 @@ class FaultInjector {
   struct Way {  // one direction of a link, as it is now
     Impairment impairment;
     bool cut = false;
+    bool queue = false;
   };
   struct Hop {  // of a control path toward this process
     std::size_t way = 0;
@@ -66,6 +67,7 @@ class FaultInjector {
   std::size_t way_from(ProcessId from, LinkId link) const;
   void refresh(TrueTime now);
   void find_control_paths(TrueTime now);
+  TrueTime queue_for(PortId port, TrueTime sent, std::size_t datagrams);
   TrueTime cross(const Impairment& impairment, TrueTime sent);
   void act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator, Machine& machine) const;
 
@@ -79,6 +81,7 @@ class FaultInjector {
   std::vector<Way> ways_;
   std::vector<std::optional<Hop>> hops_;  // by sender; empty until needed
   std::vector<std::array<TrueTime, 3>> last_on_port_;
+  std::vector<TrueTime> busy_until_;  // by port
   std::vector<TrueTime> last_control_;
 };
 

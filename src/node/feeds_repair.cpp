@@ -1,4 +1,5 @@
 // How a node notices that both planes have lost a packet, and asks for it again.
+#include "faults/sabotage.h"
 #include "node/feeds.h"
 
 namespace fabric {
@@ -112,7 +113,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   const PacketNumber lost_to = std::max(passed, cadence.next_after(now - held.transit));
   if (held.whole_to >= lost_to) return now;
   if (repair_budget_ <= 0) return now + kShortestRetry;
-  request_missing(index, lost_to);
+  if (!SABOTAGED("no-repair")) request_missing(index, lost_to);
   return held.quiet_until = now + std::max(kShortestRetry, held.round_trip / 2);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "faults/sabotage.h"
 #include "wire/video.h"
 
 namespace fabric {
@@ -87,7 +88,7 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
       begin_frame(group, frame);
     }
     while (time >= group.due - kWriteAhead) {
-      output_ready(now, switcher, group, time >= group.due);
+      output_ready(now, switcher, group, time >= group.due + (SABOTAGED("playout-waits") ? 20ms : 0ms));
       if (!group.waiting.empty()) break;
       begin_frame(group, group.frame + 1);
     }

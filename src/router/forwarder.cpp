@@ -1,5 +1,6 @@
 #include "router/forwarder.h"
 
+#include "faults/sabotage.h"
 #include "plant/timing.h"
 
 namespace fabric {
@@ -141,7 +142,7 @@ bool Forwarder::serve(LocalTime now) {
     for (; !downstream.requests.empty(); downstream.requests.pop_front()) {
       if (now - downstream.requests.front().at > retention_) {
         ++requests_expired_;
-      } else if (trunks_.bytes_sent(port) < downstream.allowance) {
+      } else if (trunks_.bytes_sent(port) < downstream.allowance || SABOTAGED("backfill-floods")) {
         answer(now, port, downstream.requests.front());
       } else {
         waiting = true;
