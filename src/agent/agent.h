@@ -1,9 +1,10 @@
 // A node's side of the registry: it holds the node's routes, fires its takes and reports what played.
 #pragma once
 
+#include "agent/activations.h"
+#include "agent/crosspoint.h"
 #include "clock/clock.h"
-#include "control/salvo.h"
-#include "media/switching.h"
+#include "control/observation.h"
 
 namespace fabric {
 
@@ -11,7 +12,7 @@ namespace fabric {
 class Agent final : public Switcher {
  public:
   Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, MediaAccess& media, LocalTime now);
-  ~Agent() override;
+  Agent(const Agent&) = delete;
 
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
@@ -21,14 +22,65 @@ class Agent final : public Switcher {
   void played(LocalTime now, const OutputFrame& frame) override;
 
   // An activation that arrived at this node. Without a lease it is rejected at once.
-  void submit(LocalTime now, SalvoRequest request, SalvoCallback done);
+  void submit(LocalTime now, const SalvoRequest& request, SalvoCallback done);
   void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
 
   // Whether the node has two-way contact with a replica that has a quorum.
-  bool has_lease(LocalTime now) const;
+  bool has_lease(LocalTime now) const { return contacts_.lessor(now).has_value(); }
 
   // What a destination of this node plays. Null until the registry has given it a route.
-  const Route* active(DestinationId destination) const;
+  const Route* active(DestinationId destination) const { return lines_[slots_[destination]].route; }
+
+ private:
+  // All that a frame with no change touches.
+  struct Line {
+    FrameNumber attention = Crosspoint::kNever;
+    const Route* route = nullptr;
+    FrameNumber last_frame;
+    Mark mark = Mark::no_routes_yet;
+    std::uint8_t marked_level = 0;
+    Alignment alignment = Alignment::none;
+    bool needs_new_frame = false;
+  };
+  struct Reported {
+    Observation observation;
+    std::uint64_t changed = 0;  // the number of the first report to say so
+  };
+
+  bool is_mine(DestinationId destination) const;
+  bool is_sound(DestinationId destination, const Flows& flows) const;
+  void on_hint(PlantTime now, const pb::Hint& hint);
+  void on_push(const pb::Push& push);
+  bool enter_era(const pb::Push& push);
+  void refresh(std::size_t slot);
+
+  pb::Report survey(LocalTime now);
+  Observation observe(std::size_t slot, PlantTime now) const;
+  void add_observations(std::uint64_t since, pb::Report& report) const;
+
+  const Plant& plant_;
+  ProcessId self_;
+  const Clock& clock_;
+  MediaAccess& media_;
+  Channel channel_;
+  Contacts contacts_;
+  Activations activations_;
+
+  std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
+  std::vector<Line> lines_;
+  std::vector<Crosspoint> crosspoints_;
+  std::vector<Reported> reported_;
+  std::vector<std::uint32_t> to_refresh_;
+  std::size_t needing_new_frame_ = 0;
+
+  Era era_;
+  Revision revision_ = 0;
+  std::uint64_t report_number_ = 0;
+  bool locked_ = false;
+
+  TakeCounts takes_;
+  std::uint64_t malformed_ = 0;
+  std::uint64_t other_plant_ = 0;
 };
 
 }  // namespace fabric

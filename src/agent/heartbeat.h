@@ -1,17 +1,26 @@
 // Tells the replicas that a process is alive.
 #pragma once
 
+#include "agent/contacts.h"
 #include "io/io.h"
 
 namespace fabric {
 
-// For routers. A node's Agent has its own.
+// For routers and replicas. A node's Agent reports for it.
 class Heartbeat {
  public:
   Heartbeat(const Plant& plant, ProcessId self, Io& io, LocalTime now);
 
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
+
+  // Replicas tell each other this, since only one that knows plant time can name a frame.
+  void set_locked(bool locked);
+
+ private:
+  Io& io_;
+  Contacts contacts_;
+  bool locked_ = false;
 };
 
 }  // namespace fabric

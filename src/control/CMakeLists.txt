@@ -1,1 +1,1 @@
-fabric_library(control fabric_media fabric_clock)
+fabric_library(control fabric_media fabric_clock OpenSSL::Crypto Boost::headers)

@@ -1,0 +1,198 @@
+#include "agent/agent.h"
+
+#include "control/catalog.h"
+#include "control/codec.h"
+#include "control/timing.h"
+
+namespace fabric {
+
+Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, MediaAccess& media,
+             LocalTime now)
+    : plant_(plant),
+      self_(self),
+      clock_(clock),
+      media_(media),
+      channel_(io, catalog_digest(make_catalog(plant))),
+      contacts_(plant, self, io.random(), timing::kReportPeriod, now),
+      activations_(channel_, contacts_, io.random() / 2),
+      slots_(plant.destinations.size()) {
+  const auto& destinations = plant.processes[self].destinations;
+  lines_.resize(destinations.size());
+  reported_.resize(destinations.size());
+  crosspoints_.reserve(destinations.size());
+  for (DestinationId id : destinations) {
+    slots_[id] = crosspoints_.size();
+    crosspoints_.emplace_back(id, plant.destinations[id], media, takes_);
+  }
+}
+
+RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool last_chance) {
+  const std::uint32_t slot = slots_[destination];
+  if (frame < lines_[slot].attention) [[likely]] {
+    return {lines_[slot].route};
+  }
+  return crosspoints_[slot].choose(frame, last_chance);
+}
+
+void Agent::played(LocalTime /*now*/, const OutputFrame& frame) {
+  const std::uint32_t slot = slots_[frame.destination];
+  Line& line = lines_[slot];
+  line.last_frame = frame.frame;
+  line.alignment = frame.alignment;
+  line.mark = Mark::none;
+  for (std::size_t level = frame.levels.size(); level-- > 0;) {
+    if (frame.levels[level].mark <= Mark::unrouted) continue;
+    line.mark = frame.levels[level].mark;
+    line.marked_level = level;
+  }
+  if (frame.frame < line.attention) [[likely]] {
+    return;
+  }
+  crosspoints_[slot].played(frame.frame);
+  to_refresh_.push_back(slot);  // later, since playout may still be using what this would release
+}
+
+void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) {
+  Pooled<pb::Control> control;
+  if (!control.parse(message) || std::ranges::count(plant_.replicas, from) == 0) {
+    ++malformed_;
+  } else if (!channel_.same_plant(*control)) {
+    ++other_plant_;
+  } else if (control->has_grant()) {
+    contacts_.on_grant(now, from, control->grant());
+  } else if (control->has_answer()) {
+    activations_.on_answer(control->answer());
+  } else if (control->has_probe()) {
+    contacts_.report_by({});
+  } else if (control->has_hint() && clock_.locked()) {
+    on_hint(clock_.plant_time(now), control->hint());
+  } else if (control->has_push() && clock_.locked()) {
+    on_push(control->push());
+  }
+}
+
+bool Agent::is_mine(DestinationId destination) const {
+  return destination < slots_.size() && plant_.destinations[destination].node == self_;
+}
+
+// Playout trusts that a level is given a flow of its own kind and size.
+bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
+  return std::ranges::equal(
+      flows, plant_.destinations[destination].levels, [&](FlowId flow, const Level& level) {
+        if (!is_flow(flow)) return true;
+        return flow < plant_.flows.size() && plant_.flows[flow].format.essence == level.format.essence;
+      });
+}
+
+void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
+  std::span<const std::uint32_t> rest(hint.flows().data(), hint.flows_size());
+  for (DestinationId destination : hint.destinations()) {
+    const std::size_t levels = is_mine(destination) ? plant_.destinations[destination].levels.size() : 0;
+    Flows flows = decode_flows(rest.first(std::min(levels, rest.size())));
+    if (levels == 0 || !is_sound(destination, flows)) {
+      ++malformed_;
+      return;
+    }
+    rest = rest.subspan(levels);
+    crosspoints_[slots_[destination]].hint(hint.key(), std::move(flows), now, decode_time(hint.not_before()));
+    refresh(slots_[destination]);
+  }
+}
+
+void Agent::on_push(const pb::Push& push) {
+  if (!enter_era(push)) return;
+  for (const pb::Timeline& message : push.timelines()) {
+    const DestinationId destination = message.destination();
+    Timeline timeline = decode(message);
+    const auto sound_take = [&](const Take& take) { return is_sound(destination, take.flows); };
+    if (!is_mine(destination) || !is_sound(destination, timeline.base) ||
+        std::ranges::count(timeline.base, kKeepFlow) != 0 || timeline.takes.size() > 2 * kMaxTakes ||
+        !std::ranges::all_of(timeline.takes, sound_take)) {
+      ++malformed_;
+      return;
+    }
+    crosspoints_[slots_[destination]].update(std::move(timeline));
+    refresh(slots_[destination]);
+  }
+  if (push.since() <= revision_) {
+    revision_ = std::max(revision_, push.revision());
+  } else {
+    contacts_.report_by({});  // a push was lost, and the report will fetch it
+  }
+}
+
+// A new era starts with a push of everything, and an old epoch never comes back.
+bool Agent::enter_era(const pb::Push& push) {
+  const Era era = decode(push.era());
+  if (era == era_) return true;
+  if (era.lineage == era_.lineage && era.epoch < era_.epoch) return false;
+  if (push.since() != 0) {
+    contacts_.report_by({});
+    return false;
+  }
+  era_ = era;
+  revision_ = 0;
+  for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
+  return true;
+}
+
+void Agent::refresh(std::size_t slot) {
+  Crosspoint& crosspoint = crosspoints_[slot];
+  Line& line = lines_[slot];
+  crosspoint.adjust_holds();
+  line.route = crosspoint.active();
+  line.attention = crosspoint.attention();
+  if (line.needs_new_frame == crosspoint.needs_new_frame()) return;
+  line.needs_new_frame = !line.needs_new_frame;
+  if (line.needs_new_frame) {
+    ++needing_new_frame_;
+    contacts_.report_by({});
+  } else {
+    --needing_new_frame_;
+  }
+}
+
+LocalTime Agent::poll(LocalTime now) {
+  for (std::uint32_t slot : to_refresh_) refresh(slot);
+  to_refresh_.clear();
+  activations_.expire(now);
+  if (!locked_ && clock_.locked()) {
+    locked_ = true;
+    contacts_.report_by({});
+  }
+
+  std::optional<pb::Report> common;
+  const LocalTime next = contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
+    if (!common) common = survey(now);
+    message.mutable_report()->MergeFrom(*common);
+    add_observations(replica.report_number, *message.mutable_report());
+    channel_.send(replica.id, message);
+  });
+  if (!common || needing_new_frame_ == 0 || !has_lease(now)) return next;
+  contacts_.report_by(contacts_.clock().now() + timing::kMissRepeat);
+  return std::min(next, now + timing::kMissRepeat);
+}
+
+void Agent::submit(LocalTime now, const SalvoRequest& request, SalvoCallback done) {
+  pb::Request message;
+  encode(request, message);
+  activations_.send(now, std::move(message), std::move(done));
+}
+
+void Agent::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+  pb::Request message;
+  message.set_id(std::move(id));
+  message.set_who(std::move(who));
+  message.set_cancel(true);
+  activations_.send(now, std::move(message), std::move(done));
+}
+
+void Agent::count(const CounterSink& sink) const {
+  sink("takes_fired", takes_.fired);
+  sink("takes_missed", takes_.missed);
+  sink("hints_expired", takes_.hints_expired);
+  sink("control_malformed", malformed_);
+  sink("control_from_other_plant", other_plant_);
+}
+
+}  // namespace fabric

@@ -1,0 +1,50 @@
+#include "agent/contacts.h"
+
+#include "control/timing.h"
+#include "faults/sabotage.h"
+
+namespace fabric {
+
+Contacts::Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now)
+    : clock_(run, now), period_(period) {
+  for (ProcessId replica : plant.replicas) {
+    if (replica != self) replicas_.push_back({.id = replica});
+  }
+}
+
+void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
+  const SteadyTime steady = clock_.advance(now);
+  const auto replica = std::ranges::find(replicas_, from, &Replica::id);
+  const auto asked = clock_.redeem(grant.echo());
+  if (replica == replicas_.end() || !asked || *asked < replica->answered) return;
+
+  // The replica has no proof of contact until this ticket comes back, so don't keep it waiting.
+  const bool first_contact =
+      replica->ticket.run() != grant.sent().run() || steady - replica->heard > 2 * period_;
+  if (first_contact) replica->next_report = steady;
+
+  replica->ticket = grant.sent();
+  replica->report_number = grant.number();
+  replica->answered = *asked;
+  replica->heard = steady;
+  replica->round_trip = steady - *asked;
+  if (grant.lease()) replica->lease_ends = *asked + (SABOTAGED("endless-lease") ? 1h : timing::kLease);
+}
+
+void Contacts::report_by(SteadyTime time) {
+  for (Replica& replica : replicas_) replica.next_report = std::min(replica.next_report, time);
+}
+
+std::optional<ProcessId> Contacts::lessor(LocalTime now) const {
+  const SteadyTime steady = clock_.at(now);
+  const auto rank = [&](const Replica& replica) {
+    const Nanos since_lease = steady - (replica.lease_ends - timing::kLease);
+    return std::tuple(steady >= replica.lease_ends, since_lease > period_ + 2 * replica.round_trip,
+                      replica.round_trip);
+  };
+  const auto best = std::ranges::min_element(replicas_, {}, rank);
+  if (best == replicas_.end() || steady >= best->lease_ends) return std::nullopt;
+  return best->id;
+}
+
+}  // namespace fabric

@@ -1,0 +1,56 @@
+// A process's two-way contact with each replica. Reports and grants echo each other's tickets, so both ends
+// measure age on their own clocks, and a delayed message proves only what it proved when it was made.
+#pragma once
+
+#include "control/steady.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+class Contacts {
+ public:
+  struct Replica {
+    ProcessId id = 0;
+    pb::Ticket ticket;
+    std::uint64_t report_number = 0;  // the last whose observations it holds
+    SteadyTime answered;              // when the report that it last answered was sent
+    SteadyTime heard;
+    SteadyTime lease_ends;
+    Nanos round_trip{0};
+    SteadyTime next_report;
+  };
+
+  Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now);
+
+  void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
+  void report_by(SteadyTime time);
+
+  // Calls `send(replica, report)` for each replica that is due a report, and returns when the next is.
+  template <class Send>
+  LocalTime poll(LocalTime now, Send send) {
+    const SteadyTime steady = clock_.advance(now);
+    SteadyTime next = steady + period_;
+    for (Replica& replica : replicas_) {
+      if (steady >= replica.next_report) {
+        replica.next_report = steady + period_;
+        pb::Control message;
+        clock_.issue(*message.mutable_report()->mutable_sent());
+        *message.mutable_report()->mutable_echo() = replica.ticket;
+        send(replica, message);
+      }
+      next = std::min(next, replica.next_report);
+    }
+    return clock_.local(next);
+  }
+
+  // Of the replicas whose lease holds, the one that answers soonest among those that still answer.
+  std::optional<ProcessId> lessor(LocalTime now) const;
+  const SteadyClock& clock() const { return clock_; }
+
+ private:
+  SteadyClock clock_;
+  Nanos period_;
+  std::vector<Replica> replicas_;
+};
+
+}  // namespace fabric

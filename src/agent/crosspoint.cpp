@@ -1,0 +1,261 @@
+#include "agent/crosspoint.h"
+
+#include "control/timing.h"
+#include "faults/sabotage.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::size_t kMaxHints = 8;
+
+const Take* find_same(const Timeline& timeline, const Take& take) {
+  // Entry numbers alone may repeat after a forced recovery.
+  const Take* same = timeline.find(take.entry);
+  return same != nullptr && same->key == take.key && same->place == take.place ? same : nullptr;
+}
+
+}  // namespace
+
+Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& media, TakeCounts& counts)
+    : id_(id),
+      spec_(spec),
+      media_(media),
+      counts_(counts),
+      prefetch_frames_(timing::kPrefetch / frame_period(spec.rate) + 1) {}
+
+void Crosspoint::update(Timeline timeline) {
+  if (timeline.revision <= timeline_.revision) return accept_vouching(timeline);
+
+  decltype(progress_) progress;
+  for (Take& take : timeline.takes) {
+    progress.push_back(carry_over(take));
+    std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
+  }
+  timeline_ = std::move(timeline);
+  progress_ = std::move(progress);
+  cut_frame_ = kNever;
+
+  const FrameNumber next = media_.next_frame(id_);
+  if (active_.empty()) {
+    // With nothing playing there is no cut to make: start with what should be playing by now.
+    for (std::size_t i = 0; i < progress_.size(); ++i) progress_[i].fired = timeline_.takes[i].frame < next;
+    const Flows first = expected();
+    active_.assign(first.begin(), first.end());
+  }
+  note_misses(next);
+}
+
+Crosspoint::Progress Crosspoint::carry_over(Take& take) const {
+  const Take* known = find_same(timeline_, take);
+  if (known == nullptr) return {};
+  Progress progress = progress_[known - timeline_.takes.data()];
+  if (known->frame == take.frame) {
+    take.late = take.late && known->late;
+  } else {
+    progress.missed = progress.short_of_media = false;
+  }
+  return progress;
+}
+
+// A timely push wins, whichever comes first.
+void Crosspoint::accept_vouching(const Timeline& older) {
+  for (Take& take : timeline_.takes) {
+    const Take* same = find_same(older, take);
+    if (same != nullptr && same->frame == take.frame && !same->late) take.late = false;
+  }
+}
+
+void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before) {
+  if (std::ranges::count(timeline_.takes, key, &Take::key) != 0) return;
+  std::erase_if(hints_, [&](const Hint& hint) { return hint.key == key; });
+  if (hints_.size() == kMaxHints) hints_.erase(hints_.begin());
+  hints_.push_back({.key = key,
+                    .flows = std::move(flows),
+                    .from = first_due(spec_, not_before),
+                    .wait_until = first_due(spec_, now + timing::kHintWait),
+                    .expires = first_due(spec_, now + timing::kHintLife)});
+}
+
+RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
+  if (active_.empty()) return {};
+  bool wait = std::ranges::any_of(hints_, [&](const Hint& hint) { return frame <= hint.wait_until; });
+  bool cuts = false;
+  for (std::size_t i = 0; i < progress_.size(); ++i) {
+    const Take& take = timeline_.takes[i];
+    cuts = cuts || fires_on(i, frame);
+    wait = wait || (take.late && take.frame == frame);
+  }
+  const bool ready = cuts && prepare_cut(frame, last_chance);
+  cut_frame_ = ready ? frame : kNever;
+  return {ready ? &cut_ : &active_, !last_chance && (wait || (cuts && !ready))};
+}
+
+bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
+  const Take& named = timeline_.takes[take];
+  if (progress_[take].fired) return false;
+  if (SABOTAGED("fire-late")) return named.frame <= frame;
+  return named.frame == frame && !named.late && !progress_[take].missed;
+}
+
+// The takes of one frame fire together or not at all.
+bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
+  cut_ = active_;
+  bool ready = true;
+  for (Progress& progress : progress_) progress.short_of_media = progress.short_of_media && progress.missed;
+  for (std::size_t level = 0; level < cut_.size(); ++level) {
+    FlowId flow = timeline_.base[level];
+    std::optional<std::size_t> setter;  // the last take of this frame that touches the level
+    for (std::size_t i = 0; i < progress_.size(); ++i) {
+      const Take& take = timeline_.takes[i];
+      const bool fires = fires_on(i, frame);
+      const bool sets = take.flows[level] != kKeepFlow;
+      if (sets && (fires || progress_[i].fired)) flow = take.flows[level];
+      if (fires && (sets || take.put_back)) setter = i;
+    }
+    if (!setter || flow == cut_[level]) continue;
+    cut_[level] = flow;
+    if (flow == kNoFlow) continue;
+    hold(flow, frame);  // held already, unless the node has stalled
+    if (media_.complete(id_, flow, frame) || (timeline_.takes[*setter].force && last_chance)) continue;
+    progress_[*setter].short_of_media = true;
+    ready = false;
+  }
+  return ready;
+}
+
+void Crosspoint::played(FrameNumber frame) {
+  if (frame == cut_frame_) {
+    active_ = cut_;
+    for (std::size_t i = 0; i < progress_.size(); ++i) {
+      if (!fires_on(i, frame)) continue;
+      progress_[i] = {.fired = true};
+      ++counts_.fired;
+    }
+  }
+  note_misses(frame + 1);
+  counts_.hints_expired += std::erase_if(hints_, [&](const Hint& hint) { return frame >= hint.expires; });
+}
+
+void Crosspoint::note_misses(FrameNumber next) {
+  for (std::size_t i = 0; i < progress_.size(); ++i) {
+    Progress& progress = progress_[i];
+    const FrameNumber frame = timeline_.takes[i].frame;
+    if (progress.fired || frame >= next) continue;
+    if (superseded(i)) {
+      progress = {.fired = true};
+    } else if (!progress.missed) {
+      progress.missed = true;
+      if (progress.short_of_media && !progress.starved_since) progress.starved_since = frame;
+      ++counts_.missed;
+    }
+  }
+}
+
+// Whether later takes have already set every level that this one would.
+bool Crosspoint::superseded(std::size_t take) const {
+  if (timeline_.takes[take].put_back) return !astray();
+  Flows left = timeline_.takes[take].flows;
+  for (std::size_t later = take + 1; later < progress_.size(); ++later) {
+    if (!progress_[later].fired) continue;
+    for (std::size_t level = 0; level < left.size(); ++level) {
+      if (timeline_.takes[later].flows[level] != kKeepFlow) left[level] = kKeepFlow;
+    }
+  }
+  return std::ranges::all_of(left, [](FlowId flow) { return flow == kKeepFlow; });
+}
+
+Flows Crosspoint::expected() const {
+  Flows flows = timeline_.base;
+  for (std::size_t i = 0; i < progress_.size(); ++i) {
+    if (progress_[i].fired) overlay(flows, timeline_.takes[i].flows);
+  }
+  return flows;
+}
+
+bool Crosspoint::astray() const { return !std::ranges::equal(active_, expected()); }
+
+void Crosspoint::adjust_holds() {
+  const FrameNumber next = media_.next_frame(id_);
+  for (Hold& held : holds_) held.needed = false;
+  const auto hold_all = [&](const auto& flows, FrameNumber from) {
+    for (FlowId flow : flows) hold(flow, std::max(from, next));
+  };
+  hold_all(active_, next);
+  hold_all(expected(), next);
+  for (std::size_t i = 0; i < progress_.size(); ++i) {
+    const Take& take = timeline_.takes[i];
+    if (!progress_[i].fired && take.place - prefetch_frames_ <= next) hold_all(take.flows, take.frame);
+  }
+  for (const Hint& hint : hints_) hold_all(hint.flows, hint.from);
+
+  std::erase_if(holds_, [&](const Hold& held) {
+    if (!held.needed) media_.release(id_, held.flow);
+    return !held.needed;
+  });
+}
+
+void Crosspoint::hold(FlowId flow, FrameNumber from) {
+  if (!is_flow(flow)) return;
+  const auto held = std::ranges::find(holds_, flow, &Hold::flow);
+  if (held == holds_.end()) {
+    media_.hold(id_, flow, from);
+    holds_.push_back({flow, from, true});
+    return;
+  }
+  held->needed = true;
+  if (from >= held->from) return;
+  held->from = from;
+  media_.hold(id_, flow, from);  // for the longer backfill
+  media_.release(id_, flow);
+}
+
+FrameNumber Crosspoint::attention() const {
+  if (!hints_.empty()) return {};
+  const FrameNumber next = media_.next_frame(id_);
+  FrameNumber soonest = kNever;
+  for (std::size_t i = 0; i < progress_.size(); ++i) {
+    if (progress_[i].fired) continue;
+    const Take& take = timeline_.takes[i];
+    const FrameNumber prefetch = take.place - prefetch_frames_;
+    soonest = std::min(soonest, prefetch > next ? prefetch : take.frame);
+  }
+  return soonest;
+}
+
+bool Crosspoint::needs_new_frame() const {
+  bool put_back_named = false;
+  for (std::size_t i = 0; i < progress_.size(); ++i) {
+    if (progress_[i].missed) return true;
+    put_back_named = put_back_named || (timeline_.takes[i].put_back && !progress_[i].fired);
+  }
+  return !put_back_named && astray();
+}
+
+void Crosspoint::report(pb::Report& report) const {
+  bool any_missed = false;
+  for (std::size_t i = 0; i < progress_.size(); ++i) {
+    const Take& take = timeline_.takes[i];
+    const Progress& progress = progress_[i];
+    if (progress.fired) continue;
+    report.set_fired_through(std::min(report.fired_through(), epoch_ns(due_at(spec_, take.place)) - 1));
+    if (!progress.missed) {
+      report.set_decided_through(std::min(report.decided_through(), epoch_ns(due_at(spec_, take.frame)) - 1));
+      continue;
+    }
+    any_missed = true;
+    pb::Miss& miss = *report.add_misses();
+    miss.set_destination(id_);
+    miss.set_entry(take.entry);
+    miss.set_named_by(take.named_by);
+    if (progress.short_of_media && progress.starved_since) {
+      miss.set_starved((due_at(spec_, take.frame) - due_at(spec_, *progress.starved_since)).count());
+    }
+  }
+  if (!any_missed && needs_new_frame()) {
+    pb::Stray& stray = *report.add_strays();
+    stray.set_destination(id_);
+    stray.set_revision(timeline_.revision);
+  }
+}
+
+}  // namespace fabric

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "control/catalog.pb.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+pb::Catalog make_catalog(const Plant& plant);
+
+// Equal for two processes exactly when their ids mean the same.
+std::uint64_t catalog_digest(const pb::Catalog& catalog);
+
+}  // namespace fabric

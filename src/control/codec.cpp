@@ -1,0 +1,175 @@
+#include "control/codec.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::uint32_t encode_destination(DestinationId destination) { return destination + 1; }
+constexpr DestinationId decode_destination(std::uint32_t wire) { return wire - 1; }
+
+void encode(const Take& take, pb::Take& out) {
+  out.set_key(take.key);
+  out.set_entry(take.entry);
+  out.set_place(take.place.value);
+  out.set_delay(take.frame - take.place);
+  out.set_named_by(take.named_by - take.entry);
+  append_flows(*out.mutable_flows(), take.flows);
+  out.set_force(take.force);
+  out.set_put_back(take.put_back);
+  out.set_immediate(take.immediate);
+}
+
+Take decode(const pb::Take& take) {
+  const FrameNumber place = decode_frame(take.place());
+  return {.key = take.key(),
+          .entry = take.entry(),
+          .place = place,
+          .frame = place + decode_frame(take.delay()).value,
+          .named_by = take.entry() + take.named_by(),
+          .flows = decode_flows(take.flows()),
+          .force = take.force(),
+          .put_back = take.put_back(),
+          .immediate = take.immediate(),
+          .late = take.late()};
+}
+
+}  // namespace
+
+Flows decode_flows(std::span<const std::uint32_t> wire) {
+  Flows flows(wire.size());
+  std::ranges::transform(wire, flows.begin(), decode_flow);
+  return flows;
+}
+
+void encode(const Era& era, pb::Era& out) {
+  out.set_lineage(era.lineage);
+  out.set_epoch(era.epoch);
+}
+
+Era decode(const pb::Era& era) { return {era.lineage(), era.epoch()}; }
+
+void encode(const SalvoRequest& request, pb::Request& out) {
+  out.set_id(request.id);
+  out.set_who(request.who);
+  if (request.frame) out.set_frame(request.frame->value);
+  out.set_require_all(request.require_all);
+  out.set_force(request.force);
+  out.set_dry_run(request.dry_run);
+  for (const RouteRequest& route : request.routes) {
+    if (!route.refusal.empty()) {
+      pb::Note& note = *out.add_refusals();
+      note.set_route(out.destinations_size());
+      note.set_name(route.name);
+      note.set_reason(route.refusal);
+    }
+    out.add_destinations(encode_destination(route.destination));
+    out.add_levels(route.flows.size());
+    append_flows(*out.mutable_flows(), route.flows);
+  }
+}
+
+std::optional<SalvoRequest> decode(const pb::Request& request) {
+  if (request.levels_size() != request.destinations_size()) return std::nullopt;
+  SalvoRequest out{.id = request.id(),
+                   .require_all = request.require_all(),
+                   .force = request.force(),
+                   .dry_run = request.dry_run(),
+                   .who = request.who()};
+  if (request.has_frame()) out.frame = FrameNumber{request.frame()};
+
+  std::span<const std::uint32_t> flows(request.flows().data(), request.flows_size());
+  out.routes.resize(request.destinations_size());
+  for (int i = 0; i < request.destinations_size(); ++i) {
+    const std::size_t levels = request.levels(i);
+    if (levels > flows.size()) return std::nullopt;
+    out.routes[i].destination = decode_destination(request.destinations(i));
+    out.routes[i].flows.resize(levels);
+    std::ranges::transform(flows.first(levels), out.routes[i].flows.begin(), decode_flow);
+    flows = flows.subspan(levels);
+  }
+  for (const pb::Note& note : request.refusals()) {
+    if (note.route() >= out.routes.size()) return std::nullopt;
+    out.routes[note.route()].name = note.name();
+    out.routes[note.route()].refusal = note.reason();
+  }
+  return out;
+}
+
+void encode(const SalvoResult& result, pb::Result& out) {
+  out.set_id(result.id);
+  out.set_outcome(static_cast<std::uint32_t>(result.outcome));
+  out.set_refusal(static_cast<std::uint32_t>(result.refusal));
+  out.set_reason(result.reason);
+  out.set_frame(result.frame.value);
+  out.set_time(epoch_ns(result.time));
+  out.set_dry_run(result.dry_run);
+  out.set_resent(result.resent);
+  out.set_who(result.who);
+  out.set_asked(epoch_ns(result.asked));
+  FrameNumber before;
+  for (const RouteResult& route : result.routes) {
+    if (route.state != RouteState::accepted || route.renamed || !route.reason.empty() ||
+        !route.name.empty()) {
+      pb::Note& note = *out.add_notes();
+      note.set_route(out.destinations_size());
+      note.set_state(static_cast<std::uint32_t>(route.state));
+      note.set_name(route.name);
+      note.set_reason(route.reason);
+      note.set_renamed(route.renamed);
+    }
+    out.add_destinations(encode_destination(route.destination));
+    out.add_frames(route.frame - before);
+    before = route.frame;
+  }
+}
+
+SalvoResult decode(const pb::Result& result) {
+  SalvoResult out{.id = result.id(),
+                  .outcome = decode_enum(result.outcome(), Outcome::not_found),
+                  .refusal = decode_enum(result.refusal(), Refusal::unavailable),
+                  .reason = result.reason(),
+                  .frame = decode_frame(result.frame()),
+                  .time = decode_time(result.time()),
+                  .dry_run = result.dry_run(),
+                  .resent = result.resent(),
+                  .who = result.who(),
+                  .asked = decode_time(result.asked())};
+  out.routes.resize(std::min(result.destinations_size(), result.frames_size()));
+  FrameNumber frame;
+  for (std::size_t i = 0; i < out.routes.size(); ++i) {
+    frame = decode_frame(frame.value + decode_frame(result.frames(i)).value);
+    out.routes[i].destination = decode_destination(result.destinations(i));
+    out.routes[i].frame = frame;
+  }
+  for (const pb::Note& note : result.notes()) {
+    if (note.route() >= out.routes.size()) continue;
+    RouteResult& route = out.routes[note.route()];
+    route.state = decode_enum(note.state(), RouteState::failed);
+    route.name = note.name();
+    route.reason = note.reason();
+    route.renamed = note.renamed();
+  }
+  return out;
+}
+
+void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {
+  out.set_destination(destination);
+  out.set_revision(timeline.revision);
+  append_flows(*out.mutable_base(), timeline.base);
+  for (const Take& take : timeline.takes) encode(take, *out.add_takes());
+  out.set_failed(timeline.failed);
+}
+
+Timeline decode(const pb::Timeline& timeline) {
+  Timeline out{
+      .revision = timeline.revision(), .base = decode_flows(timeline.base()), .failed = timeline.failed()};
+  for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
+  return out;
+}
+
+std::shared_ptr<const SalvoResult> bare_result(std::string id, Outcome outcome, Refusal refusal,
+                                               std::string reason) {
+  return std::make_shared<const SalvoResult>(
+      SalvoResult{.id = std::move(id), .outcome = outcome, .refusal = refusal, .reason = std::move(reason)});
+}
+
+}  // namespace fabric

@@ -1,0 +1,65 @@
+// What one destination is to play, and when. The registry keeps it, and pushes it whole to the node.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "control/salvo.h"
+
+namespace fabric {
+
+using Revision = std::uint64_t;  // counts the registry's entries
+using SalvoKey = std::uint64_t;  // a digest of a salvo's id
+using Flows = boost::container::small_vector<FlowId, 4>;
+
+struct Era {
+  std::uint64_t lineage = 0;
+  std::uint64_t epoch = 0;
+
+  bool operator==(const Era&) const = default;
+};
+
+struct Take {
+  SalvoKey key = 0;
+  Revision entry = 0;
+  FrameNumber place;  // the frame first named, which keeps its place in the order
+  FrameNumber frame;
+  Revision named_by = 0;  // the entry that named `frame`
+  Flows flows;            // kKeepFlow on the levels that it leaves
+  bool force = false;
+  bool put_back = false;  // sets every level to what the takes before it say
+  bool immediate = false;
+  bool late = false;  // only in a push: the replica learned of `frame` too late to vouch for it
+};
+
+struct Timeline {
+  Revision revision = 0;
+  Flows base;                                     // after every take that is known to have fired
+  boost::container::small_vector<Take, 1> takes;  // by place, then entry
+  bool failed = false;                            // a take failed, and none has been asked for since
+
+  const Take* find(Revision entry) const {
+    const auto take = std::ranges::find(takes, entry, &Take::entry);
+    return take == takes.end() ? nullptr : &*take;
+  }
+};
+
+inline constexpr std::size_t kMaxTakes = 256;  // on one timeline
+
+constexpr bool is_flow(FlowId flow) { return flow < kKeepFlow; }
+
+template <class Levels>
+void overlay(Levels& route, const Flows& changes) {
+  for (std::size_t level = 0; level < changes.size(); ++level) {
+    if (changes[level] != kKeepFlow) route[level] = changes[level];
+  }
+}
+
+constexpr PlantTime due_at(const Destination& destination, FrameNumber frame) {
+  return frame_due(frame, destination.rate, destination.link_offset);
+}
+
+constexpr FrameNumber first_due(const Destination& destination, PlantTime time) {
+  return first_frame_due(time, destination.rate, destination.link_offset);
+}
+
+}  // namespace fabric

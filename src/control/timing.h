@@ -1,0 +1,46 @@
+// The margins and periods of the salvo protocol. docs/salvos.md explains how they add up.
+#pragma once
+
+#include <algorithm>
+
+#include "time/instant.h"
+
+namespace fabric::timing {
+
+// Naming a frame.
+inline constexpr Nanos kDiskSync = 500us;     // paid twice: by the leader, then by a follower
+inline constexpr Nanos kLastChance = 1500us;  // an entry or its media must reach a node this early
+inline constexpr Nanos kNoise = 3ms;          // late wake-ups along the way, for any salvo
+inline constexpr Nanos kNoisePerRoute = 6us;
+inline constexpr Nanos kRenameLead = 15ms;  // added for a frame that is named a second time
+
+constexpr Nanos noise(std::size_t routes) { return kNoise + kNoisePerRoute * static_cast<int>(routes); }
+
+// Hints and holds.
+inline constexpr Nanos kHintWait = 100ms;  // a hinted destination writes no frame early for this long
+inline constexpr Nanos kHintLife = 500ms;
+inline constexpr Nanos kPrefetch = 300ms;  // a scheduled take's flows are joined this early
+
+// Takes that miss.
+inline constexpr Nanos kMissRepeat = 25ms;
+inline constexpr Nanos kMissGather = 120ms;  // the longest wait to hear from every node of the salvo
+inline constexpr Nanos kStarvation = 1s;     // then the take fails
+inline constexpr Nanos kSettlePeriod = 100ms;
+
+// Requests.
+inline constexpr Nanos kForwardRepeat = 100ms;
+inline constexpr Nanos kRequestLife = 2500ms;  // then the answer is `unknown`, and no leader takes it up
+
+// Contact. A node's lease ends at most kLease + kQuorumAge after its replica last heard from a quorum.
+inline constexpr Nanos kReportPeriod = 200ms;
+inline constexpr Nanos kHeartbeatPeriod = 1s;
+inline constexpr Nanos kLease = 600ms;
+inline constexpr Nanos kQuorumAge = 350ms;
+inline constexpr Nanos kContact = 1s;  // routes to a node that has been silent for longer are rejected
+
+// Status. A frame is at most kFrameAge old when reported, so `live` rests on one from the last 2.5 s.
+inline constexpr Nanos kFrameAge = 500ms;
+inline constexpr Nanos kEvidenceAge = 2s;
+inline constexpr Nanos kProcessAge = 4s;
+
+}  // namespace fabric::timing
