@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <cstring>
+#include <memory_resource>
 #include <span>
+#include <vector>
 
 namespace fabric {
 
@@ -10,6 +12,10 @@ using Bytes = std::span<const std::uint8_t>;
 using MutableBytes = std::span<std::uint8_t>;
 
 inline constexpr std::size_t kCacheLine = 64;
+
+// A long-lived array of the media path. A runtime may put these on huge pages, and not reuse their memory.
+template <class T>
+using Table = std::pmr::vector<T>;
 
 // For packets. Given a size that it knows to be small, GCC writes `rep movs`, which is slow to start.
 inline void copy_short(std::uint8_t* out, Bytes bytes) {

@@ -15,6 +15,7 @@
 #include "plant/load.h"
 #include "plant/names.h"
 #include "roles/roles.h"
+#include "runtime/huge_pages.h"
 #include "runtime/loop.h"
 #include "runtime/true_clock.h"
 #include "store/store.h"
@@ -73,6 +74,7 @@ int run_process(const ProcessOptions& options) {
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   raise_file_limit();
+  runtime::put_tables_on_huge_pages();
   runtime::adopt_time_anchor(options.plant.dir);
 
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it

@@ -137,7 +137,7 @@ void Capture::start_chunk(LocalTime now) {
     chunks_.push_back(std::move(chunks_.front()));
     chunks_.pop_front();
   } else {
-    chunks_.push_back(std::make_shared<std::vector<std::uint8_t>>(kChunkBytes));
+    chunks_.push_back(std::make_shared<Table<std::uint8_t>>(kChunkBytes));
   }
   chunk_used_ = 0;
   forwarder_.keep(now, chunks_.back());

@@ -45,11 +45,11 @@ class Capture {
 
     // Video only.
     const wire::VideoPacker* packer = nullptr;
-    std::vector<std::uint8_t> picture;
+    Table<std::uint8_t> picture;
     std::int64_t picture_frame = -1;
     bool has_picture = false;
   };
-  using Chunk = std::shared_ptr<std::vector<std::uint8_t>>;
+  using Chunk = std::shared_ptr<Table<std::uint8_t>>;
 
   void send_next(LocalTime now, Sender& sender, const ClockStamp& stamp);
   std::size_t write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header, std::uint8_t* out);

@@ -41,7 +41,7 @@ class FeedShelf {
   std::size_t units_;
   std::size_t records_;
   std::int64_t reach_;  // how many packets back from the newest are still intact
-  std::vector<std::vector<Record>> blocks_;
+  std::vector<Table<Record>> blocks_;
   std::vector<Record*> spare_;
 };
 

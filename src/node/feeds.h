@@ -78,10 +78,10 @@ class Feeds {
   void request_missing(std::size_t index, PacketNumber end);
 
   std::deque<FeedShelf> shelves_;
-  std::vector<std::uint32_t> index_;  // by flow, into the next three
-  std::vector<Line> lines_;
-  std::vector<Held> held_;
-  std::vector<PlantTime> check_at_;
+  Table<std::uint32_t> index_;  // by flow, into the next three
+  Table<Line> lines_;
+  Table<Held> held_;
+  Table<PlantTime> check_at_;
   Streams streams_;
   ClockLedger ledger_;
   std::array<std::uint64_t, 4> arrivals_{};
@@ -97,6 +97,7 @@ class Feeds {
   std::uint64_t paths_version_ = 0;
   double repair_budget_ = 0;  // in packets
   std::uint64_t stored_when_paid_ = 0;
+  PlantTime paid_at_;
   bool clock_known_ = false;
 };
 

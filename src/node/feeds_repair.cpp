@@ -27,8 +27,9 @@ void Feeds::repair(LocalTime now) {
     for (std::size_t index = 0; index < held_.size(); ++index) measure_paths(index);
   }
   const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];
-  const double earned = kRepairShare * (stored - std::exchange(stored_when_paid_, stored)) +
-                        kRepairsPerSecond * std::chrono::duration<double>(plant_.tick).count();
+  const double earned =
+      kRepairShare * (stored - std::exchange(stored_when_paid_, stored)) +
+      kRepairsPerSecond * std::chrono::duration<double>(time - std::exchange(paid_at_, time)).count();
   repair_budget_ = std::min(repair_budget_ + earned, kRepairsSaved);
   prefetch<true>(check_at_.data(), check_at_.size() * sizeof(PlantTime));
   for (std::size_t index = 0; index < check_at_.size(); ++index) {

@@ -92,8 +92,10 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
       if (!group.waiting.empty()) break;
       begin_frame(group, group.frame + 1);
     }
-    // A microsecond on, so that rounding cannot wake the node just short of the time.
-    wake = std::min(wake, clock_.local_time(group.due) + 1us);
+    // A frame that waits is tried again each millisecond. A microsecond on, so that rounding cannot wake the
+    // node just short of the time.
+    const PlantTime next = std::clamp(time + 1ms, group.due - kWriteAhead, group.due);
+    wake = std::min(wake, clock_.local_time(next) + 1us);
   }
   return wake;
 }

@@ -16,7 +16,7 @@ class Playout {
   // `sent_out` is given the frames of destinations that also have plain RTP outputs.
   Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds, FrameSink sent_out);
 
-  // Writes what is ready. Returns when a frame that is still waiting falls due.
+  // Writes what is ready. Returns when to try again.
   LocalTime poll(LocalTime now, Switcher& switcher);
 
   FrameNumber next_frame(LocalTime now, DestinationId destination) const;

@@ -15,7 +15,7 @@ void Backlog::expire(LocalTime now) {
 }
 
 void Backlog::grow() {
-  std::vector<Entry> larger(std::max<std::size_t>(2 * entries_.size(), 256));
+  Table<Entry> larger(std::max<std::size_t>(2 * entries_.size(), 256));
   const std::uint64_t mask = larger.size() - 1;
   for (std::uint64_t at = oldest_; at != next_; ++at) larger[at & mask] = entries_[at & mask_];
   entries_ = std::move(larger);

@@ -65,7 +65,7 @@ class Backlog {
   void walk(Chain chain, Visit visit) const;
   void grow();
 
-  std::vector<Entry> entries_;
+  Table<Entry> entries_;
   std::uint64_t mask_ = 0;
   std::uint64_t oldest_ = 1;
   std::uint64_t next_ = 1;

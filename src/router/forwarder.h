@@ -17,7 +17,7 @@ class Forwarder {
 
   void expect(StreamId stream) const { __builtin_prefetch(&fanouts_[stream], 1); }
 
-  void forward_live(StreamId stream, Bytes packet) {
+  [[gnu::always_inline]] void forward_live(StreamId stream, Bytes packet) {
     Fanout& fanout = fanouts_[stream];
     backlog_.add(fanout.chain, packet, true);
     for (PortMask ports = fanout.ports; ports != 0; ports &= ports - 1) {
@@ -82,7 +82,7 @@ class Forwarder {
   void ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range);
   void await(LocalTime now, StreamId stream, PortMask ports);
 
-  std::vector<Fanout> fanouts_;
+  Table<Fanout> fanouts_;
   Backlog backlog_;
   Trunks& trunks_;
   Joins& joins_;

@@ -51,7 +51,7 @@ class Joins {
   const Paths& paths_;
   Trunks& trunks_;
   std::uint64_t paths_version_;
-  std::vector<std::uint8_t> port_of_;
+  Table<std::uint8_t> port_of_;
   std::vector<Upstream> upstreams_;
 };
 

@@ -5,6 +5,13 @@ namespace {
 
 constexpr Nanos kBackfillPause = 250us;
 
+// A process that sends no media delays none by ticking slowly: playout asks for its own wake-ups.
+Nanos tick_of(const Plant& plant, ProcessId self) {
+  const Process& process = plant.processes[self];
+  if (process.role == Role::router || !process.flows.empty()) return plant.tick;
+  return std::clamp<Nanos>(5ms, plant.tick, plant.tick * 5 / 2);
+}
+
 }  // namespace
 
 Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
@@ -15,7 +22,7 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       link_states_(plant, self, paths_, trunks_, now),
       joins_(plant, self, paths_, trunks_),
       forwarder_(plant, self, trunks_, joins_, now),
-      tick_(plant.tick),
+      tick_(tick_of(plant, self)),
       next_tick_(now + Nanos(io.random() % tick_.count())),
       next_hello_(now) {}
 

@@ -31,7 +31,9 @@ class Station : public Machine {
   template <class Expect, class Media>
   void receive(LocalTime now, PortId port, Datagrams datagrams, Expect expect, Media media) {
     link_states_.heard(now, port);
-    packets_.resize(std::max(packets_.size(), datagrams.bytes.size() / wire::kRtpHeaderBytes));
+    if (const std::size_t most = datagrams.bytes.size() / wire::kRtpHeaderBytes; most > packets_.size()) {
+      packets_.resize(most);
+    }
     TrunkPacket* end = packets_.data();
     wire::TrunkKind gathered = wire::TrunkKind::live;
     const auto hand_over = [&] {
@@ -75,7 +77,7 @@ class Station : public Machine {
   LocalTime next_tick_;
   LocalTime next_hello_;
   wire::TrunkMessage message_;
-  std::vector<TrunkPacket> packets_;
+  Table<TrunkPacket> packets_;
   std::uint64_t datagrams_malformed_ = 0;
 };
 

@@ -38,7 +38,7 @@ class TrunkPacker {
   PortId port_;
   wire::TrunkKind kind_;
   std::size_t datagram_bytes_;
-  std::vector<std::uint8_t> batch_;
+  Table<std::uint8_t> batch_;
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t oversized_ = 0;
 };

@@ -5,17 +5,12 @@
 namespace fabric::runtime {
 namespace {
 
-constexpr std::size_t kHugePage = 2 << 20;
-
 constexpr std::size_t padding(std::size_t size, std::size_t unit) { return (unit - size % unit) % unit; }
 
 }  // namespace
 
-ChunkPool::ChunkPool(std::size_t limit_bytes)
-    : arena_(limit_bytes + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1) {
+ChunkPool::ChunkPool(std::size_t limit_bytes) : arena_(limit_bytes) {
   std::uint8_t* start = arena_.bytes().data();
-  start += padding(reinterpret_cast<std::uintptr_t>(start), kHugePage);
-  madvise(start, limit_bytes, MADV_HUGEPAGE);
   for (std::size_t i = limit_bytes / kChunkBytes; i > 0; --i) free_.push_back(start + (i - 1) * kChunkBytes);
 }
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "io/io.h"
-#include "runtime/mapping.h"
+#include "runtime/huge_pages.h"
 
 namespace fabric::runtime {
 
@@ -26,7 +26,7 @@ class ChunkPool {
  private:
   void open_chunk();
 
-  Mapping arena_;
+  HugePages arena_;
   std::vector<std::uint8_t*> free_;
   std::uint8_t* chunk_ = nullptr;
   std::size_t used_ = 0;
