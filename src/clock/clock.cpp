@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "clock/asker.h"
 #include "clock/custody.h"
 #include "clock/dial.h"
 #include "clock/follower.h"
@@ -13,14 +14,6 @@ using namespace clock;
 
 namespace {
 
-// Between one link's exchanges. A source node asks one of its parents every `kSourcePeriod`.
-constexpr Nanos kSourcePeriod = 2ms;
-constexpr Nanos kWarmingPeriod = 8ms;
-constexpr Nanos kRouterPeriod = 16ms;
-constexpr Nanos kListenerPeriod = 32ms;
-
-constexpr Nanos kUnanswered = 20ms;  // a parent this quiet is only probed
-constexpr Nanos kLinkTimeout = 1s;   // a link this quiet is measured afresh
 constexpr Nanos kUpdatePeriod = kBeatPeriod / 2;
 
 // Later than a founder's move to the most central router, and than any rival founder's defeat, as a rule.
@@ -53,9 +46,9 @@ class Clock::Parts {
  public:
   Parts(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       : self(self),
-        duty(duty_of(plant.processes[self])),
         tick(plant.tick),
         assumed(plant),
+        asker(plant, self),
         follower(plant, self, assumed, io),
         custody(static_cast<std::uint8_t>(io.random())),
         recent_bounds(assumed.longest_lag + 2 * kUpdatePeriod),
@@ -82,7 +75,7 @@ class Clock::Parts {
 
   void poll(LocalTime now) {
     watch(now);
-    ask(now);
+    asker.ask(now, neighbours);
     const bool due = abs(now - updated) >= kUpdatePeriod;
     if (!due && !news) return;
     news = false;
@@ -103,10 +96,10 @@ class Clock::Parts {
   }
 
   ProcessId self;
-  Duty duty;
   Nanos tick;
   Assumptions assumed;
   std::vector<Neighbour> neighbours;
+  Asker asker;
   Follower follower;
   Custody custody;
   Dial dial;
@@ -137,28 +130,6 @@ class Clock::Parts {
     custody.end_run();
     follower.distrust();
     news = true;
-  }
-
-  void ask(LocalTime now) {
-    Neighbour* next_parent = nullptr;
-    const auto due = [&](LocalTime last, Nanos period) {
-      return abs(now - last) >= period - std::min(tick, period) / 2;
-    };
-    for (Neighbour& neighbour : neighbours) {
-      if (neighbour.answers()) continue;
-      if (duty == Duty::source && neighbour.asked() - neighbour.heard() < kUnanswered) {
-        if (next_parent == nullptr || neighbour.asked() < next_parent->asked()) next_parent = &neighbour;
-        continue;
-      }
-      const bool warming = !neighbour.link().ready() && abs(now - neighbour.heard()) < kLinkTimeout;
-      const Nanos period = warming                  ? kWarmingPeriod
-                           : duty == Duty::listener ? kListenerPeriod
-                                                    : kRouterPeriod;
-      if (due(neighbour.asked(), period)) neighbour.send_sync(now);
-    }
-    if (next_parent == nullptr || !due(asked, kSourcePeriod)) return;
-    next_parent->send_sync(now);
-    asked = now;
   }
 
   void check_links(LocalTime now) {
@@ -195,7 +166,6 @@ class Clock::Parts {
   }
 
   LocalTime latest;
-  LocalTime asked;
   LocalTime updated;
   bool news = false;
   Advert announced;

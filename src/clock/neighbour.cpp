@@ -5,6 +5,10 @@ namespace {
 
 constexpr std::uint32_t kSyncToken = 0x10000;  // with the sequence number
 
+Nanos answer_time(const Plant& plant, const Link& link) {
+  return 3ms + plant.tick + link.a_to_b.delay + link.b_to_a.delay;
+}
+
 }  // namespace
 
 Duty duty_of(const Process& process) {
@@ -22,6 +26,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       drift_(assumed.drift),
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant.links[plant.processes[self].ports[port].link].max_asymmetry, assumed.wander),
+      answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
       sync_sequence_(static_cast<std::uint16_t>(io.random())) {}
 
 std::optional<LinkFilter::Verdict> Neighbour::on_message(LocalTime now, const ptp::Message& message,

@@ -7,6 +7,9 @@
 
 namespace fabric::clock {
 
+// A link that has agreed on nothing for this long is measured afresh.
+inline constexpr Nanos kLinkTimeout = 1s;
+
 // How a process keeps time. A leaf asks, and its router answers at once, so both share each exchange.
 enum class Duty : std::uint8_t { router, source, listener };
 Duty duty_of(const Process& process);
@@ -21,6 +24,7 @@ class Neighbour {
   void on_sent(std::uint32_t token, LocalTime left);
 
   bool answers() const { return answers_; }
+  bool responsive() const { return asked_ - heard_ < answer_time_; }
   LocalTime asked() const { return asked_; }
   void send_sync(LocalTime now);
   void announce(const Advert& advert);
@@ -71,6 +75,7 @@ class Neighbour {
   double drift_;
   Nanos patience_;
   LinkFilter link_;
+  Nanos answer_time_;
 
   std::uint16_t sync_sequence_;
   std::uint16_t announce_sequence_ = 0;

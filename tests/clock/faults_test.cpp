@@ -27,7 +27,7 @@ TEST_P(StepIn, NeverLeaksAtAnySizeOrPhase) {
        std::initializer_list<Nanos>{1us, 2500ns, 3500ns, 5us, 9us, 15us, 22us, 100us, 3ms}) {
     for (const int sign : {1, -1}) {
       SCOPED_TRACE(sign * size.count());
-      network[GetParam()].oscillator.step(network.now() + dice.between(0ms, 20ms), sign * size);
+      network[GetParam()].step(network.now() + dice.between(0ms, 20ms), sign * size);
       expect_recovery(network);
     }
   }
@@ -41,7 +41,7 @@ TEST_P(StepIn, IsUndoneWhenItIsHuge) {
     network.allowance = kRoomyAllowance;
     settle(network, 1s);
     const Nanos before = network.plant_offset("east");
-    network[GetParam()].oscillator.step(network.now(), size);
+    network[GetParam()].step(network.now(), size);
     expect_recovery(network);
     EXPECT_LT(abs(network.plant_offset(GetParam()) - before), 1ms);
   }
@@ -63,7 +63,7 @@ INSTANTIATE_TEST_SUITE_P(Each, StepIn, testing::Values("west", "west-red", "core
 
 TEST_F(TwoPlanes, AStepInARouterMutesNothing) {
   for (const char* router : {"west-red", "core-red", "core-blue"}) {
-    network[router].oscillator.step(network.now(), 100us);
+    network[router].step(network.now(), 100us);
     expect_clean(network.run(5s));
   }
 }

@@ -136,7 +136,7 @@ TEST(Dial, LocalTimeUndoesPlantTimeAndThePastStaysPut) {
   Network network(two_planes());
   settle(network);
   Host& host = network["west"];
-  host.oscillator.step(network.now(), 2ms);
+  host.step(network.now(), 2ms);
   for (int round = 0; round < 200; ++round) {
     const LocalTime earlier = host.local();
     const PlantTime shown = host.clock->plant_time(earlier);

@@ -28,6 +28,10 @@ class Host : public SilentIo {
 
   void start(TrueTime now);
   void wake(TrueTime now);
+
+  // It is applied only once it is due, or a step back would take readings from before it for later ones.
+  void step(TrueTime at, Nanos by) { step_ = {at, by}; }
+
   LocalTime local() const { return oscillator.read(now_); }
   bool playing() const { return clock && clock->locked() && now_ >= paused_until; }
   std::uint64_t counter(std::string_view name) const;
@@ -59,6 +63,7 @@ class Host : public SilentIo {
   ProcessId self_;
   Dice dice_;
   TrueTime now_;
+  std::pair<TrueTime, Nanos> step_{TrueTime::max(), 0ns};
   std::vector<std::deque<Arrival>> inboxes_;
   std::vector<Departure> departures_;
 };
