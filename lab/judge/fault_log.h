@@ -17,7 +17,7 @@ inline bool overlaps(const FaultNote& fault, Window window) {
   return fault.from <= window.until && fault.until >= window.from;
 }
 inline bool covers(const FaultNote& fault, Window window) {
-  return fault.from <= window.from && fault.until >= window.until;
+  return fault.from <= window.from && fault.until > window.until;
 }
 
 bool aims_at(const FaultNote& fault, ProcessId process);
