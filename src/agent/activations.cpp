@@ -11,18 +11,19 @@ constexpr std::size_t kMaxCalls = 4096;
 }  // namespace
 
 void Activations::send(LocalTime now, pb::Request request, SalvoCallback done) {
-  const auto replica = contacts_.lessor(now);
+  const Contacts::Replica* replica = contacts_.lessor(now);
   if (!replica || calls_.size() >= kMaxCalls) {
     return done(bare_result(request.id(), Outcome::rejected, Refusal::unavailable,
                             replica ? "too many requests are waiting at this node"
                                     : "this node has no contact with a replica that has a quorum"));
   }
+  *request.mutable_echo() = replica->ticket;
   request.set_call(++next_call_);
   const SteadyTime deadline = contacts_.clock().at(now) + timing::kRequestLife + timing::kReportPeriod;
   calls_[next_call_] = {request.id(), deadline, std::move(done)};
   pb::Control message;
   *message.mutable_request() = std::move(request);
-  channel_.send(*replica, message);
+  channel_.send(replica->id, message);
 }
 
 void Activations::on_answer(const pb::Answer& answer) {

@@ -3,6 +3,7 @@
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/timing.h"
+#include "plant/describe.h"
 
 namespace fabric {
 
@@ -80,7 +81,7 @@ bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
   return std::ranges::equal(
       flows, plant_.destinations[destination].levels, [&](FlowId flow, const Level& level) {
         if (!is_flow(flow)) return true;
-        return flow < plant_.flows.size() && plant_.flows[flow].format.essence == level.format.essence;
+        return flow < plant_.flows.size() && can_feed(plant_.flows[flow].format, level.format);
       });
 }
 

@@ -26,7 +26,7 @@ class Agent final : public Switcher {
   void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
 
   // Whether the node has two-way contact with a replica that has a quorum.
-  bool has_lease(LocalTime now) const { return contacts_.lessor(now).has_value(); }
+  bool has_lease(LocalTime now) const { return contacts_.lessor(now) != nullptr; }
 
   // What a destination of this node plays. Null until the registry has given it a route.
   const Route* active(DestinationId destination) const { return lines_[slots_[destination]].route; }

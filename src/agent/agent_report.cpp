@@ -15,6 +15,7 @@ pb::Report Agent::survey(LocalTime now) {
   if (!locked_) return report;
 
   const PlantTime time = clock_.plant_time(now);
+  report.set_clock_bound(clock_.bound(now).count());
   report.set_fired_through(epoch_ns(time));
   report.set_decided_through(epoch_ns(time));
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {

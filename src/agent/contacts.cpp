@@ -35,7 +35,7 @@ void Contacts::report_by(SteadyTime time) {
   for (Replica& replica : replicas_) replica.next_report = std::min(replica.next_report, time);
 }
 
-std::optional<ProcessId> Contacts::lessor(LocalTime now) const {
+const Contacts::Replica* Contacts::lessor(LocalTime now) const {
   const SteadyTime steady = clock_.at(now);
   const auto rank = [&](const Replica& replica) {
     const Nanos since_lease = steady - (replica.lease_ends - timing::kLease);
@@ -43,8 +43,8 @@ std::optional<ProcessId> Contacts::lessor(LocalTime now) const {
                       replica.round_trip);
   };
   const auto best = std::ranges::min_element(replicas_, {}, rank);
-  if (best == replicas_.end() || steady >= best->lease_ends) return std::nullopt;
-  return best->id;
+  if (best == replicas_.end() || steady >= best->lease_ends) return nullptr;
+  return &*best;
 }
 
 }  // namespace fabric

@@ -44,7 +44,7 @@ class Contacts {
   }
 
   // Of the replicas whose lease holds, the one that answers soonest among those that still answer.
-  std::optional<ProcessId> lessor(LocalTime now) const;
+  const Replica* lessor(LocalTime now) const;
   const SteadyClock& clock() const { return clock_; }
 
  private:

@@ -16,6 +16,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_force(take.force);
   out.set_put_back(take.put_back);
   out.set_immediate(take.immediate);
+  out.set_renames(take.renames);
 }
 
 Take decode(const pb::Take& take) {
@@ -29,6 +30,7 @@ Take decode(const pb::Take& take) {
           .force = take.force(),
           .put_back = take.put_back(),
           .immediate = take.immediate(),
+          .renames = static_cast<std::uint8_t>(take.renames()),
           .late = take.late()};
 }
 

@@ -17,6 +17,7 @@ class SteadyClock {
 
   SteadyTime at(LocalTime now) const { return time_ + std::max(now - last_, 0ns); }
   SteadyTime now() const { return time_; }
+  Nanos uptime() const { return time_ - kStart; }
   LocalTime local(SteadyTime time) const { return last_ + (time - time_); }
 
   SteadyTime advance(LocalTime now) {

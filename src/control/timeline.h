@@ -1,6 +1,7 @@
 // What one destination is to play, and when. The registry keeps it, and pushes it whole to the node.
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 
 #include "control/salvo.h"
@@ -28,6 +29,7 @@ struct Take {
   bool force = false;
   bool put_back = false;  // sets every level to what the takes before it say
   bool immediate = false;
+  std::uint8_t renames = 0;
   bool late = false;  // only in a push: the replica learned of `frame` too late to vouch for it
 };
 
@@ -52,6 +54,15 @@ void overlay(Levels& route, const Flows& changes) {
   for (std::size_t level = 0; level < changes.size(); ++level) {
     if (changes[level] != kKeepFlow) route[level] = changes[level];
   }
+}
+
+// The route after every take that was asked for at once, or is placed no later than `frame`.
+inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
+  Flows flows = timeline.base;
+  for (const Take& take : timeline.takes) {
+    if (take.immediate || take.place <= frame) overlay(flows, take.flows);
+  }
+  return flows;
 }
 
 constexpr PlantTime due_at(const Destination& destination, FrameNumber frame) {

@@ -12,9 +12,14 @@ inline constexpr Nanos kDiskSync = 500us;     // paid twice: by the leader, then
 inline constexpr Nanos kLastChance = 1500us;  // an entry or its media must reach a node this early
 inline constexpr Nanos kNoise = 3ms;          // late wake-ups along the way, for any salvo
 inline constexpr Nanos kNoisePerRoute = 6us;
-inline constexpr Nanos kRenameLead = 15ms;  // added for a frame that is named a second time
+inline constexpr Nanos kPerHop = 300us;     // each way, for a join and its backfill
+inline constexpr Nanos kRenameLead = 12ms;  // added for a frame that is named again, and doubled each time
+inline constexpr Nanos kPutBackLead = 100ms;
 
 constexpr Nanos noise(std::size_t routes) { return kNoise + kNoisePerRoute * static_cast<int>(routes); }
+
+// The part of that margin which a replica must still have in hand to vouch for a frame.
+constexpr Nanos push_noise(std::size_t routes) { return noise(routes) / 4; }
 
 // Hints and holds.
 inline constexpr Nanos kHintWait = 100ms;  // a hinted destination writes no frame early for this long

@@ -8,10 +8,6 @@
 
 namespace fabric {
 
-namespace log {
-class Storage;
-}
-
 using StatusCallback = std::function<void(std::shared_ptr<const StatusSnapshot>)>;
 
 // Every call is made on the machine's thread, and must be followed by a poll. Every callback runs there,
@@ -32,6 +28,15 @@ class Registry {
 
   // Destinations, sources and processes. Reads that wait together share one snapshot.
   void read_status(LocalTime now, StatusCallback done);
+
+  // For forced recovery, backup and restore.
+  log::Log& log();
+  registry::State& state();
+  log::Epoch highest_epoch_reported() const;
+
+ private:
+  class Replica;
+  std::unique_ptr<Replica> replica_;
 };
 
 }  // namespace fabric

@@ -1,11 +1,13 @@
 // What one replica knew at one moment. Immutable, so any thread may read it.
 #pragma once
 
+#include <mutex>
 #include <span>
 #include <string_view>
 
 #include "media/mark.h"
-#include "plant/plant.h"
+#include "registry/evidence.h"
+#include "registry/state.h"
 
 namespace fabric {
 
@@ -31,15 +33,46 @@ struct ProcessStatus {
 
 class StatusSnapshot {
  public:
+  struct Contents {
+    registry::Timelines timelines;  // empty unless the log's ids are the plant's
+    registry::Observations observations;
+    std::vector<registry::Testimony> testimony;
+    SteadyTime taken;
+    PlantTime time;
+    Era era;
+    Revision revision = 0;
+    ProcessId self = 0;
+    std::optional<ProcessId> leader;
+    bool confirmed = false;
+  };
+
+  StatusSnapshot(const Plant& plant, Contents contents) : plant_(plant), contents_(std::move(contents)) {}
+
   DestinationStatus destination(DestinationId destination) const;
   Presence flow(FlowId flow) const;
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
 
   // Whether a quorum confirmed that the log was current for this read. If not, nothing is live.
-  bool confirmed() const;
-  std::uint64_t revision() const;  // the last entry applied
-  PlantTime time() const;
+  bool confirmed() const { return contents_.confirmed; }
+  std::uint64_t revision() const { return contents_.revision; }  // the last entry applied
+  PlantTime time() const { return contents_.time; }
+
+ private:
+  struct Wanted {
+    Flows flows;
+    Revision entry = 0;  // the latest that it rests on
+  };
+
+  const Wanted& wanted(DestinationId destination) const;
+  Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }
+
+  const Plant& plant_;
+  Contents contents_;
+
+  // Worked out by the first reader, so not on the replica's thread.
+  mutable std::once_flag once_;
+  mutable std::vector<Wanted> wanted_;
 };
 
 }  // namespace fabric

@@ -1,0 +1,54 @@
+// What the parts of one replica share.
+#pragma once
+
+#include "clock/clock.h"
+#include "control/channel.h"
+#include "registry/evidence.h"
+#include "registry/reservations.h"
+#include "registry/transit.h"
+
+namespace fabric::registry {
+
+struct Counts {
+  std::uint64_t salvos = 0;
+  std::uint64_t routes_accepted = 0;
+  std::uint64_t routes_rejected = 0;
+  std::uint64_t takes_renamed = 0;
+  std::uint64_t takes_failed = 0;
+  std::uint64_t put_backs = 0;
+  std::uint64_t late_entries = 0;
+  std::uint64_t requests_unanswered = 0;
+  std::uint64_t malformed = 0;
+  std::uint64_t other_plant = 0;
+  std::uint64_t stale_reports = 0;
+};
+
+struct Context {
+  const Plant& plant;
+  ProcessId self;
+  Io& io;
+  const Clock& clock;
+  Channel channel;
+  Transit transit;
+  Evidence evidence;
+  State state;
+  Reservations reservations;
+  Counts counts;
+  std::unique_ptr<log::Log> log;
+  LocalTime now;
+
+  void advance(LocalTime time) {
+    now = time;
+    evidence.advance(time);
+  }
+
+  SteadyTime steady() const { return evidence.clock().now(); }
+  PlantTime time() const { return clock.plant_time(now); }
+  Era era() const { return {state.lineage(), log->epoch()}; }
+
+  // Whether the stored ids are those of this replica's plant file.
+  bool same_plant() const { return state.catalog_digest() == channel.catalog(); }
+  bool in_service() const { return log->serving() && same_plant() && clock.locked(); }
+};
+
+}  // namespace fabric::registry

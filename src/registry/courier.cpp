@@ -1,0 +1,127 @@
+#include "registry/courier.h"
+
+#include "control/codec.h"
+#include "control/digest.h"
+#include "control/timing.h"
+#include "faults/sabotage.h"
+
+namespace fabric::registry {
+namespace {
+
+// Calls `each(node, items)` once for every node that any of `items` concerns.
+template <class Each>
+void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each each) {
+  std::ranges::sort(items);
+  std::vector<std::uint32_t> group;
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    group.push_back(items[i].second);
+    if (i + 1 < items.size() && items[i + 1].first == items[i].first) continue;
+    each(items[i].first, group);
+    group.clear();
+  }
+}
+
+}  // namespace
+
+Courier::Courier(Context& context) : context_(context), revisions_(context.plant.processes.size()) {}
+
+void Courier::hint(const SalvoRequest& request, const Plan& plan) {
+  std::vector<std::pair<ProcessId, std::uint32_t>> routes;
+  Nanos longest_fetch{0};
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    if (plan.result.routes[i].state != RouteState::accepted) continue;
+    routes.emplace_back(context_.plant.destinations[request.routes[i].destination].node, i);
+    longest_fetch = std::max(longest_fetch, plan.fetch[i]);
+  }
+
+  // Nodes ask for no backfill older than this, so it must not be later than the frame that will be named.
+  pb::Control message;
+  pb::Hint& hint = *message.mutable_hint();
+  hint.set_key(digest(request.id));
+  hint.set_not_before(epoch_ns(std::max(plan.result.time, context_.time() + longest_fetch)));
+  for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
+    hint.clear_destinations();
+    hint.clear_flows();
+    for (std::uint32_t i : group) {
+      hint.add_destinations(request.routes[i].destination);
+      append_flows(*hint.mutable_flows(), request.routes[i].flows);
+    }
+    context_.channel.send(node, message);
+  });
+}
+
+void Courier::push(const std::vector<DestinationId>& changed, std::optional<PlantTime> reach_by) {
+  std::vector<std::pair<ProcessId, std::uint32_t>> destinations;
+  Nanos longest_transit{0};
+  for (DestinationId destination : changed) {
+    const ProcessId node = context_.plant.destinations[destination].node;
+    destinations.emplace_back(node, destination);
+    longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
+  }
+
+  const PlantTime now = context_.time();
+  const Revision revision = context_.state.revision();
+  std::erase_if(late_, [&](const auto& entry) { return entry.second < now; });
+  if (reach_by && !changed.empty() &&
+      now + longest_transit + timing::push_noise(changed.size()) > *reach_by) {
+    late_[revision] = now + timing::kRequestLife;
+    ++context_.counts.late_entries;
+  }
+  for_each_node(std::move(destinations), [&](ProcessId node, const std::vector<DestinationId>& group) {
+    send(node, std::exchange(revisions_[node], revision), group);
+  });
+}
+
+void Courier::catch_up(ProcessId node, const pb::Report& report) {
+  const Revision has = decode(report.era()) == context_.era() ? report.revision() : 0;
+  if (!report.locked() || has >= revisions_[node]) return;
+  std::vector<DestinationId> lacking;
+  for (DestinationId destination : context_.plant.processes[node].destinations) {
+    if (context_.state.timeline(destination).revision > has) lacking.push_back(destination);
+  }
+  send(node, has, lacking);
+}
+
+void Courier::send(ProcessId node, Revision since, std::span<const DestinationId> destinations) {
+  if (SABOTAGED("lone-push") && !context_.log->leading()) return;
+  Pooled<pb::Control> message;
+  pb::Push& push = *message->mutable_push();
+  encode(context_.era(), *push.mutable_era());
+  push.set_since(since);
+  push.set_revision(revisions_[node]);
+  for (DestinationId destination : destinations) {
+    const Timeline& timeline = context_.state.timeline(destination);
+    pb::Timeline& out = *push.add_timelines();
+    encode(destination, timeline, out);
+    for (int i = 0; i < out.takes_size(); ++i)
+      out.mutable_takes(i)->set_late(is_late(destination, timeline.takes[i]));
+  }
+  context_.channel.send(node, *message);
+}
+
+bool Courier::is_late(DestinationId destination, const Take& take) const {
+  if (SABOTAGED("lone-push") || SABOTAGED("always-vouch")) return false;
+  if (take.named_by > unseen_through_) return late_.contains(take.named_by);
+  return due_at(context_.plant.destinations[destination], take.frame) < unseen_safe_from_;
+}
+
+void Courier::probe(ProcessId node) {
+  pb::Control message;
+  message.set_probe(true);
+  context_.channel.send(node, message);
+}
+
+void Courier::resume() {
+  late_.clear();
+  unseen_through_ = context_.state.revision();
+  unseen_safe_from_ = context_.time() + timing::kPrefetch;
+  for (ProcessId node = 0; node < revisions_.size(); ++node) {
+    revisions_[node] = 0;
+    for (DestinationId destination : context_.plant.processes[node].destinations) {
+      revisions_[node] = std::max(revisions_[node], context_.state.timeline(destination).revision);
+    }
+    if (revisions_[node] != 0) probe(node);
+  }
+}
+
+}  // namespace fabric::registry

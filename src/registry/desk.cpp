@@ -1,0 +1,204 @@
+#include "registry/desk.h"
+
+#include <fmt/format.h>
+
+#include "control/codec.h"
+#include "control/digest.h"
+#include "control/timing.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr std::size_t kMaxWaiting = 4096;
+constexpr std::size_t kMaxWhoBytes = 256;
+constexpr Nanos kRetry = 10ms;
+
+auto no_answer(std::string id) {
+  return bare_result(std::move(id), Outcome::unknown, Refusal::none,
+                     "this replica could not reach a quorum in time: look the id up, or send it again");
+}
+
+auto unavailable(std::string id, const char* reason) {
+  return bare_result(std::move(id), Outcome::rejected, Refusal::unavailable, reason);
+}
+
+}  // namespace
+
+std::string check_request(const SalvoRequest& request, bool cancel) {
+  if (request.id.size() > kMaxSalvoIdBytes || (request.id.empty() && !request.dry_run)) {
+    return fmt::format("an id must have 1 to {} bytes", kMaxSalvoIdBytes);
+  }
+  if (request.who.size() > kMaxWhoBytes) return fmt::format("who asks must fit in {} bytes", kMaxWhoBytes);
+  if (!cancel && (request.routes.empty() || request.routes.size() > kMaxSalvoRoutes)) {
+    return fmt::format("a salvo must have 1 to {} routes", kMaxSalvoRoutes);
+  }
+  return {};
+}
+
+void Desk::submit(SalvoRequest request, SalvoCallback done) {
+  if (std::string flaw = check_request(request, false); !flaw.empty()) {
+    return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
+  }
+  if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
+    return wait_for_entry(std::move(request), false, std::move(done));
+  }
+  const auto shared = std::make_shared<const SalvoRequest>(std::move(request));
+  if (shared->dry_run) return dry_run(shared, std::move(done));
+  confirm(timing::kRequestLife, [this, shared, done = std::move(done)](bool confirmed) {
+    done(confirmed ? answer_resend(*shared) : no_answer(shared->id));
+  });
+}
+
+void Desk::cancel(std::string id, std::string who, SalvoCallback done) {
+  SalvoRequest request{.id = std::move(id), .who = std::move(who)};
+  if (std::string flaw = check_request(request, true); !flaw.empty()) {
+    return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
+  }
+  wait_for_entry(std::move(request), true, std::move(done));
+}
+
+void Desk::lookup(std::string id, SalvoCallback done) {
+  confirm(timing::kRequestLife, [this, id = std::move(id), done = std::move(done)](bool confirmed) {
+    done(confirmed ? on_record(id) : no_answer(id));
+  });
+}
+
+// Any replica that is current knows all that the leader would judge by.
+void Desk::dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done) {
+  confirm(timing::kRequestLife, [this, request, done = std::move(done)](bool confirmed) {
+    if (!confirmed) return done(unavailable(request->id, "this replica has no quorum"));
+    Plan plan = planner_.plan(*request, std::nullopt);
+    planner_.release(*request, plan);
+    done(std::make_shared<const SalvoResult>(std::move(plan.result)));
+  });
+}
+
+void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done) {
+  const SalvoKey key = digest(request.id);
+  Waiting waiting{.errand = {.request = std::make_shared<const SalvoRequest>(std::move(request)),
+                             .cancel = cancel,
+                             .call = context_.io.random()},
+                  .done = std::move(done),
+                  .deadline = context_.steady() + timing::kRequestLife};
+  if (context_.clock.locked()) waiting.errand.asked = context_.time();
+  if (waiting_.size() >= kMaxWaiting || is_cut_off()) return give_up(key, waiting);
+  Waiting& kept = waiting_.emplace(key, std::move(waiting))->second;
+  if (const auto leader = context_.log->leader(); leader && context_.log->serving()) forward(kept, *leader);
+}
+
+// Longer than any election takes. A replica that has only just started gets the benefit of the doubt.
+bool Desk::is_cut_off() const {
+  return !context_.log->has_quorum(context_.now, timing::kLease + timing::kQuorumAge) &&
+         context_.evidence.clock().uptime() > timing::kRequestLife;
+}
+
+void Desk::forward(Waiting& waiting, log::Replica leader) {
+  const SalvoRequest& request = *waiting.errand.request;
+  waiting.sent_to = leader;
+  waiting.next_try = context_.steady() + timing::kForwardRepeat;
+  if (context_.plant.replicas[leader] == context_.self) return leader_.consider(waiting.errand);
+
+  const Rate house = context_.plant.house_rate;
+  const bool hints =
+      !waiting.errand.cancel && context_.in_service() &&
+      (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
+  pb::Control message;
+  pb::Request& out = *message.mutable_request();
+  if (hints) {
+    const Plan plan = planner_.admit(request);
+    courier_.hint(request, plan);
+    planner_.release(request, plan);
+    out.set_hinted(epoch_ns(context_.time()));
+  }
+  encode(request, out);
+  out.set_cancel(waiting.errand.cancel);
+  out.set_call(waiting.errand.call);
+  if (waiting.errand.asked) out.set_asked(epoch_ns(*waiting.errand.asked));
+  context_.channel.send(context_.plant.replicas[leader], message);
+}
+
+void Desk::give_up(SalvoKey key, const Waiting& waiting) {
+  const std::string& id = waiting.errand.request->id;
+  if (!waiting.sent_to && !waiting_.contains(key) && std::ranges::count(in_doubt_, key) == 0) {
+    return waiting.done(unavailable(
+        id, waiting_.size() >= kMaxWaiting ? "too many requests are waiting, so this one was not passed on"
+                                           : "this replica has no quorum, so the request was not passed on"));
+  }
+  ++context_.counts.requests_unanswered;
+  if (in_doubt_.size() == kMaxWaiting) in_doubt_.pop_front();
+  in_doubt_.push_back(key);
+  waiting.done(no_answer(id));
+}
+
+void Desk::on_applied(const pb::Entry& entry) {
+  if (waiting_.empty() || !context_.log->serving() || !(entry.has_salvo() || entry.has_cancel())) return;
+  const SalvoKey key = entry.has_salvo() ? digest(entry.salvo().result().id()) : entry.cancel().key();
+  std::vector<Waiting> answered;
+  for (auto [at, end] = waiting_.equal_range(key); at != end;) {
+    const Errand& errand = at->second.errand;
+    const bool answers = entry.has_salvo() ? !errand.cancel : errand.call == entry.cancel().call();
+    if (answers) answered.push_back(std::move(at->second));
+    at = answers ? waiting_.erase(at) : std::next(at);
+  }
+  for (const Waiting& waiting : answered) {
+    const SalvoRequest& request = *waiting.errand.request;
+    if (entry.has_cancel()) {
+      waiting.done(answer_cancel(request.id, entry.cancel().too_late()));
+    } else {
+      waiting.done(waiting.errand.call == entry.salvo().call() ? on_record(request.id)
+                                                               : answer_resend(request));
+    }
+  }
+}
+
+SteadyTime Desk::poll() {
+  const SteadyTime now = context_.steady();
+  const auto leader = context_.log->serving() ? context_.log->leader() : std::nullopt;
+  std::vector<decltype(waiting_)::node_type> ended;
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto at = next++;
+    Waiting& waiting = at->second;
+    // An entry may have come inside a snapshot, or before this replica was serving.
+    const bool recorded = leader && !waiting.errand.cancel && context_.state.history().knows(at->first);
+    if (recorded || now >= waiting.deadline || (!waiting.sent_to && is_cut_off())) {
+      ended.push_back(waiting_.extract(at));
+    } else if (leader && (waiting.sent_to != leader || now >= waiting.next_try)) {
+      forward(waiting, *leader);
+    }
+  }
+  for (const auto& each : ended) {
+    const Waiting& waiting = each.mapped();
+    if (waiting.errand.cancel || !context_.state.history().knows(each.key())) {
+      give_up(each.key(), waiting);
+    } else {
+      waiting.done(leader ? answer_resend(*waiting.errand.request) : no_answer(waiting.errand.request->id));
+    }
+  }
+
+  if (now >= next_confirmation_) {
+    for (Confirmation& confirmation : std::exchange(unconfirmed_, {})) ask_quorum(std::move(confirmation));
+  }
+  return waiting_.empty() && unconfirmed_.empty() ? SteadyTime::max() : now + kRetry;
+}
+
+void Desk::on_leading() {
+  for (auto& [key, waiting] : waiting_) waiting.next_try = {};
+}
+
+void Desk::confirm(Nanos patience, std::function<void(bool)> done) {
+  if (confirming_ + unconfirmed_.size() >= kMaxWaiting) return done(false);
+  ask_quorum({context_.steady() + patience, std::move(done)});
+}
+
+void Desk::ask_quorum(Confirmation confirmation) {
+  if (context_.steady() >= confirmation.deadline || is_cut_off()) return confirmation.done(false);
+  ++confirming_;
+  context_.log->read(context_.now, [this, confirmation](LocalTime, bool current) {
+    --confirming_;
+    if (current && context_.in_service()) return confirmation.done(true);
+    next_confirmation_ = context_.steady() + kRetry;
+    unconfirmed_.push_back(confirmation);
+  });
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,52 @@
+// Answers from the record.
+#include "control/codec.h"
+#include "control/digest.h"
+#include "registry/desk.h"
+
+namespace fabric::registry {
+
+std::shared_ptr<const SalvoResult> Desk::on_record(const std::string& id) const {
+  const SalvoKey key = digest(id);
+  if (const auto record = context_.state.history().record(key)) return {record, &record->result};
+  const Stub* stub = context_.state.history().stub(key);
+  if (stub == nullptr)
+    return bare_result(id, Outcome::not_found, Refusal::none, "no salvo with this id is on record");
+  return std::make_shared<const SalvoResult>(
+      SalvoResult{.id = id,
+                  .outcome = stub->accepted ? Outcome::accepted : Outcome::rejected,
+                  .refusal = stub->accepted ? Refusal::none : Refusal::invalid,
+                  .reason = "the salvo is old, and its routes are no longer on record",
+                  .frame = stub->frame,
+                  .time = frame_start(stub->frame, context_.plant.house_rate)});
+}
+
+std::shared_ptr<const SalvoResult> Desk::answer_resend(const SalvoRequest& request) const {
+  const SalvoKey key = digest(request.id);
+  const auto record = context_.state.history().record(key);
+  const Stub* stub = context_.state.history().stub(key);
+  if (!record && stub == nullptr) {
+    return bare_result(request.id, Outcome::unknown, Refusal::none, "the id has just left the record");
+  }
+  if ((record ? record->content : stub->content) != content_digest(context_.plant, request)) {
+    return bare_result(request.id, Outcome::rejected, Refusal::id_reused,
+                       "the id was already used for another salvo");
+  }
+  SalvoResult result = *on_record(request.id);
+  result.resent = true;
+  return std::make_shared<const SalvoResult>(std::move(result));
+}
+
+std::shared_ptr<const SalvoResult> Desk::answer_cancel(const std::string& id, bool too_late) const {
+  SalvoResult result = *on_record(id);
+  const bool cancelled = std::ranges::count(result.routes, RouteState::cancelled, &RouteResult::state) != 0;
+  if (result.outcome == Outcome::rejected) {
+    result.reason = "the salvo was rejected, so there is nothing to cancel";
+  } else if (result.outcome == Outcome::accepted && (too_late || !cancelled)) {
+    result.outcome = Outcome::rejected;
+    result.refusal = Refusal::too_late;
+    result.reason = "it is too late for a cancel to reach every destination";
+  }
+  return std::make_shared<const SalvoResult>(std::move(result));
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,85 @@
+#include "registry/evidence.h"
+
+#include "control/codec.h"
+#include "faults/sabotage.h"
+
+namespace fabric::registry {
+
+Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
+    : plant_(plant),
+      clock_(run, now),
+      listening_since_(clock_.now()),
+      threads_(plant.processes.size()),
+      testimony_(plant.processes.size()) {
+  const auto nothing = std::make_shared<const Observation>();
+  for (std::size_t i = 0; i < plant.destinations.size(); ++i) observations_.push_back(nothing);
+}
+
+bool Evidence::hear(ProcessId from, const pb::Report& report, pb::Grant& grant) {
+  const bool trusting = SABOTAGED("trust-arrival-time");
+  const auto proved = trusting ? clock_.now() : clock_.redeem(report.echo());
+  const bool news = proved && (trusting || is_news(from, report, *proved));
+  if (news) take_in(from, report, *proved);
+
+  clock_.issue(*grant.mutable_sent());
+  *grant.mutable_echo() = report.sent();
+  if (report.sent().run() == threads_[from].run) grant.set_number(threads_[from].number);
+  return news;
+}
+
+bool Evidence::is_news(ProcessId from, const pb::Report& report, SteadyTime proved) const {
+  const Thread& thread = threads_[from];
+  // A later run holds a later ticket than any of the run before it.
+  if (report.sent().run() != thread.run) return proved > testimony_[from].proved && report.since() == 0;
+  return proved >= testimony_[from].proved && report.since() <= thread.number &&
+         std::pair(report.sent().time(), report.number()) > std::pair(thread.sent, thread.number);
+}
+
+void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime proved) {
+  threads_[from] = {report.sent().run(), report.sent().time(), report.number()};
+  Testimony& testimony = testimony_[from];
+  testimony = {.proved = proved,
+               .locked = report.locked(),
+               .era = decode(report.era()),
+               .revision = report.revision(),
+               .fired_through = decode_time(report.fired_through()),
+               .decided_through = decode_time(report.decided_through()),
+               .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h)};
+  if (report.absent_flows_size() > 0) {
+    std::vector<FlowId> absent(report.absent_flows().begin(), report.absent_flows().end());
+    std::ranges::sort(absent);
+    testimony.absent = std::make_shared<const std::vector<FlowId>>(std::move(absent));
+  }
+  for (const pb::Observation& observation : report.observations()) observe(from, observation);
+
+  troubles_.erase(from);
+  const auto its_own = [&](DestinationId destination) {
+    return destination < plant_.destinations.size() && plant_.destinations[destination].node == from;
+  };
+  for (const pb::Miss& miss : report.misses()) {
+    if (its_own(miss.destination())) troubles_[from].misses.push_back(miss);
+  }
+  for (const pb::Stray& stray : report.strays()) {
+    if (its_own(stray.destination())) troubles_[from].strays.push_back(stray);
+  }
+}
+
+void Evidence::observe(ProcessId from, const pb::Observation& observation) {
+  if (observation.destination() >= plant_.destinations.size()) return;
+  const Destination& destination = plant_.destinations[observation.destination()];
+  if (destination.node != from) return;
+
+  Observation seen{.active = decode_flows(observation.active()),
+                   .mark = decode_enum(observation.mark(), Mark::clock_bound),
+                   .marked_level = static_cast<std::uint8_t>(observation.marked_level()),
+                   .alignment = decode_enum(observation.alignment(), Alignment::assumed),
+                   .protection = decode_enum(observation.protection(), Protection::both)};
+  const auto exists = [&](FlowId flow) { return flow == kNoFlow || flow < plant_.flows.size(); };
+  if (seen.active.size() != destination.levels.size() || seen.marked_level >= seen.active.size() ||
+      !std::ranges::all_of(seen.active, exists)) {
+    seen = {};
+  }
+  observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,77 @@
+// What processes have reported to this replica, and how long ago. None of it is in the log.
+#pragma once
+
+#include <map>
+
+#include "control/observation.h"
+#include "control/steady.h"
+#include "registry/paged.h"
+
+namespace fabric::registry {
+
+using Observations = Paged<std::shared_ptr<const Observation>>;
+
+// One process's latest report.
+struct Testimony {
+  // When this replica issued the ticket that the report echoed. The report is no older than that.
+  SteadyTime proved;
+  bool locked = false;
+  Era era;
+  Revision revision = 0;
+  PlantTime fired_through;
+  PlantTime decided_through;
+  Nanos clock_bound{0};
+  std::shared_ptr<const std::vector<FlowId>> absent;  // sorted; null if there are none
+
+  bool reports_absent(FlowId flow) const { return absent && std::ranges::binary_search(*absent, flow); }
+};
+
+class Evidence {
+ public:
+  struct Troubles {
+    std::vector<pb::Miss> misses;
+    std::vector<pb::Stray> strays;
+  };
+
+  Evidence(const Plant& plant, std::uint64_t run, LocalTime now);
+
+  void advance(LocalTime now) { clock_.advance(now); }
+  const SteadyClock& clock() const { return clock_; }
+
+  // Takes the report in, unless it is unproven or stale, and fills in the answer. Returns whether it did.
+  bool hear(ProcessId from, const pb::Report& report, pb::Grant& grant);
+
+  const Testimony& of(ProcessId process) const { return testimony_[process]; }
+  Nanos age(ProcessId process) const { return clock_.now() - testimony_[process].proved; }
+  const std::map<ProcessId, Troubles>& troubles() const { return troubles_; }
+
+  // Silence means something only while this replica was there to listen, and was not the one cut off.
+  void note_deafness() { listening_since_ = clock_.now(); }
+  bool silent_for(ProcessId process, Nanos time) const {
+    return age(process) > time && clock_.now() - listening_since_ > time;
+  }
+
+  const std::vector<Testimony>& all() const { return testimony_; }
+  Observations freeze_observations() { return observations_.freeze(); }
+
+ private:
+  struct Thread {  // one run of one process
+    std::uint64_t run = 0;
+    std::int64_t sent = 0;
+    std::uint64_t number = 0;
+  };
+
+  bool is_news(ProcessId from, const pb::Report& report, SteadyTime proved) const;
+  void take_in(ProcessId from, const pb::Report& report, SteadyTime proved);
+  void observe(ProcessId from, const pb::Observation& observation);
+
+  const Plant& plant_;
+  SteadyClock clock_;
+  SteadyTime listening_since_;
+  std::vector<Thread> threads_;
+  std::vector<Testimony> testimony_;
+  std::map<ProcessId, Troubles> troubles_;
+  Observations observations_;
+};
+
+}  // namespace fabric::registry

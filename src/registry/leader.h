@@ -1,0 +1,55 @@
+// Turns requests into entries. Only the leader's does anything.
+#pragma once
+
+#include <deque>
+
+#include "registry/courier.h"
+
+namespace fabric::registry {
+
+// A request on its way to the leader. Its replica repeats it until it sees the entry, so the leader may drop
+// it.
+struct Errand {
+  std::shared_ptr<const SalvoRequest> request;  // for a cancel, only the id and who
+  bool cancel = false;
+  std::uint64_t call = 0;
+  std::optional<PlantTime> asked;
+  std::optional<Hinted> hinted;
+};
+
+// The same for two requests exactly when one is a resend of the other, even after the plant file is edited.
+std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request);
+
+class Leader {
+ public:
+  Leader(Context& context, Planner& planner, Courier& courier)
+      : context_(context), planner_(planner), courier_(courier) {}
+
+  bool active() const { return context_.log->leading() && context_.in_service(); }
+
+  void consider(const Errand& errand);
+
+  // Stores this replica's catalog, if another is stored.
+  void store_catalog();
+
+  // Calls `settled` once the entry is applied or lost. False if the log refused it.
+  bool propose(pb::Entry& entry, std::function<void()> settled);
+  bool propose_salvo(const Errand& errand, Plan plan, bool put_back, std::function<void()> settled = {});
+
+  // On every replica, since any may lead next.
+  void note_cancel(std::uint64_t call);
+
+ private:
+  void consider_salvo(const Errand& errand, SalvoKey key);
+  void consider_cancel(const Errand& errand, SalvoKey key);
+
+  Context& context_;
+  Planner& planner_;
+  Courier& courier_;
+  std::map<SalvoKey, std::shared_ptr<const Plan>> proposed_;
+  std::set<std::uint64_t> proposed_cancels_;
+  std::deque<std::uint64_t> recent_cancels_;
+  bool catalog_proposed_ = false;
+};
+
+}  // namespace fabric::registry

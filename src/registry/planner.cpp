@@ -1,0 +1,184 @@
+// Checking routes. planner_frame.cpp names the frame.
+#include "registry/planner.h"
+
+#include <fmt/format.h>
+
+#include "control/timing.h"
+#include "plant/describe.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr Nanos kHorizon = 24h * 366;
+constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
+
+bool is_accepted(const RouteResult& route) { return route.state == RouteState::accepted; }
+
+}  // namespace
+
+Planner::Planner(Context& context)
+    : context_(context),
+      plant_(context.plant),
+      listed_(plant_.destinations.size()),
+      last_at_once_(plant_.destinations.size()) {}
+
+Plan Planner::admit(const SalvoRequest& request) { return check_routes(request, false); }
+
+Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
+  Plan plan = check_routes(request, true);
+  const auto accepted = std::ranges::count_if(plan.result.routes, is_accepted);
+  const PlantTime now = context_.time();
+  if (accepted == 0) {
+    reject_all(request, plan, Refusal::invalid, "every route was rejected");
+  } else if (request.require_all && std::cmp_less(accepted, request.routes.size())) {
+    reject_all(request, plan, Refusal::invalid, "all routes were required, and another was rejected");
+  } else if (request.frame && *request.frame <= frame_at(now, plant_.house_rate)) {
+    reject_all(request, plan, Refusal::too_late,
+               fmt::format("frame {} is past: the plant is at frame {}", request.frame->value,
+                           frame_at(now, plant_.house_rate).value));
+  } else if (request.frame && *request.frame > frame_at(now + kHorizon, plant_.house_rate)) {
+    reject_all(request, plan, Refusal::invalid, "the frame is more than a year away");
+  } else if (request.frame && context_.state.history().crowded()) {
+    reject_all(request, plan, Refusal::invalid, "too many salvos are scheduled already");
+  } else {
+    const bool fresh = hinted && hinted->at > now - timing::kHintWait / 4 && hinted->at < now + 1ms;
+    name_frame(request, fresh ? *hinted : Hinted{context_.self, now}, plan);
+    plan.needs_hint = plan.needs_hint && !fresh;
+  }
+  return plan;
+}
+
+Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
+  Admission& admission = context_.reservations.current(context_.time());
+  ++checks_;
+  Plan plan{.result = {.id = request.id,
+                       .outcome = Outcome::accepted,
+                       .dry_run = request.dry_run,
+                       .who = request.who,
+                       .asked = context_.time()},
+            .fetch = std::vector<Nanos>(request.routes.size())};
+  plan.result.routes.reserve(request.routes.size());
+  for (const RouteRequest& route : request.routes) {
+    Nanos& fetch = plan.fetch[plan.result.routes.size()];
+    RouteResult& result = plan.result.routes.emplace_back();
+    if (route.destination < plant_.destinations.size()) {
+      result.destination = route.destination;
+    } else {
+      result.name = route.name;
+    }
+    std::string refusal = check_shape(route);
+    if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
+    if (refusal.empty()) refusal = check_network(request, route, fetch, result.reason);
+    if (!refusal.empty()) {
+      result.state = RouteState::rejected;
+      result.reason = std::move(refusal);
+      continue;
+    }
+    for (FlowId flow : route.flows) {
+      if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);
+    }
+  }
+  return plan;
+}
+
+std::string Planner::check_shape(const RouteRequest& route) {
+  if (!route.refusal.empty()) return route.refusal;
+  if (route.destination >= plant_.destinations.size()) return "there is no such destination";
+  const auto exists = [&](FlowId flow) { return !is_flow(flow) || flow < plant_.flows.size(); };
+  if (route.flows.size() != plant_.destinations[route.destination].levels.size() ||
+      !std::ranges::all_of(route.flows, exists)) {
+    return "the route does not fit the destination's levels";
+  }
+  if (std::ranges::all_of(route.flows, [](FlowId flow) { return flow == kKeepFlow; })) {
+    return "the route changes no essence";
+  }
+  if (std::exchange(listed_[route.destination], checks_) == checks_) {
+    return "the salvo has an earlier route to this destination";
+  }
+  if (context_.state.timeline(route.destination).takes.size() >= kMaxTakes) {
+    return fmt::format("the destination already has {} takes waiting", kMaxTakes);
+  }
+  return {};
+}
+
+std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan& plan,
+                                    std::string& warning) const {
+  const Evidence& evidence = context_.evidence;
+  const ProcessId node = plant_.destinations[route.destination].node;
+  if (evidence.age(node) > timing::kContact) {
+    plan.undecided = plan.undecided || !evidence.silent_for(node, timing::kContact);
+    return fmt::format("the registry has no contact with its node, \"{}\"", plant_.processes[node].name);
+  }
+  for (FlowId flow : route.flows) {
+    if (!is_flow(flow)) continue;
+    const ProcessId sender = plant_.flows[flow].node;
+    const bool gone = evidence.silent_for(sender, timing::kProcessAge);
+    const bool reported =
+        evidence.age(sender) <= timing::kEvidenceAge && evidence.of(sender).reports_absent(flow);
+    if (!gone && !reported) continue;
+    std::string cause =
+        fmt::format("{} is absent{}", describe_flow(plant_, flow), gone ? ": its node is stale" : "");
+    if (!force) return cause;
+    warning = std::move(cause);
+  }
+  return {};
+}
+
+std::string Planner::check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
+                                   std::string& warning) {
+  const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
+  const Flows before = wanted_at(context_.state.timeline(route.destination), now);
+  const auto check = [&](bool with_kept_flows) {
+    route_ = route.flows;
+    for (std::size_t level = 0; level < route_.size(); ++level) {
+      if (route_[level] == kKeepFlow) route_[level] = with_kept_flows ? before[level] : kNoFlow;
+    }
+    return context_.reservations.admission().check(route.destination, route_);
+  };
+  Admitted admitted = check(true);
+  if (admitted.two_clocks && warning.empty()) warning = warn_of_mute(route_);
+  if (admitted.unreachable) admitted = check(false);  // a breakaway need not answer for what it leaves
+  fetch = admitted.fetch.round_trip + 2 * timing::kPerHop * admitted.fetch.hops;
+  if (admitted.unreachable && request.force) warning = std::exchange(admitted.refusal, {});
+  return std::move(admitted.refusal);
+}
+
+std::string Planner::warn_of_mute(const Route& route) const {
+  std::optional<ProcessId> first;
+  for (FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    const ProcessId node = plant_.flows[flow].node;
+    if (!first) first = node;
+    const Nanos bounds = context_.evidence.of(*first).clock_bound + context_.evidence.of(node).clock_bound;
+    if (node != *first && bounds > kOneSample) {
+      return fmt::format("{} would be muted: its clock is not known to be within one sample of \"{}\"",
+                         describe_flow(plant_, flow), plant_.processes[*first].name);
+    }
+  }
+  return {};
+}
+
+void Planner::release(const SalvoRequest& request, const Plan& plan) {
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    if (!is_accepted(plan.result.routes[i])) continue;
+    for (FlowId flow : request.routes[i].flows) {
+      if (is_flow(flow))
+        context_.reservations.admission().release(request.routes[i].destination, flow, Use::planned);
+    }
+  }
+}
+
+void Planner::reject_all(const SalvoRequest& request, Plan& plan, Refusal refusal,
+                         const std::string& reason) {
+  release(request, plan);
+  plan.result.outcome = Outcome::rejected;
+  plan.result.refusal = refusal;
+  plan.result.reason = reason;
+  for (RouteResult& route : plan.result.routes) {
+    if (!is_accepted(route)) continue;
+    route.state = RouteState::rejected;
+    route.reason = reason;
+  }
+}
+
+}  // namespace fabric::registry

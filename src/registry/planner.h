@@ -1,0 +1,71 @@
+// Checks a salvo's routes and names its frame.
+#pragma once
+
+#include "registry/context.h"
+
+namespace fabric::registry {
+
+struct Hinted {
+  ProcessId by = 0;
+  PlantTime at;
+};
+
+struct Plan {
+  SalvoResult result;
+  std::vector<Nanos> fetch;  // by route: from a node's joining until it has the media
+  PlantTime reach_by;        // for the entry
+  bool needs_hint = false;   // from this replica, now
+  bool undecided = false;    // this replica has not yet listened for long enough to judge a node silent
+};
+
+// Accepted routes hold their capacity until release().
+class Planner {
+ public:
+  explicit Planner(Context& context);
+
+  // Checks only what the network can carry. Enough for a hint.
+  Plan admit(const SalvoRequest& request);
+  Plan plan(const SalvoRequest& request, std::optional<Hinted> hinted);
+  void release(const SalvoRequest& request, const Plan& plan);
+
+  // A take asked for at once never goes before another that was.
+  void note_proposed(const SalvoRequest& request, const Plan& plan);
+
+  // The earliest instant for an entry that is proposed now, with no hint and no media to wait for.
+  PlantTime earliest(std::span<const DestinationId> destinations);
+
+  // So that the leader allows for a disk or a network that stays slower than the plant file says.
+  void note_commit_time(Nanos time);
+
+ private:
+  struct Deadlines {
+    PlantTime hinted;  // the earliest instant, if the hint is still in force then
+    PlantTime unhinted;
+    Nanos longest_fetch{0};
+  };
+
+  Plan check_routes(const SalvoRequest& request, bool with_evidence);
+  std::string check_shape(const RouteRequest& route);
+  std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
+  std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
+                            std::string& warning);
+  std::string warn_of_mute(const Route& route) const;
+
+  void name_frame(const SalvoRequest& request, Hinted hinted, Plan& plan);
+  Deadlines deadlines(const Plan& plan, Hinted hinted);
+  PlantTime after_earlier_takes(const Plan& plan) const;
+  PlantTime entry_arrival(ProcessId node);
+  void reject_all(const SalvoRequest& request, Plan& plan, Refusal refusal, const std::string& reason);
+
+  Context& context_;
+  const Plant& plant_;
+  Route route_;                        // being checked
+  std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
+  std::uint64_t checks_ = 0;
+  std::vector<PlantTime> last_at_once_;  // by destination
+  std::array<Nanos, 5> overruns_{};      // of the last commits
+  std::size_t commits_ = 0;
+  Nanos overrun_{0};  // their median
+};
+
+}  // namespace fabric::registry

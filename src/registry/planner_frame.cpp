@@ -1,0 +1,111 @@
+// Naming the frame.
+#include <fmt/format.h>
+
+#include "control/timing.h"
+#include "faults/sabotage.h"
+#include "media/switching.h"
+#include "registry/planner.h"
+
+namespace fabric::registry {
+namespace {
+
+// How early a node must hear of a take, by hint or by entry, to hold back its frame and fetch the media.
+Nanos notice(Nanos fetch) { return std::max(kWriteAhead, fetch + timing::kLastChance); }
+
+}  // namespace
+
+void Planner::name_frame(const SalvoRequest& request, Hinted hinted, Plan& plan) {
+  const Rate house = plant_.house_rate;
+  const auto frame_from = [&](PlantTime time) { return frame_at(time - 1ns, house) + 1; };
+  const auto hint_covers = [&](FrameNumber frame) {
+    return frame_start(frame, house) <= hinted.at + timing::kHintWait;
+  };
+  const Deadlines soonest = deadlines(plan, hinted);
+  const PlantTime in_order = request.frame ? PlantTime{} : after_earlier_takes(plan);
+  FrameNumber earliest = frame_from(std::max(soonest.hinted, in_order));
+  if (!hint_covers(request.frame.value_or(earliest)))
+    earliest = frame_from(std::max(soonest.unhinted, in_order));
+
+  const FrameNumber frame = request.frame.value_or(earliest);
+  if (frame < earliest) {
+    return reject_all(request, plan, Refusal::too_late,
+                      fmt::format("frame {} is too soon: the earliest that every destination can make is {}",
+                                  frame.value, earliest.value));
+  }
+  plan.result.frame = frame;
+  plan.result.time = frame_start(frame, house);
+  plan.needs_hint = hint_covers(frame);
+  plan.reach_by = plan.result.time - (plan.needs_hint ? timing::kLastChance : notice(soonest.longest_fetch));
+  for (RouteResult& route : plan.result.routes) {
+    if (route.state != RouteState::accepted) continue;
+    route.frame = first_due(plant_.destinations[route.destination], plan.result.time);
+  }
+}
+
+Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
+  std::map<ProcessId, Nanos> fetches;  // by node
+  std::size_t routes = 0;
+  for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
+    if (plan.result.routes[i].state != RouteState::accepted) continue;
+    Nanos& fetch = fetches[plant_.destinations[plan.result.routes[i].destination].node];
+    fetch = std::max(fetch, plan.fetch[i]);
+    ++routes;
+  }
+
+  Deadlines soonest;
+  const Nanos noise = timing::noise(routes);
+  for (const auto& [node, fetch] : fetches) {
+    const PlantTime entry = entry_arrival(node);
+    const PlantTime hint = hinted.at + context_.transit.between(hinted.by, node).value_or(0ns);
+    soonest.hinted =
+        std::max({soonest.hinted, entry + timing::kLastChance + noise, hint + notice(fetch) + noise});
+    // A replica that fails may get its hints to only some nodes. The margin for noise pays for that too.
+    if (fetches.size() > 1 && !SABOTAGED("lone-push")) {
+      soonest.hinted = std::max(soonest.hinted, entry + notice(fetch));
+    }
+    soonest.unhinted = std::max(soonest.unhinted, entry + notice(fetch) + noise);
+    soonest.longest_fetch = std::max(soonest.longest_fetch, fetch);
+  }
+  return soonest;
+}
+
+PlantTime Planner::entry_arrival(ProcessId node) {
+  return context_.time() + context_.transit.entry(context_.self, node) + overrun_;
+}
+
+PlantTime Planner::earliest(std::span<const DestinationId> destinations) {
+  PlantTime arrival = context_.time();
+  for (DestinationId destination : destinations) {
+    arrival = std::max(arrival, entry_arrival(plant_.destinations[destination].node));
+  }
+  return arrival + kWriteAhead + timing::noise(destinations.size());
+}
+
+PlantTime Planner::after_earlier_takes(const Plan& plan) const {
+  PlantTime after;
+  for (const RouteResult& route : plan.result.routes) {
+    if (route.state != RouteState::accepted) continue;
+    after = std::max(after, last_at_once_[route.destination]);
+    for (const Take& take : context_.state.timeline(route.destination).takes) {
+      if (take.immediate)
+        after = std::max(after, due_at(plant_.destinations[route.destination], take.place - 1) + 1ns);
+    }
+  }
+  return after;
+}
+
+void Planner::note_proposed(const SalvoRequest& request, const Plan& plan) {
+  for (const RouteResult& route : plan.result.routes) {
+    if (!request.frame && route.state == RouteState::accepted)
+      last_at_once_[route.destination] = plan.result.time;
+  }
+}
+
+void Planner::note_commit_time(Nanos time) {
+  overruns_[commits_++ % overruns_.size()] = std::max(time - context_.transit.commit(context_.self), 0ns);
+  auto sorted = overruns_;
+  std::ranges::sort(sorted);
+  overrun_ = sorted[sorted.size() / 2];
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,318 @@
+#include "registry/registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "agent/heartbeat.h"
+#include "control/catalog.h"
+#include "control/codec.h"
+#include "control/timing.h"
+#include "registry/desk.h"
+#include "registry/mender.h"
+
+namespace fabric {
+
+using namespace registry;
+
+namespace {
+
+constexpr Nanos kStatusPatience = 600ms;  // outlasts an election
+constexpr Nanos kStall = 500ms;
+
+std::optional<log::Replica> replica_number(const Plant& plant, ProcessId process) {
+  const auto found = std::ranges::find(plant.replicas, process);
+  return found == plant.replicas.end() ? std::nullopt
+                                       : std::optional<log::Replica>(found - plant.replicas.begin());
+}
+
+}  // namespace
+
+// Wires the parts to each other, to the log and to the network.
+class Registry::Replica final : public log::Application {
+ public:
+  Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
+          log::Storage& storage, LocalTime now)
+      : context{.plant = plant,
+                .self = self,
+                .io = io,
+                .clock = clock,
+                .channel{io, catalog_digest(make_catalog(plant))},
+                .transit{plant, paths},
+                .evidence{plant, io.random(), now},
+                .state = State(),
+                .reservations{plant, paths, context.state},
+                .now = now},
+        heartbeat_(plant, self, io, now) {
+    log::Options options{.self = replica_number(plant, self).value_or(0),
+                         .replicas = static_cast<log::Replica>(plant.replicas.size())};
+    options.round_trip = std::max(options.round_trip, context.transit.longest_round_trip());
+    context.log = log::make_raft(options, io, storage, *this, [this](log::Replica to, std::string bytes) {
+      pb::Control message;
+      message.set_log(std::move(bytes));
+      context.channel.send(context.plant.replicas[to], message);
+    });
+  }
+
+  // Every way in starts here.
+  void wake(LocalTime now) {
+    const bool stalled = now - context.now > kStall;
+    context.advance(now);
+    if (stalled || !context.log->has_quorum(now, kStall)) context.evidence.note_deafness();
+    follow_service();
+  }
+
+  void on_control(ProcessId from, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    const auto replica = replica_number(context.plant, from);
+    if (from >= context.plant.processes.size() || !message.parse(bytes)) {
+      ++context.counts.malformed;
+    } else if (message->has_log() && replica) {
+      context.log->on_message(context.now, *replica, message->log());
+    } else if (message->has_grant()) {
+      heartbeat_.on_control(context.now, from, bytes);
+    } else if (message->has_report() && context.plant.processes[from].role != Role::node) {
+      on_report(from, message->report());
+    } else if (!context.channel.same_plant(*message)) {
+      if (context.counts.other_plant++ == 0) {
+        spdlog::warn("\"{}\" runs from another plant file, and is ignored",
+                     context.plant.processes[from].name);
+      }
+    } else if (message->has_report()) {
+      on_report(from, message->report());
+    } else if (message->has_request()) {
+      on_request(from, message->request());
+    }
+  }
+
+  LocalTime poll() {
+    leader_.store_catalog();
+    hand_over_if_unlocked();
+    heartbeat_.set_locked(context.clock.locked());
+    LocalTime next = heartbeat_.poll(context.now);
+    const SteadyTime soonest =
+        std::min({desk.poll(), mender_.poll(), context.steady() + timing::kSettlePeriod});
+    next = std::min({next, context.evidence.clock().local(soonest), context.log->poll(context.now)});
+    follow_service();
+    if (in_service_) context.reservations.current(context.time());
+    status_.reset();
+    return std::exchange(poll_again_, false) ? context.now : next;
+  }
+
+  std::shared_ptr<const StatusSnapshot> status(bool confirmed) {
+    if (status_ && status_->confirmed() == confirmed && status_->revision() == context.state.revision())
+      return status_;
+    const auto leader =
+        context.log->has_quorum(context.now, timing::kLease) ? context.log->leader() : std::nullopt;
+    status_ = std::make_shared<const StatusSnapshot>(
+        context.plant, StatusSnapshot::Contents{
+                           .timelines = context.same_plant() ? context.state.freeze_timelines() : Timelines{},
+                           .observations = context.evidence.freeze_observations(),
+                           .testimony = context.evidence.all(),
+                           .taken = context.steady(),
+                           .time = context.clock.locked() ? context.time() : PlantTime{},
+                           .era = context.era(),
+                           .revision = context.state.revision(),
+                           .self = context.self,
+                           .leader = leader ? std::optional(context.plant.replicas[*leader]) : std::nullopt,
+                           .confirmed = confirmed});
+    return status_;
+  }
+
+  void apply(LocalTime now, const log::Committed& committed) override {
+    wake(now);
+    Pooled<pb::Entry> entry;
+    if (!entry.parse(committed.data)) throw FormatError();
+    const std::vector<DestinationId> changed = context.state.apply(*entry);
+    if (entry->has_catalog()) leave_service();
+    if (in_service_) {
+      const bool names_frame = entry->has_salvo() || entry->has_amend();
+      const auto reach_by = names_frame ? std::optional(decode_time(entry->reach_by())) : std::nullopt;
+      if (!entry->has_settle()) courier_.push(changed, reach_by);
+      context.reservations.touch(changed);
+    }
+    if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
+    tally(*entry, changed.size());
+    if (context.same_plant()) desk.on_applied(*entry);
+  }
+
+  log::SnapshotPieces snapshot() override { return context.state.snapshot(); }
+
+  void restore(LocalTime /*now*/, log::Index /*index*/, std::span<const std::string> pieces) override {
+    context.state.restore(pieces);
+    leave_service();
+  }
+
+  void on_leading(LocalTime /*now*/, bool leading) override {
+    if (leading) desk.on_leading();
+    poll_again_ = true;
+  }
+
+  void on_serving(LocalTime /*now*/, bool /*serving*/) override {
+    leave_service();
+    poll_again_ = true;
+  }
+
+  Context context;
+
+ private:
+  void leave_service() {
+    in_service_ = false;
+    status_.reset();
+  }
+
+  void follow_service() {
+    if (std::exchange(in_service_, context.in_service()) || !in_service_) return;
+    courier_.resume();
+    context.reservations.touch_all();
+    desk.on_leading();
+  }
+
+  // Only a replica that knows plant time can name a frame.
+  void hand_over_if_unlocked() {
+    if (!context.log->leading() || context.clock.locked() || context.steady() < next_hand_over_) return;
+    for (log::Replica other = 0; other < context.plant.replicas.size(); ++other) {
+      const ProcessId process = context.plant.replicas[other];
+      if (!context.evidence.of(process).locked || context.evidence.age(process) > timing::kEvidenceAge)
+        continue;
+      context.log->transfer(context.now, other);
+      next_hand_over_ = context.steady() + timing::kHeartbeatPeriod;
+      return;
+    }
+  }
+
+  void on_report(ProcessId from, const pb::Report& report) {
+    pb::Control answer;
+    if (context.evidence.hear(from, report, *answer.mutable_grant())) {
+      mender_.on_report();
+    } else {
+      ++context.counts.stale_reports;
+    }
+    const bool has_quorum = in_service_ && context.log->has_quorum(context.now, timing::kQuorumAge);
+    answer.mutable_grant()->set_lease(has_quorum);
+    context.channel.send(from, answer);
+    if (has_quorum) courier_.catch_up(from, report);
+  }
+
+  void on_request(ProcessId from, const pb::Request& message) {
+    auto request = decode(message);
+    if (!request) {
+      ++context.counts.malformed;
+    } else if (context.plant.processes[from].role == Role::node) {
+      on_activation(from, message, std::move(*request));
+    } else if (!request->dry_run && check_request(*request, message.cancel()).empty()) {
+      Errand errand{std::make_shared<const SalvoRequest>(std::move(*request)), message.cancel(),
+                    message.call()};
+      if (message.has_asked()) errand.asked = decode_time(message.asked());
+      if (message.has_hinted()) errand.hinted = Hinted{from, decode_time(message.hinted())};
+      leader_.consider(errand);
+    }
+  }
+
+  void on_activation(ProcessId node, const pb::Request& message, SalvoRequest request) {
+    auto answer = [this, node, call = message.call()](const std::shared_ptr<const SalvoResult>& result) {
+      pb::Control out;
+      out.mutable_answer()->set_call(call);
+      encode(*result, *out.mutable_answer()->mutable_result());
+      // The network may hand this replica the node's request again, when it could be passed on.
+      if (result->refusal == Refusal::unavailable) {
+        out.mutable_answer()->mutable_result()->set_outcome(static_cast<std::uint32_t>(Outcome::unknown));
+        out.mutable_answer()->mutable_result()->clear_refusal();
+      }
+      context.channel.send(node, out);
+    };
+    // A request that the network held back for long is one whose client has stopped waiting.
+    const auto ticket = context.evidence.clock().redeem(message.echo());
+    if (!ticket || context.steady() - *ticket > timing::kContact) return;
+    message.cancel() ? desk.cancel(request.id, request.who, answer) : desk.submit(std::move(request), answer);
+  }
+
+  void tally(const pb::Entry& entry, std::size_t changed) {
+    Counts& counts = context.counts;
+    counts.takes_renamed += entry.amend().renamed_size();
+    counts.takes_failed += entry.amend().failed_size();
+    if (entry.salvo().put_back()) {
+      counts.put_backs += changed;
+    } else if (entry.has_salvo()) {
+      ++counts.salvos;
+      counts.routes_accepted += changed;
+      counts.routes_rejected += entry.salvo().result().destinations_size() - changed;
+    }
+  }
+
+  Heartbeat heartbeat_;
+  Planner planner_{context};
+  Courier courier_{context};
+  Leader leader_{context, planner_, courier_};
+  Mender mender_{context, planner_, courier_, leader_};
+  std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
+  SteadyTime next_hand_over_;
+  bool in_service_ = false;
+  bool poll_again_ = false;
+
+ public:
+  Desk desk{context, planner_, courier_, leader_};
+};
+
+Registry::Registry(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
+                   log::Storage& storage, LocalTime now)
+    : replica_(std::make_unique<Replica>(plant, self, io, clock, paths, storage, now)) {}
+
+Registry::~Registry() = default;
+
+void Registry::on_control(LocalTime now, ProcessId from, std::string_view message) {
+  replica_->wake(now);
+  replica_->on_control(from, message);
+}
+
+LocalTime Registry::poll(LocalTime now) {
+  replica_->wake(now);
+  return replica_->poll();
+}
+
+void Registry::submit(LocalTime now, SalvoRequest request, SalvoCallback done) {
+  replica_->wake(now);
+  replica_->desk.submit(std::move(request), std::move(done));
+}
+
+void Registry::lookup(LocalTime now, std::string id, SalvoCallback done) {
+  replica_->wake(now);
+  replica_->desk.lookup(std::move(id), std::move(done));
+}
+
+void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+  replica_->wake(now);
+  replica_->desk.cancel(std::move(id), std::move(who), std::move(done));
+}
+
+void Registry::read_status(LocalTime now, StatusCallback done) {
+  replica_->wake(now);
+  replica_->desk.confirm(
+      kStatusPatience, [this, done = std::move(done)](bool confirmed) { done(replica_->status(confirmed)); });
+}
+
+log::Log& Registry::log() { return *replica_->context.log; }
+State& Registry::state() { return replica_->context.state; }
+
+log::Epoch Registry::highest_epoch_reported() const {
+  log::Epoch highest = 0;
+  for (const Testimony& said : replica_->context.evidence.all()) highest = std::max(highest, said.era.epoch);
+  return highest;
+}
+
+void Registry::count(const CounterSink& sink) const {
+  const Context& context = replica_->context;
+  const Counts& counts = context.counts;
+  sink("salvos", counts.salvos);
+  sink("routes_accepted", counts.routes_accepted);
+  sink("routes_rejected", counts.routes_rejected);
+  sink("takes_renamed", counts.takes_renamed);
+  sink("takes_failed", counts.takes_failed);
+  sink("takes_put_back", counts.put_backs);
+  sink("entries_late", counts.late_entries);
+  sink("requests_unanswered", counts.requests_unanswered);
+  sink("reports_unproven", counts.stale_reports);
+  sink("control_malformed", counts.malformed);
+  sink("control_from_other_plant", counts.other_plant);
+  context.log->report(sink);
+}
+
+}  // namespace fabric

@@ -1,0 +1,40 @@
+// Keeps admission's accounts in step with the timelines.
+#pragma once
+
+#include <set>
+
+#include "admission/admission.h"
+#include "registry/state.h"
+
+namespace fabric::registry {
+
+// Every flow on a timeline takes capacity, until a later take is known to have replaced it. A flow counts as
+// playing, and so as near at hand for the next take, from its frame until a take is asked to replace it.
+class Reservations {
+ public:
+  Reservations(const Plant& plant, const Paths& paths, const State& state);
+
+  void touch(const std::vector<DestinationId>& destinations);
+  void touch_all();
+
+  // Does the accounting that was put off so that pushes could leave first.
+  Admission& current(PlantTime now);
+  Admission& admission() { return admission_; }
+
+ private:
+  using Claim = std::pair<FlowId, Use>;
+  using Claims = boost::container::small_vector<Claim, 6>;
+
+  void recount(DestinationId destination, PlantTime now);
+
+  const Plant& plant_;
+  const State& state_;
+  Admission admission_;
+  std::vector<Claims> claims_;  // by destination, sorted
+  std::vector<PlantTime> next_cut_;
+  std::set<std::pair<PlantTime, DestinationId>> cuts_;
+  std::vector<DestinationId> touched_;
+  bool all_touched_ = false;
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,71 @@
+// What the log's entries add up to. It depends on nothing else, not even on this replica's plant file.
+#pragma once
+
+#include <set>
+
+#include "control/catalog.pb.h"
+#include "log/log.h"
+#include "registry/history.h"
+#include "registry/stored.pb.h"
+
+namespace fabric::registry {
+
+// Of entries and snapshots. A replica stops rather than misread a later one.
+inline constexpr std::uint32_t kStoredFormat = 1;
+
+struct FormatError : std::runtime_error {
+  FormatError()
+      : std::runtime_error("the registry's data is damaged, or was written by a later version of fabric") {}
+};
+
+using Timelines = Paged<std::shared_ptr<const Timeline>>;
+
+class State {
+ public:
+  explicit State(HistoryLimits limits = {}) : limits_(limits), history_(limits) {}
+
+  // Returns the destinations whose timelines changed. Throws FormatError.
+  std::vector<DestinationId> apply(const pb::Entry& entry);
+
+  log::SnapshotPieces snapshot();
+  void restore(std::span<const std::string> pieces);
+
+  Revision revision() const { return revision_; }
+  std::uint64_t lineage() const { return lineage_; }
+  std::uint64_t catalog_digest() const { return catalog_digest_; }  // 0 while nothing is stored
+  const pb::Catalog& catalog() const { return *catalog_; }
+
+  const Timeline& timeline(DestinationId destination) const { return *timelines_[destination]; }
+  Timelines freeze_timelines() { return timelines_.freeze(); }
+  const std::set<DestinationId>& busy() const { return busy_; }  // those with takes
+  const History& history() const { return history_; }
+
+ private:
+  using Changed = std::vector<DestinationId>;
+
+  Changed apply_catalog(const pb::CatalogEntry& entry);
+  Changed apply_salvo(const pb::SalvoEntry& entry);
+  Changed apply_cancel(const pb::CancelEntry& entry);
+  Changed apply_amend(const pb::AmendEntry& entry);
+  Changed apply_settle(const pb::SettleEntry& entry);
+
+  void set_catalog(const std::string& bytes);
+  void store(DestinationId destination, Timeline timeline);
+  void append(Timeline timeline);
+  bool holds(DestinationId destination, Revision entry) const;
+
+  // Calls `change(timeline, take)` on a copy of the timeline and stores it, if it has a take from `entry`.
+  template <class Change>
+  bool change_take(DestinationId destination, Revision entry, Change change);
+
+  HistoryLimits limits_;
+  Revision revision_ = 0;
+  std::uint64_t lineage_ = 0;
+  std::uint64_t catalog_digest_ = 0;
+  std::shared_ptr<const pb::Catalog> catalog_ = std::make_shared<pb::Catalog>();
+  Timelines timelines_;
+  std::set<DestinationId> busy_;
+  History history_;
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,108 @@
+#include "registry/status.h"
+
+#include <fmt/format.h>
+
+#include "control/timing.h"
+#include "faults/sabotage.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::size_t kMarks = static_cast<std::size_t>(Mark::clock_bound) + 1;
+
+std::string_view explain(Essence essence, Mark mark) {
+  static const auto kTexts = [] {
+    std::vector<std::string> texts;
+    for (const char* name : {"video", "audio", "data"}) {
+      for (std::size_t i = 0; i < kMarks; ++i)
+        texts.push_back(fmt::format("{}: {}", name, describe(Mark(i))));
+    }
+    return texts;
+  }();
+  return kTexts[static_cast<std::size_t>(essence) * kMarks + static_cast<std::size_t>(mark)];
+}
+
+std::span<const FlowId> unrouted(std::size_t levels) {
+  static const Route kNothing(kMaxLevels, kNoFlow);
+  return std::span(kNothing).first(levels);
+}
+
+}  // namespace
+
+const StatusSnapshot::Wanted& StatusSnapshot::wanted(DestinationId destination) const {
+  std::call_once(once_, [&] {
+    wanted_.resize(plant_.destinations.size());
+    for (std::size_t id = 0; id < contents_.timelines.size(); ++id) {
+      const Timeline& timeline = *contents_.timelines[id];
+      const FrameNumber last_due =
+          timeline.takes.empty() ? FrameNumber{} : first_due(plant_.destinations[id], contents_.time) - 1;
+      wanted_[id] = {wanted_at(timeline, last_due)};
+      for (const Take& take : timeline.takes) {
+        if (take.immediate || take.place <= last_due)
+          wanted_[id].entry = std::max(wanted_[id].entry, take.entry);
+      }
+    }
+  });
+  return wanted_[destination];
+}
+
+DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
+  const Destination& spec = plant_.destinations[destination];
+  const Wanted& wanted = this->wanted(destination);
+  const Observation& seen = *contents_.observations[destination];
+  const registry::Testimony& said = contents_.testimony[spec.node];
+  const auto view = [&](const Flows& flows) {
+    return flows.empty() ? unrouted(spec.levels.size()) : std::span(flows.data(), flows.size());
+  };
+
+  DestinationStatus status{.wanted = view(wanted.flows), .active = view(seen.active)};
+  if (!wanted.flows.empty() && contents_.timelines[destination]->failed) {
+    status.alarm = "its last take failed, because the source was absent";
+  }
+  if (wanted.flows.empty() || !(contents_.confirmed || SABOTAGED("unconfirmed-status"))) {
+    status.reason = "this replica cannot confirm with a quorum that its routes are current";
+    return status;
+  }
+  if (age(spec.node) > timing::kEvidenceAge) {
+    status.reason = "its node has not been heard from";
+    return status;
+  }
+
+  status.alignment = seen.alignment;
+  status.protection = seen.protection;
+  if (said.era != contents_.era || said.revision < wanted.entry || seen.active != wanted.flows) {
+    status.status = Liveness::pending;
+    status.reason =
+        seen.active.empty() ? describe(Mark::no_routes_yet) : "the take has not been seen to fire";
+  } else if (std::ranges::none_of(wanted.flows, is_flow)) {
+    status.status = Liveness::idle;
+  } else if (seen.mark != Mark::none) {
+    status.status = Liveness::marked;
+    status.reason = explain(spec.levels[seen.marked_level].format.essence, seen.mark);
+  } else {
+    status.status = Liveness::live;
+  }
+  return status;
+}
+
+Presence StatusSnapshot::flow(FlowId flow) const {
+  const ProcessId node = plant_.flows[flow].node;
+  if (age(node) > timing::kEvidenceAge || !contents_.testimony[node].locked) return Presence::unknown;
+  return contents_.testimony[node].reports_absent(flow) ? Presence::absent : Presence::present;
+}
+
+Presence StatusSnapshot::source(SourceId source) const {
+  Presence presence = Presence::present;
+  for (FlowId id : plant_.sources[source].flows) {
+    if (flow(id) == Presence::absent) return Presence::absent;
+    if (flow(id) == Presence::unknown) presence = Presence::unknown;
+  }
+  return presence;
+}
+
+ProcessStatus StatusSnapshot::process(ProcessId process) const {
+  return {.alive = process == contents_.self || age(process) <= timing::kProcessAge,
+          .leader = process == contents_.leader};
+}
+
+}  // namespace fabric

@@ -1,0 +1,78 @@
+#include "registry/transit.h"
+
+#include <queue>
+
+#include "control/timing.h"
+#include "plant/timing.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr Nanos kNoPath = Nanos::max();
+
+}  // namespace
+
+const std::vector<Nanos>& Transit::from(ProcessId replica) {
+  if (times_.empty() || version_ != paths_.version()) times_.assign(plant_.processes.size(), {});
+  version_ = paths_.version();
+  std::vector<Nanos>& worst = times_[replica];
+  if (!worst.empty()) return worst;
+
+  worst.assign(plant_.processes.size(), kNoPath);
+  using Step = std::tuple<Nanos, Nanos, ProcessId>;  // least delay, worst delay, and where it leads
+  std::priority_queue<Step, std::vector<Step>, std::greater<>> frontier;
+  frontier.emplace(0ns, 0ns, replica);
+  while (!frontier.empty()) {
+    const auto [least, most, at] = frontier.top();
+    frontier.pop();
+    if (worst[at] != kNoPath) continue;
+    worst[at] = most;
+    if (at != replica && plant_.processes[at].role != Role::router) continue;
+    for (const Port& port : plant_.processes[at].ports) {
+      if (!paths_.link_up(port.link)) continue;
+      const Impairment& way = outbound(plant_, port);
+      frontier.emplace(least + way.delay, most + worst_delay(way), port.peer);
+    }
+  }
+  return worst;
+}
+
+std::optional<Nanos> Transit::between(ProcessId replica, ProcessId to) {
+  const Nanos time = from(replica)[to];
+  return time == kNoPath ? std::nullopt : std::optional(time);
+}
+
+Nanos Transit::entry(ProcessId leader, ProcessId node) {
+  Nanos longest = between(leader, node).value_or(0ns) + timing::kDiskSync;
+  for (ProcessId follower : plant_.replicas) {
+    const auto there = between(leader, follower);
+    const auto onward = between(follower, node);
+    if (follower != leader && there && onward) {
+      longest = std::max(longest, *there + *onward + 2 * timing::kDiskSync);
+    }
+  }
+  return longest;
+}
+
+Nanos Transit::commit(ProcessId leader) {
+  Nanos shortest = kNoPath;
+  for (ProcessId follower : plant_.replicas) {
+    const auto there = between(leader, follower);
+    const auto back = between(follower, leader);
+    if (follower != leader && there && back)
+      shortest = std::min(shortest, *there + *back + timing::kDiskSync);
+  }
+  return timing::kDiskSync + (shortest == kNoPath ? 0ns : shortest);
+}
+
+Nanos Transit::longest_round_trip() {
+  Nanos longest{0};
+  for (ProcessId a : plant_.replicas) {
+    for (ProcessId b : plant_.replicas) {
+      longest = std::max(longest, between(a, b).value_or(0ns) + between(b, a).value_or(0ns));
+    }
+  }
+  return longest;
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,32 @@
+// How long control messages may take.
+#pragma once
+
+#include "plant/paths.h"
+
+namespace fabric::registry {
+
+// Over the surviving path of least delay, with each link at its worst. Nothing where no path survives.
+class Transit {
+ public:
+  Transit(const Plant& plant, const Paths& paths) : plant_(plant), paths_(paths) {}
+
+  std::optional<Nanos> between(ProcessId replica, ProcessId to);
+
+  // From a leader's append until a follower has pushed the entry to `node`, whichever follower it is.
+  Nanos entry(ProcessId leader, ProcessId node);
+
+  // From a leader's append until it hears from the nearest follower.
+  Nanos commit(ProcessId leader);
+
+  Nanos longest_round_trip();  // between two replicas
+
+ private:
+  const std::vector<Nanos>& from(ProcessId replica);
+
+  const Plant& plant_;
+  const Paths& paths_;
+  std::uint64_t version_ = 0;
+  std::vector<std::vector<Nanos>> times_;  // by sender, then receiver
+};
+
+}  // namespace fabric::registry
