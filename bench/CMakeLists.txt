@@ -6,3 +6,7 @@ target_compile_definitions(admission_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_
 
 add_executable(signal_bench signal_bench.cpp)
 target_link_libraries(signal_bench PRIVATE fabric_signal fabric_judge benchmark::benchmark_main)
+
+add_executable(api_bench api_bench.cpp)
+target_link_libraries(api_bench PRIVATE fabric_api benchmark::benchmark_main)
+target_compile_definitions(api_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")

@@ -1,0 +1,1 @@
+fabric_test(api fabric_api)
