@@ -5,14 +5,14 @@ add_library(fabric_lab_main OBJECT main.cpp)
 target_link_libraries(fabric_lab_main PUBLIC fabric_search CLI11::CLI11)
 target_compile_definitions(fabric_lab_main PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
-add_executable(fabric-lab EXCLUDE_FROM_ALL)
+add_executable(fabric-lab)
 target_link_libraries(fabric-lab PRIVATE fabric_lab_main)
 
 # The same program, with the files that include faults/sabotage.h compiled again. The linker takes these
 # copies in preference to the libraries'. Run CMake again after adding that include to a file.
 if(FABRIC_TESTS)
   file(GLOB product_sources ${PROJECT_SOURCE_DIR}/src/*/*.cpp)
-  add_executable(fabric-lab-sabotaged EXCLUDE_FROM_ALL)
+  add_executable(fabric-lab-sabotaged)
   foreach(source ${product_sources})
     file(STRINGS ${source} includes REGEX "#include \"faults/sabotage.h\"")
     if(includes)

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "cli/print.h"
+#include "launch/commands.h"
 
 namespace {
 
@@ -39,6 +40,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
 
   int exit_code = 0;
+  fabric::launch::add_commands(app, exit_code);
   Commands commands(app, exit_code);
   for (const auto add :
        {add_take, add_salvo, add_lookup_and_cancel, add_status, add_watch, add_export, add_check})
