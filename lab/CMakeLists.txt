@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 fabric_add_folders(*)
 
 add_library(fabric_lab_main OBJECT main.cpp)
-target_link_libraries(fabric_lab_main PUBLIC fabric_search CLI11::CLI11)
+target_link_libraries(fabric_lab_main PUBLIC fabric_search CLI11::CLI11 spdlog::spdlog)
 target_compile_definitions(fabric_lab_main PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
 add_executable(fabric-lab)

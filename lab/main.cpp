@@ -1,5 +1,7 @@
 // fabric-lab: drills, on real processes or in simulation, and the seeded search.
 #include <fmt/format.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <boost/json/serialize.hpp>
@@ -103,6 +105,8 @@ void add_search_command(CLI::App& app, int& exit_code) {
 }  // namespace fabric::lab
 
 int main(int argc, char** argv) {
+  spdlog::set_level(spdlog::level::off);  // simulated processes would all log to this terminal
+  spdlog::cfg::load_env_levels();
   CLI::App app{"Drills for the fabric", "fabric-lab"};
   app.require_subcommand(1);
   int exit_code = 0;
