@@ -1,10 +1,13 @@
 // One process's view of plant time: PTP on every port, the election, and the error bound.
 #pragma once
 
-#include <memory>
-#include <optional>
 #include <vector>
 
+#include "clock/asker.h"
+#include "clock/custody.h"
+#include "clock/dial.h"
+#include "clock/follower.h"
+#include "clock/peak_hold.h"
 #include "clock/stamp.h"
 #include "io/counters.h"
 #include "io/io.h"
@@ -26,7 +29,8 @@ struct ClockState {
 class Clock {
  public:
   Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now);
-  ~Clock();
+  Clock(const Clock&) = delete;
+  Clock& operator=(const Clock&) = delete;
 
   void on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived);
   void on_sent(PortId port, std::uint32_t token, LocalTime left);
@@ -38,11 +42,11 @@ class Clock {
   void poll(LocalTime now);
 
   // Whether plant time is known. Once true it stays true, and the bound tells how good the time is.
-  bool locked() const;
+  bool locked() const { return dial_.set(); }
 
   // These go back only if the oscillator does, or to undo a fault of more than 10 ms.
-  PlantTime plant_time(LocalTime local) const;
-  LocalTime local_time(PlantTime time) const;
+  PlantTime plant_time(LocalTime local) const { return dial_.plant_time(local); }
+  LocalTime local_time(PlantTime time) const { return dial_.local_time(time); }
 
   // From the root's time. It is 4 s where nothing is known, as after a step.
   Nanos bound(LocalTime now) const;
@@ -54,8 +58,37 @@ class Clock {
   void count(const CounterSink& sink) const;
 
  private:
-  class Parts;
-  std::unique_ptr<Parts> parts_;
+  void on_exchange(clock::Neighbour& neighbour, clock::LinkFilter::Verdict verdict);
+  void watch(LocalTime now);
+  void on_own_step();
+  void end_run();
+  void check_links(LocalTime now);
+  void turn_dial(LocalTime now);
+  void announce(LocalTime now);
+  bool confirmed(LocalTime now) const;
+
+  ProcessId self_;
+  Nanos tick_;
+  clock::Assumptions assumed_;
+  std::vector<clock::Neighbour> neighbours_;  // by port
+  clock::Asker asker_;
+  clock::Follower follower_;
+  clock::Custody custody_;
+  clock::Dial dial_;
+  clock::PeakHold recent_bounds_;  // packets carry media that was captured a while ago
+
+  LocalTime latest_;
+  LocalTime updated_;
+  bool stepped_ = false;  // and the time has not been measured since
+  bool news_ = false;
+  clock::Advert announced_;
+  LocalTime announced_at_;
+
+  std::uint64_t malformed_ = 0;
+  std::uint64_t exchanges_ = 0;
+  std::uint64_t discarded_ = 0;
+  std::uint64_t jumps_ = 0;
+  std::uint64_t own_steps_ = 0;
 };
 
 }  // namespace fabric

@@ -18,6 +18,9 @@ constexpr std::int64_t kMaxGeneration = 1 << 30;
 
 Nanos turn(std::uint32_t place) { return kTurn * std::min(place, kLastTurn); }
 
+// The best leader's time should be the plant's, even if its process starts a little late.
+Nanos founding_wait(std::uint32_t place) { return kTurn + turn(place) + (place > 0 ? 600ms : 0ms); }
+
 }  // namespace
 
 Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assumed, Io& io)
@@ -153,7 +156,7 @@ void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighb
   if (!waiting_ || (!trusted_ && std::ranges::any_of(neighbours, has_time))) waiting_ = now;
   const Nanos wait = trusted_    ? own_turn
                      : has_time_ ? 1s + own_turn
-                                 : kTurn + turn(ranking_.as_founder(self_));
+                                 : founding_wait(ranking_.as_founder(self_));
   if (now - *waiting_ < wait) return;
   begin_era(now, trusted_ ? 1 + static_cast<std::int32_t>(ranking_.as_root(self_)) : kUnbridgedGenerations);
 }
