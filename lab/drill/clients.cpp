@@ -1,10 +1,13 @@
 #include "lab/drill/clients.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/json/parse.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "faults/json_fields.h"
+#include "lab/judge/grid.h"
 
 namespace fabric::lab {
 namespace {
@@ -70,6 +73,9 @@ void Clients::record(ProcessId via, const web::Request& request, TrueTime due,
     exchange.status = response->status;
     exchange.reply = response->body;
   }
+  spdlog::debug("{:.4f} to {:.4f} s: {} {} {} {} -> {} {}", to_seconds(due - begin_),
+                to_seconds(exchange.answered - begin_), plant_.processes[via].name, request.method,
+                request.target, request.body, exchange.status, exchange.reply);
   if (history_ != nullptr) history_->record(exchange, response && confirmed(*response));
   harness_.aside([&judge = judge_, exchange = std::move(exchange)] { judge.record(exchange); });
 }

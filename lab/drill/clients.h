@@ -33,6 +33,7 @@ class Clients {
   ProcessId leader() const { return leader_; }  // as the replicas last said
   ProcessId next_replica();                     // in turn, of those that last answered
   std::size_t waiting() const { return waiting_; }
+  void count_from(TrueTime begin) { begin_ = begin; }  // for the trace
   void stop_polling() { polling_ = false; }
 
  private:
@@ -52,6 +53,7 @@ class Clients {
   std::map<ProcessId, FaultInjector> paths_;  // to each replica and desk
   std::vector<bool> silent_;
   ProcessId leader_;
+  TrueTime begin_ = harness_.launched();
   std::size_t turn_ = 0;
   std::size_t polls_ = 0;
   std::size_t node_polls_ = 0;

@@ -7,6 +7,7 @@
 
 #include "faults/json_fields.h"
 #include "lab/drill/script.h"
+#include "lab/judge/grid.h"
 
 namespace fabric::lab {
 namespace {
@@ -18,8 +19,6 @@ constexpr std::size_t kViolationsShown = 10;
 
 // 90 kHz and 48 kHz timestamps wrap together every 2^32 / 6,000 seconds. This is one such time, in 2027.
 constexpr TrueTime kBothWrap{Nanos{scale_floor(2'514LL << 32, kNanosPerSecond, 6'000)}};
-
-double seconds(Nanos time) { return std::chrono::duration<double>(time).count(); }
 
 TrueTime simulated_start(const Drill& drill) {
   return kBothWrap - drill.wrap_after.value_or(Dice(drill.seed, 2).between(2h, 12h));
@@ -121,9 +120,9 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   boost::json::object report = to_json(verdict);
   report["clean_share"] =
       static_cast<double>(verdict.clean) / static_cast<double>(std::max(verdict.frames, 1UL));
-  report["cores"] = (after.cpu_seconds - before.cpu_seconds) / seconds(script.length());
+  report["cores"] = (after.cpu_seconds - before.cpu_seconds) / to_seconds(script.length());
   report["rss_mib"] = after.peak_rss_mib;
-  report["launch_s"] = launch ? boost::json::value(seconds(*launch)) : nullptr;
+  report["launch_s"] = launch ? boost::json::value(to_seconds(*launch)) : nullptr;
   if (!launch)
     add_violation(report, {"drill", "never_live", plant.name, 0, "not every destination went live"});
   for (const Violation& violation : history.check(begin)) add_violation(report, violation);

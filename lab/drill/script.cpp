@@ -1,12 +1,14 @@
 #include "lab/drill/script.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/json/serialize.hpp>
 #include <set>
 
 #include "faults/json_fields.h"
 #include "lab/drill/errors.h"
+#include "lab/judge/grid.h"
 
 namespace fabric::lab {
 namespace {
@@ -72,6 +74,7 @@ void Script::play(Harness& harness, Clients& clients, Injuries& injuries) {
   clients_ = &clients;
   injuries_ = &injuries;
   start_ = harness.now();
+  clients.count_from(start_);
   trigger(Anchor::start, "");
   send_traffic(0);
 }
@@ -98,6 +101,8 @@ void Script::trigger(Anchor anchor, const std::string& id) {
 }
 
 void Script::fire(const Cue& cue, TrueTime due) {
+  spdlog::debug("{:.4f} s: {}, with {} leading", to_seconds(due - start_), serialize(cue.line->json),
+                plant_.processes[clients_->leader()].name);
   Event event = parse_event(plant_, *cue.line, clients_->leader());
   if (auto* call = std::get_if<Call>(&event.action)) send(cue, std::move(*call), due);
   if (const auto* expectation = std::get_if<Expectation>(&event.action)) check(cue, *expectation);
@@ -160,7 +165,7 @@ void Script::check(const Cue& cue, const Expectation& expectation) {
 }
 
 void Script::report(const Cue& cue, std::string what) {
-  const double at_s = std::chrono::duration<double>(harness_->now() - start_).count();
+  const double at_s = to_seconds(harness_->now() - start_);
   unmet_.push_back({"drill", "unexpected", cue.line->where, at_s, std::move(what)});
 }
 
