@@ -20,7 +20,7 @@ class Audience {
       for (const Run& run : tape.runs()) {
         for (const FlowId flow : tape.route(run)) {
           if (flow < viewings_.size())
-            add(viewings_[flow], {{run.due - tape.grid().period() - 1ms, run.last_due}, &node});
+            add(viewings_[flow], {{run.due, run.last_due + tape.grid().period() + 1ms}, &node});
         }
       }
     }

@@ -32,6 +32,7 @@ void LinkStates::fill(LocalTime now, PortId port, wire::Hello& hello) const {
 void LinkStates::on_hello(PortId port, const wire::Hello& hello) {
   Neighbour& neighbour = neighbours_[port];
   neighbour.hears_us = hello.hears_you();
+  if (hello.digest() == digest_) neighbour.returning = false;
   neighbour.digests_differed = hello.digest() == digest_ ? 0 : neighbour.digests_differed + 1;
   if (neighbour.digests_differed < kDigestPatience) return;
   neighbour.digests_differed = 0;
@@ -65,10 +66,14 @@ PortMask LinkStates::poll(LocalTime now) {
   PortMask silent = 0;
   PortMask down = 0;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
-    if (now >= neighbours_[port].silent_at) silent |= port_bit(port);
-    if (!neighbours_[port].hears_us) down |= port_bit(port);
+    Neighbour& neighbour = neighbours_[port];
+    if (now >= neighbour.silent_at) {
+      silent |= port_bit(port);
+      neighbour.returning = true;
+    }
+    // Flows that moved to a router with an old map would be lost there until it had caught up.
+    if (neighbour.returning || !neighbour.hears_us) down |= port_bit(port);
   }
-  down |= silent;
   if (down != states_[self_].down) adopt(self_, {states_[self_].version + 1, down}, kAllPorts);
   if (!untold_.empty()) flood();
   return silent & ~std::exchange(silent_, silent);

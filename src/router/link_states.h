@@ -34,6 +34,7 @@ class LinkStates {
   struct Neighbour {
     LocalTime silent_at;
     bool hears_us = true;
+    bool returning = false;  // from silence, and it does not yet know which links are up
     int digests_differed = 0;
   };
 
