@@ -1,7 +1,5 @@
 #include "clock/follower.h"
 
-#include "faults/sabotage.h"
-
 namespace fabric::clock {
 namespace {
 
@@ -134,7 +132,7 @@ void Follower::cross_check(const Offer& chosen) {
     if (&offer == &chosen || !offer.from_router) continue;
     if (second == nullptr || offer.cost < second->cost) second = &offer;
     const double apart = to_double(abs(other.value - base.value));
-    if (apart > base.error + other.error && !SABOTAGED("clock-trusts-one-parent")) {
+    if (apart > base.error + other.error) {
       timescale_.doubt = std::max(timescale_.doubt, apart + other.error - base.error);
     }
   }

@@ -96,7 +96,7 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
   if (a.sources_ == none || b.sources_ == none) return Agreement::unconfirmed;
   const Claim first = Claim::of(a.claim_);
   const Claim second = Claim::of(b.claim_);
-  if (SABOTAGED("clock-ignores-bounds")) return Agreement::proven;
+  if (SABOTAGED("clock-ignores-bounds") || SABOTAGED("clock-handover-jumps")) return Agreement::proven;
 
   const auto sum_from = [&](unsigned era) { return first.bound_from(era) + second.bound_from(era); };
   const bool narrow = std::min(sum_from(first.era), sum_from(first.previous_era)) <= kBudget;

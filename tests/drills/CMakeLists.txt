@@ -12,3 +12,22 @@ add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simul
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)
 
 fabric_test(drill fabric_search)
+
+# The clock drills, with the longest cut short, and each again without the defence that it tests.
+function(clock_drill name seconds)
+  set(arguments drill ${name} --simulate --seconds ${seconds})
+  add_test(NAME drills.${name} COMMAND fabric-lab ${arguments})
+  foreach(defence ${ARGN})
+    add_test(NAME drills.${name}.${defence} COMMAND fabric-lab-sabotaged ${arguments})
+    set_tests_properties(drills.${name}.${defence} PROPERTIES
+      ENVIRONMENT FABRIC_SABOTAGE=${defence} PASS_REGULAR_EXPRESSION "P3 misaligned|P6 lost_frames")
+  endforeach()
+endfunction()
+clock_drill(leader-handover 120 clock-handover-jumps)
+clock_drill(leader-handover-source-step 60 clock-skips-confirmation)
+clock_drill(leader-handover-boundary-step 40 clock-follows-steps)
+clock_drill(leader-handover-asymmetry 40 clock-ignores-path-change clock-ignores-bounds)
+clock_drill(leader-handover-back 200)
+clock_drill(leader-handover-root 45)
+clock_drill(leader-handover-wrap 40)
+clock_drill(leader-handover-holdover 940)
