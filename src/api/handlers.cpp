@@ -1,5 +1,6 @@
 #include "api/handlers.h"
 
+#include "agent/agent.h"
 #include "api/json_text.h"
 #include "api/metrics.h"
 #include "api/origins.h"
@@ -37,6 +38,55 @@ web::Response index_of(const std::vector<Endpoint>& endpoints) {
   return json.close(']').finish();
 }
 
+// Passes salvos to a replica's Registry or a node's Agent.
+template <class Taker>
+class Salvos {
+ public:
+  using GetNames = std::function<const Names&()>;
+
+  Salvos(Io& io, Taker& taker, GetNames names) : io_(io), taker_(taker), names_(std::move(names)) {}
+
+  void submit(const Call& call, web::Reply reply) const {
+    SalvoRequest request = read_salvo(call.request.body, names_());
+    request.who = who_asks(call.request);
+    io_.post([&taker = taker_, request = std::move(request),
+              done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
+      taker.submit(now, std::move(request), std::move(done));
+    });
+  }
+
+  void look_up(const Call& call, web::Reply reply) const {
+    io_.post([&taker = taker_, id = salvo_id(call), done = answer(SalvoVerb::look_up, std::move(reply))](
+                 LocalTime now) { taker.lookup(now, id, done); });
+  }
+
+  void cancel(const Call& call, web::Reply reply) const {
+    io_.post([&taker = taker_, id = salvo_id(call), who = who_asks(call.request),
+              done = answer(SalvoVerb::cancel, std::move(reply))](LocalTime now) {
+      taker.cancel(now, id, who, done);
+    });
+  }
+
+ private:
+  static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
+
+  SalvoCallback answer(SalvoVerb verb, web::Reply reply) const {
+    return [names = names_, verb, reply = std::move(reply)](std::shared_ptr<const SalvoResult> result) {
+      reply([names, verb, result = std::move(result)] { return write_salvo(*result, verb, names()); });
+    };
+  }
+
+  Io& io_;
+  Taker& taker_;
+  GetNames names_;
+};
+
+template <class Taker>
+void add_changes(Router& router, const Salvos<Taker>& salvos) {
+  router.add({"POST", "/api/v1/salvos"}, std::bind_front(&Salvos<Taker>::submit, salvos));
+  router.add({"DELETE", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Taker>::cancel, salvos));
+}
+
 // Each action reads its request where it is called, does only the registry's own work on the machine's
 // thread, and leaves the reply to be written by whoever takes it.
 class Replica : public std::enable_shared_from_this<Replica> {
@@ -44,28 +94,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Replica(const ProcessView& process, Registry& registry)
       : process_(process), registry_(registry), names_(process.plant) {}
 
-  void submit(const Call& call, web::Reply reply) {
-    SalvoRequest request = read_salvo(call.request.body, names_);
-    request.who = who_asks(call.request);
-    process_.io.post([&registry = registry_, request = std::move(request),
-                      done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
-      registry.submit(now, std::move(request), std::move(done));
-    });
-  }
-
-  void look_up(const Call& call, web::Reply reply) {
-    process_.io.post([&registry = registry_, id = salvo_id(call),
-                      done = answer(SalvoVerb::look_up, std::move(reply))](LocalTime now) {
-      registry.lookup(now, id, done);
-    });
-  }
-
-  void cancel(const Call& call, web::Reply reply) {
-    process_.io.post([&registry = registry_, id = salvo_id(call), who = who_asks(call.request),
-                      done = answer(SalvoVerb::cancel, std::move(reply))](LocalTime now) {
-      registry.cancel(now, id, who, done);
-    });
-  }
+  const Names& names() const { return names_; }
 
   template <StatusView (*choose)(const Call&, const Names&)>
   void show(const Call& call, web::Reply reply) {
@@ -93,15 +122,6 @@ class Replica : public std::enable_shared_from_this<Replica> {
   }
 
  private:
-  static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
-
-  SalvoCallback answer(SalvoVerb verb, web::Reply reply) {
-    return [self = shared_from_this(), verb,
-            reply = std::move(reply)](std::shared_ptr<const SalvoResult> result) {
-      reply([self, verb, result = std::move(result)] { return write_salvo(*result, verb, self->names_); });
-    };
-  }
-
   // `use` runs on the machine's thread, and is told when the read began.
   void with_status(std::function<void(LocalTime, Snapshot)> use) {
     process_.io.post([self = shared_from_this(), use = std::move(use)](LocalTime now) {
@@ -145,9 +165,10 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
   };
   add({"GET", "/readyz"}, &Replica::ready);
   add({"GET", "/metrics"}, &Replica::metrics);
-  add({"POST", "/api/v1/salvos"}, &Replica::submit);
-  add({"GET", "/api/v1/salvos/{id}"}, &Replica::look_up);
-  add({"DELETE", "/api/v1/salvos/{id}"}, &Replica::cancel);
+  const Salvos<Registry> salvos(process.io, registry,
+                                [replica]() -> const Names& { return replica->names(); });
+  add_changes(router, salvos);
+  router.add({"GET", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Registry>::look_up, salvos));
   add({"GET", "/api/v1/plant"}, &Replica::show<plant_view>);
   add({"GET", "/api/v1/destinations", {"name", "site", "node", "status"}}, &Replica::show<destinations_view>);
   add({"GET", "/api/v1/destinations/{name}"}, &Replica::show<destination_view>);
@@ -155,6 +176,18 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
   add({"GET", "/api/v1/destinations/{name}/sdp/{level}"}, &Replica::sdp);
   add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
   add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
+  return router;
+}
+
+Router node_routes(const ProcessView& process, Agent& agent) {
+  // Few nodes are ever asked, and a large plant's names take megabytes.
+  const auto lazy = std::make_shared<std::pair<std::once_flag, std::optional<Names>>>();
+  const auto names = [lazy, &plant = process.plant]() -> const Names& {
+    std::call_once(lazy->first, [&] { lazy->second.emplace(plant); });
+    return lazy->second.value();  // NOLINT(bugprone-unchecked-optional-access)
+  };
+  Router router = process_routes(process);
+  add_changes(router, Salvos<Agent>(process.io, agent, names));
   return router;
 }
 

@@ -6,8 +6,9 @@
 #include "io/io.h"
 
 namespace fabric {
+class Agent;
 class Registry;
-}
+}  // namespace fabric
 
 namespace fabric::api {
 
@@ -25,6 +26,9 @@ Router process_routes(const ProcessView& process);
 
 // Those, and salvos and status under /api/v1.
 Router replica_routes(const ProcessView& process, Registry& registry);
+
+// Those of any process, and salvos and cancels, which the node passes on while it has a lease.
+Router node_routes(const ProcessView& process, Agent& agent);
 
 // Adds the index of endpoints, and the guard against other sites' pages.
 web::Handler make_handler(Router router, const Plant& plant);

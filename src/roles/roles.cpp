@@ -30,14 +30,15 @@ RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now
     web::Handler web = api::replica_handler(view_of(plant, self, io, *replica), replica->registry());
     return {std::move(replica), std::move(web)};
   }
-  std::unique_ptr<Station> station;
-  if (plant.processes[self].role == Role::router) {
-    station = std::make_unique<RouterRole>(plant, self, io, now);
-  } else {
-    station = std::make_unique<NodeRole>(plant, self, io, options.test_signal, now);
+  if (plant.processes[self].role == Role::node) {
+    auto node = std::make_unique<NodeRole>(plant, self, io, options.test_signal, now);
+    web::Handler web =
+        api::make_handler(api::node_routes(view_of(plant, self, io, *node), node->agent()), plant);
+    return {std::move(node), std::move(web)};
   }
-  web::Handler web = api::process_handler(view_of(plant, self, io, *station));
-  return {std::move(station), std::move(web)};
+  auto router = std::make_unique<RouterRole>(plant, self, io, now);
+  web::Handler web = api::process_handler(view_of(plant, self, io, *router));
+  return {std::move(router), std::move(web)};
 }
 
 }  // namespace fabric
