@@ -7,7 +7,7 @@ The fabric needs each frame on its grid, with the sound in step, for as long as 
 is filed by the sender's timestamps and mapped when the node pulls it. A change then repeats or skips content.
 
 **Sender reports give only the relation between streams.** Taking a report's wall clock as plant time fails as soon as the
-sender's clock is wrong, or its pipeline has more latency than the lag. The video is placed by arrival, and the reports place
+sender's clock is wrong, or its pipeline has more latency than the buffer. The video is placed by arrival, and the reports place
 the audio against it.
 
 **Drift.** These were compared by reasoning:
@@ -24,3 +24,7 @@ stalls and catches up moves nothing. In the test, 120 s at ±4,000 ppm has no ho
 **A bug that the restart test found.** A sender came back with a new SSRC 17 ms after it stopped, and played with its sound
 1,392 samples out. Its first report had been thrown away as a stranger's, because the old stream still seemed alive. The last
 report heard from anyone is now kept, and used if that sender takes over.
+
+**A wrong first design.** The 100 ms buffer was first the flow's lag. Unit tests passed, but the first real run played
+black: lag counts against the link offset, so with default settings a foreign source could reach no destination. The stream
+now counts as captured one buffer after it arrives, and meets the same link offsets as any other.

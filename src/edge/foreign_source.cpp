@@ -21,7 +21,7 @@ std::optional<PlantTime> reported_origin(const ForeignStream& stream, const Fore
   const PlantTime origin = leader.origin() + (own.origin - leaders.origin);
   // Reports that part the streams by more than the buffers hold would leave one of them mute.
   const Nanos parted = stream.lateness() + (stream.origin() - origin) - leader.lateness();
-  if (abs(parted) > stream.flow().lag + 100ms) return std::nullopt;
+  if (abs(parted) > stream.flow().input_buffer + 100ms) return std::nullopt;
   return origin;
 }
 
@@ -59,9 +59,10 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     const std::optional<PlantTime> reported = reported_origin(*stream, *leader);
     const PlantTime before = stream->origin();
     const PlantTime target = reported.value_or(before + stream->lateness() - leader->lateness());
-    const Nanos tolerance =
-        reported ? kReportTolerance : stream->flow().lag / 2 + frame_period(stream->flow().format.rate);
-    const bool unplayed = now < before + stream->flow().lag;  // so a move costs nothing
+    const Nanos tolerance = reported
+                                ? kReportTolerance
+                                : stream->flow().input_buffer / 2 + frame_period(stream->flow().format.rate);
+    const bool unplayed = now < before + stream->flow().input_buffer;  // so a move costs nothing
     if (unplayed || started == leader || abs(target - before) > tolerance) stream->move_to(target);
     if (!unplayed && stream->origin() != before) ++counts_.slips;
   }
@@ -73,9 +74,9 @@ void ForeignSource::follow_drift(PlantTime now) {
   for (const auto& stream : streams_) {
     if (!stream->active(now)) continue;
     // A paced picture is of use only once its last packet is in.
-    latest =
-        std::max(latest, stream->lateness() + std::max(stream->spread() - stream->flow().lag * 2 / 5, 0ns));
-    margin = std::min(margin, stream->flow().lag / 2);
+    latest = std::max(
+        latest, stream->lateness() + std::max(stream->spread() - stream->flow().input_buffer * 2 / 5, 0ns));
+    margin = std::min(margin, stream->flow().input_buffer / 2);
   }
   const Nanos frame = frame_period(streams_.front()->flow().format.rate);
   if (latest == Nanos::min() || (latest <= margin && latest >= -margin - frame)) return;

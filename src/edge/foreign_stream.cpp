@@ -20,8 +20,9 @@ ForeignStream::ForeignStream(const Flow& flow, Counts& counts)
     : flow_(flow),
       counts_(counts),
       payload_type_(flow.input.value_or(EdgeAddress{}).payload_type),
-      headroom_(flow.lag + 2 * frame_period(flow.format.rate) + 200ms),
-      buffer_(make_buffer(flow.format, flow.lag + headroom_ + 2 * frame_period(flow.format.rate))) {}
+      headroom_(flow.input_buffer + 2 * frame_period(flow.format.rate) + 200ms),
+      buffer_(make_buffer(flow.format,
+                          flow.lag + flow.input_buffer + headroom_ + 2 * frame_period(flow.format.rate))) {}
 
 bool ForeignStream::active(PlantTime now) const {
   return ssrc_ && now - last_arrival_ < kSilence + frame_period(flow_.format.rate);
@@ -50,7 +51,8 @@ bool ForeignStream::confirms_restart(PlantTime arrived, const wire::RtpHeader& h
   const std::optional<wire::RtpPacket> before = wire::parse_rtp(stray_);
   if (!before || before->header.ssrc != header.ssrc) return false;
   if (wrapped_lead(header.sequence, before->header.sequence) != 1) return false;
-  return header.ssrc == ssrc_ || arrived - last_arrival_ > flow_.lag + frame_period(flow_.format.rate);
+  return header.ssrc == ssrc_ ||
+         arrived - last_arrival_ > flow_.input_buffer + frame_period(flow_.format.rate);
 }
 
 bool ForeignStream::on_rtp(PlantTime arrived, Bytes bytes) {
@@ -108,7 +110,7 @@ bool ForeignStream::take(PlantTime arrived, const wire::RtpPacket& packet) {
   } else if (const Buffer::Stored stored = buffer_->store(ticks, packet); stored != Buffer::Stored::yes) {
     ++(stored == Buffer::Stored::repeated ? counts_.repeated : counts_.malformed);
     return false;
-  } else if (punctual_origin - origin_ > flow_.lag && ticks != 0) {
+  } else if (punctual_origin - origin_ > flow_.input_buffer && ticks != 0) {
     ++counts_.late;
   }
   last_ticks_ = ticks;
@@ -151,11 +153,11 @@ void ForeignStream::close_window() {
 }
 
 bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) {
-  return buffer_->fetch(first - sample_at(origin_), out) > 0;
+  return buffer_->fetch(first - sample_at(origin_ + flow_.input_buffer), out) > 0;
 }
 
 std::size_t ForeignStream::data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) {
-  return buffer_->fetch(frame - frame_at(origin_, flow_.format.rate), out);
+  return buffer_->fetch(frame - frame_at(origin_ + flow_.input_buffer, flow_.format.rate), out);
 }
 
 }  // namespace fabric::edge

@@ -29,7 +29,7 @@ class ForeignStream final : public Input {
   const Flow& flow() const { return flow_; }
   bool active(PlantTime now) const;
 
-  // The instant given to the stream's first timestamp. Video and data keep to the frame grid.
+  // The instant given to the first timestamp, before the input buffer. Video and data keep to the frame grid.
   PlantTime origin() const { return origin_; }
   void move_to(PlantTime origin);
 

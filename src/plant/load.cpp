@@ -34,6 +34,7 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
   const std::filesystem::path file(file_name);
   Plant plant{.name = root.text("name", file.stem().string()),
               .allow_faults = root.flag("allow_faults", false)};
+  if (plant.name.empty()) root.fail("name", "it is empty");
   if (root.has("house_rate")) plant.house_rate = root.parsed("house_rate", parse_rate);
   if (root.has("allowed_origins")) plant.allowed_origins = root.names("allowed_origins");
   read_processes(root, seed, plant);

@@ -79,7 +79,8 @@ struct Flow {
   Format format;
   Nanos lag{0};                      // from capture to sending
   std::optional<EdgeAddress> input;  // a foreign stream, in place of a generated signal
-  std::vector<ProcessId> via;        // routers to pass through: in each plane, the first that it can reach
+  Nanos input_buffer{0};       // whole frames: a foreign stream counts as captured this long after it comes
+  std::vector<ProcessId> via;  // routers to pass through: in each plane, the first that it can reach
 };
 
 // `test` is for the judge to decode; `bars` is for people to watch and hear.

@@ -10,9 +10,6 @@
 namespace fabric::plant_file {
 namespace {
 
-// A foreign stream is buffered for this long unless its level says otherwise.
-constexpr Nanos kForeignLag = 100ms;
-
 void allow_with_levels(const Fields& entry, Keys keys) {
   keys.insert(keys.end(), level_names().begin(), level_names().end());
   entry.allow_only(keys);
@@ -59,7 +56,8 @@ class EndpointReader {
   }
 
   void add_sources(const Fields& entry, Nanos backlog) {
-    allow_with_levels(entry, {"each", "name", "label", "node", "rate", "signal", "lag", "split_audio"});
+    allow_with_levels(
+        entry, {"each", "name", "label", "node", "rate", "signal", "lag", "input_buffer", "split_audio"});
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
@@ -84,14 +82,16 @@ class EndpointReader {
 
  private:
   Flow read_flow(const Fields& entry, const LevelSpec& level, Nanos backlog) const {
-    const Nanos lag = entry.duration("lag", 0s, 1s, level.edge ? kForeignLag : 0s);
+    const Nanos lag = entry.duration("lag", 0s, 1s, 0s);
     Flow flow{.level = level.name,
               .format = level.format,
               .lag = level.fields.duration("lag", 0s, 1s, lag),
               .input = level.edge};
+    const Nanos frame = frame_period(flow.format.rate);
+    flow.input_buffer =
+        frame * scale_ceil(entry.duration("input_buffer", 1ms, 2s, 100ms).count(), 1, frame.count());
     if (level.fields.has("via")) flow.via = read_process_ids(level.fields, "via", plant_, Role::router);
-    const std::int64_t packets =
-        scale_ceil(packets_per_frame(flow.format), backlog.count(), frame_period(flow.format.rate).count());
+    const std::int64_t packets = scale_ceil(packets_per_frame(flow.format), backlog.count(), frame.count());
     if (packets > kMaxBacklogPackets) {
       entry.fail(level.name,
                  fmt::format("{} sends {} packets in the {} of backlog (the largest link offset and "

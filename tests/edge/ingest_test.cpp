@@ -8,7 +8,6 @@ namespace fabric {
 namespace {
 
 constexpr PlantTime kStart{1'800'000'000s + 13ms};
-constexpr Nanos kLag = 100ms;
 
 Packet rtp(const wire::RtpHeader& header, Bytes payload) {
   Packet packet(wire::kRtpHeaderBytes + payload.size());
@@ -74,9 +73,9 @@ class Ingest : public testing::Test, public EdgeBench {
   // left out.
   std::vector<Pulled> play() {
     std::vector<Pulled> frames;
-    const PlantTime end = arrivals.rbegin()->first + 100ms;
+    const PlantTime end = arrivals.rbegin()->first + 300ms;
     for (FrameNumber frame = frame_at(kStart, {25, 1}) - 5; frame_start(frame, {25, 1}) < end; ++frame) {
-      const PlantTime now = frame_start(frame, {25, 1}) + kLag;
+      const PlantTime now = frame_start(frame, {25, 1});
       for (auto next = arrivals.begin(); next != arrivals.end() && next->first <= now;
            next = arrivals.erase(next)) {
         edges.on_packet(next->first, next->second.first, next->second.second);
@@ -198,7 +197,7 @@ TEST_P(Drift, CostsWholeFramesAndNeverAHoleOrLipSync) {
     ASSERT_TRUE(step == 1 || step == (ppm > 0 ? 2 : 0)) << i;
     slips += step != 1;
   }
-  EXPECT_GE(slips, 9);  // 480 ms of drift, less what the lag absorbs
+  EXPECT_GE(slips, 9);  // 480 ms of drift, less what the input buffer absorbs
   EXPECT_EQ(count("edge_stream_slips"), slips);
 }
 
@@ -206,7 +205,7 @@ INSTANTIATE_TEST_SUITE_P(Ingest, Drift, testing::Combine(testing::Values(-4000, 
 
 TEST_F(Ingest, AFramesDataPacketsAreJoined) {
   Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
-  const FrameNumber frame = frame_at(kStart, {25, 1});
+  const FrameNumber frame = frame_at(kStart + 120ms, {25, 1});
   Packet out(kMaxDataBytes);
   edges.on_packet(kStart, kData, rtp({false, 98, 1}, payload));
   edges.on_packet(kStart, kData, rtp({true, 98, 3}, payload));

@@ -94,7 +94,7 @@ TEST_P(Output, AnotherNodeTakesThePicturesBackIn) {
   for (const Packet& packet : io.sent[kVideo]) edges.on_packet(frame_start(kFirst, kRate), kVideo, packet);
   for (FrameNumber frame = kFirst; frame < kFirst + 5; ++frame) {
     Packet back(picture(frame).size());
-    EXPECT_TRUE(edges.input(0)->picture(frame, {}, back));
+    EXPECT_TRUE(edges.input(0)->picture(frame + 6, {}, back));
     EXPECT_EQ(back, picture(frame));
   }
 }

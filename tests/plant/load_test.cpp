@@ -92,6 +92,7 @@ TEST(PlantFile, AnInputMayBeGivenAsAnSdpFile) {
   const std::string source = "source = [{ name = 'a', video.sdp = '" + file + "', audio.sdp = '" + file + "'";
   const Plant plant = small_plant(source + ", audio.input = 6000 }]");
   EXPECT_EQ(plant.flows[0].format.max_frame_bytes(), 5760);
+  EXPECT_EQ(live_transit(plant, 0, {}), plant.tick);  // its buffer takes nothing from a link offset
   EXPECT_EQ(plant.flows[0].input.value_or(EdgeAddress{}).port, 5004);
   EXPECT_EQ(plant.flows[1].input.value_or(EdgeAddress{}).port, 6000);
   EXPECT_EQ(plant.flows[1].input.value_or(EdgeAddress{}).payload_type, 101);
