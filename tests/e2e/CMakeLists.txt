@@ -1,0 +1,3 @@
+add_test(NAME e2e.ThirdParties COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/third_parties.py)
+set_tests_properties(e2e.ThirdParties PROPERTIES TIMEOUT 300
+                     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cli")
