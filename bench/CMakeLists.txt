@@ -10,3 +10,6 @@ target_link_libraries(signal_bench PRIVATE fabric_signal fabric_judge benchmark:
 add_executable(api_bench api_bench.cpp)
 target_link_libraries(api_bench PRIVATE fabric_api benchmark::benchmark_main)
 target_compile_definitions(api_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+
+add_executable(clock_bench clock_bench.cpp)
+target_link_libraries(clock_bench PRIVATE fabric_clock benchmark::benchmark_main)

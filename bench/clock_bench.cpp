@@ -1,0 +1,46 @@
+// What a receiver pays for stamps.
+#include <benchmark/benchmark.h>
+
+#include "clock/stamp.h"
+
+namespace fabric {
+namespace {
+
+constexpr PlantTime kEnd{1'800'000'000s};
+
+ClockStamp stamp_of(ProcessId clock) {
+  return ClockStamp::of({.clock = clock, .era = 1, .bound = 4us, .bridge = 1s, .confirmed = kEnd + 1ms});
+}
+
+void note_and_add(benchmark::State& state) {
+  ClockLedger ledger(Plant{.processes = std::vector<Process>(2)});
+  ledger.advance(kEnd);
+  ClockStamp stamp = stamp_of(0);
+  StampSpan span;
+  for ([[maybe_unused]] auto round : state) {
+    benchmark::DoNotOptimize(stamp);
+    ledger.note(stamp);
+    span.add(stamp);
+    benchmark::DoNotOptimize(span);
+  }
+}
+BENCHMARK(note_and_add);
+
+void judge(benchmark::State& state) {
+  ClockLedger ledger(Plant{.processes = std::vector<Process>(2)});
+  ledger.advance(kEnd);
+  std::array<StampSpan, 2> spans;
+  for (ProcessId side = 0; side < 2; ++side) {
+    const ClockStamp stamp = stamp_of(side % state.range(0));
+    ledger.note(stamp);
+    spans[side].add(stamp);
+  }
+  for ([[maybe_unused]] auto round : state) {
+    benchmark::DoNotOptimize(spans);
+    benchmark::DoNotOptimize(ledger.judge(spans[0], spans[1], kEnd - 20ms, kEnd));
+  }
+}
+BENCHMARK(judge)->ArgName("clocks")->Arg(1)->Arg(2);
+
+}  // namespace
+}  // namespace fabric
