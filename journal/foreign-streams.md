@@ -28,3 +28,6 @@ report heard from anyone is now kept, and used if that sender takes over.
 **A wrong first design.** The 100 ms buffer was first the flow's lag. Unit tests passed, but the first real run played
 black: lag counts against the link offset, so with default settings a foreign source could reach no destination. The stream
 now counts as captured one buffer after it arrives, and meets the same link offsets as any other.
+
+**Not explained.** One 30 s trial of both tools, on a shared machine with a load average of 66, counted 1,223 late packets
+and two slips with the default buffer. A second, sampled every second, counted none. Stalled senders are the likely cause.
