@@ -1,46 +1,18 @@
 #include "router/trunks.h"
 
+#include <numeric>
+
 namespace fabric {
-
-TrunkPacker::TrunkPacker(Io& io, PortId port, wire::TrunkKind kind, std::size_t datagram_bytes)
-    : io_(io), port_(port), kind_(kind), datagram_bytes_(datagram_bytes) {}
-
-bool TrunkPacker::start_datagram(std::size_t needed) {
-  if (wire::kKindBytes + needed > datagram_bytes_) {
-    ++oversized_;
-    return false;
-  }
-  if (batch_.empty()) {
-    batch_.resize(std::min(kMaxBatchBytes / datagram_bytes_, kMaxBatchDatagrams) * datagram_bytes_);
-  }
-  if (datagram_end_ == batch_.data() + batch_.size()) flush();
-  if (datagram_end_ - next_ >= static_cast<std::ptrdiff_t>(wire::kLabelBytes)) wire::put32(next_, 0);
-
-  std::uint8_t* start = next_ == nullptr ? batch_.data() : datagram_end_;
-  *start = static_cast<std::uint8_t>(kind_);
-  next_ = start + wire::kKindBytes;
-  datagram_end_ = start + datagram_bytes_;
-  return true;
-}
-
-void TrunkPacker::flush() {
-  if (next_ == nullptr) return;
-  const Bytes bytes(batch_.data(), next_);
-  io_.send_trunk(port_, kind_ == wire::TrunkKind::live ? Lane::live : Lane::urgent, {bytes, datagram_bytes_});
-  bytes_sent_ += bytes.size();
-  next_ = datagram_end_ = nullptr;
-}
 
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : io_(io), sequence_(epoch_ns(now)) {
   for (const Port& port : plant.processes[self].ports) {
-    const std::size_t bytes = std::min(plant.links[port.link].mtu - wire::kIpAndUdpBytes, kMaxBatchBytes);
-    const PortId id = datagram_bytes_.size();
-    live_.emplace_back(io, id, wire::TrunkKind::live, bytes);
-    backlog_.emplace_back(io, id, wire::TrunkKind::backlog, bytes);
-    datagram_bytes_.push_back(bytes);
+    datagram_bytes_.push_back(std::min(plant.links[port.link].mtu - wire::kIpAndUdpBytes, kMaxBatchBytes));
   }
+  live_.resize(datagram_bytes_.size());
+  backlog_.resize(datagram_bytes_.size());
+  batch_.resize(kMaxBatchBytes);
 }
 
 std::size_t Trunks::control_room(PortId port) const {
@@ -58,22 +30,60 @@ void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
 }
 
 void Trunks::flush_live() {
-  for (TrunkPacker& packer : live_) packer.flush();
+  for (PortId port = 0; port < live_.size(); ++port) flush(port, live_[port], wire::TrunkKind::live);
 }
 
 void Trunks::flush_backlog() {
-  for (TrunkPacker& packer : backlog_) packer.flush();
+  for (PortId port = 0; port < backlog_.size(); ++port) flush(port, backlog_[port], wire::TrunkKind::backlog);
+}
+
+// Packs the queue into equal datagrams, and sends them in as few batches as may be.
+void Trunks::flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind) {
+  constexpr std::size_t kLead = 16;
+  if (queue.packets_.empty()) return;
+  const std::span<const TrunkPacket> packets = queue.packets_;
+  const std::size_t segment = datagram_bytes_[port];
+  const Lane lane = kind == wire::TrunkKind::live ? Lane::live : Lane::urgent;
+  std::uint8_t* const start = batch_.data();
+  std::uint8_t* const limit = start + std::min(kMaxBatchBytes / segment, kMaxBatchDatagrams) * segment;
+  std::uint8_t* next = start;
+  std::uint8_t* datagram_end = start;
+
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    if (i + kLead < packets.size()) prefetch(packets[i + kLead].data, packets[i + kLead].size);
+    const TrunkPacket& packet = packets[i];
+    const std::size_t size = wire::kLabelBytes + packet.size;
+    if (size > static_cast<std::size_t>(datagram_end - next)) {
+      if (wire::kKindBytes + size > segment) {
+        ++oversized_;
+        continue;
+      }
+      if (datagram_end == limit) {
+        io_.send_trunk(port, lane, {Bytes(start, next), segment});
+        datagram_end = start;
+      } else {
+        std::memset(next, 0, datagram_end - next);
+      }
+      *datagram_end = static_cast<std::uint8_t>(kind);
+      next = datagram_end + wire::kKindBytes;
+      datagram_end += segment;
+    }
+    wire::write_label(next, packet.stream, packet.size);
+    copy_short(next + wire::kLabelBytes, packet.bytes());
+    next += size;
+  }
+  if (next != start) io_.send_trunk(port, lane, {Bytes(start, next), segment});
+  queue.packets_.clear();
 }
 
 void Trunks::count(const CounterSink& sink) const {
-  const auto sum = [](const std::vector<TrunkPacker>& packers, auto field) {
-    std::uint64_t total = 0;
-    for (const TrunkPacker& packer : packers) total += (packer.*field)();
-    return total;
+  const auto bytes = [](const std::vector<TrunkQueue>& queues) {
+    return std::transform_reduce(queues.begin(), queues.end(), std::uint64_t{0}, std::plus(),
+                                 std::mem_fn(&TrunkQueue::bytes));
   };
-  sink("live_bytes_sent", sum(live_, &TrunkPacker::bytes_sent));
-  sink("backlog_bytes_sent", sum(backlog_, &TrunkPacker::bytes_sent));
-  sink("packets_over_mtu", sum(live_, &TrunkPacker::oversized) + sum(backlog_, &TrunkPacker::oversized));
+  sink("live_bytes_sent", bytes(live_));
+  sink("backlog_bytes_sent", bytes(backlog_));
+  sink("packets_over_mtu", oversized_);
 }
 
 }  // namespace fabric

@@ -1,6 +1,6 @@
 // Trunk datagrams.
 //
-//   media:    kind 8 | label | RTP packet | label | RTP packet | ... | a zero label, if there is room for one
+//   media:    kind 8 | label | RTP packet | label | RTP packet | ... | zeros
 //   label:    stream 20 | the packet's size 12
 //   control:  kind 8 | a TrunkMessage
 //
