@@ -122,6 +122,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
       static_cast<double>(verdict.clean) / static_cast<double>(std::max(verdict.frames, 1UL));
   report["cores"] = (after.cpu_seconds - before.cpu_seconds) / to_seconds(script.length());
   report["rss_mib"] = after.peak_rss_mib;
+  report["pss_mib"] = after.pss_mib;
   report["launch_s"] = launch ? boost::json::value(to_seconds(*launch)) : nullptr;
   if (!launch)
     add_violation(report, {"drill", "never_live", plant.name, 0, "not every destination went live"});

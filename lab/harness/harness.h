@@ -18,6 +18,7 @@ enum class DiskChange : std::uint8_t {
 struct Usage {
   double cpu_seconds = 0;
   double peak_rss_mib = 0;
+  double pss_mib = 0;  // now, with each shared page counted once
 };
 
 class Harness {

@@ -121,6 +121,7 @@ Usage PlantProcesses::usage() const {
     const Usage usage = child.pid == 0 ? Usage{} : usage_of(child.pid);
     total.cpu_seconds += usage.cpu_seconds;
     total.peak_rss_mib += usage.peak_rss_mib;
+    total.pss_mib += usage.pss_mib;
   }
   return total;
 }

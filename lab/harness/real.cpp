@@ -43,6 +43,7 @@ class RealPlant final : public Harness {
     }
     const auto needed = static_cast<unsigned>(1 + plant.destinations.size() / kDestinationsPerReader);
     judge.watch(runtime::true_now, options.readers != 0 ? options.readers : needed);
+    runtime::run_in_real_time(runtime::Urgency::control);  // operators send on schedule
   }
 
   TrueTime launched() const override { return launched_; }

@@ -7,6 +7,18 @@
 
 namespace fabric::lab {
 
+namespace {
+
+double mebibytes(pid_t pid, std::string_view file, std::string_view key) {
+  std::ifstream lines(fmt::format("/proc/{}/{}", pid, file));
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(key)) return std::stod(line.substr(key.size())) / 1024;
+  }
+  return 0;
+}
+
+}  // namespace
+
 Usage usage_of(pid_t pid) {
   Usage usage;
   // This clock sums every thread's user and kernel time, and unlike /proc's ticks it is not sampled.
@@ -15,10 +27,8 @@ Usage usage_of(pid_t pid) {
   if (clock_getcpuclockid(pid, &clock) == 0 && clock_gettime(clock, &spent) == 0) {
     usage.cpu_seconds = static_cast<double>(spent.tv_sec) + static_cast<double>(spent.tv_nsec) * 1e-9;
   }
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("VmHWM:")) usage.peak_rss_mib = std::stod(line.substr(line.find(':') + 1)) / 1024;
-  }
+  usage.peak_rss_mib = mebibytes(pid, "status", "VmHWM:");
+  usage.pss_mib = mebibytes(pid, "smaps_rollup", "Pss:");
   return usage;
 }
 

@@ -6,6 +6,7 @@
 
 #include "lab/judge/hearing.h"
 #include "lab/judge/ring_reader.h"
+#include "runtime/priority.h"
 
 namespace fabric::lab {
 namespace {
@@ -50,6 +51,7 @@ struct Judge::State {
 };
 
 void Judge::State::look_until_stopped(const std::stop_token& stop, const std::function<TrueTime()>& clock) {
+  runtime::run_in_real_time(runtime::Urgency::media);
   for (TrueTime last = clock(); !stop.stop_requested(); std::this_thread::sleep_for(kLookInterval)) {
     for (RingReader* ring : attached) ring->look(clock);
     const TrueTime now = clock();

@@ -16,6 +16,8 @@ void lower_priority_once() {
   thread_local bool lowered = false;
   if (std::exchange(lowered, true)) return;
   const auto thread = static_cast<id_t>(gettid());
+  const sched_param ordinary{};
+  sched_setscheduler(0, SCHED_OTHER, &ordinary);
   setpriority(PRIO_PROCESS, thread, getpriority(PRIO_PROCESS, thread) + kQueryNiceness);
 }
 

@@ -1,6 +1,7 @@
 #include "launch/process.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -14,9 +15,11 @@
 #include "launch/signals.h"
 #include "plant/load.h"
 #include "plant/names.h"
+#include "plant/prune.h"
 #include "roles/roles.h"
 #include "runtime/huge_pages.h"
 #include "runtime/loop.h"
+#include "runtime/priority.h"
 #include "runtime/true_clock.h"
 #include "store/store.h"
 
@@ -70,13 +73,16 @@ runtime::LoopOptions loop_options(const PlantOptions& options, const Credentials
 int run_process(const ProcessOptions& options) {
   const sigset_t stop_signals = block_stop_signals();
   spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
-  const Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
+  Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   raise_file_limit();
   runtime::put_tables_on_huge_pages();
   runtime::adopt_time_anchor(options.plant.dir);
 
+  if (!runtime::run_in_real_time(runtime::Urgency::control)) {
+    spdlog::warn("real-time scheduling is not allowed, so other work on this host can delay media");
+  }
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
   runtime::Loop loop(plant, self, loop_options(options.plant, credentials));
   std::optional<Disk> disk;
@@ -84,6 +90,9 @@ int run_process(const ProcessOptions& options) {
   const RunningRole role =
       start_role(plant, self, loop, loop.now(),
                  {.storage = disk ? &*disk : nullptr, .test_signal = options.plant.test_signal});
+
+  if (options.role != Role::registry) forget_other_destinations(plant, self);
+  malloc_trim(0);
 
   http::ServerOptions where{options.name, plant.processes[self].address,
                             runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
@@ -99,6 +108,7 @@ int run_process(const ProcessOptions& options) {
   signals.async_wait(signals.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
 
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
+  runtime::run_in_real_time(runtime::Urgency::media);
   loop.run(*role.machine);
   worker.stop();
   spdlog::info("stopped");

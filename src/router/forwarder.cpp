@@ -19,9 +19,10 @@ std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
 
 }  // namespace
 
+// A packet is past every due time one frame short of the backlog time, even if it came here with no delay.
 Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now)
     : fanouts_(Streams(plant).count()),
-      backlog_(backlog_time(plant)),
+      backlog_(backlog_time(plant) - frame_period(plant.house_rate) * 3 / 4),
       trunks_(trunks),
       joins_(joins),
       plant_(plant),
@@ -162,12 +163,16 @@ void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
 
 void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range) {
   Asked& asked = asked_[stream];
-  if (now - asked.at < kSameRequest && asked.range && asked.range->covers(range)) {
+  // A join's answer may be a whole round trip away. A repair is worth repeating sooner, since it may be lost.
+  const bool recent = asked.range && now - asked.at < (range.count == 0 ? retention_ : kSameRequest);
+  const PacketRange before = asked.range.value_or(range);
+  if (recent && before.covers(range)) {
     asked.ports |= waiting;
     return;
   }
   await(now, stream, waiting);
   asked.range = range;
+  if (recent && range.count == 0 && before.count == 0) range.count = range.offset(before.first);
   joins_.request(stream, range);
 }
 

@@ -1,0 +1,16 @@
+// Real-time scheduling, where the process is allowed it. Without it a busy host delays media by whole frames.
+#pragma once
+
+#include <pthread.h>
+
+namespace fabric::runtime {
+
+enum class Urgency { control = 1, media = 2 };
+
+// For this thread and those that it starts. False without root, CAP_SYS_NICE or an rtprio limit.
+inline bool run_in_real_time(Urgency urgency) {
+  const sched_param priority{static_cast<int>(urgency)};
+  return pthread_setschedparam(pthread_self(), SCHED_RR, &priority) == 0;
+}
+
+}  // namespace fabric::runtime
