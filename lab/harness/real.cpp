@@ -13,6 +13,7 @@
 #include "lab/harness/processes.h"
 #include "runtime/layout.h"
 #include "runtime/mapping.h"
+#include "runtime/priority.h"
 #include "runtime/true_clock.h"
 
 namespace fabric::lab {
