@@ -35,6 +35,12 @@ then have no status when it is most wanted.
 The tree would have done for salvos. Appending was kept for the listing, which has 18 times the rows and five times the
 fields. Strings are still escaped by the library.
 
+Listing all 9,000 destinations (2.7 MB) from one replica run alone, 101 times with curl, at a load average over 35 on 32
+cores: 5.1 ms at best, 13.4 at the median, 79 at worst, and 6.5 ms of the replica's CPU each, its idle work included. An
+earlier 21 at a load of 49 had a median of 19 ms and a worst of 966: that is the low priority showing. Reserving the buffer
+and remembering the last quoted reason gave 5.6 ms of CPU, within the noise, and was not kept. The goal of 10 ms has yet to
+be checked on a quiet machine with a plant that plays.
+
 The wrong guess was that eight suggestions would be cheap. Each cost 3.6 ms, so one sheet with a wrong prefix held a web
 thread for half the budget of any take behind it. Counting each name's letters once, and measuring only the 256 names with
 the most similar counts, gives the same suggestions on the samples in the test. It is a heuristic, and may miss the nearest.
@@ -60,3 +66,7 @@ reads carry no `Origin`, which is why a client on loopback must also use such a 
 
 libcsv splits the cells. The separator is not guessed from counts of characters, which a title with a comma in it defeats:
 each is tried, and the one under which a header row appears wins.
+
+Of 91 other savings of two sheets, 79 gave the same routes and none was misread. Ten were refused with the cause (an empty
+file, a missing column and the like). Two had a column headed "Remarks", which is now skipped. Other headings are still
+refused, since a column headed "Picture" cannot be told from a remark.

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/print.h"
 #include "launch/commands.h"
+#include "plant/names.h"
 
 namespace {
 
@@ -32,6 +33,12 @@ int report(const CLI::App& app, const char* cause, Exit exit) {
   return static_cast<int>(exit);
 }
 
+std::string unknown_command(const CLI::App& app, std::string_view given) {
+  std::vector<std::string> names;
+  for (const CLI::App* command : app.get_subcommands({})) names.push_back(command->get_name());
+  return fabric::unknown_name("command", given, names) + "; `fabric --help` lists them";
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -51,6 +58,9 @@ int main(int argc, char** argv) {
     app.parse(argc, argv);
     return exit_code;
   } catch (const CLI::ParseError& error) {
+    if (argc > 1 && argv[1][0] != '-' && app.get_subcommands().empty()) {
+      return report(app, unknown_command(app, argv[1]).c_str(), Exit::usage);
+    }
     if (app.exit(error) == 0) return 0;
     if (wants_json(app)) print_json(boost::json::object{{"error", error.what()}});
     return static_cast<int>(Exit::usage);

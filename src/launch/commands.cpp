@@ -22,6 +22,8 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
 void add_role(CLI::App& app, Role role, const std::string& description, int& exit_code) {
   auto options = std::make_shared<ProcessOptions>(ProcessOptions{.role = role});
   CLI::App& command = *app.add_subcommand(std::string(name_of(role)), description);
+  command.footer("Example:\n  fabric " + command.get_name() +
+                 " PLANT.toml --name NAME --dir run --base-port 7000");
   add_plant_options(command, options->plant);
   command.add_option("--name", options->name, "Its name in the plant file")->required();
   command
@@ -33,6 +35,7 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
 void add_up(CLI::App& app, int& exit_code) {
   auto options = std::make_shared<UpOptions>();
   CLI::App& command = *app.add_subcommand("up", "Start a whole plant, and stop it on SIGINT or SIGTERM");
+  command.footer("Example:\n  fabric up plants/demo.toml --dir run --base-port 7000 --for 60");
   add_plant_options(command, options->plant);
   command.add_option("--for", options->seconds, "Stop after playing for this many seconds")
       ->check(CLI::PositiveNumber);

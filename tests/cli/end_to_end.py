@@ -145,6 +145,7 @@ class Commands(WithPlant):
         )
         self.expect(1, "salvo", "absent.csv", says="absent.csv: No such file")
         self.expect(2, "take", "mon2")
+        self.expect(2, "tkae", says='did you mean "take"')
         self.expect(6, "status", "--dir", str(self.plant.dir / "absent"), says="plant.json")
         self.expect(7, "lookup", "never")
         self.expect(7, "cancel", "never")
