@@ -61,7 +61,9 @@ Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
         std::max({soonest.hinted, entry + timing::kLastChance + noise, hint + notice(fetch) + noise});
     // A replica that fails may get its hints to only some nodes. The margin for noise pays for that too.
     if (fetches.size() > 1 && !SABOTAGED("lone-push")) {
-      soonest.hinted = std::max(soonest.hinted, entry + notice(fetch));
+      // The leader hints again, which covers any other replica. Only its entry covers its own failure.
+      const PlantTime again = context_.time() + context_.transit.between(context_.self, node).value_or(0ns);
+      soonest.hinted = std::max(soonest.hinted, (hinted.by == context_.self ? entry : again) + notice(fetch));
     }
     soonest.unhinted = std::max(soonest.unhinted, entry + notice(fetch) + noise);
     soonest.longest_fetch = std::max(soonest.longest_fetch, fetch);
