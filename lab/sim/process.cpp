@@ -119,7 +119,7 @@ void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   if (peer == nullptr) return;
   const bool urgent = lane == Lane::urgent;
   const Passage passage = peer->faults_.pass(end.peer_port, urgent ? Traffic::urgent : Traffic::live,
-                                             world_.now(), count_of(datagrams));
+                                             world_.now(), count_of(datagrams), datagrams.bytes.size());
   const auto arrive = [&](TrueTime at, Datagrams run) {
     auto copy = copy_of(run.bytes);
     const auto segment = static_cast<std::uint32_t>(run.segment);

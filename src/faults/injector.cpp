@@ -81,10 +81,10 @@ void FaultInjector::refresh(TrueTime now) {
   }
 }
 
-// Both lanes share one queue, and each datagram takes as long as a full one.
-TrueTime FaultInjector::queue_for(PortId port, TrueTime sent, std::size_t datagrams) {
+// Both lanes share one queue.
+TrueTime FaultInjector::queue_for(PortId port, TrueTime sent, std::size_t bytes) {
   const Link& link = plant_.links[plant_.processes[self_].ports[port].link];
-  const Nanos sending{scale_ceil(datagrams * link.mtu * 8, kNanosPerSecond, link.capacity)};
+  const Nanos sending{scale_ceil(bytes * 8, kNanosPerSecond, link.capacity)};
   return busy_until_[port] = std::max(busy_until_[port], sent) + sending;
 }
 
@@ -93,7 +93,8 @@ TrueTime FaultInjector::cross(const Impairment& impairment, TrueTime sent) {
   return sent + impairment.delay + (impairment.jitter > 0ns ? dice_.between(0ns, impairment.jitter) : 0ns);
 }
 
-Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams) {
+Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams,
+                            std::size_t bytes) {
   if (sent >= ways_until_) refresh(sent);
   const Port& end = plant_.processes[self_].ports[port];
   const auto& [impairment, cut, queue] = ways_[way_from(end.peer, end.link)];
@@ -101,7 +102,7 @@ Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::si
   if (cut) return {.at = std::max(last, sent)};
 
   const bool waits = queue && traffic != Traffic::clock;
-  last = std::max(last, cross(impairment, waits ? queue_for(port, sent, datagrams) : sent));
+  last = std::max(last, cross(impairment, waits ? queue_for(port, sent, bytes) : sent));
   Passage passage{.at = last, .delivered = datagrams < 64 ? (1ULL << datagrams) - 1 : ~0ULL};
   if (plant_.links[end.link].ptp_aware) passage.correction = last - sent - impairment.delay;
   if (impairment.loss == 0 && impairment.reorder == 0) return passage;

@@ -38,7 +38,7 @@ class FaultInjector {
   void add(const Fault& fault);
 
   // For traffic that reaches this process. `sent` is when it left its sender: on loopback, when it came.
-  Passage pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams);
+  Passage pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams, std::size_t bytes = 0);
   std::optional<ControlPassage> pass_control(ProcessId from, TrueTime sent);  // none: dropped
 
   // Starts and ends this process's clock and essence faults. Call it at each wake-up, before reading the
@@ -67,7 +67,7 @@ class FaultInjector {
   std::size_t way_from(ProcessId from, LinkId link) const;
   void refresh(TrueTime now);
   void find_control_paths(TrueTime now);
-  TrueTime queue_for(PortId port, TrueTime sent, std::size_t datagrams);
+  TrueTime queue_for(PortId port, TrueTime sent, std::size_t bytes);
   TrueTime cross(const Impairment& impairment, TrueTime sent);
   void act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator, Machine& machine) const;
 

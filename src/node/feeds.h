@@ -40,7 +40,7 @@ class Feeds {
   void count(const CounterSink& sink) const;
 
  private:
-  static constexpr Nanos kShortestRetry = 5ms;
+  static constexpr Nanos kShortestRetry = 4ms;  // under a receiver's tick, or it would wait for two
   static constexpr std::uint32_t kNotHeld = ~std::uint32_t{0};
 
   // All that a healthy flow's packets touch, in one cache line.

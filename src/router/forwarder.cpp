@@ -9,12 +9,13 @@ namespace {
 // One salvo's joins reach a router within about this, and need only one answer from upstream.
 constexpr Nanos kSameRequest = 4ms;
 
-// How much of a link's unused capacity backfill may save up.
-constexpr Nanos kBurst = 2ms;
+// Backfill is sent only while the link's queue is shorter than this, since live packets must wait behind it.
+constexpr Nanos kLongestQueue = 1ms;
 constexpr std::size_t kMaxRequests = 1 << 16;  // waiting on one port
 
 std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
-  return scale_floor(time.count(), bits_per_second, 8 * kNanosPerSecond);
+  return static_cast<std::uint64_t>(std::chrono::duration<double>(time).count() *
+                                    static_cast<double>(bits_per_second) / 8);
 }
 
 }  // namespace
@@ -33,15 +34,37 @@ Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& 
       asked_(relays_ ? streams_.count() : 0) {
   for (const Port& port : plant.processes[self].ports) {
     downstreams_.push_back(
-        {.joined = StreamSet(streams_), .capacity = plant.links[port.link].capacity, .allowed_at = now});
+        {.joined = StreamSet(streams_), .capacity = plant.links[port.link].capacity, .drained_at = now});
   }
 }
 
 void Forwarder::forward_backlog(StreamId stream, Bytes packet) {
   backlog_.add(fanouts_[stream].chain, packet, false);
   for (PortMask ports = asked_[stream].ports & fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
-    trunks_.backlog(std::countr_zero(ports)).add(stream, packet);
+    const PortId port = std::countr_zero(ports);
+    if (has_room(port)) {
+      trunks_.backlog(port).add(stream, packet);
+    } else {
+      defer(downstreams_[port], stream, wire::rtp_sequence(packet.data()));
+    }
   }
+}
+
+// Several upstream links can fill a downstream one, so relayed backfill waits its turn like any other.
+void Forwarder::defer(Downstream& downstream, StreamId stream, std::uint16_t sequence) {
+  Request* last = downstream.requests.empty() ? nullptr : &downstream.requests.back();
+  if (last != nullptr && last->stream == stream && last->range.count != 0 &&
+      last->range.count < PacketRange::kLongest && last->range.offset(sequence) == last->range.count) {
+    ++last->range.count;
+  } else if (downstream.requests.size() < kMaxRequests) {
+    downstream.requests.push_back({stream, {sequence, 1}, downstream.drained_at});
+  } else {
+    ++requests_expired_;
+  }
+}
+
+bool Forwarder::has_room(PortId port) const {
+  return trunks_.bytes_sent(port) < downstreams_[port].allowance || SABOTAGED("backfill-floods");
 }
 
 // A message that a later one has overtaken may still add a stream, since the next hello removes it if need
@@ -135,21 +158,22 @@ bool Forwarder::serve(LocalTime now) {
   bool waiting = false;
   for (PortId port = 0; port < downstreams_.size(); ++port) {
     Downstream& downstream = downstreams_[port];
-    if (downstream.requests.empty()) continue;
-    // Live packets count against the allowance but never wait for it, so backfill gets what they leave.
-    const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(downstream.allowed_at, now), 0ns, 1h);
-    downstream.allowance = std::min(downstream.allowance + bytes_in(elapsed, downstream.capacity),
-                                    trunks_.bytes_sent(port) + bytes_in(kBurst, downstream.capacity));
+    // Live packets count toward the link's queue but never wait for it, so backfill gets what they leave.
+    const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(downstream.drained_at, now), 0ns, 1s);
+    downstream.drained =
+        std::min(downstream.drained + bytes_in(elapsed, downstream.capacity), downstream.sent);
+    downstream.allowance = downstream.drained + bytes_in(kLongestQueue, downstream.capacity);
     for (; !downstream.requests.empty(); downstream.requests.pop_front()) {
       if (now - downstream.requests.front().at > retention_) {
         ++requests_expired_;
-      } else if (trunks_.bytes_sent(port) < downstream.allowance || SABOTAGED("backfill-floods")) {
+      } else if (has_room(port)) {
         answer(now, port, downstream.requests.front());
       } else {
         waiting = true;
         break;
       }
     }
+    downstream.sent = trunks_.bytes_sent(port);
   }
   return waiting;
 }

@@ -69,8 +69,10 @@ class Forwarder {
     std::int64_t capacity;         // bits a second
     std::uint64_t sequence = 0;    // of its latest joins or leaves
     std::deque<Request> requests;  // not yet answered
-    std::uint64_t allowance = 0;   // backlog may go while the link's count of bytes sent is under this
-    LocalTime allowed_at;
+    std::uint64_t sent = 0;        // bytes, as of the last poll
+    std::uint64_t drained = 0;     // how many of them a link of that capacity has carried
+    std::uint64_t allowance = 0;   // backfill may go while the count of bytes sent is under this
+    LocalTime drained_at;
   };
 
   bool may_carry(StreamId stream, PortId port) const;
@@ -79,6 +81,8 @@ class Forwarder {
   void subscribe(PortId port, StreamId stream);
   void unsubscribe(PortId port, StreamId stream);
   void answer(LocalTime now, PortId port, const Request& request);
+  void defer(Downstream& downstream, StreamId stream, std::uint16_t sequence);
+  bool has_room(PortId port) const;
   void ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range);
   void await(LocalTime now, StreamId stream, PortMask ports);
 

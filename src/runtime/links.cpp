@@ -211,7 +211,8 @@ void Links::hold_back(const Entry& entry, MutableBytes bytes, std::size_t segmen
     return;
   }
   const Datagrams batch{bytes, segment};
-  const Passage passage = faults_.pass(entry.port, entry.traffic, entry.came, count_of(batch));
+  const Passage passage =
+      faults_.pass(entry.port, entry.traffic, entry.came, count_of(batch), batch.bytes.size());
   counts_.injected_losses += count_of(batch) - std::popcount(passage.delivered | passage.overtaken);
   if (entry.traffic == Traffic::clock) add_correction(bytes, passage.correction);
 
