@@ -44,8 +44,14 @@ void Desk::submit(SalvoRequest request, SalvoCallback done) {
   }
   const auto shared = std::make_shared<const SalvoRequest>(std::move(request));
   if (shared->dry_run) return dry_run(shared, std::move(done));
-  confirm(timing::kRequestLife, [this, shared, done = std::move(done)](bool confirmed) {
-    done(confirmed ? answer_resend(*shared) : no_answer(shared->id));
+  confirm_resend(shared, timing::kRequestLife, std::move(done));
+}
+
+// The entry may be older than the resend, and so may a cancel that this replica has yet to apply.
+void Desk::confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience,
+                          SalvoCallback done) {
+  confirm(patience, [this, request, done = std::move(done)](bool confirmed) {
+    done(confirmed ? answer_resend(*request) : no_answer(request->id));
   });
 }
 
@@ -144,9 +150,10 @@ void Desk::on_applied(const pb::Entry& entry) {
     const SalvoRequest& request = *waiting.errand.request;
     if (entry.has_cancel()) {
       waiting.done(answer_cancel(request.id, entry.cancel().too_late()));
+    } else if (waiting.errand.call == entry.salvo().call()) {
+      waiting.done(on_record(request.id));
     } else {
-      waiting.done(waiting.errand.call == entry.salvo().call() ? on_record(request.id)
-                                                               : answer_resend(request));
+      confirm_resend(waiting.errand.request, waiting.deadline - context_.steady(), waiting.done);
     }
   }
 }
@@ -171,7 +178,7 @@ SteadyTime Desk::poll() {
     if (waiting.errand.cancel || !context_.state.history().knows(each.key())) {
       give_up(each.key(), waiting);
     } else {
-      waiting.done(leader ? answer_resend(*waiting.errand.request) : no_answer(waiting.errand.request->id));
+      confirm_resend(waiting.errand.request, waiting.deadline - now, waiting.done);
     }
   }
 

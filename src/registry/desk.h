@@ -43,6 +43,7 @@ class Desk {
   void give_up(SalvoKey key, const Waiting& waiting);
   void dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done);
   void ask_quorum(Confirmation confirmation);
+  void confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience, SalvoCallback done);
   bool is_cut_off() const;
 
   std::shared_ptr<const SalvoResult> on_record(const std::string& id) const;

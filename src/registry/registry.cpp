@@ -15,6 +15,7 @@ using namespace registry;
 
 namespace {
 
+constexpr Nanos kSameMoment = 2ms;        // reads this close together share a snapshot
 constexpr Nanos kStatusPatience = 600ms;  // outlasts an election
 constexpr Nanos kStall = 500ms;
 
@@ -97,8 +98,11 @@ class Registry::Replica final : public log::Application {
     return std::exchange(poll_again_, false) ? context.now : next;
   }
 
-  std::shared_ptr<const StatusSnapshot> status(bool confirmed) {
-    if (status_ && status_->confirmed() == confirmed && status_->revision() == context.state.revision())
+  // A quorum vouches for the log as it was when the read was `asked`. By now, a scheduled take that has since
+  // come due may have been cancelled.
+  std::shared_ptr<const StatusSnapshot> status(bool confirmed, PlantTime asked) {
+    if (status_ && status_->confirmed() == confirmed && status_->revision() == context.state.revision() &&
+        asked - status_->time() < kSameMoment)
       return status_;
     const auto leader =
         context.log->has_quorum(context.now, timing::kLease) ? context.log->leader() : std::nullopt;
@@ -108,7 +112,7 @@ class Registry::Replica final : public log::Application {
                            .observations = context.evidence.freeze_observations(),
                            .testimony = context.evidence.all(),
                            .taken = context.steady(),
-                           .time = context.clock.locked() ? context.time() : PlantTime{},
+                           .time = asked,
                            .era = context.era(),
                            .revision = context.state.revision(),
                            .self = context.self,
@@ -285,8 +289,12 @@ void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallb
 
 void Registry::read_status(LocalTime now, StatusCallback done) {
   replica_->wake(now);
-  replica_->desk.confirm(
-      kStatusPatience, [this, done = std::move(done)](bool confirmed) { done(replica_->status(confirmed)); });
+  const PlantTime asked = replica_->context.clock.locked() ? replica_->context.time() : PlantTime{};
+  replica_->desk.confirm(kStatusPatience, [this, asked, done = std::move(done)](bool confirmed) {
+    if (confirmed && asked == PlantTime{})
+      return read_status(replica_->context.now, done);  // it has only now locked
+    done(replica_->status(confirmed, asked));
+  });
 }
 
 log::Log& Registry::log() { return *replica_->context.log; }
