@@ -109,7 +109,8 @@ bool ClockLedger::confirmed(const StampSpan& span, PlantTime end) const {
   const Claim claim = Claim::of(span.claim_);
   const std::size_t index = std::size_t{claim.clock} * ClockStamp::kRuns + claim.run;
   // Both times were rounded down, so only a later unit is sure to be later.
-  return index < confirmed_.size() && shortly_after(confirmed_[index], in_units(end));
+  return index < confirmed_.size() &&
+         shortly_after(confirmed_[index], in_units(std::min(end, span.captured_by_)));
 }
 
 }  // namespace fabric

@@ -68,6 +68,9 @@ class StampSpan {
     }
   }
 
+  // For an essence whose capture is over before the frame's end, so that it needs no later confirmation.
+  void captured_by(PlantTime time) { captured_by_ = time; }
+
  private:
   friend class ClockLedger;
   enum class Sources : std::uint8_t { none, one, several };
@@ -75,6 +78,7 @@ class StampSpan {
   void merge(std::uint64_t claim);
 
   std::uint64_t claim_ = 0;  // as in a stamp, and true of every packet
+  PlantTime captured_by_ = PlantTime::max();
   Sources sources_ = Sources::none;
 };
 

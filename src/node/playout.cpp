@@ -159,6 +159,9 @@ bool Playout::gather(Group& group, const Settled& settled, bool last_chance) {
     if (part.feed != nullptr && fits(part.feed->packing().format(), group.formats[i])) {
       part.packets = parts_of(group, i, *part.feed);
       level.mark = part.feed->check(part.packets, part.stamps);
+      // A flow with one packet a frame would otherwise wait two frames for its clock's confirmation.
+      if (group.formats[i].essence != Essence::audio)
+        part.stamps.captured_by(group.start + (group.end - group.start) / 2);
     }
     if (level.mark != Mark::none && !last_chance) return false;
   }
