@@ -17,6 +17,7 @@ struct Cut {
   std::int64_t earliest = 0;
   std::int64_t frame = 0;
   Window window;
+  std::span<const FlowId> route;  // from `frame` on
 };
 
 // What a take has to do with a cut, from the best explanation to the worst.
@@ -55,7 +56,8 @@ class CutCheck {
                  tape_.route(run)[level],
                  previous ? previous->end : 0,
                  run.frame,
-                 {previous ? previous->last_due : run.due, run.due}});
+                 {previous ? previous->last_due : run.due, run.due},
+                 tape_.route(run)});
       }
       if (std::ranges::any_of(levels_, &LevelState::wrong)) discount(run);
       previous = &run;
@@ -76,6 +78,17 @@ class CutCheck {
            hearing_.faults.any(cut.window, FaultNote::Kind::down, destination_.node);
   }
 
+  // A cut-off node that fires a withdrawn take drops the missed ones that it overrides. The registry then
+  // puts it back to them, by an entry of its own that no client is told of.
+  bool puts_back_to(const Take& take, const Cut& cut) const {
+    return take.fired.value_or(cut.frame) == cut.frame && !take.named.empty() &&
+           std::ranges::any_of(timeline_, [&](const Take* later) {
+             return later->withdrawn() && later->flows[cut.level] != kLeftAlone && !later->named.empty() &&
+                    !later->precedes(take) && later->planned < cut.frame &&
+                    hearing_.faults.any({later->salvo->due, tape_.due(later->named.back())});
+           });
+  }
+
   Fit fit(const Take& take, const Cut& cut) const {
     const Salvo& salvo = *take.salvo;
     if (take.flows[cut.level] != cut.flow || salvo.due > cut.window.until) return Fit::none;
@@ -89,7 +102,10 @@ class CutCheck {
     const auto in_gap = [&](std::int64_t frame) {
       return frame <= cut.frame && (frame >= cut.earliest || restarted(cut));
     };
-    if (std::ranges::none_of(take.named, in_gap)) return take.withdrawn() ? Fit::withdrawn : Fit::unnamed;
+    if (std::ranges::none_of(take.named, in_gap)) {
+      if (take.withdrawn()) return Fit::withdrawn;
+      return puts_back_to(take, cut) ? Fit::named : Fit::unnamed;
+    }
     if (take.withdrawn())
       return hearing_.faults.any({salvo.due, cut.window.until}) ? Fit::excused : Fit::withdrawn;
     const Take* owner = levels_[cut.level].owner;
@@ -102,9 +118,14 @@ class CutCheck {
     for (Take* take : timeline_) {
       const Fit found = fit(*take, cut);
       if (found == Fit::none || found > best_fit) continue;
+      // Of two takes that name this flow and frame, one may have fired while the other missed.
+      const bool whole = std::ranges::equal(take->flows, cut.route, [](FlowId asked, FlowId shown) {
+        return asked == kLeftAlone || asked == shown;
+      });
+      if (found == Fit::named && whole && !take->fired) take->fired = cut.frame;
+      if (found == Fit::named && !whole && best_fit == Fit::named && best->fired == cut.frame) continue;
       best = take;
       best_fit = found;
-      if (found == Fit::named && !take->fired) take->fired = cut.frame;
     }
 
     LevelState& level = levels_[cut.level];
@@ -154,9 +175,14 @@ class CutCheck {
     if (hearing_.faults.any({hearing_.finished - 3s, hearing_.finished})) return;
     for (const LevelState& level : levels_) {
       if (!level.owner || !level.owner->withdrawn() || level.wrong) continue;
+      const auto sets_level = [&](const Take* take) {
+        return take->state == State::accepted && take->flows[&level - levels_.data()] != kLeftAlone;
+      };
       const auto wants_it_too = [&](const Take* take) {
-        return take->state == State::accepted && take->flows[&level - levels_.data()] == level.flow &&
-               !take->precedes(*level.owner);
+        return sets_level(take) && take->flows[&level - levels_.data()] == level.flow &&
+               std::ranges::none_of(timeline_, [&](const Take* later) {
+                 return sets_level(later) && take->precedes(*later) && later->fired;
+               });
       };
       if (std::ranges::any_of(timeline_, wants_it_too)) continue;
       hearing_.accuse("P5", "withdrawn_fired", destination_.name, hearing_.finished,

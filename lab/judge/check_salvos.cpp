@@ -23,8 +23,9 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
   for (std::size_t level = 0; level < take.flows.size(); ++level) {
     if (take.flows[level] == kLeftAlone || take.flows[level] == shown[level]) continue;
     const auto claims = [&](const Take* other) {
-      if (other == &take || other->flows[level] == kLeftAlone || other->named.empty() || other->withdrawn())
-        return false;
+      if (other == &take || other->flows[level] == kLeftAlone || other->named.empty()) return false;
+      if (other->withdrawn())
+        return other->fired && other->flows[level] == take.flows[level];  // it did this one's work
       const TrueTime due = tape.due(other->planned);
       return !other->precedes(take) &&
              (due < missed + kRenameWithin || hearing.faults.any({due - kRenameWithin, due}));

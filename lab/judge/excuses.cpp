@@ -30,17 +30,16 @@ bool Excuses::cover(TrueTime due) const {
   if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;
   if (run_.flaw != Flaw::marked) return false;
 
-  bool flows_excused = true;
+  const auto troubled = [&](FlowId flow) {
+    return flow < hearing_.plant.flows.size() && cover_flow(flow, due);
+  };
   for (std::size_t level = 0; level < route_.size(); ++level) {
-    if (run_.plays(level)) continue;
-    flows_excused &= route_[level] < hearing_.plant.flows.size() && cover_flow(route_[level], due);
+    if (run_.plays(level) || troubled(route_[level])) continue;
+    // Trouble with any flow of the route also holds up the word that its clock was confirmed.
+    const bool for_its_clock = (run_.clock_levels >> level & 1) != 0;
+    if (!for_its_clock || !(cover_clock_mark(due) || std::ranges::any_of(route_, troubled))) return false;
   }
-  if (flows_excused || !is_clock_mark(run_.mark)) return flows_excused;
-
-  // Trouble with any flow of the route also holds up the word that its clock was confirmed.
-  return cover_clock_mark(due) || std::ranges::any_of(route_, [&](FlowId flow) {
-           return flow < hearing_.plant.flows.size() && cover_flow(flow, due);
-         });
+  return true;
 }
 
 // A node that comes back during another fault may have to wait for that one to end.

@@ -29,6 +29,4 @@ class Excuses {
   std::span<const FlowId> route_;
 };
 
-inline bool is_clock_mark(Mark mark) { return mark == Mark::clock_bound || mark == Mark::clock_unconfirmed; }
-
 }  // namespace fabric::lab

@@ -107,6 +107,7 @@ void Inspector::inspect_marked(Frame& frame, std::size_t level, const SlotLevel&
   if (mark == Mark::unrouted) return;
   frame.blame(Flaw::marked);
   frame.marked_levels |= 1U << level;
+  if (is_clock_mark(mark)) frame.clock_levels |= 1U << level;
   if (frame.mark == Mark::none) frame.mark = mark;
 }
 

@@ -31,7 +31,8 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
   if (same_route) {
     Run& last = runs_.back();
     if (last.flaw == finding.flaw && last.mark == finding.mark &&
-        last.marked_levels == finding.marked_levels && last.end - last.frame < kLongestRun) {
+        last.marked_levels == finding.marked_levels && last.clock_levels == finding.clock_levels &&
+        last.end - last.frame < kLongestRun) {
       ++last.end;
       last.last_due = finding.due;
       last.skew = std::max(last.skew, finding.skew);

@@ -27,6 +27,8 @@ enum class Flaw : std::uint8_t {
 
 std::string_view name_of(Flaw flaw);
 
+inline bool is_clock_mark(Mark mark) { return mark == Mark::clock_bound || mark == Mark::clock_unconfirmed; }
+
 // On a level of which nothing is known, as before a restarted node has its routes.
 inline constexpr FlowId kUnknownFlow = kNoFlow - 1;
 
@@ -36,6 +38,7 @@ struct Finding {
   Flaw flaw = Flaw::none;
   Mark mark = Mark::none;           // of the first marked level
   std::uint32_t marked_levels = 0;  // one bit a level
+  std::uint32_t clock_levels = 0;   // those of them that were marked for their clock
   bool in_place = true;             // every level holds the picture or samples of this frame
   Nanos skew{0};
   TrueTime due;
