@@ -37,7 +37,7 @@ template <bool kToWrite = false>
 void prefetch(const void* start, std::size_t size) {
   const auto* bytes = static_cast<const std::uint8_t*>(start);
   for (std::size_t at = 0; at < size; at += kCacheLine) __builtin_prefetch(bytes + at, kToWrite);
-  __builtin_prefetch(bytes + size - 1, kToWrite);
+  if (size > 0) __builtin_prefetch(bytes + size - 1, kToWrite);
 }
 
 }  // namespace fabric
