@@ -5,6 +5,7 @@ namespace fabric::log {
 namespace {
 
 constexpr std::size_t kMaxSnapshotBytes = 1U << 30U;
+constexpr std::size_t kPieceOverhead = 32;
 
 }  // namespace
 
@@ -76,7 +77,7 @@ void Raft::on_install(const pb::Install& install) {
   }
   if (install.first_piece() != incoming.pieces.size()) return;
   for (const std::string& piece : install.pieces()) {
-    following_.incoming_bytes += piece.size() + sizeof piece;
+    following_.incoming_bytes += piece.size() + kPieceOverhead;
     if (following_.incoming_bytes > kMaxSnapshotBytes) return;
     incoming.pieces.push_back(piece);
   }
