@@ -153,6 +153,47 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Process"}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/log:
+    get:
+      operationId: showLog
+      summary: This replica's log
+      responses:
+        "200":
+          description: As it stands, with or without a quorum
+          content: {application/json: {schema: {$ref: "#/components/schemas/Log"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/backup:
+    get:
+      operationId: backUp
+      summary: Every route, confirmed by a quorum
+      responses:
+        "200":
+          description: The backup
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/recover:
+    post:
+      operationId: recover
+      summary: Carry on from this replica without a quorum
+      parameters: [{$ref: "#/components/parameters/confirm"}]
+      responses:
+        "200": {$ref: "#/components/responses/NewEpoch", description: A preview; nothing changed}
+        "201": {$ref: "#/components/responses/NewEpoch", description: Done and durable}
+        "504": {$ref: "#/components/responses/NewEpoch", description: "Begun, but not yet on disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/restore:
+    post:
+      operationId: restore
+      summary: Put a backup's routes in place
+      parameters: [{$ref: "#/components/parameters/confirm"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+      responses:
+        "200": {$ref: "#/components/responses/NewEpoch", description: A preview; nothing changed}
+        "201": {$ref: "#/components/responses/NewEpoch", description: Done and durable}
+        "504": {$ref: "#/components/responses/NewEpoch", description: "Begun, but not yet on disk"}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: getMetrics
@@ -182,7 +223,30 @@ components:
     node: {name: node, in: query, description: "Shell patterns, separated by commas", schema: {type: string}}
     status: {name: status, in: query, description: "Statuses, separated by commas", schema: {type: string}}
     from: {name: From, in: header, description: "Who asks, for the record", schema: {type: string, maxLength: 64}}
+    confirm: {name: confirm, in: query, description: "The replica's present epoch; without it, a preview", schema: {type: integer}}
   responses:
+    NewEpoch:
+      description: What a new epoch changes
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [outcome, log, may_lose, skipped, differences]
+            properties:
+              outcome: {enum: [preview, accepted, unknown]}
+              log: {$ref: "#/components/schemas/Log"}
+              may_lose: {type: array, items: {type: string}}
+              skipped: {type: array, items: {type: string}}
+              differences:
+                type: array
+                items:
+                  type: object
+                  required: [destination, now, after]
+                  properties:
+                    destination: {type: string}
+                    now: {oneOf: [{$ref: "#/components/schemas/Levels"}, {type: "null"}]}
+                    after: {$ref: "#/components/schemas/Levels"}
     Error:
       description: Refused; nothing changed
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -213,6 +277,31 @@ components:
       additionalProperties: false
       required: [error]
       properties: {error: {type: string}}
+    Log:
+      type: object
+      additionalProperties: false
+      required: [name, serving, alone, leader, epoch, term, first, applied, last, last_term, awaited]
+      properties:
+        name: {type: string}
+        serving: {type: boolean, description: It has caught up since its start}
+        alone: {type: boolean, description: "After a recovery, no other replica holds a copy yet"}
+        leader: {type: [string, "null"]}
+        epoch: {type: integer}
+        term: {type: integer}
+        first: {type: integer}
+        applied: {type: integer}
+        last: {type: integer}
+        last_term: {type: integer}
+        awaited: {type: array, items: {type: string}}
+        disk: {type: string, description: "What is wrong with its disk, if anything"}
+    Backup:
+      type: object
+      required: [fabric_backup, routes]
+      properties:
+        fabric_backup: {const: 1}
+        plant: {type: string}
+        time: {type: string}
+        routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
     Role: {enum: [registry, router, node]}
     Time: {type: [string, "null"], pattern: "^[0-9]+:[0-9]+$", description: "TAI, as SECONDS:NANOSECONDS"}
     Levels:

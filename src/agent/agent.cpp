@@ -126,7 +126,7 @@ void Agent::on_push(const pb::Push& push) {
 bool Agent::enter_era(const pb::Push& push) {
   const Era era = decode(push.era());
   if (era == era_) return true;
-  if (era.lineage == era_.lineage && era.epoch < era_.epoch) return false;
+  if (shuns(era_, era)) return false;
   if (push.since() != 0) {
     contacts_.report_by({});
     return false;

@@ -4,6 +4,7 @@
 #include "api/json_text.h"
 #include "api/metrics.h"
 #include "api/origins.h"
+#include "api/recovery.h"
 #include "api/salvo_json.h"
 #include "api/sdp_reply.h"
 #include "api/status_json.h"
@@ -176,6 +177,7 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
   add({"GET", "/api/v1/destinations/{name}/sdp/{level}"}, &Replica::sdp);
   add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
   add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
+  add_recovery_routes(router, process.io, registry, {replica, &replica->names()});
   return router;
 }
 

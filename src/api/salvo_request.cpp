@@ -158,22 +158,6 @@ class Resolver {
   std::map<std::string, std::string> suggested_;
 };
 
-std::vector<RouteRequest> read_routes(const json::value& value, const Names& names) {
-  if (!value.is_array()) wrong_type("\"routes\"", "an array", value);
-  const json::array& given = value.get_array();
-  if (given.size() > kMaxSalvoRoutes)
-    throw BadRequest(fmt::format("a salvo has at most {} routes", kMaxSalvoRoutes));
-  Resolver resolver(names);
-  std::vector<RouteRequest> routes;
-  routes.reserve(given.size());
-  try {
-    for (const json::value& route : given) routes.push_back(resolver.resolve(checked_route(route)));
-  } catch (const BadRequest& error) {
-    throw BadRequest(fmt::format("routes[{}]: {}", routes.size(), error.what()));
-  }
-  return routes;
-}
-
 void read_member(std::string_view key, const json::value& value, const Names& names, SalvoRequest& request) {
   if (std::ranges::count(kSalvoKeys, key) == 0) unknown_key(key, kSalvoKeys);
   if (value.is_null()) return;
@@ -190,6 +174,22 @@ bool is_plain_text(std::string_view text) {
 }
 
 }  // namespace
+
+std::vector<RouteRequest> read_routes(const json::value& value, const Names& names) {
+  if (!value.is_array()) wrong_type("\"routes\"", "an array", value);
+  const json::array& given = value.get_array();
+  if (given.size() > kMaxSalvoRoutes)
+    throw BadRequest(fmt::format("a salvo has at most {} routes", kMaxSalvoRoutes));
+  Resolver resolver(names);
+  std::vector<RouteRequest> routes;
+  routes.reserve(given.size());
+  try {
+    for (const json::value& route : given) routes.push_back(resolver.resolve(checked_route(route)));
+  } catch (const BadRequest& error) {
+    throw BadRequest(fmt::format("routes[{}]: {}", routes.size(), error.what()));
+  }
+  return routes;
+}
 
 SalvoRequest read_salvo(std::string_view body, const Names& names) {
   json::monotonic_resource memory(4 * body.size());

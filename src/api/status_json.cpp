@@ -56,23 +56,12 @@ class Filter {
   Patterns name_, site_, node_, status_;
 };
 
-void write_route(JsonText& json, const Names& names, const Destination& destination,
-                 std::span<const FlowId> flows) {
-  json.open('{');
-  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
-    const std::string& level = destination.levels[i].name;
-    json.key(level);
-    i < flows.size() && flows[i] != kNoFlow ? json.raw(names.quoted_flow(flows[i], level)) : json.null();
-  }
-  json.close('}');
-}
-
 void write_destination(JsonText& json, const Names& names, DestinationId id,
                        const DestinationStatus& status) {
   const Destination& destination = names.plant().destinations[id];
   json.open('{').raw(names.destination_fields(id));
-  write_route(json.key("wanted"), names, destination, status.wanted);
-  write_route(json.key("active"), names, destination, status.active);
+  write_levels(json.key("wanted").open('{'), names, destination, status.wanted).close('}');
+  write_levels(json.key("active").open('{'), names, destination, status.active).close('}');
   json.key("status").plain(word(status.status));
   json.key("alignment").plain(word(status.alignment));
   json.key("protection").plain(word(status.protection));
@@ -90,6 +79,16 @@ web::Response finish(JsonText& json, const StatusSnapshot& status) {
 }
 
 }  // namespace
+
+JsonText& write_levels(JsonText& json, const Names& names, const Destination& destination,
+                       std::span<const FlowId> flows) {
+  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
+    const std::string& level = destination.levels[i].name;
+    json.key(level);
+    i < flows.size() && flows[i] != kNoFlow ? json.raw(names.quoted_flow(flows[i], level)) : json.null();
+  }
+  return json;
+}
 
 StatusView plant_view(const Call&, const Names& names) {
   return [&plant = names.plant()](const StatusSnapshot& status) {

@@ -1,11 +1,16 @@
 // Status as the API shows it.
 #pragma once
 
+#include "api/json_text.h"
 #include "api/names.h"
 #include "api/router.h"
 #include "registry/status.h"
 
 namespace fabric::api {
+
+// A member for each level: its source, or null.
+JsonText& write_levels(JsonText& json, const Names& names, const Destination& destination,
+                       std::span<const FlowId> flows);
 
 // Writes one reply. It refers to the names that it was made with.
 using StatusView = std::function<web::Response(const StatusSnapshot&)>;

@@ -130,6 +130,19 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
   return std::move(*last);
 }
 
+boost::json::value Replicas::ask_once(const std::string& method, const std::string& target,
+                                      const std::string& body) {
+  const http::Result result = attempt({method, target, body}, timeout_);
+  if (!result.response) throw Failure(result.sent ? Exit::unknown : Exit::unreachable, problems());
+  return unless_error(body_of(*result.response), result.response->status);
+}
+
+std::vector<std::string> Replicas::urls() const {
+  std::vector<std::string> list;
+  std::ranges::transform(replicas_, std::back_inserter(list), &Replica::url);
+  return list;
+}
+
 Replicas::Reading Replicas::read(const std::string& target) {
   std::optional<Reading> unconfirmed;
   for (std::size_t tried = 0; tried < replicas_.size(); ++tried, pass_on()) {

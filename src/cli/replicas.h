@@ -34,6 +34,11 @@ class Replicas {
   // returns the last answer. Throws Failure if there was none, or if it is {"error"}.
   Answer ask(const std::string& method, const std::string& target, const std::string& body = "");
 
+  // For what must not be repeated: asks the first replica, once.
+  boost::json::value ask_once(const std::string& method, const std::string& target, const std::string& body);
+
+  std::vector<std::string> urls() const;
+
   // Tries each replica once, and prefers one that has a quorum. `confirmed` says whether it had.
   struct Reading {
     boost::json::value body;

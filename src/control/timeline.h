@@ -19,6 +19,12 @@ struct Era {
   bool operator==(const Era&) const = default;
 };
 
+// A node that has routes takes no others from a registry that has forgotten them, until an operator starts a
+// later epoch. So replicas that come back empty cannot switch a playing plant to its first routes.
+constexpr bool shuns(Era node, Era registry) {
+  return node.lineage != 0 && node != registry && registry.epoch <= node.epoch;
+}
+
 struct Take {
   SalvoKey key = 0;
   Revision entry = 0;
@@ -49,8 +55,8 @@ inline constexpr std::size_t kMaxTakes = 256;  // on one timeline
 
 constexpr bool is_flow(FlowId flow) { return flow < kKeepFlow; }
 
-template <class Levels>
-void overlay(Levels& route, const Flows& changes) {
+template <class Levels, class Changes>
+void overlay(Levels& route, const Changes& changes) {
   for (std::size_t level = 0; level < changes.size(); ++level) {
     if (changes[level] != kKeepFlow) route[level] = changes[level];
   }

@@ -52,6 +52,14 @@ bool Raft::deliver_one(LocalTime now) {
   return true;
 }
 
+std::vector<std::shared_ptr<const std::string>> Raft::unapplied() const {
+  std::vector<std::shared_ptr<const std::string>> entries;
+  for (Index index = applied_ + 1; !restore_due_ && index <= history_.last(); ++index) {
+    if (!history_.at(index).data->empty()) entries.push_back(history_.at(index).data);
+  }
+  return entries;
+}
+
 void Raft::snapshot_if_due() {
   if (restore_due_ || history_.building_snapshot()) return;
   const Index since = history_.snapshot()->index;

@@ -58,6 +58,7 @@ using OnFate = std::function<void(LocalTime now, Fate fate)>;
 using OnRead = std::function<void(LocalTime now, bool current)>;
 
 struct Status {
+  Replica self = 0;
   bool serving = false;
   bool leading = false;
   std::optional<Replica> leader;
@@ -66,6 +67,7 @@ struct Status {
   Index first = 0;  // the oldest entry kept
   Index applied = 0;
   Index last = 0;
+  Term last_term = 0;
   std::vector<Replica> awaited;  // while there is no leader: the replicas that are silent
   bool alone = false;            // after a forced recovery, until another replica has caught up
   std::string disk_error;        // why writes fail, while they do
@@ -101,6 +103,9 @@ class Log {
   // drop their history when they hear of it. It keeps all that it holds, or else starts from `state`.
   virtual Epoch start_epoch(LocalTime now, Epoch at_least,
                             std::optional<std::vector<std::string>> state = {}) = 0;
+
+  // The entries held after the last one applied, committed or not.
+  virtual std::vector<std::shared_ptr<const std::string>> unapplied() const = 0;
 
   virtual bool serving() const = 0;
   virtual bool leading() const = 0;

@@ -2,6 +2,8 @@
 
 #include <cassert>
 
+#include "faults/sabotage.h"
+
 namespace fabric::log {
 namespace {
 
@@ -38,6 +40,7 @@ Raft::Raft(const Options& options, Io& io, Storage& storage, Application& applic
       send_(std::move(send)),
       history_(io, storage, [this](LocalTime now) { on_written(now); }),
       nonce_(io.random() | 1U),
+      unproven_(!SABOTAGED("trust-disk")),
       commit_(history_.base()),
       applied_epoch_(history_.ballot().epoch) {
   assert((options.replicas == 1 || options.replicas == 3) && options.self < options.replicas);
@@ -214,7 +217,8 @@ LocalTime Raft::poll(LocalTime now) {
 }
 
 Status Raft::status() const {
-  Status status{.serving = serving(),
+  Status status{.self = options_.self,
+                .serving = serving(),
                 .leading = leading(),
                 .leader = leader_,
                 .epoch = history_.ballot().epoch,
@@ -222,6 +226,7 @@ Status Raft::status() const {
                 .first = history_.base() + 1,
                 .applied = applied_,
                 .last = history_.last(),
+                .last_term = history_.last_term(),
                 .alone = alone_ && !peers_.empty(),
                 .disk_error = history_.error(),
                 .damage = unproven_ ? history_.damage() : ""};

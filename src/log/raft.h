@@ -19,6 +19,7 @@ class Raft final : public Log {
   bool transfer(LocalTime now, std::optional<Replica> to) override;
   Epoch start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) override;
 
+  std::vector<std::shared_ptr<const std::string>> unapplied() const override;
   bool serving() const override { return told_serving_ && may_serve(); }
   bool leading() const override { return told_leading_ == history_.ballot() && may_lead(); }
   std::optional<Replica> leader() const override { return leader_; }
@@ -118,7 +119,7 @@ class Raft final : public Log {
   Stamp quorum_stamp_ = 0;  // the latest that a quorum answered
 
   // The start-up rule. An unproven replica's copies count for nothing, and its vote only if all agree.
-  bool unproven_ = true;
+  bool unproven_;
   Index serve_at_ = 0;
 
   Role role_ = Role::follower;

@@ -11,6 +11,9 @@ namespace fabric::registry {
 
 using Observations = Paged<std::shared_ptr<const Observation>>;
 
+inline constexpr std::string_view kEstranged =
+    "its node plays routes that this registry has lost; see `fabric recover`";
+
 // One process's latest report.
 struct Testimony {
   // When this replica issued the ticket that the report echoed. The report is no older than that.

@@ -109,6 +109,7 @@ std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan&
     plan.undecided = plan.undecided || !evidence.silent_for(node, timing::kContact);
     return fmt::format("the registry has no contact with its node, \"{}\"", plant_.processes[node].name);
   }
+  if (shuns(evidence.of(node).era, context_.era())) return std::string(kEstranged);
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
     const ProcessId sender = plant_.flows[flow].node;

@@ -8,6 +8,7 @@
 #include "control/timing.h"
 #include "registry/desk.h"
 #include "registry/mender.h"
+#include "registry/recovery.h"
 
 namespace fabric {
 
@@ -298,12 +299,17 @@ void Registry::read_status(LocalTime now, StatusCallback done) {
 }
 
 log::Log& Registry::log() { return *replica_->context.log; }
-State& Registry::state() { return replica_->context.state; }
+bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
 
-log::Epoch Registry::highest_epoch_reported() const {
-  log::Epoch highest = 0;
-  for (const Testimony& said : replica_->context.evidence.all()) highest = std::max(highest, said.era.epoch);
-  return highest;
+std::vector<Route> Registry::held_routes(LocalTime now) {
+  replica_->wake(now);
+  return registry::held_routes(replica_->context);
+}
+
+void Registry::start_epoch(LocalTime now, const std::vector<Route>* routes, std::function<void(bool)> done) {
+  replica_->wake(now);
+  registry::start_epoch(replica_->context, routes);
+  log().read(now, [done = std::move(done)](LocalTime, bool current) { done(current); });
 }
 
 void Registry::count(const CounterSink& sink) const {

@@ -29,10 +29,11 @@ class Registry {
   // Destinations, sources and processes. Reads that wait together share one snapshot.
   void read_status(LocalTime now, StatusCallback done);
 
-  // For forced recovery, backup and restore.
+  // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();
-  registry::State& state();
-  log::Epoch highest_epoch_reported() const;
+  bool nodes_are_estranged() const;
+  std::vector<Route> held_routes(LocalTime now);
+  void start_epoch(LocalTime now, const std::vector<Route>* routes, std::function<void(bool)> done);
 
  private:
   class Replica;

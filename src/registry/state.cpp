@@ -182,6 +182,14 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
   return changed;
 }
 
+void State::rebase(DestinationId destination, Flows flows, FrameNumber frame) {
+  Timeline rebased{.revision = timeline(destination).revision, .base = std::move(flows)};
+  std::ranges::copy_if(timeline(destination).takes, std::back_inserter(rebased.takes), [&](const Take& take) {
+    return !take.immediate && !take.put_back && take.place > frame;
+  });
+  store(destination, std::move(rebased));
+}
+
 bool State::holds(DestinationId destination, Revision entry) const {
   return destination < timelines_.size() && timeline(destination).find(entry) != nullptr;
 }

@@ -27,6 +27,10 @@ class State {
   // Returns the destinations whose timelines changed. Throws FormatError.
   std::vector<DestinationId> apply(const pb::Entry& entry);
 
+  // Outside the log, for a new epoch's first state: `flows` play now, and only takes scheduled after `frame`
+  // stay.
+  void rebase(DestinationId destination, Flows flows, FrameNumber frame);
+
   log::SnapshotPieces snapshot();
   void restore(std::span<const std::string> pieces);
 

@@ -74,6 +74,7 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     status.status = Liveness::pending;
     status.reason =
         seen.active.empty() ? describe(Mark::no_routes_yet) : "the take has not been seen to fire";
+    if (shuns(said.era, contents_.era)) status.reason = registry::kEstranged;
   } else if (std::ranges::none_of(wanted.flows, is_flow)) {
     status.status = Liveness::idle;
   } else if (seen.mark != Mark::none) {

@@ -4,3 +4,6 @@ foreach(suite Api Commands Failover)
   add_test(NAME cli.EndToEnd.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/end_to_end.py ${suite})
   set_tests_properties(cli.EndToEnd.${suite} PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 endforeach()
+
+add_test(NAME cli.Recovery COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/recovery.py)
+set_tests_properties(cli.Recovery PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 600)

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 import subprocess
 import tempfile
 import time
@@ -49,10 +50,12 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
 
 
 class RunningPlant:
-    def __init__(self, plant_file: Path = PLANT_FILE) -> None:
+    def __init__(self, plant_file: Path = PLANT_FILE, stored: Optional[Path] = None) -> None:
         self.plant_file = plant_file
         self.folder = tempfile.TemporaryDirectory()
         self.dir = Path(self.folder.name)
+        if stored:
+            shutil.copytree(stored, self.dir / "data/reg1")
         try:
             while not self.start(random.randrange(10_000, 32_000)):
                 pass
