@@ -163,7 +163,9 @@ std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
     if (!last && (salvo.settled || now < std::max(salvo.due + kFirstLookup, salvo.next_lookup))) continue;
     salvo.settled = salvo.settled || state_->settled(salvo, now);
     salvo.next_lookup = now + std::min((now - salvo.due) / 2, kLongestLookupGap);
-    if (!salvo.settled || (last && recent)) ids.push_back(salvo.id);
+    // Under a fault, a take that is still to be renamed can look settled because another has the same source.
+    const bool troubled = last && state_->faults.any({salvo.due, salvo.due + 1s});
+    if (!salvo.settled || (last && recent) || troubled) ids.push_back(salvo.id);
   }
   return ids;
 }

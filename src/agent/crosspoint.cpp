@@ -94,7 +94,8 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   const Take& named = timeline_.takes[take];
   if (progress_[take].fired) return false;
   if (SABOTAGED("fire-late")) return named.frame <= frame;
-  return named.frame == frame && !named.late && !progress_[take].missed;
+  if (named.frame != frame || named.late || progress_[take].missed) return false;
+  return named.frame == named.place || !superseded(take, frame + 1);
 }
 
 // The takes of one frame fire together or not at all.
@@ -141,7 +142,7 @@ void Crosspoint::note_misses(FrameNumber next) {
     Progress& progress = progress_[i];
     const FrameNumber frame = timeline_.takes[i].frame;
     if (progress.fired || frame >= next) continue;
-    if (superseded(i)) {
+    if (superseded(i, FrameNumber{})) {
       progress = {.fired = true};
     } else if (!progress.missed) {
       progress.missed = true;
@@ -151,17 +152,22 @@ void Crosspoint::note_misses(FrameNumber next) {
   }
 }
 
-// Whether later takes have already set every level that this one would.
-bool Crosspoint::superseded(std::size_t take) const {
+// Whether every level that this take sets is also set by a later one that has fired, or was first named for a
+// frame before `before`. One that has not fired may yet fail, and then this one is wanted after all.
+bool Crosspoint::superseded(std::size_t take, FrameNumber before) const {
   if (timeline_.takes[take].put_back) return !astray();
   Flows left = timeline_.takes[take].flows;
   for (std::size_t later = take + 1; later < progress_.size(); ++later) {
-    if (!progress_[later].fired) continue;
+    if (!progress_[later].fired && timeline_.takes[later].place >= before) continue;
     for (std::size_t level = 0; level < left.size(); ++level) {
       if (timeline_.takes[later].flows[level] != kKeepFlow) left[level] = kKeepFlow;
     }
   }
   return std::ranges::all_of(left, [](FlowId flow) { return flow == kKeepFlow; });
+}
+
+bool Crosspoint::wants_new_frame(std::size_t take) const {
+  return progress_[take].missed && !superseded(take, media_.next_frame(id_));
 }
 
 Flows Crosspoint::expected() const {
@@ -225,7 +231,7 @@ FrameNumber Crosspoint::attention() const {
 bool Crosspoint::needs_new_frame() const {
   bool put_back_named = false;
   for (std::size_t i = 0; i < progress_.size(); ++i) {
-    if (progress_[i].missed) return true;
+    if (wants_new_frame(i)) return true;
     put_back_named = put_back_named || (timeline_.takes[i].put_back && !progress_[i].fired);
   }
   return !put_back_named && astray();
@@ -242,6 +248,7 @@ void Crosspoint::report(pb::Report& report) const {
       report.set_decided_through(std::min(report.decided_through(), epoch_ns(due_at(spec_, take.frame)) - 1));
       continue;
     }
+    if (!wants_new_frame(i)) continue;
     any_missed = true;
     pb::Miss& miss = *report.add_misses();
     miss.set_destination(id_);

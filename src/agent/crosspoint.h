@@ -64,7 +64,8 @@ class Crosspoint {
   bool fires_on(std::size_t take, FrameNumber frame) const;
   bool prepare_cut(FrameNumber frame, bool last_chance);
   void note_misses(FrameNumber next);
-  bool superseded(std::size_t take) const;
+  bool superseded(std::size_t take, FrameNumber before) const;
+  bool wants_new_frame(std::size_t take) const;
   Flows expected() const;
   bool astray() const;
   void hold(FlowId flow, FrameNumber from);

@@ -13,7 +13,7 @@ inline constexpr Nanos kLastChance = 1500us;  // an entry or its media must reac
 inline constexpr Nanos kNoise = 3ms;          // late wake-ups along the way, for any salvo
 inline constexpr Nanos kNoisePerRoute = 6us;
 inline constexpr Nanos kPerHop = 300us;     // each way, for a join and its backfill
-inline constexpr Nanos kRenameLead = 12ms;  // added for a frame that is named again, and doubled each time
+inline constexpr Nanos kRenameLead = 12ms;  // added for a frame that is named again, and fourfold each time
 inline constexpr Nanos kPutBackLead = 100ms;
 
 constexpr Nanos noise(std::size_t routes) { return kNoise + kNoisePerRoute * static_cast<int>(routes); }

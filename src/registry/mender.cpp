@@ -10,7 +10,7 @@ namespace fabric::registry {
 namespace {
 
 constexpr Nanos kProbeRepeat = 10ms;
-constexpr int kMaxDoublings = 7;
+constexpr int kMaxGrowths = 3;
 constexpr int kMaxSettledAtOnce = 20'000;
 
 }  // namespace
@@ -92,7 +92,7 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
   pb::AmendEntry& amend = *entry.mutable_amend();
   amend.set_key(salvo.key);
   std::vector<DestinationId> renamed;
-  int doublings = 0;
+  int growths = 0;
   for (const auto& [destination, starved] : misses) {
     if (starved >= timing::kStarvation) {
       amend.add_failed(destination);
@@ -102,10 +102,10 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
     }
     // More notice helps an entry that came too late, but would only put off the verdict on an absent source.
     const int renames = context_.state.timeline(destination).find(salvo.entry)->renames;
-    doublings = std::max(doublings, std::min(renames, starved > 0ns ? 2 : kMaxDoublings));
+    growths = std::max(growths, std::min(renames, starved > 0ns ? 1 : kMaxGrowths));
     renamed.push_back(destination);
   }
-  const PlantTime time = planner_.earliest(renamed) + timing::kRenameLead * (1 << doublings);
+  const PlantTime time = planner_.earliest(renamed) + timing::kRenameLead * (1 << (2 * growths));
   for (DestinationId destination : renamed) {
     amend.add_renamed(destination);
     amend.add_frames(first_due(context_.plant.destinations[destination], time).value);

@@ -31,3 +31,19 @@ clock_drill(leader-handover-back 200)
 clock_drill(leader-handover-root 45)
 clock_drill(leader-handover-wrap 40)
 clock_drill(leader-handover-holdover 940)
+
+foreach(name cut-off salvo-order salvo-late)
+  add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate)
+endforeach()
+add_test(NAME drills.salvo-failover-worse COMMAND fabric-lab drill salvo-failover-worse --simulate)
+add_test(NAME drills.salvo-failover COMMAND fabric-lab drill salvo-failover --simulate --seconds 20)
+
+# Each must see the promise broken that its defence keeps.
+function(bites name seconds defence violation)
+  add_test(NAME drills.${name}.${defence} COMMAND fabric-lab-sabotaged drill ${name} --simulate --seconds ${seconds})
+  set_tests_properties(drills.${name}.${defence} PROPERTIES
+    ENVIRONMENT FABRIC_SABOTAGE=${defence} PASS_REGULAR_EXPRESSION ${violation})
+endfunction()
+bites(salvo-late 14 always-vouch "P2 split_salvo")
+bites(cut-off 108 unconfirmed-status "P4 live_without_quorum")
+bites(cut-off 108 trust-arrival-time "P4 false_live")

@@ -1,0 +1,1 @@
+fabric_test(agent fabric_agent)

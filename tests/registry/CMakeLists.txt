@@ -1,0 +1,1 @@
+fabric_test(registry fabric_roles fabric_sim)

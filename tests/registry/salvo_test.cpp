@@ -1,0 +1,239 @@
+#include <gmock/gmock.h>
+
+#include "tests/registry/rig.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Salvo : public testing::Test, public Rig {
+ protected:
+  void SetUp() override { start(); }
+
+  SalvoRequest take(std::string id, const std::string& destination, const std::string& source) const {
+    return {.id = std::move(id), .routes = {route(destination, source)}};
+  }
+
+  static bool is(std::string_view bytes, pb::Control::BodyCase kind) {
+    Pooled<pb::Control> message;
+    return message.parse(bytes) && message->body_case() == kind;
+  }
+};
+
+TEST_F(Salvo, CutsOnTheFrameThatItNamesAndRecordsWhoAsked) {
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  const Answer answer =
+      submit({.id = "a", .who = "ada", .routes = {route("mon1", "cam2"), route("far1", "cam2")}});
+  ASSERT_EQ(answer->outcome, Outcome::accepted);
+  EXPECT_FALSE(answer->resent);
+  EXPECT_EQ(answer->time, frame_start(answer->frame, plant.house_rate));
+  EXPECT_EQ(answer->routes[0].frame, answer->frame - 3);  // captured, and then two frames of link offset
+  EXPECT_LT(answer->time - answer->asked, 35ms);
+
+  run(40ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(playing("far1"), "cam2 cam2");
+  EXPECT_FALSE(lookup("a")->routes[0].renamed);
+  EXPECT_EQ(lookup("a")->who, "ada");
+  EXPECT_EQ(lookup("b")->outcome, Outcome::not_found);
+}
+
+TEST_F(Salvo, ABreakawayLeavesTheOtherLevels) {
+  SalvoRequest request = take("a", "mon1", "cam2");
+  request.routes[0].flows[0] = kKeepFlow;
+  request.routes.push_back({plant.destination_ids.at("mon2"), {kKeepFlow, kNoFlow}});
+  submit(request);
+  run(100ms);
+  EXPECT_EQ(playing("mon1"), "cam1 cam2");
+  EXPECT_EQ(playing("mon2"), "cam1 -");
+}
+
+TEST_F(Salvo, AResendGetsTheFirstAnswerAndCutsNothing) {
+  const Answer first = submit(take("a", "mon1", "cam2"));
+  submit(take("b", "mon1", "cam3"));
+  const Answer again = submit(leader(), take("a", "mon1", "cam2"));
+  EXPECT_TRUE(again->resent);
+  EXPECT_EQ(again->frame, first->frame);
+  EXPECT_EQ(submit(take("a", "mon1", "cam4"))->refusal, Refusal::id_reused);
+  run(200ms);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
+TEST_F(Salvo, ABadRouteIsRejectedAloneUnlessAllAreRequired) {
+  SalvoRequest request{.id = "all",
+                       .require_all = true,
+                       .routes = {route("mon1", "cam2"),
+                                  route("mon2", "wide"),
+                                  {.refusal = "unknown destination", .name = "moon"},
+                                  route("mon1", "cam3")}};
+  EXPECT_EQ(submit(request)->outcome, Outcome::rejected);
+  run(100ms);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+
+  request.id = "some";
+  request.require_all = false;
+  const Answer answer = submit(request);
+  EXPECT_EQ(answer->routes[0].state, RouteState::accepted);
+  EXPECT_THAT(answer->routes[1].reason, HasSubstr("formats differ"));
+  EXPECT_EQ(answer->routes[2].name, "moon");
+  EXPECT_THAT(answer->routes[3].reason, HasSubstr("earlier route"));
+  EXPECT_TRUE(submit(request)->resent);
+  run(100ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(Salvo, ADryRunChangesNothingAndSpendsNoId) {
+  SalvoRequest request = take("a", "mon1", "cam2");
+  request.dry_run = true;
+  EXPECT_EQ(submit(request)->outcome, Outcome::accepted);
+  run(100ms);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(lookup("a")->outcome, Outcome::not_found);
+}
+
+TEST_F(Salvo, RejectsFramesThatCannotBeMade) {
+  int id = 0;
+  const auto reason = [&](FrameNumber frame) {
+    return submit({.id = std::to_string(++id), .frame = frame, .routes = {route("mon1", "cam2")}})->reason;
+  };
+  EXPECT_THAT(reason(frame_in(-1s)), HasSubstr("is past"));
+  EXPECT_THAT(reason({std::numeric_limits<std::int64_t>::min()}), HasSubstr("is past"));
+  EXPECT_THAT(reason({std::numeric_limits<std::int64_t>::max()}), HasSubstr("a year"));
+  sim.run_until(TrueTime{frame_start(frame_in(40ms), plant.house_rate).time_since_epoch()} - 9ms);
+  EXPECT_THAT(reason(frame_in(20ms)), HasSubstr("too soon"));
+  run(100ms);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+}
+
+TEST_F(Salvo, ScheduledTakesFireInTheOrderOfTheirFramesAndCanBeCancelled) {
+  submit({.id = "last", .frame = frame_in(3s), .routes = {route("mon1", "cam4")}});
+  submit({.id = "dropped", .frame = frame_in(2s), .routes = {route("mon1", "cam3")}});
+  submit({.id = "first", .frame = frame_in(1s), .routes = {route("mon1", "cam2")}});
+  EXPECT_EQ(status(leader())->destination(0).status, Liveness::live);
+  EXPECT_EQ(cancel("dropped")->routes[0].reason, "cancelled by ada");
+  EXPECT_EQ(cancel("dropped")->outcome, Outcome::accepted);
+  EXPECT_EQ(cancel("none")->outcome, Outcome::not_found);
+  run(2500ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(cancel("first")->refusal, Refusal::too_late);
+  run(1s);
+  EXPECT_EQ(playing("mon1"), "cam4 cam4");
+}
+
+// The link to out2 carries two cameras.
+TEST_F(Salvo, CapacityCountsScheduledTakesAndIsGivenBack) {
+  ASSERT_EQ(submit({.id = "a", .frame = frame_in(1h), .routes = {route("far1", "cam2")}})->outcome,
+            Outcome::accepted);
+  EXPECT_THAT(submit(take("b", "far2", "cam3"))->routes[0].reason, HasSubstr("lacks capacity"));
+  cancel("a");
+  EXPECT_EQ(submit(take("c", "far2", "cam3"))->outcome, Outcome::accepted);
+  submit(take("d", "far2", "cam1"));
+  run(600ms);
+  EXPECT_EQ(submit(take("e", "far3", "cam4"))->outcome, Outcome::accepted);
+}
+
+TEST_F(Salvo, ARequestOutlivesTheLeaderThatItWasSentTo) {
+  const ProcessId via = follower();
+  sim.kill(leader(), true);
+  const Answer answer = submit(via, take("a", "mon1", "cam2"));
+  EXPECT_EQ(answer->outcome, Outcome::accepted);
+  EXPECT_LT(answer->time - answer->asked, 200ms);
+  run(40ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
+TEST_F(Salvo, WithoutAQuorumItIsUnknownOnceForwardedAndRejectedOtherwise) {
+  const ProcessId via = follower();
+  for (ProcessId replica : plant.replicas) {
+    if (replica != via) sim.kill(replica, false);
+  }
+  EXPECT_EQ(submit(via, take("a", "mon1", "cam2"))->outcome, Outcome::unknown);
+  EXPECT_EQ(submit(via, take("a", "mon1", "cam2"))->outcome, Outcome::unknown);
+  EXPECT_EQ(submit(via, take("b", "mon1", "cam2"))->refusal, Refusal::unavailable);
+  EXPECT_EQ(submit(process("out1"), take("c", "mon1", "cam2"))->refusal, Refusal::unavailable);
+  EXPECT_EQ(status(via)->destination(0).status, Liveness::stale);
+}
+
+TEST_F(Salvo, ANodeThatLostEveryPushCatchesUpOnANewFrame) {
+  tap = [&](ProcessId, ProcessId, std::string_view message) { return !is(message, pb::Control::kPush); };
+  const Answer answer = submit(take("a", "mon1", "cam2"));
+  run(300ms);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(status(leader())->destination(0).status, Liveness::pending);
+  tap = {};
+  run(600ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_GT(lookup("a")->routes[0].frame, answer->routes[0].frame);
+  EXPECT_EQ(status(leader())->destination(0).status, Liveness::live);
+}
+
+TEST_F(Salvo, EachNodeGetsOneHintAndOnePushFromEachReplica) {
+  run(50ms);  // between two rounds of reports
+  int hints = 0;
+  int pushes = 0;
+  tap = [&](ProcessId, ProcessId to, std::string_view message) {
+    hints += to == process("out1") && is(message, pb::Control::kHint) ? 1 : 0;
+    pushes += to == process("out1") && is(message, pb::Control::kPush) ? 1 : 0;
+    return true;
+  };
+  submit({.id = "a", .routes = {route("mon1", "cam2"), route("mon2", "cam3"), route("mon3", "cam4")}});
+  run(1s);
+  EXPECT_EQ(hints, 1);
+  EXPECT_EQ(pushes, 3);
+}
+
+TEST_F(Salvo, ADeadProcessShowsStaleAndARestartedNodeGetsItsRoutes) {
+  submit(take("a", "mon1", "cam2"));
+  EXPECT_TRUE(status(leader())->process(process("hub")).alive);
+  sim.kill(process("out1"), false);
+  run(5s);
+  const auto seen = status(follower());
+  EXPECT_FALSE(seen->process(process("out1")).alive);
+  EXPECT_TRUE(seen->process(leader()).alive && seen->process(leader()).leader);
+  EXPECT_EQ(seen->destination(0).status, Liveness::stale);
+  EXPECT_THAT(submit(take("b", "mon1", "cam3"))->routes[0].reason, HasSubstr("no contact"));
+
+  sim.start(process("out1"));
+  run(3s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(status(follower())->destination(0).status, Liveness::live);
+  EXPECT_EQ(seen->destination(0).status, Liveness::stale);
+}
+
+TEST_F(Salvo, RoutesFollowTheirNamesThroughAnEditOfThePlantFile) {
+  const auto request = [](const Rig& rig) {
+    return SalvoRequest{.id = "a", .routes = {rig.route("mon2", "cam3"), rig.route("mon3", "cam2")}};
+  };
+  submit(request(*this));
+  submit({.id = "later", .frame = frame_in(5s), .routes = {route("mon4", "cam4")}});
+
+  Rig edited(R"(source = [{ name = "{new,cam4,cam3,cam1}" }]
+                destination = [{ name = "{extra,mon4,mon3,mon2}", node = "out1", route = "new" }])");
+  edited.sim.run_until(sim.now());
+  for (ProcessId replica : plant.replicas) edited.sim.disk(replica) = sim.disk(replica);
+  edited.start();
+  EXPECT_EQ(edited.playing("mon2"), "cam3 cam3");
+  EXPECT_EQ(edited.playing("mon3"), "- -");
+  EXPECT_EQ(edited.playing("extra"), "new new");
+  EXPECT_EQ(edited.playing("mon4"), "cam1 cam1");
+  EXPECT_EQ(edited.lookup("a")->routes[0].destination, edited.plant.destination_ids.at("mon2"));
+  edited.run(3s);
+  EXPECT_EQ(edited.playing("mon4"), "cam4 cam4");
+  EXPECT_TRUE(
+      edited
+          .submit({.id = "later", .frame = lookup("later")->frame, .routes = {edited.route("mon4", "cam4")}})
+          ->resent);
+}
+
+TEST_F(Salvo, MalformedMessagesAreCounted) {
+  deliver(process("out1"), leader(), "\xff\xff");
+  deliver(leader(), process("out1"), "\xff\xff");
+  run(1ms);
+  EXPECT_EQ(counter(leader(), "control_malformed"), 1);
+  EXPECT_EQ(counter(process("out1"), "control_malformed"), 1);
+}
+
+}  // namespace
+}  // namespace fabric::test
