@@ -69,3 +69,13 @@ cannot be stuck on each other's previous life, since each would have had to outl
 
 Sealing and opening one datagram takes 0.5 to 0.6 us at 80 bytes and 2.2 us at 1,400, beside 4.6 us to send and receive it. At that
 rate, sealing Larkspur's media too would cost about 12 cores more, so media is checked by address only.
+
+The demo plant on two cores of a busy shared machine, three alternate runs of 5 s each way:
+
+| | Cores | Of that, replicas' control threads | Summed resident memory |
+|---|---|---|---|
+| without credentials | 0.38, 0.43, 0.44 | 0.03, 0.04, 0.04 | 214 MiB |
+| with | 0.53, 0.45, 0.46 | 0.08, 0.06, 0.06 | 251 MiB |
+
+The later pairs differ by 5%, nearly all of it TLS on the replicas. The first differs by 40%, spread over every process, while other work
+on the machine was starting. Larkspur has not been measured with credentials.
