@@ -34,6 +34,7 @@ done
 eventually() {
   for _ in $(seq 450); do
     "$@" >"$work/last" 2>&1 && return
+    for up in "${ups[@]}"; do kill -0 "$up" || break 2; done
     sleep 0.2
   done
   echo "never true: $*" && cat "$work/last" "$work"/*/logs/* && exit 1
