@@ -72,7 +72,7 @@ TEST_F(TwoPlanes, AnyOneLinkCanGo) {
   for (const Link& link : network.plant().links) {
     const std::string& a = network.plant().processes[link.a].name;
     const std::string& b = network.plant().processes[link.b].name;
-    SCOPED_TRACE(a + " to " + b);
+    SCOPED_TRACE(testing::Message() << a << " to " << b);
     network.cut(a, b);
     expect_clean(network.run(2s));
     network.cut(a, b, false);
