@@ -48,6 +48,4 @@ bites(salvo-late 14 always-vouch "P2 split_salvo")
 bites(cut-off 108 unconfirmed-status "P4 live_without_quorum")
 bites(cut-off 108 trust-arrival-time "P4 false_live")
 add_test(NAME drills.old-disk COMMAND fabric-lab drill old-disk --simulate)
-add_test(NAME drills.old-disk.trust-disk COMMAND fabric-lab-sabotaged drill old-disk --simulate)
-set_tests_properties(drills.old-disk.trust-disk PROPERTIES
-  ENVIRONMENT FABRIC_SABOTAGE=trust-disk PASS_REGULAR_EXPRESSION "P1 forgotten")
+bites(old-disk 44 trust-disk "P1 forgotten")
