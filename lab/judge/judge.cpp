@@ -15,6 +15,7 @@ constexpr Nanos kLookInterval = 700us;
 constexpr Nanos kReadInterval = 2ms;
 constexpr Nanos kFirstLookup = 500ms;
 constexpr Nanos kLongestLookupGap = 4s;
+constexpr Nanos kRenamedBy = 2s;
 constexpr std::size_t kLastLookups = 100;
 
 }  // namespace
@@ -80,9 +81,13 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
     const auto& ring = rings[plant.destinations[*take.destination].node];
     if (!ring) return true;
     const auto held = ring->lock();
-    const Standing standing =
-        standing_of(take, tapes[*take.destination], ledger.takes_for(*take.destination));
-    return standing == Standing::applied || standing == Standing::superseded;
+    const Tape& tape = tapes[*take.destination];
+    const Standing standing = standing_of(take, tape, ledger.takes_for(*take.destination));
+    if (standing != Standing::applied && standing != Standing::superseded) return false;
+    if (standing == Standing::applied && tape.cuts_on(take.named.back())) return true;
+    // With no cut to be seen it may have missed, and only look settled because the sources are the same.
+    return salvo.found > tape.due(take.named.back()) + kRenamedBy &&
+           !faults.any({salvo.found - kRenamedBy, salvo.found});
   });
 }
 
@@ -163,9 +168,7 @@ std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
     if (!last && (salvo.settled || now < std::max(salvo.due + kFirstLookup, salvo.next_lookup))) continue;
     salvo.settled = salvo.settled || state_->settled(salvo, now);
     salvo.next_lookup = now + std::min((now - salvo.due) / 2, kLongestLookupGap);
-    // Under a fault, a take that is still to be renamed can look settled because another has the same source.
-    const bool troubled = last && state_->faults.any({salvo.due, salvo.due + 1s});
-    if (!salvo.settled || (last && recent) || troubled) ids.push_back(salvo.id);
+    if (!salvo.settled || (last && recent)) ids.push_back(salvo.id);
   }
   return ids;
 }

@@ -74,6 +74,12 @@ const Run* Tape::known_from(std::int64_t frame) const {
   return found == later.end() ? nullptr : &*found;
 }
 
+bool Tape::cuts_on(std::int64_t frame) const {
+  const auto runs = from(frame - 1);
+  return runs.size() >= 2 && runs[1].frame == frame && runs[0].route_known && runs[1].route_known &&
+         !std::ranges::equal(route(runs[0]), route(runs[1]));
+}
+
 TrueTime Tape::due(std::int64_t frame) const {
   const auto later = from(frame);
   if (later.empty()) return runs_.back().last_due + (grid_.due(frame) - grid_.due(runs_.back().end - 1));

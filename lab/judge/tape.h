@@ -78,6 +78,9 @@ class Tape {
   // The first run with a known route that holds this frame or a later one.
   const Run* known_from(std::int64_t frame) const;
 
+  // Whether this frame and the one before were both seen, on different routes.
+  bool cuts_on(std::int64_t frame) const;
+
   // Between true time and frames, by the nearest run. The tape must not be empty.
   TrueTime due(std::int64_t frame) const;
   std::int64_t first_due_at(TrueTime time) const;
