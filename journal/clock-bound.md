@@ -77,6 +77,11 @@ and 1% of exchanges were discarded. A source's confirmation trailed by 2.0 ms at
 Four of the drills were run as real processes at once, on 16 cores with a load average near 90. Nothing was misaligned. Only 76 to 86% of frames were clean,
 mostly from stalls of the processes and the judge, and about 2% were muted as unconfirmed: a source or both its parents stalling for longer than the slack does that.
 
+`leader-handover-back` **failed** as real processes, at a load average of 65: nothing was misaligned, but only 90.8% of frames were clean, and the judge
+reported lost frames. Most were missing or skipped at all four destinations at once, one-clock routes included, which points to stalls and not to the clocks. It has not been run on a quiet machine.
+
+The fuzz target ran 81,967 inputs in 10 minutes under ASan and UBSan with no finding. Each input is 4 s of two clocks' life, hence so few.
+
 ## The drills bite
 
 Simulated, each with one defence taken out of `fabric-lab-sabotaged`. With the defence in, each has no misaligned frame.
