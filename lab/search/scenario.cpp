@@ -32,10 +32,10 @@ link = [
   {{ a = "blue1", b = "{{in1,in2,reg1}}", plane = "blue" }},
   {{ a = "red1", b = "red2", plane = "red", delay = "{red}us", jitter = "{jitter}us" }},
   {{ a = "blue1", b = "blue2", plane = "blue", delay = "{blue}us", jitter = "{jitter}us" }},
-  {{ a = "red2", b = "{{out1,out2,reg2}}", plane = "red" }},
-  {{ a = "blue2", b = "{{out1,out2,reg2}}", plane = "blue" }},
-  {{ a = "red2", b = "reg3", plane = "red", delay = "{far}us" }},
-  {{ a = "blue2", b = "reg3", plane = "blue", delay = "{far}us" }},
+  {{ a = "red2", b = "{{out1,reg2}}", plane = "red" }},
+  {{ a = "blue2", b = "{{out1,reg2}}", plane = "blue" }},
+  {{ a = "red2", b = "{{out2,reg3}}", plane = "red", delay = "{far}us" }},
+  {{ a = "blue2", b = "{{out2,reg3}}", plane = "blue", delay = "{far}us" }},
 ]
 source = [{{ name = "cam{{1..3}}", node = "in{{1..2}}" }}, {{ name = "cam4", node = "in1", audio.node = "in2" }}]
 destination = [{{ name = "mon{{1..4}}", node = "out{{1..2}}", route = "cam{{1,4}}" }}]
@@ -67,9 +67,13 @@ class Author {
     const std::string name = fmt::format("seed-{}", seed_);
     const std::string plant = write_plant();
     for (int count = roll(4, 14); count > 0; --count) add_salvo();
-    for (int count = roll(1, 4); count > 0; --count) add_fault();
-    if (dice_.chance(0.25)) add_bad_disk();
-    if (dice_.chance(0.25)) add_clock_fault();
+    if (dice_.chance(0.2)) {
+      add_lone_failure();
+    } else {
+      for (int count = roll(1, 4); count > 0; --count) add_fault();
+      if (dice_.chance(0.25)) add_bad_disk();
+      if (dice_.chance(0.25)) add_clock_fault();
+    }
     return {name, plant, fmt::format(kDrill, name, seed_, (kBusy + longest_) / 1ms / 1000.0, events_)};
   }
 
@@ -105,6 +109,10 @@ class Author {
                        roll(0, dice_.chance(0.7) ? 12'000 : 100'000));
   }
 
+  std::string during(int salvo, int within_us) {
+    return fmt::format("after_sent = \"s{}\", at_us = {}", salvo, roll(0, within_us));
+  }
+
   std::string routes() {
     std::vector<std::string> routes;
     for (int mask = roll(1, 15), destination = 1; mask != 0; mask >>= 1, ++destination) {
@@ -131,7 +139,7 @@ class Author {
   }
 
   void add_follow_up(std::string_view kind, int within_ms) {
-    begin(kind, fmt::format("after_sent = \"s{}\", at_us = {}", salvos_, roll(0, within_ms * 1000)));
+    begin(kind, during(salvos_, within_ms * 1000));
     add("id = \"s{}\"", salvos_);
     end();
   }
@@ -175,6 +183,14 @@ class Author {
     end_after_a_while();
   }
 
+  // With nothing else wrong, the judge excuses no split salvo.
+  void add_lone_failure() {
+    const std::string time = during(salvos_, 8'000);
+    begin(one_of({"kill", "kill", "power_loss", "pause", "partition"}), time);
+    aim_at(kReplicas);
+    end_after_a_while();
+  }
+
   void add_partition(const std::string& time) {
     begin("partition", time);
     const int choice = roll(1, 10);
@@ -206,8 +222,20 @@ class Author {
     begin("save_disk", "at_us = 0");
     add("target = \"reg{}\"", replica);
     end();
-    begin("kill", when());
+    const int at_ms = roll(1000, 2500);
+    const bool alone = dice_.chance(0.5);
+    begin("kill", alone ? when() : fmt::format("at_ms = {}", at_ms));
     add(R"(target = "reg{}", disk = "{}")", replica, one_of({"old", "old", "empty", "corrupt"}));
+    if (alone) return end_after_a_while();
+
+    // The worst case: it returns beside a replica that lags, while the only good copy is away.
+    add("duration_ms = 1");
+    end();
+    begin("kill", "at_ms = 0");
+    add(R"(target = "reg{}", duration_ms = {})", replica % 3 + 1, at_ms);
+    end();
+    begin("kill", fmt::format("at_ms = {}", at_ms));
+    add(R"(target = "reg{}")", (replica + 1) % 3 + 1);
     end_after_a_while();
   }
 

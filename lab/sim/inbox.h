@@ -39,6 +39,16 @@ class Inbox {
     return arrival;
   }
 
+  void drop_control(ProcessId sender, TrueTime arriving_after) {
+    std::erase_if(heap_, [&](const Arrival& arrival) {
+      const bool lost =
+          arrival.kind == Arrival::Kind::control && arrival.from == sender && arrival.at > arriving_after;
+      if (lost) bytes_ -= arrival.bytes.size();
+      return lost;
+    });
+    std::make_heap(heap_.begin(), heap_.end(), Later{});
+  }
+
   TrueTime next() const { return heap_.empty() ? TrueTime::max() : heap_.front().at; }
   std::size_t bytes() const { return bytes_; }
 

@@ -56,6 +56,8 @@ void SimulatedProcess::finish_write() {
   if (!jobs_.empty()) run_job();
 }
 
+void SimulatedProcess::lose_messages_from(ProcessId sender) { waking_.drop_control(sender, world_.now()); }
+
 void SimulatedProcess::schedule() {
   TrueTime next = std::min({timer_, waking_.next(), faults_.next_change()});
   if (!jobs_.empty()) next = std::min(next, jobs_.front().due);

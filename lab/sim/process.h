@@ -20,6 +20,7 @@ class SimulatedProcess final : public Io {
   void add_fault(const Fault& fault);
   void set_paused(bool paused);
   void finish_write();  // a killed process's write still reaches the disk
+  void lose_messages_from(ProcessId sender);
   void wake();
 
   const web::Handler& web() const { return role_.web; }

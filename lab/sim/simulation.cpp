@@ -50,6 +50,10 @@ void Simulation::kill(ProcessId process, bool power_loss) {
   if (!power_loss) host.process->finish_write();
   host.process.reset();
   wake_ups_[process] = TrueTime::max();
+  // A wake-up takes no time here, so this stands for dying halfway through its sends.
+  for (Host& peer : hosts_) {
+    if (peer.process && dice_.chance(0.5)) peer.process->lose_messages_from(process);
+  }
   while (!host.requests.empty()) respond(process, host.requests.begin()->first, std::nullopt);
 }
 
