@@ -106,6 +106,24 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   return result;
 }
 
+void Admission::begin_salvo() { joining_.assign(2 * plant_.links.size(), 0); }
+
+// However slow the backfill, it is not needed once a whole frame has been captured since the join.
+Nanos Admission::add_backfill(DestinationId id) {
+  const Destination& destination = plant_.destinations[id];
+  const Nanos backlog = destination.link_offset + frame_period(destination.rate);
+  std::int64_t all = 0;
+  for (const FlowTrees::Demand& demand : demands_) all += demand.bit_rate;
+  double worst = 0;  // the time for each second of backlog
+  for (const FlowTrees::Demand& demand : demands_) {
+    joining_[demand.way] += demand.bit_rate;
+    const std::int64_t spare = plant_.links[demand.way / 2].capacity - trees_.load(demand.way) - all;
+    worst = std::max(worst, static_cast<double>(joining_[demand.way]) /
+                                static_cast<double>(std::max<std::int64_t>(spare, 1)));
+  }
+  return std::max(std::chrono::duration_cast<Nanos>(backlog * std::min(worst, 1.0)) - kBackfillQueue, 0ns);
+}
+
 void Admission::reserve(DestinationId id, FlowId flow, Use use) {
   const Destination& destination = plant_.destinations[id];
   trees_.refresh();

@@ -30,6 +30,12 @@ class Admission {
   // reserve each admitted route of a salvo before checking the next.
   Admitted check(DestinationId destination, const Route& route);
 
+  // The flows of one salvo share each link's spare capacity for their backfill. Call `add_backfill` after
+  // each check that admits a route and before its flows are reserved: it returns how long the backfill may
+  // take.
+  void begin_salvo();
+  Nanos add_backfill(DestinationId destination);
+
   // Counted, so each needs one release with the same `use`. They never refuse, and they ignore kNoFlow.
   // Reserve a take's flows as `planned`, and keep the old ones until it has fired: both then count.
   void reserve(DestinationId destination, FlowId flow, Use use);
@@ -48,6 +54,7 @@ class Admission {
   const Plant& plant_;
   FlowTrees trees_;
   std::vector<FlowTrees::Demand> demands_;  // of the route being checked
+  std::vector<std::int64_t> joining_;       // by way: the bit rate that this salvo adds
 };
 
 }  // namespace fabric

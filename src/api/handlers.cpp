@@ -88,6 +88,26 @@ void add_changes(Router& router, const Salvos<Taker>& salvos) {
   router.add({"DELETE", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Taker>::cancel, salvos));
 }
 
+// A node knows only its own destinations. Few nodes are ever asked, so the names are prepared on first use.
+class NodeNames {
+ public:
+  NodeNames(const Plant& plant, ProcessId self) : plant_(plant) {
+    for (DestinationId id : plant.processes[self].destinations) own_[plant.destinations[id].name] = id;
+  }
+
+  const Names& get() {
+    std::call_once(once_,
+                   [&] { names_ = std::make_unique<Names>(plant_, own_, "destination of this node"); });
+    return *names_;
+  }
+
+ private:
+  const Plant& plant_;
+  NameIndex::Ids own_;
+  std::once_flag once_;
+  std::unique_ptr<Names> names_;
+};
+
 // Each action reads its request where it is called, does only the registry's own work on the machine's
 // thread, and leaves the reply to be written by whoever takes it.
 class Replica : public std::enable_shared_from_this<Replica> {
@@ -182,14 +202,9 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
 }
 
 Router node_routes(const ProcessView& process, Agent& agent) {
-  // Few nodes are ever asked, and a large plant's names take megabytes.
-  const auto lazy = std::make_shared<std::pair<std::once_flag, std::optional<Names>>>();
-  const auto names = [lazy, &plant = process.plant]() -> const Names& {
-    std::call_once(lazy->first, [&] { lazy->second.emplace(plant); });
-    return lazy->second.value();  // NOLINT(bugprone-unchecked-optional-access)
-  };
+  const auto own = std::make_shared<NodeNames>(process.plant, process.self);
   Router router = process_routes(process);
-  add_changes(router, Salvos<Agent>(process.io, agent, names));
+  add_changes(router, Salvos<Agent>(process.io, agent, [own]() -> const Names& { return own->get(); }));
   return router;
 }
 

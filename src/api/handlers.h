@@ -27,7 +27,7 @@ Router process_routes(const ProcessView& process);
 // Those, and salvos and status under /api/v1.
 Router replica_routes(const ProcessView& process, Registry& registry);
 
-// Those of any process, and salvos and cancels, which the node passes on while it has a lease.
+// Those of any process, and salvos for its own destinations, which it passes on while it has a lease.
 Router node_routes(const ProcessView& process, Agent& agent);
 
 // Adds the index of endpoints, and the guard against other sites' pages.

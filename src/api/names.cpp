@@ -27,13 +27,14 @@ std::string fixed_fields(const Endpoint& endpoint, const Plant& plant) {
 
 }  // namespace
 
-NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind), by_id_(ids.size()) {
+NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind) {
   for (const auto& [name, id] : ids) {
-    by_id_.at(id) = {name, letters_of(name)};
+    names_.emplace_back(name, letters_of(name));
     exact_.emplace(name, id);
     const auto [entry, first] = folded_.emplace(fold(name), id);
     if (!first) entry->second.reset();
   }
+  std::ranges::sort(names_);
 }
 
 std::optional<std::uint32_t> NameIndex::find(std::string_view name) const {
@@ -58,8 +59,8 @@ std::vector<std::string_view> NameIndex::shortlist(std::string_view name) const 
   constexpr std::size_t kLength = 256;
   const Letters wanted = letters_of(name);
   std::vector<std::pair<int, std::uint32_t>> ranked;
-  ranked.reserve(by_id_.size());
-  for (const auto& entry : by_id_) {
+  ranked.reserve(names_.size());
+  for (const auto& entry : names_) {
     int difference = 0;
     for (std::size_t i = 0; i < wanted.size(); ++i) difference += std::abs(wanted[i] - entry.second[i]);
     ranked.emplace_back(difference, ranked.size());
@@ -67,14 +68,12 @@ std::vector<std::string_view> NameIndex::shortlist(std::string_view name) const 
   const auto end = ranked.begin() + std::min(kLength, ranked.size());
   std::nth_element(ranked.begin(), end, ranked.end());
   std::vector<std::string_view> names;
-  for (auto best = ranked.begin(); best != end; ++best) names.push_back(by_id_[best->second].first);
+  for (auto best = ranked.begin(); best != end; ++best) names.push_back(names_[best->second].first);
   return names;
 }
 
-Names::Names(const Plant& plant)
-    : plant_(plant),
-      sources_("source", plant.source_ids),
-      destinations_("destination", plant.destination_ids) {
+Names::Names(const Plant& plant, const NameIndex::Ids& destinations, std::string_view kind)
+    : plant_(plant), sources_("source", plant.source_ids), destinations_(kind, destinations) {
   for (const Source& source : plant.sources) {
     quoted_sources_.push_back(quote(source.name));
     source_fields_.push_back(fixed_fields(source, plant));

@@ -28,14 +28,17 @@ class NameIndex {
   std::vector<std::string_view> shortlist(std::string_view name) const;
 
   std::string_view kind_;
-  std::vector<std::pair<std::string_view, Letters>> by_id_;
+  std::vector<std::pair<std::string_view, Letters>> names_;
   boost::unordered_flat_map<std::string_view, std::uint32_t> exact_;
   std::unordered_map<std::string, std::optional<std::uint32_t>> folded_;
 };
 
 class Names {
  public:
-  explicit Names(const Plant& plant);
+  explicit Names(const Plant& plant) : Names(plant, plant.destination_ids, "destination") {}
+
+  // Finds only these destinations, and calls them `kind`. Both must outlive it.
+  Names(const Plant& plant, const NameIndex::Ids& destinations, std::string_view kind);
 
   const Plant& plant() const { return plant_; }
   const NameIndex& sources() const { return sources_; }

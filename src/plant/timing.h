@@ -13,6 +13,9 @@ inline constexpr std::int64_t kMaxBacklogPackets = 30'000;  // under half the se
 // Media from two clocks waits this long for the exchanges that confirm them.
 inline constexpr Nanos kTwoClockAllowance = 8ms;
 
+// Backfill may get this far ahead of what a link can carry. The rest goes in its spare capacity.
+inline constexpr Nanos kBackfillQueue = 1ms;
+
 // The size of the format's largest RTP packet, with all its headers.
 std::size_t largest_packet(const Format& format);
 

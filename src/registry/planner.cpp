@@ -43,13 +43,13 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   } else {
     const bool fresh = hinted && hinted->at > now - timing::kHintWait / 4 && hinted->at < now + 1ms;
     name_frame(request, fresh ? *hinted : Hinted{context_.self, now}, plan);
-    plan.needs_hint = plan.needs_hint && !fresh;
   }
   return plan;
 }
 
 Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
   Admission& admission = context_.reservations.current(context_.time());
+  admission.begin_salvo();
   ++checks_;
   Plan plan{.result = {.id = request.id,
                        .outcome = Outcome::accepted,
@@ -141,6 +141,7 @@ std::string Planner::check_network(const SalvoRequest& request, const RouteReque
   if (admitted.unreachable) admitted = check(false);  // a breakaway need not answer for what it leaves
   fetch = admitted.fetch.round_trip + 2 * timing::kPerHop * admitted.fetch.hops;
   if (admitted.unreachable && request.force) warning = std::exchange(admitted.refusal, {});
+  if (admitted.refusal.empty()) fetch += context_.reservations.admission().add_backfill(route.destination);
   return std::move(admitted.refusal);
 }
 

@@ -41,6 +41,7 @@ class Planner {
   struct Deadlines {
     PlantTime hinted;  // the earliest instant, if the hint is still in force then
     PlantTime unhinted;
+    PlantTime by_entry;  // for a salvo of several nodes: from here on, lost hints cannot split it
     Nanos longest_fetch{0};
   };
 

@@ -34,8 +34,9 @@ void Planner::name_frame(const SalvoRequest& request, Hinted hinted, Plan& plan)
   }
   plan.result.frame = frame;
   plan.result.time = frame_start(frame, house);
-  plan.needs_hint = hint_covers(frame);
-  plan.reach_by = plan.result.time - (plan.needs_hint ? timing::kLastChance : notice(soonest.longest_fetch));
+  plan.needs_hint = hint_covers(frame) && (hinted.by == context_.self || plan.result.time < soonest.by_entry);
+  plan.reach_by =
+      plan.result.time - (hint_covers(frame) ? timing::kLastChance : notice(soonest.longest_fetch));
   for (RouteResult& route : plan.result.routes) {
     if (route.state != RouteState::accepted) continue;
     route.frame = first_due(plant_.destinations[route.destination], plan.result.time);
@@ -61,6 +62,7 @@ Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
         std::max({soonest.hinted, entry + timing::kLastChance + noise, hint + notice(fetch) + noise});
     // A replica that fails may get its hints to only some nodes. The margin for noise pays for that too.
     if (fetches.size() > 1 && !SABOTAGED("lone-push")) {
+      soonest.by_entry = std::max(soonest.by_entry, entry + notice(fetch));
       // The leader hints again, which covers any other replica. Only its entry covers its own failure.
       const PlantTime again = context_.time() + context_.transit.between(context_.self, node).value_or(0ns);
       soonest.hinted = std::max(soonest.hinted, (hinted.by == context_.self ? entry : again) + notice(fetch));

@@ -9,8 +9,6 @@ namespace {
 // One salvo's joins reach a router within about this, and need only one answer from upstream.
 constexpr Nanos kSameRequest = 4ms;
 
-// Backfill is sent only while the link's queue is shorter than this, since live packets must wait behind it.
-constexpr Nanos kLongestQueue = 1ms;
 constexpr std::size_t kMaxRequests = 1 << 16;  // waiting on one port
 
 std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
@@ -162,7 +160,7 @@ bool Forwarder::serve(LocalTime now) {
     const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(downstream.drained_at, now), 0ns, 1s);
     downstream.drained =
         std::min(downstream.drained + bytes_in(elapsed, downstream.capacity), downstream.sent);
-    downstream.allowance = downstream.drained + bytes_in(kLongestQueue, downstream.capacity);
+    downstream.allowance = downstream.drained + bytes_in(kBackfillQueue, downstream.capacity);
     for (; !downstream.requests.empty(); downstream.requests.pop_front()) {
       if (now - downstream.requests.front().at > retention_) {
         ++requests_expired_;

@@ -24,7 +24,7 @@ class Salvo : public testing::Test, public Rig {
 TEST_F(Salvo, CutsOnTheFrameThatItNamesAndRecordsWhoAsked) {
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   const Answer answer =
-      submit({.id = "a", .who = "ada", .routes = {route("mon1", "cam2"), route("far1", "cam2")}});
+      submit({.id = "a", .who = "ada", .routes = {route("mon1", "cam2"), route("mon2", "cam2")}});
   ASSERT_EQ(answer->outcome, Outcome::accepted);
   EXPECT_FALSE(answer->resent);
   EXPECT_EQ(answer->time, frame_start(answer->frame, plant.house_rate));
@@ -33,7 +33,7 @@ TEST_F(Salvo, CutsOnTheFrameThatItNamesAndRecordsWhoAsked) {
 
   run(40ms);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
-  EXPECT_EQ(playing("far1"), "cam2 cam2");
+  EXPECT_EQ(playing("mon2"), "cam2 cam2");
   EXPECT_FALSE(lookup("a")->routes[0].renamed);
   EXPECT_EQ(lookup("a")->who, "ada");
   EXPECT_EQ(lookup("b")->outcome, Outcome::not_found);
@@ -132,6 +132,18 @@ TEST_F(Salvo, CapacityCountsScheduledTakesAndIsGivenBack) {
   submit(take("d", "far2", "cam1"));
   run(600ms);
   EXPECT_EQ(submit(take("e", "far3", "cam4"))->outcome, Outcome::accepted);
+}
+
+TEST_F(Salvo, TheFrameAllowsForBackfillOverANearlyFullLink) {
+  for (int phase = 0; phase < 20; ++phase) {
+    const std::string source = phase % 2 == 0 ? "cam2" : "cam1";
+    const Answer answer =
+        submit({.id = std::to_string(phase), .routes = {route("mon1", source), route("far1", source)}});
+    sim.run_until(TrueTime{answer->time.time_since_epoch()} + 1ms);
+    EXPECT_EQ(playing("mon1"), source + " " + source);
+    EXPECT_EQ(playing("far1"), source + " " + source);
+    run(1s + 1ms * phase);
+  }
 }
 
 TEST_F(Salvo, ARequestOutlivesTheLeaderThatItWasSentTo) {
