@@ -29,15 +29,6 @@ web::Response forbid(std::string_view what, const std::string& value) {
                                        " is not allowed; add it to allowed_origins in the plant file");
 }
 
-web::Response preflight(const std::string& origin) {
-  return {.status = 204,
-          .headers = {{"access-control-allow-origin", origin},
-                      {"access-control-allow-methods", "GET, POST, PUT, PATCH, DELETE"},
-                      {"access-control-allow-headers", "authorization, content-type, from, last-event-id"},
-                      {"access-control-max-age", "600"},
-                      {"vary", "origin"}}};
-}
-
 web::Reply shared_with(std::string origin, web::Reply reply) {
   return [origin = std::move(origin), reply = std::move(reply)](std::function<web::Response()> build) {
     reply([origin, build = std::move(build)] {
@@ -96,6 +87,15 @@ class Guard {
 };
 
 }  // namespace
+
+web::Response preflight(const std::string& origin) {
+  return {.status = 204,
+          .headers = {{"access-control-allow-origin", origin},
+                      {"access-control-allow-methods", "GET, POST, PUT, PATCH, DELETE"},
+                      {"access-control-allow-headers", "authorization, content-type, from, last-event-id"},
+                      {"access-control-max-age", "600"},
+                      {"vary", "origin"}}};
+}
 
 web::Handler guard_origins(web::Handler handler, const Plant& plant) {
   return Guard(std::move(handler), plant);

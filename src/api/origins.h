@@ -10,4 +10,7 @@ namespace fabric::api {
 // origins, for which it also answers CORS. Refuses the rest with 403.
 web::Handler guard_origins(web::Handler handler, const Plant& plant);
 
+// The answer to a browser that asks what a page of `origin` may send.
+web::Response preflight(const std::string& origin);
+
 }  // namespace fabric::api

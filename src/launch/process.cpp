@@ -87,15 +87,16 @@ int run_process(const ProcessOptions& options) {
   runtime::Loop loop(plant, self, loop_options(options.plant, credentials));
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
-  const RunningRole role =
-      start_role(plant, self, loop, loop.now(),
-                 {.storage = disk ? &*disk : nullptr, .test_signal = options.plant.test_signal});
+  const runtime::PortLayout layout(plant, options.plant.base_port);
+  const auto url_of = [&](ProcessId id) { return layout.url(plant, id, credentials.has_value()); };
+  const RunningRole role = start_role(
+      plant, self, loop, loop.now(),
+      {.storage = disk ? &*disk : nullptr, .test_signal = options.plant.test_signal, .url_of = url_of});
 
   if (options.role != Role::registry) forget_other_destinations(plant, self);
   malloc_trim(0);
 
-  http::ServerOptions where{options.name, plant.processes[self].address,
-                            runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
+  http::ServerOptions where{options.name, plant.processes[self].address, layout.http_port(self)};
   web::Handler handler = with_fault_endpoint(plant, loop, role.web);
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);

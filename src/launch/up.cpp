@@ -147,10 +147,7 @@ class Supervisor {
   }
 
  private:
-  std::string url_of(ProcessId id) const {
-    return fmt::format("{}://{}:{}", credentials_ ? "https" : "http", plant_.processes[id].address,
-                       layout_.http_port(id));
-  }
+  std::string url_of(ProcessId id) const { return layout_.url(plant_, id, credentials_.has_value()); }
 
   http::Access access() const {
     if (!credentials_) return {};

@@ -15,6 +15,9 @@ class Storage;
 struct RoleOptions {
   log::Storage* storage = nullptr;  // a replica's disk
   bool test_signal = false;         // every generated source carries the judge's signal
+
+  // Each process's web address. A simulation has none.
+  std::function<std::string(ProcessId)> url_of = [](ProcessId) { return "http://127.0.0.1:80"; };
 };
 
 struct RunningRole {

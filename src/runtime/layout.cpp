@@ -50,6 +50,11 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : first_{bas
   }
 }
 
+std::string PortLayout::url(const Plant& plant, ProcessId process, bool tls) const {
+  return fmt::format("{}://{}:{}", tls ? "https" : "http", plant.processes[process].address,
+                     http_port(process));
+}
+
 void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process) {
   const Process& user = plant.processes[process];
   for (const std::uint16_t port : {layout.http_port(process), layout.control_port(process)}) {

@@ -26,6 +26,8 @@ class PortLayout {
     return first_[process] + set * kChannels + static_cast<std::size_t>(traffic);
   }
 
+  std::string url(const Plant& plant, ProcessId process, bool tls) const;
+
   std::size_t set_count(ProcessId process) const {
     return (first_[process + 1] - first_[process]) / kChannels;
   }

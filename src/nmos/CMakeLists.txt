@@ -1,0 +1,1 @@
+fabric_library(nmos fabric_api)
