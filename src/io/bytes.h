@@ -19,17 +19,9 @@ using Table = std::pmr::vector<T>;
 
 // For packets. Given a size that it knows to be small, GCC writes `rep movs`, which is slow to start.
 inline void copy_short(std::uint8_t* out, Bytes bytes) {
-  constexpr std::size_t kStep = 32;
-  if (bytes.size() < kStep) {
-    std::memmove(out, bytes.data(), bytes.size());
-    return;
-  }
-  const std::size_t last = bytes.size() - kStep;
-  for (std::size_t at = 0; at < last; at += kStep) {
-    std::memcpy(out + at, &bytes[at], kStep);
-    asm("");  // or the loop is turned back into one call
-  }
-  std::memcpy(out + last, &bytes[last], kStep);
+  std::size_t size = bytes.size();
+  asm("" : "+r"(size));  // hides the size's range, so that the C library's vector code does the copy
+  std::memcpy(out, bytes.data(), size);
 }
 
 // A process wakes with cold caches, so the media path asks for its memory a few packets ahead.

@@ -110,7 +110,7 @@ int run_process(const ProcessOptions& options) {
 
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
   runtime::run_in_real_time(runtime::Urgency::media);
-  loop.run(*role.machine);
+  loop.run(*role.machine, options.cpu);
   worker.stop();
   spdlog::info("stopped");
   return 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "plant/plant.h"
@@ -23,6 +24,7 @@ struct ProcessOptions {
   PlantOptions plant;
   Role role = Role::router;
   std::string name;
+  std::optional<int> cpu;  // for the thread that moves media
 };
 
 // Returns 0 after SIGINT or SIGTERM. Throws, with the cause, if the process cannot start.

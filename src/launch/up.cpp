@@ -10,10 +10,12 @@
 
 #include "launch/access.h"
 #include "launch/children.h"
+#include "launch/placement.h"
 #include "launch/readiness.h"
 #include "launch/signals.h"
 #include "plant/load.h"
 #include "runtime/layout.h"
+#include "runtime/pin.h"
 #include "runtime/ring_file.h"
 #include "runtime/true_clock.h"
 
@@ -98,6 +100,7 @@ class Supervisor {
     tidy();
     for (const ProcessId id : here_) runtime::check_ports_free(plant_, layout_, id);
     runtime::save_time_anchor(options_.dir);
+    cpus_ = place(plant_, here_, runtime::allowed_cpus());
     for (const ProcessId id : here_) start(id);
   }
 
@@ -156,7 +159,8 @@ class Supervisor {
 
   void start(ProcessId id) {
     const Process& process = plant_.processes[id];
-    const std::vector<std::string> argv = argv_of(process, options_);
+    std::vector<std::string> argv = argv_of(process, options_);
+    if (cpus_.contains(id)) argv.insert(argv.end(), {"--cpu", std::to_string(cpus_[id])});
     const fs::path data = runtime::data_path(options_.dir, process.name);
     fs::create_directories(data);
     const pid_t pid = children_.start(process.name, argv, runtime::log_path(options_.dir, process.name));
@@ -190,6 +194,7 @@ class Supervisor {
   runtime::Descriptor lock_;
   Janitor janitor_;
   Children children_;
+  std::map<ProcessId, int> cpus_;
   json::array listing_;
 };
 

@@ -71,8 +71,8 @@ Arrival Feed::store(PacketNumber number, Bytes packet, ClockLedger& ledger) {
 
   Record& slot = record(number);
   slot.tag = tag_of(number);
-  ClockStamp claimed;
-  std::memcpy(claimed.bytes.data(), stamp.data(), ClockStamp::kBytes);
+  // Read in place: a copy could not be read back until the content's stores had reached the cache.
+  const auto& claimed = *reinterpret_cast<const ClockStamp*>(stamp.data());
   ledger.note(claimed);
   slot.stamp = claimed;
   if (age < 0) {

@@ -39,7 +39,8 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
 
 LocalTime Loop::now() const { return oscillator_.read(true_now()); }
 
-void Loop::run(Machine& machine) {
+void Loop::run(Machine& machine, std::optional<int> cpu) {
+  if (cpu) pin_.emplace(*cpu);
   prctl(PR_SET_TIMERSLACK, 1);
   for (bool urgent = true; running_; ++wake_ups_) urgent = sleep(step(machine, urgent));
   if (disk_) disk_->stop();
@@ -74,6 +75,10 @@ bool Loop::sleep(TrueTime until) {
   const TrueTime from = true_now();
   const timespec timeout = to_timespec(std::max(mailbox_.plan_sleep(until), from) - from);
   const int ready = ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
+  if (pin_ && ready == 0) {
+    const TrueTime woke = true_now();
+    pin_->woke(woke, woke - until);
+  }
   const bool rung = ready > 0 && watched_.front().revents != 0;
   if (rung) mailbox_.silence_bell();
   return ready > (rung ? 1 : 0);
@@ -123,6 +128,7 @@ TrueTime Loop::true_time(LocalTime reading) const { return oscillator_.when(read
 
 void Loop::count(const CounterSink& sink) const {
   sink("wake_ups", wake_ups_);
+  sink("cpu_too_busy", pin_ ? pin_->releases() : 0);
   links_.count(sink);
   edges_.count(sink);
   inbox_.count(sink);

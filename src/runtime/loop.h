@@ -10,6 +10,7 @@
 #include "runtime/control_network.h"
 #include "runtime/edges.h"
 #include "runtime/links.h"
+#include "runtime/pin.h"
 #include "runtime/worker.h"
 #include "security/credentials.h"
 
@@ -31,7 +32,7 @@ class Loop final : public Io {
   Loop(const Plant& plant, ProcessId self, const LoopOptions& options);
 
   LocalTime now() const;
-  void run(Machine& machine);
+  void run(Machine& machine, std::optional<int> cpu = {});
 
   // For any thread.
   void stop();
@@ -71,6 +72,7 @@ class Loop final : public Io {
   std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
   Dice dice_;
   bool running_ = true;
+  std::optional<Pin> pin_;
   std::uint64_t wake_ups_ = 0;
 };
 

@@ -1,0 +1,19 @@
+// Which CPU each process of a heavy plant should run on.
+//
+// On one host, most of a hop's cost is moving its bytes from one core's cache to another's. So processes that
+// exchange the most media share a CPU, for as long as it keeps plenty of time in hand.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "plant/plant.h"
+
+namespace fabric::launch {
+
+// Places the processes `here` on `cpus`, going by the plant's first routes. Empty if the plant is too light
+// to gain from it, or too heavy to fit. Replicas are left free.
+std::map<ProcessId, int> place(const Plant& plant, std::span<const ProcessId> here,
+                               std::span<const int> cpus);
+
+}  // namespace fabric::launch

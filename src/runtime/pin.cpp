@@ -1,0 +1,38 @@
+#include "runtime/pin.h"
+
+#include <algorithm>
+
+namespace fabric::runtime {
+namespace {
+
+constexpr Nanos kLate = 1ms;
+constexpr int kPatience = 8;  // how far late wake-ups may outnumber punctual ones
+constexpr Nanos kFreeTime = 2s;
+
+}  // namespace
+
+std::vector<int> allowed_cpus() {
+  cpu_set_t set{};
+  sched_getaffinity(0, sizeof set, &set);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+Pin::Pin(int cpu) {
+  sched_getaffinity(0, sizeof anywhere_, &anywhere_);
+  CPU_SET(cpu, &here_);
+}
+
+void Pin::woke(TrueTime now, Nanos late) {
+  lateness_ = std::clamp(lateness_ + (late > kLate ? 1 : -1), 0, kPatience);
+  if (lateness_ == kPatience) free_until_ = now + kFreeTime;
+  if (pinned_ == (now >= free_until_)) return;
+  pinned_ = !pinned_;
+  releases_ += pinned_ ? 0 : 1;
+  sched_setaffinity(0, sizeof here_, pinned_ ? &here_ : &anywhere_);
+}
+
+}  // namespace fabric::runtime

@@ -1,0 +1,34 @@
+// Keeps a thread on one CPU, unless that CPU proves too busy for it.
+#pragma once
+
+#include <sched.h>
+
+#include <vector>
+
+#include "time/instant.h"
+
+namespace fabric::runtime {
+
+// The CPUs that this thread may use.
+std::vector<int> allowed_cpus();
+
+class Pin {
+ public:
+  // For the calling thread, from its first wake-up.
+  explicit Pin(int cpu);
+
+  // Tells how late one wake-up was. While most are late, the thread may run anywhere for a time.
+  void woke(TrueTime now, Nanos late);
+
+  std::uint64_t releases() const { return releases_; }
+
+ private:
+  cpu_set_t anywhere_{};
+  cpu_set_t here_{};
+  int lateness_ = 0;
+  TrueTime free_until_ = TrueTime::min();
+  bool pinned_ = false;
+  std::uint64_t releases_ = 0;
+};
+
+}  // namespace fabric::runtime
