@@ -13,3 +13,6 @@ target_compile_definitions(api_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE
 
 add_executable(clock_bench clock_bench.cpp)
 target_link_libraries(clock_bench PRIVATE fabric_clock benchmark::benchmark_main)
+
+add_executable(agent_bench agent_bench.cpp)
+target_link_libraries(agent_bench PRIVATE fabric_roles fabric_sim benchmark::benchmark_main)

@@ -30,7 +30,9 @@ double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
 
 }  // namespace
 
-Admission::Admission(const Plant& plant, const Paths& paths) : plant_(plant), trees_(plant, paths) {}
+Admission::Admission(const Plant& plant, const Paths& paths) : plant_(plant), trees_(plant, paths) {
+  for (const Flow& flow : plant.flows) heaviest_ = std::max(heaviest_, trunk_bit_rate(flow.format));
+}
 
 std::string Admission::check_formats(const Destination& destination, const Route& route) const {
   for (std::size_t level = 0; level < route.size(); ++level) {
@@ -104,6 +106,14 @@ Admitted Admission::check(DestinationId id, const Route& route) {
         fmt::format("no path carries {} to \"{}\"", describe_flow(plant_, cut_off), destination.name);
   }
   return result;
+}
+
+bool Admission::has_room_anywhere(std::size_t flows) {
+  const std::int64_t needed = 2 * heaviest_ * static_cast<std::int64_t>(flows);
+  for (LinkId link = 0; link < plant_.links.size(); ++link) {
+    if (plant_.links[link].media && plant_.links[link].capacity - load(link) < needed) return false;
+  }
+  return true;
 }
 
 void Admission::begin_salvo() { joining_.assign(2 * plant_.links.size(), 0); }

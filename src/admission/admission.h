@@ -30,6 +30,9 @@ class Admission {
   // reserve each admitted route of a salvo before checking the next.
   Admitted check(DestinationId destination, const Route& route);
 
+  // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
+  bool has_room_anywhere(std::size_t flows);
+
   // The flows of one salvo share each link's spare capacity for their backfill. Call `add_backfill` after
   // each check that admits a route and before its flows are reserved: it returns how long the backfill may
   // take.
@@ -53,6 +56,7 @@ class Admission {
 
   const Plant& plant_;
   FlowTrees trees_;
+  std::int64_t heaviest_ = 0;               // bit rate
   std::vector<FlowTrees::Demand> demands_;  // of the route being checked
   std::vector<std::int64_t> joining_;       // by way: the bit rate that this salvo adds
 };

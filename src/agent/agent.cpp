@@ -88,13 +88,13 @@ bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
 void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
   std::span<const std::uint32_t> rest(hint.flows().data(), hint.flows_size());
   for (DestinationId destination : hint.destinations()) {
-    const std::size_t levels = is_mine(destination) ? plant_.destinations[destination].levels.size() : 0;
-    Flows flows = decode_flows(rest.first(std::min(levels, rest.size())));
-    if (levels == 0 || !is_sound(destination, flows)) {
+    if (!is_mine(destination) || plant_.destinations[destination].levels.size() > rest.size()) {
       ++malformed_;
       return;
     }
-    rest = rest.subspan(levels);
+    Flows flows = decode_flows(rest.first(plant_.destinations[destination].levels.size()));
+    rest = rest.subspan(flows.size());
+    if (!is_sound(destination, flows)) continue;  // the leader will reject this route
     crosspoints_[slots_[destination]].hint(hint.key(), std::move(flows), now, decode_time(hint.not_before()));
     refresh(slots_[destination]);
   }

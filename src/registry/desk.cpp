@@ -98,29 +98,31 @@ bool Desk::is_cut_off() const {
          context_.evidence.clock().uptime() > timing::kRequestLife;
 }
 
+// Hints go before the leader's checks, so that the joins overlap those as well as the commit.
 void Desk::forward(Waiting& waiting, log::Replica leader) {
-  const SalvoRequest& request = *waiting.errand.request;
+  Errand& errand = waiting.errand;
+  const SalvoRequest& request = *errand.request;
   waiting.sent_to = leader;
   waiting.next_try = context_.steady() + timing::kForwardRepeat;
-  if (context_.plant.replicas[leader] == context_.self) return leader_.consider(waiting.errand);
 
   const Rate house = context_.plant.house_rate;
   const bool hints =
-      !waiting.errand.cancel && context_.in_service() &&
+      !errand.cancel && context_.in_service() &&
       (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
-  pb::Control message;
-  pb::Request& out = *message.mutable_request();
-  if (hints) {
-    const Plan plan = planner_.admit(request);
-    courier_.hint(request, plan);
-    planner_.release(request, plan);
-    out.set_hinted(epoch_ns(context_.time()));
+  errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
+  const bool leads = context_.plant.replicas[leader] == context_.self;
+  if (!leads) {
+    pb::Control message;
+    pb::Request& out = *message.mutable_request();
+    encode(request, out);
+    out.set_cancel(errand.cancel);
+    out.set_call(errand.call);
+    if (errand.asked) out.set_asked(epoch_ns(*errand.asked));
+    if (errand.hinted) out.set_hinted(epoch_ns(errand.hinted->at));
+    context_.channel.send(context_.plant.replicas[leader], message);
   }
-  encode(request, out);
-  out.set_cancel(waiting.errand.cancel);
-  out.set_call(waiting.errand.call);
-  if (waiting.errand.asked) out.set_asked(epoch_ns(*waiting.errand.asked));
-  context_.channel.send(context_.plant.replicas[leader], message);
+  if (hints) courier_.hint(request, planner_.worth_hinting(request));
+  if (leads) leader_.consider(errand);
 }
 
 void Desk::give_up(SalvoKey key, const Waiting& waiting) {

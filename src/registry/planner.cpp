@@ -12,6 +12,10 @@ namespace {
 constexpr Nanos kHorizon = 24h * 366;
 constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
 
+constexpr std::size_t kSampledRoutes = 24;
+
+Nanos time_for(Fetch fetch) { return fetch.round_trip + 2 * timing::kPerHop * fetch.hops; }
+
 bool is_accepted(const RouteResult& route) { return route.state == RouteState::accepted; }
 
 }  // namespace
@@ -22,7 +26,33 @@ Planner::Planner(Context& context)
       listed_(plant_.destinations.size()),
       last_at_once_(plant_.destinations.size()) {}
 
-Plan Planner::admit(const SalvoRequest& request) { return check_routes(request, false); }
+Plan Planner::worth_hinting(const SalvoRequest& request) {
+  std::size_t flows = 0;
+  for (const RouteRequest& route : request.routes) flows += route.flows.size();
+  Admission& admission = context_.reservations.current(context_.time());
+  if (request.routes.size() > kSampledRoutes && admission.has_room_anywhere(flows)) return skim(request);
+  Plan plan = check_routes(request, false);
+  release(request, plan);
+  return plan;
+}
+
+// Where every link could carry the whole salvo, no route's path need be walked. A few are, for `fetch`.
+Plan Planner::skim(const SalvoRequest& request) {
+  Admission& admission = context_.reservations.admission();
+  ++checks_;
+  Plan plan{.fetch = std::vector<Nanos>(request.routes.size())};
+  plan.result.routes.resize(request.routes.size());
+  for (std::size_t i = 0; i < request.routes.size(); ++i) {
+    const RouteRequest& route = request.routes[i];
+    if (!check_shape(route).empty()) {
+      plan.result.routes[i].state = RouteState::rejected;
+    } else if (i % (request.routes.size() / kSampledRoutes) == 0 && is_flow(route.flows.front())) {
+      plan.fetch[i] =
+          time_for(admission.fetch_time(route.destination, route.flows.front()).value_or(Fetch{}));
+    }
+  }
+  return plan;
+}
 
 Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   Plan plan = check_routes(request, true);
@@ -42,7 +72,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
     reject_all(request, plan, Refusal::invalid, "too many salvos are scheduled already");
   } else {
     const bool fresh = hinted && hinted->at > now - timing::kHintWait / 4 && hinted->at < now + 1ms;
-    name_frame(request, fresh ? *hinted : Hinted{context_.self, now}, plan);
+    name_frame(request, fresh ? hinted : std::nullopt, plan);
   }
   return plan;
 }
@@ -95,14 +125,14 @@ std::string Planner::check_shape(const RouteRequest& route) {
   if (std::exchange(listed_[route.destination], checks_) == checks_) {
     return "the salvo has an earlier route to this destination";
   }
-  if (context_.state.timeline(route.destination).takes.size() >= kMaxTakes) {
-    return fmt::format("the destination already has {} takes waiting", kMaxTakes);
-  }
   return {};
 }
 
 std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan& plan,
                                     std::string& warning) const {
+  if (context_.state.timeline(route.destination).takes.size() >= kMaxTakes) {
+    return fmt::format("the destination already has {} takes waiting", kMaxTakes);
+  }
   const Evidence& evidence = context_.evidence;
   const ProcessId node = plant_.destinations[route.destination].node;
   if (evidence.age(node) > timing::kContact) {
@@ -139,7 +169,7 @@ std::string Planner::check_network(const SalvoRequest& request, const RouteReque
   Admitted admitted = check(true);
   if (admitted.two_clocks && warning.empty()) warning = warn_of_mute(route_);
   if (admitted.unreachable) admitted = check(false);  // a breakaway need not answer for what it leaves
-  fetch = admitted.fetch.round_trip + 2 * timing::kPerHop * admitted.fetch.hops;
+  fetch = time_for(admitted.fetch);
   if (admitted.unreachable && request.force) warning = std::exchange(admitted.refusal, {});
   if (admitted.refusal.empty()) fetch += context_.reservations.admission().add_backfill(route.destination);
   return std::move(admitted.refusal);

@@ -18,13 +18,14 @@ struct Plan {
   bool undecided = false;    // this replica has not yet listened for long enough to judge a node silent
 };
 
-// Accepted routes hold their capacity until release().
 class Planner {
  public:
   explicit Planner(Context& context);
 
-  // Checks only what the network can carry. Enough for a hint.
-  Plan admit(const SalvoRequest& request);
+  // Accepts the routes that fit in the network's spare capacity, names no frame and reserves nothing.
+  Plan worth_hinting(const SalvoRequest& request);
+
+  // Accepted routes hold their capacity until release().
   Plan plan(const SalvoRequest& request, std::optional<Hinted> hinted);
   void release(const SalvoRequest& request, const Plan& plan);
 
@@ -45,6 +46,7 @@ class Planner {
     Nanos longest_fetch{0};
   };
 
+  Plan skim(const SalvoRequest& request);
   Plan check_routes(const SalvoRequest& request, bool with_evidence);
   std::string check_shape(const RouteRequest& route);
   std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
@@ -52,7 +54,7 @@ class Planner {
                             std::string& warning);
   std::string warn_of_mute(const Route& route) const;
 
-  void name_frame(const SalvoRequest& request, Hinted hinted, Plan& plan);
+  void name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan);
   Deadlines deadlines(const Plan& plan, Hinted hinted);
   PlantTime after_earlier_takes(const Plan& plan) const;
   PlantTime entry_arrival(ProcessId node);

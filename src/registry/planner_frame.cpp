@@ -14,7 +14,8 @@ Nanos notice(Nanos fetch) { return std::max(kWriteAhead, fetch + timing::kLastCh
 
 }  // namespace
 
-void Planner::name_frame(const SalvoRequest& request, Hinted hinted, Plan& plan) {
+void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan) {
+  const Hinted hinted = earlier.value_or(Hinted{context_.self, context_.time()});
   const Rate house = plant_.house_rate;
   const auto frame_from = [&](PlantTime time) { return frame_at(time - 1ns, house) + 1; };
   const auto hint_covers = [&](FrameNumber frame) {
@@ -34,7 +35,8 @@ void Planner::name_frame(const SalvoRequest& request, Hinted hinted, Plan& plan)
   }
   plan.result.frame = frame;
   plan.result.time = frame_start(frame, house);
-  plan.needs_hint = hint_covers(frame) && (hinted.by == context_.self || plan.result.time < soonest.by_entry);
+  const bool again = hinted.by != context_.self && plan.result.time < soonest.by_entry;
+  plan.needs_hint = hint_covers(frame) && (!earlier || again);
   plan.reach_by =
       plan.result.time - (hint_covers(frame) ? timing::kLastChance : notice(soonest.longest_fetch));
   for (RouteResult& route : plan.result.routes) {
