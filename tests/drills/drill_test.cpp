@@ -25,6 +25,7 @@ TEST(Drill, ASeedReplaysExactly) {
     auto report = run_drill(parse_plant(scenario.plant), parse_drill(scenario.drill, scenario.name));
     report.erase("cores");
     report.erase("rss_mib");
+    report.erase("pss_mib");
     return report;
   };
   EXPECT_EQ(replay(), replay());
