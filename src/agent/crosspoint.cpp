@@ -41,6 +41,8 @@ void Crosspoint::update(Timeline timeline) {
     for (std::size_t i = 0; i < progress_.size(); ++i) progress_[i].fired = timeline_.takes[i].frame < next;
     const Flows first = expected();
     active_.assign(first.begin(), first.end());
+    // When a whole plant starts, backfill for every destination at once would double its load.
+    starts_ = next + (spec_.link_offset / frame_period(spec_.rate) + 1);
   }
   note_misses(next);
 }
@@ -186,8 +188,8 @@ void Crosspoint::adjust_holds() {
   const auto hold_all = [&](const auto& flows, FrameNumber from) {
     for (FlowId flow : flows) hold(flow, std::max(from, next));
   };
-  hold_all(active_, next);
-  hold_all(expected(), next);
+  hold_all(active_, starts_);
+  hold_all(expected(), starts_);
   for (std::size_t i = 0; i < progress_.size(); ++i) {
     const Take& take = timeline_.takes[i];
     if (!progress_[i].fired && take.place - prefetch_frames_ <= next) hold_all(take.flows, take.frame);

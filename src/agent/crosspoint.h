@@ -83,6 +83,7 @@ class Crosspoint {
   Route active_;
   Route cut_;  // as chosen for `cut_frame_`
   FrameNumber cut_frame_ = kNever;
+  FrameNumber starts_;  // the first frame that its first route is fetched for
 };
 
 }  // namespace fabric

@@ -118,9 +118,9 @@ class FrameBuffer final : public Buffer {
   }
 
   bool add_rows(const wire::RtpPacket& packet, Frame& frame) const {
-    const std::optional<std::size_t> added = wire::unpack_video(format_, packet.payload, frame.bytes);
-    if (!added) return false;
-    frame.size += *added;
+    const std::size_t added = wire::unpack_video(format_, packet.payload, frame.bytes);
+    if (added == 0) return false;
+    frame.size += added;
     frame.complete = frame.size == frame.bytes.size();
     return true;
   }

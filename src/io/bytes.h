@@ -26,7 +26,8 @@ inline void copy_short(std::uint8_t* out, Bytes bytes) {
 
 // A process wakes with cold caches, so the media path asks for its memory a few packets ahead.
 template <bool kToWrite = false>
-void prefetch(const void* start, std::size_t size) {
+[[gnu::always_inline]] inline void prefetch(const void* start, std::size_t size) {
+  asm volatile("");  // or GCC finds that a function of prefetches does nothing, and drops its calls
   const auto* bytes = static_cast<const std::uint8_t*>(start);
   for (std::size_t at = 0; at < size; at += kCacheLine) __builtin_prefetch(bytes + at, kToWrite);
   if (size > 0) __builtin_prefetch(bytes + size - 1, kToWrite);

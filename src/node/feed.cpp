@@ -91,7 +91,7 @@ bool Feed::store_payload(std::int64_t unit, std::uint32_t timestamp, Bytes paylo
   if (format.essence == Essence::video) {
     const bool in_frame =
         ticks_in == 0 || (format.interlaced && ticks_in < frame_ticks({1}, format.rate).value);
-    return in_frame && wire::unpack_video(format, payload, out).has_value();
+    return in_frame && wire::unpack_video(format, payload, out) != 0;
   }
   const bool sized = format.essence == Essence::audio
                          ? payload.size() == out.size()

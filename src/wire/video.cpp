@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 
 #include "wire/endian.h"
 
@@ -70,17 +71,17 @@ std::size_t VideoPacker::pack(std::size_t packet, Bytes picture, std::uint32_t s
   return data - out;
 }
 
-std::optional<std::size_t> unpack_video(const Format& format, Bytes payload, MutableBytes picture) {
+std::size_t unpack_video(const Format& format, Bytes payload, MutableBytes picture) {
   std::size_t headers_end = kSequenceBytes;
   std::size_t total = 0;
   for (bool more = true; more; headers_end += kRowHeaderBytes) {
-    if (headers_end + kRowHeaderBytes > payload.size()) return std::nullopt;
+    if (headers_end + kRowHeaderBytes > payload.size()) return 0;
     const std::uint8_t* header = &payload[headers_end];
-    if (!position_of(format, header)) return std::nullopt;
+    if (!position_of(format, header)) return 0;
     total += get16(header);
     more = (get16(header + 4) & kFlag) != 0;
   }
-  if (headers_end + total > payload.size()) return std::nullopt;
+  if (headers_end + total > payload.size()) return 0;
 
   const std::uint8_t* data = payload.data() + headers_end;
   for (std::size_t at = kSequenceBytes; at < headers_end; at += kRowHeaderBytes) {

@@ -4,7 +4,6 @@
 //   row header:  length 16 | second field 1, row 15 | another follows 1, pixel offset 15
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "io/bytes.h"
@@ -43,8 +42,8 @@ class VideoPacker {
 };
 
 // Copies a payload's rows into the picture and returns how many bytes they held. Any number of row headers
-// is taken. A malformed payload gives nothing and changes nothing.
-std::optional<std::size_t> unpack_video(const Format& format, Bytes payload, MutableBytes picture);
+// is taken. A malformed payload gives 0 and changes nothing.
+std::size_t unpack_video(const Format& format, Bytes payload, MutableBytes picture);
 
 void fill_black(const Format& format, MutableBytes picture);
 

@@ -39,7 +39,7 @@ TEST(Video, PacketsRebuildThePicture) {
       Buffer payload(kMaxRtpBytes);
       payload.resize(packer.pack(packet, picture, 0, payload.data()));
       EXPECT_FALSE(unpack_video(format, Bytes(payload).first(payload.size() - 1), rebuilt));
-      total += unpack_video(format, payload, rebuilt).value_or(0);
+      total += unpack_video(format, payload, rebuilt);
       EXPECT_EQ(packer.ends_field(packet), packet == 5 || (format.interlaced && packet == 2));
     }
     EXPECT_EQ(total, picture.size());
