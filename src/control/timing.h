@@ -8,10 +8,10 @@
 namespace fabric::timing {
 
 // Naming a frame.
-inline constexpr Nanos kDiskSync = 500us;     // paid twice: by the leader, then by a follower
-inline constexpr Nanos kLastChance = 1500us;  // an entry or its media must reach a node this early
-inline constexpr Nanos kNoise = 3ms;          // late wake-ups along the way, for any salvo
-inline constexpr Nanos kNoisePerRoute = 6us;
+inline constexpr Nanos kDiskSync = 500us;  // paid twice: by the leader, then by a follower
+inline constexpr Nanos kLastChance = 1ms;  // an entry or its media must reach a node this early
+inline constexpr Nanos kNoise = 2500us;    // late wake-ups along the way, for any salvo
+inline constexpr Nanos kNoisePerRoute = 8us;
 inline constexpr Nanos kPerHop = 300us;     // each way, for a join and its backfill
 inline constexpr Nanos kRenameLead = 12ms;  // added for a frame that is named again, and fourfold each time
 inline constexpr Nanos kPutBackLead = 100ms;

@@ -7,7 +7,7 @@ namespace fabric {
 
 // Playout writes a frame once it is complete and its route is settled, but no sooner than this before it is
 // due. So a take is certain of its frame if the entry, or a hint of it, reaches the node by then.
-inline constexpr Nanos kWriteAhead = 6ms;
+inline constexpr Nanos kWriteAhead = 8ms;
 
 // A node's media, as the switching logic uses it.
 class MediaAccess {
