@@ -69,6 +69,39 @@ TEST_F(BadDisk, AnEmptyDiskCannotElectALaggingPeerThatNeverStopped) {
   expect_nothing_lost();
 }
 
+TEST_F(BadDisk, ARestartedReplicaCannotHelpToProveItself) {
+  cluster.stop(c);
+  cluster.stop(b);
+  cluster.start(b);
+  ASSERT_TRUE(cluster.propose(a));
+  cluster.run(1s);
+  EXPECT_GT(cluster.log(b).status().last, cluster.log(a).applied());
+  EXPECT_FALSE(cluster.log(b).serving());
+  EXPECT_THAT(cluster.acknowledged, IsEmpty());
+  cluster.start(c);
+  expect_nothing_lost();
+}
+
+// The third replica could still win with a later term, and overwrite it.
+TEST_F(BadDisk, TwoCopiesOfAnEarlierTermsEntryDoNotCommitIt) {
+  cluster.isolate(a);
+  cluster.isolate(b);
+  ASSERT_TRUE(cluster.propose(a, 300'000));  // large enough to travel alone
+  const Status before = cluster.log(a).status();
+  cluster.run(500ms);
+  cluster.heal();
+  cluster.isolate(b);
+  cluster.lose = [&](Replica, Replica, const std::string& bytes) {
+    pb::Message message;
+    const auto later = [&](const pb::Entry& entry) { return entry.term() > before.term; };
+    return message.ParseFromString(bytes) && std::ranges::any_of(message.append().entries(), later);
+  };
+  cluster.run(1s);
+  EXPECT_EQ(cluster.log(c).status().last, before.last);
+  EXPECT_THAT(cluster.state(c), IsEmpty());
+  EXPECT_THAT(cluster.state(a), IsEmpty());
+}
+
 TEST_F(BadDisk, AStaleTailIsNoCopyOfANewEntry) {
   cluster.isolate(a);
   for (int count = 0; count < 5; ++count) ASSERT_TRUE(cluster.propose(a));

@@ -1,0 +1,90 @@
+# The replicated log
+
+All real-time figures here were taken on a shared 32-core virtual machine, and are indicative only.
+
+## The problem
+
+The registry must lose nothing that it acknowledged, even when a replica returns with an old disk, and a take must outlive its
+leader within 300 ms. Earlier measurements had libraft 0.15 lose an acknowledged entry to a stale tail, and both it and etcd 3.4
+lose 300 to an old disk beside a lagging peer. Random kills found neither. The salvo protocol also wants something that neither
+offers: a follower that knows an entry is committed one hop before the leader does. So the log is our own Raft, of about 1,700
+lines, behind `log::Log`.
+
+## Decisions
+
+| Choice | Instead of | Why |
+|---|---|---|
+| the leader syncs, then sends | doing both at once | costs one sync (0.4 ms) and saves the follower a round trip (5 ms) before it can push to nodes |
+| a read waits for all that the leader has sent | the commit index, as in the Raft thesis | a follower may have answered for an entry that the leader does not yet know is committed; planted, the usual rule fails at seed 4 |
+| every message carries both nonces, a stamp and an echo | separate messages for reads, leases and liveness | one mechanism confirms reads, dates quorum contact so that a delayed message cannot look fresh, and replaces a leader that can send but not hear |
+| no stored vote: a replica never votes in a term read from disk | `votedFor` | with an old disk, a former leader could win the same term twice on its voter's repeated vote |
+| followers stand in a fixed order, 76 and 98 ms after silence | random timeouts | with two candidates, chance only adds delay. Simulated at 2.5 to 3 ms one way, a new leader is ready in 95 ms at the median and 105 at worst, of 200 |
+| snapshots in pieces that take turns with entries | one blob | the disk's queue is in order, so one blob would hold up every take behind it |
+| a replica that cannot write goes silent and retries | exiting, or restarting as unproven | it needs no operator, and keeps its vote for when space returns |
+
+The start-up rule costs availability: with one replica down, a restart of another stops new takes until both are back.
+That case cannot be told from the old-disk loss, so we took the cost and added forced recovery.
+
+## SQLite or LMDB
+
+`experiments/log-store/run`, 3,000 durable appends a cell, three runs (the first before `secure_delete` was turned off).
+
+| Entry | SQLite p50 / p99, ms | LMDB p50 / p99, ms |
+|---|---|---|
+| 100 bytes | 0.15 / 0.55, 0.18 / 11.98, 0.13 / 0.58 | 0.25 / 0.66, 0.28 / 0.75, 0.21 / 0.50 |
+| 12 KB | 0.16 / 1.73, 0.17 / 1.96, 0.14 / 1.44 | 0.47 / 1.19, 0.30 / 1.01, 0.29 / 0.85 |
+
+SQLite in WAL mode syncs once a commit and LMDB twice, which shows in the median. LMDB has the better tail: SQLite's worst were 96 and
+109 ms, against 17, and we did not find out whether checkpoints or the machine's other users caused them. We chose SQLite because it
+checks its own structure and reports a corrupt file as an error, where LMDB follows whatever it has mapped. If sync tails ever show
+in take times, look here first.
+
+## Against etcd
+
+`experiments/etcd-log/run`: one gRPC client, puts on schedule for 8 s, three processes, real syncs, no added delay. Ours runs on the
+product's runtime and store. etcd 3.4.23 has 10 ms heartbeats, an 80 ms election timeout and pre-vote.
+**The machine was overloaded in both runs** (load average 35, then 65), so the latencies mostly measure its scheduler: earlier, on a quiet
+machine, etcd's median was 1.5 ms. Run it again on a quiet one before quoting any.
+
+| | ours, run 1 | etcd, run 1 | ours, run 2 | etcd, run 2 |
+|---|---|---|---|---|
+| 600 a second, p50 / p99 ms | 5.3 / 18 | 8.4 / 26 | 7.6 / 24 | 7.5 / 27 |
+| 6,000 a second | 18 / 65 | 25 / 125 | over half failed | 61 / 244 |
+| cores at 600, at 6,000 | 0.67, 1.18 | 0.78, 1.14 | 0.72, 1.00 | 0.97, 1.24 |
+| kill to next commit, median / worst of 20, ms | 87 / 104 | 109 / 147 | 91 / 356 | 104 / 144 |
+| old disk: puts kept, of 300 | **300** | **0** | **300** | **0** |
+
+The failed cell is probably a change of leader in a starved process: the driver keeps to the first leader, and ours, unlike etcd and unlike the
+registry above it, does not forward. We did not confirm that. The result that does not depend on load is the last row.
+
+## What the checks found
+
+- **The model, at three terms.** With two terms spin passed. With three it elected a leader unanimously from a vote cast *before* another
+  voter lost its disk, and overwrote a committed entry. We had assumed that any three votes for one term were enough. The code was safe only
+  because a canvass is sent once, to the nonces known at that instant. That is now a stated rule, and `-DANY_NONCE -DTERMS=3` shows the loss
+  without it. With it, 3 terms and 4 entries pass (33 million states, 200 s). The model has no messages in flight; the simulation covers those.
+- **The fuzzer,** within seconds: a forced recovery during a snapshot's build let the snapshot overtake the state being restored, and crashed.
+  Ten minutes more (1.1 million inputs) found nothing else.
+- **Reading the code:** a recovering replica announced its epoch before syncing it. Had it died then, all three would have dropped their logs.
+- **The seeded search** found nothing in 20,000 seeds (11 million entries acknowledged, 141,000 disks spoiled), so we planted six bugs.
+  It caught three within four seeds: any majority elects, a stale tail counts, reads use the commit index. It missed three in 1,500 seeds:
+  an unproven replica's copy counts, proof needs no commit, and an earlier term's entry commits on two copies. Each of those now has a scripted test.
+- **On real processes,** 44,000 salvos passed through two snapshots with no election and none refused, and left 7 MB a replica.
+
+## Recovery
+
+The first design kept the survivor's log and let the registry put the nodes back to match. That is consistent, and wrong for a live
+plant: recovering from a lagging replica would have switched programmes back to old sources. Recovery now adopts what a node plays
+wherever the node has seen later entries. For the same reason nodes refuse a registry of another lineage until an operator starts a later
+epoch. Before that, three emptied replicas would have cut a playing plant to its first routes, unasked.
+
+A backup is routes by name, not a snapshot: it can be read, survives an edit of the plant file, and stays small.
+
+## The old-disk drill
+
+It passes 60 simulated seeds, and fails with `P1 forgotten` when replicas trust their disks. Its first version sent a salvo to any replica
+while one had a full disk, and expected acceptance; that replica rightly answered 503, so the salvo now goes to the leader.
+
+Of two real runs, the one without real-time scheduling on the overloaded machine failed, with cuts on frames that the judge thought unnamed. Stopping
+routers and nodes by hand, unknown to the judge, gave the same. For the five such cuts that we traced, the registry's log held an entry that
+renamed the take to exactly that frame, so the judge had missed the renaming: it stopped looking salvos up too early, and has been corrected.
