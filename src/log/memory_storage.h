@@ -8,13 +8,12 @@
 namespace fabric::log {
 
 // A write is durable exactly when it runs. To lose unsynced writes at a power cut, drop the offloaded work
-// that has not run, or call `lose_last_write` if work has run whose `done` was never delivered.
+// that has not run.
 class MemoryStorage final : public Storage {
  public:
   Stored load() override;
   void write(const Batch& batch) override;
 
-  void lose_last_write();
   void erase() { *this = {}; }
   void corrupt() { corrupt_ = true; }  // found by the next load
   void set_full(bool full) { full_ = full; }
@@ -30,10 +29,7 @@ class MemoryStorage final : public Storage {
     std::string damage;
   };
 
-  void settle();
-
   Disk disk_;
-  std::optional<Batch> last_write_;  // held apart from `disk_` so that it can be lost
   bool corrupt_ = false;
   bool full_ = false;
 };
