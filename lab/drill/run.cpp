@@ -126,6 +126,10 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   report["launch_s"] = launch ? boost::json::value(to_seconds(*launch)) : nullptr;
   if (!launch)
     add_violation(report, {"drill", "never_live", plant.name, 0, "not every destination went live"});
+  for (const ProcessId id : harness.crashed()) {
+    add_violation(report, {"drill", "crashed", plant.processes[id].name, 0,
+                           "it ended by itself; --keep keeps its log"});
+  }
   for (const Violation& violation : history.check(begin)) add_violation(report, violation);
   for (const Violation& violation : script.unmet()) add_violation(report, violation);
   return report;

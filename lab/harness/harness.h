@@ -44,6 +44,9 @@ class Harness {
   virtual void set_paused(ProcessId process, bool paused) = 0;
   virtual void change_disk(ProcessId replica, DiskChange change) = 0;  // but for `save`, while it is dead
 
+  // Those that have died without being killed. In a simulation such a death ends the simulator.
+  virtual std::vector<ProcessId> crashed() const { return {}; }
+
   // So far, of all the plant's processes; in a simulation, of the simulator.
   virtual Usage usage() = 0;
 };

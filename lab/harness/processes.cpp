@@ -60,13 +60,15 @@ PlantProcesses::~PlantProcesses() {
 void PlantProcesses::launch(const RealOptions& options, std::uint64_t seed) {
   if (!fs::exists(options.fabric)) throw std::runtime_error(options.fabric.string() + " has not been built");
   const int base_port = options.base_port != 0 ? options.base_port : runtime::find_base_port(plant_);
-  up_ = children_.start("fabric up", {options.fabric, "up", options.plant_file, "--dir", dir_, "--base-port",
-               std::to_string(base_port), "--seed", std::to_string(seed), "--test-signal"},
-              dir_ / "up.log");
+  up_ = children_.start("fabric up",
+                        {options.fabric, "up", options.plant_file, "--dir", dir_, "--base-port",
+                         std::to_string(base_port), "--seed", std::to_string(seed), "--test-signal"},
+                        dir_ / "up.log");
 }
 
 bool PlantProcesses::found() {
-  if (!children_.reap().empty()) throw std::runtime_error("the plant did not start:\n" + read_file(dir_ / "up.log"));
+  if (!children_.reap().empty())
+    throw std::runtime_error("the plant did not start:\n" + read_file(dir_ / "up.log"));
   if (!fs::exists(dir_ / "plant.json")) return false;
   const auto listing = parse_json(read_file(dir_ / "plant.json"));
   for (const auto& entry : listing.at("processes").as_array()) {
@@ -112,6 +114,14 @@ void PlantProcesses::change_disk(ProcessId replica, DiskChange change) {
     fs::copy(disk, saved, fs::copy_options::recursive);
     set_paused(replica, paused);
   }
+}
+
+std::vector<ProcessId> PlantProcesses::crashed() const {
+  std::vector<ProcessId> dead;
+  for (ProcessId id = 0; id < processes_.size(); ++id) {
+    if (alive(id) && usage_of(processes_[id].pid).peak_rss_mib == 0) dead.push_back(id);
+  }
+  return dead;
 }
 
 Usage PlantProcesses::usage() const {

@@ -26,6 +26,7 @@ class PlantProcesses {
   void kill(ProcessId process);
   void set_paused(ProcessId process, bool paused);
   void change_disk(ProcessId replica, DiskChange change);
+  std::vector<ProcessId> crashed() const;
   Usage usage() const;
 
  private:

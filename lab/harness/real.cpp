@@ -83,6 +83,7 @@ class RealPlant final : public Harness {
 
   void set_paused(ProcessId process, bool paused) override { processes_.set_paused(process, paused); }
   void change_disk(ProcessId replica, DiskChange change) override { processes_.change_disk(replica, change); }
+  std::vector<ProcessId> crashed() const override { return processes_.crashed(); }
   Usage usage() override { return processes_.usage(); }
 
  private:

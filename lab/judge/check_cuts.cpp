@@ -25,6 +25,7 @@ enum class Fit : std::uint8_t {
   named,
   unresolved,
   excused,
+  put_back,
   undoes_later,
   twice,
   withdrawn,
@@ -99,17 +100,19 @@ class CutCheck {
     if (take.state == State::unknown)
       return salvo.forgotten < cut.window.until ? Fit::unresolved : Fit::unnamed;
 
+    const Take* owner = levels_[cut.level].owner;
+    const bool undoes_later = owner && !owner->withdrawn() && take.precedes(*owner);
     const auto in_gap = [&](std::int64_t frame) {
       return frame <= cut.frame && (frame >= cut.earliest || restarted(cut));
     };
     if (std::ranges::none_of(take.named, in_gap)) {
       if (take.withdrawn()) return Fit::withdrawn;
-      return puts_back_to(take, cut) ? Fit::named : Fit::unnamed;
+      if (!puts_back_to(take, cut)) return Fit::unnamed;
+      return undoes_later ? Fit::undoes_later : Fit::put_back;
     }
     if (take.withdrawn())
       return hearing_.faults.any({salvo.due, cut.window.until}) ? Fit::excused : Fit::withdrawn;
-    const Take* owner = levels_[cut.level].owner;
-    return owner && !owner->withdrawn() && take.precedes(*owner) ? Fit::undoes_later : Fit::named;
+    return undoes_later ? Fit::undoes_later : Fit::named;
   }
 
   void explain(const Cut& cut) {
@@ -130,12 +133,12 @@ class CutCheck {
 
     LevelState& level = levels_[cut.level];
     const bool was_withdrawn = level.owner && level.owner->withdrawn();
-    if (was_withdrawn && best_fit > Fit::excused && cut.flow == level.rightful) {
+    if (was_withdrawn && best_fit > Fit::put_back && cut.flow == level.rightful) {
       level = {cut.flow};  // put back
       return;
     }
     if (best && !best->fired && !best->named.empty()) best->fired = cut.frame;
-    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::excused};
+    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::put_back};
     if (level.wrong) accuse(best_fit, best, cut);
   }
 

@@ -11,6 +11,17 @@ endforeach()
 add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simulate)
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)
 
+# The search must find each of these planted bugs.
+foreach(bug fire-late rename-goes-last trust-disk unconfirmed-status lone-push clock-skips-confirmation)
+  add_test(NAME drills.search.${bug} COMMAND fabric-lab-sabotaged search --seeds 1000 --jobs 1 --stop-after 1)
+  set_tests_properties(drills.search.${bug} PROPERTIES
+    ENVIRONMENT FABRIC_SABOTAGE=${bug} PASS_REGULAR_EXPRESSION "seed [0-9]+: P[1-6] ")
+endforeach()
+
+# On real processes, where only what must always hold is asserted.
+add_test(NAME drills.real COMMAND fabric-lab drill ${here}/traffic.toml --events ${here}/real.jsonl)
+set_tests_properties(drills.real PROPERTIES PROCESSORS 2)
+
 fabric_test(drill fabric_search)
 
 # The clock drills, with the longest cut short, and each again without the defence that it tests.
