@@ -9,7 +9,8 @@ namespace fabric {
 namespace {
 
 Plant reference_plant(const benchmark::State& state) {
-  return load_plant(state.range(0) == 1 ? FABRIC_SOURCE_DIR "/plants/larkspur.toml" : FABRIC_SOURCE_DIR "/plants/ten-larkspurs.toml");
+  return load_plant(state.range(0) == 1 ? FABRIC_SOURCE_DIR "/plants/larkspur.toml"
+                                        : FABRIC_SOURCE_DIR "/plants/ten-larkspurs.toml");
 }
 
 struct Playing {
@@ -60,7 +61,10 @@ void link_change(benchmark::State& state) {
 }
 
 BENCHMARK(load)->ArgName("larkspurs")->Arg(1)->Arg(10)->Unit(benchmark::kMillisecond);
-BENCHMARK(salvo)->ArgNames({"larkspurs", "popular"})->ArgsProduct({{1, 10}, {1, 0}})->Unit(benchmark::kMillisecond);
+BENCHMARK(salvo)
+    ->ArgNames({"larkspurs", "popular"})
+    ->ArgsProduct({{1, 10}, {1, 0}})
+    ->Unit(benchmark::kMillisecond);
 BENCHMARK(link_change)->ArgName("larkspurs")->Arg(1)->Arg(10)->Unit(benchmark::kMillisecond);
 
 }  // namespace

@@ -134,7 +134,8 @@ boost::json::value Desk::breakaway(DestinationId destination) {
 
 boost::json::array Desk::big_salvo(Nanos now, std::size_t routes, bool cold) {
   shuffle_front(switching_, switching_.size(), dice_);
-  std::ranges::stable_partition(switching_, [&](DestinationId id) { return outputs_[id].on_cold; });
+  std::stable_partition(switching_.begin(), switching_.end(),
+                        [&](DestinationId id) { return outputs_[id].on_cold; });
   std::vector<std::vector<SourceId>> choices(pools_.size());
   for (std::size_t pool = 0; cold && pool < pools_.size(); ++pool)
     choices[pool] = cold_choices(pools_[pool], now);

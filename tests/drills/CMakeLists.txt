@@ -8,6 +8,14 @@ foreach(drill ${drills})
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${drill} --simulate)
 endforeach()
 
+# Simulations run over ten times slower under sanitizers, so there CI leaves out all but the short ones.
+function(label_long_drills)
+  get_directory_property(long TESTS)
+  list(FILTER long EXCLUDE REGEX "^drills\\.(seed-.*|traffic|every-event|real|salvo-order|leader-handover-boundary-step)$")
+  set_tests_properties(${long} PROPERTIES LABELS long)
+endfunction()
+cmake_language(DEFER CALL label_long_drills)
+
 add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simulate)
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)
 

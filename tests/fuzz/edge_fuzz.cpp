@@ -8,7 +8,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Edges edges(bench.plant, 1, bench.io);
   PlantTime now{1'800'000'000s};
   Packet out(kMaxDataBytes);
-  for (Bytes rest(data, size); rest.size() >= 3 && rest.size() >= 3U + rest[2]; rest = rest.subspan(3 + rest[2])) {
+  for (Bytes rest(data, size); rest.size() >= 3 && rest.size() >= 3U + rest[2];
+       rest = rest.subspan(3 + rest[2])) {
     now += rest[1] * rest[1] * 1ms;
     const Bytes packet = rest.subspan(3, rest[2]);
     edges.on_packet(now, 10 + rest[0] / 2 % 3 * 10 + rest[0] % 2, Packet(packet.begin(), packet.end()));

@@ -23,7 +23,8 @@ class Target final : public Station {
  public:
   Target(const Plant& plant, Io& io, LocalTime now)
       : Station(plant, plant.process_ids.at("hub"), io, now), streams_(plant), ledger_(plant) {
-    for (const Flow& flow : plant.flows) feeds_.emplace_back(shelves_.emplace_back(flow.format, 80ms), PacketNumber{65536});
+    for (const Flow& flow : plant.flows)
+      feeds_.emplace_back(shelves_.emplace_back(flow.format, 80ms), PacketNumber{65536});
   }
 
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override {
@@ -37,7 +38,8 @@ class Target final : public Station {
         if (!feed.has(number)) feed.store(number, packet.bytes(), ledger_);
       }
     };
-    receive(now, port, datagrams, [](StreamId) {}, take);
+    receive(
+        now, port, datagrams, [](StreamId) {}, take);
   }
 
  private:

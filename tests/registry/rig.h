@@ -61,7 +61,7 @@ class Rig {
 
   void on(ProcessId id, std::function<void(LocalTime)> task) { running_[id].io->post(std::move(task)); }
 
-  void deliver(ProcessId from, ProcessId to, std::string message) {
+  void deliver(ProcessId from, ProcessId to, const std::string& message) {
     on(to, [=, this](LocalTime now) { running_[to].role->on_control(now, from, message); });
   }
 
