@@ -3,7 +3,6 @@
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/timing.h"
-#include "plant/describe.h"
 
 namespace fabric {
 
@@ -76,12 +75,12 @@ bool Agent::is_mine(DestinationId destination) const {
   return destination < slots_.size() && plant_.destinations[destination].node == self_;
 }
 
-// Playout trusts that a level is given a flow of its own kind and size.
+// Formats are left to playout, which marks a level that its flow does not fit, as a first route may not.
 bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
   return std::ranges::equal(
       flows, plant_.destinations[destination].levels, [&](FlowId flow, const Level& level) {
         if (!is_flow(flow)) return true;
-        return flow < plant_.flows.size() && can_feed(plant_.flows[flow].format, level.format);
+        return flow < plant_.flows.size() && plant_.flows[flow].format.essence == level.format.essence;
       });
 }
 
@@ -107,7 +106,7 @@ void Agent::on_push(const pb::Push& push) {
     Timeline timeline = decode(message);
     const auto sound_take = [&](const Take& take) { return is_sound(destination, take.flows); };
     if (!is_mine(destination) || !is_sound(destination, timeline.base) ||
-        std::ranges::count(timeline.base, kKeepFlow) != 0 || timeline.takes.size() > 2 * kMaxTakes ||
+        std::ranges::count(timeline.base, kKeepFlow) != 0 ||
         !std::ranges::all_of(timeline.takes, sound_take)) {
       ++malformed_;
       return;

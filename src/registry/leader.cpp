@@ -63,7 +63,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
       append_flows(*salvo.mutable_flows(), request.routes[i].flows);
   }
   if (entry->ByteSizeLong() + sizeof(std::uint64_t) > log::kMaxEntryBytes) {
-    planner_.release(request, plan);
+    if (!put_back) planner_.release(request, plan);
     plan.result = *bare_result(request.id, Outcome::rejected, Refusal::invalid,
                                "the salvo, with the reasons for its rejected routes, is too large to record");
     return propose_salvo(errand, std::move(plan), put_back, std::move(settled));
@@ -71,9 +71,9 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
 
   const SalvoKey key = digest(request.id);
   const auto held = std::make_shared<const Plan>(std::move(plan));
-  const auto finish = [this, key, held, request = errand.request, settled = std::move(settled)] {
+  const auto finish = [this, key, held, put_back, request = errand.request, settled = std::move(settled)] {
     proposed_.erase(key);
-    planner_.release(*request, *held);
+    if (!put_back) planner_.release(*request, *held);
     if (settled) settled();
   };
   proposed_[key] = held;
@@ -127,7 +127,7 @@ void Leader::store_catalog() {
 bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
   entry.set_format(kStoredFormat);
   auto on_fate = [this, start = context_.steady(), settled = std::move(settled)](LocalTime, log::Fate fate) {
-    if (fate == log::Fate::committed) planner_.note_commit_time(context_.steady() - start);
+    if (fate == log::Fate::committed) planner_.note_commit(start);
     settled();
   };
   return context_.log->propose(context_.now, entry.SerializeAsString(), std::move(on_fate)).has_value();

@@ -24,6 +24,7 @@ Planner::Planner(Context& context)
     : context_(context),
       plant_(context.plant),
       listed_(plant_.destinations.size()),
+      unapplied_(plant_.destinations.size()),
       last_at_once_(plant_.destinations.size()) {}
 
 Plan Planner::worth_hinting(const SalvoRequest& request) {
@@ -104,6 +105,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
       result.reason = std::move(refusal);
       continue;
     }
+    ++unapplied_[route.destination];
     for (FlowId flow : route.flows) {
       if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);
     }
@@ -130,7 +132,7 @@ std::string Planner::check_shape(const RouteRequest& route) {
 
 std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan& plan,
                                     std::string& warning) const {
-  if (context_.state.timeline(route.destination).takes.size() >= kMaxTakes) {
+  if (context_.state.timeline(route.destination).takes.size() + unapplied_[route.destination] >= kMaxTakes) {
     return fmt::format("the destination already has {} takes waiting", kMaxTakes);
   }
   const Evidence& evidence = context_.evidence;
@@ -193,6 +195,7 @@ std::string Planner::warn_of_mute(const Route& route) const {
 void Planner::release(const SalvoRequest& request, const Plan& plan) {
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (!is_accepted(plan.result.routes[i])) continue;
+    --unapplied_[request.routes[i].destination];
     for (FlowId flow : request.routes[i].flows) {
       if (is_flow(flow))
         context_.reservations.admission().release(request.routes[i].destination, flow, Use::planned);

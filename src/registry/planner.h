@@ -36,7 +36,7 @@ class Planner {
   PlantTime earliest(std::span<const DestinationId> destinations);
 
   // So that the leader allows for a disk or a network that stays slower than the plant file says.
-  void note_commit_time(Nanos time);
+  void note_commit(SteadyTime proposed);
 
  private:
   struct Deadlines {
@@ -65,9 +65,11 @@ class Planner {
   Route route_;                        // being checked
   std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
   std::uint64_t checks_ = 0;
-  std::vector<PlantTime> last_at_once_;  // by destination
-  std::array<Nanos, 5> overruns_{};      // of the last commits
+  std::vector<std::uint32_t> unapplied_;  // by destination: takes accepted, and not yet released
+  std::vector<PlantTime> last_at_once_;   // by destination
+  std::array<Nanos, 5> overruns_{};       // of the last commits
   std::size_t commits_ = 0;
+  SteadyTime last_commit_;
   Nanos overrun_{0};  // their median
 };
 

@@ -107,7 +107,11 @@ void Planner::note_proposed(const SalvoRequest& request, const Plan& plan) {
   }
 }
 
-void Planner::note_commit_time(Nanos time) {
+// One stall delays every entry that is under way, so commits that overlap count as one.
+void Planner::note_commit(SteadyTime proposed) {
+  if (proposed < last_commit_ || !context_.log->leading()) return;
+  last_commit_ = context_.steady();
+  const Nanos time = last_commit_ - proposed;
   overruns_[commits_++ % overruns_.size()] = std::max(time - context_.transit.commit(context_.self), 0ns);
   auto sorted = overruns_;
   std::ranges::sort(sorted);

@@ -156,6 +156,49 @@ TEST_F(Salvo, ARequestOutlivesTheLeaderThatItWasSentTo) {
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
+TEST_F(Salvo, TheLeaderLearnsASlowDiskButNotOneStall) {
+  const auto slow_disks = [&](Nanos amount, Nanos duration) {
+    sim.inject({.kind = FaultKind::disk_slow,
+                .start = sim.now(),
+                .end = sim.now() + duration,
+                .targets = plant.replicas,
+                .amount = amount});
+  };
+  slow_disks(40ms, 10ms);
+  for (int i = 0; i < 8; ++i) {
+    on(leader(), [=, this](LocalTime now) {
+      registry(leader()).submit(now, take(std::to_string(i), "mon1", "cam2"), [](auto) {});
+    });
+  }
+  run(70ms);
+  const Answer quick = submit(take("quick", "mon2", "cam2"));
+  EXPECT_LT(quick->time - quick->asked, 35ms);
+
+  slow_disks(15ms, 1h);
+  for (int i = 10; i < 20; ++i) {
+    submit(take(std::to_string(i), "mon1", i % 2 == 0 ? "cam3" : "cam4"));
+    run(500ms);
+    if (i >= 13) {
+      EXPECT_FALSE(lookup(std::to_string(i))->routes[0].renamed);
+    }
+  }
+}
+
+TEST_F(Salvo, AFloodOfTakesToOneDestinationIsCutShortAndTheLastAcceptedWins) {
+  std::vector<Answer> answers;
+  on(leader(), [&](LocalTime now) {
+    for (std::size_t i = 1; i <= 3 * kMaxTakes; ++i) {
+      registry(leader()).submit(now, take(std::to_string(i), "mon1", i == kMaxTakes ? "cam3" : "cam2"),
+                                [&](Answer answer) { answers.push_back(std::move(answer)); });
+    }
+  });
+  run(1s);
+  EXPECT_EQ(answers.size(), 3 * kMaxTakes);
+  EXPECT_EQ(std::ranges::count(answers, Outcome::accepted, &SalvoResult::outcome), kMaxTakes);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+  EXPECT_EQ(submit(take("after", "mon1", "cam4"))->outcome, Outcome::accepted);
+}
+
 TEST_F(Salvo, WithoutAQuorumItIsUnknownOnceForwardedAndRejectedOtherwise) {
   const ProcessId via = follower();
   for (ProcessId replica : plant.replicas) {
