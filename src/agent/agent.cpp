@@ -114,6 +114,7 @@ void Agent::on_push(const pb::Push& push) {
     crosspoints_[slots_[destination]].update(std::move(timeline));
     refresh(slots_[destination]);
   }
+  for (const pb::Setting& setting : push.settings()) keep(setting);
   if (push.since() <= revision_) {
     revision_ = std::max(revision_, push.revision());
   } else {
@@ -133,7 +134,17 @@ bool Agent::enter_era(const pb::Push& push) {
   era_ = era;
   revision_ = 0;
   for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
+  for (const auto& [key, setting] : std::exchange(settings_, {})) {
+    if (watcher_ != nullptr) watcher_->on_setting(key);
+  }
   return true;
+}
+
+void Agent::keep(const pb::Setting& setting) {
+  SettingPtr& kept = settings_[setting.key()];
+  if (kept && kept->revision() >= setting.revision()) return;
+  kept = std::make_shared<const pb::Setting>(setting);
+  if (watcher_ != nullptr) watcher_->on_setting(setting.key());
 }
 
 void Agent::refresh(std::size_t slot) {
@@ -142,6 +153,7 @@ void Agent::refresh(std::size_t slot) {
   crosspoint.adjust_holds();
   line.route = crosspoint.active();
   line.attention = crosspoint.attention();
+  if (watcher_ != nullptr) watcher_->on_takes(crosspoint.id());
   if (line.needs_new_frame == crosspoint.needs_new_frame()) return;
   line.needs_new_frame = !line.needs_new_frame;
   if (line.needs_new_frame) {

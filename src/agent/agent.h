@@ -5,8 +5,18 @@
 #include "agent/crosspoint.h"
 #include "clock/clock.h"
 #include "control/observation.h"
+#include "control/setting.h"
 
 namespace fabric {
+
+// Told of changes while the agent is in the middle of them, so it should only take note.
+class AgentWatcher {
+ public:
+  virtual ~AgentWatcher() = default;
+
+  virtual void on_setting(const std::string& key) = 0;
+  virtual void on_takes(DestinationId destination) = 0;  // its route or its takes may have changed
+};
 
 // Give it control messages before playout runs, and poll it after playout and before joins are sent.
 class Agent final : public Switcher {
@@ -30,6 +40,10 @@ class Agent final : public Switcher {
 
   // What a destination of this node plays. Null until the registry has given it a route.
   const Route* active(DestinationId destination) const { return lines_[slots_[destination]].route; }
+  const Crosspoint& crosspoint(DestinationId destination) const { return crosspoints_[slots_[destination]]; }
+
+  const SettingsByKey& settings() const { return settings_; }
+  void watch(AgentWatcher& watcher) { watcher_ = &watcher; }
 
  private:
   // All that a frame with no change touches.
@@ -52,6 +66,7 @@ class Agent final : public Switcher {
   void on_hint(PlantTime now, const pb::Hint& hint);
   void on_push(const pb::Push& push);
   bool enter_era(const pb::Push& push);
+  void keep(const pb::Setting& setting);
   void refresh(std::size_t slot);
 
   pb::Report survey(LocalTime now);
@@ -72,6 +87,9 @@ class Agent final : public Switcher {
   std::vector<Reported> reported_;
   std::vector<std::uint32_t> to_refresh_;
   std::size_t needing_new_frame_ = 0;
+
+  SettingsByKey settings_;
+  AgentWatcher* watcher_ = nullptr;
 
   Era era_;
   Revision revision_ = 0;

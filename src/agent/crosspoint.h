@@ -36,6 +36,8 @@ class Crosspoint {
 
   DestinationId id() const { return id_; }
   const Route* active() const { return active_.empty() ? nullptr : &active_; }
+  const Timeline& timeline() const { return timeline_; }
+  bool has_fired(std::size_t take) const { return progress_[take].fired; }
   bool needs_new_frame() const;
   void report(pb::Report& report) const;
 

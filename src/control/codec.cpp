@@ -49,7 +49,15 @@ void encode(const Era& era, pb::Era& out) {
 
 Era decode(const pb::Era& era) { return {era.lineage(), era.epoch()}; }
 
+void encode(const SettingChange& change, pb::SettingChange& out) {
+  out.set_node(change.node);
+  out.set_key(change.key);
+  out.set_value(change.value);
+  if (change.route) out.set_route(*change.route);
+}
+
 void encode(const SalvoRequest& request, pb::Request& out) {
+  for (const SettingChange& change : request.settings) encode(change, *out.add_settings());
   out.set_id(request.id);
   out.set_who(request.who);
   if (request.frame) out.set_frame(request.frame->value);
@@ -92,6 +100,11 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
     if (note.route() >= out.routes.size()) return std::nullopt;
     out.routes[note.route()].name = note.name();
     out.routes[note.route()].refusal = note.reason();
+  }
+  for (const pb::SettingChange& change : request.settings()) {
+    if (change.has_route() && change.route() >= out.routes.size()) return std::nullopt;
+    out.settings.push_back({change.node(), change.key(), change.value()});
+    if (change.has_route()) out.settings.back().route = change.route();
   }
   return out;
 }

@@ -42,6 +42,7 @@ constexpr Enum decode_enum(std::uint32_t wire, Enum last) {
 void encode(const Era& era, pb::Era& out);
 Era decode(const pb::Era& era);
 
+void encode(const SettingChange& change, pb::SettingChange& out);
 void encode(const SalvoRequest& request, pb::Request& out);
 std::optional<SalvoRequest> decode(const pb::Request& request);
 

@@ -27,6 +27,16 @@ struct RouteRequest {
   std::string name;  // as asked, where the destination is unknown
 };
 
+inline constexpr std::size_t kMaxSettingBytes = 8192;
+
+// See setting.h.
+struct SettingChange {
+  std::string node;
+  std::string key;
+  std::string value;
+  std::optional<std::uint32_t> route;  // if given, it is made only if that route of the salvo is accepted
+};
+
 struct SalvoRequest {
   std::string id;                    // a resend with the same id gets the first answer
   std::optional<FrameNumber> frame;  // at the house rate; none means as soon as all can make it
@@ -35,6 +45,7 @@ struct SalvoRequest {
   bool dry_run = false;
   std::string who;
   std::vector<RouteRequest> routes;
+  std::vector<SettingChange> settings;
 };
 
 enum class Outcome : std::uint8_t {

@@ -70,6 +70,12 @@ void Courier::push(const std::vector<DestinationId>& changed, std::optional<Plan
   for_each_node(std::move(destinations), [&](ProcessId node, const std::vector<DestinationId>& group) {
     send(node, std::exchange(revisions_[node], revision), group);
   });
+  for (const auto& [name, settings] : context_.state.settings().nodes()) {
+    if (settings.revision != revision) continue;
+    const auto node = context_.plant.process_ids.find(name);
+    if (node != context_.plant.process_ids.end() && revisions_[node->second] != revision)
+      send(node->second, std::exchange(revisions_[node->second], revision), {});
+  }
 }
 
 void Courier::catch_up(ProcessId node, const pb::Report& report) {
@@ -96,7 +102,16 @@ void Courier::send(ProcessId node, Revision since, std::span<const DestinationId
     for (int i = 0; i < out.takes_size(); ++i)
       out.mutable_takes(i)->set_late(is_late(destination, timeline.takes[i]));
   }
+  if (const auto& settings = settings_of(node); settings.revision > since) {
+    for (const auto& [key, setting] : settings.by_key) {
+      if (setting->revision() > since) *push.add_settings() = *setting;
+    }
+  }
   context_.channel.send(node, *message);
+}
+
+const Settings::OfNode& Courier::settings_of(ProcessId node) const {
+  return context_.state.settings().of(context_.plant.processes[node].name);
 }
 
 bool Courier::is_late(DestinationId destination, const Take& take) const {
@@ -116,7 +131,7 @@ void Courier::resume() {
   unseen_through_ = context_.state.revision();
   unseen_safe_from_ = context_.time() + timing::kPrefetch;
   for (ProcessId node = 0; node < revisions_.size(); ++node) {
-    revisions_[node] = 0;
+    revisions_[node] = settings_of(node).revision;
     for (DestinationId destination : context_.plant.processes[node].destinations) {
       revisions_[node] = std::max(revisions_[node], context_.state.timeline(destination).revision);
     }

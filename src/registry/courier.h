@@ -24,6 +24,7 @@ class Courier {
 
  private:
   void send(ProcessId node, Revision since, std::span<const DestinationId> destinations);
+  const Settings::OfNode& settings_of(ProcessId node) const;
   bool is_late(DestinationId destination, const Take& take) const;
 
   Context& context_;

@@ -29,7 +29,12 @@ std::string check_request(const SalvoRequest& request, bool cancel) {
     return fmt::format("an id must have 1 to {} bytes", kMaxSalvoIdBytes);
   }
   if (request.who.size() > kMaxWhoBytes) return fmt::format("who asks must fit in {} bytes", kMaxWhoBytes);
-  if (!cancel && (request.routes.empty() || request.routes.size() > kMaxSalvoRoutes)) {
+  const auto too_long = [](const SettingChange& change) { return change.value.size() > kMaxSettingBytes; };
+  if (std::ranges::any_of(request.settings, too_long)) {
+    return fmt::format("a setting must fit in {} bytes", kMaxSettingBytes);
+  }
+  const bool empty = request.routes.empty() && request.settings.empty();
+  if (!cancel && (empty || request.routes.size() > kMaxSalvoRoutes)) {
     return fmt::format("a salvo must have 1 to {} routes", kMaxSalvoRoutes);
   }
   return {};

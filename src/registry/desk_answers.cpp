@@ -38,7 +38,9 @@ std::shared_ptr<const SalvoResult> Desk::answer_resend(const SalvoRequest& reque
 
 std::shared_ptr<const SalvoResult> Desk::answer_cancel(const std::string& id, bool too_late) const {
   SalvoResult result = *on_record(id);
-  const bool cancelled = std::ranges::count(result.routes, RouteState::cancelled, &RouteResult::state) != 0;
+  const bool only_settings = result.routes.empty() && context_.state.history().record(digest(id));
+  const bool cancelled =
+      only_settings || std::ranges::count(result.routes, RouteState::cancelled, &RouteResult::state) != 0;
   if (result.outcome == Outcome::rejected) {
     result.reason = "the salvo was rejected, so there is nothing to cancel";
   } else if (result.outcome == Outcome::accepted && (too_late || !cancelled)) {

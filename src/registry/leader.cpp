@@ -26,6 +26,7 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
         text.append(plant.sources[plant.flows[flow].source].name).append(plant.flows[flow].level);
     }
   }
+  for (const SettingChange& change : request.settings) text.append(change.key).append(change.value);
   return digest(text);
 }
 
@@ -61,6 +62,11 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state == RouteState::accepted)
       append_flows(*salvo.mutable_flows(), request.routes[i].flows);
+  }
+  for (const SettingChange& change : request.settings) {
+    if (plan.result.outcome != Outcome::accepted) break;
+    if (!change.route || plan.result.routes[*change.route].state == RouteState::accepted)
+      encode(change, *salvo.add_settings());
   }
   if (entry->ByteSizeLong() + sizeof(std::uint64_t) > log::kMaxEntryBytes) {
     if (!put_back) planner_.release(request, plan);
@@ -103,6 +109,8 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   entry.mutable_cancel()->set_who(errand.request->who);
   entry.mutable_cancel()->set_too_late(!destinations.empty() &&
                                        planner_.earliest(destinations) > salvo->time);
+  if (salvo != nullptr && salvo->routes.empty())
+    entry.mutable_cancel()->set_too_late(planner_.earliest_setting() > salvo->time);
   if (propose(entry, [this, call = errand.call] { proposed_cancels_.erase(call); })) {
     proposed_cancels_.insert(errand.call);
   }

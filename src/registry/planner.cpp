@@ -59,7 +59,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   Plan plan = check_routes(request, true);
   const auto accepted = std::ranges::count_if(plan.result.routes, is_accepted);
   const PlantTime now = context_.time();
-  if (accepted == 0) {
+  if (accepted == 0 && !request.routes.empty()) {
     reject_all(request, plan, Refusal::invalid, "every route was rejected");
   } else if (request.require_all && std::cmp_less(accepted, request.routes.size())) {
     reject_all(request, plan, Refusal::invalid, "all routes were required, and another was rejected");

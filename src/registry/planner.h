@@ -34,6 +34,7 @@ class Planner {
 
   // The earliest instant for an entry that is proposed now, with no hint and no media to wait for.
   PlantTime earliest(std::span<const DestinationId> destinations);
+  PlantTime earliest_setting();  // the same for a salvo with no routes, which may concern any node
 
   // So that the leader allows for a disk or a network that stays slower than the plant file says.
   void note_commit(SteadyTime proposed);

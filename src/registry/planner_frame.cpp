@@ -21,7 +21,8 @@ void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earl
   const auto hint_covers = [&](FrameNumber frame) {
     return frame_start(frame, house) <= hinted.at + timing::kHintWait;
   };
-  const Deadlines soonest = deadlines(plan, hinted);
+  Deadlines soonest = deadlines(plan, hinted);
+  if (request.routes.empty()) soonest.hinted = soonest.unhinted = earliest_setting();
   const PlantTime in_order = request.frame ? PlantTime{} : after_earlier_takes(plan);
   FrameNumber earliest = frame_from(std::max(soonest.hinted, in_order));
   if (!hint_covers(request.frame.value_or(earliest)))
@@ -85,6 +86,14 @@ PlantTime Planner::earliest(std::span<const DestinationId> destinations) {
     arrival = std::max(arrival, entry_arrival(plant_.destinations[destination].node));
   }
   return arrival + kWriteAhead + timing::noise(destinations.size());
+}
+
+PlantTime Planner::earliest_setting() {
+  PlantTime arrival = context_.time();
+  for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
+    if (plant_.processes[id].role == Role::node) arrival = std::max(arrival, entry_arrival(id));
+  }
+  return arrival + timing::kNoise;
 }
 
 PlantTime Planner::after_earlier_takes(const Plan& plan) const {

@@ -298,6 +298,10 @@ void Registry::read_status(LocalTime now, StatusCallback done) {
   });
 }
 
+const SettingsByKey& Registry::settings(ProcessId node) const {
+  return replica_->context.state.settings().of(replica_->context.plant.processes[node].name).by_key;
+}
+
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
 

@@ -3,6 +3,7 @@
 
 #include "clock/clock.h"
 #include "control/salvo.h"
+#include "control/setting.h"
 #include "plant/paths.h"
 #include "registry/status.h"
 
@@ -28,6 +29,9 @@ class Registry {
 
   // Destinations, sources and processes. Reads that wait together share one snapshot.
   void read_status(LocalTime now, StatusCallback done);
+
+  // A node's settings, as this replica has them.
+  const SettingsByKey& settings(ProcessId node) const;
 
   // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();

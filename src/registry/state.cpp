@@ -97,8 +97,11 @@ State::Changed State::apply_salvo(const pb::SalvoEntry& entry) {
     store(route.destination, std::move(timeline));
     changed.push_back(route.destination);
   }
+  for (const auto& change : entry.settings()) settings_.change(change, record.key, record.result, revision_);
+  const PlantTime asked = record.result.asked;
   history_.put(std::move(record));
   history_.trim([&](const Record& old) {
+    if (old.result.routes.empty()) return old.result.time > asked;  // settings that can still be cancelled
     return std::ranges::any_of(old.result.routes,
                                [&](const RouteResult& route) { return holds(route.destination, old.entry); });
   });
@@ -118,6 +121,7 @@ bool State::change_take(DestinationId destination, Revision entry, Change change
 State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
   const auto found = history_.record(entry.key());
   if (!found || entry.too_late()) return {};
+  settings_.cancel(entry.key(), revision_);
   Record record = *found;
   Changed changed;
   for (RouteResult& route : record.result.routes) {

@@ -6,6 +6,7 @@
 #include "control/catalog.pb.h"
 #include "log/log.h"
 #include "registry/history.h"
+#include "registry/settings.h"
 #include "registry/stored.pb.h"
 
 namespace fabric::registry {
@@ -43,6 +44,7 @@ class State {
   Timelines freeze_timelines() { return timelines_.freeze(); }
   const std::set<DestinationId>& busy() const { return busy_; }  // those with takes
   const History& history() const { return history_; }
+  const Settings& settings() const { return settings_; }
 
  private:
   using Changed = std::vector<DestinationId>;
@@ -70,6 +72,7 @@ class State {
   Timelines timelines_;
   std::set<DestinationId> busy_;
   History history_;
+  Settings settings_;
 };
 
 }  // namespace fabric::registry

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kCatalogBytesPerPiece = 64'000;
 constexpr std::size_t kItemsPerPiece = 2'000;  // timelines, takes, routes and stubs
+constexpr std::size_t kBytesPerItem = 20;
 
 struct Writer {
   pb::Piece head;
@@ -15,6 +16,7 @@ struct Writer {
   Timelines timelines;
   History::Records records;
   History::Stubs stubs;
+  std::vector<SettingPtr> settings;
   std::string catalog_bytes;
   std::size_t catalog_written = 0;
   bool begun = false;
@@ -51,6 +53,11 @@ struct Writer {
       encode(record->result, *out.mutable_result());
       records.pop_front();
       return 2 + record->result.routes.size();
+    }
+    if (!settings.empty()) {
+      const pb::Setting& setting = *piece.add_settings() = *settings.back();
+      settings.pop_back();
+      return 1 + setting.ByteSizeLong() / kBytesPerItem;
     }
     if (stubs.size() == 0) return 0;
     const Stub& stub = stubs[stubs.first()];
@@ -90,7 +97,7 @@ bool fits(const Timeline& timeline, std::size_t levels, std::size_t flow_count) 
 }  // namespace
 
 log::SnapshotPieces State::snapshot() {
-  Writer writer{.catalog = catalog_, .timelines = timelines_.freeze()};
+  Writer writer{.catalog = catalog_, .timelines = timelines_.freeze(), .settings = settings_.all()};
   std::tie(writer.records, writer.stubs) = history_.freeze();
   writer.head.set_format(kStoredFormat);
   writer.head.set_revision(revision_);
@@ -112,6 +119,7 @@ void State::restore(std::span<const std::string> pieces) {
     catalog += piece.catalog();
     for (const pb::Timeline& timeline : piece.timelines()) state.append(decode(timeline));
     read_history(piece, state.history_);
+    for (const pb::Setting& setting : piece.settings()) state.settings_.put(setting);
   }
   state.set_catalog(catalog);
 

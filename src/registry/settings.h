@@ -1,0 +1,28 @@
+// Every node's settings. They go by name, so they outlast an edit of the plant file.
+#pragma once
+
+#include "control/setting.h"
+#include "control/timeline.h"
+
+namespace fabric::registry {
+
+class Settings {
+ public:
+  struct OfNode {
+    Revision revision = 0;  // of the last entry that changed one
+    SettingsByKey by_key;
+  };
+
+  void change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result, Revision revision);
+  void cancel(SalvoKey salvo, Revision revision);
+  void put(pb::Setting setting);
+
+  const std::map<std::string, OfNode>& nodes() const { return nodes_; }
+  const OfNode& of(const std::string& node) const;
+  std::vector<SettingPtr> all() const;
+
+ private:
+  std::map<std::string, OfNode> nodes_;
+};
+
+}  // namespace fabric::registry

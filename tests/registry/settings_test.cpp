@@ -1,0 +1,77 @@
+#include "registry/settings.h"
+
+#include <gmock/gmock.h>
+
+#include "registry/state.h"
+#include "tests/registry/rig.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Settings : public testing::Test, protected Rig {
+ protected:
+  Settings() { start(); }
+
+  std::vector<std::string> values(const std::string& node, const std::string& key) {
+    run(500ms);
+    std::vector<std::string> found;
+    const SettingsByKey& all = agent(process(node)).settings();
+    if (!all.contains(key)) return found;
+    for (const auto& value : all.at(key)->values()) found.push_back(value.content());
+    return found;
+  }
+};
+
+TEST_F(Settings, ReachANodeWithNoDestinationsAndOutlastItsRestart) {
+  const Answer answer = submit(process("in"), {.id = "a", .settings = {{"in", "key", "one"}}});
+  ASSERT_EQ(answer->outcome, Outcome::accepted) << answer->reason;
+  EXPECT_GT(answer->time, answer->asked);
+  EXPECT_THAT(values("in", "key"), ElementsAre("one"));
+  EXPECT_THAT(values("out1", "key"), IsEmpty());
+
+  sim.kill(process("in"), false);
+  sim.start(process("in"));
+  run(3s);
+  EXPECT_THAT(values("in", "key"), ElementsAre("one"));
+}
+
+TEST_F(Settings, FollowTheFateOfTheirRoute) {
+  submit({.id = "a",
+          .routes = {route("mon1", "cam2"), route("mon2", "wide")},
+          .settings = {{"out1", "good", "x", 0}, {"out1", "bad", "x", 1}}});
+  EXPECT_THAT(values("out1", "good"), ElementsAre("x"));
+  EXPECT_THAT(values("out1", "bad"), IsEmpty());
+}
+
+TEST_F(Settings, AreWithdrawnByACancelOnlyWhileThereIsTime) {
+  submit({.id = "now", .settings = {{"in", "key", "one"}}});
+  submit({.id = "later", .frame = frame_in(10s), .settings = {{"in", "key", "two"}}});
+  EXPECT_THAT(values("in", "key"), ElementsAre("one", "two"));
+  EXPECT_EQ(cancel("later")->outcome, Outcome::accepted);
+  EXPECT_EQ(cancel("now")->refusal, Refusal::too_late);
+  EXPECT_THAT(values("in", "key"), ElementsAre("one"));
+}
+
+TEST(StoredSettings, PassThroughASnapshot) {
+  registry::State state;
+  pb::Entry entry;
+  entry.set_format(registry::kStoredFormat);
+  pb::SettingChange& change = *entry.mutable_salvo()->add_settings();
+  change.set_node("in");
+  change.set_key("key");
+  change.set_value("one");
+  state.apply(entry);
+
+  std::vector<std::string> pieces;
+  for (const auto next = state.snapshot(); const auto piece = next();) pieces.push_back(*piece);
+  registry::State restored;
+  restored.restore(pieces);
+  EXPECT_EQ(restored.settings().of("in").revision, 1);
+  EXPECT_EQ(restored.settings().of("in").by_key.at("key")->values(0).content(), "one");
+}
+
+}  // namespace
+}  // namespace fabric::test
