@@ -101,11 +101,8 @@ std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpH
   const Packing& packing = sender.cadence.packing();
   const auto captured = [&] { return true_time(packing.capture_time(unit)); };
   switch (packing.format().essence) {
-    case Essence::audio: {
-      const MutableBytes samples(out, packing.unit_bytes());
-      const SampleNumber first{unit * packing.format().samples_per_packet};
-      return sender.input->samples(first, captured(), samples) ? samples.size() : 0;
-    }
+    case Essence::audio:
+      return write_samples(sender, unit, out) ? packing.unit_bytes() : 0;
     case Essence::data: {
       header.marker = true;
       const std::size_t size = sender.input->data(FrameNumber{unit}, captured(), {out, kMaxDataBytes});
@@ -123,6 +120,23 @@ std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpH
     }
   }
   return 0;
+}
+
+// A millisecond at a time: while a clock makes up for a step, true time cannot be carried across a longer
+// packet.
+bool Capture::write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out) {
+  constexpr std::int64_t kPiece = kSampleRate / 1000;
+  const Packing& packing = sender.cadence.packing();
+  const Format& format = packing.format();
+  const SampleNumber first{unit * format.samples_per_packet};
+  for (std::int64_t done = 0; done < format.samples_per_packet; done += kPiece) {
+    const std::size_t count = std::min(kPiece, format.samples_per_packet - done);
+    const TrueTime captured = true_time(done == 0 ? packing.capture_time(unit) : sample_time(first + done));
+    if (!sender.input->samples(first + done, captured,
+                               {out + done * format.instant_bytes(), count * format.instant_bytes()}))
+      return false;
+  }
+  return true;
 }
 
 TrueTime Capture::true_time(PlantTime time) {

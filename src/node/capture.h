@@ -53,6 +53,7 @@ class Capture {
 
   void send_next(LocalTime now, Sender& sender, const ClockStamp& stamp);
   std::size_t write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header, std::uint8_t* out);
+  bool write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out);
   TrueTime true_time(PlantTime time);
   void start_chunk(LocalTime now);
   std::size_t index_of(FlowId flow) const;
