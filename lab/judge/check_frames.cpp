@@ -154,7 +154,9 @@ class FrameCheck {
     }
     verdict_.unexcused += frames;
     if (run.flaw != Flaw::late) muted_ += frames * tape_.grid().period();
-    if (frames == 0 || (!hearing_.options.strict && muted_ < kLastingMute)) return;
+    if (frames == 0) return;
+    verdict_.unexcused_by_second[(first - hearing_.measured.from) / 1s] += frames;
+    if (!hearing_.options.strict && muted_ < kLastingMute) return;
 
     muted_ = 0ns;
     const std::string what =

@@ -51,7 +51,6 @@ struct Run : Finding {
   std::uint32_t route = 0;  // where its flows are kept
   bool route_known = false;
 
-  bool written() const { return flaw != Flaw::skipped && flaw != Flaw::unread; }
   bool plays(std::size_t level) const { return flaw != Flaw::skipped && (marked_levels >> level & 1) == 0; }
 };
 

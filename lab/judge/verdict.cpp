@@ -58,6 +58,7 @@ json::object to_json(const Verdict& verdict) {
         {"misaligned", verdict.misaligned},
         {"unexcused", verdict.unexcused},
         {"unclean", json::value_from(verdict.unclean)}}},
+      {"unexcused_by_second", json::value_from(verdict.unexcused_by_second)},
       {"worst_destination_clean", verdict.worst_destination_clean},
       {"worst_destination", verdict.worst_destination},
       {"worst_skew_us", to_ms(verdict.worst_skew) * 1e3},

@@ -33,6 +33,7 @@ struct Verdict {
   std::uint64_t misaligned = 0;
   std::map<std::string, std::uint64_t> unclean;  // by cause; each frame has one
   std::uint64_t unexcused = 0;                   // marked, late or skipped with no fault to account for it
+  std::map<std::int64_t, std::uint64_t> unexcused_by_second;  // in which each run of them began
   double worst_destination_clean = 1;
   std::string worst_destination;
   Nanos worst_skew{0};  // between unmarked essences of one frame

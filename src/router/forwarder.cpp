@@ -31,8 +31,10 @@ Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& 
       retention_(backlog_time(plant)),
       asked_(relays_ ? streams_.count() : 0) {
   for (const Port& port : plant.processes[self].ports) {
-    downstreams_.push_back(
-        {.joined = StreamSet(streams_), .capacity = plant.links[port.link].capacity, .drained_at = now});
+    downstreams_.push_back({.joined = StreamSet(streams_),
+                            .deferred = StreamSet(streams_),
+                            .capacity = plant.links[port.link].capacity,
+                            .drained_at = now});
   }
 }
 
@@ -56,6 +58,7 @@ void Forwarder::defer(Downstream& downstream, StreamId stream, std::uint16_t seq
     ++last->range.count;
   } else if (downstream.requests.size() < kMaxRequests) {
     downstream.requests.push_back({stream, {sequence, 1}, downstream.drained_at});
+    downstream.deferred.add(stream);
   } else {
     ++requests_expired_;
   }
@@ -100,7 +103,7 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
     joins_.join(stream, want.has_first() ? std::optional(range.first) : std::nullopt);
     await(now, stream, port_bit(port));
     if (want.has_first()) asked_[stream].range = PacketRange{range.first};
-  } else if (want.has_first()) {
+  } else if (want.has_first() && !downstream.deferred.has(stream)) {
     downstream.requests.push_back({stream, range, now});
   }
 }
@@ -132,6 +135,7 @@ void Forwarder::subscribe(PortId port, StreamId stream) {
 void Forwarder::unsubscribe(PortId port, StreamId stream) {
   fanouts_[stream].ports &= ~port_bit(port);
   downstreams_[port].joined.remove(stream);
+  downstreams_[port].deferred.remove(stream);
   if (!relays_ || fanouts_[stream].ports != 0) return;
   joins_.leave(stream);
   fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
@@ -170,6 +174,7 @@ bool Forwarder::serve(LocalTime now) {
         waiting = true;
         break;
       }
+      downstream.deferred.remove(downstream.requests.front().stream);
     }
     downstream.sent = trunks_.bytes_sent(port);
   }

@@ -66,7 +66,8 @@ class Forwarder {
 
   struct Downstream {
     StreamSet joined;
-    std::int64_t capacity;         // bits a second
+    StreamSet deferred;     // their backfill is waiting here, so to ask for it again would only send it twice
+    std::int64_t capacity;  // bits a second
     std::uint64_t sequence = 0;    // of its latest joins or leaves
     std::deque<Request> requests;  // not yet answered
     std::uint64_t sent = 0;        // bytes, as of the last poll

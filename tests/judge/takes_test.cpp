@@ -128,6 +128,13 @@ TEST(Takes, ARenamedFrameIsFoundByLookupAndReportedApart) {
   EXPECT_THAT(verdict.take_ms["renamed"], takes(150));
 }
 
+TEST(Takes, ATakeThatChangedNothingInSightIsLookedUp) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, {{"mon1", "cam1"}});
+  stage.play(50);
+  EXPECT_THAT(stage.judge().lookups(stage.due(50)), ElementsAre("a"));
+}
+
 TEST(Takes, ASplitSalvoIsAViolationUnlessMoreThanOneReplicaFailed) {
   for (const bool two : {false, true}) {
     Stage stage;
