@@ -60,12 +60,15 @@ Wrong guesses: that the marks came from the pacer's 2 ms burst (1 ms and 0.5 ms 
 last splits came from budgeting each route by its own link offset (the same seeds failed with the longest). Running with
 repair taken out showed the real cause at once.
 
-The drill's link began at 2.4 Gbit/s, where taking out the pacing did no harm. It is now 1.9, where it does.
+The last two rows were measured with a trial allowance in the planner. Admission's own, which replaced it, also split none of the 16 seeds.
+It is more generous: on a tight link it names a frame so late that no backfill is needed, and so taking out the pacing did no harm at 1.9 or
+2.4 Gbit/s, nor at 4 with link offsets up to 80 ms. The drill now has a 4 Gbit/s link and 1,000 more destinations with a 300 ms link offset,
+whose backfill does fill it. No kept drill has the 1.9 Gbit/s link.
 
 | Taken out | The judge sees |
 |---|---|
-| `playout-waits`: a destination waits 20 ms for late packets | 8,820 late frames in `microburst` |
-| `backfill-floods`: backfill is not paced | 343 marked frames on running routes in `microburst` |
+| `playout-waits`: a destination waits 20 ms for late packets | 8,714 late frames in `microburst` |
+| `backfill-floods`: backfill is not paced | 450 marked frames on running routes in `microburst`, 2,700 in `microburst-backfill` |
 | `no-repair`: nothing is asked for again | 1,570 marked frames in `router-loss` |
 
 ## Still open
