@@ -75,3 +75,6 @@ whose backfill does fill it. No kept drill has the 1.9 Gbit/s link.
 
 On real processes, `router-loss` muted audio from a second clock with no excuse: 394 frames in one run, and 6 in the next, just after
 `venue-blue` was restarted. No picture was lost. Simulation does not show it.
+
+One real run of `microburst` on a busy machine broke no promise that real runs assert, but its cold salvo split and was renamed (138 ms), and
+983 frames in that second were late or marked. The clumps marked twice as many frames as in simulation, all on destinations that may be marked.
