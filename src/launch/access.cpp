@@ -71,6 +71,11 @@ Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& pr
   return std::nullopt;
 }
 
+http::Access access_as(Rank rank, const Credentials& credentials) {
+  if (!credentials) return {};
+  return {credentials->authority_file(), credentials->token(rank)};
+}
+
 web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
   return [credentials = std::move(credentials), next = std::move(next)](web::Request request,
                                                                         const web::Reply& reply) {

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "http/client.h"
 #include "io/web.h"
 #include "security/credentials.h"
 
@@ -16,5 +17,8 @@ Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& pr
 
 // Passes on only the requests whose token has the rank for them.
 web::Handler with_tokens(security::Credentials credentials, web::Handler next);
+
+// For a client of the plant's own processes.
+http::Access access_as(security::Rank rank, const Credentials& credentials);
 
 }  // namespace fabric::launch

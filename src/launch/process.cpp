@@ -9,6 +9,9 @@
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 
+#include "console/console.h"
+#include "console/crash.h"
+#include "console/files.h"
 #include "http/server.h"
 #include "launch/access.h"
 #include "launch/fault_endpoint.h"
@@ -16,6 +19,7 @@
 #include "plant/load.h"
 #include "plant/names.h"
 #include "plant/prune.h"
+#include "roles/replica_role.h"
 #include "roles/roles.h"
 #include "runtime/huge_pages.h"
 #include "runtime/loop.h"
@@ -72,6 +76,7 @@ runtime::LoopOptions loop_options(const PlantOptions& options, const Credentials
 
 int run_process(const ProcessOptions& options) {
   const sigset_t stop_signals = block_stop_signals();
+  if (!console::outlast_crash(stop_signals)) return 0;
   spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
   Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
   const ProcessId self = find_self(plant, options);
@@ -89,6 +94,8 @@ int run_process(const ProcessOptions& options) {
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
   const runtime::PortLayout layout(plant, options.plant.base_port);
   const auto url_of = [&](ProcessId id) { return layout.url(plant, id, credentials.has_value()); };
+  const std::vector<std::string> consoles = console::page_origins(plant, url_of);
+  plant.allowed_origins.insert(plant.allowed_origins.end(), consoles.begin(), consoles.end());
   const RunningRole role = start_role(
       plant, self, loop, loop.now(),
       {.storage = disk ? &*disk : nullptr, .test_signal = options.plant.test_signal, .url_of = url_of});
@@ -98,10 +105,16 @@ int run_process(const ProcessOptions& options) {
 
   http::ServerOptions where{options.name, plant.processes[self].address, layout.http_port(self)};
   web::Handler handler = with_fault_endpoint(plant, loop, role.web);
+  auto* replica = dynamic_cast<ReplicaRole*>(role.machine.get());
+  handler = console::with_endpoints(
+      {plant, self, loop, dynamic_cast<Station&>(*role.machine), replica ? &replica->registry() : nullptr,
+       worker.context(), options.plant.dir, url_of, access_as(security::Rank::admin, credentials)},
+      std::move(handler));
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);
     handler = with_tokens(*credentials, std::move(handler));
   }
+  if (replica) handler = console::with_files(consoles, std::move(handler));
   const http::Server server(worker.context(), where, std::move(handler));
   boost::asio::posix::stream_descriptor signals(
       worker.context(),

@@ -109,7 +109,8 @@ class Supervisor {
     TrueTime deadline = spans_hosts_ ? TrueTime::max() : true_now() + kTimeToRun;
     for (std::size_t turn = 0; pause(kLookInterval); ++turn) {
       const ProcessId replica = plant_.replicas[turn % plant_.replicas.size()];
-      const Readiness readiness = ask_readiness(plant_, url_of(replica), access());
+      const Readiness readiness =
+          ask_readiness(plant_, url_of(replica), access_as(security::Rank::viewer, credentials_));
       for (const Children::Ending& ending : children_.reap()) throw std::runtime_error(ending.account);
       if (readiness.stage == Readiness::playing) return true;
       if (readiness.stage == Readiness::running) deadline = std::min(deadline, true_now() + kTimeToPlay);
@@ -151,11 +152,6 @@ class Supervisor {
 
  private:
   std::string url_of(ProcessId id) const { return layout_.url(plant_, id, credentials_.has_value()); }
-
-  http::Access access() const {
-    if (!credentials_) return {};
-    return {credentials_->authority_file(), credentials_->token(security::Rank::viewer)};
-  }
 
   void start(ProcessId id) {
     const Process& process = plant_.processes[id];

@@ -52,6 +52,7 @@ class StatusSnapshot {
   Presence flow(FlowId flow) const;
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
+  Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }
 
   // Whether a quorum confirmed that the log was current for this read. If not, nothing is live.
   bool confirmed() const { return contents_.confirmed; }
@@ -65,7 +66,6 @@ class StatusSnapshot {
   };
 
   const Wanted& wanted(DestinationId destination) const;
-  Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }
 
   const Plant& plant_;
   Contents contents_;

@@ -19,6 +19,7 @@ class Station : public Machine {
 
   const Clock& clock() const { return clock_; }
   const Paths& paths() const { return paths_; }
+  std::uint64_t bytes_sent(PortId port) const { return trunks_.bytes_sent(port); }
 
  protected:
   Station(const Plant& plant, ProcessId self, Io& io, LocalTime now);

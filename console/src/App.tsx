@@ -1,0 +1,114 @@
+import { useMemo, useState } from "react";
+import { networkAlarms, outputAlarms } from "./model/alarms";
+import { changed } from "./model/changes";
+import { Dialog } from "./parts/Dialog";
+import { Banners, Counts, HouseClock, Registry } from "./parts/Header";
+import { useKeys, useSession } from "./parts/hooks";
+import { Veil } from "./parts/Veil";
+import { Clocks } from "./views/Clocks";
+import { MapView } from "./views/MapView";
+import { Multiviewer } from "./views/Multiviewer";
+import { Panel } from "./views/Panel";
+import { SalvoView } from "./views/SalvoView";
+import { StatusWall } from "./views/StatusWall";
+
+const VIEWS = {
+  panel: Panel,
+  salvos: SalvoView,
+  status: StatusWall,
+  multiviewer: Multiviewer,
+  map: MapView,
+  clocks: Clocks,
+};
+const NAMES = Object.keys(VIEWS) as (keyof typeof VIEWS)[];
+
+const KEYS = {
+  "1 to 6": "Change the view",
+  "D, S": "Search destinations, or sources",
+  Enter: "Pick the first match, and move on",
+  "Shift+Enter, Ctrl+A": "Select every destination found",
+  "Arrows, Space": "Move in a list; add to the selection",
+  "V, A, X": "Switch video, audio or data off and on, for a breakaway",
+  C: "Check the preset",
+  "Ctrl+Enter": "Take",
+  M: "Monitor the selected destinations",
+  "Escape, Delete": "Clear the selection; clear the preset",
+};
+
+function Help({ close }: { close: () => void }): React.JSX.Element {
+  return (
+    <Dialog title="Keys" close={close}>
+      <dl className="keys">
+        {Object.entries(KEYS).map(([key, meaning]) => (
+          <div key={key}>
+            <dt>{key}</dt>
+            <dd>{meaning}</dd>
+          </div>
+        ))}
+      </dl>
+    </Dialog>
+  );
+}
+
+export function App(): React.JSX.Element {
+  const { plant, rows, network, notice, replicas } = useSession();
+  const [helping, setHelping] = useState(false);
+  const shown = NAMES.find((name) => location.hash === `#${name}`) ?? "panel";
+  const View = VIEWS[shown];
+  const ofOutputs = useMemo(() => outputAlarms(plant, rows), [plant, rows]);
+  const alarms = [...ofOutputs, ...networkAlarms(plant, network)].sort((a, b) =>
+    a.severity.localeCompare(b.severity),
+  );
+  const show = (name: string) => () => {
+    location.hash = name;
+    changed();
+  };
+  useKeys({
+    ...Object.fromEntries(NAMES.map((name, index) => [index + 1, show(name)])),
+    "?": () => setHelping(true),
+  });
+
+  return (
+    <>
+      <header className="top">
+        <h1>
+          <img src="icon.svg" alt="" />
+          {plant.name}
+        </h1>
+        <nav>
+          {NAMES.map((name) => (
+            <a key={name} href={`#${name}`} aria-current={name === shown}>
+              {name}
+              {name === "status" && alarms[0] && <em className={alarms[0].severity}>{alarms.length}</em>}
+            </a>
+          ))}
+        </nav>
+        <Counts />
+        <HouseClock />
+      </header>
+      <Banners />
+      <View alarms={alarms} />
+      <footer className="bottom">
+        <Registry />
+        <p className="notice" role="status" title={notice?.text}>
+          {notice?.text}
+        </p>
+        <input
+          aria-label="Your name"
+          placeholder="Your name, for the record"
+          maxLength={40}
+          value={replicas.operator}
+          onChange={(event) => {
+            replicas.operator = event.target.value;
+            changed();
+          }}
+        />
+        <button onClick={() => setHelping(true)}>
+          Keys <kbd>?</kbd>
+        </button>
+      </footer>
+      {helping && <Help close={() => setHelping(false)} />}
+      <Veil />
+    </>
+  );
+}

@@ -1,0 +1,60 @@
+import { createRoot } from "react-dom/client";
+import { App } from "./App";
+import { changed } from "./model/changes";
+import { complete, type Catalog } from "./model/plant";
+import { Replicas } from "./model/replicas";
+import { Session } from "./model/session";
+import { sleep } from "./model/time";
+import { Dialog } from "./parts/Dialog";
+import { SessionContext } from "./parts/hooks";
+import "./styles/base.css";
+import "./styles/parts.css";
+import "./styles/views.css";
+
+const root = createRoot(document.getElementById("console") ?? document.body);
+const replicas = new Replicas();
+
+function askForToken(): Promise<void> {
+  return new Promise((done) => {
+    const submit = (field: (name: string) => string) => (replicas.token = field("token"));
+    root.render(
+      <Dialog key={Math.random()} title="Sign in" close={done} submit={submit}>
+        <p>
+          {replicas.token ? "That is not one of this plant's tokens." : "This plant needs one of its tokens."}
+        </p>
+        <input name="token" type="password" aria-label="Token" required />
+      </Dialog>,
+    );
+  });
+}
+
+async function readCatalog(): Promise<Catalog> {
+  for (;;) {
+    const answer = await replicas.ask<Catalog>("/console/catalog", { timeout: 10_000 });
+    if (answer?.status === 200) return { ...answer.body, plant: complete(answer.body.plant) };
+    if (answer?.status === 401) {
+      await askForToken();
+    } else {
+      root.render(<p className="empty">Waiting for the plant: {answer?.body.error ?? "no answer"}.</p>);
+      replicas.moveOnFrom(replicas.current);
+      await sleep(500);
+    }
+  }
+}
+
+async function main(): Promise<void> {
+  addEventListener("hashchange", changed);
+  for (;;) {
+    const catalog = await readCatalog();
+    const session = new Session(catalog, replicas);
+    document.title = `${catalog.plant.name} · fabric`;
+    root.render(
+      <SessionContext.Provider key={catalog.tag} value={session}>
+        <App />
+      </SessionContext.Provider>,
+    );
+    await session.run();
+  }
+}
+
+void main();

@@ -1,0 +1,58 @@
+// What needs an operator's attention now. Like troubles are counted together, so one cause is one line.
+import { margin, type Network } from "./network";
+import { at, linkName, type Destination, type Plant } from "./plant";
+import type { Row } from "./status";
+
+export interface Alarm {
+  severity: "fault" | "warning";
+  title: string;
+  subjects: string[];
+}
+
+export function lostProtection(destination: Destination, row: Row): boolean {
+  return row.status === "live" && row.protection !== "both" && destination.planes === 2;
+}
+
+class Alarms {
+  private readonly byTitle = new Map<string, Alarm>();
+
+  raise(severity: Alarm["severity"], title: string, subject: string): void {
+    const alarm = this.byTitle.get(title) ?? { severity, title, subjects: [] };
+    alarm.subjects.push(subject);
+    this.byTitle.set(title, alarm);
+  }
+
+  get all(): Alarm[] {
+    return [...this.byTitle.values()];
+  }
+}
+
+export function outputAlarms(plant: Plant, rows: readonly Row[]): Alarm[] {
+  const alarms = new Alarms();
+  rows.forEach((row, id) => {
+    const destination = at(plant.destinations, id);
+    if (row.status === "marked") alarms.raise("fault", `Marked: ${row.reason}`, destination.name);
+    if (row.status === "stale") alarms.raise("fault", `Stale: ${row.reason}`, destination.name);
+    if (row.alarm) alarms.raise("fault", `Alarm: ${row.alarm}`, destination.name);
+    if (lostProtection(destination, row))
+      alarms.raise("warning", "Protection lost: on one plane", destination.name);
+  });
+  return alarms.all;
+}
+
+export function networkAlarms(plant: Plant, network: Network): Alarm[] {
+  const alarms = new Alarms();
+  if (!network.surveyed) return [];
+  plant.processes.forEach(({ name }, id) => {
+    const vitals = network.vitals(id);
+    if (!vitals) alarms.raise("fault", "Process not answering", name);
+    else if (margin(vitals) === "gone") alarms.raise("fault", "Clock margin gone: over half a sample", name);
+    else if (margin(vitals) === "shrinking") alarms.raise("warning", "Clock margin shrinking", name);
+  });
+  plant.links.forEach((link, id) => {
+    const { state, rate } = network.link(id);
+    if (state === "down") alarms.raise("warning", "Link down", linkName(plant, link));
+    if (rate > link.capacity * 0.9) alarms.raise("warning", "Link over 90% full", linkName(plant, link));
+  });
+  return alarms.all;
+}

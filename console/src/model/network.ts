@@ -1,0 +1,117 @@
+// Each process's own account of its clock and its links.
+import { changed } from "./changes";
+import { at, type Plant } from "./plant";
+import type { Replicas } from "./replicas";
+import { EVIDENCE_LIFE_MS } from "./status";
+import { sleep, steady } from "./time";
+
+export interface Vitals {
+  local_ms: number;
+  locked: boolean;
+  leader: number;
+  root: number;
+  parents: number[];
+  bound_ns: number;
+  holdover: boolean;
+  confirmed: boolean;
+  ports: [up: boolean, bytes: number][];
+}
+
+interface Account {
+  vitals: Vitals;
+  asked: number;
+  rates: number[]; // bits a second sent, by port
+}
+
+export interface LinkState {
+  state: "up" | "down" | "unknown";
+  rate: number; // in its busier direction
+}
+
+export const SAMPLE_NS = 1e9 / 48000;
+export const HISTORY = 90;
+const PERIOD_MS = 650;
+
+export class Network {
+  surveyed = false;
+  readonly bounds: number[][]; // by process, the latest last; NaN where unknown
+  private readonly accounts: (Account | undefined)[] = [];
+
+  constructor(
+    private readonly plant: Plant,
+    private readonly replicas: Replicas,
+  ) {
+    this.bounds = plant.processes.map(() => []);
+  }
+
+  async run(stopped: () => boolean): Promise<void> {
+    while (!stopped()) {
+      const asked = steady();
+      const reply = await this.replicas.read<{ age_ms: number; processes: (Vitals | null)[] }>(
+        "/console/network",
+      );
+      if (reply?.processes.length === this.bounds.length) {
+        reply.processes.forEach((vitals, id) => this.hear(id, vitals, asked - reply.age_ms));
+        this.surveyed = true;
+        changed();
+      }
+      await sleep(reply ? PERIOD_MS : 150);
+    }
+  }
+
+  /** Undefined unless the process has answered lately. */
+  vitals(process: number): Vitals | undefined {
+    return this.expiry(process) > steady() ? this.accounts[process]?.vitals : undefined;
+  }
+
+  nextExpiry(): number {
+    const now = steady();
+    return Math.min(...this.bounds.map((_, id) => this.expiry(id)).filter((expiry) => expiry > now));
+  }
+
+  link(id: number): LinkState {
+    const { a, b } = at(this.plant.links, id);
+    const ends = [a, b].flatMap((end) => {
+      const port = at(this.plant.processes, end).links.indexOf(id);
+      const up = this.vitals(end)?.ports[port]?.[0];
+      return up === undefined ? [] : [{ up, rate: this.accounts[end]?.rates[port] ?? 0 }];
+    });
+    if (ends.length === 0) return { state: "unknown", rate: 0 };
+    if (ends.some((end) => !end.up)) return { state: "down", rate: 0 };
+    return { state: "up", rate: Math.max(...ends.map((end) => end.rate)) };
+  }
+
+  private expiry(process: number): number {
+    return (this.accounts[process]?.asked ?? -Infinity) + EVIDENCE_LIFE_MS;
+  }
+
+  private hear(process: number, vitals: Vitals | null, asked: number): void {
+    const bounds = at(this.bounds, process);
+    if (bounds.push(vitals?.locked ? vitals.bound_ns : NaN) > HISTORY) bounds.shift();
+    const before = this.accounts[process];
+    if (!vitals || vitals.local_ms === before?.vitals.local_ms) return;
+    const seconds = (vitals.local_ms - (before?.vitals.local_ms ?? 0)) / 1e3;
+    const rates = vitals.ports.map(([, bytes], port) =>
+      Math.max(0, ((bytes - (before?.vitals.ports[port]?.[1] ?? bytes)) * 8) / seconds),
+    );
+    this.accounts[process] = { vitals, asked, rates };
+  }
+}
+
+/** Two clocks play together while their bounds sum to under one sample, so each may use half of it. */
+export function margin(vitals: Vitals): "good" | "shrinking" | "gone" {
+  if (!vitals.locked || vitals.bound_ns > SAMPLE_NS / 2) return "gone";
+  return vitals.holdover || vitals.bound_ns > SAMPLE_NS * 0.375 ? "shrinking" : "good";
+}
+
+export function boundText({ locked, bound_ns }: Vitals): string {
+  if (!locked) return "not locked";
+  if (bound_ns >= 1e9) return "unbounded";
+  return bound_ns >= 1e6 ? `±${(bound_ns / 1e6).toFixed(1)} ms` : `±${(bound_ns / 1e3).toFixed(1)} µs`;
+}
+
+export function rateText(bits: number): string {
+  return bits >= 1e9
+    ? `${(bits / 1e9).toFixed(1)} Gbit/s`
+    : `${(bits / 1e6).toFixed(bits < 1e7 ? 1 : 0)} Mbit/s`;
+}

@@ -1,0 +1,103 @@
+// The plant as the catalog describes it. Everything is named by its place in these lists.
+import type { Rate } from "./time";
+
+export interface Process {
+  name: string;
+  role: "registry" | "router" | "node";
+  site: string;
+  links: number[]; // by port
+}
+
+export interface Link {
+  a: number;
+  b: number;
+  plane: "red" | "blue" | "both";
+  media: boolean;
+  capacity: number;
+  delay_ns: number;
+}
+
+export interface Endpoint {
+  id: number;
+  name: string;
+  label: string;
+  node: number;
+  site: string;
+  words: string; // what a search looks in
+}
+
+export interface Source extends Endpoint {
+  flows: number[];
+}
+
+export interface Destination extends Endpoint {
+  rate: Rate;
+  offset_ns: number;
+  planes: number;
+  levels: string[];
+}
+
+export interface Plant {
+  name: string;
+  rate: Rate;
+  allow_faults: boolean;
+  simulated_clocks: number;
+  replicas: { process: number; url: string }[];
+  processes: Process[];
+  links: Link[];
+  flows: { source: number; level: string; node: number }[];
+  sources: Source[];
+  destinations: Destination[];
+}
+
+export interface Catalog {
+  tag: string;
+  rank: string; // of the page's token, if the plant has credentials
+  plant: Plant;
+}
+
+export const NO_FLOW = -1;
+
+export function at<T>(list: readonly T[], index: number): T {
+  const item = list[index];
+  if (item === undefined) throw new RangeError(`the plant has no item ${index} here`);
+  return item;
+}
+
+/** Adds the fields that the catalog leaves to the page. */
+export function complete(plant: Plant): Plant {
+  for (const list of [plant.sources, plant.destinations]) {
+    list.forEach((endpoint: Endpoint, id) => {
+      const node = at(plant.processes, endpoint.node);
+      const words = `${endpoint.name} ${endpoint.label}`.toLowerCase();
+      Object.assign(endpoint, { id, site: node.site, words });
+    });
+  }
+  return plant;
+}
+
+export function search<T extends Endpoint>(list: readonly T[], query: string, site = ""): T[] {
+  const terms = query.toLowerCase().split(/\s+/);
+  return list.filter(
+    (each) => (!site || each.site === site) && terms.every((term) => each.words.includes(term)),
+  );
+}
+
+export const processName = (plant: Plant, id: number): string => at(plant.processes, id).name;
+
+export const linkName = (plant: Plant, link: Link): string =>
+  `${processName(plant, link.a)} – ${processName(plant, link.b)}`;
+
+export const levelLetter = (level: string): string =>
+  level.charAt(0).toUpperCase() + level.replace(/^\D+/, "");
+
+export function sourceOf(plant: Plant, flow: number): Source | undefined {
+  return flow === NO_FLOW ? undefined : at(plant.sources, at(plant.flows, flow).source);
+}
+
+/** "cam1" if every level has the same source, and otherwise "V cam1 · A cam2 · D cam1". */
+export function routeText(plant: Plant, destination: Destination, flows: readonly number[]): string {
+  const names = flows.map((flow) => sourceOf(plant, flow)?.name ?? "—");
+  if (new Set(names).size === 1) return at(names, 0);
+  return names.map((name, level) => `${levelLetter(at(destination.levels, level))} ${name}`).join(" · ");
+}

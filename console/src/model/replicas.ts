@@ -1,0 +1,72 @@
+// Requests to the registry, by way of whichever replica answers.
+
+export interface Answer<Body> {
+  status: number;
+  body: Body & { error?: string };
+}
+
+interface Options {
+  method?: string;
+  body?: unknown;
+  timeout?: number;
+  url?: string; // of a particular replica
+}
+
+export class Replicas {
+  current = location.origin;
+  private others: string[] = [];
+
+  get token(): string {
+    return sessionStorage.getItem("token") ?? "";
+  }
+
+  set token(token: string) {
+    sessionStorage.setItem("token", token.replace(/[^!-~]/g, ""));
+  }
+
+  /** Goes on record with each change. A header can hold only plain ASCII. */
+  get operator(): string {
+    return localStorage.getItem("operator") ?? "";
+  }
+
+  set operator(name: string) {
+    localStorage.setItem("operator", name.replace(/[^ -~]/g, ""));
+  }
+
+  /** The page's own origin stays on the list, because it may be a proxy and the only way in. */
+  learn(urls: string[]): void {
+    this.others = [...new Set([location.origin, ...urls])];
+  }
+
+  /** Several requests may fail together, and only the first should move on. */
+  moveOnFrom(url: string): void {
+    if (url === this.current) this.current = this.others[this.others.indexOf(url) + 1] ?? location.origin;
+  }
+
+  /** Rejects if there is no answer in time. */
+  send(
+    path: string,
+    { method = "GET", body, timeout = 1500, url = this.current }: Options = {},
+  ): Promise<Response> {
+    const headers = new Headers();
+    if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
+    if (method !== "GET" && this.operator) headers.set("From", this.operator);
+    const signal = AbortSignal.timeout(timeout);
+    return fetch(url + path, { method, headers, body: JSON.stringify(body), credentials: "omit", signal });
+  }
+
+  /** Undefined if there is no answer, in which case a change may or may not have been made. */
+  async ask<Body>(path: string, options?: Options): Promise<Answer<Body> | undefined> {
+    try {
+      const response = await this.send(path, options);
+      return { status: response.status, body: (await response.json()) as Answer<Body>["body"] };
+    } catch {
+      return undefined;
+    }
+  }
+
+  async read<Body>(path: string, options?: Options): Promise<Body | undefined> {
+    const answer = await this.ask<Body>(path, options);
+    return answer?.status === 200 ? answer.body : undefined;
+  }
+}

@@ -1,0 +1,84 @@
+// Everything that one open console knows.
+import { changed } from "./changes";
+import { Feed } from "./feed";
+import { Network } from "./network";
+import type { Catalog, Destination, Plant } from "./plant";
+import { Preset } from "./preset";
+import type { Replicas } from "./replicas";
+import { destinationNamed } from "./salvo";
+import { Salvos } from "./salvos";
+import type { Row } from "./status";
+import { steady } from "./time";
+
+export const MOST_MONITORS = 16;
+const TICK_MS = 100;
+const NOTICE_MS = 8000;
+const NO_ROWS: Row[] = [];
+
+export class Session {
+  readonly plant: Plant;
+  readonly feed: Feed;
+  readonly network: Network;
+  readonly salvos: Salvos;
+  readonly preset = new Preset();
+  monitored: Destination[];
+  notice?: { text: string; until: number };
+
+  constructor(
+    private readonly catalog: Catalog,
+    readonly replicas: Replicas,
+  ) {
+    this.plant = catalog.plant;
+    this.feed = new Feed(catalog, replicas);
+    this.network = new Network(this.plant, replicas);
+    this.salvos = new Salvos(this.plant, replicas, this.feed);
+    const saved = (localStorage.getItem(this.monitorsKey) ?? "").split("\n");
+    const kept = saved.flatMap((name) => destinationNamed(this.plant, name) ?? []);
+    this.monitored = kept.length > 0 ? kept : this.plant.destinations.slice(0, 8);
+    replicas.learn(this.plant.replicas.map((replica) => replica.url));
+  }
+
+  /** Empty until the first snapshot. */
+  get rows(): Row[] {
+    return this.feed.snapshot?.rows ?? NO_ROWS;
+  }
+
+  get mayTake(): boolean {
+    return this.catalog.rank !== "viewer";
+  }
+
+  get mayBreak(): boolean {
+    return this.plant.allow_faults && ["", "admin"].includes(this.catalog.rank);
+  }
+
+  /** Resolves when the plant has changed, so that the catalog must be read again. */
+  async run(): Promise<void> {
+    const tick = () => {
+      this.feed.snapshot?.judge(steady());
+      if (this.notice && steady() > this.notice.until) this.notice = undefined;
+      changed();
+    };
+    const timer = setInterval(tick, TICK_MS);
+    document.addEventListener("visibilitychange", tick);
+    void this.salvos.run();
+    void this.network.run(() => this.feed.outdated);
+    await this.feed.run();
+    clearInterval(timer);
+    document.removeEventListener("visibilitychange", tick);
+  }
+
+  tell(text: string): void {
+    this.notice = { text, until: steady() + NOTICE_MS };
+    changed();
+  }
+
+  monitor(destinations: Iterable<Destination>): void {
+    this.monitored = [...new Set(destinations)].slice(-MOST_MONITORS);
+    localStorage.setItem(this.monitorsKey, this.monitored.map((each) => each.name).join("\n"));
+    changed();
+  }
+
+  private get monitorsKey(): string {
+    return `monitors of ${this.plant.name}`;
+  }
+}

@@ -1,0 +1,96 @@
+// What a replica said, and how much of it the page may still show.
+import { at, type Plant } from "./plant";
+import { plantTime } from "./time";
+
+/** Nothing is green once its evidence is 3 s old. The rest is left for the page to notice and draw. */
+export const EVIDENCE_LIFE_MS = 2700;
+
+export const STATUSES = ["live", "pending", "marked", "stale", "idle", "unverified"] as const;
+export type Status = (typeof STATUSES)[number];
+export type Presence = "present" | "absent" | "unknown";
+
+export interface Row {
+  status: Status;
+  alignment: string;
+  protection: string;
+  reason: string;
+  alarm: string;
+  wanted: number[];
+  active: number[];
+}
+
+export interface StateReply {
+  catalog: string;
+  replica: number;
+  confirmed: boolean;
+  revision: number;
+  time: string;
+  leader: number[];
+  ages_ms: number[];
+  sources: number[];
+  destinations: [number, number, number, number, number, number[], number[]?][];
+  texts: string[];
+}
+
+export class Snapshot {
+  readonly time: number;
+  private readonly said: Row[];
+  private fresh: boolean[] = [];
+  rows: Row[] = [];
+
+  /** Ages count from `asked`, so time spent in queues or on the way can only make evidence older. */
+  constructor(
+    private readonly plant: Plant,
+    readonly reply: StateReply,
+    readonly asked: number,
+  ) {
+    const text = (index: number) => at(reply.texts, index);
+    this.time = plantTime(reply.time);
+    this.said = reply.destinations.map(([status, alignment, protection, reason, alarm, wanted, active]) => ({
+      status: text(status) as Status,
+      alignment: text(alignment),
+      protection: text(protection),
+      reason: text(reason),
+      alarm: text(alarm),
+      wanted,
+      active: active ?? wanted,
+    }));
+  }
+
+  /** Takes back whatever has outlived its evidence. `rows` is a new array only if something has. */
+  judge(now: number): void {
+    const fresh = this.reply.ages_ms.map((_, process) => now < this.expiry(process));
+    if (fresh.every((each, process) => each === this.fresh[process])) return;
+    this.fresh = fresh;
+    const reason = "the console has no evidence from the last 3 s";
+    this.rows = this.said.map((row, id) =>
+      fresh[at(this.plant.destinations, id).node] || row.status === "stale"
+        ? row
+        : { ...row, status: "stale", alignment: "none", protection: "none", reason },
+    );
+  }
+
+  /** When the next thing that is fresh now will cease to be. Only nodes give evidence of media. */
+  nextExpiry(): number {
+    const nodes = this.fresh.flatMap((fresh, id) =>
+      fresh && at(this.plant.processes, id).role === "node" ? [id] : [],
+    );
+    return Math.min(...nodes.map((id) => this.expiry(id)));
+  }
+
+  presence(source: number): Presence {
+    const heard = at(this.plant.sources, source).flows.every(
+      (flow) => this.fresh[at(this.plant.flows, flow).node],
+    );
+    return heard ? (at(this.reply.texts, at(this.reply.sources, source)) as Presence) : "unknown";
+  }
+
+  /** The plant time that the evidence from a process is no older than. */
+  evidenceTime(process: number): number {
+    return this.time - at(this.reply.ages_ms, process);
+  }
+
+  private expiry(process: number): number {
+    return this.asked + EVIDENCE_LIFE_MS - at(this.reply.ages_ms, process);
+  }
+}

@@ -1,0 +1,27 @@
+import { lostProtection } from "../model/alarms";
+import { routeText, type Destination } from "../model/plant";
+import { describeRoute } from "../model/preset";
+import { useSession } from "./hooks";
+import { Shape } from "./Shape";
+
+export function DestinationTile({ destination }: { destination: Destination }): React.JSX.Element {
+  const { plant, rows, preset } = useSession();
+  const row = rows[destination.id];
+  const next = preset.routes.get(destination.name);
+  const route = row ? routeText(plant, destination, row.active) : "";
+  return (
+    <div
+      className="tile"
+      data-name={destination.name}
+      title={[destination.label, route, row?.reason].filter(Boolean).join("\n")}
+    >
+      <div>
+        <Shape status={row?.status ?? "stale"} />
+        <b>{destination.name}</b>
+        {row && lostProtection(destination, row) && <em title="On one plane">1/2</em>}
+      </div>
+      {destination.label !== destination.name && <small>{destination.label}</small>}
+      {next ? <span className="next">→ {describeRoute(next)}</span> : <span>{route}</span>}
+    </div>
+  );
+}

@@ -1,0 +1,56 @@
+// A search box and a filter by site, over sources or destinations.
+import { useMemo, useRef, useState, type KeyboardEvent, type RefObject } from "react";
+import { search, type Endpoint } from "../model/plant";
+
+export interface Finder<Item> {
+  found: Item[];
+  controls: React.JSX.Element;
+  input: RefObject<HTMLInputElement>;
+  setQuery: (query: string) => void;
+}
+
+/** Enter in the box picks the item of exactly that name, or else the first found. */
+export function useFinder<Item extends Endpoint>(
+  noun: string,
+  all: Item[],
+  pick?: (item: Item, event: KeyboardEvent) => void,
+): Finder<Item> {
+  const [query, setQuery] = useState("");
+  const [site, setSite] = useState("");
+  const input = useRef<HTMLInputElement>(null);
+  const found = useMemo(() => search(all, query, site), [all, query, site]);
+  const sites = useMemo(() => [...new Set(all.map((each) => each.site))].filter(Boolean), [all]);
+
+  function press(event: KeyboardEvent): void {
+    const best = found.find((each) => each.name.toLowerCase() === query.trim().toLowerCase()) ?? found[0];
+    if (event.key === "Enter" && !event.ctrlKey && !event.metaKey && best) pick?.(best, event);
+    if (event.key !== "ArrowDown") return;
+    event.preventDefault();
+    input.current?.closest("section")?.querySelector<HTMLElement>(".grid")?.focus();
+  }
+
+  const controls = (
+    <>
+      <input
+        ref={input}
+        type="search"
+        aria-label={`Search ${noun}`}
+        placeholder={`Search ${all.length.toLocaleString("en")} ${noun}`}
+        spellCheck={false}
+        value={query}
+        onChange={(event) => setQuery(event.target.value)}
+        onFocus={(event) => event.target.select()}
+        onKeyDown={press}
+      />
+      <select aria-label={`Site of ${noun}`} value={site} onChange={(event) => setSite(event.target.value)}>
+        <option value="">All sites</option>
+        {sites.map((name) => (
+          <option key={name} value={name}>
+            {name}
+          </option>
+        ))}
+      </select>
+    </>
+  );
+  return { found, controls, input, setQuery };
+}

@@ -1,0 +1,164 @@
+// The routing panel: pick destinations, pick a source, take.
+import { useMemo, useRef } from "react";
+import { at, sourceOf, type Destination, type Source } from "../model/plant";
+import { MOST_MONITORS } from "../model/session";
+import { DestinationTile } from "../parts/DestinationTile";
+import { useFinder } from "../parts/Finder";
+import { Grid, type Gesture } from "../parts/Grid";
+import { classes, useKeys, useSession } from "../parts/hooks";
+import { Monitors } from "../parts/Monitors";
+import { Shape } from "../parts/Shape";
+import { PresetPane } from "./PresetPane";
+
+const PRESENCE_SHAPES = { present: "live", absent: "marked", unknown: "stale" } as const;
+
+function Destinations({ done }: { done: () => void }): React.JSX.Element {
+  const session = useSession();
+  const { plant, preset } = session;
+  const anchor = useRef<Destination>();
+  const finder = useFinder("destinations", plant.destinations, (best, event) => {
+    preset.select(event.shiftKey ? finder.found : [best]);
+    done();
+  });
+  const watch = () => session.monitor([...preset.selected].slice(0, MOST_MONITORS));
+  useKeys({ d: () => finder.input.current?.focus(), "Ctrl+a": () => preset.select(finder.found), m: watch });
+
+  function pick(destination: Destination, gesture: Gesture): void {
+    const key = "key" in gesture ? gesture.key : "";
+    const ends = [anchor.current ?? destination, destination].map((each) => finder.found.indexOf(each));
+    const others = [...preset.selected].filter((each) => each !== destination);
+    if (gesture.shiftKey && !ends.includes(-1)) {
+      return preset.select(finder.found.slice(Math.min(...ends), Math.max(...ends) + 1));
+    }
+    anchor.current = destination;
+    if (gesture.ctrlKey || gesture.metaKey || key === " ") {
+      preset.select(preset.selected.has(destination) ? others : [...others, destination]);
+    } else {
+      preset.select([destination]);
+    }
+    if (key === "Enter") done();
+  }
+
+  return (
+    <section>
+      <header>
+        <h2>
+          Destinations <kbd>D</kbd>
+        </h2>
+        {finder.controls}
+      </header>
+      <Grid
+        label="Destinations"
+        items={finder.found}
+        height={64}
+        width={150}
+        empty="No destination matches."
+        selected={(each) => preset.selected.has(each)}
+        pick={pick}
+        draw={(each) => <DestinationTile destination={each} />}
+      />
+      <footer>
+        <span className="grow">
+          {preset.selected.size.toLocaleString("en")} of {finder.found.length.toLocaleString("en")} selected
+        </span>
+        <button onClick={() => preset.select(finder.found)}>All</button>
+        <button disabled={preset.selected.size === 0} onClick={watch}>
+          Monitor
+        </button>
+      </footer>
+    </section>
+  );
+}
+
+function Levels(): React.JSX.Element {
+  const { plant, preset } = useSession();
+  const levels = useMemo(() => [...new Set(plant.destinations.flatMap((each) => each.levels))], [plant]);
+  const toggle = (essence: string) => () =>
+    preset.toggleLevels(levels.filter((level) => level.startsWith(essence)));
+  useKeys({ v: toggle("video"), a: toggle("audio"), x: toggle("data") });
+  return (
+    <div className="levels grow" role="group" aria-label="Levels">
+      {levels.map((level) => (
+        <button
+          key={level}
+          aria-pressed={!preset.heldBack.has(level)}
+          onClick={() => preset.toggleLevels([level])}
+        >
+          {level}
+        </button>
+      ))}
+      {preset.heldBack.size > 0 && <em>Breakaway</em>}
+    </div>
+  );
+}
+
+function SourceTile({ source, playing }: { source: Source; playing: boolean }): React.JSX.Element {
+  const presence = useSession().feed.snapshot?.presence(source.id) ?? "unknown";
+  return (
+    <div className={classes("tile", playing && "playing")} data-name={source.name} title={source.label}>
+      <div>
+        <Shape status={PRESENCE_SHAPES[presence]} />
+        <b>{source.name}</b>
+      </div>
+      {source.label !== source.name && <small>{source.label}</small>}
+      <span>{presence === "present" ? source.site : presence}</span>
+    </div>
+  );
+}
+
+export function Panel(): React.JSX.Element {
+  const session = useSession();
+  const { plant, preset, rows } = session;
+  const assign = (source: Source | null) => {
+    if (!preset.assign(source && source.name))
+      session.tell("Pick a destination and at least one of its levels first.");
+  };
+  const sources = useFinder("sources", plant.sources, (best) => {
+    assign(best);
+    sources.input.current?.blur();
+  });
+  const toSources = () => sources.input.current?.focus();
+  useKeys({ s: toSources, Escape: () => preset.select([]) });
+
+  const { selected, routes } = preset;
+  const playing = useMemo(() => {
+    const flows = rows.length > 0 ? [...selected].flatMap(({ id }) => at(rows, id).active) : [];
+    return new Set(flows.map((flow) => sourceOf(plant, flow)));
+  }, [plant, rows, selected]);
+  const next = useMemo(() => {
+    const levels = [...selected].flatMap(({ name }) => Object.entries(routes.get(name) ?? {}));
+    return new Set(levels.flatMap(([key, source]) => (key === "destination" ? [] : source)));
+  }, [routes, selected]);
+
+  return (
+    <main className="panel">
+      <div className="strip">
+        <Monitors destinations={session.monitored.slice(0, 8)} />
+      </div>
+      <Destinations done={toSources} />
+      <section className="sources">
+        <header>
+          <h2>
+            Sources <kbd>S</kbd>
+          </h2>
+          {sources.controls}
+        </header>
+        <Grid
+          label="Sources"
+          items={sources.found}
+          height={64}
+          width={150}
+          empty="No source matches."
+          selected={(each) => next.has(each.name)}
+          pick={assign}
+          draw={(each) => <SourceTile source={each} playing={playing.has(each)} />}
+        />
+        <footer>
+          <Levels />
+          <button onClick={() => assign(null)}>Disconnect</button>
+        </footer>
+      </section>
+      <PresetPane />
+    </main>
+  );
+}

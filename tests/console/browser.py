@@ -1,0 +1,76 @@
+"""Headless Chromium with the console open."""
+import os
+import shutil
+from typing import Any
+
+from running_plant import wait_until
+from selenium import webdriver
+from selenium.common.exceptions import NoSuchElementException, StaleElementReferenceException
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+FLAGS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--disable-dev-shm-usage",
+    "--no-proxy-server",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
+]
+
+
+class Browser:
+    def __init__(self, width: int = 1440, height: int = 810) -> None:
+        options = webdriver.ChromeOptions()
+        options.binary_location = shutil.which("chromium") or "chromium"
+        options.accept_insecure_certs = True
+        options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+        for flag in FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+            options.add_argument(flag)
+        self.driver = webdriver.Chrome(service=Service("chromedriver"), options=options)
+        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
+
+    def run(self, script: str, *arguments: Any) -> Any:
+        return self.driver.execute_script(script, *arguments)
+
+    def texts(self, selector: str) -> list[str]:
+        script = "return [...document.querySelectorAll(arguments[0])].map((each) => each.textContent)"
+        return list(self.run(script, selector))
+
+    def see(self, selector: str, text: str = "") -> None:
+        wait_until(lambda: any(text in each for each in self.texts(selector)), f"{selector} shows {text!r}")
+
+    def see_none(self, selector: str) -> None:
+        wait_until(lambda: not self.texts(selector), f"{selector} is gone")
+
+    def click(self, selector: str, text: str = "") -> None:
+        def clicked() -> bool:
+            try:
+                for each in self.driver.find_elements(By.CSS_SELECTOR, selector):
+                    if text in each.get_attribute("textContent") and each.is_enabled():
+                        each.click()
+                        return True
+            except (NoSuchElementException, StaleElementReferenceException):
+                pass
+            return False
+
+        wait_until(clicked, f"{selector} {text!r} can be clicked")
+
+    def type(self, *keys: str) -> None:
+        """Sends each to whatever has the focus by then."""
+        for each in keys:
+            self.driver.switch_to.active_element.send_keys(each)
+
+    def take(self) -> None:
+        self.see(".take:enabled")
+        self.type(Keys.CONTROL + Keys.ENTER)
+
+    def errors(self) -> list[str]:
+        """Exceptions and breaches of the page's policy. A request to a dead replica is neither."""
+        return [each["message"] for each in self.driver.get_log("browser") if each["source"] != "network"]
