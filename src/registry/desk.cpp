@@ -207,7 +207,7 @@ void Desk::confirm(Nanos patience, std::function<void(bool)> done) {
 void Desk::ask_quorum(Confirmation confirmation) {
   if (context_.steady() >= confirmation.deadline || is_cut_off()) return confirmation.done(false);
   ++confirming_;
-  context_.log->read(context_.now, [this, confirmation](LocalTime, bool current) {
+  context_.log->read(context_.now, [this, confirmation = std::move(confirmation)](LocalTime, bool current) {
     --confirming_;
     if (current && context_.in_service()) return confirmation.done(true);
     next_confirmation_ = context_.steady() + kRetry;

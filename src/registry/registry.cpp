@@ -71,9 +71,7 @@ class Registry::Replica final : public log::Application {
       context.log->on_message(context.now, *replica, message->log());
     } else if (message->has_grant()) {
       heartbeat_.on_control(context.now, from, bytes);
-    } else if (message->has_report() && context.plant.processes[from].role != Role::node) {
-      on_report(from, message->report());
-    } else if (!context.channel.same_plant(*message)) {
+    } else if (!is_heartbeat(from, *message) && !context.channel.same_plant(*message)) {
       if (context.counts.other_plant++ == 0) {
         spdlog::warn("\"{}\" runs from another plant file, and is ignored",
                      context.plant.processes[from].name);
@@ -159,6 +157,11 @@ class Registry::Replica final : public log::Application {
   Context context;
 
  private:
+  // It holds no ids, so it need not say which plant file they are from.
+  bool is_heartbeat(ProcessId from, const pb::Control& message) const {
+    return message.has_report() && context.plant.processes[from].role != Role::node;
+  }
+
   void leave_service() {
     in_service_ = false;
     status_.reset();

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "tests/registry/rig.h"
@@ -140,8 +141,8 @@ TEST_F(Salvo, TheFrameAllowsForBackfillOverANearlyFullLink) {
     const Answer answer =
         submit({.id = std::to_string(phase), .routes = {route("mon1", source), route("far1", source)}});
     sim.run_until(TrueTime{answer->time.time_since_epoch()} + 1ms);
-    EXPECT_EQ(playing("mon1"), source + " " + source);
-    EXPECT_EQ(playing("far1"), source + " " + source);
+    EXPECT_EQ(playing("mon1"), fmt::format("{0} {0}", source));
+    EXPECT_EQ(playing("far1"), fmt::format("{0} {0}", source));
     run(1s + 1ms * phase);
   }
 }
