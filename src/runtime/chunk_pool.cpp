@@ -9,10 +9,7 @@ constexpr std::size_t padding(std::size_t size, std::size_t unit) { return (unit
 
 }  // namespace
 
-ChunkPool::ChunkPool(std::size_t limit_bytes) : arena_(limit_bytes) {
-  std::uint8_t* start = arena_.bytes().data();
-  for (std::size_t i = limit_bytes / kChunkBytes; i > 0; --i) free_.push_back(start + (i - 1) * kChunkBytes);
-}
+ChunkPool::ChunkPool(std::size_t limit_bytes) : most_chunks_(limit_bytes / kChunkBytes) {}
 
 MutableBytes ChunkPool::space() {
   if (hold_.use_count() == 1) used_ = 0;
@@ -27,6 +24,8 @@ const BufferHold& ChunkPool::keep(std::size_t size) {
 
 void ChunkPool::open_chunk() {
   hold_.reset();
+  if (free_.empty() && chunks_.size() < most_chunks_)
+    free_.push_back(chunks_.emplace_back(kChunkBytes).data());
   if (free_.empty()) return;
   chunk_ = free_.back();
   free_.pop_back();

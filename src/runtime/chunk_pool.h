@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "io/io.h"
-#include "runtime/huge_pages.h"
 
 namespace fabric::runtime {
 
@@ -26,7 +25,8 @@ class ChunkPool {
  private:
   void open_chunk();
 
-  HugePages arena_;
+  std::size_t most_chunks_;
+  std::vector<Table<std::uint8_t>> chunks_;
   std::vector<std::uint8_t*> free_;
   std::uint8_t* chunk_ = nullptr;
   std::size_t used_ = 0;

@@ -1,26 +1,52 @@
 #include "runtime/huge_pages.h"
 
-#include <memory_resource>
+#include <algorithm>
 
 namespace fabric::runtime {
 namespace {
 
 constexpr std::size_t kHugePage = 2 << 20;
-constexpr std::size_t kTableBytes = std::size_t{1} << 30;  // more comes from the heap
+constexpr std::size_t kArenaBytes = std::size_t{2} << 30;  // of address space; more comes from the heap
+constexpr std::size_t kStop = ~std::size_t{0};
+
+// Enough for one salvo's backfill or new feeds.
+constexpr std::size_t headroom(std::size_t used) { return std::min(used, kHugePage) + used / 16; }
+
+MutableBytes aligned(MutableBytes bytes) {
+  return bytes.subspan(kHugePage - reinterpret_cast<std::uintptr_t>(bytes.data()) % kHugePage, kArenaBytes);
+}
 
 }  // namespace
 
-HugePages::HugePages(std::size_t size)
-    : mapping_(size + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1) {
-  const std::size_t past = reinterpret_cast<std::uintptr_t>(mapping_.bytes().data()) % kHugePage;
-  bytes_ = mapping_.bytes().subspan(kHugePage - past, size);
-  madvise(bytes_.data(), size, MADV_HUGEPAGE);
+HugePages::HugePages()
+    : mapping_(kArenaBytes + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1),
+      bytes_(aligned(mapping_.bytes())),
+      arena_(bytes_.data(), bytes_.size(), std::pmr::new_delete_resource()),
+      toucher_([this] { touch_ahead(); }) {
+  madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE);
+  std::pmr::set_default_resource(this);
 }
 
-void put_tables_on_huge_pages() {
-  static const HugePages pages(kTableBytes);
-  static std::pmr::monotonic_buffer_resource tables(pages.bytes().data(), kTableBytes);
-  std::pmr::set_default_resource(&tables);
+HugePages::~HugePages() {
+  std::pmr::set_default_resource(nullptr);
+  wanted_ = kStop;
+  wanted_.notify_one();
+}
+
+void* HugePages::do_allocate(std::size_t size, std::size_t alignment) {
+  used_ += size;
+  const std::size_t wanted =
+      std::min((used_ + headroom(used_)) / kHugePage * kHugePage + kHugePage, kArenaBytes);
+  if (wanted_.exchange(wanted) != wanted) wanted_.notify_one();
+  return arena_.allocate(size, alignment);
+}
+
+void HugePages::touch_ahead() {
+  for (std::size_t touched = 0;; touched += kHugePage) {
+    wanted_.wait(touched);
+    if (wanted_ == kStop) return;
+    madvise(&bytes_[touched], kHugePage, MADV_POPULATE_WRITE);
+  }
 }
 
 }  // namespace fabric::runtime

@@ -10,6 +10,7 @@
 #include "runtime/control_network.h"
 #include "runtime/edges.h"
 #include "runtime/links.h"
+#include "runtime/mapping.h"
 #include "runtime/pin.h"
 #include "runtime/worker.h"
 #include "security/credentials.h"
