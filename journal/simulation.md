@@ -1,0 +1,73 @@
+# Simulation, drills and the seeded search
+
+The promises are about rare orders of events: a leader that dies between two sends, a disk that comes back old beside a
+lagging peer, a clock that drifts for 50 minutes. Real processes meet these by luck, and never twice. So the product's own
+state machines also run in seeded virtual time, and one drill file drives either runtime through `lab/harness`.
+All times here were taken on a shared machine.
+
+## Choices
+
+| Question | Chosen | Passed over |
+|---|---|---|
+| Where faults act | at the receiver, in one class that both runtimes use | a proxy process a link: a second kernel crossing for every batch, and a second model to keep true |
+| The event queue | an inbox a process, and a scan for the next wake-up | one global queue of packets: live traffic and clock messages wake nobody, so they need no place in it |
+| What a seed is | the text of a plant file and a drill file | a stream of random calls: a kept seed would change its meaning whenever the generator did |
+| Running seeds | a forked process each | threads: one failed assertion would end the search |
+| Taking out a defence | a macro that is `false`, and one extra program with those files compiled again | a second build of the whole tree, or an option in the product |
+| Linearizability | a search over orders for each level of each destination, with takes, cancels and frames coming due as steps | one search over the whole plant: levels are independent objects, so checking each is enough |
+
+Only the chosen designs were built. The scan is 0.9% of a small plant's profile.
+
+## What it costs
+
+| Run | CPU time |
+|---|---|
+| 13 processes, 300 s | 1.8 s |
+| the same, 50 minutes, with the machine's load at about 60 | 44 s |
+| Larkspur's match day | 7 to 11 s for each simulated second, in 1.5 GiB |
+| one seed of the search, about 9 simulated seconds | 0.16 s of one job's time (2,000 seeds on 10 jobs in 32 s); 0.34 s under heavy load |
+
+We expected the simulator's own bookkeeping to be the limit. It is about a tenth; the rest is the product's packet path.
+
+The two runtimes agree closely. `tests/drills/every-event.jsonl` gave the same 138 marked frames, for the same four causes, in
+both, and take times within 6 ms.
+
+## What the search found
+
+The first 5,000 seeds had 37 failures. Each cause is kept in `tests/drills/found/`.
+
+| Seeds | Where | Fault | Fix |
+|---|---|---|---|
+| 112, 122 | playout | With no fault at all, two-clock audio was muted now and then. A clock's confirmation rides on later packets, and had to reach the frame's end. A node that sends one packet a frame confirms that two frames later, where admission allows 8 ms. | Pictures and data need confirmation only through mid-frame. |
+| 3376 | registry | A resend reached a follower just before the first entry did, and was answered from that entry. A cancel had already been acknowledged, so the route went from `cancelled` back to `accepted`. | Every resend's answer waits for a quorum. |
+| 462 | registry | A leader was paused between confirming a read and answering it. It used the old log with the new time, and showed a scheduled take that had since been cancelled as wanted. | A read uses the time at which it was asked. |
+| 3053 | registry | That fix was wrong for a replica whose clock locked during the read: it used time zero. | It asks again. |
+| 20587 | test signal | While a clock made up for a 2 ms step it ran 0.75% fast. The signal carried true time across a 4 ms packet at the nominal rate, and one clock's essences looked 22.6 us apart. | True time is read for each millisecond. |
+| 1011, 1070 | judge | It excused a frame by its first mark alone, so a lost picture beside audio muted for its clock was an offence. | Each level is excused by its own mark. |
+| 3022, 4521 | judge | Two takes named one flow and frame, one fired and one missed, and both were held to have fired. | A take has fired if all of it shows, or nothing else explains the cut. |
+| 57, 506, 645, 756, 2033, 3550, 12511 | judge | A cut-off node fired a cancelled take, which overrode one that it had missed. The registry put it back to the missed one, and the judge knew only of put-backs to the source before. | It follows those too. |
+
+The three faults in the registry were found by the linearizability check alone: no frame was wrong.
+One weakness is left. After such a put-back, the missed salvo's record still gives its first frame, and the put-back's own
+record has an id that no client is told. The judge therefore cannot check the frame that a put-back named.
+
+## Planted bugs
+
+Each is switched on alone, with `FABRIC_SABOTAGE=NAME build/fabric-lab-sabotaged search --stop-after 1`. The tests run these six.
+
+| Name | The bug | First seed | Seen as |
+|---|---|---|---|
+| `rename-goes-last` | a renamed take loses its place in the order | 1 | not linearizable |
+| `unconfirmed-status` | a replica says `live` without a quorum | 7 | live without quorum |
+| `clock-skips-confirmation` | two-clock media plays before a later exchange agrees | 10 | misaligned by 50 us |
+| `trust-disk` | a replica votes with whatever disk it finds | 14 | a replica that never shows `live` again; seeds 21, 22 and 38 lose an acknowledged salvo |
+| `fire-late` | a node fires a take after its frame | 21 | a cut on a frame that nothing named |
+| `lone-push` | only the leader pushes entries to nodes | 40 | split salvo |
+
+At first the search missed `lone-push` in 200 seeds, for two reasons. A simulated wake-up takes no time, so no process ever died
+between two sends; now a kill loses the messages on their way to about half the peers. And a split salvo is an offence only when
+one replica fails and nothing else does, which a mix of up to six faults seldom gave; now one seed in five is just that.
+
+It still misses some. `always-vouch` survived 500 seeds, and needs the `salvo-late` drill. `resend-cuts-again`, `endless-lease`,
+`clock-ignores-path-change`, `no-repair` and `backfill-floods` each survived 200. The search sends no activation to a node, overloads
+no link, excuses frames under loss, and is too short for the log to take a snapshot, so those belong to the drills and the log's own tests.
