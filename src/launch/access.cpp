@@ -49,6 +49,10 @@ Rank rank_needed(const web::Request& request) {
   return path.starts_with("/api/v1/salvos/") || path.starts_with("/x-nmos/") ? Rank::operator_ : Rank::admin;
 }
 
+bool is_registration(const web::Request& request) {
+  return request.target.starts_with("/x-nmos/registration/");
+}
+
 web::Response ask_for_token() {
   web::Response response =
       http::error_response(401, "this plant needs one of its tokens: Authorization: Bearer TOKEN");
@@ -81,6 +85,9 @@ web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
                                                                         const web::Reply& reply) {
     // A browser's preflight never carries a token, and neither shows nor changes anything.
     if (request.method == "OPTIONS" && request.headers.contains("origin"))
+      return next(std::move(request), reply);
+
+    if (is_registration(request) && credentials.lists_device(request.peer))
       return next(std::move(request), reply);
 
     const std::optional<Rank> rank = credentials.rank_of(token_of(request));

@@ -1,5 +1,6 @@
 #include "security/credentials.h"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
 #include <sys/stat.h>
@@ -18,6 +19,7 @@ constexpr const char* kAuthority = "authority.pem";
 constexpr const char* kCertificate = "plant.pem";
 constexpr const char* kKey = "plant.key";
 constexpr const char* kLinkKey = "link.key";
+constexpr const char* kDevices = "devices.txt";
 constexpr std::size_t kShortestSecret = 32;
 
 fs::path token_file(const fs::path& folder, std::string_view rank) {
@@ -35,6 +37,17 @@ void write_private(const fs::path& file, const std::string& text) {
   fs::permissions(file, fs::perms::owner_read | fs::perms::owner_write);
 }
 
+std::set<std::string> read_addresses(const fs::path& file) {
+  std::set<std::string> addresses;
+  std::ifstream stream(file);
+  for (std::string word; stream >> word; addresses.insert(word)) {
+    in_addr number{};
+    if (inet_pton(AF_INET, word.c_str(), &number) == 1) continue;
+    throw std::runtime_error(fmt::format("{}: {:?} is not an IPv4 address", file.string(), word));
+  }
+  return addresses;
+}
+
 }  // namespace
 
 void create_credentials(const Plant& plant, const fs::path& folder) {
@@ -49,6 +62,7 @@ void create_credentials(const Plant& plant, const fs::path& folder) {
   write_private(folder / kCertificate, made.certificate);
   write_private(folder / kKey, made.key);
   write_private(folder / kLinkKey, new_secret());
+  write_private(folder / kDevices, "");
   for (const std::string_view rank : kRankNames) write_private(token_file(folder, rank), new_secret());
 }
 
@@ -65,7 +79,9 @@ std::string read_secret(const fs::path& file) {
 }
 
 Credentials::Credentials(fs::path folder)
-    : folder_(std::move(folder)), link_key_(read_secret(folder_ / kLinkKey)) {
+    : folder_(std::move(folder)),
+      link_key_(read_secret(folder_ / kLinkKey)),
+      devices_(read_addresses(folder_ / kDevices)) {
   if ((fs::status(folder_).permissions() & fs::perms::others_all) != fs::perms::none) {
     throw std::runtime_error(fmt::format("every user may open {0}; run chmod 700 {0}", folder_.string()));
   }

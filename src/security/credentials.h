@@ -4,6 +4,7 @@
 #include <array>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -35,10 +36,14 @@ class Credentials {
   const std::string& token(Rank rank) const { return tokens_[static_cast<std::size_t>(rank)]; }
   std::optional<Rank> rank_of(std::string_view token) const;
 
+  // Whether a device there may register without a token.
+  bool lists_device(const std::string& address) const { return devices_.contains(address); }
+
  private:
   std::filesystem::path folder_;
   std::string link_key_;
   std::array<std::string, kRankNames.size()> tokens_;
+  std::set<std::string> devices_;
 };
 
 }  // namespace fabric::security

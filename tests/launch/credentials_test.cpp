@@ -72,6 +72,24 @@ TEST_F(Credentials, EachTokenMayDoWhatItsRankAllows) {
   EXPECT_FALSE(plain.send(read).response);
 }
 
+TEST_F(Credentials, AListedDeviceMayRegisterWithoutATokenAndDoNothingElse) {
+  const web::Request registration{"GET", "/x-nmos/registration/v1.3/"};
+  access.authority_file = secrets / "authority.pem";
+  for (const std::string address : {"127.0.0.2", "127.0.0.1"}) {
+    std::ofstream(secrets / "devices.txt") << address << "\r\n";
+    boost::process::child& supervisor = play({"--credentials", secrets});
+    const int status = ask("reg1", registration).status;
+    EXPECT_NE(status, 0);
+    EXPECT_EQ(status == 401, address != "127.0.0.1");
+    EXPECT_EQ(ask("reg1", {"GET", "/x-nmos/query/v1.3/"}).status, 401);
+    EXPECT_EQ(ask("reg1", take("cam2")).status, 401);
+    finish(supervisor, SIGTERM);
+  }
+  std::ofstream(secrets / "devices.txt") << "camera.example";
+  EXPECT_EQ(finish(up({"--credentials", secrets})), 1);
+  EXPECT_THAT(output(), HasSubstr(R"("camera.example" is not an IPv4 address)"));
+}
+
 TEST_F(Credentials, NoSecretReachesThePlantsFolderOrTheTerminal) {
   play({"--credentials", secrets});
   act_as("operator");
