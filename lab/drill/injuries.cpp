@@ -54,7 +54,8 @@ std::vector<FaultNote> notes_on(const Plant& plant, const Fault& fault) {
                   fault.control_only ? std::vector<LinkId>{} : links_of(plant, fault));
     }
     case FaultKind::control_delay:
-      return note(Kind::cut, {});  // of no links: it may hold up a salvo, but excuses no frame
+      // A cut of no links: it may hold up a salvo, until its last message has come, but excuses no frame.
+      return {{Kind::cut, fault.start, std::min(fault.end, TrueTime::max() - fault.amount) + fault.amount}};
     case FaultKind::control_replay:
       return {};  // it excuses nothing
     case FaultKind::down:

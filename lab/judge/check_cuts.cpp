@@ -115,6 +115,13 @@ class CutCheck {
     return undoes_later ? Fit::undoes_later : Fit::named;
   }
 
+  // On every level, but for those that a later take of the same frame claims.
+  bool shows_whole(const Take& take, const Cut& cut) const {
+    const auto agrees = [](FlowId asked, FlowId shown) { return asked == kLeftAlone || asked == shown; };
+    return std::ranges::equal(take.flows, cut.route, agrees) ||
+           (cut_frame(take) == cut.frame && standing_of(take, tape_, timeline_) != Standing::missing);
+  }
+
   void explain(const Cut& cut) {
     Take* best = nullptr;
     Fit best_fit = Fit::none;
@@ -122,10 +129,8 @@ class CutCheck {
       const Fit found = fit(*take, cut);
       if (found == Fit::none || found > best_fit) continue;
       // Of two takes that name this flow and frame, one may have fired while the other missed.
-      const bool whole = std::ranges::equal(take->flows, cut.route, [](FlowId asked, FlowId shown) {
-        return asked == kLeftAlone || asked == shown;
-      });
-      if (found == Fit::named && whole && !take->fired) take->fired = cut.frame;
+      const bool whole = found == Fit::named && shows_whole(*take, cut);
+      if (whole && !take->fired) take->fired = cut.frame;
       if (found == Fit::named && !whole && best_fit == Fit::named && best->fired == cut.frame) continue;
       best = take;
       best_fit = found;

@@ -145,10 +145,10 @@ class Author {
   }
 
   // Mostly short. A few outlast a lease.
-  void end_after_a_while() {
+  void end_after_a_while(Nanos lingering = 0ns) {
     Nanos duration = dice_.between(1ms, dice_.chance(0.4) ? 300ms : kLongest);
     if (dice_.chance(0.01)) duration = 14s;
-    longest_ = std::max(longest_, duration);
+    longest_ = std::max(longest_, duration + lingering);
     add("duration_ms = {}", duration / 1ms);
     end();
   }
@@ -171,7 +171,9 @@ class Author {
     } else if (choice <= 88) {
       begin(one_of({"control_delay", "control_replay"}), time);
       aim_at(dice_.chance(0.5) ? kReplicas : kNodes);
-      add("amount_ms = {}", roll(1, dice_.chance(0.5) ? 50 : 4000));
+      const int late_ms = roll(1, dice_.chance(0.5) ? 50 : 4000);
+      add("amount_ms = {}", late_ms);
+      return end_after_a_while(late_ms * 1ms);
     } else if (choice <= 94) {
       begin("essence_loss", time);
       aim_at({"cam1", "cam2", "cam3", "cam1/audio", "cam2/video", "cam4/audio"});
