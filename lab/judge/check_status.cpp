@@ -108,8 +108,18 @@ class RowCheck {
         const Nanos transit = live_transit(hearing_.plant, flow, paths.path(destination_.node, flow, plane));
         if (!destination_.planes.has(plane) || transit > destination_.link_offset) return false;
       }
+      if (in_time && planes_meet(paths, flow)) return false;
     }
     return true;
+  }
+
+  // Two copies that pass one router protect nothing from its loss.
+  bool planes_meet(const Paths& paths, FlowId flow) const {
+    const std::vector<Port> red = paths.path(destination_.node, flow, Plane::red);
+    return std::ranges::any_of(paths.path(destination_.node, flow, Plane::blue), [&](const Port& port) {
+      return port.peer != hearing_.plant.flows[flow].node &&
+             std::ranges::count(red, port.peer, &Port::peer) != 0;
+    });
   }
 
   // The first of the runs that fill the window, if all are clean on one route and no take is near.

@@ -4,58 +4,12 @@
 #include <numeric>
 #include <utility>
 
-#include "plant/paths.h"
-#include "plant/timing.h"
-
 namespace fabric::launch {
 namespace {
-
-// Rough costs in CPU seconds, from profiles of Larkspur.
-constexpr double kPerBit = 0.045e-9;  // sent or received on a trunk
-constexpr double kPerTick = 40e-6;
-constexpr double kPerBitCaptured = 0.15e-9;
-constexpr double kPerBitPlayed = 0.1e-9;
 
 constexpr double kLightest = 2;      // cores, for the whole host
 constexpr double kFullest = 0.55;    // of one CPU
 constexpr double kSpareShare = 0.2;  // of the CPUs, left for replicas, web servers and readers of the rings
-
-struct Estimate {
-  std::vector<double> link_bits;
-  std::vector<double> load;  // by process
-};
-
-Estimate estimate(const Plant& plant) {
-  const double ticking = kPerTick / std::chrono::duration<double>(plant.tick).count();
-  Estimate estimate{std::vector<double>(plant.links.size()), std::vector(plant.processes.size(), ticking)};
-  for (const Flow& flow : plant.flows)
-    estimate.load[flow.node] += kPerBitCaptured * trunk_bit_rate(flow.format);
-
-  const Paths paths(plant);
-  std::vector<bool> joined(plant.processes.size() * plant.flows.size() * std::size(kPlanes));
-  const auto join = [&](ProcessId at, FlowId flow, Plane plane, double bits) {
-    for (auto port = paths.upstream(at, flow, plane); port; port = paths.upstream(at, flow, plane)) {
-      auto seen = joined[(at * plant.flows.size() + flow) * std::size(kPlanes) + static_cast<int>(plane)];
-      if (seen) return;
-      seen = true;
-      const Port& hop = plant.processes[at].ports[*port];
-      estimate.link_bits[hop.link] += bits;
-      for (const ProcessId end : {at, hop.peer}) estimate.load[end] += kPerBit * bits;
-      at = hop.peer;
-    }
-  };
-  for (const Destination& destination : plant.destinations) {
-    for (const FlowId flow : destination.first_route) {
-      if (flow == kNoFlow) continue;
-      const auto bits = static_cast<double>(trunk_bit_rate(plant.flows[flow].format));
-      estimate.load[destination.node] += kPerBitPlayed * bits;
-      for (const Plane plane : kPlanes) {
-        if (destination.planes.has(plane)) join(destination.node, flow, plane, bits);
-      }
-    }
-  }
-  return estimate;
-}
 
 struct Group {
   double load = 0;
@@ -90,9 +44,9 @@ std::vector<Group> group(const Plant& plant, std::span<const ProcessId> here, co
 
 }  // namespace
 
-std::map<ProcessId, int> place(const Plant& plant, std::span<const ProcessId> here,
+std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
                                std::span<const int> cpus) {
-  const std::vector<Group> groups = group(plant, here, estimate(plant));
+  const std::vector<Group> groups = group(plant, here, estimate);
   std::vector<double> loads(static_cast<std::size_t>(cpus.size() * (1 - kSpareShare)));
   if (loads.empty()) return {};
   std::map<ProcessId, int> placed;

@@ -7,13 +7,13 @@
 #include <map>
 #include <span>
 
-#include "plant/plant.h"
+#include "launch/estimate.h"
 
 namespace fabric::launch {
 
-// Places the processes `here` on `cpus`, going by the plant's first routes. Empty if the plant is too light
+// Places the processes `here` on `cpus`. Empty if the plant is too light
 // to gain from it, or too heavy to fit. Replicas are left free.
-std::map<ProcessId, int> place(const Plant& plant, std::span<const ProcessId> here,
+std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
                                std::span<const int> cpus);
 
 }  // namespace fabric::launch

@@ -82,7 +82,7 @@ int run_process(const ProcessOptions& options) {
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   raise_file_limit();
-  const runtime::HugePages media_memory;
+  const runtime::HugePages media_memory(options.reserve_mib << 20);
   runtime::adopt_time_anchor(options.plant.dir);
 
   if (!runtime::run_in_real_time(runtime::Urgency::control)) {

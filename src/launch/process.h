@@ -24,6 +24,7 @@ struct ProcessOptions {
   PlantOptions plant;
   Role role = Role::router;
   std::string name;
+  std::size_t reserve_mib = 0;
   std::optional<int> cpu;  // for the thread that moves media
 };
 

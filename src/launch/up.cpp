@@ -100,7 +100,8 @@ class Supervisor {
     tidy();
     for (const ProcessId id : here_) runtime::check_ports_free(plant_, layout_, id);
     runtime::save_time_anchor(options_.dir);
-    cpus_ = place(plant_, here_, runtime::allowed_cpus());
+    estimate_ = estimate(plant_);
+    cpus_ = place(plant_, estimate_, here_, runtime::allowed_cpus());
     for (const ProcessId id : here_) start(id);
   }
 
@@ -156,6 +157,9 @@ class Supervisor {
   void start(ProcessId id) {
     const Process& process = plant_.processes[id];
     std::vector<std::string> argv = argv_of(process, options_);
+    if (const auto mib = static_cast<int>(estimate_.memory[id] / (1 << 20)); mib > 0) {
+      argv.insert(argv.end(), {"--reserve-mib", std::to_string(mib)});
+    }
     if (cpus_.contains(id)) argv.insert(argv.end(), {"--cpu", std::to_string(cpus_[id])});
     const fs::path data = runtime::data_path(options_.dir, process.name);
     fs::create_directories(data);
@@ -190,6 +194,7 @@ class Supervisor {
   runtime::Descriptor lock_;
   Janitor janitor_;
   Children children_;
+  Estimate estimate_;
   std::map<ProcessId, int> cpus_;
   json::array listing_;
 };

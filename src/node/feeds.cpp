@@ -148,7 +148,8 @@ Protection Feeds::protection(LocalTime now, const Destination& destination, Flow
   const auto protects = [&](Plane plane) {
     return destination.planes.has(plane) && delivers(index_[flow], plane, time);
   };
-  return static_cast<Protection>(std::ranges::count_if(kPlanes, protects));
+  const auto planes = static_cast<Protection>(std::ranges::count_if(kPlanes, protects));
+  return lines_[index_[flow]].planes_meet ? std::min(planes, Protection::single) : planes;
 }
 
 void Feeds::count(const CounterSink& sink) const {

@@ -48,6 +48,7 @@ class Feeds {
     Feed feed;
     std::array<PacketNumber, 2> delivered;  // each plane's latest live packet
     Nanos overdue_after{0};                 // from the start of a packet's time
+    bool planes_meet = false;               // at a router, whose loss would take both
     bool gapless = false;                   // nothing wanted is missing, up to the newest
   };
 

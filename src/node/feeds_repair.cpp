@@ -1,4 +1,6 @@
 // How a node notices that both planes have lost a packet, and asks for it again.
+#include <algorithm>
+
 #include "faults/sabotage.h"
 #include "node/feeds.h"
 
@@ -51,11 +53,16 @@ void Feeds::measure_paths(std::size_t index) {
   Held& held = held_[index];
   held.transit = 0ns;
   held.round_trip = retention_;
+  lines_[index].planes_meet = false;
+  std::vector<ProcessId> passed;
   for (const Plane plane : kPlanes) {
     const std::vector<Port> path = paths_.path(self_, held.flow, plane);
     if (path.empty() || held.holds[static_cast<int>(plane)] == 0) continue;
     Nanos round_trip{0};
     for (const Port& port : path) {
+      const bool shared = std::ranges::count(passed, port.peer) != 0;
+      lines_[index].planes_meet |= shared && plant_.processes[port.peer].role == Role::router;
+      passed.push_back(port.peer);
       round_trip += worst_delay(inbound(plant_, port)) + worst_delay(outbound(plant_, port)) + kHopAllowance;
     }
     held.round_trip = std::min(held.round_trip, round_trip);

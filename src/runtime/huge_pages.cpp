@@ -18,10 +18,11 @@ MutableBytes aligned(MutableBytes bytes) {
 
 }  // namespace
 
-HugePages::HugePages()
+HugePages::HugePages(std::size_t expected_bytes)
     : mapping_(kArenaBytes + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1),
       bytes_(aligned(mapping_.bytes())),
       arena_(bytes_.data(), bytes_.size(), std::pmr::new_delete_resource()),
+      expected_(expected_bytes),
       toucher_([this] { touch_ahead(); }) {
   madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE);
   std::pmr::set_default_resource(this);
@@ -36,7 +37,7 @@ HugePages::~HugePages() {
 void* HugePages::do_allocate(std::size_t size, std::size_t alignment) {
   used_ += size;
   const std::size_t wanted =
-      std::min((used_ + headroom(used_)) / kHugePage * kHugePage + kHugePage, kArenaBytes);
+      std::min(std::max(used_ + headroom(used_), expected_) / kHugePage * kHugePage + kHugePage, kArenaBytes);
   if (wanted_.exchange(wanted) != wanted) wanted_.notify_one();
   return arena_.allocate(size, alignment);
 }

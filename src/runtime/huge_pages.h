@@ -14,7 +14,7 @@ namespace fabric::runtime {
 // machine's thread. The first touch of a huge page can take 10 ms, so another thread touches pages ahead.
 class HugePages final : private std::pmr::memory_resource {
  public:
-  HugePages();
+  explicit HugePages(std::size_t expected_bytes);
   ~HugePages() override;
 
  private:
@@ -26,6 +26,7 @@ class HugePages final : private std::pmr::memory_resource {
   Mapping mapping_;
   MutableBytes bytes_;
   std::pmr::monotonic_buffer_resource arena_;
+  std::size_t expected_;
   std::size_t used_ = 0;
   std::atomic<std::size_t> wanted_{0};  // bytes that should be touched
   std::jthread toucher_;

@@ -1,4 +1,4 @@
-fabric_test(launch fabric_http fabric_runtime)
+fabric_test(launch fabric_launch fabric_http fabric_runtime)
 target_compile_definitions(launch_test PRIVATE FABRIC_PROGRAM="$<TARGET_FILE:fabric>")
 add_dependencies(launch_test fabric)
 

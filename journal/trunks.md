@@ -1,0 +1,47 @@
+# Trunks, joins and backfill
+
+## Problem
+
+Larkspur moves 56 million packets a second across its hops. A datagram costs the kernel 3.7 us however it is sent,
+so one datagram a packet would need 200 cores. A take must also not wait for a new frame to be captured and
+carried, which is 60 ms by itself at a 40 ms link offset.
+
+## Moving packets
+
+One hop, sending and receiving on one core, from throwaway programs on a shared 32-core virtual machine (allow 25%):
+
+| Strategy | 124-byte packets | 240 | 1,200 |
+|---|---|---|---|
+| one datagram a packet | 3,830 ns | 3,910 | 3,880 |
+| `sendmmsg` and `recvmmsg` | 3,700 | 3,830 | 3,610 |
+| GSO and GRO, one packet a datagram | 124 | 135 | 199 |
+| packed into datagrams | 352 | 776 | 3,760 |
+| **packed, with GSO and GRO** | 22 | 47 | 206 |
+
+GSO alone needs equal sizes, which mixed flows lack. So packets are packed, each behind a 4-byte label.
+
+**Two lanes.** Waking on every arrival costs CPU, and waiting for a tick at each of twelve hops would add 12 ms to a
+cold take on average. So live media waits for the tick, while joins and backfill go to a second socket that wakes the
+receiver. Urgent wake-ups turned out to be about a tenth of a router's.
+
+## Keeping the recent past
+
+A ring for each flow would cost a second copy of every packet, to a scattered address. Scanning one log would cost about
+1 ms for each join. Neither was built. Packets stay in the buffers that the kernel wrote them to, and a 16-byte index
+entry, written in order of arrival, points back to the same stream's previous packet.
+
+**Packets are numbered from the epoch.** The first plan asked for backfill by timestamp. But then a router cannot tell
+whether it holds all of a range, and repairing one packet of a large picture resends the picture. With the sequence number
+a function of time, a node names exactly what it lacks, a router knows exactly what to ask upstream, and a join with
+backfill and a repair are the same message. The price is a limit of 30,000 packets of one flow in the backlog time.
+
+## What failed
+
+| What happened | How we knew | Cause and fix |
+|---|---|---|
+| The first full run took 28.5 cores and marked 97% of frames. | 1.4 million repair requests a second, and 2.4 GB/s of backfill. | One stall made every packet overdue. Asking for them all kept the plant overloaded for good. A node may now ask for 2% of what it receives, and for nothing past its due time. The same run then took 17.4 cores and marked none. |
+| Backfill was sent twice, and passed through routers unpaced. | The `microburst-backfill` drill. | Relayed backfill now waits for spare capacity too, and a stream that is waiting is not queued again. |
+| Flows moved back to a restarted router before it knew which links were down. | 12 of 200 seeds of `router-loss`. | A returning link stays down until both ends' link states agree. |
+| Status showed `both` where the two planes passed one router. | Reading the status of a plant with one hub. | A node compares its two paths. |
+
+[cores.md](cores.md) has the work on CPU cost, and [stalls.md](stalls.md) the work on the tail.

@@ -1,0 +1,16 @@
+// What a plant's first routes will ask of each link and process.
+#pragma once
+
+#include "plant/plant.h"
+
+namespace fabric::launch {
+
+struct Estimate {
+  std::vector<double> link_bits;  // a second, both ways together
+  std::vector<double> load;       // cores, by process
+  std::vector<double> memory;     // bytes of media kept, by process
+};
+
+Estimate estimate(const Plant& plant);
+
+}  // namespace fabric::launch

@@ -1,0 +1,42 @@
+#include "launch/placement.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <set>
+
+#include "plant/load.h"
+
+namespace fabric::launch {
+namespace {
+
+std::map<ProcessId, int> place_all(const Plant& plant, int cpu_count) {
+  std::vector<ProcessId> here(plant.processes.size());
+  std::vector<int> cpus(cpu_count);
+  std::iota(here.begin(), here.end(), 0);
+  std::iota(cpus.begin(), cpus.end(), 100);
+  return place(plant, estimate(plant), here, cpus);
+}
+
+TEST(Placement, KeepsAVenueTogetherAndLeavesReplicasAndSomeCpusFree) {
+  const Plant plant = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");
+  const std::map<ProcessId, int> cpus = place_all(plant, 32);
+  ASSERT_EQ(cpus.size(), plant.processes.size() - plant.replicas.size());
+  const auto cpu_of = [&](const char* name) { return cpus.at(plant.process_ids.at(name)); };
+  EXPECT_EQ(cpu_of("venue1-node1"), cpu_of("venue1-red-access"));
+  EXPECT_NE(cpu_of("venue1-node1"), cpu_of("venue2-node1"));
+  std::set<int> used;
+  for (const auto& [process, cpu] : cpus) used.insert(cpu);
+  EXPECT_GE(*used.begin(), 100);
+  EXPECT_LE(used.size(), 26);
+}
+
+TEST(Placement, PinsNothingThatIsLightOrDoesNotFit) {
+  EXPECT_TRUE(place_all(load_plant(FABRIC_SOURCE_DIR "/plants/demo.toml"), 32).empty());
+  const Plant larkspur = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");
+  EXPECT_TRUE(place_all(larkspur, 8).empty());
+  EXPECT_TRUE(place_all(larkspur, 1).empty());
+}
+
+}  // namespace
+}  // namespace fabric::launch
