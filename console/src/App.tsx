@@ -95,7 +95,7 @@ export function App(): React.JSX.Element {
         </p>
         <input
           aria-label="Your name"
-          placeholder="Your name, for the record"
+          placeholder="Your name"
           maxLength={40}
           value={replicas.operator}
           onChange={(event) => {

@@ -9,7 +9,7 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
-from typing import Any, Callable, Optional
+from typing import Any, Callable, Optional, Sequence
 from urllib.parse import urlsplit
 
 import jsonschema
@@ -50,7 +50,10 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
 
 
 class RunningPlant:
-    def __init__(self, plant_file: Path = PLANT_FILE, stored: Optional[Path] = None) -> None:
+    def __init__(
+        self, plant_file: Path = PLANT_FILE, stored: Optional[Path] = None, options: Sequence[str] = ()
+    ) -> None:
+        self.options = options
         self.plant_file = plant_file
         self.folder = tempfile.TemporaryDirectory()
         self.dir = Path(self.folder.name)
@@ -79,6 +82,7 @@ class RunningPlant:
                 str(self.dir),
                 "--base-port",
                 str(base_port),
+                *self.options,
             ]
             self.up = subprocess.Popen(command, stdout=output, stderr=output)
         wait_until(

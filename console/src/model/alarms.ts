@@ -1,5 +1,5 @@
 // What needs an operator's attention now. Like troubles are counted together, so one cause is one line.
-import { margin, type Network } from "./network";
+import type { Network } from "./network";
 import { at, linkName, type Destination, type Plant } from "./plant";
 import type { Row } from "./status";
 
@@ -44,10 +44,10 @@ export function networkAlarms(plant: Plant, network: Network): Alarm[] {
   const alarms = new Alarms();
   if (!network.surveyed) return [];
   plant.processes.forEach(({ name }, id) => {
-    const vitals = network.vitals(id);
-    if (!vitals) alarms.raise("fault", "Process not answering", name);
-    else if (margin(vitals) === "gone") alarms.raise("fault", "Clock margin gone: over half a sample", name);
-    else if (margin(vitals) === "shrinking") alarms.raise("warning", "Clock margin shrinking", name);
+    const margin = network.margin(id);
+    if (margin === "unknown") alarms.raise("fault", "Process not answering", name);
+    if (margin === "gone") alarms.raise("fault", "Clock margin gone", name);
+    if (margin === "shrinking") alarms.raise("warning", "Clock margin shrinking", name);
   });
   plant.links.forEach((link, id) => {
     const { state, rate } = network.link(id);

@@ -29,18 +29,23 @@ export interface LinkState {
 }
 
 export const SAMPLE_NS = 1e9 / 48000;
+// Two clocks play together while their bounds, and 4 µs for a step too small to see, sum to one sample.
+export const SHARE_NS = (SAMPLE_NS - 4000) / 2;
+const LOST_NS = 1e6;
 export const HISTORY = 90;
 const PERIOD_MS = 650;
 
 export class Network {
   surveyed = false;
   readonly bounds: number[][]; // by process, the latest last; NaN where unknown
+  private readonly senders: Set<number>;
   private readonly accounts: (Account | undefined)[] = [];
 
   constructor(
     private readonly plant: Plant,
     private readonly replicas: Replicas,
   ) {
+    this.senders = new Set(plant.flows.map((flow) => flow.node));
     this.bounds = plant.processes.map(() => []);
   }
 
@@ -67,6 +72,15 @@ export class Network {
   nextExpiry(): number {
     const now = steady();
     return Math.min(...this.bounds.map((_, id) => this.expiry(id)).filter((expiry) => expiry > now));
+  }
+
+  /** Only a clock that stamps media can mute any, so the others may run wider. */
+  margin(process: number): "good" | "shrinking" | "gone" | "unknown" {
+    const vitals = this.vitals(process);
+    const limit = this.senders.has(process) ? SHARE_NS : LOST_NS;
+    if (!vitals) return "unknown";
+    if (!vitals.locked || vitals.bound_ns > limit) return "gone";
+    return vitals.holdover || vitals.bound_ns > limit * 0.8 ? "shrinking" : "good";
   }
 
   link(id: number): LinkState {
@@ -96,12 +110,6 @@ export class Network {
     );
     this.accounts[process] = { vitals, asked, rates };
   }
-}
-
-/** Two clocks play together while their bounds sum to under one sample, so each may use half of it. */
-export function margin(vitals: Vitals): "good" | "shrinking" | "gone" {
-  if (!vitals.locked || vitals.bound_ns > SAMPLE_NS / 2) return "gone";
-  return vitals.holdover || vitals.bound_ns > SAMPLE_NS * 0.375 ? "shrinking" : "good";
 }
 
 export function boundText({ locked, bound_ns }: Vitals): string {

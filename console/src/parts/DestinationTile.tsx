@@ -18,10 +18,12 @@ export function DestinationTile({ destination }: { destination: Destination }): 
       <div>
         <Shape status={row?.status ?? "stale"} />
         <b>{destination.name}</b>
-        {row && lostProtection(destination, row) && <em title="On one plane">1/2</em>}
       </div>
       {destination.label !== destination.name && <small>{destination.label}</small>}
-      {next ? <span className="next">→ {describeRoute(next)}</span> : <span>{route}</span>}
+      <div>
+        {next ? <span className="next">→ {describeRoute(next)}</span> : <span>{route}</span>}
+        {row && lostProtection(destination, row) && <em title="On one plane">◖</em>}
+      </div>
     </div>
   );
 }

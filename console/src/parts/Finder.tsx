@@ -4,6 +4,7 @@ import { search, type Endpoint } from "../model/plant";
 
 export interface Finder<Item> {
   found: Item[];
+  tileWidth: number; // that fits the longest name
   controls: React.JSX.Element;
   input: RefObject<HTMLInputElement>;
   setQuery: (query: string) => void;
@@ -19,6 +20,7 @@ export function useFinder<Item extends Endpoint>(
   const [site, setSite] = useState("");
   const input = useRef<HTMLInputElement>(null);
   const found = useMemo(() => search(all, query, site), [all, query, site]);
+  const longest = useMemo(() => all.reduce((most, { name }) => Math.max(most, name.length), 0), [all]);
   const sites = useMemo(() => [...new Set(all.map((each) => each.site))].filter(Boolean), [all]);
 
   function press(event: KeyboardEvent): void {
@@ -52,5 +54,5 @@ export function useFinder<Item extends Endpoint>(
       </select>
     </>
   );
-  return { found, controls, input, setQuery };
+  return { found, tileWidth: Math.max(140, Math.min(300, 48 + longest * 9)), controls, input, setQuery };
 }

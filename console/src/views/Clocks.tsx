@@ -1,5 +1,6 @@
 // The clock tree, with each clock's error bound against the one-sample limit.
-import { boundText, HISTORY, margin, SAMPLE_NS, type Network } from "../model/network";
+import { useEffect, useState } from "react";
+import { boundText, HISTORY, SAMPLE_NS, SHARE_NS, type Network } from "../model/network";
 import { at, processName, type Plant } from "../model/plant";
 import { FaultButton, stepClock } from "../parts/Faults";
 import { Grid } from "../parts/Grid";
@@ -12,7 +13,7 @@ interface Branch {
 }
 
 const FULL_SCALE_NS = SAMPLE_NS * 1.1;
-const SHAPES = { good: "live", shrinking: "pending", gone: "marked" } as const;
+const SHAPES = { good: "live", shrinking: "pending", gone: "marked", unknown: "stale" } as const;
 
 const share = (ns: number) => Math.min(1, ns / FULL_SCALE_NS);
 const percent = (ns: number) => `${(share(ns) * 100).toFixed(1)}%`;
@@ -50,7 +51,7 @@ function ClockRow({ id, depth }: Branch): React.JSX.Element {
   const session = useSession();
   const { plant, network } = session;
   const vitals = network.vitals(id);
-  const status = vitals ? SHAPES[margin(vitals)] : "stale";
+  const status = SHAPES[network.margin(id)];
   const notes = !vitals?.locked
     ? []
     : [
@@ -71,7 +72,7 @@ function ClockRow({ id, depth }: Branch): React.JSX.Element {
       <time>{vitals ? boundText(vitals) : "no answer"}</time>
       <div className="gauge">
         {vitals?.locked && <div className={status} style={{ width: percent(vitals.bound_ns) }} />}
-        <i style={{ left: percent(SAMPLE_NS / 2) }} />
+        <i style={{ left: percent(SHARE_NS) }} />
         <i className="limit" style={{ left: percent(SAMPLE_NS) }} />
       </div>
       <History bounds={at(network.bounds, id)} />
@@ -84,13 +85,23 @@ function ClockRow({ id, depth }: Branch): React.JSX.Element {
 
 export function Clocks(): React.JSX.Element {
   const { plant, network } = useSession();
+  const { surveyed } = network;
+  const [branches, setBranches] = useState<Branch[]>([]);
+  // A clock may change between equal parents often, and rows that jump cannot be read.
+  useEffect(() => {
+    const arrange = () => setBranches(tree(plant, network));
+    const timer = setInterval(arrange, 2500);
+    arrange();
+    return () => clearInterval(timer);
+  }, [plant, network, surveyed]);
   return (
     <main>
       <section>
         <header>
           <h2>Clock tree</h2>
           <small>
-            Essences from two clocks play together only while their bounds sum to less than one audio sample.
+            Essences from two clocks play together only while their bounds, and 4 µs for a hidden step, sum to
+            one audio sample or less.
           </small>
         </header>
         <div className="columns clocks head">
@@ -98,14 +109,14 @@ export function Clocks(): React.JSX.Element {
           <span />
           <span>Bound</span>
           <div className="scale">
-            <span style={{ right: `calc(100% - ${percent(SAMPLE_NS / 2)})` }}>half</span>
+            <span style={{ right: `calc(100% - ${percent(SHARE_NS)})` }}>one source's share</span>
             <span style={{ right: `calc(100% - ${percent(SAMPLE_NS)})` }}>one sample, 20.8 µs</span>
           </div>
           <span>Last minute</span>
         </div>
         <Grid
           label="Clocks"
-          items={tree(plant, network)}
+          items={branches}
           height={30}
           empty=""
           draw={(branch) => <ClockRow {...branch} />}

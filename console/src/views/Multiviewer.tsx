@@ -44,7 +44,7 @@ export function Multiviewer(): React.JSX.Element {
           label="Monitored"
           items={finder.found}
           height={64}
-          width={140}
+          width={finder.tileWidth}
           empty="No destination matches."
           selected={(each) => monitored.includes(each)}
           pick={toggle}

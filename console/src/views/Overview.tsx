@@ -7,7 +7,7 @@ import { useSession, useSize } from "../parts/hooks";
 import { OUTLINES } from "../parts/Shape";
 
 const HEADING = 20;
-const TALLEST = 340;
+const TALLEST = 380;
 
 interface Layout {
   size: number;
@@ -39,7 +39,7 @@ function lay(destinations: Destination[], width: number): Layout {
   return layout;
 }
 
-/** The live shape, hollow, is for an output that is down to one plane. */
+/** Half the live shape is for an output that is down to one plane. */
 function looks(canvas: HTMLCanvasElement): Record<string, [Path2D, string]> {
   const colour = (name: string) => getComputedStyle(canvas).getPropertyValue(`--${name}`);
   const plain = STATUSES.map((status): [string, [Path2D, string]] => [

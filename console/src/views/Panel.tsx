@@ -51,7 +51,7 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
         label="Destinations"
         items={finder.found}
         height={64}
-        width={150}
+        width={finder.tileWidth}
         empty="No destination matches."
         selected={(each) => preset.selected.has(each)}
         pick={pick}
@@ -101,7 +101,7 @@ function SourceTile({ source, playing }: { source: Source; playing: boolean }): 
         <b>{source.name}</b>
       </div>
       {source.label !== source.name && <small>{source.label}</small>}
-      <span>{presence === "present" ? source.site : presence}</span>
+      <span>{presence === "present" ? source.site : `signal ${presence}`}</span>
     </div>
   );
 }
@@ -131,7 +131,7 @@ export function Panel(): React.JSX.Element {
   }, [routes, selected]);
 
   return (
-    <main className="panel">
+    <main className={classes("panel", plant.destinations.length <= 12 && "small")}>
       <div className="strip">
         <Monitors destinations={session.monitored.slice(0, 8)} />
       </div>
@@ -147,7 +147,7 @@ export function Panel(): React.JSX.Element {
           label="Sources"
           items={sources.found}
           height={64}
-          width={150}
+          width={sources.tileWidth}
           empty="No source matches."
           selected={(each) => next.has(each.name)}
           pick={assign}
