@@ -8,7 +8,7 @@ In nmos-cpp, four busy query clients put updates 5 s behind.
 
 | Option | Outcome |
 |---|---|
-| when it arrives | Built as the switch `trust-arrival-time`. In `cut-off`, reports replayed 4 s late kept a killed node `live`. |
+| when it arrives | Built as the switch `trust-arrival-time`. In `cut-off`, reports replayed 4 s late kept a frozen node `live`. |
 | the node's plant time | Not built: it trusts the clock whose failure status must show. |
 | a ticket from the replica, echoed by the next report | Chosen. It needs one clock, and proves contact both ways. |
 

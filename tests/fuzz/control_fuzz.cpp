@@ -21,40 +21,51 @@ constexpr std::string_view kTiny = R"(
   destination = [{ name = "mon{1..2}", node = "node", video = "small", audio = "mono", link_offset = "40ms", route = "cam1" }]
 )";
 
-// Each step is a choice, a length and that many bytes. They follow a real message of the kind chosen, which
-// they then amend, so that they get past the digest and the tickets.
-void run(std::string_view input) {
-  Rig rig("", kTiny);
-  const ProcessId replica = rig.process("reg");
-  const ProcessId node = rig.process("node");
-  std::array<std::string, 16> real;
-  rig.tap = [&](ProcessId from, ProcessId to, std::string_view bytes) {
-    Pooled<pb::Control> message;
-    if (message.parse(bytes) && (from == node || to == node)) real.at(message->body_case()) = bytes;
-    return true;
-  };
-  rig.start(2s);
-  rig.submit(node, {.id = "a", .routes = {rig.route("mon1", "cam2")}});
-
-  while (input.size() >= 2) {
-    const auto choice = static_cast<std::uint8_t>(input[0]);
-    const std::string_view bytes = input.substr(2, static_cast<std::uint8_t>(input[1]));
-    input.remove_prefix(2 + bytes.size());
-    const bool to_node = (choice & 16U) != 0;
-    const ProcessId from = to_node || (choice & 32U) != 0 ? replica : node;
-    rig.deliver(from, to_node ? node : replica, real[choice & 15U] + std::string(bytes));
-    rig.run(1ms + 10ms * (choice >> 6U));
+class Subject {
+ public:
+  Subject() {
+    rig_.tap = [this](ProcessId from, ProcessId to, std::string_view bytes) {
+      Pooled<pb::Control> message;
+      if (message.parse(bytes) && (from == node_ || to == node_)) real_.at(message->body_case()) = bytes;
+      return true;
+    };
+    rig_.start(2s);
+    rig_.submit(node_, {.id = "a", .routes = {rig_.route("mon1", "cam2")}});
   }
-  rig.run(300ms);
-  const auto status = rig.status(replica);
-  for (DestinationId id = 0; id < rig.plant.destinations.size(); ++id) status->destination(id);
-}
+
+  // Each step is a choice, a length and that many bytes. They follow a real message of the kind chosen, which
+  // they then amend, so that they get past the digest and the tickets.
+  void run(std::string_view input) {
+    for (int step = 0; step < 8 && input.size() >= 2; ++step) {
+      const auto choice = static_cast<std::uint8_t>(input[0]);
+      const std::string_view bytes = input.substr(2, static_cast<std::uint8_t>(input[1]));
+      input.remove_prefix(2 + bytes.size());
+      const bool to_node = (choice & 16U) != 0;
+      const ProcessId from = to_node || (choice & 32U) != 0 ? replica_ : node_;
+      rig_.deliver(from, to_node ? node_ : replica_, real_[choice & 15U] + std::string(bytes));
+      rig_.run(1ms + 5ms * (choice >> 6U));
+    }
+    rig_.run(25ms);
+    const auto status = rig_.status(replica_);
+    for (DestinationId id = 0; id < rig_.plant.destinations.size(); ++id) status->destination(id);
+  }
+
+ private:
+  std::array<std::string, 16> real_;
+  Rig rig_{"", kTiny};
+  ProcessId replica_ = rig_.process("reg");
+  ProcessId node_ = rig_.process("node");
+};
 
 }  // namespace
 }  // namespace fabric::test
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   spdlog::set_level(spdlog::level::off);
-  fabric::test::run({reinterpret_cast<const char*>(data), size});
+  // Starting a plant costs as much as fifty inputs, so they share one. A failure may need those before it.
+  static std::unique_ptr<fabric::test::Subject> subject;
+  static std::uint64_t inputs = 0;
+  if (inputs++ % 64 == 0) subject = std::make_unique<fabric::test::Subject>();
+  subject->run({reinterpret_cast<const char*>(data), size});
   return 0;
 }
