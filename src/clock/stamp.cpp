@@ -68,6 +68,13 @@ ClockStamp ClockStamp::of(const Fields& fields) {
   return stamp;
 }
 
+// Essences that name one clock are not judged by their bounds, so the worst such pair is judged here.
+ClockStamp ClockStamp::widened(Nanos bound) const {
+  ClockStamp stamp = *this;
+  stamp.bytes[6] = std::min(bytes[6] + in_units(bound), kNoBound);
+  return stamp.bytes[6] + in_units(bound) <= kBudget ? stamp : as_assumed();
+}
+
 ClockStamp ClockStamp::as_assumed() const {
   ClockStamp stamp = *this;
   stamp.bytes[0] |= 0x80;

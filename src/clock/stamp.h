@@ -40,6 +40,9 @@ struct ClockStamp {
   // The same stamp, for a foreign stream that was put on this clock's timeline without proof.
   ClockStamp as_assumed() const;
 
+  // The same stamp, for a foreign stream whose own clock is declared to be within `bound` of plant time.
+  ClockStamp widened(Nanos bound) const;
+
   // All but the confirmed-through time, which is what changes from one tick to the next.
   std::uint64_t claim() const { return boost::endian::load_big_u64(bytes.data()); }
 

@@ -2,41 +2,22 @@
 
 namespace fabric {
 
-Edges::Edges(const Plant& plant, ProcessId self, Io& io) {
-  const Process& node = plant.processes[self];
-  for (const FlowId id : node.flows) {
-    const Flow& flow = plant.flows[id];
-    if (!flow.input) continue;
-    edge::ForeignSource& source = sources_.try_emplace(flow.source, counts_).first->second;
-    edge::ForeignStream& stream = source.add(flow);
-    inputs_[id] = &stream;
-    listeners_[io.open_edge(flow.input->address, flow.input->port)] = {&source, &stream, false};
-    listeners_[io.open_edge(flow.input->address, flow.input->port + 1)] = {&source, &stream, true};
-  }
-  std::optional<EdgeSocket> socket;
-  for (const DestinationId id : node.destinations) {
+Edges::Edges(const Plant& plant, ProcessId self, Io& io)
+    : io_(io), node_(plant.processes[self]), inputs_(plant, self, io, counts_) {
+  for (const DestinationId id : node_.destinations) {
     const Destination& destination = plant.destinations[id];
     for (std::size_t level = 0; level < destination.levels.size(); ++level) {
       if (!destination.levels[level].output) continue;
-      if (!socket) socket = io.open_edge(node.address, 0);
       senders_[id].push_back({level,
-                              {destination, destination.levels[level], destination.name + "@" + node.name,
-                               *socket, io, counts_}});
+                              {destination, destination.levels[level], destination.name + "@" + node_.name,
+                               sending_socket(), io, counts_}});
     }
   }
 }
 
-Input* Edges::input(FlowId flow) {
-  const auto found = inputs_.find(flow);
-  return found == inputs_.end() ? nullptr : found->second;
-}
-
-void Edges::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
-  const auto found = listeners_.find(socket);
-  if (found == listeners_.end()) return;  // receivers may send their reports back to the sending socket
-  const auto [source, stream, rtcp] = found->second;
-  if (rtcp) return source->on_rtcp(arrived, *stream, packet);
-  source->on_rtp(arrived, *stream, packet);
+EdgeSocket Edges::sending_socket() {
+  if (!socket_) socket_ = io_.open_edge(node_.address, 0);
+  return *socket_;
 }
 
 void Edges::write(const OutputFrame& frame) {

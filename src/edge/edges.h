@@ -3,7 +3,8 @@
 
 #include <map>
 
-#include "edge/foreign_source.h"
+#include "edge/flow_output.h"
+#include "edge/inputs.h"
 #include "edge/rtp_output.h"
 #include "io/counters.h"
 
@@ -17,9 +18,16 @@ class Edges {
   Edges& operator=(const Edges&) = delete;
 
   // Null unless the flow is a foreign stream on this node. Valid while this lives.
-  Input* input(FlowId flow);
+  Input* input(FlowId flow) { return inputs_.find(flow); }
+  edge::Inputs& inputs() { return inputs_; }
 
-  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet);
+  // All plain RTP leaves by one socket, which is opened when first needed.
+  EdgeSocket sending_socket();
+  edge::FlowOutput make_output() { return {io_, sending_socket(), counts_}; }
+
+  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
+    inputs_.on_packet(arrived, socket, packet);
+  }
 
   // Takes every frame that the node outputs, and copies the levels that are to be sent.
   void write(const OutputFrame& frame);
@@ -30,21 +38,16 @@ class Edges {
   void count(const CounterSink& sink) const;
 
  private:
-  struct Listener {
-    edge::ForeignSource* source = nullptr;
-    edge::ForeignStream* stream = nullptr;
-    bool rtcp = false;
-  };
-
   struct Sender {
     std::size_t level = 0;
     edge::RtpOutput output;
   };
 
   edge::Counts counts_;
-  std::map<SourceId, edge::ForeignSource> sources_;
-  std::map<FlowId, Input*> inputs_;
-  std::map<EdgeSocket, Listener> listeners_;
+  Io& io_;
+  const Process& node_;
+  edge::Inputs inputs_;
+  std::optional<EdgeSocket> socket_;
   std::map<DestinationId, std::vector<Sender>> senders_;
 };
 

@@ -32,7 +32,9 @@ ForeignStream& ForeignSource::add(const Flow& flow) {
 }
 
 void ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, Bytes packet) {
-  if (stream.on_rtp(arrived, packet)) {
+  const bool started = stream.on_rtp(arrived, packet);
+  if (stream.flow().locked_within) return;
+  if (started) {
     align(arrived, &stream);
     if (window_end_ < arrived) window_end_ = arrived + kWindow;
   }
@@ -45,7 +47,7 @@ void ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, Bytes packe
 
 void ForeignSource::on_rtcp(PlantTime arrived, ForeignStream& stream, Bytes packet) {
   stream.on_rtcp(arrived, packet);
-  align(arrived, nullptr);
+  if (!stream.flow().locked_within) align(arrived, nullptr);
 }
 
 void ForeignSource::align(PlantTime now, const ForeignStream* started) {

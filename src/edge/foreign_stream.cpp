@@ -19,10 +19,17 @@ bool is_second_field(const Format& format, Bytes payload) {
 ForeignStream::ForeignStream(const Flow& flow, Counts& counts)
     : flow_(flow),
       counts_(counts),
-      payload_type_(flow.input.value_or(EdgeAddress{}).payload_type),
       headroom_(flow.input_buffer + 2 * frame_period(flow.format.rate) + 200ms),
       buffer_(make_buffer(flow.format,
                           flow.lag + flow.input_buffer + headroom_ + 2 * frame_period(flow.format.rate))) {}
+
+void ForeignStream::reset(std::uint8_t payload_type) {
+  payload_type_ = payload_type;
+  buffer_->clear();
+  ssrc_.reset();
+  stray_.clear();
+  last_heard_.reset();
+}
 
 bool ForeignStream::active(PlantTime now) const {
   return ssrc_ && now - last_arrival_ < kSilence + frame_period(flow_.format.rate);
@@ -88,14 +95,14 @@ bool ForeignStream::start(PlantTime arrived, const wire::RtpPacket& packet) {
   }
   const bool announced = last_heard_ && last_heard_->said.ssrc == packet.header.ssrc &&
                          (ssrc_ != packet.header.ssrc || last_heard_->arrived > last_arrival_);
-  report_ = announced ? last_heard_ : std::nullopt;
+  report_ = announced && !flow_.locked_within ? last_heard_ : std::nullopt;
   buffer_->clear();
   ssrc_.reset();
   first_timestamp_ = packet.header.timestamp;
   last_ticks_ = 0;
   arrival_origin_ = arrived;
   window_ = {};
-  move_to(arrived);
+  move_to(flow_.locked_within ? PlantTime{wall_clock().origin} : arrived);
   if (!take(arrived, packet)) return false;
   ssrc_ = packet.header.ssrc;
   ++counts_.starts;
@@ -153,11 +160,11 @@ void ForeignStream::close_window() {
 }
 
 bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) {
-  return buffer_->fetch(first - sample_at(origin_ + flow_.input_buffer), out) > 0;
+  return buffer_->fetch(first - sample_at(start_on_timeline()), out) > 0;
 }
 
 std::size_t ForeignStream::data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) {
-  return buffer_->fetch(frame - frame_at(origin_ + flow_.input_buffer, flow_.format.rate), out);
+  return buffer_->fetch(frame - frame_at(start_on_timeline(), flow_.format.rate), out);
 }
 
 }  // namespace fabric::edge

@@ -10,10 +10,14 @@
 namespace fabric::edge {
 
 // Content is filed by the sender's timestamps and mapped when it is pulled, so moving the stream repeats or
-// skips content and leaves no hole. ForeignSource decides the moves.
+// skips content and leaves no hole. ForeignSource decides the moves. A stream that is locked to plant time
+// is never moved: its timestamps are its place.
 class ForeignStream final : public Input {
  public:
   ForeignStream(const Flow& flow, Counts& counts);
+
+  // Forgets the stream, to take another.
+  void reset(std::uint8_t payload_type);
 
   // Returns whether the stream has started, or started again, with this packet.
   bool on_rtp(PlantTime arrived, Bytes bytes);
@@ -24,7 +28,7 @@ class ForeignStream final : public Input {
   }
   bool samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) override;
   std::size_t data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override;
-  bool assumed() const override { return true; }
+  bool assumed() const override { return !flow_.locked_within; }
 
   const Flow& flow() const { return flow_; }
   bool active(PlantTime now) const;
@@ -52,12 +56,13 @@ class ForeignStream final : public Input {
   bool start(PlantTime arrived, const wire::RtpPacket& packet);
   bool take(PlantTime arrived, const wire::RtpPacket& packet);
   std::int64_t ticks_of(std::uint32_t timestamp) const;
+  PlantTime start_on_timeline() const { return origin_ + (flow_.locked_within ? 0ns : flow_.input_buffer); }
   std::int64_t clock_rate() const;
   Nanos time_of(std::int64_t ticks) const;
 
   const Flow& flow_;
   Counts& counts_;
-  std::uint8_t payload_type_;
+  std::uint8_t payload_type_ = 0;
   Nanos headroom_;  // how early content may come
   std::unique_ptr<Buffer> buffer_;
 

@@ -30,6 +30,15 @@ inline constexpr std::size_t kReadSlack = 64;
 
 using EdgeSocket = std::uint32_t;
 
+// Where a foreign stream is heard: an address of this node, or a multicast group.
+struct EdgePort {
+  std::string address;
+  std::uint16_t port = 0;
+  std::string source;  // of a group: its only sender, or empty for any
+
+  auto operator<=>(const EdgePort&) const = default;
+};
+
 // What a state machine may ask of its runtime. No call blocks, and every send may be lost.
 class Io {
  public:
@@ -45,6 +54,9 @@ class Io {
 
   // Plain RTP and RTCP. Port 0 opens a socket that only sends. Throws if the port cannot be had.
   virtual EdgeSocket open_edge(const std::string& address, std::uint16_t port) = 0;
+  virtual EdgeSocket listen_edge(const EdgePort& at) { return open_edge(at.address, at.port); }
+  virtual void close_edge(EdgeSocket /*socket*/) {}
+  virtual std::uint16_t edge_port(EdgeSocket /*socket*/) const { return 0; }
   virtual void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) = 0;
 
   // This node's output ring: zeros at first, and as it was left after a restart with the same size.

@@ -7,6 +7,7 @@
 #include <boost/url/parse.hpp>
 
 #include "http/error.h"
+#include "plant/units.h"
 #include "runtime/address.h"
 
 namespace fabric::launch {
@@ -69,7 +70,8 @@ Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& pr
     const Process& process = plant.processes[id];
     insist_on_loopback(process, process.address);
     for (const FlowId flow : process.flows) {
-      if (const auto& input = plant.flows[flow].input) insist_on_loopback(process, input->address);
+      if (const auto& input = plant.flows[flow].input; input && !is_multicast(input->address))
+        insist_on_loopback(process, input->address);
     }
   }
   return std::nullopt;

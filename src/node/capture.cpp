@@ -31,6 +31,7 @@ Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     if (shape == shapes_.end()) shape = shapes_.insert(shape, {Packing(format)});
     Sender& sender = senders_.emplace_back(
         Sender{.cadence = {shape->packing, plant.flows[flow]}, .input = input_of(flow), .flow = flow});
+    sender.foreign_bound = plant.flows[flow].locked_within.value_or(0ns);
     if (format.essence != Essence::video) continue;
     sender.packer =
         shape->packer ? &*shape->packer : &shape->packer.emplace(format, shape->packing.packets_per_unit());
@@ -64,7 +65,9 @@ void Capture::poll(LocalTime now) {
       sender.next = next;
       sender.due = sender.cadence.send_time(next);
     }
-    const ClockStamp& own = sender.input->assumed() ? assumed : stamp;
+    const ClockStamp own = sender.input->assumed()      ? assumed
+                           : sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound)
+                                                        : stamp;
     for (; sender.due <= polled_; sender.due = sender.cadence.send_time(++sender.next)) {
       if (sender.present) send_next(now, sender, own);
     }
@@ -91,6 +94,7 @@ void Capture::send_next(LocalTime now, Sender& sender, const ClockStamp& stamp) 
   prefetch<true>(out + kWriteLead, packet.size());
   for (const Plane plane : kPlanes) forwarder_.forward_live(streams_.of(sender.flow, plane), packet);
   feeds_.receive_local(sender.flow, packet);
+  if (sender.tap != nullptr) sender.tap->take(packing.capture_time(unit), packet);
   sender.last_sent = polled_;
   ++packets_sent_;
 }

@@ -6,6 +6,7 @@
 
 #include "clock/clock.h"
 #include "media/input.h"
+#include "media/tap.h"
 #include "node/cadence.h"
 #include "router/forwarder.h"
 #include "wire/video.h"
@@ -26,6 +27,12 @@ class Capture {
 
   bool capturing(FlowId flow) const;
   void set_present(FlowId flow, bool present);
+
+  // Each must outlive this.
+  Input& input(FlowId flow) const { return *senders_[index_of(flow)].input; }
+  void set_input(FlowId flow, Input& input) { senders_[index_of(flow)].input = &input; }
+  void set_tap(FlowId flow, Tap& tap) { senders_[index_of(flow)].tap = &tap; }
+
   void count(const CounterSink& sink) const;
 
  private:
@@ -42,6 +49,8 @@ class Capture {
     FlowId flow;
     bool present = true;
     PlantTime last_sent;
+    Nanos foreign_bound{0};
+    Tap* tap = nullptr;
 
     // Video only.
     const wire::VideoPacker* packer = nullptr;

@@ -10,6 +10,8 @@ namespace fabric {
 
 enum class Essence : std::uint8_t { video, audio, data };
 
+constexpr std::uint8_t usual_payload_type(Essence essence) { return 96 + static_cast<int>(essence); }
+
 // One frame's ancillary packets travel as one RFC 8331 payload of at most this size.
 inline constexpr std::size_t kMaxDataBytes = 1400;
 

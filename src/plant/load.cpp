@@ -27,8 +27,9 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
   using namespace plant_file;
   const toml::table table = parse_toml(toml, file_name);
   const Fields root(table);
-  root.allow_only({"name", "house_rate", "tick", "allow_faults", "allowed_origins", "lists", "formats",
-                   "defaults", "registry", "router", "node", "link", "source", "destination", "audience"});
+  root.allow_only({"name", "house_rate", "tick", "allow_faults", "allowed_origins", "nmos_registries",
+                   "lists", "formats", "defaults", "registry", "router", "node", "link", "source",
+                   "destination", "audience"});
   root.table("defaults").allow_only({"process", "link", "source", "destination"});
 
   const std::filesystem::path file(file_name);
@@ -37,6 +38,7 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
   if (plant.name.empty()) root.fail("name", "it is empty");
   if (root.has("house_rate")) plant.house_rate = root.parsed("house_rate", parse_rate);
   if (root.has("allowed_origins")) plant.allowed_origins = root.names("allowed_origins");
+  if (root.has("nmos_registries")) plant.nmos_registries = root.names("nmos_registries");
   read_processes(root, seed, plant);
   read_links(root, seed, plant);
   read_endpoints(root, file.parent_path(), plant);

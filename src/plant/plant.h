@@ -72,6 +72,8 @@ struct EdgeAddress {
   std::uint8_t payload_type = 96;
 };
 
+inline constexpr int kMulticastHops = 32;
+
 struct Flow {
   SourceId source = 0;
   std::string level;   // "video", "audio", "audio2" to "audio16", or "data"
@@ -79,8 +81,10 @@ struct Flow {
   Format format;
   Nanos lag{0};                      // from capture to sending
   std::optional<EdgeAddress> input;  // a foreign stream, in place of a generated signal
-  Nanos input_buffer{0};       // whole frames: a foreign stream counts as captured this long after it comes
-  std::vector<ProcessId> via;  // routers to pass through: in each plane, the first that it can reach
+  Nanos input_buffer{0};  // whole frames: a foreign stream counts as captured this long after it comes
+  bool spare = false;     // a foreign stream whose address comes later, through the log
+  std::optional<Nanos> locked_within;  // of plant time: a foreign stream that keeps its timestamps
+  std::vector<ProcessId> via;          // routers to pass through: in each plane, the first that it can reach
 };
 
 // `test` is for the judge to decode; `bars` is for people to watch and hear.
@@ -92,7 +96,10 @@ struct Source {
   ProcessId node = 0;
   Signal signal = Signal::test;
   std::vector<FlowId> flows;
+  std::string sender;  // the registered NMOS senders that feed it: a group, a label, an id or kAnySender
 };
+
+inline constexpr std::string_view kAnySender = "*";
 
 struct Level {
   std::string name;  // as Flow::level
@@ -119,6 +126,7 @@ struct Plant {
   Rate house_rate;
   bool allow_faults = false;
   std::vector<std::string> allowed_origins;  // web pages that may call the API from elsewhere
+  std::vector<std::string> nmos_registries;  // outside ones, which nodes register with
   Nanos tick = 1ms;                          // routers and nodes move live media once a tick
 
   std::vector<Process> processes;

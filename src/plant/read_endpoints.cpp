@@ -56,8 +56,8 @@ class EndpointReader {
   }
 
   void add_sources(const Fields& entry, Nanos backlog) {
-    allow_with_levels(
-        entry, {"each", "name", "label", "node", "rate", "signal", "lag", "input_buffer", "split_audio"});
+    allow_with_levels(entry, {"each", "name", "label", "node", "rate", "signal", "lag", "input_buffer",
+                              "split_audio", "spare", "sender", "locked_within"});
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
@@ -66,13 +66,15 @@ class EndpointReader {
     if (split > 0 && nodes.size() < 2) entry.fail("split_audio", "it needs two or more nodes in `node`");
     const std::string label = entry.text("label", "");
     const Signal signal = entry.choice("signal", {"test", "bars"}) == 0 ? Signal::test : Signal::bars;
+    if (entry.has("sender")) check_sender(entry, nodes);
     std::vector<Flow> models;
     models.reserve(levels.size());
     for (const LevelSpec& level : levels) models.push_back(read_flow(entry, level, backlog));
     for (std::size_t i = 0; i < names.size(); ++i) {
       add_name(entry, names[i], plant_.source_ids);
       const std::size_t host = host_index(i, names.size(), nodes.size());
-      plant_.sources.push_back({names[i], label.empty() ? names[i] : label, nodes[host], signal});
+      plant_.sources.push_back(
+          {names[i], label.empty() ? names[i] : label, nodes[host], signal, {}, entry.text("sender", "")});
       for (std::size_t l = 0; l < levels.size(); ++l) {
         const bool moved = models[l].format.essence == Essence::audio && in_share(i, split);
         add_flow(levels[l], models[l], nodes[(host + (moved ? 1 : 0)) % nodes.size()]);
@@ -81,6 +83,17 @@ class EndpointReader {
   }
 
  private:
+  // Two nodes would both take the same sender, and send it opposite orders.
+  void check_sender(const Fields& entry, const std::vector<ProcessId>& nodes) const {
+    const std::string sender = entry.text("sender");
+    if (sender.empty()) entry.fail("sender", "it is empty");
+    const auto elsewhere = [&](const Source& other) {
+      return other.sender == sender && other.node != nodes[0];
+    };
+    if (nodes.size() > 1 || std::ranges::any_of(plant_.sources, elsewhere))
+      entry.fail("sender", fmt::format("all sources that take \"{}\" must be on one node", sender));
+  }
+
   Flow read_flow(const Fields& entry, const LevelSpec& level, Nanos backlog) const {
     const Nanos lag = entry.duration("lag", 0s, 1s, 0s);
     Flow flow{.level = level.name,
@@ -88,8 +101,16 @@ class EndpointReader {
               .lag = level.fields.duration("lag", 0s, 1s, lag),
               .input = level.edge};
     const Nanos frame = frame_period(flow.format.rate);
-    flow.input_buffer =
-        frame * scale_ceil(entry.duration("input_buffer", 1ms, 2s, 100ms).count(), 1, frame.count());
+    const bool locked = entry.has("locked_within");
+    const Nanos buffer = entry.duration("input_buffer", 1ms, 2s, locked ? 2 * frame : 100ms);
+    flow.input_buffer = frame * scale_ceil(buffer.count(), 1, frame.count());
+    flow.spare = entry.flag("spare", false) || entry.has("sender");
+    if (flow.spare && flow.input) entry.fail(level.name, "a spare input is given its address later");
+    if (locked) {
+      if (!flow.spare && !flow.input) entry.fail("locked_within", "it is for foreign streams only");
+      flow.locked_within = entry.duration("locked_within", 1ns, 1ms, 0s);
+      flow.lag += flow.input_buffer;  // its timestamps stay, so the wait comes out of the link offset
+    }
     if (level.fields.has("via")) flow.via = read_process_ids(level.fields, "via", plant_, Role::router);
     const std::int64_t packets = scale_ceil(packets_per_frame(flow.format), backlog.count(), frame.count());
     if (packets > kMaxBacklogPackets) {

@@ -84,7 +84,7 @@ void read_sdp_file(const std::filesystem::path& file, LevelSpec& level) {
 
 void read_edge(std::string_view key, LevelSpec& level) {
   const std::uint32_t usual_type =
-      level.edge ? level.edge->payload_type : 96 + static_cast<int>(level.format.essence);
+      level.edge ? level.edge->payload_type : usual_payload_type(level.format.essence);
   if (level.fields.has(key)) level.edge = level.fields.parsed(key, parse_edge_address);
   if (level.edge) level.edge->payload_type = level.fields.integer("payload_type", 96, 127, usual_type);
 }

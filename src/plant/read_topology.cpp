@@ -1,5 +1,4 @@
 // Processes and links.
-#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -45,6 +44,7 @@ void add_processes(const Fields& entry, Role role, std::uint64_t seed, Plant& pl
     Process process{
         .name = name, .role = role, .site = entry.text("site", ""), .host = entry.text("host", "")};
     if (entry.has("address")) process.address = entry.parsed("address", checked_address);
+    if (is_multicast(process.address)) entry.fail("address", "a process cannot have a multicast address");
     process.clock = read_clock(entry.table("clock"), SeededDraws(mix(seed, id)));
     plant.processes.push_back(std::move(process));
     if (role == Role::registry) plant.replicas.push_back(id);
@@ -152,14 +152,7 @@ PlaneSet read_planes(const Fields& entry) {
 }
 
 std::string checked_address(const std::string& address) {
-  in_addr parsed{};
-  if (inet_pton(AF_INET, address.c_str(), &parsed) != 1) {
-    throw std::invalid_argument(fmt::format("\"{}\" is not an IPv4 address", address));
-  }
-  if (IN_MULTICAST(ntohl(parsed.s_addr))) {
-    throw std::invalid_argument(
-        fmt::format("{} is a multicast address, and only unicast is supported", address));
-  }
+  if (!is_ipv4(address)) throw std::invalid_argument(fmt::format("\"{}\" is not an IPv4 address", address));
   return address;
 }
 

@@ -36,7 +36,8 @@ struct SdpStream {
   Format format;
   EdgeAddress address;
   std::string mid;
-  Nanos delay{0};  // from a timestamp's instant to its first packet
+  Nanos delay{0};               // from a timestamp's instant to its first packet
+  std::string reference_clock;  // in place of the session's
 };
 
 struct SdpSession {
@@ -44,6 +45,9 @@ struct SdpSession {
   std::uint64_t id = 0;
   std::string origin;           // the sender's address
   std::string reference_clock;  // as ts-refclk has it
+  std::uint64_t version = 1;
+  std::string information;
+  bool duplicates = false;  // its streams are the legs of one (ST 2022-7)
 };
 
 std::string write_sdp(const SdpSession& session, std::span<const SdpStream> streams);

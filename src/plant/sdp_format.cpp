@@ -70,6 +70,12 @@ Format read_format(const SdpMedia& media, Rate rate) {
   return format;
 }
 
+std::string connection_lines(const std::string& address, const std::string& origin) {
+  if (!is_multicast(address)) return fmt::format("c=IN IP4 {}\r\n", address);
+  return fmt::format("c=IN IP4 {0}/{1}\r\na=source-filter: incl IN IP4 {0} {2}\r\n", address, kMulticastHops,
+                     origin);
+}
+
 std::string encoding_lines(const SdpStream& stream) {
   const Format& format = stream.format;
   const int type = stream.address.payload_type;
@@ -115,14 +121,18 @@ std::string write_sdp(const SdpSession& session, std::span<const SdpStream> stre
   std::string name = session.name;
   std::ranges::replace_if(
       name, [](unsigned char c) { return c < ' '; }, ' ');
-  std::string text =
-      fmt::format("v=0\r\no=- {} 1 IN IP4 {}\r\ns={}\r\nt=0 0\r\n", session.id, session.origin, name);
+  std::string text = fmt::format("v=0\r\no=- {} {} IN IP4 {}\r\ns={}\r\n", session.id, session.version,
+                                 session.origin, name);
+  if (!session.information.empty()) text += fmt::format("i={}\r\n", session.information);
+  text += "t=0 0\r\n";
+  if (session.duplicates) text += fmt::format("a=group:DUP {} {}\r\n", streams[0].mid, streams[1].mid);
   for (const SdpStream& stream : streams) {
-    text += fmt::format(
-        "m={} {} RTP/AVP {}\r\nc=IN IP4 {}\r\n{}a=ts-refclk:{}\r\na=mediaclk:direct=0\r\na=mid:{}\r\n",
-        stream.format.essence == Essence::audio ? "audio" : "video", stream.address.port,
-        stream.address.payload_type, stream.address.address, encoding_lines(stream), session.reference_clock,
-        stream.mid);
+    text += fmt::format("m={} {} RTP/AVP {}\r\n{}{}a=ts-refclk:{}\r\na=mediaclk:direct=0\r\na=mid:{}\r\n",
+                        stream.format.essence == Essence::audio ? "audio" : "video", stream.address.port,
+                        stream.address.payload_type, connection_lines(stream.address.address, session.origin),
+                        encoding_lines(stream),
+                        stream.reference_clock.empty() ? session.reference_clock : stream.reference_clock,
+                        stream.mid);
   }
   return text;
 }

@@ -1,5 +1,6 @@
 #include "plant/units.h"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -61,6 +62,15 @@ std::vector<std::string> choices(std::string_view inside) {
 }
 
 }  // namespace
+
+bool is_ipv4(const std::string& address) {
+  in_addr parsed{};
+  return address.find('\0') == std::string::npos && inet_pton(AF_INET, address.c_str(), &parsed) == 1;
+}
+
+bool is_multicast(const std::string& address) {
+  return is_ipv4(address) && IN_MULTICAST(ntohl(inet_addr(address.c_str())));
+}
 
 std::string_view trim(std::string_view text) {
   constexpr std::string_view kSpace = " \t\r\n";

@@ -15,6 +15,9 @@ Nanos parse_duration(std::string_view text);         // "1.5ms", or a sum: "9ms 
 std::int64_t parse_bit_rate(std::string_view text);  // "10Gbit/s"
 Rate parse_rate(std::string_view text);              // "50", "59.94", "60000/1001"
 
+bool is_ipv4(const std::string& address);
+bool is_multicast(const std::string& address);
+
 // "cam{01..12}" and "{red,blue}-core", as a shell expands them.
 std::vector<std::string> expand_braces(std::string_view pattern);
 

@@ -13,22 +13,40 @@ constexpr int kMaxBatchesAtOnce = 64;
 
 }  // namespace
 
-Edges::Edges() : readable_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot open an epoll set")) {}
+Edges::Edges(const std::string& own_address)
+    : own_(own_address, 0), readable_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot open an epoll set")) {}
 
 EdgeSocket Edges::open(const Address& address) {
-  const EdgeSocket id = sockets_.size();
-  sockets_.emplace_back(address);
-  if (address.raw().sin_port != 0) {
-    epoll_event event{EPOLLIN, {.u32 = id}};
-    checked(epoll_ctl(readable_.get(), EPOLL_CTL_ADD, sockets_.back().descriptor(), &event),
-            "cannot watch a socket");
+  UdpSocket socket(address);
+  socket.send_multicast_from(own_);
+  return add(std::move(socket), address.raw().sin_port != 0);
+}
+
+EdgeSocket Edges::listen(const EdgePort& at) {
+  const Address address(at.address, at.port);
+  UdpSocket socket(address);
+  if (address.multicast())
+    socket.join(address, own_, at.source.empty() ? std::nullopt : std::optional(Address(at.source, 0)));
+  return add(std::move(socket), true);
+}
+
+EdgeSocket Edges::add(UdpSocket socket, bool listens) {
+  if (listens) {
+    epoll_event event{EPOLLIN, {.u32 = next_}};
+    checked(epoll_ctl(readable_.get(), EPOLL_CTL_ADD, socket.descriptor(), &event), "cannot watch a socket");
     if (!batch_) batch_.emplace(kMaxPacketBytes);
   }
-  return id;
+  sockets_.emplace(next_, std::move(socket));
+  return next_++;
+}
+
+void Edges::close(EdgeSocket socket) {
+  closed_overflows_ += sockets_.at(socket).overflows();
+  sockets_.erase(socket);
 }
 
 void Edges::send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) {
-  if (!sockets_[socket].send({to.address, to.port}, datagrams)) ++sends_failed_;
+  if (!sockets_.at(socket).send({to.address, to.port}, datagrams)) ++sends_failed_;
 }
 
 void Edges::deliver(const Oscillator& oscillator, Machine& machine) {
@@ -41,7 +59,7 @@ void Edges::deliver(const Oscillator& oscillator, Machine& machine) {
 void Edges::drain(EdgeSocket socket, const Oscillator& oscillator, Machine& machine) {
   const Nanos to_true = realtime_to_true();
   for (int i = 0; batch_ && i < kMaxBatchesAtOnce; ++i) {
-    const auto packets = batch_->receive(sockets_[socket].descriptor());
+    const auto packets = batch_->receive(sockets_.at(socket).descriptor());
     for (const Received& packet : packets) {
       const TrueTime came = packet.stamp ? TrueTime{*packet.stamp + to_true} : true_now();
       if (packet.truncated) {
@@ -55,8 +73,8 @@ void Edges::drain(EdgeSocket socket, const Oscillator& oscillator, Machine& mach
 }
 
 void Edges::count(const CounterSink& sink) const {
-  std::uint64_t overflows = 0;
-  for (const UdpSocket& socket : sockets_) overflows += socket.overflows();
+  std::uint64_t overflows = closed_overflows_;
+  for (const auto& [id, socket] : sockets_) overflows += socket.overflows();
   sink("edge_socket_overflows", overflows);
   sink("edge_sends_failed", sends_failed_);
   sink("edge_packets_oversized", oversized_);

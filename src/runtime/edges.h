@@ -1,7 +1,7 @@
 // A node's sockets for plain RTP and RTCP.
 #pragma once
 
-#include <vector>
+#include <map>
 
 #include "io/counters.h"
 #include "oscillator/oscillator.h"
@@ -11,21 +11,29 @@ namespace fabric::runtime {
 
 class Edges {
  public:
-  Edges();
+  // Multicast is sent and joined on the interface that has this address.
+  explicit Edges(const std::string& own_address);
 
   EdgeSocket open(const Address& address);
+  EdgeSocket listen(const EdgePort& at);
+  void close(EdgeSocket socket);
+  std::uint16_t port(EdgeSocket socket) const { return sockets_.at(socket).port(); }
   void send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams);
   void deliver(const Oscillator& oscillator, Machine& machine);
 
   void count(const CounterSink& sink) const;
 
  private:
+  EdgeSocket add(UdpSocket socket, bool listens);
   void drain(EdgeSocket socket, const Oscillator& oscillator, Machine& machine);
 
-  std::vector<UdpSocket> sockets_;
+  Address own_;
+  std::map<EdgeSocket, UdpSocket> sockets_;
+  EdgeSocket next_ = 0;
   Descriptor readable_;  // an epoll set, so that idle sockets cost nothing
   std::optional<ReceiveBatch> batch_;
   std::uint64_t sends_failed_ = 0;
+  std::uint64_t closed_overflows_ = 0;
   std::uint64_t oversized_ = 0;
 };
 

@@ -28,6 +28,7 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
       faults_(plant, self, options.seed),
       links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : ""),
+      edges_(process_.address),
       inbox_(plant, self, faults_, mailbox_),
       network_(plant, self, layout_,
                options.credentials ? security::control_tls(*options.credentials) : nullptr,

@@ -45,6 +45,9 @@ class Loop final : public Io {
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
   void send_control(ProcessId to, std::string message) override;
   EdgeSocket open_edge(const std::string& address, std::uint16_t port) override;
+  EdgeSocket listen_edge(const EdgePort& at) override { return edges_.listen(at); }
+  void close_edge(EdgeSocket socket) override { edges_.close(socket); }
+  std::uint16_t edge_port(EdgeSocket socket) const override { return edges_.port(socket); }
   void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) override;
   MutableBytes map_ring(std::size_t size) override;
   void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;

@@ -95,12 +95,31 @@ UdpSocket::UdpSocket(const Address& address)
   offload_ = set_option(number, SOL_UDP, UDP_SEGMENT, 0) == 0;
 
   if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
-  const std::string what = "cannot listen on UDP port " + address.text();
-  checked(bind(number, address.generic(), sizeof(sockaddr_in)), what);
-  if (address.multicast()) {
-    checked(set_option(number, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{address.raw().sin_addr, {INADDR_ANY}}),
-            what);
-  }
+  checked(bind(number, address.generic(), sizeof(sockaddr_in)),
+          "cannot listen on UDP port " + address.text());
+}
+
+void UdpSocket::join(const Address& group, const Address& interface, const std::optional<Address>& source) {
+  const int number = socket_.get();
+  const in_addr name = group.raw().sin_addr;
+  const in_addr own = interface.raw().sin_addr;
+  set_option(number, IPPROTO_IP, IP_MULTICAST_ALL, 0);  // or it hears what others join on any interface
+  checked(source ? set_option(number, IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP,
+                              ip_mreq_source{name, own, source->raw().sin_addr})
+                 : set_option(number, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{name, own}),
+          "cannot join " + group.text());
+}
+
+void UdpSocket::send_multicast_from(const Address& interface) {
+  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_IF, interface.raw().sin_addr);
+  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_TTL, kMulticastHops);
+}
+
+std::uint16_t UdpSocket::port() const {
+  sockaddr_in own{};
+  socklen_t size = sizeof own;
+  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&own), &size);
+  return ntohs(own.sin_port);
 }
 
 void UdpSocket::receive_batches() { set_option(socket_.get(), SOL_UDP, UDP_GRO, 1); }

@@ -56,10 +56,15 @@ class ReceiveBatch {
 
 class UdpSocket {
  public:
-  // Throws if the address cannot be had. Joins the group if it is a multicast one.
+  // Throws if the address cannot be had.
   explicit UdpSocket(const Address& address);
 
   int descriptor() const { return socket_.get(); }
+
+  std::uint16_t port() const;
+
+  void join(const Address& group, const Address& interface, const std::optional<Address>& source);
+  void send_multicast_from(const Address& interface);
 
   // Asks for batches to be received whole (GRO).
   void receive_batches();

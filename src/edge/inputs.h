@@ -1,0 +1,56 @@
+// A node's foreign streams, and the sockets that they come in on.
+#pragma once
+
+#include <map>
+
+#include "edge/foreign_source.h"
+#include "io/io.h"
+
+namespace fabric::edge {
+
+// Where a stream is heard. Its legs all feed one buffer, which keeps the first copy of each packet.
+struct Binding {
+  std::vector<EdgePort> legs;
+  std::uint8_t payload_type = 96;
+
+  bool operator==(const Binding&) const = default;
+};
+
+class Inputs {
+ public:
+  // Opens the ports that the plant file names, and throws if one cannot be had.
+  Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts);
+
+  // Null unless the flow is a foreign stream on this node.
+  Input* find(FlowId flow);
+
+  // Gives a flow other legs, or none. Throws if a port cannot be had, and the flow then has none.
+  void bind(FlowId flow, const Binding& binding);
+
+  // Throws as bind would, and changes nothing.
+  void probe(const Binding& binding);
+
+  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet);
+
+ private:
+  struct Foreign {
+    ForeignSource* source = nullptr;
+    ForeignStream* stream = nullptr;
+    Binding binding;
+  };
+  struct Listener {
+    const Foreign* foreign = nullptr;
+    bool rtcp = false;
+  };
+
+  void listen(const EdgePort& port, Listener listener);
+  void unbind(Foreign& foreign);
+
+  Io& io_;
+  std::map<SourceId, ForeignSource> sources_;
+  std::map<FlowId, Foreign> flows_;
+  std::map<EdgePort, EdgeSocket> sockets_;  // streams with different payload types may share one
+  std::multimap<EdgeSocket, Listener> listeners_;
+};
+
+}  // namespace fabric::edge
