@@ -15,8 +15,9 @@ KINDS = ("salvo", "cold_salvo", "single", "single_in_room")
 
 def run(seconds: int, seed: int) -> Any:
     with tempfile.NamedTemporaryFile() as report:
-        command = ["drill", "match-day", "--seconds", str(seconds), "--seed", str(seed), "--report", report.name]
-        subprocess.run([str(ROOT / "build/fabric-lab"), *command], stdout=subprocess.DEVNULL, check=False)
+        command = ["drill", "match-day", "--seconds", str(seconds), "--seed", str(seed)]
+        subprocess.run([str(ROOT / "build/fabric-lab"), *command, "--report", report.name],
+                       stdout=subprocess.DEVNULL, check=False)
         return json.load(report)
 
 
@@ -34,7 +35,8 @@ def describe_run(report: Any) -> str:
 def describe_takes(kind: str, reports: list[Any]) -> str:
     samples = [sample for report in reports for sample in report["take_ms"][kind]["samples"]]
     times = sorted(math.inf if sample is None else sample for sample in samples)
-    figures = ", ".join(f"p{share * 100:g} {percentile(times, share):.1f}" for share in (0.5, 0.9, 0.99, 1) if times)
+    shares = (0.5, 0.9, 0.99, 1) if times else ()
+    figures = ", ".join(f"p{share * 100:g} {percentile(times, share):.1f}" for share in shares)
     return f"{kind}: {len(times)} takes, {times.count(math.inf)} failed, {figures} ms"
 
 
