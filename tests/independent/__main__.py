@@ -1,0 +1,74 @@
+"""Runs a real plant under load and faults, and checks the record. Exits with 1 if a promise was broken."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from . import doctor, rings
+from .checker import check
+from .clients import Clients
+from .faults import Faults
+from .plant import Plant, free_ports
+from .record import Record, load, now
+
+
+def run(options: argparse.Namespace, folder: Path) -> Record:
+    plant = Plant(options.fabric, folder, options.base_port or free_ports(), options.seed)
+    try:
+        record = plant.blank_record()
+        clients = Clients(plant, record, options.seed)
+        with rings.reading(folder, record):
+            record.began = now()
+            with clients.working():
+                Faults(plant, record, options.seed).run(options.seconds)
+            clients.settle()
+            time.sleep(0.3)
+            record.ended = now()
+    finally:
+        plant.stop()
+    record.save(folder / "record.json.gz")
+    return record
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.independent", description=__doc__)
+    parser.add_argument(
+        "--seconds", type=float, default=30, help="of faults; the fixed opening takes about 28"
+    )
+    parser.add_argument("--seed", type=int, default=1, help="draws the requests, faults and clock errors")
+    parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
+    parser.add_argument("--base-port", type=int, help="default: a free block")
+    parser.add_argument(
+        "--keep", type=Path, help="a new folder for the record and logs; a failed run always keeps them"
+    )
+    parser.add_argument("--record", type=Path, help="check this record.json.gz, and run no plant")
+    parser.add_argument("--strict", action="store_true", help="fail on timing too")
+    parser.add_argument("--doctor", action="store_true", help="also show that forged records fail the check")
+    options = parser.parse_args()
+
+    if options.keep and options.keep.exists():
+        parser.error(f"{options.keep} exists already")
+    folder = options.keep or Path(tempfile.mkdtemp(prefix="fabric-independent-"))
+    record = load(options.record) if options.record else run(options, folder)
+    verdict = check(record)
+    print(verdict.report(), flush=True)
+    failed = verdict.broken(options.strict)
+    if options.doctor:
+        tried, missed = doctor.unnoticed(record)
+        print(
+            f"Forgeries: {tried - len(missed)} of {tried} caught.",
+            *(f"NOT CAUGHT: {name}." for name in missed),
+        )
+        failed |= bool(missed)
+    if not options.record and (failed or options.keep):
+        print(f"The record and logs are in {folder}")
+    elif not options.keep:
+        shutil.rmtree(folder)
+    return int(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

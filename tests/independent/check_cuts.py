@@ -1,0 +1,198 @@
+"""Explains every change of source at a destination by a take, and every take by the output."""
+
+from bisect import bisect_left
+
+from .history import Take
+from .reach import aftermath, harms_media, without_quorum
+from .record import CLOCK_SLACK, SECOND, STARTING, Record, Run
+from .verdict import Verdict
+
+WITHDRAWN = ("cancelled", "failed")
+
+
+class Cuts:
+    """One destination."""
+
+    def __init__(self, record: Record, name: str, takes: list[Take], verdict: Verdict) -> None:
+        self.record, self.name, self.takes, self.verdict = record, name, takes, verdict
+        self.destination = record.destinations[name]
+        self.runs = [run for run in record.outputs[name] if STARTING not in run.marks]
+        self.owners = [[takes[0]] * 3]  # for each run, the take that each level plays
+
+    def where(self, frame: int) -> str:
+        return f"{self.name} frame {frame} at {self.record.at(self.destination.due(frame))}"
+
+    def nodes_of(self, take: Take) -> set[str]:
+        senders = (self.record.sources.get(source, []) for source in take.levels.values())
+        return {self.destination.node}.union(*senders)
+
+    def check(self) -> None:
+        for old, new in zip(self.runs, self.runs[1:]):
+            self.owners.append(self.explain(old, new))
+        for take in self.takes[1:]:
+            if take.state == "accepted":
+                self.check_applied(take)
+                self.check_held(take)
+            elif take.state in WITHDRAWN:
+                self.check_withdrawn(take)
+            else:
+                self.verdict.expect(
+                    "P5 never_fires", not take.cuts, lambda: f"{self.where(take.cuts[0])}: {take}"
+                )
+        for level, source in enumerate(self.runs[-1].labels):
+            right = {take.levels[level] for take in self.latest(level)}
+            self.verdict.expect(
+                "P2 settles", source in right, lambda: f"{self.name} plays {source}, not {right}"
+            )
+
+    def latest(self, level: int) -> list[Take]:
+        takes = [take for take in self.takes if take.state == "accepted" and level in take.levels]
+        return [take for take in takes if not any(take.before(other) for other in takes)]
+
+    def restarted(self, old: Run, new: Run) -> bool:
+        span = self.destination.due(old.last) - CLOCK_SLACK, self.destination.due(new.first)
+        return new.first > old.last + 1 and any(
+            fault.kind == "kill" and self.destination.node in fault.targets
+            for fault in self.record.during(*span)
+        )
+
+    def explain(self, old: Run, new: Run) -> list[Take]:
+        before = self.owners[-1]
+        owners = [self.attribute(level, old, new) for level in range(3)]
+        for level, take in enumerate(owners):
+            if take is not before[level] and before[level].state == "accepted":
+                self.verdict.expect(
+                    "P2 in_order",
+                    not take.before(before[level]) or take.state == "rejected",
+                    lambda: f"{self.where(new.first)}: {take} replaced {before[level]}",
+                )
+        for take in {take for take, previous in zip(owners, before) if take is not previous}:
+            # A put-back after a withdrawn take, or resuming after a restart, is not a second cut.
+            if any(
+                take is owner and previous.state not in WITHDRAWN for owner, previous in zip(owners, before)
+            ):
+                if not (take.cuts and self.restarted(old, new)):
+                    take.cuts.append(new.first)
+                    self.verdict.expect(
+                        "P1 cut_once",
+                        len(take.cuts) == 1,
+                        lambda: f"{self.where(new.first)}: {take} cut on {take.cuts}",
+                    )
+            whole = all(
+                new.labels[level] == source or not owners[level].before(take)
+                for level, source in take.levels.items()
+            )
+            self.verdict.expect(
+                "P2 whole", whole, lambda: f"{self.where(new.first)}: {new.labels} after {take}"
+            )
+        return owners
+
+    def attribute(self, level: int, old: Run, new: Run) -> Take:
+        """The take that put this source on the level."""
+        owner, source = self.owners[-1][level], new.labels[level]
+        asked = [
+            take
+            for take in self.takes
+            if take.levels.get(level) == source and take.sent < self.destination.due(new.first) + CLOCK_SLACK
+        ]
+        named = [
+            take
+            for take in asked
+            if take.state != "rejected" and any(old.last < frame <= new.first for frame in take.named)
+        ]
+        if source == old.labels[level]:  # a take of the source that already plays changes only the owner
+            return next(
+                (
+                    take
+                    for take in reversed(named)
+                    if take.state == "accepted" and old.last < take.frame <= new.first and owner.before(take)
+                ),
+                owner,
+            )
+        # A put-back's id is not told to any client, so its frame cannot be looked up.
+        if not named and (owner.state in WITHDRAWN or self.restarted(old, new)):
+            named = [take for take in asked if take.state == "accepted" and take.place <= new.first]
+        self.verdict.expect(
+            "P2 named_cut",
+            named,
+            lambda: f"{self.where(new.first)}: level {level} went from "
+            f"{owner} to {source}, last asked for by {asked[-1] if asked else 'nobody'}",
+        )
+        return max(named, key=lambda take: take.place) if named else (asked or [owner])[-1]
+
+    def index_at(self, frame: int) -> int:
+        """The run that holds the frame, or else the next."""
+        return min(bisect_left(self.runs, frame, key=lambda run: run.last), len(self.runs) - 1)
+
+    def check_applied(self, take: Take) -> None:
+        index = self.index_at(take.frame)
+        shown, owners = self.runs[index].labels, self.owners[index]
+        missing = [
+            level
+            for level, source in take.levels.items()
+            if shown[level] != source and (owners[level].before(take) or owners[level].state != "accepted")
+        ]
+        self.verdict.expect(
+            "P1 applied",
+            not missing or self.overtaken(take, missing),
+            lambda: f"{self.where(take.frame)} shows {shown}, not {take}",
+        )
+
+    def overtaken(self, take: Take, levels: list[int]) -> bool:
+        """A take that missed need not fire if later ones set its levels before it could be renamed."""
+        recovered, nodes = self.destination.due(take.frame) + 2 * SECOND, self.nodes_of(take)
+        for fault in sorted(self.record.faults, key=lambda fault: fault.earliest):
+            if fault.earliest < recovered and (
+                harms_media(self.record, fault, nodes)
+                or without_quorum(
+                    self.record, self.destination.node, self.record.during(fault.start, fault.start)
+                )
+            ):
+                recovered = max(recovered, fault.latest + 3 * SECOND)
+        later = [
+            other
+            for other in self.takes
+            if other is not take
+            and other.state == "accepted"
+            and not other.before(take)
+            and other.sent < recovered
+        ]
+        return all(any(level in other.levels for other in later) for level in levels)
+
+    def out_of_reach(self, start: int, end: int) -> bool:
+        faults = aftermath(self.record, start, end)
+        return without_quorum(self.record, self.destination.node, faults) or any(
+            fault.kind == "delay" for fault in faults
+        )
+
+    def check_withdrawn(self, take: Take) -> None:
+        due = self.destination.due(take.frame)
+        if not self.out_of_reach(min(take.cancelled, due), due):
+            timely = take.state == "failed" or take.cancelled + SECOND < due
+            self.verdict.expect(
+                "P2 withdrawn" if timely else "P2 cancel",
+                not take.cuts,
+                lambda: f"{self.where(take.cuts[0])}: {take}",
+            )
+
+    def check_held(self, take: Take) -> None:
+        due, node = self.destination.due(take.place), self.destination.node
+        nodes = self.nodes_of(take)
+        if (
+            without_quorum(self.record, node, self.record.throughout(due, due))
+            and not without_quorum(
+                self.record, node, self.record.during(take.sent - SECOND, take.acknowledged + SECOND // 10)
+            )
+            and not any(harms_media(self.record, fault, nodes) for fault in aftermath(self.record, due, due))
+        ):
+            index = self.index_at(take.place)
+            fired = all(
+                self.runs[index].labels[level] == source or self.owners[index][level].place == take.place
+                for level, source in take.levels.items()
+            )
+            self.verdict.expect("P5 held_fire", fired, lambda: f"{self.where(take.place)}: {take}")
+
+
+def check(record: Record, takes: dict[str, list[Take]], verdict: Verdict) -> None:
+    for name, its_takes in takes.items():
+        Cuts(record, name, its_takes, verdict).check()

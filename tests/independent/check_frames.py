@@ -1,0 +1,111 @@
+"""Checks what each frame holds, and whether the frames that no fault excuses are clean."""
+
+from bisect import bisect_right
+
+from .reach import CUTS, aftermath, harms_media, is_of_one_plane, is_of_registry
+from .record import CLOCK_MARKS, CLOCK_SLACK, FRAME, SECOND, STARTING, Record, Run
+from .verdict import Verdict
+
+ONE_SAMPLE = SECOND / 48_000
+
+
+def clocks_of(record: Record, run: Run, unmarked: bool = False) -> set[str]:
+    return {
+        record.sources[source][level]
+        for level, source in enumerate(run.labels)
+        if source and not (unmarked and run.marks[level])
+    }
+
+
+def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> None:
+    destination, frames = record.destinations[name], run.last - run.first + 1
+    due = destination.due(run.first)
+
+    def evidence() -> str:
+        return f"{name} at {record.at(due)}: {run}"
+
+    right = ["blank" if mark else source for source, mark in zip(run.labels, run.marks)]
+    verdict.expect("P2 intact", run.payloads == right and run.due_error == 0, evidence, frames)
+    clocks = clocks_of(record, run, unmarked=True)
+    if len(clocks) > 1:
+        verdict.expect("P3 two_clocks", run.skew <= ONE_SAMPLE, evidence, frames)
+    elif run.marks.count(0) > 1:
+        # When a source's own clock steps, so does the signal's notion of true time, within one frame.
+        captured = run.first * FRAME
+        stepped = frames <= 2 and any(
+            fault.kind == "clock_step"
+            and clocks == set(fault.targets)
+            and fault.earliest - 2 * FRAME - CLOCK_SLACK < captured < fault.start + CLOCK_SLACK
+            for fault in record.faults
+        )
+        verdict.expect("P3 aligned", run.skew <= ONE_SAMPLE or stepped, evidence, frames)
+    if any(mark in CLOCK_MARKS for mark in run.marks):
+        verdict.expect(
+            "P3 marks", run.marks[0] not in CLOCK_MARKS and len(clocks_of(record, run)) > 1, evidence, frames
+        )
+
+
+def check_routes_kept(record: Record, name: str, old: Run, new: Run, verdict: Verdict) -> None:
+    destination = record.destinations[name]
+    verdict.expect("P2 intact", old.last < new.first, lambda: f"{name}: frame {new.first} after {old.last}")
+    if None not in old.labels:
+        faults = record.during(destination.due(old.last) - CLOCK_SLACK, destination.due(new.first))
+        killed = any(fault.kind == "kill" and destination.node in fault.targets for fault in faults)
+        kept = None not in new.labels and (STARTING not in new.marks or STARTING in old.marks)
+        verdict.expect("P5 keeps_routes", kept or killed, lambda: f"{name}: {new} after {old}")
+
+
+def statement_for(record: Record, due: int, nodes: set[str]) -> str | None:
+    """Which promise says that this frame is clean, if any does."""
+    faults = aftermath(record, due, due + CLOCK_SLACK)
+    planes = {fault.targets[0].split("-")[1] for fault in faults if is_of_one_plane(record, fault)}
+    if len(planes) > 1 or any(harms_media(record, fault, nodes) for fault in faults):
+        return None
+    if planes:
+        return "P6 hitless"
+    if any(is_of_registry(record, fault) or fault.kind in CUTS for fault in record.during(due, due)):
+        return "P5 plays_on"
+    return "P3 clean"
+
+
+def check_clean(record: Record, name: str, run: Run, clean: bool, edges: list[int], verdict: Verdict) -> None:
+    """Judges the run in pieces, between the instants at which the faults that bear on it can change."""
+    destination = record.destinations[name]
+    nodes = {destination.node} | clocks_of(record, run)
+    frame = run.first
+    while frame <= run.last:
+        due = destination.due(frame)
+        end = min(run.last + 1, destination.first_due_from(edges[bisect_right(edges, due)]))
+        if statement := statement_for(record, due, nodes):
+            verdict.expect(statement, clean, lambda: f"{name} at {record.at(due)}: {run}", end - frame)
+        frame = end
+
+
+def check(record: Record, verdict: Verdict) -> None:
+    edges = sorted(
+        [1 << 80]
+        + [
+            edge
+            for fault in record.faults
+            for edge in (
+                fault.earliest - CLOCK_SLACK,
+                fault.earliest,
+                fault.latest,
+                fault.latest + 3 * SECOND,
+            )
+        ]
+    )
+    for name, runs in record.outputs.items():
+        for run in runs:
+            check_contents(record, name, run, verdict)
+            check_clean(record, name, run, not any(run.marks) and not run.late, edges, verdict)
+        for old, new in zip(runs, runs[1:]):
+            check_routes_kept(record, name, old, new, verdict)
+            if not new.unread_before:
+                skipped = old._replace(first=old.last + 1, last=new.first - 1, payloads=["skipped"] * 3)
+                check_clean(record, name, skipped, False, edges, verdict)
+    two_clocks = [run for runs in record.outputs.values() for run in runs if len(clocks_of(record, run)) > 1]
+    if two_clocks:
+        verdict.expect("P3 plays", any(not any(run.marks) for run in two_clocks), lambda: "none ever played")
+    unread = sum(run.unread_before for runs in record.outputs.values() for run in runs)
+    verdict.notes.append(f"The ring reader fell behind at a destination {unread} times.")

@@ -1,0 +1,153 @@
+"""Operators and status readers. They record all that they send and get back, and judge nothing."""
+
+import itertools
+import random
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from .plant import Plant, wait_for
+from .record import FRAME, LEVELS, Call, Json, Listing, Record, now
+
+OPERATORS = 8
+VERDICTS = (200, 201, 404, 409)
+
+
+class Clients:
+    def __init__(self, plant: Plant, record: Record, seed: int) -> None:
+        self.plant, self.record, self.seed = plant, record, seed
+        self.replicas = record.named("registry")
+        self.stopping = threading.Event()
+        names = list(record.destinations)
+        # Takes collide on the busy ones, and a lost change lasts on the quiet ones. The rest never switch.
+        self.busy, self.usual, self.quiet = (
+            names[0::12],
+            names[1::2],
+            names[2::12] + names[4::12] + names[6::12],
+        )
+        # Each destination gets the sources in turn, so that an output shows which request it came from.
+        shuffler = random.Random(seed)
+        self.turns = {
+            name: itertools.cycle(shuffler.sample(list(record.sources), len(record.sources)))
+            for name in names
+        }
+
+    def call(self, via: str, method: str, salvo: str, body: Json | None = None, timeout: float = 3) -> Call:
+        sent = now()
+        answer = self.plant.ask(via, method, "/api/v1/salvos" + ("" if body else f"/{salvo}"), body, timeout)
+        call = Call(method, salvo, body or {}, via, sent, now(), answer.status, answer.body)
+        self.record.calls.append(call)
+        return call
+
+    def route(self, draw: random.Random, destination: str) -> Json:
+        keys = ["source"] if draw.random() < 0.7 else draw.sample(LEVELS, draw.randint(1, 2))
+        return {"destination": destination} | {key: next(self.turns[destination]) for key in keys}
+
+    def compose(self, draw: random.Random, salvo: str) -> Json:
+        pool, size = draw.choices(
+            [
+                (self.busy, 1),
+                (self.busy, 5),
+                (self.usual, 1),
+                (self.usual, 8),
+                (self.busy + self.usual, 80),
+                (self.quiet, 2),
+            ],
+            [25, 15, 25, 20, 3, 12],
+        )[0]
+        body: Json = {"id": salvo, "routes": [self.route(draw, name) for name in draw.sample(pool, size)]}
+        if draw.random() < 0.3:
+            # Rounding makes salvos share frames. A few are past or too soon.
+            body["frame"] = (now() // FRAME + draw.randint(-8, 75)) // 5 * 5
+        if size > 1 and draw.random() < 0.15:
+            draw.choice(body["routes"])["video"] = "no-such-source"
+        for key, value, share in (("require", "all", 0.2), ("force", True, 0.05), ("dry_run", True, 0.03)):
+            if draw.random() < share:
+                body[key] = value
+        return body
+
+    def fire(self, draw: random.Random, body: Json) -> Call:
+        """Some operators give up after one sending, and the others fail over as the manual says."""
+        via = draw.choice(self.replicas)
+        if len(body["routes"]) == 1 and draw.random() < 0.25:
+            via = self.record.destinations[body["routes"][0]["destination"]].node
+        call = self.call(via, "POST", body["id"], body, draw.choice([0.3, 0.3, 1, 3]))
+        for _ in range(draw.choice([0, 4])):
+            if call.status in VERDICTS or self.stopping.wait(0.05):
+                break
+            call = self.call(draw.choice(self.replicas), "POST", body["id"], body, 0.5)
+        return call
+
+    def operate(self, number: int) -> None:
+        draw = random.Random(f"{self.seed} operator {number}")
+        past: list[Json] = []
+        while not self.stopping.wait(draw.uniform(0, 0.25)):
+            body = self.compose(draw, f"op{number}-{len(past)}")
+            past.append(body)
+            call = self.fire(draw, body)
+            if call.status == 201 and draw.random() < 0.03:
+                other = {"id": body["id"], "routes": [self.route(draw, draw.choice(self.quiet))]}
+                self.call(draw.choice(self.replicas), "POST", body["id"], other, 0.5)
+            if draw.random() < 0.5:
+                self.call(draw.choice(self.replicas), "GET", body["id"], timeout=0.5)
+            self.revisit(draw, draw.choice(past[-draw.choice([3, 10, 1000]):]))
+
+    def revisit(self, draw: random.Random, body: Json) -> None:
+        via, chance = draw.choice(self.replicas), draw.random()
+        if "frame" in body and chance < 0.6:
+            self.call(via, "DELETE", body["id"], timeout=0.5)
+        elif chance < 0.25:
+            self.call(via, "POST", body["id"], body, 0.5)
+        elif chance < 0.8:
+            self.call(via, "GET", body["id"], timeout=0.5)
+
+    def read_status(self, via: str, what: str) -> dict[str, list[str]]:
+        sent = now()
+        answer = self.plant.ask(via, "GET", f"/api/v1/{what}")
+        if answer.status != 200:
+            return {}
+        done = now()
+        rows = {row["name"]: [row["status"]] for row in answer.body}
+        for row in answer.body if what == "destinations" else []:
+            rows[row["name"]] += [row["protection"], *(row["wanted"][level] for level in LEVELS)]
+        self.record.listings.append(Listing(what, via, sent, done, answer.confirmed, rows))
+        return rows
+
+    def watch(self, via: str) -> None:
+        while not self.stopping.wait(0.25):
+            self.read_status(via, "destinations")
+            self.read_status(via, "nodes")
+
+    @contextmanager
+    def working(self) -> Iterator[None]:
+        with ThreadPoolExecutor(OPERATORS + len(self.replicas)) as pool:
+            tasks = [pool.submit(self.operate, number) for number in range(OPERATORS)]
+            tasks += [pool.submit(self.watch, replica) for replica in self.replicas]
+            try:
+                yield
+            finally:
+                self.stopping.set()
+        for task in tasks:
+            task.result()
+
+    def all_well(self, via: str) -> bool:
+        rows = self.read_status(via, "destinations")
+        return bool(rows) and all(row[:2] == ["live", "both"] for row in rows.values())
+
+    def settle(self) -> None:
+        """Lets the last scheduled salvo fire and the plant recover, then looks up every id."""
+        last_frame: int = max(call.body.get("frame", 0) for call in self.record.calls)
+        wait_for(lambda: now() // FRAME > last_frame + 10, 10)
+        for replica in self.replicas:
+            wait_for(lambda: self.all_well(replica), 30)
+        self.record.healed = now()
+        with ThreadPoolExecutor(12) as pool:
+            list(
+                pool.map(
+                    self.look_up, {call.id for call in self.record.calls}, itertools.cycle(self.replicas)
+                )
+            )
+
+    def look_up(self, salvo: str, via: str) -> None:
+        wait_for(lambda: self.call(via, "GET", salvo).status in VERDICTS, 5)

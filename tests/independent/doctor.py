@@ -1,0 +1,201 @@
+"""Shows that the checker can fail: each forgery of a real record must break the statement it aims at."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+from . import payload
+from .checker import check
+from .history import Salvo, Take, salvos_of, takes_of
+from .record import STARTING, Call, Fault, Listing, Record, Run
+from .verdict import Verdict
+
+Forgery = tuple[str, Record]
+
+
+def with_runs(record: Record, name: str, index: int, *runs: Run) -> Record:
+    """The record with these runs in place of as many of one destination's."""
+    old = record.outputs[name]
+    return replace(
+        record, outputs=record.outputs | {name: old[:index] + list(runs) + old[index + len(runs):]}
+    )
+
+
+def playing(run: Run, labels: list[str | None]) -> Run:
+    return run._replace(labels=labels, payloads=labels)
+
+
+def with_fault(record: Record, kind: str, targets: list[str]) -> Record:
+    """The record with a fault that never happened, which the plant therefore seems to have ignored."""
+    fault = Fault(kind, targets, record.began, record.began, record.ended, record.ended)
+    return replace(record, faults=[*record.faults, fault])
+
+
+def with_calls(record: Record, salvo: str, change: Callable[[Call], Call]) -> Record:
+    return replace(record, calls=[change(call) if call.id == salvo else call for call in record.calls])
+
+
+def with_rows(record: Record, name: str, change: Callable[[list[Any]], list[Any]]) -> Record:
+    def changed(listing: Listing) -> Listing:
+        return listing._replace(rows=listing.rows | {name: change(listing.rows[name])})
+
+    return replace(
+        record, listings=[changed(each) if name in each.rows else each for each in record.listings]
+    )
+
+
+def plain_cuts(record: Record, salvos: dict[str, Salvo]) -> Iterator[tuple[str, int, Take]]:
+    """Clean cuts of every level that then played for some seconds, with the index of the new run."""
+    for name, takes in takes_of(record, salvos).items():
+        runs = record.outputs[name]
+        for index, (old, new) in enumerate(zip(runs, runs[1:]), 1):
+            if (
+                old.first < old.last == new.first - 1
+                and new.last > new.first + 2
+                and not any(old.marks + new.marks)
+                and not set(old.labels) & set(new.labels)
+                and len(set(new.labels)) == 1
+            ):
+                yield from (
+                    (name, index, take)
+                    for take in takes
+                    if take.named == {new.first}
+                    and take.state == "accepted"
+                    and list(take.levels.values()) == new.labels
+                    and not any(other.place >= take.place for other in takes if other is not take)
+                )
+
+
+def forged_outputs(record: Record, name: str, index: int) -> Iterator[Forgery]:
+    runs = record.outputs[name]
+    old, new = runs[index - 1:index + 1]
+    yield "P2 named_cut", with_runs(
+        record, name, index - 1, old._replace(last=old.last - 1), new._replace(first=old.last)
+    )
+    yield "P2 whole", with_runs(record, name, index, playing(new, new.labels[:2] + old.labels[2:]))
+    lost = with_runs(record, name, index, *(playing(run, old.labels) for run in runs[index:]))
+    yield "P1 applied", lost
+    yield "P2 settles", lost
+    bounce = with_runs(
+        record,
+        name,
+        index,
+        new._replace(last=new.first),
+        playing(new._replace(first=new.first + 1, last=new.first + 1), old.labels),
+        new._replace(first=new.first + 2),
+        *runs[index + 1:],
+    )
+    yield "P1 cut_once", bounce
+    yield "P2 in_order", bounce
+    yield "P2 intact", with_runs(record, name, index, new._replace(payloads=["slipped", *new.payloads[1:]]))
+    yield "P3 marks", with_runs(record, name, index, new._replace(marks=[6, 0, 0]))
+    yield "P5 keeps_routes", with_runs(record, name, index, new._replace(marks=[STARTING] * 3))
+    skewed = replace(
+        record,
+        outputs={key: [run._replace(skew=20_900) for run in runs] for key, runs in record.outputs.items()},
+    )
+    yield "P3 aligned", skewed
+    yield "P3 two_clocks", skewed
+    muted = replace(
+        record,
+        outputs={
+            key: [run._replace(marks=[0, 6, 0], payloads=[run.payloads[0], "blank", "blank"]) for run in runs]
+            for key, runs in record.outputs.items()
+        },
+    )
+    for statement in ("P3 plays", "P4 live", "P3 clean", "P5 plays_on", "P6 hitless"):
+        yield statement, muted
+
+
+def forged_answers(record: Record, salvo: Salvo) -> Iterator[Forgery]:
+    name, last = salvo.body["id"], salvo.calls[-1]
+
+    def lastly(**fields: Any) -> Record:
+        return with_calls(record, name, lambda call: call._replace(**fields) if call is last else call)
+
+    def asked(**fields: Any) -> Record:
+        return with_calls(record, name, lambda call: call._replace(body=call.body and call.body | fields))
+
+    yield "P1 remembered", lastly(status=404)
+    yield "P1 same_answer", lastly(reply=last.reply | {"frame": 1})
+    yield "P1 id_reuse", lastly(body=salvo.body | {"force": "other"})
+    yield "P1 looked_up", with_calls(record, name, lambda call: call._replace(status=504))
+    yield "P5 never_fires", with_calls(
+        record, name, lambda call: call._replace(status=503) if call.body else call
+    )
+    yield "P2 naming", asked(frame=1)
+    yield "P2 past", asked(frame=1)
+    yield "P2 require", asked(routes=[route | {"data": "no-such-source"} for route in salvo.body["routes"]])
+    failed = [route | {"state": "failed"} for route in last.reply["routes"]]
+    yield "P2 withdrawn", replace(lastly(reply=last.reply | {"routes": failed}), faults=[])
+
+
+def forged_status(record: Record, name: str) -> Iterator[Forgery]:
+    first = record.outputs[name][0].labels
+    yield "P1 wanted", with_rows(record, name, lambda row: [*row[:2], *("nothing" for _ in first)])
+    yield "P4 recovers", with_rows(record, name, lambda row: ["pending", *row[1:]])
+    yield "P4 listed", replace(
+        record, listings=[listing._replace(rows={}) for listing in record.listings[:1]]
+    )
+    yield "P4 quorum", with_fault(record, "isolate", record.named("registry")[:1])
+    dead = with_fault(record, "kill", [record.destinations[name].node])
+    for statement in ("P4 stale", "P4 stale_soon", "P5 rejects"):
+        yield statement, dead
+    yield "P6 shown", with_fault(record, "kill", ["core-red"])
+    yield "no crash", replace(record, crashes=["a forged crash"])
+
+
+def damage_unseen(record: Record) -> list[str]:
+    """The decoder must refuse a real frame with one bit changed, or with a block of sound repeated."""
+    video, audio, data = map(bytes.fromhex, record.sample)
+    damaged = [
+        (level, good[:at] + bytes([good[at] ^ 1]) + good[at + 1:])
+        for level, good in enumerate((video, audio))
+        for at in range(0, len(good), 7)
+    ]
+    damaged += [(1, audio[:96] + audio[:-96]), (2, data[:50] + bytes([data[50] ^ 1]) + data[51:])]
+    return ["damaged bytes"] if any(payload.decode(level, bad) for level, bad in damaged) else []
+
+
+def narrowed(record: Record, name: str) -> Record:
+    """The part that concerns one destination and those never switched, which is quick to check many times."""
+    switched = {route["destination"] for call in record.calls for route in call.body.get("routes", [])}
+    names = {name, *sorted(set(record.outputs) - switched)[::3]}
+    ids = {
+        call.id
+        for call in record.calls
+        if any(route["destination"] == name for route in call.body.get("routes", []))
+    }
+    listings = [
+        each._replace(
+            rows={key: row for key, row in each.rows.items() if key in names or key in record.roles}
+        )
+        for each in record.listings
+    ]
+    return replace(
+        record,
+        calls=[call for call in record.calls if call.id in ids],
+        listings=listings,
+        outputs={key: record.outputs[key] for key in names},
+    )
+
+
+def unnoticed(whole: Record) -> tuple[int, list[str]]:
+    """How many forgeries were tried, and those that the checker let pass."""
+    salvos = salvos_of(whole)
+    name, index, take = next(plain_cuts(whole, salvos))
+    record = narrowed(whole, name)
+    honest = check(record)
+    forgeries = [
+        *forged_outputs(record, name, index),
+        *forged_answers(record, salvos[take.salvo]),
+        *forged_status(record, name),
+    ]
+    verdicts: dict[int, Verdict] = {}
+    missed = damage_unseen(record)
+    for statement, forged in forgeries:
+        if id(forged) not in verdicts:
+            verdicts[id(forged)] = check(forged)
+        if verdicts[id(forged)].failures[statement] <= honest.failures[statement]:
+            missed.append(statement)
+    return len(forgeries) + 1, missed

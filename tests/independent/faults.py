@@ -1,0 +1,205 @@
+"""Breaks the plant, one episode after another, and records when."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from .plant import Plant, wait_for
+from .record import LEVELS, MS, SECOND, Fault, Json, Record, now
+
+Step = tuple[str, list[str]]
+Episode = tuple[float, list[Step]]
+
+KILLS = ("kill", "old_disk")
+# The record's name for each injected fault, and its fields.
+INJECTED: dict[str, Json] = {
+    "isolate": {"kind": "partition"},
+    "cut_control": {"kind": "partition", "control_only": True},
+    "cut_sending": {"kind": "partition", "control_only": True, "one_way": True},
+    "replay": {"kind": "control_replay", "amount_ms": 1500},
+    "delay": {"kind": "control_delay", "amount_ms": 150},
+    "link_cut": {"kind": "link_cut"},
+    "essence_loss": {"kind": "essence_loss"},
+    "clock_step": {"kind": "clock_step", "amount_us": 60},
+    "down": {"kind": "down"},
+}
+
+
+class Faults:
+    def __init__(self, plant: Plant, record: Record, seed: int) -> None:
+        self.plant, self.record = plant, record
+        self.draw = random.Random(f"{seed} faults")
+        self.replicas = record.named("registry")
+        self.players = sorted({destination.node for destination in record.destinations.values()})
+        self.senders = [node for node in record.named("node") if node not in self.players]
+        self.halted: dict[str, Fault] = {}
+
+    def leader(self) -> str:
+        for replica in self.replicas:
+            leader: str | None = self.plant.ask(replica, "GET", "/api/v1/admin/log").body.get("leader")
+            if leader:
+                return leader
+        return self.replicas[0]
+
+    def one(self, names: list[str]) -> list[str]:
+        return [self.draw.choice([name for name in names if name not in self.halted])]
+
+    def site(self, name: str) -> list[str]:
+        return [other for other in self.record.roles if other.split("-")[0] == name.split("-")[0]]
+
+    def essentials(self) -> Iterator[Episode]:
+        """Enough to exercise every promise in half a minute."""
+        yield 1, [("kill", [self.leader()])]
+        yield 3, [("cut_control", self.one(self.players))]
+        yield 4, [("kill", self.one(self.record.named("router")))]
+        yield 0.5, [("kill", self.replicas)]
+        yield 2.5, [("isolate", self.site(self.leader()))]
+        yield 1, [("pause", [self.leader()])]
+        yield 4, [
+            ("essence_loss", [f"{name}/audio" for name in self.draw.sample(list(self.record.sources), 4)]),
+            ("clock_step", self.one(self.senders)),
+        ]
+        yield 0.3, [("kill", self.one(self.players))]
+
+    def random_episode(self) -> Episode:
+        leader, router = [self.leader()], self.one(self.record.named("router"))
+        player, sender, replica = self.one(self.players), self.one(self.senders), self.one(self.replicas)
+        pair = self.draw.sample(self.replicas, 2)
+        halt = self.draw.choice(["kill", "pause"])
+        cut = self.draw.choice(["isolate", "cut_control", "cut_sending"])
+        silent = [
+            f"{name}/{self.draw.choice(LEVELS)}" for name in self.draw.sample(list(self.record.sources), 8)
+        ]
+        plane = self.draw.choice(["red", "blue"])
+        choices: list[list[Step]] = [
+            [(halt, leader)],
+            [(halt, replica)],
+            [(halt, pair)],
+            [(halt, self.replicas)],
+            [("old_disk", replica)],
+            [(halt, player)],
+            [(halt, sender)],
+            [(halt, router)],
+            [(halt, router + self.replicas)],
+            [(halt, leader + player)],
+            [(cut, leader)],
+            [(cut, player)],
+            [(cut, sender)],
+            [(cut, self.site(replica[0]))],
+            [(cut, self.site(sender[0]))],
+            [(cut, player), (halt, leader)],
+            [("replay", player), ("replay", leader)],
+            [("delay", player)],
+            [("delay", leader)],
+            [("essence_loss", silent)],
+            [("essence_loss", silent), (halt, leader)],
+            [("link_cut", [f"core-{plane}", f"{self.draw.choice(player + sender).split('-')[0]}-{plane}"])],
+        ]
+        return self.draw.choice([0.05, 0.3, 1.5, 2.5, 4.5]), self.draw.choice(choices)
+
+    def run(self, seconds: float) -> None:
+        """One node is dead from the start until it must be stale. The essentials run even if time is up."""
+        deadline = now() + seconds * SECOND
+        time.sleep(1)
+        long_dead = self.one(self.players)[0]
+        self.halt("kill", [long_dead])
+        for episode in self.essentials():
+            self.play(*episode)
+            if long_dead and now() > self.halted[long_dead].start + 13 * SECOND:
+                self.revive([long_dead])
+                long_dead = ""
+        while now() < deadline:
+            self.play(*self.random_episode())
+        self.note_crashes()
+
+    def play(self, seconds: float, steps: list[Step]) -> None:
+        halts = [step for step in steps if step[0] not in INJECTED]
+        injections = [step for step in steps if step[0] in INJECTED]
+        injections += [
+            ("down", [name]) for _, names in halts for name in names if self.record.roles[name] == "router"
+        ]
+        until = self.inject(injections, seconds) if injections else now() + int(seconds * SECOND)
+        for kind, names in halts:
+            self.halt(kind, names)
+        # A process that starts knows of no injected fault, so those end first.
+        time.sleep(max(0, until - now()) / SECOND)
+        self.revive([name for _, names in halts for name in names])
+        if any(kind == "old_disk" for kind, _ in halts):  # the promise allows one bad disk at a time
+            wait_for(
+                lambda: all(self.plant.ask(name, "GET", "/readyz").status == 200 for name in self.replicas),
+                30,
+            )
+        time.sleep(self.draw.uniform(0.3, 1.8))
+
+    def inject(self, steps: list[Step], seconds: float) -> int:
+        start = now() + 150 * MS
+        end = start + int(seconds * SECOND)
+        events = []
+        for kind, names in steps:
+            event = (
+                INJECTED[kind]
+                | {"start_ns": start}
+                | ({} if kind == "clock_step" else {"duration_s": seconds})
+            )
+            if kind == "essence_loss":
+                events += [event | {"target": name} for name in names]
+            elif kind == "link_cut":
+                events.append(event | {"target": names[0], "peer": names[1]})
+            else:
+                events.append(event | {"target": names})
+        running = [name for name in self.record.roles if name not in self.halted]
+        with ThreadPoolExecutor(len(running)) as pool:
+            answers = list(
+                pool.map(lambda name: self.plant.ask(name, "POST", "/debug/faults", events, 20), running)
+            )
+        self.record.crashes += [
+            f"{name} answered a fault with {answer.status} {answer.body}"
+            for name, answer in zip(running, answers)
+            if answer.status != 200
+        ]
+        self.record.faults += [
+            Fault(kind, names, start, max(start, now()), end, end) for kind, names in steps
+        ]
+        time.sleep(max(0, start - now()) / SECOND)
+        return end
+
+    def halt(self, kind: str, names: list[str]) -> None:
+        self.note_crashes()
+        earliest = now()
+        for name in names:
+            self.plant.signal(name, signal.SIGKILL if kind in KILLS else signal.SIGSTOP)
+        for name in names:
+            if kind in KILLS:
+                self.plant.has_ended(name, within=30)
+                self.handle_disk(name, kind)
+            self.halted[name] = Fault(kind, [name], earliest, now(), 0, 0)
+
+    def handle_disk(self, name: str, kind: str) -> None:
+        """A replica's old disk is the one that it had when first killed, or else an empty one."""
+        if name not in self.replicas:
+            return
+        disk, saved = self.plant.processes[name]["data_dir"], self.plant.folder / "old" / name
+        if kind == "old_disk":
+            shutil.rmtree(disk)
+            if saved.exists():
+                saved.rename(disk)
+        elif not saved.exists():
+            shutil.copytree(disk, saved)
+
+    def revive(self, names: list[str]) -> None:
+        for name in names:
+            fault, end = self.halted.pop(name), now()
+            if fault.kind in KILLS:
+                self.plant.start(name)
+            else:
+                self.plant.signal(name, signal.SIGCONT)
+            self.record.faults.append(fault._replace(end=end, latest=now()))
+
+    def note_crashes(self) -> None:
+        for name in self.record.roles:
+            if name not in self.halted and self.plant.has_ended(name):
+                self.record.crashes.append(f"{name} ended by itself before {self.record.at(now())}")
+                self.plant.start(name)

@@ -1,0 +1,110 @@
+"""Sorts the calls into salvos, and the salvos into each destination's takes."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from .record import LEVELS, Call, Json, Record
+
+NEVER = 1 << 80
+
+
+@dataclass
+class Salvo:
+    body: Json
+    calls: list[Call]  # in the order of sending
+
+    @property
+    def sendings(self) -> list[Call]:
+        return [call for call in self.calls if call.body == self.body]
+
+    @property
+    def verdicts(self) -> list[Call]:
+        """The answers that say what the log holds for this id."""
+        return [
+            call
+            for call in self.calls
+            if call.status in (200, 201) and not call.reply.get("dry_run") and call.body in ({}, self.body)
+        ]
+
+    @property
+    def acknowledged(self) -> int:
+        return min(
+            (call.done for call in self.verdicts if call.reply["outcome"] == "accepted"), default=NEVER
+        )
+
+
+@dataclass(eq=False)
+class Take:
+    """One route of one salvo."""
+
+    salvo: str
+    levels: dict[int, str]
+    sent: int
+    acknowledged: int = NEVER
+    cancelled: int = NEVER
+    state: str = "rejected"  # as last looked up; also for dry runs and ids that are not on record
+    place: int = -1  # the frame first named, which orders takes
+    frame: int = -1  # the frame last named
+    named: set[int] = field(default_factory=set)
+    cuts: list[int] = field(default_factory=list)  # the frames on which it was seen to fire
+
+    def before(self, other: "Take") -> bool:
+        """Whether it is surely the earlier. On one frame the order of concurrent requests is open."""
+        return self.place < other.place or (self.place == other.place and self.acknowledged < other.sent)
+
+    def __str__(self) -> str:
+        return f"{self.salvo} ({self.state}, first named {self.place}, last {self.frame}, {self.levels})"
+
+
+def salvos_of(record: Record) -> dict[str, Salvo]:
+    salvos: dict[str, Salvo] = {}
+    for call in sorted(record.calls, key=lambda call: call.sent):
+        salvos.setdefault(call.id, Salvo(call.body, [])).calls.append(call)
+    return salvos
+
+
+def levels_of(route: Json) -> dict[int, str]:
+    return {
+        level: source for level, key in enumerate(LEVELS) if (source := route.get(key, route.get("source")))
+    }
+
+
+def learn(record: Record, takes: dict[str, Take], call: Call) -> None:
+    for route in call.reply["routes"]:
+        take = takes[route["destination"]]
+        take.state = route["state"]
+        if take.state == "cancelled":
+            take.cancelled = min(take.cancelled, call.done)
+        if take.state != "rejected":
+            take.acknowledged = min(take.acknowledged, call.done)
+            take.place = record.destinations[route["destination"]].first_due_from(call.reply["time_ns"])
+            take.frame = take.place if route["frame"] is None else route["frame"]
+            take.named |= {take.place, take.frame}
+
+
+def takes_of(record: Record, salvos: dict[str, Salvo]) -> dict[str, list[Take]]:
+    """Each destination's takes in the order of sending, after one that stands for its first route."""
+    result: defaultdict[str, list[Take]] = defaultdict(list)
+    for name, runs in record.outputs.items():
+        first = {level: source for level, source in enumerate(runs[0].labels) if source}
+        result[name].append(
+            Take("the first route", first, 0, 0, state="accepted", place=0, frame=0, cuts=[0])
+        )
+    for name, salvo in salvos.items():
+        takes = {
+            route["destination"]: Take(name, levels_of(route), salvo.calls[0].sent)
+            for route in salvo.body["routes"]
+        }
+        for call in salvo.verdicts:
+            learn(record, takes, call)
+        if all(call.status == 503 for call in salvo.sendings):
+            for (
+                take
+            ) in takes.values():  # whatever look-ups say later, the operator was told that it never fires
+                take.state = "rejected"
+        for destination, take in takes.items():
+            result[destination].append(take)
+        for call in salvo.calls:
+            for route in call.body["routes"] if call.body not in ({}, salvo.body) else []:
+                result[route["destination"]].append(Take(f"{name} reused", levels_of(route), call.sent))
+    return {name: sorted(result[name], key=lambda take: take.sent) for name in record.outputs}

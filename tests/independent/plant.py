@@ -1,0 +1,126 @@
+"""A real plant, handled only through `fabric up`, plant.json and HTTP."""
+
+import http.client
+import json
+import os
+import random
+import select
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
+
+from .record import MS, Destination, Record
+
+PLANT_FILE = Path(__file__).with_name("plant.toml")
+PORTS = 75
+
+
+class Answer(NamedTuple):
+    status: int
+    body: Any
+    confirmed: bool
+
+
+def wait_for(condition: Callable[[], bool], seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+def free_ports() -> int:
+    for base in random.sample(range(26000, 26900, PORTS), 12):
+        with suppress(OSError), ExitStack() as held:
+            for port in range(base, base + PORTS):
+                held.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+            return base
+    raise RuntimeError("no block of ports is free")
+
+
+class Plant:
+    def __init__(self, fabric: Path, folder: Path, base_port: int, seed: int) -> None:
+        self.folder = folder
+        self.children: list[subprocess.Popen[bytes]] = []
+        self.handles: dict[str, int] = {}  # pidfds, which cannot come to mean another process
+        self.up = self.spawn(
+            "up",
+            [
+                str(fabric),
+                "up",
+                str(PLANT_FILE),
+                "--dir",
+                str(folder),
+                "--base-port",
+                str(base_port),
+                "--seed",
+                str(seed),
+            ],
+        )
+        listing = folder / "plant.json"
+        wait_for(lambda: listing.exists() or self.up.poll() is not None, 150)
+        if not listing.exists():
+            self.stop()
+            raise RuntimeError("the plant did not start: " + (folder / "logs" / "up.log").read_text())
+        self.processes = {
+            process["name"]: process for process in json.loads(listing.read_text())["processes"]
+        }
+        self.handles = {name: os.pidfd_open(process["pid"]) for name, process in self.processes.items()}
+
+    def spawn(self, name: str, argv: list[str]) -> "subprocess.Popen[bytes]":
+        (self.folder / "logs").mkdir(parents=True, exist_ok=True)
+        with (self.folder / "logs" / f"{name}.log").open("ab") as log:
+            child = subprocess.Popen(["setpriv", "--pdeathsig", "TERM", *argv], stdout=log, stderr=log)
+        self.children.append(child)
+        return child
+
+    def blank_record(self) -> Record:
+        """The names come from the API. What it does not tell is as plant.toml has it."""
+        roles = {name: process["role"] for name, process in self.processes.items()}
+        replica = next(iter(roles))
+        sources = {}
+        for row in self.ask(replica, "GET", "/api/v1/sources", timeout=30).body:
+            audio_node = f"{row['site']}-node2" if "split" in row["name"] else row["node"]
+            sources[row["name"]] = [row["node"], audio_node, row["node"]]
+        destinations = {
+            row["name"]: Destination(row["node"], (130 if "wall" in row["name"] else 80) * MS)
+            for row in self.ask(replica, "GET", "/api/v1/destinations", timeout=30).body
+        }
+        return Record(roles, sources, destinations)
+
+    def ask(self, name: str, method: str, path: str, body: Any = None, timeout: float = 3) -> Answer:
+        connection = http.client.HTTPConnection(urlsplit(self.processes[name]["url"]).netloc, timeout=timeout)
+        try:
+            connection.request(method, path, json.dumps(body) if body else None)
+            response = connection.getresponse()
+            confirmed = response.getheader("Fabric-Confirmed") == "true"
+            return Answer(response.status, json.loads(response.read()), confirmed)
+        except (OSError, http.client.HTTPException):
+            return Answer(0, {}, False)
+        finally:
+            connection.close()
+
+    def has_ended(self, name: str, within: float = 0) -> bool:
+        return bool(select.select([self.handles[name]], [], [], within)[0])
+
+    def signal(self, name: str, number: signal.Signals) -> None:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.handles[name], number)
+
+    def start(self, name: str) -> None:
+        os.close(self.handles[name])
+        self.handles[name] = os.pidfd_open(self.spawn(name, self.processes[name]["argv"]).pid)
+
+    def stop(self) -> None:
+        for name in self.handles:
+            self.signal(name, signal.SIGCONT)
+        for child in reversed(self.children):
+            child.terminate()
+            child.wait(60)

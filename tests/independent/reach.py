@@ -1,0 +1,36 @@
+"""What the recorded faults mean for each process and frame."""
+
+from .record import SECOND, Fault, Record
+
+HALTS = ("kill", "old_disk", "pause")
+CUTS = ("isolate", "cut_control", "cut_sending")
+
+
+def without_quorum(record: Record, name: str, faults: list[Fault]) -> bool:
+    """Whether these faults, acting together, leave the process with no two-way contact with a quorum."""
+    halted = {target for fault in faults if fault.kind in HALTS for target in fault.targets}
+    reachable = set(record.named("registry")) - halted
+    for fault in faults:
+        if fault.kind in CUTS:
+            reachable = {other for other in reachable if (other in fault.targets) == (name in fault.targets)}
+    return name in halted or len(reachable) < 2
+
+
+def is_of_registry(record: Record, fault: Fault) -> bool:
+    return all(record.roles.get(target) == "registry" for target in fault.targets)
+
+
+def is_of_one_plane(record: Record, fault: Fault) -> bool:
+    return all(record.roles.get(target) == "router" for target in fault.targets)
+
+
+def harms_media(record: Record, fault: Fault, nodes: set[str]) -> bool:
+    """Whether the fault may cost frames on a route that runs between these nodes."""
+    if fault.kind == "essence_loss":
+        return any(nodes & set(record.sources[target.split("/")[0]]) for target in fault.targets)
+    return fault.kind in (*HALTS, "isolate", "clock_step") and bool(nodes & set(fault.targets))
+
+
+def aftermath(record: Record, start: int, end: int) -> list[Fault]:
+    """The faults that acted in this span, or so shortly before that the plant may still be recovering."""
+    return record.during(start - 3 * SECOND, end)

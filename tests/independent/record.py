@@ -1,0 +1,126 @@
+"""Everything that one run saw. It holds facts and no verdicts, so it can be saved and checked again."""
+
+import gzip
+import json
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Json = dict[str, Any]
+
+MS = 1_000_000
+SECOND = 1000 * MS
+FRAME = 40 * MS
+LEVELS = ("video", "audio", "data")
+STARTING = 2  # the ring's mark for a node that has no routes yet
+CLOCK_MARKS = (5, 6)
+# Plant time follows the leading oscillator, which starts 5 ms out and drifts 20 ppm: enough for half an hour.
+CLOCK_SLACK = 50 * MS
+
+
+def now() -> int:
+    """True time, which is TAI."""
+    return time.time_ns() + 37 * SECOND
+
+
+class Call(NamedTuple):
+    """One request about a salvo. `status` is 0 if no answer came."""
+
+    method: str
+    id: str
+    body: Json
+    via: str
+    sent: int
+    done: int
+    status: int
+    reply: Json
+
+
+class Listing(NamedTuple):
+    """One status read. A destination's row is its status, protection and wanted sources."""
+
+    what: str
+    via: str
+    sent: int
+    done: int
+    confirmed: bool
+    rows: dict[str, list[Any]]
+
+
+class Fault(NamedTuple):
+    """It may have acted from `earliest` to `latest`, and was surely in force from `start` to `end`."""
+
+    kind: str
+    targets: list[str]
+    earliest: int
+    start: int
+    end: int
+    latest: int
+
+
+class Run(NamedTuple):
+    """Consecutive frames of one destination that look alike. The lists have one item a level."""
+
+    first: int
+    last: int
+    labels: list[str | None]  # the sources that the slot names
+    marks: list[int]
+    payloads: list[str | None]  # a source's name, "blank", "corrupt" or "slipped"
+    due_error: int  # the slot's due time less the right one
+    late: bool
+    unread_before: bool  # the reader lost frames just before this run
+    skew: int  # the largest, in true capture time
+
+
+class Destination(NamedTuple):
+    node: str
+    link_offset: int
+
+    def due(self, frame: int) -> int:
+        return (frame + 1) * FRAME + self.link_offset
+
+    def first_due_from(self, instant: int) -> int:
+        return -((self.link_offset - instant) // FRAME) - 1
+
+
+@dataclass
+class Record:
+    roles: dict[str, str]
+    sources: dict[str, list[str]]  # each level's node
+    destinations: dict[str, Destination]
+    began: int = 0
+    healed: int = 0  # calls from here on are the last look-ups
+    ended: int = 0
+    calls: list[Call] = field(default_factory=list)
+    listings: list[Listing] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    outputs: dict[str, list[Run]] = field(default_factory=dict)
+    crashes: list[str] = field(default_factory=list)
+    sample: list[str] = field(default_factory=list)  # one clean frame's levels, in hex
+
+    def named(self, role: str) -> list[str]:
+        return [name for name, its_role in self.roles.items() if its_role == role]
+
+    def during(self, start: int, end: int) -> list[Fault]:
+        """The faults that may have acted at some time in this span."""
+        return [fault for fault in self.faults if fault.earliest <= end and start <= fault.latest]
+
+    def throughout(self, start: int, end: int) -> list[Fault]:
+        """The faults that were surely in force for all of it."""
+        return [fault for fault in self.faults if fault.start <= start and end <= fault.end]
+
+    def at(self, instant: int) -> str:
+        return f"{(instant - self.began) / SECOND:.3f} s"
+
+    def save(self, path: Path) -> None:
+        path.write_bytes(gzip.compress(json.dumps(vars(self)).encode(), 1))
+
+
+def load(path: Path) -> Record:
+    saved = json.loads(gzip.decompress(path.read_bytes()))
+    saved["destinations"] = {name: Destination(*row) for name, row in saved["destinations"].items()}
+    saved["outputs"] = {name: [Run(*row) for row in rows] for name, rows in saved["outputs"].items()}
+    for key, kind in (("calls", Call), ("listings", Listing), ("faults", Fault)):
+        saved[key] = [kind(*row) for row in saved[key]]
+    return Record(**saved)

@@ -1,0 +1,80 @@
+"""The statements that are checked, and the count of cases for and against each."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+
+# These hold however slow the machine is.
+ALWAYS = {
+    "P1 remembered": "after an acknowledgement, no look-up or resend denies the salvo",
+    "P1 same_answer": "all answers about one id agree on its outcome, its frame and its rejected routes",
+    "P1 looked_up": "after a timeout or `unknown`, a look-up gives the outcome",
+    "P1 id_reuse": "an id on record is refused with other contents",
+    "P1 applied": "an accepted route plays on the frame last named, unless a later take replaced it",
+    "P1 wanted": "a confirmed read shows every change that was acknowledged and due before it",
+    "P1 cut_once": "a salvo cuts a destination once, however often it is sent",
+    "P2 named_cut": "every change of source is on a frame named for a take that asked for it",
+    "P2 whole": "a take switches all its essences on one frame",
+    "P2 in_order": "a take never replaces a later one",
+    "P2 naming": "the salvo's frame is the one asked for, and each route's is the first due from then",
+    "P2 intact": "frames go forward, and hold the named source's bytes, or blanks under a mark",
+    "P2 require": "a bad route is rejected alone, or with all the others under `require: all`",
+    "P2 past": "a frame that is past is rejected",
+    "P2 withdrawn": "with its node in reach, a take that failed or was cancelled 1 s ahead never fires",
+    "P2 settles": "in the end every destination plays its last accepted take",
+    "P3 aligned": "unmarked essences are within one sample in true capture time",
+    "P3 two_clocks": "the same, where they come from two clocks",
+    "P3 marks": "a clock mark is never on the picture, nor on a route with one clock",
+    "P3 plays": "routes with two clocks are not muted throughout",
+    "P4 live": "`live` means that the wanted sources were output, unmarked, within 3 s",
+    "P4 quorum": "a replica that is cut off, or whose read is unconfirmed, shows nothing `live`",
+    "P4 stale": "a node dead for 12 s is `stale`, and so are its destinations",
+    "P4 stale_soon": "a process is `stale` after 4 s of silence, and a destination after 2 s",
+    "P4 listed": "every process and destination is in every list",
+    "P4 recovers": "after the faults every replica shows every destination `live`, on both planes",
+    "P5 rejects": "a route to a node that has been cut off for 1 s is not accepted",
+    "P5 never_fires": "a rejected take or a dry run never fires",
+    "P5 keeps_routes": "a node drops its routes only when it restarts",
+    "P6 shown": "protection is not `both` once a plane has had no path for 3 s",
+    "no crash": "no process ends by itself, or refuses a documented fault",
+}
+# These also need every process to get a core when it wants one.
+TIMELY = {
+    "P2 one_frame": "a salvo cuts on its first frame everywhere, with no fault or one replica's",
+    "P2 cancel": "a take cancelled at any notice never fires, with its node in reach",
+    "P3 clean": "with no fault, every frame is there, unmarked and on time",
+    "P5 plays_on": "so is every frame while the registry is down or out of reach",
+    "P5 held_fire": "a take that a node held before it was cut off fires on its frame",
+    "P6 hitless": "so is every frame while one router or link is lost",
+}
+
+
+class Verdict:
+    def __init__(self) -> None:
+        self.cases: Counter[str] = Counter()
+        self.failures: Counter[str] = Counter()
+        self.evidence: defaultdict[str, list[str]] = defaultdict(list)
+        self.notes: list[str] = []
+
+    def expect(self, statement: str, held: object, evidence: Callable[[], str], cases: int = 1) -> None:
+        assert statement in ALWAYS or statement in TIMELY, statement
+        self.cases[statement] += cases
+        if not held and cases:
+            self.failures[statement] += cases
+            if len(self.evidence[statement]) < 5:
+                self.evidence[statement].append(evidence())
+
+    def broken(self, strict: bool) -> bool:
+        return any(strict or statement in ALWAYS for statement in self.failures)
+
+    def report(self) -> str:
+        lines = []
+        for title, statements, word in (("Must always hold", ALWAYS, "BROKEN"), ("Timing", TIMELY, "missed")):
+            lines.append(f"{title:32}    cases")
+            for name, text in statements.items():
+                result = f"{word} {self.failures[name]}" if self.failures[name] else "held"
+                lines.append(
+                    f"  {name:16}{result if self.cases[name] else 'NOT CHECKED':14}"
+                    f"{self.cases[name]:9}  {text}"
+                )
+                lines += [f"      {line}" for line in self.evidence[name]]
+        return "\n".join(lines + self.notes)
