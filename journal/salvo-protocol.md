@@ -26,7 +26,7 @@ an unlogged rejection, a delayed copy of the request could be accepted after the
 
 | Drill | As built | Without the rule |
 |---|---|---|
-| `salvo-failover`, 26 big salvos and 16,600 small ones | none split, none renamed | only the leader pushes: 5 split, one of them 251 to 249 |
+| `salvo-failover`, 26 big salvos and 16,600 small ones | none split, none renamed | only the leader pushes: 10 split, one of them 380 to 120 |
 | `salvo-late`, 40 big salvos | none split, 12 renamed whole, the slowest in 110 ms | late replicas push as if in time: 5 split |
 
 The first `salvo-late` had 11 salvos, 3 ms apart in lateness, and passed without the rule. The window in which one room
@@ -43,7 +43,8 @@ salvos a second reach back about 45 minutes.
 
 On Larkspur, 6 simulated seconds gave 54 ms for the slowest of 3 big salvos and a p99 of 34 ms for 216 singles already in the room.
 Across `salvo-failover`'s 26 faults the slowest take was 237 ms, of which 200 ms is the client waiting for a paused replica.
-An election takes about 100 ms.
+An election takes about 100 ms. As real processes on a shared machine, the slowest big salvo took 250 ms and none was renamed, but 47 of 16,661 small
+takes failed, nearly all by being renamed. An earlier run on the same machine, more heavily loaded, had 456 ms and 209.
 
 The agent's share of a frame with no change is 7 ns (`build/agent_bench`, on a shared machine).
 
@@ -67,7 +68,8 @@ an applied entry waits until its pushes have left.
 The first fix for the last one looked again only after a declared fault. It passed in simulation and failed on real processes, where a busy
 machine causes misses too.
 
-Two drills were wrong. `salvo-order` removed a source at the instant of the take, which then cut cleanly, since the first new frame is captured
+Three drills were wrong. `cut-off` replayed reports from a killed node, and stopped biting when the simulator began to lose a killed
+process's messages; the node is now paused. `salvo-order` removed a source at the instant of the take, which then cut cleanly, since the first new frame is captured
 before the request is made. `salvo-failover` could resend to the replica that it had just paused, and so timed the client's patience twice (419 ms).
 
 Found by reading: the limit of 256 takes on a destination ignored entries in flight, and a node would have refused the overlong timeline for good.
