@@ -34,7 +34,7 @@ both, and take times within 6 ms.
 
 ## What the search found
 
-The first 5,000 seeds had 37 failures. With fixes in between, later runs had 1 in 4,000, 1 in 12,000 and 2 in 10,000.
+The first 5,000 seeds had 37 failures. With fixes in between, later runs had 1 in 4,000, 1 in 12,000, 2 in 10,000 and 1 in 10,000.
 Each cause is kept in `tests/drills/found/`.
 
 | Seeds | Where | Fault | Fix |
@@ -47,6 +47,7 @@ Each cause is kept in `tests/drills/found/`.
 | 1011, 1070 | judge | It excused a frame by its first mark alone, so a lost picture beside audio muted for its clock was an offence. | Each level is excused by its own mark. |
 | 3022, 4521, 47293 | judge | Two takes named one flow and frame, one fired and one missed, and both were held to have fired. | A take has fired if all of it shows, or nothing else explains the cut. |
 | 57, 506, 645, 756, 2033, 3550, 12511 | judge | A cut-off node fired a cancelled take, which overrode one that it had missed. The registry put it back to the missed one, and the judge knew only of put-backs to the source before. | It follows those too. |
+| 1289 | judge | A forced take cut on its frame, one frame before its backfill got through a clumping link. The judge excused marks after a forced take only where the source was absent. | That one frame is excused while a fault lasts. Waiting for a source that is known to be present would be kinder, and is not done. |
 | 42491 | search | A delay of 3.9 s on control messages outlasted its own end, and the run was over before the node could catch up. | Scenarios run on until the last delayed message has come, and the judge is told as much. |
 
 The three faults in the registry were found by the linearizability check alone: no frame was wrong.

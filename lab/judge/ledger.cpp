@@ -132,6 +132,7 @@ void Ledger::record_attempt(const Exchange& exchange, const json::value& reply) 
 }
 
 void Ledger::add_takes(Salvo& salvo, const json::value& request) {
+  salvo.forced = field(request, "force") == true;
   salvo.asked_frame = number(field(request, "frame"));
   for (const json::value& route : items(field(request, "routes"))) {
     Take& take =

@@ -44,6 +44,7 @@ struct Salvo {
   std::optional<TrueTime> cancel_sent;
   std::optional<TrueTime> cancel_unanswered;
   std::optional<std::int64_t> asked_frame;
+  bool forced = false;
   bool all_attempts_rejected = true;
   bool contradicted = false;  // two replies disagree on whether a route was accepted
   bool misnamed = false;      // a route's frame is not the salvo's, or the salvo's not the one asked for
