@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <boost/json/monotonic_resource.hpp>
+#include <boost/json/serialize.hpp>
 #include <span>
 
 #include "api/json_text.h"
@@ -88,7 +89,10 @@ class Resolver {
   RouteRequest resolve(const json::object& route) {
     const std::string_view name = route.at("destination").get_string();
     const auto id = names_.destinations().find(name);
-    if (!id) return {.refusal = unknown(names_.destinations(), name), .name = std::string(name)};
+    if (!id)
+      return {.refusal = unknown(names_.destinations(), name),
+              .name = std::string(name),
+              .asked = json::serialize(route)};
 
     const Destination& destination = plant_.destinations[*id];
     RouteRequest request{.destination = *id, .flows = Route(destination.levels.size(), kKeepFlow)};

@@ -7,6 +7,7 @@
 
 #include "api/json_text.h"
 #include "api/words.h"
+#include "http/error.h"
 
 namespace fabric::api {
 namespace {
@@ -70,6 +71,28 @@ void write_destination(JsonText& json, const Names& names, DestinationId id,
   json.close('}');
 }
 
+void write_third_party(JsonText& json, const ThirdParty& row) {
+  const auto write_level = [&](std::string_view key, const std::string& source) {
+    json.key(key).open('{').key(row.level);
+    (source.empty() ? json.null() : json.text(source)).close('}');
+  };
+  json.open('{')
+      .key("name")
+      .text(row.name)
+      .key("label")
+      .text(row.id)
+      .key("node")
+      .text(row.node)
+      .key("site")
+      .plain("");
+  write_level("wanted", row.wanted);
+  write_level("active", row.active);
+  json.key("status").plain(word(Liveness::unverified)).key("reason").text(kUnverifiable);
+  json.key("alignment").plain(word(Alignment::none)).key("protection").plain(word(Protection::none));
+  if (!row.alarm.empty()) json.key("alarm").text(row.alarm);
+  json.close('}');
+}
+
 // A list stays a bare array, so what is true of the whole read goes in headers.
 web::Response finish(JsonText& json, const StatusSnapshot& status) {
   web::Response response = json.finish();
@@ -116,6 +139,10 @@ StatusView destinations_view(const Call& call, const Names& names) {
         write_destination(json, names, id, row);
       }
     }
+    for (const ThirdParty& row : status.third_parties()) {
+      if (filter.keeps(row.name, {.name = row.node}, word(Liveness::unverified)))
+        write_third_party(json, row);
+    }
     return finish(json.close(']'), status);
   };
 }
@@ -123,11 +150,18 @@ StatusView destinations_view(const Call& call, const Names& names) {
 StatusView destination_view(const Call& call, const Names& names) {
   const std::string& name = call.arguments.at("name");
   const auto id = names.destinations().find(name);
-  if (!id) throw BadRequest(names.destinations().unknown(name, true), 404);
-  return [&names, id = *id](const StatusSnapshot& status) {
+  return [&names, name, id](const StatusSnapshot& status) {
     JsonText json;
-    write_destination(json, names, id, status.destination(id));
-    return finish(json, status);
+    if (id) {
+      write_destination(json, names, *id, status.destination(*id));
+      return finish(json, status);
+    }
+    for (const ThirdParty& row : status.third_parties()) {
+      if (row.name != name && row.id != name) continue;
+      write_third_party(json, row);
+      return finish(json, status);
+    }
+    return http::error_response(404, names.destinations().unknown(name, true));
   };
 }
 

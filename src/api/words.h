@@ -15,7 +15,8 @@ inline constexpr std::string_view kAlignmentWords[] = {"none", "proven", "assume
 inline constexpr std::string_view kProtectionWords[] = {"none", "single", "both"};
 inline constexpr std::string_view kPresenceWords[] = {"present", "absent", "unknown"};
 inline constexpr std::string_view kOutcomeWords[] = {"accepted", "rejected", "unknown", "not_found"};
-inline constexpr std::string_view kRouteStateWords[] = {"accepted", "rejected", "cancelled", "failed"};
+inline constexpr std::string_view kRouteStateWords[] = {"accepted", "rejected", "cancelled", "failed",
+                                                        "accepted"};
 inline constexpr std::string_view kRefusalWords[] = {"none", "invalid", "id_reused", "too_late",
                                                      "unavailable"};
 

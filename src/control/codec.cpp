@@ -70,6 +70,7 @@ void encode(const SalvoRequest& request, pb::Request& out) {
       note.set_route(out.destinations_size());
       note.set_name(route.name);
       note.set_reason(route.refusal);
+      note.set_asked(route.asked);
     }
     out.add_destinations(encode_destination(route.destination));
     out.add_levels(route.flows.size());
@@ -100,6 +101,7 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
     if (note.route() >= out.routes.size()) return std::nullopt;
     out.routes[note.route()].name = note.name();
     out.routes[note.route()].refusal = note.reason();
+    out.routes[note.route()].asked = note.asked();
   }
   for (const pb::SettingChange& change : request.settings()) {
     if (change.has_route() && change.route() >= out.routes.size()) return std::nullopt;
@@ -158,7 +160,7 @@ SalvoResult decode(const pb::Result& result) {
   for (const pb::Note& note : result.notes()) {
     if (note.route() >= out.routes.size()) continue;
     RouteResult& route = out.routes[note.route()];
-    route.state = decode_enum(note.state(), RouteState::failed);
+    route.state = decode_enum(note.state(), RouteState::relayed);
     route.name = note.name();
     route.reason = note.reason();
     route.renamed = note.renamed();

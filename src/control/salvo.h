@@ -24,7 +24,8 @@ struct RouteRequest {
 
   // A route that the caller has already rejected, as for an unknown name. It is recorded with the others.
   std::string refusal;
-  std::string name;  // as asked, where the destination is unknown
+  std::string name;   // as asked, where the destination is unknown
+  std::string asked;  // then also the whole route as JSON, since a third party may have that name
 };
 
 inline constexpr std::size_t kMaxSettingBytes = 8192;
@@ -55,7 +56,8 @@ enum class Outcome : std::uint8_t {
   not_found,  // lookup and cancel: no such id is on record
 };
 
-enum class RouteState : std::uint8_t { accepted, rejected, cancelled, failed };
+// `relayed` is accepted for a third-party destination, which has no timeline.
+enum class RouteState : std::uint8_t { accepted, rejected, cancelled, failed, relayed };
 
 // Why a whole request was rejected.
 enum class Refusal : std::uint8_t {

@@ -1,25 +1,12 @@
 #include "http/service.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include "http/error.h"
+#include "http/priority.h"
 
 namespace fabric::http {
 namespace {
 
 constexpr std::size_t kQueryThreads = 2;
-constexpr int kQueryNiceness = 10;
-
-// On Linux, niceness belongs to the thread.
-void lower_priority_once() {
-  thread_local bool lowered = false;
-  if (std::exchange(lowered, true)) return;
-  const auto thread = static_cast<id_t>(gettid());
-  const sched_param ordinary{};
-  sched_setscheduler(0, SCHED_OTHER, &ordinary);
-  setpriority(PRIO_PROCESS, thread, getpriority(PRIO_PROCESS, thread) + kQueryNiceness);
-}
 
 web::Response too_busy() {
   web::Response response = http::error_response(503, "too many queries are waiting; ask again shortly");

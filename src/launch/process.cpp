@@ -96,9 +96,13 @@ int run_process(const ProcessOptions& options) {
   const auto url_of = [&](ProcessId id) { return layout.url(plant, id, credentials.has_value()); };
   const std::vector<std::string> consoles = console::page_origins(plant, url_of);
   plant.allowed_origins.insert(plant.allowed_origins.end(), consoles.begin(), consoles.end());
-  const RunningRole role = start_role(
-      plant, self, loop, loop.now(),
-      {.storage = disk ? &*disk : nullptr, .test_signal = options.plant.test_signal, .url_of = url_of});
+  const RunningRole role =
+      start_role(plant, self, loop, loop.now(),
+                 {.storage = disk ? &*disk : nullptr,
+                  .test_signal = options.plant.test_signal,
+                  .url_of = url_of,
+                  .authority_file = credentials ? credentials->authority_file() : "",
+                  .operator_token = credentials ? credentials->token(security::Rank::operator_) : ""});
 
   if (options.role != Role::registry) forget_other_destinations(plant, self);
   malloc_trim(0);

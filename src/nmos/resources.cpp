@@ -117,6 +117,11 @@ std::string Resources::receiver_id(ReceiverRef receiver) const {
   return id_of(Kind::receiver, destination.name, destination.levels[receiver.level].name);
 }
 
+std::string Resources::manifest_href(FlowId flow) const {
+  return fmt::format("{}/x-nmos/connection/v1.1/single/senders/{}/transportfile",
+                     url_of_(plant_.flows[flow].node), sender_id(flow));
+}
+
 std::vector<std::string_view> Resources::sender_legs(FlowId flow) const {
   PlaneSet planes{false, false};
   for (const Port& port : plant_.processes[plant_.flows[flow].node].ports) {
@@ -212,8 +217,7 @@ json::object Resources::sender(FlowId id, PlantTime version, const Subscription&
   add_group_hint(resource, plant_.sources[flow.source].name, flow.level);
   resource["flow_id"] = flow_id(id);
   resource["transport"] = kTransport;
-  resource["manifest_href"] = fmt::format("{}/x-nmos/connection/v1.1/single/senders/{}/transportfile",
-                                          url_of_(flow.node), sender_id(id));
+  resource["manifest_href"] = manifest_href(id);
   resource["interface_bindings"] = json::value_from(sender_legs(id));
   resource["subscription"] = subscription_json("receiver_id", subscription);
   return resource;

@@ -49,6 +49,8 @@ class Resources {
   std::string sender_id(FlowId flow) const { return id_of(Kind::sender, flow); }
   std::string receiver_id(ReceiverRef receiver) const;
 
+  std::string manifest_href(FlowId flow) const;
+
   // One interface name a leg: "red", "blue" or both.
   std::vector<std::string_view> sender_legs(FlowId flow) const;
   std::vector<std::string_view> receiver_legs(DestinationId destination) const;

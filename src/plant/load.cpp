@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "plant/networks.h"
 #include "plant/sections.h"
 #include "plant/timing.h"
 #include "plant/units.h"
@@ -21,6 +22,14 @@ toml::table parse_toml(std::string_view text, std::string_view file_name) {
   }
 }
 
+std::vector<Network> read_networks(const plant_file::Fields& root, std::string_view key) try {
+  std::vector<Network> networks;
+  for (const std::string& text : root.names(key)) networks.push_back(parse_network(text));
+  return networks;
+} catch (const std::invalid_argument& error) {
+  root.fail(key, error.what());
+}
+
 }  // namespace
 
 Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64_t seed) {
@@ -28,8 +37,8 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
   const toml::table table = parse_toml(toml, file_name);
   const Fields root(table);
   root.allow_only({"name", "house_rate", "tick", "allow_faults", "allowed_origins", "nmos_registries",
-                   "lists", "formats", "defaults", "registry", "router", "node", "link", "source",
-                   "destination", "audience"});
+                   "allowed_networks", "lists", "formats", "defaults", "registry", "router", "node", "link",
+                   "source", "destination", "audience"});
   root.table("defaults").allow_only({"process", "link", "source", "destination"});
 
   const std::filesystem::path file(file_name);
@@ -39,6 +48,7 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
   if (root.has("house_rate")) plant.house_rate = root.parsed("house_rate", parse_rate);
   if (root.has("allowed_origins")) plant.allowed_origins = root.names("allowed_origins");
   if (root.has("nmos_registries")) plant.nmos_registries = root.names("nmos_registries");
+  if (root.has("allowed_networks")) plant.allowed_networks = read_networks(root, "allowed_networks");
   read_processes(root, seed, plant);
   read_links(root, seed, plant);
   read_endpoints(root, file.parent_path(), plant);

@@ -121,13 +121,20 @@ struct Destination {
   Route first_route;          // used when the registry has nothing stored
 };
 
+// An IPv4 network, in host byte order.
+struct Network {
+  std::uint32_t address = 0x7F00'0000;
+  std::uint32_t mask = 0xFF00'0000;
+};
+
 struct Plant {
   std::string name;
   Rate house_rate;
   bool allow_faults = false;
-  std::vector<std::string> allowed_origins;  // web pages that may call the API from elsewhere
-  std::vector<std::string> nmos_registries;  // outside ones, which nodes register with
-  Nanos tick = 1ms;                          // routers and nodes move live media once a tick
+  std::vector<std::string> allowed_origins;          // web pages that may call the API from elsewhere
+  std::vector<std::string> nmos_registries;          // outside ones, which nodes register with
+  std::vector<Network> allowed_networks{Network{}};  // where devices may have it call or stream; loopback
+  Nanos tick = 1ms;                                  // routers and nodes move live media once a tick
 
   std::vector<Process> processes;
   std::vector<ProcessId> replicas;

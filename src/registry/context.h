@@ -3,6 +3,7 @@
 
 #include "clock/clock.h"
 #include "control/channel.h"
+#include "registry/annex.h"
 #include "registry/evidence.h"
 #include "registry/reservations.h"
 #include "registry/transit.h"
@@ -36,6 +37,7 @@ struct Context {
   Counts counts;
   std::unique_ptr<log::Log> log;
   LocalTime now;
+  Annex* annex = nullptr;
 
   void advance(LocalTime time) {
     now = time;

@@ -19,7 +19,8 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
                                  request.force);
   for (const RouteRequest& route : request.routes) {
     const bool known = route.destination < plant.destinations.size();
-    text.append(1, '\n').append(known ? plant.destinations[route.destination].name : route.name);
+    text.append(1, '\n').append(known ? plant.destinations[route.destination].name
+                                      : route.name + route.asked);
     for (FlowId flow : route.flows) {
       text += flow == kKeepFlow ? '\0' : '\t';
       if (flow < plant.flows.size())
@@ -59,6 +60,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
   salvo.set_force(request.force);
   salvo.set_immediate(!request.frame);
   salvo.set_put_back(put_back);
+  for (const std::string& order : plan.orders) salvo.add_orders(order);
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state == RouteState::accepted)
       append_flows(*salvo.mutable_flows(), request.routes[i].flows);
@@ -103,12 +105,14 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
     if (route.state == RouteState::accepted && route.destination != kNoDestination)
       destinations.push_back(route.destination);
   }
+  const bool handed_over = salvo != nullptr && context_.time() + 2 * kRelayLead > salvo->time &&
+                           std::ranges::count(salvo->routes, RouteState::relayed, &RouteResult::state) > 0;
   pb::Entry entry;
   entry.mutable_cancel()->set_key(key);
   entry.mutable_cancel()->set_call(errand.call);
   entry.mutable_cancel()->set_who(errand.request->who);
-  entry.mutable_cancel()->set_too_late(!destinations.empty() &&
-                                       planner_.earliest(destinations) > salvo->time);
+  entry.mutable_cancel()->set_too_late(
+      handed_over || (!destinations.empty() && planner_.earliest(destinations) > salvo->time));
   if (salvo != nullptr && salvo->routes.empty())
     entry.mutable_cancel()->set_too_late(planner_.earliest_setting() > salvo->time);
   if (propose(entry, [this, call = errand.call] { proposed_cancels_.erase(call); })) {
@@ -134,6 +138,7 @@ void Leader::store_catalog() {
 
 bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
   entry.set_format(kStoredFormat);
+  if (context_.clock.locked()) entry.set_made(epoch_ns(context_.time()));
   auto on_fate = [this, start = context_.steady(), settled = std::move(settled)](LocalTime, log::Fate fate) {
     if (fate == log::Fate::committed) planner_.note_commit(start);
     settled();

@@ -57,7 +57,7 @@ Plan Planner::skim(const SalvoRequest& request) {
 
 Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   Plan plan = check_routes(request, true);
-  const auto accepted = std::ranges::count_if(plan.result.routes, is_accepted);
+  const auto accepted = std::ranges::count_if(plan.result.routes, is_accepted) + std::ssize(plan.orders);
   const PlantTime now = context_.time();
   if (accepted == 0 && !request.routes.empty()) {
     reject_all(request, plan, Refusal::invalid, "every route was rejected");
@@ -97,6 +97,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
     } else {
       result.name = route.name;
     }
+    if (with_evidence && !route.asked.empty() && check_relay(route, plan, result)) continue;
     std::string refusal = check_shape(route);
     if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
     if (refusal.empty()) refusal = check_network(request, route, fetch, result.reason);
@@ -111,6 +112,21 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
     }
   }
   return plan;
+}
+
+bool Planner::check_relay(const RouteRequest& route, Plan& plan, RouteResult& result) const {
+  auto relay = context_.annex != nullptr ? context_.annex->check(route) : std::nullopt;
+  if (!relay) return false;
+  if (!relay->refusal.empty()) {
+    result.state = RouteState::rejected;
+    result.reason = std::move(relay->refusal);
+    return true;
+  }
+  result.state = RouteState::relayed;
+  result.reason = kUnverifiable;
+  plan.orders.push_back(std::move(relay->order));
+  plan.relayable = std::max(plan.relayable, relay->earliest);
+  return true;
 }
 
 std::string Planner::check_shape(const RouteRequest& route) {
@@ -206,11 +222,12 @@ void Planner::release(const SalvoRequest& request, const Plan& plan) {
 void Planner::reject_all(const SalvoRequest& request, Plan& plan, Refusal refusal,
                          const std::string& reason) {
   release(request, plan);
+  plan.orders.clear();
   plan.result.outcome = Outcome::rejected;
   plan.result.refusal = refusal;
   plan.result.reason = reason;
   for (RouteResult& route : plan.result.routes) {
-    if (!is_accepted(route)) continue;
+    if (!is_accepted(route) && route.state != RouteState::relayed) continue;
     route.state = RouteState::rejected;
     route.reason = reason;
   }

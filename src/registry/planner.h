@@ -16,6 +16,9 @@ struct Plan {
   PlantTime reach_by;        // for the entry
   bool needs_hint = false;   // from this replica, now
   bool undecided = false;    // this replica has not yet listened for long enough to judge a node silent
+
+  std::vector<std::string> orders;  // one for each relayed route
+  PlantTime relayable;              // the earliest that their devices can be told
 };
 
 class Planner {
@@ -49,6 +52,8 @@ class Planner {
 
   Plan skim(const SalvoRequest& request);
   Plan check_routes(const SalvoRequest& request, bool with_evidence);
+  bool check_relay(const RouteRequest& route, Plan& plan,
+                   RouteResult& result) const;  // false: not the annex's
   std::string check_shape(const RouteRequest& route);
   std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,

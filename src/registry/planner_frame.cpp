@@ -23,7 +23,8 @@ void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earl
   };
   Deadlines soonest = deadlines(plan, hinted);
   if (request.routes.empty()) soonest.hinted = soonest.unhinted = earliest_setting();
-  const PlantTime in_order = request.frame ? PlantTime{} : after_earlier_takes(plan);
+  const PlantTime in_order =
+      std::max(plan.relayable, request.frame ? PlantTime{} : after_earlier_takes(plan));
   FrameNumber earliest = frame_from(std::max(soonest.hinted, in_order));
   if (!hint_covers(request.frame.value_or(earliest)))
     earliest = frame_from(std::max(soonest.unhinted, in_order));
@@ -41,6 +42,7 @@ void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earl
   plan.reach_by =
       plan.result.time - (hint_covers(frame) ? timing::kLastChance : notice(soonest.longest_fetch));
   for (RouteResult& route : plan.result.routes) {
+    if (route.state == RouteState::relayed) route.frame = frame;
     if (route.state != RouteState::accepted) continue;
     route.frame = first_due(plant_.destinations[route.destination], plan.result.time);
   }

@@ -69,6 +69,8 @@ class Registry::Replica final : public log::Application {
       ++context.counts.malformed;
     } else if (message->has_log() && replica) {
       context.log->on_message(context.now, *replica, message->log());
+    } else if (message->has_annex() && replica) {
+      if (context.annex != nullptr) context.annex->on_message(message->annex());
     } else if (message->has_grant()) {
       heartbeat_.on_control(context.now, from, bytes);
     } else if (!is_heartbeat(from, *message) && !context.channel.same_plant(*message)) {
@@ -89,7 +91,7 @@ class Registry::Replica final : public log::Application {
     heartbeat_.set_locked(context.clock.locked());
     LocalTime next = heartbeat_.poll(context.now);
     const SteadyTime soonest =
-        std::min({desk.poll(), mender_.poll(), context.steady() + timing::kSettlePeriod});
+        std::min({desk.poll(), mender_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});
     next = std::min({next, context.evidence.clock().local(soonest), context.log->poll(context.now)});
     follow_service();
     if (in_service_) context.reservations.current(context.time());
@@ -106,17 +108,19 @@ class Registry::Replica final : public log::Application {
     const auto leader =
         context.log->has_quorum(context.now, timing::kLease) ? context.log->leader() : std::nullopt;
     status_ = std::make_shared<const StatusSnapshot>(
-        context.plant, StatusSnapshot::Contents{
-                           .timelines = context.same_plant() ? context.state.freeze_timelines() : Timelines{},
-                           .observations = context.evidence.freeze_observations(),
-                           .testimony = context.evidence.all(),
-                           .taken = context.steady(),
-                           .time = asked,
-                           .era = context.era(),
-                           .revision = context.state.revision(),
-                           .self = context.self,
-                           .leader = leader ? std::optional(context.plant.replicas[*leader]) : std::nullopt,
-                           .confirmed = confirmed});
+        context.plant,
+        StatusSnapshot::Contents{
+            .timelines = context.same_plant() ? context.state.freeze_timelines() : Timelines{},
+            .observations = context.evidence.freeze_observations(),
+            .testimony = context.evidence.all(),
+            .taken = context.steady(),
+            .time = asked,
+            .era = context.era(),
+            .revision = context.state.revision(),
+            .self = context.self,
+            .leader = leader ? std::optional(context.plant.replicas[*leader]) : std::nullopt,
+            .confirmed = confirmed,
+            .third_parties = context.annex != nullptr ? context.annex->freeze_destinations() : nullptr});
     return status_;
   }
 
@@ -125,6 +129,12 @@ class Registry::Replica final : public log::Application {
     Pooled<pb::Entry> entry;
     if (!entry.parse(committed.data)) throw FormatError();
     const std::vector<DestinationId> changed = context.state.apply(*entry);
+    if (context.annex != nullptr) context.annex->apply(*entry, changed);
+    if (entry->has_annex()) {
+      poll_again_ = true;
+      status_.reset();
+      return;
+    }
     if (entry->has_catalog()) leave_service();
     if (in_service_) {
       const bool names_frame = entry->has_salvo() || entry->has_amend();
@@ -137,10 +147,17 @@ class Registry::Replica final : public log::Application {
     if (context.same_plant()) desk.on_applied(*entry);
   }
 
-  log::SnapshotPieces snapshot() override { return context.state.snapshot(); }
+  log::SnapshotPieces snapshot() override {
+    if (context.annex == nullptr) return context.state.snapshot();
+    return [own = context.state.snapshot(), annexed = context.annex->snapshot()] {
+      auto piece = own();
+      return piece ? piece : annexed();
+    };
+  }
 
   void restore(LocalTime /*now*/, log::Index /*index*/, std::span<const std::string> pieces) override {
     context.state.restore(pieces);
+    if (context.annex != nullptr) context.annex->restore(pieces);
     leave_service();
   }
 
@@ -160,6 +177,10 @@ class Registry::Replica final : public log::Application {
   // It holds no ids, so it need not say which plant file they are from.
   bool is_heartbeat(ProcessId from, const pb::Control& message) const {
     return message.has_report() && context.plant.processes[from].role != Role::node;
+  }
+
+  SteadyTime poll_annex() const {
+    return context.annex != nullptr ? context.annex->poll() : SteadyTime::max();
   }
 
   void leave_service() {
@@ -305,6 +326,15 @@ const SettingsByKey& Registry::settings(ProcessId node) const {
   return replica_->context.state.settings().of(replica_->context.plant.processes[node].name).by_key;
 }
 
+Context& Registry::wake(LocalTime now) {
+  replica_->wake(now);
+  return replica_->context;
+}
+
+void Registry::confirm(std::function<void(bool)> done) {
+  replica_->desk.confirm(kStatusPatience, std::move(done));
+}
+
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
 
@@ -334,6 +364,7 @@ void Registry::count(const CounterSink& sink) const {
   sink("control_malformed", counts.malformed);
   sink("control_from_other_plant", counts.other_plant);
   context.log->report(sink);
+  if (context.annex != nullptr) context.annex->count(sink);
 }
 
 }  // namespace fabric

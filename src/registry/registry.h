@@ -9,6 +9,10 @@
 
 namespace fabric {
 
+namespace registry {
+struct Context;
+}
+
 using StatusCallback = std::function<void(std::shared_ptr<const StatusSnapshot>)>;
 
 // Every call is made on the machine's thread, and must be followed by a poll. Every callback runs there,
@@ -32,6 +36,10 @@ class Registry {
 
   // A node's settings, as this replica has them.
   const SettingsByKey& settings(ProcessId node) const;
+
+  // For an annex, as in annex.h. `done` is told whether a quorum confirmed that this replica is current.
+  registry::Context& wake(LocalTime now);
+  void confirm(std::function<void(bool)> done);
 
   // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();

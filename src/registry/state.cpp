@@ -15,10 +15,19 @@ void insert_in_order(Timeline& timeline, Take take) {
   timeline.takes.insert(after, std::move(take));
 }
 
+void fail_if_undelivered(const pb::AmendEntry& entry, RouteResult& route) {
+  for (const pb::Note& note : entry.undelivered()) {
+    if (note.name() != route.name) continue;
+    route.state = RouteState::failed;
+    route.reason = note.reason();
+  }
+}
+
 }  // namespace
 
 std::vector<DestinationId> State::apply(const pb::Entry& entry) {
   if (entry.format() != kStoredFormat) throw FormatError();
+  if (entry.has_annex()) return {};
   ++revision_;
   switch (entry.kind_case()) {
     case pb::Entry::kCatalog:
@@ -31,6 +40,7 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
       return apply_amend(entry.amend());
     case pb::Entry::kSettle:
       return apply_settle(entry.settle());
+    case pb::Entry::kAnnex:
     case pb::Entry::KIND_NOT_SET:
       break;
   }
@@ -126,11 +136,13 @@ State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
   Changed changed;
   for (RouteResult& route : record.result.routes) {
     const auto remove = [](Timeline& timeline, auto take) { timeline.takes.erase(take); };
-    if (route.state != RouteState::accepted || !change_take(route.destination, record.entry, remove))
+    if (route.state == RouteState::accepted && change_take(route.destination, record.entry, remove)) {
+      changed.push_back(route.destination);
+    } else if (route.state != RouteState::relayed) {
       continue;
+    }
     route.state = RouteState::cancelled;
     route.reason = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
-    changed.push_back(route.destination);
   }
   history_.put(std::move(record));
   return changed;
@@ -147,6 +159,7 @@ State::Changed State::apply_amend(const pb::AmendEntry& entry) {
   Record record = *found;
   Changed changed;
   for (RouteResult& route : record.result.routes) {
+    if (route.state == RouteState::relayed) fail_if_undelivered(entry, route);
     const auto verdict = frames.find(route.destination);
     if (verdict == frames.end() || route.state != RouteState::accepted) continue;
     const auto amend = [&, frame = verdict->second](Timeline& timeline, auto take) {

@@ -31,6 +31,22 @@ struct ProcessStatus {
   bool leader = false;
 };
 
+// A receiver that registered through NMOS. Nothing is known of what it plays but what it says.
+struct ThirdParty {
+  std::string name;
+  std::string id;
+  std::string node;
+  std::string level;
+  std::string wanted;
+  std::string active;
+  std::string alarm;
+};
+
+inline constexpr std::string_view kUnverifiable =
+    "a third-party receiver: the fabric cannot verify what it plays, or when it cuts";
+
+using ListThirdParties = std::function<std::vector<ThirdParty>()>;
+
 class StatusSnapshot {
  public:
   struct Contents {
@@ -44,6 +60,7 @@ class StatusSnapshot {
     ProcessId self = 0;
     std::optional<ProcessId> leader;
     bool confirmed = false;
+    ListThirdParties third_parties;  // may be unset
   };
 
   StatusSnapshot(const Plant& plant, Contents contents) : plant_(plant), contents_(std::move(contents)) {}
@@ -53,6 +70,9 @@ class StatusSnapshot {
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
   Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }
+  std::vector<ThirdParty> third_parties() const {
+    return contents_.third_parties ? contents_.third_parties() : std::vector<ThirdParty>{};
+  }
 
   // Whether a quorum confirmed that the log was current for this read. If not, nothing is live.
   bool confirmed() const { return contents_.confirmed; }

@@ -1,17 +1,21 @@
 // A replica of the registry. Its trunks carry no media, only hellos and link states.
 #pragma once
 
-#include "registry/registry.h"
+#include "nmos_registry/registrar.h"
+#include "roles/roles.h"
 #include "router/station.h"
 
 namespace fabric {
 
 class ReplicaRole final : public Station {
  public:
-  ReplicaRole(const Plant& plant, ProcessId self, Io& io, log::Storage& storage, LocalTime now)
-      : Station(plant, self, io, now), registry_(plant, self, io, clock(), paths(), storage, now) {}
+  ReplicaRole(const Plant& plant, ProcessId self, Io& io, const RoleOptions& options, LocalTime now)
+      : Station(plant, self, io, now),
+        registry_(plant, self, io, clock(), paths(), *options.storage, now),
+        registrar_(registry_, now, options.url_of, {options.authority_file, options.operator_token}) {}
 
   Registry& registry() { return registry_; }
+  nmos::Registrar& registrar() { return registrar_; }
 
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) override {
     receive(
@@ -31,6 +35,7 @@ class ReplicaRole final : public Station {
   LocalTime work(LocalTime now, bool /*tick*/) override { return registry_.poll(now); }
 
   Registry registry_;
+  nmos::Registrar registrar_;
 };
 
 }  // namespace fabric

@@ -1,6 +1,8 @@
 #include "roles/roles.h"
 
 #include "api/handlers.h"
+#include "nmos/web.h"
+#include "nmos_registry/apis.h"
 #include "roles/node_role.h"
 #include "roles/replica_role.h"
 #include "roles/router_role.h"
@@ -26,8 +28,10 @@ api::ProcessView view_of(const Plant& plant, ProcessId self, Io& io, const Stati
 RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now,
                        const RoleOptions& options) {
   if (plant.processes[self].role == Role::registry) {
-    auto replica = std::make_unique<ReplicaRole>(plant, self, io, *options.storage, now);
+    auto replica = std::make_unique<ReplicaRole>(plant, self, io, options, now);
     web::Handler web = api::replica_handler(view_of(plant, self, io, *replica), replica->registry());
+    web = nmos::mount([&registrar = replica->registrar()] { return nmos::registry_routes(registrar); }, plant,
+                      std::move(web));
     return {std::move(replica), std::move(web)};
   }
   if (plant.processes[self].role == Role::node) {

@@ -18,6 +18,10 @@ struct RoleOptions {
 
   // Each process's web address. A simulation has none.
   std::function<std::string(ProcessId)> url_of = [](ProcessId) { return "http://127.0.0.1:80"; };
+
+  // In a plant with credentials: what a replica needs to call the nodes' web servers.
+  std::string authority_file;
+  std::string operator_token;
 };
 
 struct RunningRole {

@@ -1,0 +1,1 @@
+fabric_library(nmos_registry fabric_nmos fabric_runtime)

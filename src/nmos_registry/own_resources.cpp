@@ -1,0 +1,76 @@
+#include "nmos_registry/own_resources.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "control/digest.h"
+
+namespace fabric::nmos {
+namespace {
+
+Record make_record(Kind kind, const boost::json::object& json, Stamp created, Stamp updated) {
+  auto record = std::make_shared<stored::Resource>();
+  record->set_kind(static_cast<std::uint32_t>(kind));
+  record->set_minor(kNewestMinor);
+  record->set_id(json.at("id").as_string().c_str());
+  record->set_json(boost::json::serialize(json).c_str());  // a copy, which has no spare room
+  record->set_created(created);
+  record->set_updated(updated);
+  return record;
+}
+
+PlantTime version(Stamp stamp) { return PlantTime{Nanos{stamp}}; }
+
+}  // namespace
+
+std::uint64_t description_of(const Resources& resources) {
+  const Plant& plant = resources.plant();
+  std::string text = plant.name;
+  for (ProcessId id = 0; id < plant.processes.size(); ++id)
+    text += resources.url_of(id) + plant.processes[id].site;
+  for (const Source& source : plant.sources) text.append(source.label) += '\n';
+  for (const Destination& destination : plant.destinations) text.append(destination.label) += '\n';
+  return digest(text);
+}
+
+// Stamps need only be unique within a kind.
+void OwnResources::list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
+                        const RecordSink& sink) {
+  const Plant& plant = resources_.plant();
+  const Stamp first = ledger.head.described() - kOwnStamps + 1;
+  const auto add = [&](Kind kind, Stamp number, const boost::json::object& json) {
+    sink(make_record(kind, json, first + number, first + number));
+  };
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    if (plant.processes[id].role != Role::node) continue;
+    add(Kind::node, id, resources_.node(id, {}));
+    add(Kind::device, id, resources_.device(id, {}));
+  }
+  for (FlowId id = 0; id < plant.flows.size(); ++id) {
+    add(Kind::source, id, resources_.source(id, {}));
+    add(Kind::flow, id, resources_.flow(id, {}));
+    add(Kind::sender, id, resources_.sender(id, {}, {}));
+  }
+  first_receivers_.clear();
+  Stamp next = first;
+  for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
+    first_receivers_.push_back(next);
+    const Stamp switched = id < ledger.switched.size() ? ledger.switched[id] : 0;
+    list_receivers({id, timelines[id]->base, switched != 0 ? switched : next}, sink);
+    next += std::ssize(plant.destinations[id].levels);
+  }
+}
+
+void OwnResources::list_receivers(const Switched& switched, const RecordSink& sink) const {
+  for (std::size_t level = 0; level < switched.flows.size(); ++level) {
+    const FlowId flow = switched.flows[level];
+    const Subscription subscription{is_flow(flow), is_flow(flow) ? resources_.sender_id(flow) : ""};
+    const Stamp created = first_receivers_[switched.destination] + static_cast<Stamp>(level);
+    const Stamp updated = switched.stamp + static_cast<Stamp>(level);
+    sink(make_record(Kind::receiver,
+                     resources_.receiver({switched.destination, level},
+                                         version(updated == created ? 0 : updated), subscription),
+                     created, updated));
+  }
+}
+
+}  // namespace fabric::nmos

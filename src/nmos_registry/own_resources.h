@@ -1,0 +1,34 @@
+// The plant's own resources as records, with stamps that follow from the log alone.
+#pragma once
+
+#include "nmos/resources.h"
+#include "nmos_registry/ledger.h"
+#include "registry/state.h"
+
+namespace fabric::nmos {
+
+using RecordSink = std::function<void(Record)>;
+
+// A destination's receivers have changed senders. Its levels are stamped from `stamp` on.
+struct Switched {
+  DestinationId destination = 0;
+  Flows flows;
+  Stamp stamp = 0;
+};
+
+// A digest of what the resources show beyond the registry's catalog.
+std::uint64_t description_of(const Resources& resources);
+
+class OwnResources {
+ public:
+  explicit OwnResources(const Resources& resources) : resources_(resources) {}
+
+  void list(const Ledger::Contents& ledger, const registry::Timelines& timelines, const RecordSink& sink);
+  void list_receivers(const Switched& switched, const RecordSink& sink) const;
+
+ private:
+  const Resources& resources_;
+  std::vector<Stamp> first_receivers_;  // by destination
+};
+
+}  // namespace fabric::nmos

@@ -1,0 +1,245 @@
+#include "nmos_registry/registrar.h"
+
+#include "control/digest.h"
+#include "control/timing.h"
+#include "nmos_registry/third_parties.h"
+
+namespace fabric::nmos {
+namespace {
+
+constexpr Nanos kRound = 100ms;  // of gossip and collection
+constexpr Nanos kDeaf = 1s;      // longer than an election
+
+}  // namespace
+
+Registrar::Registrar(Registry& registry, LocalTime now, UrlOf url_of, http::Access own_access)
+    : registry_(registry),
+      context_(registry.wake(now)),
+      resources_(context_.plant, std::move(url_of)),
+      url_(resources_.url_of(context_.self)),
+      ledger_(std::bind_front(&Registrar::on_change, this)),
+      outbox_(context_),
+      dispatcher_(context_, ledger_, outbox_, std::move(own_access),
+                  std::bind_front(&Registrar::on_machine, this)) {
+  context_.annex = this;
+}
+
+void Registrar::on_machine(std::function<void()> task) {
+  context_.io.post([this, task = std::move(task)](LocalTime now) {
+    registry_.wake(now);
+    task();
+  });
+}
+
+void Registrar::change(stored::Change change, OnVerdict done) {
+  on_machine([this, change = std::move(change), done = std::move(done)]() mutable {
+    outbox_.submit(std::move(change), std::move(done));
+  });
+}
+
+void Registrar::find(Kind kind, Minor minor, std::string id, OnVerdict done) {
+  on_machine(
+      [this, kind, minor, id = std::move(id), done = std::move(done)] { look_up(kind, minor, id, done); });
+}
+
+void Registrar::look_up(Kind kind, Minor minor, std::string id, OnVerdict done) {
+  registry_.confirm([this, kind, minor, id = std::move(id), done = std::move(done)](bool current) {
+    done(current ? ledger_.look_up(kind, minor, id) : no_quorum());
+  });
+}
+
+// A known node is answered at once. A 404 makes a node register everything again, so it needs a quorum.
+void Registrar::health(Minor minor, std::string node, bool beat,
+                       std::function<void(const Verdict&, PlantTime heard)> done) {
+  on_machine([this, minor, node = std::move(node), beat, done = std::move(done)] {
+    auto answer = [this, node, beat, done](const Verdict& verdict) {
+      if (verdict.status != 200) return done(verdict, {});
+      if (beat) hear(node);
+      done(verdict, context_.time() - leases_.age(node, context_.steady()));
+    };
+    const Verdict held = ledger_.look_up(Kind::node, minor, node);
+    const bool sure = held.status == 200 && context_.in_service() &&
+                      context_.log->has_quorum(context_.now, timing::kQuorumAge);
+    sure ? answer(held) : look_up(Kind::node, minor, node, std::move(answer));
+  });
+}
+
+void Registrar::hear(const std::string& node) {
+  leases_.hear(node, context_.steady());
+  untold_.insert(node);
+}
+
+void Registrar::consult(Library::Work work, OnVerdict refuse) {
+  on_machine([this, work = std::move(work), refuse = std::move(refuse)] {
+    auto pass_on = [this, work, refuse](const Verdict& verdict) {
+      if (verdict.status != 200) return refuse(verdict);
+      if (!context_.same_plant() || ledger_.head().described() == 0) return refuse(no_quorum());
+      if (!library_) library_ = std::make_unique<Library>(resources_, context_.io.random());
+      brief_library();
+      if (briefed_ == 0 || !library_->consult(work))
+        refuse({503, "too many queries are waiting; ask again shortly"});
+    };
+    registry_.confirm([this, pass_on = std::move(pass_on)](bool current) {
+      current ? describe(pass_on) : pass_on(no_quorum());
+    });
+  });
+}
+
+// The first query puts the plant's own resources on record, so that a plant that nobody asks pays nothing.
+void Registrar::describe(const OnVerdict& done) {
+  if (described_ && ledger_.head().described() != 0) return done({});
+  stored::Change change;
+  change.set_describe(description_of(resources_) ^ context_.channel.catalog());
+  outbox_.submit(std::move(change), [this, done](const Verdict& verdict) {
+    described_ = described_ || verdict.status == 200;
+    done(verdict);
+  });
+}
+
+void Registrar::brief_library() {
+  const Stamp described = ledger_.head().described();
+  if (!library_ || described == 0 || !context_.same_plant()) return;
+  if (library_->overwhelmed()) {
+    briefed_ = 0;  // it is sent everything, once it has caught up
+  } else if (briefed_ != described) {
+    library_->replace(ledger_.freeze(), context_.state.freeze_timelines());
+    briefed_ = described;
+  } else if (!news_.empty()) {
+    library_->update(std::move(news_), ledger_.head().clock());
+  }
+  news_.clear();
+}
+
+void Registrar::on_change(const Record& record, bool gone) {
+  if (briefed_ != 0) news_.emplace_back(Registered{record, gone});
+  if (gone && kind_of(*record) == Kind::node) leases_.forget(record->id());
+}
+
+void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> changed) {
+  if (entry.has_annex()) apply_batch(entry);
+  if (entry.salvo().orders_size() > 0) apply_orders(entry.salvo());
+  if (entry.has_cancel() && !entry.cancel().too_late()) ledger_.cancel_orders(entry.cancel().key());
+  if (entry.has_catalog()) {
+    ledger_.forget_description();
+    briefed_ = 0;
+  }
+  if (!entry.has_settle() || ledger_.head().described() == 0) return;
+  for (const DestinationId destination : changed) {
+    const Stamp stamp = ledger_.note_switch(destination, entry.made());
+    if (briefed_ != 0)
+      news_.emplace_back(Switched{destination, context_.state.timeline(destination).base, stamp});
+  }
+}
+
+// A node that is busy registering is alive, even if its heartbeats wait behind its own registrations.
+void Registrar::apply_batch(const pb::Entry& entry) {
+  stored::Batch batch;
+  if (!batch.ParseFromString(entry.annex())) throw registry::FormatError();
+  const std::vector<Verdict> verdicts = ledger_.apply(batch, entry.made());
+  for (const Verdict& verdict : verdicts) {
+    if (verdict.status >= 300) continue;
+    if (const Record node = ledger_.node_of(verdict.record)) leases_.hear(node->id(), context_.steady());
+  }
+  outbox_.on_applied(batch, verdicts);
+}
+
+void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
+  const SalvoKey key = digest(salvo.result().id());
+  const auto record = context_.state.history().record(key);
+  if (!record || record->entry != context_.state.revision()) return;  // an earlier entry decided this id
+  for (const std::string& bytes : salvo.orders()) {
+    stored::Order order;
+    if (!order.ParseFromString(bytes)) throw registry::FormatError();
+    order.set_salvo(key);
+    order.set_time(salvo.result().time());
+    ledger_.add_order(order);
+  }
+  dispatcher_.look_again();
+}
+
+void Registrar::restore(std::span<const std::string> pieces) {
+  ledger_.restore(pieces);
+  briefed_ = 0;
+  leases_.clear();
+  const auto records = ledger_.freeze().records;
+  for (std::size_t i = 0; i < records.size(); ++i) {
+    if (records[i] && kind_of(*records[i]) == Kind::node) leases_.hear(records[i]->id(), context_.steady());
+  }
+}
+
+void Registrar::on_message(std::string_view message) {
+  stored::Gossip gossip;
+  stored::Batch batch;
+  if (!gossip.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+      !batch.ParseFromString(gossip.batch()) || !is_sound(batch)) {
+    ++context_.counts.malformed;
+    return;
+  }
+  if (batch.changes_size() > 0) outbox_.propose(gossip.batch());
+  for (const std::string& node : gossip.heard()) {
+    if (ledger_.look_up(Kind::node, 0, node).record) leases_.hear(node, context_.steady());
+  }
+}
+
+SteadyTime Registrar::poll() {
+  if (context_.steady() >= next_round_ && (library_ || !leases_.empty())) {
+    next_round_ = context_.steady() + kRound;
+    watch_quorum();
+    tell_others();
+    if (context_.log->leading()) collect();
+  }
+  brief_library();
+  const SteadyTime next_order = dispatcher_.poll();
+  return std::min(outbox_.poll(), next_order);
+}
+
+// Subscribers are sent away by a replica that may be behind, so that they find one that is not.
+void Registrar::watch_quorum() {
+  const SteadyTime now = context_.steady();
+  if (now - last_quorum_ > kDeaf) leases_.note_deafness(now);
+  if (context_.log->has_quorum(context_.now, timing::kQuorumAge)) {
+    last_quorum_ = now;
+  } else if (library_ && now - last_quorum_ > kDeaf) {
+    library_->consult([](Library& library) { library.subscriptions().hang_up(); });
+  }
+}
+
+void Registrar::tell_others() {
+  if (untold_.empty()) return;
+  stored::Gossip gossip;
+  for (const std::string& node : std::exchange(untold_, {})) gossip.add_heard(node);
+  for (const ProcessId replica : context_.plant.replicas) {
+    if (replica != context_.self) send_gossip(context_, replica, gossip);
+  }
+}
+
+void Registrar::collect() {
+  for (const std::string& id : leases_.lapsed(context_.steady())) {
+    if (!collecting_.insert(id).second) continue;
+    stored::Change change;
+    change.mutable_remove()->set_id(id);
+    change.mutable_remove()->set_minor(ledger_.find(id)->minor());
+    outbox_.submit(std::move(change), [this, id](const Verdict& verdict) {
+      collecting_.erase(id);
+      if (verdict.status == 204) ++collected_;
+    });
+  }
+}
+
+void Registrar::count(const CounterSink& sink) const {
+  sink("nmos_nodes_collected", collected_);
+  dispatcher_.count(sink);
+}
+
+std::optional<registry::Relay> Registrar::check(const RouteRequest& route) const {
+  return check_order(ledger_, resources_, route, context_.time());
+}
+
+ListThirdParties Registrar::freeze_destinations() {
+  if (ledger_.size() == 0) return nullptr;
+  return [&plant = context_.plant, records = ledger_.freeze().records, now = context_.time()] {
+    return list_receivers(plant, records, now);
+  };
+}
+
+}  // namespace fabric::nmos

@@ -1,0 +1,27 @@
+#include "plant/networks.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <boost/asio/ip/network_v4.hpp>
+
+namespace fabric {
+
+namespace ip = boost::asio::ip;
+
+Network parse_network(const std::string& text) {
+  boost::system::error_code error;
+  const auto network = ip::make_network_v4(text.find('/') == std::string::npos ? text + "/32" : text, error);
+  if (error) throw std::invalid_argument(fmt::format(R"("{}" is not a network such as "10.1.0.0/16")", text));
+  return {network.network().to_uint(), network.netmask().to_uint()};
+}
+
+bool may_reach(const Plant& plant, const std::string& address) {
+  boost::system::error_code error;
+  const std::uint32_t number = ip::make_address_v4(address, error).to_uint();
+  return !error && std::ranges::any_of(plant.allowed_networks, [number](const Network& network) {
+    return (number & network.mask) == network.address;
+  });
+}
+
+}  // namespace fabric
