@@ -137,6 +137,62 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Source"}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/sources/{name}/audio-delay:
+    parameters: &source [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getAudioDelay
+      summary: A source's audio delay trim
+      responses: &delay
+        "200":
+          description: The trim, to the nearest sample; after a change, also the house frame that it starts on
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [source, delay, samples]
+                properties: {source: {type: string}, delay: {type: string}, samples: {type: integer}, frame: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setAudioDelay
+      summary: Delay every audio level of a source by 0 to 500 ms
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [delay], properties: {delay: {type: string}}}}}
+      responses: *delay
+  /api/v1/inputs:
+    get:
+      operationId: listInputs
+      summary: The levels of spare sources, and the stream that each was last given
+      responses:
+        "200":
+          description: In the plant file's order
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [source, level, node, sender_id, label, legs]
+                  properties:
+                    source: {type: string}
+                    level: {type: string}
+                    node: {type: string}
+                    sender_id: {type: [string, "null"]}
+                    label: {type: [string, "null"]}
+                    legs: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/inputs/{name}:
+    parameters: *source
+    delete:
+      operationId: releaseInput
+      summary: Make a source forget its registered senders, so that it can take others
+      responses:
+        "200":
+          description: Done and durable
+          content: {application/json: {schema: {type: object, required: [source, frame]}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes:
     get:
       operationId: listProcesses

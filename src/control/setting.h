@@ -14,4 +14,9 @@ namespace fabric {
 using SettingPtr = std::shared_ptr<const pb::Setting>;
 using SettingsByKey = std::map<std::string, SettingPtr, std::less<>>;
 
+inline SettingPtr find_setting(const SettingsByKey& settings, std::string_view key) {
+  const auto found = settings.find(key);
+  return found == settings.end() ? nullptr : found->second;
+}
+
 }  // namespace fabric

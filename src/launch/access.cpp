@@ -47,6 +47,7 @@ Rank rank_needed(const web::Request& request) {
   const std::string path = url ? url->path() + '/' : "";
   if (!url || path.starts_with("/api/v1/admin/")) return Rank::admin;
   if (request.method == "GET") return Rank::viewer;
+  if (path.ends_with("/audio-delay/")) return Rank::operator_;
   return path.starts_with("/api/v1/salvos/") || path.starts_with("/x-nmos/") ? Rank::operator_ : Rank::admin;
 }
 

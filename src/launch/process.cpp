@@ -102,7 +102,8 @@ int run_process(const ProcessOptions& options) {
                   .test_signal = options.plant.test_signal,
                   .url_of = url_of,
                   .authority_file = credentials ? credentials->authority_file() : "",
-                  .operator_token = credentials ? credentials->token(security::Rank::operator_) : ""});
+                  .operator_token = credentials ? credentials->token(security::Rank::operator_) : "",
+                  .web_context = &worker.context()});
 
   if (options.role != Role::registry) forget_other_destinations(plant, self);
   malloc_trim(0);

@@ -85,6 +85,11 @@ std::vector<std::string_view> legs_of(PlaneSet planes) {
 
 }  // namespace
 
+std::string port_id(ProcessId node, std::string_view interface) {
+  return fmt::format("02-00-00-{:02x}-{:02x}-{:02x}", interface == "red" ? 0 : 1, node >> 8U & 0xFFU,
+                     node & 0xFFU);
+}
+
 std::string_view format_urn(Essence essence) {
   if (essence == Essence::video) return "urn:x-nmos:format:video";
   return essence == Essence::audio ? "urn:x-nmos:format:audio" : "urn:x-nmos:format:data";
@@ -153,9 +158,7 @@ json::object Resources::node(ProcessId node, PlantTime version) const {
   resource["clocks"].emplace_array().push_back({{"name", "clk0"}, {"ref_type", "internal"}});
   json::array& interfaces = resource["interfaces"].emplace_array();
   for (const std::string_view name : legs_of({})) {
-    const auto port =
-        fmt::format("02-00-00-{:02x}-{:02x}-{:02x}", interfaces.size(), node >> 8U & 0xFFU, node & 0xFFU);
-    interfaces.push_back({{"name", name}, {"chassis_id", nullptr}, {"port_id", port}});
+    interfaces.push_back({{"name", name}, {"chassis_id", nullptr}, {"port_id", port_id(node, name)}});
   }
   return resource;
 }
@@ -193,7 +196,9 @@ json::object Resources::source(FlowId flow, PlantTime version) const {
   if (format.essence != Essence::audio) return resource;
   json::array& channels = resource["channels"].emplace_array();
   for (std::uint32_t channel = 1; channel <= format.channels; ++channel) {
-    channels.push_back({{"label", std::to_string(channel)}, {"symbol", fmt::format("U{:02}", channel)}});
+    const std::string named = format.channels == 1 ? "M1" : channel == 1 ? "L" : "R";  // as the SDP has them
+    channels.push_back({{"label", std::to_string(channel)},
+                        {"symbol", format.channels > 2 ? fmt::format("U{:02}", channel) : named}});
   }
   return resource;
 }
@@ -238,7 +243,7 @@ json::object Resources::receiver(ReceiverRef receiver, PlantTime version,
   json::object& caps = resource["caps"].emplace_object();
   caps["media_types"] = json::array{media_type(level.format)};
   caps["constraint_sets"].emplace_array().push_back(constraint_set(level.format));
-  caps["version"] = tai_text(version);
+  caps["version"] = tai_text({});
   return resource;
 }
 

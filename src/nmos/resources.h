@@ -29,6 +29,9 @@ struct Subscription {
   std::string peer;
 };
 
+// A MAC address that stands for a node's "red" or "blue".
+std::string port_id(ProcessId node, std::string_view interface);
+
 // "urn:x-nmos:format:video", and "video/raw" or "audio/L24".
 std::string_view format_urn(Essence essence);
 std::string_view media_type(const Format& format);

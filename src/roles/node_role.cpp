@@ -13,7 +13,8 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
       capture_(plant, self, io, clock(), forwarder(), feeds_,
                [&](FlowId flow) { return open_input(flow, test_signal); }),
       playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
-      agent_(plant, self, io, clock(), *this, now) {}
+      agent_(plant, self, io, clock(), *this, now),
+      panel_(plant, self, io, clock(), agent_, edges_, capture_) {}
 
 Input* NodeRole::open_input(FlowId flow, bool test_signal) {
   if (Input* foreign = edges_.input(flow)) return foreign;
@@ -41,6 +42,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   if (tick) capture_.poll(now);
   const LocalTime frame_due = playout_.poll(now, agent_);
   const LocalTime agent_due = agent_.poll(now);
+  panel_.poll(now);
   if (tick) feeds_.repair(now);
   const PlantTime edge_due = clock().locked() ? edges_.poll(clock().plant_time(now)) : PlantTime::max();
   return std::min({frame_due, agent_due,
@@ -77,6 +79,7 @@ void NodeRole::count(const CounterSink& sink) const {
   feeds_.count(sink);
   playout_.count(sink);
   agent_.count(sink);
+  panel_.count(sink);
 }
 
 }  // namespace fabric

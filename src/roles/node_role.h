@@ -3,6 +3,7 @@
 
 #include "agent/agent.h"
 #include "edge/edges.h"
+#include "nmos_node/panel.h"
 #include "node/capture.h"
 #include "node/playout.h"
 #include "router/station.h"
@@ -14,6 +15,7 @@ class NodeRole final : public Station, private MediaAccess {
   NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal, LocalTime now);
 
   Agent& agent() { return agent_; }
+  nmos_node::Panel& panel() { return panel_; }
 
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override;
   void on_control(LocalTime now, ProcessId from, std::string_view message) override;
@@ -40,6 +42,7 @@ class NodeRole final : public Station, private MediaAccess {
   Capture capture_;
   Playout playout_;
   Agent agent_;
+  nmos_node::Panel panel_;
 };
 
 }  // namespace fabric

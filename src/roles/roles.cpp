@@ -2,6 +2,8 @@
 
 #include "api/handlers.h"
 #include "nmos/web.h"
+#include "nmos_node/node.h"
+#include "nmos_node/settings_api.h"
 #include "nmos_registry/apis.h"
 #include "roles/node_role.h"
 #include "roles/replica_role.h"
@@ -29,7 +31,9 @@ RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now
                        const RoleOptions& options) {
   if (plant.processes[self].role == Role::registry) {
     auto replica = std::make_unique<ReplicaRole>(plant, self, io, options, now);
-    web::Handler web = api::replica_handler(view_of(plant, self, io, *replica), replica->registry());
+    api::Router routes = api::replica_routes(view_of(plant, self, io, *replica), replica->registry());
+    nmos_node::add_settings_api(routes, plant, io, replica->registry());
+    web::Handler web = api::make_handler(std::move(routes), plant);
     web = nmos::mount([&registrar = replica->registrar()] { return nmos::registry_routes(registrar); }, plant,
                       std::move(web));
     return {std::move(replica), std::move(web)};
@@ -38,6 +42,15 @@ RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now
     auto node = std::make_unique<NodeRole>(plant, self, io, options.test_signal, now);
     web::Handler web =
         api::make_handler(api::node_routes(view_of(plant, self, io, *node), node->agent()), plant);
+    if (options.web_context != nullptr) {
+      web = nmos_node::serve({{plant, options.url_of},
+                              self,
+                              io,
+                              node->panel(),
+                              *options.web_context,
+                              {options.authority_file, options.operator_token}},
+                             std::move(web));
+    }
     return {std::move(node), std::move(web)};
   }
   auto router = std::make_unique<RouterRole>(plant, self, io, now);

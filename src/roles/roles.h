@@ -6,6 +6,10 @@
 #include "io/io.h"
 #include "io/web.h"
 
+namespace boost::asio {
+class io_context;
+}
+
 namespace fabric {
 
 namespace log {
@@ -22,6 +26,9 @@ struct RoleOptions {
   // In a plant with credentials: what a replica needs to call the nodes' web servers.
   std::string authority_file;
   std::string operator_token;
+
+  // Of the one thread that calls `web`. A node without it, as in a simulation, serves no NMOS.
+  boost::asio::io_context* web_context = nullptr;
 };
 
 struct RunningRole {

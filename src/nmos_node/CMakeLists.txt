@@ -1,0 +1,1 @@
+fabric_library(nmos_node fabric_nmos fabric_agent fabric_edge fabric_node fabric_http fabric_registry)

@@ -1,0 +1,53 @@
+#include "nmos_node/keys.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace fabric::nmos_node {
+namespace {
+
+std::string flow_key(std::string_view kind, const Plant& plant, FlowId flow) {
+  return fmt::format("{} {} {}", kind, plant.flows[flow].level, plant.sources[plant.flows[flow].source].name);
+}
+
+}  // namespace
+
+std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver) {
+  const Destination& destination = plant.destinations[receiver.destination];
+  return fmt::format("receiver {} {}", destination.levels[receiver.level].name, destination.name);
+}
+
+std::string sender_key(const Plant& plant, FlowId flow) { return flow_key("sender", plant, flow); }
+std::string input_key(const Plant& plant, FlowId flow) { return flow_key("input", plant, flow); }
+std::string delay_key(const Plant& plant, SourceId source) { return "delay " + plant.sources[source].name; }
+
+pb::Connection connection_of(const pb::Setting::Value& value) {
+  pb::Connection connection;
+  if (!connection.ParseFromString(value.content())) connection.Clear();
+  return connection;
+}
+
+std::int64_t delay_of(const pb::Setting::Value& value) {
+  std::uint16_t samples = 0;
+  std::from_chars(value.content().data(), value.content().data() + value.content().size(), samples);
+  return samples;
+}
+
+pb::Connection latest_connection(const SettingPtr& setting) {
+  return setting && setting->values_size() > 0 ? connection_of(*setting->values().rbegin())
+                                               : pb::Connection{};
+}
+
+edge::Binding binding_of(const pb::Connection& connection, const Process& node) {
+  edge::Binding binding{.payload_type = static_cast<std::uint8_t>(connection.payload_type())};
+  for (const pb::Connection::Leg& leg : connection.legs()) {
+    if (!connection.enabled() || !leg.enabled()) continue;
+    const auto port = static_cast<std::uint16_t>(leg.port());
+    binding.legs.push_back(leg.address().empty() ? EdgePort{node.address, port}
+                                                 : EdgePort{leg.address(), port, leg.source()});
+  }
+  return binding;
+}
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,28 @@
+// The names of a node's settings, and what their values mean.
+#pragma once
+
+#include "control/setting.h"
+#include "edge/inputs.h"
+#include "nmos/resources.h"
+#include "nmos_node/connection.pb.h"
+
+namespace fabric::nmos_node {
+
+// The first three hold a pb::Connection, and the last a count of samples.
+std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver);
+std::string sender_key(const Plant& plant, FlowId flow);
+std::string input_key(const Plant& plant, FlowId flow);  // of a spare input
+std::string delay_key(const Plant& plant, SourceId source);
+
+// Nothing is enabled in one that cannot be read.
+pb::Connection connection_of(const pb::Setting::Value& value);
+
+std::int64_t delay_of(const pb::Setting::Value& value);
+
+// The newest value, which is the only one that counts for a spare input.
+pb::Connection latest_connection(const SettingPtr& setting);
+
+// Where `node` listens for a receiver's stream.
+edge::Binding binding_of(const pb::Connection& connection, const Process& node);
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,46 @@
+#include "nmos_node/node.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+
+#include "nmos/web.h"
+#include "nmos_node/adopter.h"
+#include "nmos_node/registrar.h"
+#include "nmos_node/routes.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+struct Parts {
+  explicit Parts(Surroundings surroundings) : service(std::move(surroundings)) {}
+
+  Service service;
+  std::unique_ptr<Registrar> registrar;
+  std::unique_ptr<Adopter> adopter;
+};
+
+template <class Task>
+void start(Service& service, Task& task) {
+  boost::asio::post(service.surroundings().context, [&] { service.when_ready([&] { task.start(); }); });
+}
+
+}  // namespace
+
+web::Handler serve(Surroundings surroundings, web::Handler rest) {
+  const auto parts = std::make_shared<Parts>(std::move(surroundings));
+  Service& service = parts->service;
+  if (!service.plant().nmos_registries.empty())
+    start(service, *(parts->registrar = std::make_unique<Registrar>(service)));
+  if (Adopter::has_work(service.plant(), service.surroundings().self))
+    start(service, *(parts->adopter = std::make_unique<Adopter>(service)));
+  const auto make_routes = [parts] {
+    api::Router router;
+    nmos::add_listing(router, "/x-nmos", {"connection", "node"});
+    add_node_api(router, parts->service);
+    add_connection_api(router, parts->service);
+    return router;
+  };
+  return nmos::mount(make_routes, service.plant(), std::move(rest));
+}
+
+}  // namespace fabric::nmos_node

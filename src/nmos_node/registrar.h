@@ -1,0 +1,43 @@
+// Keeps the node registered with one of the plant file's outside registries (IS-04 v1.3).
+#pragma once
+
+#include "nmos_node/service.h"
+
+namespace fabric::nmos_node {
+
+// Heartbeats have their own timer and connection, so a long registration cannot starve them.
+class Registrar {
+ public:
+  explicit Registrar(Service& service);
+
+  void start();
+
+ private:
+  using Step = void (Registrar::*)(int status);
+
+  void call(web::Request request, Step next);
+  void post(nmos::Kind kind, boost::json::object resource, Step next);
+  void register_node();
+  void on_node(int status);
+  void on_deleted(int status);
+  void send_next(int status);
+  void beat();
+  void on_beat(int status);
+  void fail_over();
+  void after(Nanos time, void (Registrar::*step)());
+
+  Service& service_;
+  std::vector<http::Client> registries_;
+  std::size_t current_ = 0;
+  std::size_t failures_ = 0;  // in a row
+  std::uint64_t round_ = 0;   // replies to an earlier one are ignored
+  boost::asio::steady_timer timer_;
+  bool registered_ = false;
+  bool sending_ = false;
+  bool deleted_ = false;                                          // its record from an earlier run
+  std::deque<std::pair<nmos::Kind, boost::json::object>> fixed_;  // still to be sent, parents first
+  std::set<const End*> changed_;
+  const End* on_its_way_ = nullptr;
+};
+
+}  // namespace fabric::nmos_node

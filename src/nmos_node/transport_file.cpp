@@ -1,0 +1,97 @@
+#include "nmos_node/transport_file.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "api/router.h"
+#include "plant/describe.h"
+#include "plant/sdp.h"
+#include "plant/units.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+constexpr std::size_t kMaxSdpBytes = 4096;  // it is stored in the log
+
+std::vector<std::string_view> words_of(const SdpMedia& media, const std::string& attribute) {
+  const auto found = media.attributes.find(attribute);
+  if (found == media.attributes.end()) return {};
+  std::vector<std::string_view> words = split(found->second, ' ');
+  std::erase(words, "");
+  return words;
+}
+
+// A filter reads: incl IN IP4 GROUP SOURCE... Two sources under ssrc-group:DUP are two legs.
+void add_legs(const SdpMedia& media, pb::Connection& connection) {
+  if (!is_ipv4(media.address.address))
+    throw SdpError(fmt::format("\"{}\" is not an IPv4 address", media.address.address));
+  if (media.address.port == 0) throw SdpError("its port is 0");
+  const std::vector<std::string_view> filter = words_of(media, "source-filter");
+  const std::size_t sources = filter.size() > 4 && filter[0] == "incl" ? filter.size() - 4 : 0;
+  const bool two = sources > 1 && std::ranges::count(words_of(media, "ssrc-group"), "DUP") != 0;
+  for (std::size_t i = 0; i < (two ? 2 : 1); ++i) {
+    pb::Connection::Leg& leg = *connection.add_legs();
+    leg.set_enabled(true);
+    leg.set_port(media.address.port);
+    if (is_multicast(media.address.address)) leg.set_address(media.address.address);
+    if (sources > 0) leg.set_source(std::string(filter[4 + i]));
+  }
+}
+
+pb::Connection read(std::string_view text, const Format& format) {
+  if (text.size() > kMaxSdpBytes) throw SdpError(fmt::format("it is longer than {} bytes", kMaxSdpBytes));
+  const std::vector<SdpMedia> sections = parse_sdp(text);
+  auto first = std::ranges::find(sections, format.essence, essence_of);
+  if (first == sections.end()) first = sections.begin();
+  if (const Format offered = format_of(*first, format.rate); !can_feed(offered, format))
+    throw SdpError(fmt::format("it offers {}, but this takes {}", describe(offered), describe(format)));
+
+  pb::Connection connection;
+  connection.set_payload_type(first->address.payload_type);
+  add_legs(*first, connection);
+  const std::vector<std::string_view> group = words_of(*first, "group");
+  const auto in_group = [&](const SdpMedia& media) {
+    const std::vector<std::string_view> mid = words_of(media, "mid");
+    return !mid.empty() && !group.empty() && group[0] == "DUP" && std::ranges::count(group, mid[0]) != 0;
+  };
+  const auto second = std::find_if(first + 1, sections.end(), in_group);
+  if (in_group(*first) && second != sections.end()) add_legs(*second, connection);
+  return connection;
+}
+
+}  // namespace
+
+std::string write_transport_file(const Mirror& mirror, const End& sender) {
+  const Flow& flow = mirror.plant().flows[sender.flow];
+  const Nanos packet =
+      flow.format.essence == Essence::audio ? Nanos{1s} * flow.format.samples_per_packet / kSampleRate : 0ns;
+  std::vector<SdpStream> streams;
+  for (const std::string_view name : mirror.resources().sender_legs(sender.flow)) {
+    const pb::Connection::Leg& leg = sender.active.connection.legs(static_cast<int>(streams.size()));
+    const std::string mac = boost::to_upper_copy(nmos::port_id(flow.node, name), std::locale::classic());
+    streams.push_back(
+        {flow.format,
+         {leg.address(), static_cast<std::uint16_t>(leg.port()), usual_payload_type(flow.format.essence)},
+         std::string(name),
+         flow.lag + packet,
+         "localmac=" + mac});
+  }
+  return write_sdp({.name = mirror.plant().sources[flow.source].name + ' ' + flow.level,
+                    .id = sender.flow + std::uint64_t{1},
+                    .origin = mirror.node().address,
+                    .version = static_cast<std::uint64_t>(epoch_ns(sender.version)),
+                    .information = sender.id,
+                    .duplicates = streams.size() == 2},
+                   streams);
+}
+
+pb::Connection read_transport_file(std::string_view text, const Format& format) {
+  try {
+    return read(text, format);
+  } catch (const SdpError& error) {
+    throw api::BadRequest(fmt::format("the transport file cannot be used: {}", error.what()));
+  }
+}
+
+}  // namespace fabric::nmos_node

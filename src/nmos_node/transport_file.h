@@ -1,0 +1,14 @@
+// SDP as IS-05 uses it.
+#pragma once
+
+#include "nmos_node/mirror.h"
+
+namespace fabric::nmos_node {
+
+// Describes a sender's active state, and names the sender's id.
+std::string write_transport_file(const Mirror& mirror, const End& sender);
+
+// The legs and payload type of the first stream of that essence. Throws BadRequest unless it has that format.
+pb::Connection read_transport_file(std::string_view text, const Format& format);
+
+}  // namespace fabric::nmos_node
