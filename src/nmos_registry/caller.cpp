@@ -22,20 +22,23 @@ constexpr int kLocked = 423;
 
 bool succeeded(const http::Result& result) { return result.response && result.response->status / 100 == 2; }
 
+// Null unless the reply is a JSON object that has it.
+json::value member(const http::Result& result, std::string_view key) {
+  if (!result.response) return nullptr;
+  json::error_code error;
+  const json::value body = json::parse(result.response->body, error);
+  return body.is_object() && body.get_object().contains(key) ? body.at(key) : nullptr;
+}
+
 // Only an NMOS error's own words are passed on, never whatever else may answer at that address.
 Called failure_of(std::string_view whom, const http::Result& result) {
   if (!result.response) return {fmt::format("{} did not answer: {}", whom, result.error), true};
   const int status = result.response->status;
-  json::error_code error;
-  const json::value body = json::parse(result.response->body, error);
-  const json::value* cause = body.is_object() && body.get_object().contains("code")
-                                 ? body.get_object().if_contains("error")
-                                 : nullptr;
-  const bool quotable =
-      cause != nullptr && cause->is_string() && cause->get_string().size() <= kMaxQuotedBytes;
-  return {
-      fmt::format("{} answered {}{}", whom, status, quotable ? ": " + std::string(cause->get_string()) : ""),
-      status >= 500 || status == kLocked};
+  Called called{fmt::format("{} answered {}", whom, status), status >= 500 || status == kLocked};
+  const json::value cause = member(result, "error");
+  if (member(result, "code") == status && cause.is_string() && cause.get_string().size() <= kMaxQuotedBytes)
+    called.failure.append(": ").append(cause.get_string());
+  return called;
 }
 
 // Or else a device could have the fabric read any page within reach, and hand it over.
@@ -56,13 +59,32 @@ web::Request patch(const json::object& body) {
 void Caller::call(const std::string& api, const stored::Order& order, Done done) {
   boost::asio::post(worker_.context(), [this, api, order, done = std::move(done)] {
     if (order.sender().empty()) return activate(api, order, "", done);
-    send(order.manifest(), {.method = "GET"}, order.own_sender(),
-         [this, api, order, done](const http::Result& result) {
-           if (!succeeded(result)) return done(failure_of("asked for its SDP, the sender", result));
-           if (!is_sdp(result.response->body)) return done({"the sender's manifest is not SDP"});
-           activate(api, order, result.response->body, done);
-         });
+    order.own_sender() ? start_sender(api, order, done) : fetch_sdp(api, order, done);
   });
+}
+
+// The plant's senders put out no plain RTP until they are enabled. One that already does is left as it is.
+void Caller::start_sender(const std::string& api, const stored::Order& order, const Done& done) {
+  const std::string sender = order.manifest().substr(0, order.manifest().rfind('/'));
+  const auto go_on = [this, api, order, done](const http::Result& result) {
+    succeeded(result) ? fetch_sdp(api, order, done) : done(failure_of("the source's node", result));
+  };
+  send(sender + "/active", {.method = "GET"}, true, [this, sender, go_on](const http::Result& result) {
+    if (!succeeded(result) || member(result, "master_enable") == true) return go_on(result);
+    send(sender + "/staged",
+         patch({{"master_enable", true}, {"activation", json::object{{"mode", "activate_immediate"}}}}), true,
+         go_on);
+  });
+}
+
+void Caller::fetch_sdp(const std::string& api, const stored::Order& order, const Done& done) {
+  send(order.manifest(), {.method = "GET"}, order.own_sender(),
+       [this, api, order, done](const http::Result& result) {
+         if (!result.response || !succeeded(result))
+           return done(failure_of("asked for its SDP, the sender", result));
+         if (!is_sdp(result.response->body)) return done({"the sender's manifest is not SDP"});
+         activate(api, order, result.response->body, done);
+       });
 }
 
 void Caller::activate(const std::string& api, const stored::Order& order, const std::string& sdp,

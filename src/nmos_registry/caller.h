@@ -24,6 +24,8 @@ class Caller {
   void call(const std::string& api, const stored::Order& order, Done done);
 
  private:
+  void start_sender(const std::string& api, const stored::Order& order, const Done& done);
+  void fetch_sdp(const std::string& api, const stored::Order& order, const Done& done);
   void activate(const std::string& api, const stored::Order& order, const std::string& sdp, const Done& done);
   void send(const std::string& href, web::Request request, bool own, std::function<void(http::Result)> done);
 

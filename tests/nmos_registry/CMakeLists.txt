@@ -1,0 +1,7 @@
+fabric_test(nmos_registry fabric_nmos_registry)
+
+foreach(suite Api Leases Failover Receivers)
+  add_test(NAME nmos_registry.EndToEnd.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/registry_end_to_end.py ${suite})
+  set_tests_properties(nmos_registry.EndToEnd.${suite} PROPERTIES TIMEOUT 300
+    ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cli")
+endforeach()

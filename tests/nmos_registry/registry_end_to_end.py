@@ -1,0 +1,218 @@
+"""The NMOS registry, as real processes."""
+import json
+import os
+import signal
+import time
+import unittest
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import devices
+import websocket
+from devices import QUERY, REGISTRATION, Box, Json, call, check_schema
+from running_plant import RunningPlant, wait_until
+
+
+class WithRegistry(unittest.TestCase):
+    def setUp(self) -> None:
+        self.plant = RunningPlant(Path(__file__).with_name("plant.toml"))
+        self.addCleanup(self.plant.stop)
+        self.urls = [self.plant.processes[f"reg{n}"]["url"] for n in (1, 2, 3)]
+
+    def ask(self, method: str, target: str, body: Any = None, via: int = 0) -> Any:
+        """Asks again after a 503, as a node does."""
+        replies: list[Any] = []
+
+        def answered() -> bool:
+            replies.append(call(method, self.urls[via] + target, body))
+            return bool(replies[-1][0] != 503)
+
+        wait_until(answered, f"{target} is answered")
+        return replies[-1]
+
+    def post(self, kind: str, data: Json, via: int = 0, base: str = REGISTRATION) -> Any:
+        return self.ask("POST", f"{base}/resource", {"type": kind, "data": data}, via)[0]
+
+    def add(self, kind: str, data: Json, via: int = 0) -> Json:
+        self.assertIn(self.post(kind, data, via), (200, 201))
+        return data
+
+    def beat(self, node: Json, via: int = 0) -> Any:
+        return self.ask("POST", f"{REGISTRATION}/health/nodes/{node['id']}", via=via)[0]
+
+    def labels(self, target: str, via: int = 0) -> list[str]:
+        return [each["label"] for each in self.ask("GET", QUERY + target, via=via)[1]]
+
+    def kill_leader(self) -> None:
+        leaders: list[str] = []
+
+        def found() -> bool:
+            leaders.extend(each["name"] for each in self.plant.get("/api/v1/nodes") if each.get("leader"))
+            return bool(leaders)
+
+        wait_until(found, "there is a leader")
+        os.kill(self.plant.processes[leaders[0]]["pid"], signal.SIGKILL)
+        self.urls.remove(self.plant.processes[leaders[0]]["url"])
+        self.plant.url = self.urls[0]
+
+
+class Api(WithRegistry):
+    def test_registration_checks_schema_parents_and_versions(self) -> None:
+        node = devices.node("one")
+        box = devices.device(node)
+        self.assertEqual(self.post("device", box), 400)
+        self.assertEqual([self.post("node", node), self.post("node", node, via=1)], [201, 200])
+        self.assertEqual(self.post("device", box, via=2), 201)
+        own = self.ask("GET", f"{QUERY}/nodes?label=in")[1][0]
+        for change in ({"version": "0:9"}, {"id": box["id"]}, {"id": own["id"]}, {"id": "X"}, {"api": {}}):
+            self.assertEqual(self.post("node", {**node, **change}), 400, change)
+        self.assertEqual(self.post("node", node, base="/x-nmos/registration/v1.2"), 409)
+        huge = json.dumps({"type": "node", "data": {**node, "caps": {"n": 7.5}}}).replace("7.5", "9e999")
+        self.assertIn(self.ask("POST", f"{REGISTRATION}/resource", huge)[0], (200, 400))
+        self.assertEqual(self.labels("/nodes?label=one"), ["one"])
+        place = f"{REGISTRATION}/resource/nodes/{node['id']}"
+        self.assertEqual(call("DELETE", self.urls[0] + place, Origin="http://other.example")[0], 403)
+        self.assertEqual(self.ask("DELETE", place)[0], 204)
+        self.assertEqual([self.ask("GET", f"{QUERY}/devices/{box['id']}", via=1)[0], self.beat(node)], [404, 404])
+
+    def test_pages_and_filters_are_the_same_on_every_replica(self) -> None:
+        for kind in ("nodes", "devices", "sources", "flows", "senders", "receivers"):
+            check_schema(kind, self.ask("GET", f"{QUERY}/{kind}")[1])
+        for n in range(5):
+            self.add("node", {**devices.node(f"n{n}"), "description": "a&b"}, via=n % 3)
+        target, seen = "/nodes?description=a%26b&paging.limit=2", []
+        for via in range(3):
+            _, page, headers = self.ask("GET", QUERY + target, via=via)
+            seen += [each["label"] for each in page]
+            target = headers["Link"].split(">")[0].split(QUERY)[1]
+        self.assertEqual(seen, ["n4", "n3", "n2", "n1", "n0"])
+        self.assertEqual(self.labels("/nodes?query.rql=or(eq(label,n1),eq(label,in))"), ["n1", "in"])
+        self.assertEqual(self.ask("GET", f"{QUERY}/nodes?query.rql=sort(label)")[0], 501)
+        self.assertEqual(self.post("node", devices.node("old"), base="/x-nmos/registration/v1.2"), 201)
+        self.assertEqual(self.labels("/nodes?label=old"), [])
+        self.assertEqual(self.labels("/nodes?label=old&query.downgrade=v1.2"), ["old"])
+        self.assertNotIn("interfaces", self.ask("GET", "/x-nmos/query/v1.1/nodes?label=in")[1][0])
+
+    def test_a_subscriber_sees_a_take(self) -> None:
+        terms = {"resource_path": "/receivers", "params": {"label": "mon1 video"}, "persist": False}
+        _, made, _ = self.ask("POST", f"{QUERY}/subscriptions", {**terms, "max_update_rate_ms": 10}, via=1)
+        check_schema("queryapi-subscription-response", made)
+        socket = websocket.create_connection(made["ws_href"], timeout=60)
+        self.addCleanup(socket.close)
+        (sync,) = json.loads(socket.recv())["grain"]["data"]
+        self.assertEqual(sync["pre"], sync["post"])
+        self.plant.post({"id": "t", "routes": [{"destination": "mon1", "source": "cam2"}]})
+        grain = json.loads(socket.recv())
+        check_schema("queryapi-subscriptions-websocket", grain)
+        after = grain["grain"]["data"][0]["post"]
+        self.assertEqual(self.labels(f"/senders?id={after['subscription']['sender_id']}"), ["cam2 video"])
+        self.assertEqual(self.ask("GET", f"{QUERY}/receivers/{after['id']}", via=2)[1], after)
+
+
+class Leases(WithRegistry):
+    def test_a_storm_expires_no_one_and_silence_does(self) -> None:
+        started = time.monotonic()
+        silent, busy = self.add("node", devices.node("silent")), self.add("node", devices.node("busy"))
+        steady = [self.add("node", devices.node("steady")) for _ in self.urls]
+        orphan, box = self.add("device", devices.device(silent)), self.add("device", devices.device(busy))
+        registered: list[Json] = []
+
+        def gone() -> bool:
+            return bool(self.ask("GET", f"{QUERY}/devices/{orphan['id']}")[0] == 404)
+
+        with ThreadPoolExecutor(16) as pool:
+            while not gone() or len(registered) < 2500:
+                self.assertEqual([self.beat(node, via) for via, node in enumerate(steady)], [200] * 3)
+                registered += pool.map(lambda n: self.add("receiver", devices.receiver("", box), n % 3), range(50))
+                self.assertLess(time.monotonic() - started, 200)
+                time.sleep(0.1)
+        self.assertGreaterEqual(time.monotonic() - started, 12)
+        self.assertEqual([self.beat(node) for node in (silent, busy, *steady)], [404, 200, 200, 200, 200])
+        self.assertEqual(len(self.labels(f"/receivers?device_id={box['id']}&paging.limit=10000")), len(registered))
+
+
+class Failover(WithRegistry):
+    def test_registrations_outlive_the_leader_and_a_restart(self) -> None:
+        node = self.add("node", devices.node("kept"))
+        self.kill_leader()
+        self.assertEqual(self.beat(node), 200)
+        self.add("device", devices.device(node), via=1)
+        _, page, headers = self.ask("GET", f"{QUERY}/devices?paging.limit=1")
+        self.plant.up.terminate()
+        self.plant.up.wait()
+        (self.plant.dir / "plant.json").unlink(missing_ok=True)
+        self.assertTrue(self.plant.start(urlsplit(self.plant.processes["reg1"]["url"]).port or 0))
+        self.assertEqual(self.beat(node), 200)
+        _, again, headers_again = self.ask("GET", f"{QUERY}/devices?paging.limit=1", via=1)
+        self.assertEqual((again, headers_again["X-Paging-Since"]), (page, headers["X-Paging-Since"]))
+
+
+class Receivers(WithRegistry):
+    def setUp(self) -> None:
+        super().setUp()
+        self.box = self.serve("127.0.0.1")
+        self.node = self.add("node", devices.node("maker"))
+        self.device = self.add("device", devices.device(self.node, self.box.url))
+        self.speaker = self.add("receiver", devices.receiver("speaker", self.device))
+        self.flow = self.add("flow", devices.flow(self.device))
+        self.mic = self.add("sender", devices.sender("mic", self.device, self.flow, f"{self.box.url}/sdp"))
+
+    def serve(self, address: str) -> Box:
+        box = Box(address)
+        self.addCleanup(box.server_close)
+        self.addCleanup(box.shutdown)
+        return box
+
+    def take(self, source: str, destination: str = "speaker", **more: Any) -> Any:
+        self.beat(self.node)
+        routes = [{"destination": destination, "source": source}, {"destination": "mon1", "source": "cam2"}]
+        return self.plant.post({"id": str(uuid.uuid4()), "routes": routes, **more})[1]
+
+    def failure_of(self, salvo: Json) -> Any:
+        def route() -> Any:
+            return self.plant.get(f"/api/v1/salvos/{salvo['id']}")["routes"][0]
+
+        wait_until(lambda: route()["state"] == "failed", "the take fails")
+        return route()["reason"]
+
+    def test_a_salvo_schedules_it_and_it_is_never_live(self) -> None:
+        self.box.refusals = [423]
+        salvo = self.take("mic")
+        self.assertEqual([route["state"] for route in salvo["routes"]], ["accepted", "accepted"])
+        wait_until(lambda: len(self.box.patches(self.speaker)) >= 3, "the lock is lifted and the take scheduled")
+        _, unlock, patch, *_ = self.box.patches(self.speaker)
+        self.assertEqual(unlock, {"activation": {"mode": None}})
+        self.assertEqual(patch["activation"], {"mode": "activate_scheduled_absolute", "requested_time": salvo["time"]})
+        self.assertEqual((patch["sender_id"], patch["transport_file"]["data"]), (self.mic["id"], devices.SDP))
+        self.add("receiver", {**self.speaker, "subscription": {"sender_id": self.mic["id"], "active": True}})
+        target = "/api/v1/destinations/speaker"
+        wait_until(lambda: self.plant.get(target)["active"] == {"audio": "mic"}, "it says that it has switched")
+        self.assertEqual(self.plant.get(target)["status"], "unverified")
+
+    def test_a_scheduled_take_outlives_the_leader_and_a_cancelled_one_is_never_sent(self) -> None:
+        frame = self.plant.get("/api/v1/plant")["frame"]
+        cancelled, kept = self.take("mic", frame=frame + 150), self.take("mic", frame=frame + 175)
+        self.assertEqual(self.plant.call("DELETE", f"/api/v1/salvos/{cancelled['id']}")[0], 200)
+        self.kill_leader()
+        wait_until(lambda: self.box.patches(self.speaker), "the new leader hands it over")
+        self.assertEqual(self.box.patches(self.speaker)[0]["activation"]["requested_time"], kept["time"])
+
+    def test_refusals_have_reasons_and_nothing_outside_the_allowed_networks_is_called(self) -> None:
+        outside = self.serve("127.0.0.2")
+        self.add("receiver", devices.receiver("far", self.add("device", devices.device(self.node, outside.url))))
+        self.add("sender", devices.sender("remote", self.device, self.flow, f"{outside.url}/sdp"))
+        self.add("sender", devices.sender("nosy", self.device, self.flow, f"{self.box.url}/secret"))
+        for salvo in (self.take("mic", "far"), self.take("remote")):
+            self.assertIn("allowed_networks", salvo["routes"][0]["reason"])
+            self.assertEqual(salvo["rejected"], 1)
+        self.assertIn("not SDP", self.failure_of(self.take("nosy")))
+        self.assertEqual((outside.requests, self.box.patches(self.speaker)), ([], []))
+        self.box.refusals = [400]
+        self.assertIn("wrong rate", self.failure_of(self.take("mic")))
+
+
+if __name__ == "__main__":
+    unittest.main()
