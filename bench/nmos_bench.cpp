@@ -1,4 +1,4 @@
-// Loads any IS-04 v1.3 registry through its public APIs: nmos_bench URL, such as http://127.0.0.1:8000.
+// Loads any IS-04 v1.3 registry through its public APIs: nmos_bench URL [CONNECTIONS].
 #include <fmt/core.h>
 
 #include <atomic>
@@ -109,24 +109,26 @@ double on_connections(const std::string& url, int count,
   return seconds_since(start);
 }
 
-void time_registration(const std::string& url) {
+void time_registration(const std::string& url, int connections) {
   std::vector<std::vector<std::string>> bodies(kNodes);
   for (int node = 0; node < kNodes; ++node) bodies[node] = registrations_of(node);
-  fmt::print("register 16,296 resources: {:.2f} s\n",
-             on_connections(url, kNodes, [&](BlockingClient& client, int node) {
-               for (std::size_t i = 0; i < bodies[node].size(); ++i) {
-                 post(client, bodies[node][i]);
-                 if (i % 50 == 0) beat(client, node);
-               }
-             }));
+  const double took = on_connections(url, connections, [&](BlockingClient& client, int first) {
+    for (std::size_t i = 0; i < bodies[0].size(); ++i) {
+      for (int node = first; node < kNodes; node += connections) {
+        if (i < bodies[node].size()) post(client, bodies[node][i]);
+        if (i % 50 == 0) beat(client, node);
+      }
+    }
+  });
+  fmt::print("register 16,296 resources on {} connections: {:.2f} s\n", connections, took);
 }
 
-void time_heartbeats(const std::string& url) {
+void time_heartbeats(const std::string& url, int connections) {
   constexpr int kEach = 300;
-  fmt::print("heartbeats: {:.0f} a second\n",
-             kNodes * kEach / on_connections(url, kNodes, [](BlockingClient& client, int node) {
-               for (int i = 0; i < kEach; ++i) beat(client, node);
-             }));
+  const double took = on_connections(url, connections, [](BlockingClient& client, int first) {
+    for (int i = 0; i < kEach; ++i) beat(client, (first + i) % kNodes);
+  });
+  fmt::print("heartbeats: {:.0f} a second\n", connections * kEach / took);
 }
 
 void time_query(const std::string& url, std::string_view name, const std::string& query,
@@ -145,7 +147,7 @@ void time_query(const std::string& url, std::string_view name, const std::string
              count < expected ? " (TOO FEW)" : "");
 }
 
-void time_updates(const std::string& url, const std::string& query) {
+void time_updates(const std::string& url, int connections, const std::string& query) {
   constexpr int kUpdates = 5 * kUpdateRate;
   std::atomic<bool> done = false;
   std::atomic<int> queries = 0;
@@ -155,8 +157,8 @@ void time_updates(const std::string& url, const std::string& query) {
     });
   });
   const auto start = Clock::now();
-  const double took = on_connections(url, kNodes, [&](BlockingClient& client, int node) {
-    for (int n = node; n < kUpdates; n += kNodes) {
+  const double took = on_connections(url, connections, [&](BlockingClient& client, int first) {
+    for (int n = first; n < kUpdates; n += connections) {
       std::this_thread::sleep_until(start + n * Nanos(1s) / kUpdateRate);
       post(client, receiver(n, 1));
     }
@@ -167,9 +169,9 @@ void time_updates(const std::string& url, const std::string& query) {
       kUpdates / took, queries / took);
 }
 
-void run(const std::string& url) {
-  time_registration(url);
-  time_heartbeats(url);
+void run(const std::string& url, int connections) {
+  time_registration(url, connections);
+  time_heartbeats(url, connections);
   const std::jthread heart([&](const std::stop_token& stop) {
     BlockingClient client(url);
     for (int n = 0; !stop.stop_requested(); ++n, std::this_thread::sleep_for(50ms)) beat(client, n % kNodes);
@@ -180,15 +182,17 @@ void run(const std::string& url) {
   time_query(url, "by device", of_device, kReceivers / kNodes);
   time_query(url, "by RQL range", "?query.rql=lt(label,receiver%201)", 1);
   time_query(url, "of all receivers", "?paging.limit=10000", kReceivers);
-  time_updates(url, of_device);
+  time_updates(url, connections, of_device);
 }
 
 }  // namespace
 }  // namespace fabric
 
 int main(int argc, char** argv) try {
-  if (argc != 2) throw std::invalid_argument("usage: nmos_bench URL");
-  fabric::run(argv[1]);
+  const int connections = argc == 3 ? std::stoi(argv[2]) : fabric::kNodes;
+  if (argc < 2 || argc > 3 || connections < 1 || connections > fabric::kNodes)
+    throw std::invalid_argument("usage: nmos_bench URL [CONNECTIONS, from 1 to 48]");
+  fabric::run(argv[1], connections);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 2;

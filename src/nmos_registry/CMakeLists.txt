@@ -1,1 +1,1 @@
-fabric_library(nmos_registry fabric_nmos fabric_runtime)
+fabric_library(nmos_registry fabric_nmos_node fabric_runtime)

@@ -27,7 +27,7 @@ std::optional<stored::Order> take_order(stored::Routing& routing, SalvoKey salvo
 
 bool is_sound(const stored::Batch& batch) {
   return std::all_of(batch.changes().begin(), batch.changes().end(), [](const stored::Change& change) {
-    return change.kind_case() != stored::Change::KIND_NOT_SET &&
+    return change.kind_case() != stored::Change::KIND_NOT_SET && change.sender().flow() < kMaxFlows &&
            std::max(change.put().kind(), change.remove().kind()) < kKinds.size();
   });
 }
@@ -67,6 +67,11 @@ Verdict Ledger::apply(stored::Change& change, Stamp time) {
       return {};
     case stored::Change::kDelivery:
       deliver(change.delivery());
+      return {};
+    case stored::Change::kSender:
+      if (sender_version(change.sender().flow()) >= change.sender().version()) return {};
+      change.mutable_sender()->set_updated(take_stamps(time, 1));
+      keep_sender(change.sender());
       return {};
     case stored::Change::KIND_NOT_SET:
       break;
@@ -126,6 +131,14 @@ void Ledger::describe(std::uint64_t description, Stamp time) {
   take_stamps(time - kOwnStamps, kOwnStamps);
   contents_.head.set_described(head().clock());
   contents_.switched = {};
+  contents_.senders = {};
+}
+
+void Ledger::keep_sender(stored::OwnSender sender) {
+  const FlowId flow = sender.flow();
+  if (flow >= kMaxFlows) throw registry::FormatError();
+  while (contents_.senders.size() <= flow) contents_.senders.push_back(nullptr);
+  contents_.senders.set(flow, std::make_shared<const stored::OwnSender>(std::move(sender)));
 }
 
 void Ledger::forget_description() { contents_.head.set_described(0); }

@@ -12,6 +12,7 @@
 namespace fabric::nmos {
 
 using Record = std::shared_ptr<const stored::Resource>;
+using OwnSender = std::shared_ptr<const stored::OwnSender>;
 using Stamp = std::int64_t;  // plant time, made unique: the order that queries are paged in
 
 // The plant's own resources take their first stamps from this many, up to Contents::described.
@@ -39,6 +40,7 @@ class Ledger {
     stored::Head head;
     registry::Paged<Record> records;  // with gaps
     registry::Paged<Stamp> switched;  // when each destination last changed, or 0; its levels count on from it
+    registry::Paged<OwnSender> senders;  // by flow, with gaps
   };
 
   // Told of each change: the record as it is now, or as it was if it is `gone`.
@@ -63,6 +65,10 @@ class Ledger {
 
   const stored::Head& head() const { return contents_.head; }
   std::size_t size() const { return places_.size(); }
+  OwnSender sender(FlowId flow) const {
+    return flow < contents_.senders.size() ? contents_.senders[flow] : nullptr;
+  }
+  Stamp sender_version(FlowId flow) const { return sender(flow) ? sender(flow)->version() : 0; }
   Record find(const std::string& id) const;
   Verdict look_up(Kind kind, Minor minor, const std::string& id) const;
   Record node_of(Record record) const;
@@ -83,6 +89,7 @@ class Ledger {
   Verdict put(stored::Resource resource, Stamp time);
   Verdict remove(const stored::Resource& named);
   void describe(std::uint64_t description, Stamp time);
+  void keep_sender(stored::OwnSender sender);
   void deliver(const stored::Delivery& delivery);
   void change_routing(const std::string& receiver, const std::function<void(stored::Routing&)>& change);
 

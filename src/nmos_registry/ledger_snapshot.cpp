@@ -19,6 +19,10 @@ struct Writer {
       piece.add_switched(left.switched[left.switched.first()]);
       bytes += sizeof(Stamp);
     }
+    for (; left.senders.size() > 0 && bytes < kPieceBytes; left.senders.pop_front()) {
+      const OwnSender& sender = left.senders[left.senders.first()];
+      if (sender) bytes += (*piece.add_senders() = *sender).ByteSizeLong();
+    }
     for (; left.records.size() > 0 && bytes < kPieceBytes; left.records.pop_front()) {
       const Record& record = left.records[left.records.first()];
       if (!record) continue;
@@ -35,7 +39,8 @@ struct Writer {
 }  // namespace
 
 Ledger::Contents Ledger::freeze() {
-  return {contents_.head, contents_.records.freeze(), contents_.switched.freeze()};
+  return {contents_.head, contents_.records.freeze(), contents_.switched.freeze(),
+          contents_.senders.freeze()};
 }
 
 log::SnapshotPieces Ledger::snapshot() { return Writer{freeze()}; }
@@ -48,6 +53,7 @@ void Ledger::restore(std::span<const std::string> pieces) {
     if (!outer.ParseFromString(bytes) || !piece.ParseFromString(outer.annex())) throw registry::FormatError();
     if (piece.has_head()) contents_.head = piece.head();
     for (const Stamp stamp : piece.switched()) contents_.switched.push_back(stamp);
+    for (const stored::OwnSender& sender : piece.senders()) keep_sender(sender);
     for (stored::Resource& resource : *piece.mutable_resources()) {
       if (resource.kind() >= kKinds.size()) throw registry::FormatError();
       store(std::make_shared<const stored::Resource>(std::move(resource)));

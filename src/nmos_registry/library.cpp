@@ -45,6 +45,8 @@ void Library::update(News news, Stamp clock) {
     for (const auto& each : news) {
       if (const auto* registered = std::get_if<Registered>(&each)) {
         registered->gone ? index_.remove(registered->record->id()) : index_.put(registered->record);
+      } else if (const auto* sender = std::get_if<OwnSender>(&each)) {
+        own_.list_sender(**sender, std::bind_front(&Index::put, &index_));
       } else {
         own_.list_receivers(std::get<Switched>(each), std::bind_front(&Index::put, &index_));
       }

@@ -17,7 +17,7 @@ struct Registered {
   bool gone = false;
 };
 
-using News = std::vector<std::variant<Registered, Switched>>;
+using News = std::vector<std::variant<Registered, Switched, OwnSender>>;
 
 // Any thread may call it. Calls take effect in order.
 class Library {

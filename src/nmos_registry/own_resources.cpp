@@ -36,9 +36,9 @@ std::uint64_t description_of(const Resources& resources) {
 void OwnResources::list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
                         const RecordSink& sink) {
   const Plant& plant = resources_.plant();
-  const Stamp first = ledger.head.described() - kOwnStamps + 1;
+  first_ = ledger.head.described() - kOwnStamps + 1;
   const auto add = [&](Kind kind, Stamp number, const boost::json::object& json) {
-    sink(make_record(kind, json, first + number, first + number));
+    sink(make_record(kind, json, first_ + number, first_ + number));
   };
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
     if (plant.processes[id].role != Role::node) continue;
@@ -48,16 +48,28 @@ void OwnResources::list(const Ledger::Contents& ledger, const registry::Timeline
   for (FlowId id = 0; id < plant.flows.size(); ++id) {
     add(Kind::source, id, resources_.source(id, {}));
     add(Kind::flow, id, resources_.flow(id, {}));
-    add(Kind::sender, id, resources_.sender(id, {}, {}));
+    if (id < ledger.senders.size() && ledger.senders[id]) {
+      list_sender(*ledger.senders[id], sink);
+    } else {
+      add(Kind::sender, id, resources_.sender(id, {}, {}));
+    }
   }
   first_receivers_.clear();
-  Stamp next = first;
+  Stamp next = first_;
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
     first_receivers_.push_back(next);
     const Stamp switched = id < ledger.switched.size() ? ledger.switched[id] : 0;
     list_receivers({id, timelines[id]->base, switched != 0 ? switched : next}, sink);
     next += std::ssize(plant.destinations[id].levels);
   }
+}
+
+void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink& sink) const {
+  if (sender.flow() >= resources_.plant().flows.size()) return;
+  sink(make_record(
+      Kind::sender,
+      resources_.sender(sender.flow(), version(sender.version()), {sender.active(), sender.peer()}),
+      first_ + sender.flow(), sender.updated()));
 }
 
 void OwnResources::list_receivers(const Switched& switched, const RecordSink& sink) const {

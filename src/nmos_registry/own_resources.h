@@ -25,9 +25,11 @@ class OwnResources {
 
   void list(const Ledger::Contents& ledger, const registry::Timelines& timelines, const RecordSink& sink);
   void list_receivers(const Switched& switched, const RecordSink& sink) const;
+  void list_sender(const stored::OwnSender& sender, const RecordSink& sink) const;
 
  private:
   const Resources& resources_;
+  Stamp first_ = 0;
   std::vector<Stamp> first_receivers_;  // by destination
 };
 

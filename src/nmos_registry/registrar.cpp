@@ -118,6 +118,7 @@ void Registrar::on_change(const Record& record, bool gone) {
 void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> changed) {
   if (entry.has_annex()) apply_batch(entry);
   if (entry.salvo().orders_size() > 0) apply_orders(entry.salvo());
+  if (entry.salvo().settings_size() > 0) senders_.look_again();
   if (entry.has_cancel() && !entry.cancel().too_late()) ledger_.cancel_orders(entry.cancel().key());
   if (entry.has_catalog()) {
     ledger_.forget_description();
@@ -139,6 +140,10 @@ void Registrar::apply_batch(const pb::Entry& entry) {
   for (const Verdict& verdict : verdicts) {
     if (verdict.status >= 300) continue;
     if (const Record node = ledger_.node_of(verdict.record)) leases_.hear(node->id(), context_.steady());
+  }
+  for (const stored::Change& change : batch.changes()) {
+    const OwnSender sender = change.has_sender() ? ledger_.sender(change.sender().flow()) : nullptr;
+    if (sender && briefed_ != 0) news_.emplace_back(sender);
   }
   outbox_.on_applied(batch, verdicts);
 }
@@ -182,11 +187,13 @@ void Registrar::on_message(std::string_view message) {
 }
 
 SteadyTime Registrar::poll() {
-  if (context_.steady() >= next_round_ && (library_ || !leases_.empty())) {
+  const bool described = ledger_.head().described() != 0;
+  if (context_.steady() >= next_round_ && (described || library_ || !leases_.empty())) {
     next_round_ = context_.steady() + kRound;
     watch_quorum();
     tell_others();
     if (context_.log->leading()) collect();
+    if (context_.log->leading() && described) senders_.poll();
   }
   brief_library();
   const SteadyTime next_order = dispatcher_.poll();

@@ -5,6 +5,7 @@
 #include "nmos_registry/dispatcher.h"
 #include "nmos_registry/leases.h"
 #include "nmos_registry/library.h"
+#include "nmos_registry/sender_watch.h"
 #include "registry/registry.h"
 
 namespace fabric::nmos {
@@ -54,6 +55,7 @@ class Registrar final : public registry::Annex {
   Ledger ledger_;
   Outbox outbox_;
   Dispatcher dispatcher_;
+  SenderWatch senders_{context_, ledger_, outbox_};
 
   Leases leases_;
   std::set<std::string> untold_;  // heard here since the other replicas were last told

@@ -44,7 +44,14 @@ def call(method: str, url: str, body: Any = None, **headers: str) -> tuple[int, 
 
 
 def resource(label: str, **fields: Any) -> Json:
-    return {"id": str(uuid.uuid4()), "version": "1:0", "label": label, "description": "", "tags": {}, **fields}
+    return {
+        "id": str(uuid.uuid4()),
+        "version": "1:0",
+        "label": label,
+        "description": "",
+        "tags": {},
+        **fields,
+    }
 
 
 def node(label: str) -> Json:
@@ -118,7 +125,9 @@ class BoxHandler(BaseHTTPRequestHandler):
         self.answer(200, SDP if self.path == "/sdp" else "not for devices")
 
     def do_PATCH(self) -> None:
-        self.server.requests.append((self.path, json.loads(self.rfile.read(int(self.headers["Content-Length"])))))
+        self.server.requests.append(
+            (self.path, json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        )
         status = self.server.refusals.pop(0) if self.server.refusals else 202
         self.answer(status, json.dumps({"code": status, "error": "wrong rate", "debug": None}))
 

@@ -76,7 +76,9 @@ class Api(WithRegistry):
         place = f"{REGISTRATION}/resource/nodes/{node['id']}"
         self.assertEqual(call("DELETE", self.urls[0] + place, Origin="http://other.example")[0], 403)
         self.assertEqual(self.ask("DELETE", place)[0], 204)
-        self.assertEqual([self.ask("GET", f"{QUERY}/devices/{box['id']}", via=1)[0], self.beat(node)], [404, 404])
+        self.assertEqual(
+            [self.ask("GET", f"{QUERY}/devices/{box['id']}", via=1)[0], self.beat(node)], [404, 404]
+        )
 
     def test_pages_and_filters_are_the_same_on_every_replica(self) -> None:
         for kind in ("nodes", "devices", "sources", "flows", "senders", "receivers"):
@@ -126,12 +128,16 @@ class Leases(WithRegistry):
         with ThreadPoolExecutor(16) as pool:
             while not gone() or len(registered) < 2500:
                 self.assertEqual([self.beat(node, via) for via, node in enumerate(steady)], [200] * 3)
-                registered += pool.map(lambda n: self.add("receiver", devices.receiver("", box), n % 3), range(50))
+                registered += pool.map(
+                    lambda n: self.add("receiver", devices.receiver("", box), n % 3), range(50)
+                )
                 self.assertLess(time.monotonic() - started, 200)
                 time.sleep(0.1)
         self.assertGreaterEqual(time.monotonic() - started, 12)
         self.assertEqual([self.beat(node) for node in (silent, busy, *steady)], [404, 200, 200, 200, 200])
-        self.assertEqual(len(self.labels(f"/receivers?device_id={box['id']}&paging.limit=10000")), len(registered))
+        self.assertEqual(
+            len(self.labels(f"/receivers?device_id={box['id']}&paging.limit=10000")), len(registered)
+        )
 
 
 class Failover(WithRegistry):
@@ -182,15 +188,34 @@ class Receivers(WithRegistry):
         self.box.refusals = [423]
         salvo = self.take("mic")
         self.assertEqual([route["state"] for route in salvo["routes"]], ["accepted", "accepted"])
-        wait_until(lambda: len(self.box.patches(self.speaker)) >= 3, "the lock is lifted and the take scheduled")
+        wait_until(
+            lambda: len(self.box.patches(self.speaker)) >= 3, "the lock is lifted and the take scheduled"
+        )
         _, unlock, patch, *_ = self.box.patches(self.speaker)
         self.assertEqual(unlock, {"activation": {"mode": None}})
-        self.assertEqual(patch["activation"], {"mode": "activate_scheduled_absolute", "requested_time": salvo["time"]})
+        self.assertEqual(
+            patch["activation"], {"mode": "activate_scheduled_absolute", "requested_time": salvo["time"]}
+        )
         self.assertEqual((patch["sender_id"], patch["transport_file"]["data"]), (self.mic["id"], devices.SDP))
         self.add("receiver", {**self.speaker, "subscription": {"sender_id": self.mic["id"], "active": True}})
         target = "/api/v1/destinations/speaker"
-        wait_until(lambda: self.plant.get(target)["active"] == {"audio": "mic"}, "it says that it has switched")
+        wait_until(
+            lambda: self.plant.get(target)["active"] == {"audio": "mic"}, "it says that it has switched"
+        )
         self.assertEqual(self.plant.get(target)["status"], "unverified")
+
+    def test_a_source_of_the_plant_starts_its_sender(self) -> None:
+        salvo = self.take("cam1", frame=self.plant.get("/api/v1/plant")["frame"] + 100)
+        wait_until(lambda: self.box.patches(self.speaker), f"{salvo} is handed over")
+        patch = self.box.patches(self.speaker)[0]
+        self.assertIn("L16/48000", patch["transport_file"]["data"])
+        target = f"{QUERY}/senders/{patch['sender_id']}"
+        wait_until(lambda: self.ask("GET", target)[1]["subscription"]["active"], "queries show it active")
+        sender = self.ask("GET", target, via=1)[1]
+        self.assertEqual(sender["label"], "cam1 audio")
+        self.assertTrue(
+            call("GET", sender["manifest_href"].replace("transportfile", "active"))[1]["master_enable"]
+        )
 
     def test_a_scheduled_take_outlives_the_leader_and_a_cancelled_one_is_never_sent(self) -> None:
         frame = self.plant.get("/api/v1/plant")["frame"]
@@ -202,7 +227,9 @@ class Receivers(WithRegistry):
 
     def test_refusals_have_reasons_and_nothing_outside_the_allowed_networks_is_called(self) -> None:
         outside = self.serve("127.0.0.2")
-        self.add("receiver", devices.receiver("far", self.add("device", devices.device(self.node, outside.url))))
+        self.add(
+            "receiver", devices.receiver("far", self.add("device", devices.device(self.node, outside.url)))
+        )
         self.add("sender", devices.sender("remote", self.device, self.flow, f"{outside.url}/sdp"))
         self.add("sender", devices.sender("nosy", self.device, self.flow, f"{self.box.url}/secret"))
         for salvo in (self.take("mic", "far"), self.take("remote")):
