@@ -36,7 +36,7 @@ paths:
         content:
           application/json:
             schema: {$ref: "#/components/schemas/SalvoRequest"}
-      responses:
+      responses: &change
         "200": {$ref: "#/components/responses/Salvo", description: "A resend, a dry run, or a rejected salvo"}
         "201": {$ref: "#/components/responses/Salvo", description: Accepted and durable}
         "409": {$ref: "#/components/responses/Salvo", description: The id is on record with other contents}
@@ -209,6 +209,111 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Process"}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/locks:
+    get:
+      operationId: listLocks
+      summary: Locked destinations
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Lock"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: lock
+      summary: Lock destinations, and cancel their scheduled takes
+      parameters: [{$ref: "#/components/parameters/from"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LockRequest"}}}}
+      responses: *change
+  /api/v1/unlock:
+    post:
+      operationId: unlock
+      summary: Unlock destinations
+      parameters: [{$ref: "#/components/parameters/from"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LockRequest"}}}}
+      responses: *change
+  /api/v1/overrides:
+    get:
+      operationId: listOverrides
+      summary: Locks that were overridden, newest first
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Override"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/saved:
+    get:
+      operationId: listSaved
+      summary: Saved salvos, without their routes
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/saved/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getSaved
+      summary: A saved salvo
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: save
+      summary: Save a salvo, or replace it
+      parameters: [{$ref: "#/components/parameters/from"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SaveRequest"}}}}
+      responses: *change
+    delete:
+      operationId: deleteSaved
+      summary: Delete a saved salvo
+      parameters: [{name: id, in: query, required: true, description: As a salvo's, schema: {type: string}}]
+      responses: *change
+  /api/v1/saved/{name}/fire:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: fireSaved
+      summary: Fire, schedule or check a saved salvo
+      parameters: [{$ref: "#/components/parameters/from"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FireRequest"}}}}
+      responses: *change
+  /api/v1/undo:
+    post:
+      operationId: undo
+      summary: Undo one of your own salvos
+      parameters: [{$ref: "#/components/parameters/from"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UndoRequest"}}}}
+      responses: *change
+  /api/v1/history:
+    get:
+      operationId: listHistory
+      summary: Recent salvos, locks and edits, newest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
+        - {name: who, in: query, description: A name from a From header, schema: {type: string}}
+        - {name: waiting, in: query, description: Only those with a route yet to cut, schema: {type: boolean}}
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Recent"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/history/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getRecent
+      summary: What became of each route of a recent salvo
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recent"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/log:
     get:
       operationId: showLog
@@ -358,6 +463,8 @@ components:
         plant: {type: string}
         time: {type: string}
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
+        locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
+        saved: {type: array, items: {$ref: "#/components/schemas/Saved"}}
     Role: {enum: [registry, router, node]}
     Time: {type: [string, "null"], pattern: "^[0-9]+:[0-9]+$", description: "TAI, as SECONDS:NANOSECONDS"}
     Levels:
@@ -371,11 +478,13 @@ components:
       additionalProperties: false
       required: [id, routes]
       properties:
-        id: {type: string, minLength: 1, maxLength: 128}
+        id: &id {type: string, minLength: 1, maxLength: 128}
         frame: {type: [integer, "null"], minimum: 0}
         require: {enum: [all, any], default: any}
         force: {type: boolean, default: false}
         dry_run: {type: boolean, default: false}
+        timecode: &timecode {type: string, description: "HH:MM:SS:FF, in place of frame"}
+        override: &override {type: boolean, default: false, description: "Goes through locks, on the record"}
         routes:
           type: array
           minItems: 1
@@ -395,6 +504,8 @@ components:
       properties:
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
+        action: &action {enum: [take, fire, undo, lock, unlock, save, delete]}
+        subject: {type: string, description: "A saved salvo's name, or the id undone"}
         refusal: {enum: [invalid, id_reused, too_late, unavailable]}
         reason: {type: string}
         frame: {type: [integer, "null"]}
@@ -417,6 +528,100 @@ components:
               frame: {type: [integer, "null"]}
               renamed: {const: true}
               reason: {type: string}
+              locked: {const: true, description: "A lock rejected it, or was overridden"}
+    LockRequest:
+      type: object
+      additionalProperties: false
+      required: [id, destinations]
+      properties:
+        id: *id
+        destinations: &names {type: array, minItems: 1, items: {type: string}}
+        reason: {type: string, maxLength: 256, description: "Required to lock, and not taken to unlock"}
+        override: *override
+    SaveRequest:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: *id
+        routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
+        current: {description: "In place of routes: all current ones, or those of these destinations", oneOf: [{const: true}, *names]}
+        description: {type: string, maxLength: 256}
+        require: {enum: [all, any], default: all}
+        revision: {type: integer, description: "Refused unless it is still at this one; 0 if it must be new"}
+    FireRequest:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: *id
+        frame: {type: integer}
+        timecode: *timecode
+        require: {enum: [all, any], description: As saved by default}
+        force: {type: boolean}
+        dry_run: {type: boolean}
+        override: *override
+        revision: {type: integer, description: Refused unless it is still at this one}
+    UndoRequest:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: *id
+        salvo: {type: string, description: Your last by default}
+        require: {enum: [all, any], default: any}
+        force: {type: boolean}
+        dry_run: {type: boolean}
+        override: *override
+    Lock:
+      type: object
+      additionalProperties: false
+      required: [owner, reason, since]
+      properties:
+        destination: {type: string}
+        owner: {type: string}
+        reason: {type: string}
+        since: {$ref: "#/components/schemas/Time"}
+    Override:
+      type: object
+      additionalProperties: false
+      required: [time, who, salvo, action, destination, owner, reason, since]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        who: {type: string}
+        salvo: {type: string}
+        action: *action
+        destination: {type: string}
+        owner: {type: string}
+        reason: {type: string}
+        since: {$ref: "#/components/schemas/Time"}
+    Saved:
+      type: object
+      additionalProperties: false
+      required: [name, description, require, count, revision, who, time]
+      properties:
+        name: {type: string}
+        description: {type: string}
+        require: {enum: [all, any]}
+        count: {type: integer}
+        revision: {type: integer}
+        who: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+        routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
+    Recent:
+      description: A salvo's own members, and these
+      type: object
+      required: [id, outcome, frame, time, count, renamed, results]
+      properties:
+        count: {type: integer}
+        renamed: {type: integer, description: How many routes missed and got a new frame}
+        results:
+          type: object
+          propertyNames: &result {enum: [waiting, cut, missed, unconfirmed, rejected, cancelled, failed, done, relayed]}
+          additionalProperties: {type: integer}
+        routes:
+          type: array
+          items: {type: object, required: [destination, state, frame, result], properties: {result: *result}}
     Plant:
       type: object
       additionalProperties: false
@@ -449,6 +654,7 @@ components:
         protection: {enum: [none, single, both]}
         reason: {type: string}
         alarm: {type: string}
+        lock: {$ref: "#/components/schemas/Lock"}
     Source:
       type: object
       additionalProperties: false

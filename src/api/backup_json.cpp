@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "api/operations_json.h"
 #include "api/router.h"
 #include "api/salvo_json.h"
 #include "api/status_json.h"
@@ -38,23 +39,27 @@ std::string misfit(const Plant& plant, const RouteRequest& route) {
 
 }  // namespace
 
+void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows) {
+  const Plant& plant = names.plant();
+  json.open('{').key("destination").raw(names.quoted_destination(id));
+  if (const auto source = whole_source(plant, plant.destinations[id], flows)) {
+    json.key("source").text(plant.sources[*source].name);
+  } else {
+    write_levels(json, names, plant.destinations[id], flows);
+  }
+  json.close('}');
+}
+
 web::Response write_backup(const Names& names, const StatusSnapshot& status) {
   const Plant& plant = names.plant();
   JsonText json;
   json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
   json.key("time").plain(fmt::format("{:%F %T} TAI", fmt::gmtime(epoch_ns(status.time()) / kNanosPerSecond)));
   json.key("routes").open('[');
-  for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
-    const auto wanted = status.destination(id).wanted;
-    json.open('{').key("destination").raw(names.quoted_destination(id));
-    if (const auto source = whole_source(plant, plant.destinations[id], wanted)) {
-      json.key("source").text(plant.sources[*source].name);
-    } else {
-      write_levels(json, names, plant.destinations[id], wanted);
-    }
-    json.close('}');
-  }
-  return json.close(']').close('}').finish();
+  for (DestinationId id = 0; id < plant.destinations.size(); ++id)
+    write_route(json, names, id, status.destination(id).wanted);
+  write_locks(json.close(']').key("locks"), names, status);
+  return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 
 Backup read_backup(std::string_view body, const Names& names) {
@@ -78,6 +83,9 @@ Backup read_backup(std::string_view body, const Names& names) {
     }
   }
   if (backup.routes.empty()) throw BadRequest("no route of this backup fits this plant");
+  if (const auto* locks = object->if_contains("locks"))
+    read_locks(*locks, names, backup.rest, backup.skipped);
+  if (const auto* saved = object->if_contains("saved")) backup.rest.library = read_library(*saved);
   return backup;
 }
 

@@ -6,6 +6,7 @@
 #include "api/names.h"
 #include "control/salvo.h"
 #include "log/log.h"
+#include "registry/restored.h"
 #include "registry/status.h"
 
 namespace fabric::api {
@@ -13,7 +14,11 @@ namespace fabric::api {
 struct Backup {
   std::vector<RouteRequest> routes;
   std::vector<std::string> skipped;  // why, for each route that this plant cannot play
+  registry::Restored rest;           // its locks and saved salvos
 };
+
+// As a salvo takes it.
+void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows);
 
 web::Response write_backup(const Names& names, const StatusSnapshot& status);
 

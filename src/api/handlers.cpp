@@ -1,6 +1,7 @@
 #include "api/handlers.h"
 
 #include "agent/agent.h"
+#include "api/front.h"
 #include "api/json_text.h"
 #include "api/metrics.h"
 #include "api/origins.h"
@@ -197,6 +198,11 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
   add({"GET", "/api/v1/destinations/{name}/sdp/{level}"}, &Replica::sdp);
   add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
   add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
+  const auto worker = std::make_shared<Worker>();
+  router.keep(worker);
+  const Front front{process.io, registry, {replica, &replica->names()}, worker->poster()};
+  for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes})
+    add_routes(router, front);
   add_recovery_routes(router, process.io, registry, {replica, &replica->names()});
   return router;
 }

@@ -64,6 +64,8 @@ class JsonText {
   JsonText& flag(bool value) { return raw(value ? "true" : "false"); }
   JsonText& null() { return raw("null"); }
 
+  std::string take() { return std::move(text_); }
+
   web::Response finish(int status = 200) {
     text_ += '\n';
     return {.status = status, .body = std::move(text_), .headers = {{"cache-control", "no-store"}}};

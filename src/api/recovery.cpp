@@ -104,7 +104,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         overlay(plan->routes[route.destination], route.flows);
     }
     if (!plan->confirm) return answer("preview", 200);
-    registry_.start_epoch(now, plan->backup ? &plan->routes : nullptr, [answer](bool durable) {
+    if (plan->backup) plan->backup->rest.routes = plan->routes;
+    registry_.start_epoch(now, plan->backup ? &plan->backup->rest : nullptr, [answer](bool durable) {
       answer(durable ? "accepted" : "unknown", durable ? 201 : 504);
     });
   }
@@ -115,7 +116,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     write_log(json.key("log"), names_->plant(), log);
     json.key("may_lose").open('[');
     if (plan.backup) {
-      json.text("every route change since the backup, and every scheduled take");
+      json.text("every change to routes, locks and saved salvos since the backup, and every scheduled take");
     }
     json.text(fmt::format(
         "salvos and cancels after its entry {}: a lookup will not find them, a resend will cut again, "

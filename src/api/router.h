@@ -38,6 +38,9 @@ class Router {
   // An endpoint added later wins over an earlier one that matches too.
   void add(Endpoint endpoint, Action action);
 
+  // For what must last as long as the endpoints, and no longer.
+  void keep(std::shared_ptr<void> part) { kept_.push_back(std::move(part)); }
+
   void operator()(web::Request request, const web::Reply& reply) const;
 
   std::vector<Endpoint> endpoints() const;
@@ -52,6 +55,7 @@ class Router {
   void dispatch(web::Request request, const web::Reply& reply) const;
 
   std::vector<Entry> entries_;
+  std::vector<std::shared_ptr<void>> kept_;
 };
 
 }  // namespace fabric::api

@@ -1,9 +1,12 @@
 // Salvos as the API takes and shows them.
 #pragma once
 
-#include <boost/json/fwd.hpp>
+#include <boost/json/value.hpp>
+#include <span>
 
+#include "api/json_text.h"
 #include "api/names.h"
+#include "api/router.h"
 #include "control/salvo.h"
 #include "io/web.h"
 
@@ -12,13 +15,24 @@ namespace fabric::api {
 // Throws BadRequest if the body has the wrong shape. A name that is unknown refuses only its own route.
 SalvoRequest read_salvo(std::string_view body, const Names& names);
 
+// A request of another kind, which takes these keys. Those that a salvo has too are already read.
+struct Body {
+  SalvoRequest request;
+  boost::json::object members;
+};
+Body read_body(const Call& call, const Names& names, Verb verb, std::span<const std::string_view> keys);
+
 std::vector<RouteRequest> read_routes(const boost::json::value& value, const Names& names);
 
 // Throws BadRequest unless `id` can be a salvo's.
-std::string checked_id(std::string_view id);
+std::string checked_id(std::string_view id, std::string_view what = "\"id\"");
 
 // For the record: the client's address, its token's rank, and the name that it gives in a From header.
 std::string who_asks(const web::Request& request);
+
+// Each writes members into an object that is open.
+JsonText& write_heading(JsonText& json, const SalvoResult& result);
+JsonText& write_route(JsonText& json, const RouteResult& route, const Names& names);
 
 enum class SalvoVerb : std::uint8_t { submit, look_up, cancel };
 

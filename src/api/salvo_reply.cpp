@@ -15,22 +15,25 @@ int http_status(const SalvoResult& result, SalvoVerb verb) {
   return result.refusal == Refusal::id_reused || verb == SalvoVerb::cancel ? 409 : 200;
 }
 
-void write_route(JsonText& json, const RouteResult& route, const Names& names) {
-  json.open('{').key("destination");
+}  // namespace
+
+JsonText& write_route(JsonText& json, const RouteResult& route, const Names& names) {
+  json.key("destination");
   route.destination == kNoDestination ? json.text(route.name)
                                       : json.raw(names.quoted_destination(route.destination));
   json.key("state").plain(word(route.state)).key("frame");
-  route.state == RouteState::rejected ? json.null() : json.number(route.frame.value);
+  route.state == RouteState::rejected || route.frame.value == 0 ? json.null()
+                                                                : json.number(route.frame.value);
   if (route.renamed) json.key("renamed").flag(true);
   if (!route.reason.empty()) json.key("reason").text(route.reason);
-  json.close('}');
+  if (route.locked) json.key("locked").flag(true);
+  return json;
 }
 
-}  // namespace
-
-web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names) {
-  JsonText json;
-  json.open('{').key("id").text(result.id).key("outcome").plain(word(result.outcome));
+JsonText& write_heading(JsonText& json, const SalvoResult& result) {
+  json.key("id").text(result.id).key("outcome").plain(word(result.outcome));
+  if (result.verb != Verb::take) json.key("action").plain(word(result.verb));
+  if (!result.subject.empty()) json.key("subject").text(result.subject);
   if (result.refusal != Refusal::none) json.key("refusal").plain(word(result.refusal));
   if (!result.reason.empty()) json.key("reason").text(result.reason);
   if (result.frame.value == 0) {
@@ -42,9 +45,15 @@ web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names
   if (result.dry_run) json.key("dry_run").flag(true);
   if (result.resent) json.key("resent").flag(true);
   if (!result.who.empty()) json.key("who").text(result.who).key("asked").plain(time_text(result.asked));
+  return json;
+}
+
+web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names) {
+  JsonText json;
+  write_heading(json.open('{'), result);
   json.key("rejected").number(std::ranges::count(result.routes, RouteState::rejected, &RouteResult::state));
   json.key("routes").open('[');
-  for (const RouteResult& route : result.routes) write_route(json, route, names);
+  for (const RouteResult& route : result.routes) write_route(json.open('{'), route, names).close('}');
   return json.close(']').close('}').finish(http_status(result, verb));
 }
 

@@ -2,56 +2,28 @@
 
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
-#include <span>
+#include <regex>
 
+#include "api/fields.h"
 #include "api/json_text.h"
 #include "api/levels.h"
 #include "api/router.h"
 #include "api/salvo_json.h"
+#include "control/digest.h"
 #include "plant/describe.h"
-#include "plant/names.h"
 
 namespace fabric::api {
 namespace {
 
 namespace json = boost::json;
 
-constexpr std::size_t kMaxNameBytes = 256;
 constexpr std::size_t kMaxWhoBytes = 64;
 constexpr int kMaxSuggestions = 8;  // each visits every name, while other requests wait
 constexpr std::int64_t kLastSecond = std::int64_t{1} << 33;  // in 2242: nanoseconds still fit 64 bits
 
-constexpr std::string_view kSalvoKeys[] = {"id", "frame", "require", "force", "dry_run", "routes"};
+constexpr std::string_view kSalvoKeys[] = {"id",    "frame",   "timecode", "require",
+                                           "force", "dry_run", "override", "routes"};
 constexpr std::string_view kRouteKeys[] = {"destination", "source", "video", "audio", "data"};
-
-std::string_view kind_of(const json::value& value) {
-  constexpr std::string_view kKinds[] = {"null",     "true or false", "a number", "a number",
-                                         "a number", "a string",      "an array", "an object"};
-  return kKinds[static_cast<int>(value.kind())];
-}
-
-[[noreturn]] void wrong_type(std::string_view what, std::string_view wanted, const json::value& given) {
-  throw BadRequest(fmt::format("{} must be {}, not {}", what, wanted, kind_of(given)));
-}
-
-[[noreturn]] void unknown_key(std::string_view key, std::span<const std::string_view> known) {
-  if (key.size() > kMaxNameBytes) throw BadRequest("a key is too long to be a known one");
-  throw BadRequest(
-      fmt::format("{}; the keys are {}", unknown_name("key", key, known), fmt::join(known, ", ")));
-}
-
-std::string_view read_text(std::string_view key, const json::value& value) {
-  if (!value.is_string()) wrong_type(quote(key), "a string", value);
-  if (value.get_string().size() > kMaxNameBytes) {
-    throw BadRequest(fmt::format("\"{}\" is longer than {} bytes", key, kMaxNameBytes));
-  }
-  return value.get_string();
-}
-
-bool read_flag(std::string_view key, const json::value& value) {
-  if (!value.is_bool()) wrong_type(quote(key), "true or false", value);
-  return value.get_bool();
-}
 
 FrameNumber read_frame(const json::value& value, Rate rate) {
   if (!value.is_number()) wrong_type("\"frame\"", "a number", value);
@@ -61,6 +33,18 @@ FrameNumber read_frame(const json::value& value, Rate rate) {
   if (error || frame < 0 || frame > last)
     throw BadRequest(fmt::format("\"frame\" must be a whole number from 0 to {}", last));
   return {frame};
+}
+
+// Frames since midnight.
+std::int64_t read_timecode(const json::value& value, Rate rate) {
+  static const std::regex kTimecode("([01]?[0-9]|2[0-3]):([0-5][0-9]):([0-5][0-9])(:([0-9]{1,3}))?");
+  const std::int64_t per_second = (rate.num + rate.den - 1) / rate.den;
+  const std::string text(read_text("timecode", value));
+  std::smatch parts;
+  const auto part = [&](int i) { return parts[i].matched ? std::stoll(parts[i]) : 0; };
+  if (!std::regex_match(text, parts, kTimecode) || part(5) >= per_second)
+    throw BadRequest(fmt::format("\"timecode\" must be HH:MM:SS:FF, with FF below {}", per_second));
+  return ((part(1) * 60 + part(2)) * 60 + part(3)) * per_second + part(5);
 }
 
 bool read_require_all(const json::value& value) {
@@ -163,7 +147,6 @@ class Resolver {
 };
 
 void read_member(std::string_view key, const json::value& value, const Names& names, SalvoRequest& request) {
-  if (std::ranges::count(kSalvoKeys, key) == 0) unknown_key(key, kSalvoKeys);
   if (value.is_null()) return;
   if (key == "id") request.id = checked_id(read_text(key, value));
   if (key == "frame") request.frame = read_frame(value, names.plant().house_rate);
@@ -171,10 +154,23 @@ void read_member(std::string_view key, const json::value& value, const Names& na
   if (key == "force") request.force = read_flag(key, value);
   if (key == "dry_run") request.dry_run = read_flag(key, value);
   if (key == "routes") request.routes = read_routes(value, names);
+  if (key == "override") request.intent.override_locks = read_flag(key, value);
+  if (key == "revision") request.intent.revision = read_count(key, value);
+  if (key == "timecode") request.intent.timecode = read_timecode(value, names.plant().house_rate);
 }
 
-bool is_plain_text(std::string_view text) {
-  return std::ranges::none_of(text, [](unsigned char c) { return c < ' ' || c == 0x7F; }) && is_utf8(text);
+SalvoRequest read_members(const json::value& root, const Names& names,
+                          std::span<const std::string_view> keys) {
+  if (!root.is_object()) wrong_type("a salvo", "an object", root);
+  SalvoRequest request;
+  for (const auto& [key, value] : root.get_object()) {
+    if (std::ranges::count(keys, std::string_view(key)) == 0) unknown_key(key, keys);
+    read_member(key, value, names, request);
+  }
+  if (request.id.empty())
+    throw BadRequest("\"id\" is missing; choose a new one for each salvo, and keep it for a resend");
+  if (request.frame && request.intent.timecode) throw BadRequest(R"(give "frame" or "timecode", not both)");
+  return request;
 }
 
 }  // namespace
@@ -198,21 +194,29 @@ std::vector<RouteRequest> read_routes(const json::value& value, const Names& nam
 SalvoRequest read_salvo(std::string_view body, const Names& names) {
   json::monotonic_resource memory(4 * body.size());
   const json::value root = parse_json(body, &memory);
-  if (!root.is_object()) wrong_type("a salvo", "an object", root);
-  SalvoRequest request;
-  for (const auto& [key, value] : root.get_object()) read_member(key, value, names, request);
-  if (request.id.empty())
-    throw BadRequest("\"id\" is missing; choose a new one for each salvo, and keep it for a resend");
+  SalvoRequest request = read_members(root, names, kSalvoKeys);
   if (request.routes.empty()) throw BadRequest("\"routes\" is missing or empty");
+  if (request.intent.timecode) request.intent.fingerprint = digest(json::serialize(root));
   return request;
 }
 
-std::string checked_id(std::string_view id) {
+Body read_body(const Call& call, const Names& names, Verb verb, std::span<const std::string_view> keys) {
+  json::value root = parse_json(call.request.body);
+  SalvoRequest request = read_members(root, names, keys);
+  request.who = who_asks(call.request);
+  request.intent.verb = verb;
+  request.intent.fingerprint = digest(
+      fmt::format("{} {} {}", static_cast<int>(verb), call.find("name").value_or(""), json::serialize(root)));
+  return {std::move(request), std::move(root.get_object())};
+}
+
+std::string checked_id(std::string_view id, std::string_view what) {
   if (id.empty() || id.size() > kMaxSalvoIdBytes || !is_plain_text(id)) {
     throw BadRequest(
-        fmt::format("\"id\" must have 1 to {} bytes and no control characters", kMaxSalvoIdBytes));
+        fmt::format("{} must have 1 to {} bytes and no control characters", what, kMaxSalvoIdBytes));
   }
-  if (id == "." || id == "..") throw BadRequest("\"id\" cannot be . or .., which no URL could look up");
+  if (id == "." || id == "..")
+    throw BadRequest(fmt::format("{} cannot be . or .., which no URL could look up", what));
   return std::string(id);
 }
 

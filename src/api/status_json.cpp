@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/split.hpp>
 
 #include "api/json_text.h"
+#include "api/operations_json.h"
 #include "api/words.h"
 #include "http/error.h"
 
@@ -57,6 +58,8 @@ class Filter {
   Patterns name_, site_, node_, status_;
 };
 
+}  // namespace
+
 void write_destination(JsonText& json, const Names& names, DestinationId id,
                        const DestinationStatus& status) {
   const Destination& destination = names.plant().destinations[id];
@@ -68,8 +71,11 @@ void write_destination(JsonText& json, const Names& names, DestinationId id,
   json.key("protection").plain(word(status.protection));
   if (!status.reason.empty()) json.key("reason").text(status.reason);
   if (!status.alarm.empty()) json.key("alarm").text(status.alarm);
+  if (status.lock != nullptr) write_lock(json.key("lock").open('{'), *status.lock).close('}');
   json.close('}');
 }
+
+namespace {
 
 void write_third_party(JsonText& json, const ThirdParty& row) {
   const auto write_level = [&](std::string_view key, const std::string& source) {
@@ -93,15 +99,14 @@ void write_third_party(JsonText& json, const ThirdParty& row) {
   json.close('}');
 }
 
-// A list stays a bare array, so what is true of the whole read goes in headers.
+}  // namespace
+
 web::Response finish(JsonText& json, const StatusSnapshot& status) {
   web::Response response = json.finish();
   response.headers["fabric-confirmed"] = status.confirmed() ? "true" : "false";
   response.headers["fabric-revision"] = std::to_string(status.revision());
   return response;
 }
-
-}  // namespace
 
 JsonText& write_levels(JsonText& json, const Names& names, const Destination& destination,
                        std::span<const FlowId> flows) {

@@ -12,6 +12,11 @@ namespace fabric::api {
 JsonText& write_levels(JsonText& json, const Names& names, const Destination& destination,
                        std::span<const FlowId> flows);
 
+void write_destination(JsonText& json, const Names& names, DestinationId id, const DestinationStatus& status);
+
+// A list stays a bare array, so what is true of the whole read goes in headers.
+web::Response finish(JsonText& json, const StatusSnapshot& status);
+
 // Writes one reply. It refers to the names that it was made with.
 using StatusView = std::function<web::Response(const StatusSnapshot&)>;
 

@@ -33,6 +33,9 @@ class Commands {
 void add_take(Commands& commands);
 void add_salvo(Commands& commands);
 void add_lookup_and_cancel(Commands& commands);
+void add_saved(Commands& commands);
+void add_locks(Commands& commands);
+void add_history(Commands& commands);
 void add_status(Commands& commands);
 void add_watch(Commands& commands);
 void add_export(Commands& commands);

@@ -33,7 +33,7 @@ struct Export {
     if (client.json) {
       print_json(as_salvo(body.as_array()));
     } else {
-      std::cout << sheet::write_sheet(body.as_array()) << std::flush;
+      std::cout << sheet::write_sheet(as_salvo(body.as_array()).at("routes").as_array()) << std::flush;
     }
     if (!std::cout) throw Failure(Exit::error, "the routes could not all be written");
     return Exit::ok;

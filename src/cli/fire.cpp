@@ -40,11 +40,16 @@ void admit_doubt(json::object& salvo) {
 
 std::string headline(const json::value& salvo) {
   const std::string outcome = text_of(salvo, "outcome");
-  std::string line = fmt::format("salvo {}: ", text_of(salvo, "id"));
+  const std::string action = text_of(salvo, "action");
+  const std::string subject = text_of(salvo, "subject");
+  std::string line = action.empty() ? fmt::format("salvo {}: ", text_of(salvo, "id"))
+                                    : fmt::format("{}{}{} (id {}): ", action, subject.empty() ? "" : " ",
+                                                  subject, text_of(salvo, "id"));
   if (outcome == "not_found") return line + "not on record";
   if (salvo.as_object().contains("dry_run")) line += "dry run, would be ";
   line += outcome;
-  if (outcome == "accepted") line += " for frame " + text_of(salvo, "frame");
+  if (outcome == "accepted" && !text_of(salvo, "frame").empty())
+    line += " for frame " + text_of(salvo, "frame");
   if (salvo.as_object().contains("resent")) line += " (already on record; nothing new was done)";
   if (const std::string reason = text_of(salvo, "reason"); !reason.empty()) line += ": " + reason;
   return line;
@@ -89,6 +94,11 @@ Exit exit_for(const json::value& salvo) {
 }  // namespace
 
 Exit fire(json::object salvo, const FireOptions& options, const std::vector<std::size_t>& rows) {
+  return send_change("POST", "/api/v1/salvos", std::move(salvo), options, rows);
+}
+
+Exit send_change(const std::string& method, std::string target, json::object salvo,
+                 const FireOptions& options, const std::vector<std::size_t>& rows) {
   Replicas replicas(options.client);
   if (!options.id.empty()) salvo["id"] = options.id;
   salvo.emplace("id", new_id());
@@ -97,10 +107,14 @@ Exit fire(json::object salvo, const FireOptions& options, const std::vector<std:
   if (!options.require.empty()) salvo["require"] = options.require;
   if (options.force) salvo["force"] = true;
   if (options.dry_run) salvo["dry_run"] = true;
+  if (!options.timecode.empty()) salvo["timecode"] = options.timecode;
+  if (options.override_locks) salvo["override"] = true;
+  const bool in_query = method == "DELETE";
+  if (in_query) target += "?id=" + percent_encoded(text_of(salvo, "id"));
 
   try {
-    return report_salvo(replicas.ask("POST", "/api/v1/salvos", json::serialize(salvo)), options.client.json,
-                        rows);
+    return report_salvo(replicas.ask(method, target, in_query ? "" : json::serialize(salvo)),
+                        options.client.json, rows);
   } catch (const Failure& failure) {
     if (failure.exit != Exit::unknown) throw;
     const json::value silence{{"id", salvo["id"]},      {"outcome", "unknown"}, {"reason", failure.what()},

@@ -24,16 +24,28 @@ void declare_options(CLI::App& app, ClientOptions& options) {
 }
 
 void declare_options(CLI::App& app, FireOptions& options) {
-  app.add_option("--id", options.id, "Sending the same id again never cuts twice (a new one by default)");
   auto* frame = app.add_option("--frame", options.frame, "Cut on this house frame, counted from the epoch");
-  app.add_option("--in", options.delay_s, "Cut this long from now")
-      ->type_name("SECONDS")
-      ->check(CLI::Range(0.0, 1e7).description(""))
-      ->excludes(frame);
+  auto* in = app.add_option("--in", options.delay_s, "Cut this long from now")
+                 ->type_name("SECONDS")
+                 ->check(CLI::Range(0.0, 1e7).description(""))
+                 ->excludes(frame);
+  app.add_option("--timecode", options.timecode, "Cut when the plant's time of day reads this")
+      ->type_name("HH:MM:SS:FF")
+      ->excludes(frame, in);
+  declare_route_options(app, options);
+}
+
+void declare_route_options(CLI::App& app, FireOptions& options) {
   app.add_option("--require", options.require, "all: one bad route rejects every route (any by default)")
       ->check(CLI::IsMember({"all", "any"}));
   app.add_flag("--force", options.force, "Take sources that are known to be absent");
   app.add_flag("--dry-run", options.dry_run, "Check the routes and change nothing");
+  app.add_flag("--override", options.override_locks, "Switch locked destinations too; this is recorded");
+  declare_edit_options(app, options);
+}
+
+void declare_edit_options(CLI::App& app, FireOptions& options) {
+  app.add_option("--id", options.id, "Sending the same id again never acts twice (a new one by default)");
   declare_options(app, options.client);
 }
 

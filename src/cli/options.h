@@ -9,6 +9,8 @@ namespace fabric::cli {
 
 void declare_options(CLI::App& app, ClientOptions& options);
 void declare_options(CLI::App& app, FireOptions& options);
+void declare_route_options(CLI::App& app, FireOptions& options);  // all but when to cut
+void declare_edit_options(CLI::App& app, FireOptions& options);   // the id and the plant
 
 // Which rows of a list to show.
 struct Selection {

@@ -1,10 +1,12 @@
 #include "cli/print.h"
 
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json/serialize.hpp>
 #include <iostream>
 
+#include "api/fields.h"
 #include "sheet/sheet.h"
 
 namespace fabric::cli {
@@ -51,6 +53,29 @@ std::string describe_route(const boost::json::value& levels) {
   for (const auto& [level, source] : all)
     parts.push_back(fmt::format("{}={}", std::string_view(level), name(source)));
   return fmt::to_string(fmt::join(parts, " "));
+}
+
+std::string clock_time(const std::string& plant_time) {
+  if (plant_time.empty()) return {};
+  const std::int64_t ms = api::read_time_ns("time", plant_time) / 1'000'000;
+  return fmt::format("{:%F %T}.{:03}", fmt::gmtime(ms / 1000), ms % 1000);
+}
+
+Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members) {
+  const boost::json::value list = Replicas(client).read_confirmed(target);
+  if (client.json) {
+    print_json(list);
+    return Exit::ok;
+  }
+  std::vector<Cells> table(1);
+  for (const std::string& key : members) table[0].push_back(boost::to_upper_copy(key));
+  for (const boost::json::value& row : list.as_array()) {
+    Cells& cells = table.emplace_back();
+    for (const std::string& key : members)
+      cells.push_back(key == "time" || key == "since" ? clock_time(text_of(row, key)) : text_of(row, key));
+  }
+  print_table(table);
+  return Exit::ok;
 }
 
 std::string counted(std::size_t count, std::string_view noun) {

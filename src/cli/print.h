@@ -5,6 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "cli/exit.h"
+#include "cli/replicas.h"
+
 namespace fabric::cli {
 
 // Without the control characters by which a name or a reason could drive the terminal.
@@ -23,6 +26,12 @@ std::string text_of(const boost::json::value& object, std::string_view key);
 
 // A destination's `wanted` or `active`: "cam1", or "video=cam1 audio=cam2".
 std::string describe_route(const boost::json::value& levels);
+
+// "2027-01-05 19:45:00.040" for a plant time given as SECONDS:NANOSECONDS.
+std::string clock_time(const std::string& plant_time);
+
+// Asks a replica that has a quorum for a list, and prints these members of each row, or else the JSON.
+Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members);
 
 // "1 route", "2 routes".
 std::string counted(std::size_t count, std::string_view noun);

@@ -157,6 +157,13 @@ Replicas::Reading Replicas::read(const std::string& target) {
   return std::move(*unconfirmed);
 }
 
+boost::json::value Replicas::read_confirmed(const std::string& target) {
+  Reading reading = read(target);
+  if (!reading.confirmed)
+    throw Failure(Exit::unreachable, "no replica has a quorum, so what they hold may be out of date");
+  return std::move(reading.body);
+}
+
 std::string Replicas::problems() const {
   std::string text = "no replica answered";
   for (const Replica& replica : replicas_) text += fmt::format("\n  {}: {}", replica.url, replica.problem);

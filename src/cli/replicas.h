@@ -46,6 +46,9 @@ class Replicas {
   };
   Reading read(const std::string& target);
 
+  // Throws Failure if no replica has a quorum.
+  boost::json::value read_confirmed(const std::string& target);
+
  private:
   struct Replica {
     std::string url;

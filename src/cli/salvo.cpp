@@ -23,29 +23,35 @@ struct Salvo {
     declare_options(app, options);
   }
 
-  Exit run() {
-    boost::json::value content = read(read_file(file));
-    if (content.is_object()) return fire(std::move(content.get_object()), options);
-    return fire({{"routes", std::move(content)}}, options, rows);
-  }
-
-  boost::json::value read(const std::string& text) {
-    try {
-      if (is_json(file, text)) return api::parse_json(text);
-      sheet::Sheet sheet = sheet::read_sheet(text);
-      rows = std::move(sheet.rows);
-      return std::move(sheet.routes);
-    } catch (const std::runtime_error& error) {
-      throw Failure(Exit::error, file + ": " + error.what());
-    }
+  Exit run() const {
+    SalvoFile given = read_salvo_file(file);
+    return fire(std::move(given.salvo), options, given.rows);
   }
 
   std::string file;
   FireOptions options;
-  std::vector<std::size_t> rows;
 };
 
 }  // namespace
+
+SalvoFile read_salvo_file(const std::string& file) {
+  const std::string text = read_file(file);
+  SalvoFile given;
+  try {
+    if (!is_json(file, text)) {
+      sheet::Sheet sheet = sheet::read_sheet(text);
+      given.salvo["routes"] = std::move(sheet.routes);
+      given.rows = std::move(sheet.rows);
+    } else if (boost::json::value content = api::parse_json(text); content.is_object()) {
+      given.salvo = std::move(content.get_object());
+    } else {
+      given.salvo["routes"] = std::move(content);
+    }
+  } catch (const std::runtime_error& error) {
+    throw Failure(Exit::error, file + ": " + error.what());
+  }
+  return given;
+}
 
 void add_salvo(Commands& commands) {
   commands.add<Salvo>("salvo", "Switch many destinations on one frame",

@@ -34,6 +34,18 @@ Take decode(const pb::Take& take) {
           .late = take.late()};
 }
 
+Intent decode(const pb::Intent& intent) {
+  return {.verb = decode_enum(intent.verb(), Verb::erase),
+          .subject = intent.subject(),
+          .note = intent.note(),
+          .override_locks = intent.override_locks(),
+          .revision = intent.has_revision() ? std::optional(intent.revision()) : std::nullopt,
+          .routes = intent.routes(),
+          .count = intent.count(),
+          .timecode = intent.has_timecode() ? std::optional(intent.timecode()) : std::nullopt,
+          .fingerprint = intent.fingerprint()};
+}
+
 }  // namespace
 
 Flows decode_flows(std::span<const std::uint32_t> wire) {
@@ -56,7 +68,20 @@ void encode(const SettingChange& change, pb::SettingChange& out) {
   if (change.route) out.set_route(*change.route);
 }
 
+void encode(const Intent& intent, pb::Intent& out) {
+  out.set_verb(static_cast<std::uint32_t>(intent.verb));
+  out.set_subject(intent.subject);
+  out.set_note(intent.note);
+  out.set_override_locks(intent.override_locks);
+  if (intent.revision) out.set_revision(*intent.revision);
+  out.set_routes(intent.routes);
+  out.set_count(intent.count);
+  if (intent.timecode) out.set_timecode(*intent.timecode);
+  out.set_fingerprint(intent.fingerprint);
+}
+
 void encode(const SalvoRequest& request, pb::Request& out) {
+  encode(request.intent, *out.mutable_intent());
   for (const SettingChange& change : request.settings) encode(change, *out.add_settings());
   out.set_id(request.id);
   out.set_who(request.who);
@@ -84,7 +109,8 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .require_all = request.require_all(),
                    .force = request.force(),
                    .dry_run = request.dry_run(),
-                   .who = request.who()};
+                   .who = request.who(),
+                   .intent = decode(request.intent())};
   if (request.has_frame()) out.frame = FrameNumber{request.frame()};
 
   std::span<const std::uint32_t> flows(request.flows().data(), request.flows_size());
@@ -122,6 +148,9 @@ void encode(const SalvoResult& result, pb::Result& out) {
   out.set_resent(result.resent);
   out.set_who(result.who);
   out.set_asked(epoch_ns(result.asked));
+  out.set_verb(static_cast<std::uint32_t>(result.verb));
+  out.set_subject(result.subject);
+  out.set_require_all(result.require_all);
   FrameNumber before;
   for (const RouteResult& route : result.routes) {
     if (route.state != RouteState::accepted || route.renamed || !route.reason.empty() ||
@@ -132,6 +161,7 @@ void encode(const SalvoResult& result, pb::Result& out) {
       note.set_name(route.name);
       note.set_reason(route.reason);
       note.set_renamed(route.renamed);
+      note.set_locked(route.locked);
     }
     out.add_destinations(encode_destination(route.destination));
     out.add_frames(route.frame - before);
@@ -149,7 +179,10 @@ SalvoResult decode(const pb::Result& result) {
                   .dry_run = result.dry_run(),
                   .resent = result.resent(),
                   .who = result.who(),
-                  .asked = decode_time(result.asked())};
+                  .asked = decode_time(result.asked()),
+                  .verb = decode_enum(result.verb(), Verb::erase),
+                  .subject = result.subject(),
+                  .require_all = result.require_all()};
   out.routes.resize(std::min(result.destinations_size(), result.frames_size()));
   FrameNumber frame;
   for (std::size_t i = 0; i < out.routes.size(); ++i) {
@@ -164,6 +197,7 @@ SalvoResult decode(const pb::Result& result) {
     route.name = note.name();
     route.reason = note.reason();
     route.renamed = note.renamed();
+    route.locked = note.locked();
   }
   return out;
 }

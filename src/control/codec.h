@@ -43,6 +43,7 @@ void encode(const Era& era, pb::Era& out);
 Era decode(const pb::Era& era);
 
 void encode(const SettingChange& change, pb::SettingChange& out);
+void encode(const Intent& intent, pb::Intent& out);
 void encode(const SalvoRequest& request, pb::Request& out);
 std::optional<SalvoRequest> decode(const pb::Request& request);
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "control/intent.h"
 #include "plant/plant.h"
 
 namespace fabric {
@@ -47,6 +48,7 @@ struct SalvoRequest {
   std::string who;
   std::vector<RouteRequest> routes;
   std::vector<SettingChange> settings;
+  Intent intent;
 };
 
 enum class Outcome : std::uint8_t {
@@ -75,6 +77,7 @@ struct RouteResult {
   FrameNumber frame;     // the destination's first new frame, at its own rate, unless rejected
   bool renamed = false;  // it missed the salvo's frame, and `frame` is the one named since
   std::string reason;    // why it was rejected or failed; on an accepted route, a warning
+  bool locked = false;   // a lock rejected it, or was overridden
 };
 
 struct SalvoResult {
@@ -93,6 +96,10 @@ struct SalvoResult {
   std::string who;
   PlantTime asked;
   std::vector<RouteResult> routes;  // in the request's order; empty if the routes were never looked at
+
+  Verb verb = Verb::take;
+  std::string subject;
+  bool require_all = false;
 };
 
 // Called once, on the machine's thread, perhaps before the call that took it returns.

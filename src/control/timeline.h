@@ -8,6 +8,10 @@
 
 namespace fabric {
 
+namespace pb {
+class Lock;
+}
+
 using Revision = std::uint64_t;  // counts the registry's entries
 using SalvoKey = std::uint64_t;  // a digest of a salvo's id
 using Flows = boost::container::small_vector<FlowId, 4>;
@@ -44,6 +48,11 @@ struct Timeline {
   Flows base;                                     // after every take that is known to have fired
   boost::container::small_vector<Take, 1> takes;  // by place, then entry
   bool failed = false;                            // a take failed, and none has been asked for since
+
+  // Only the registry has these.
+  std::shared_ptr<const pb::Lock> lock;
+  SalvoKey last_salvo = 0;  // the last that was folded into `base`
+  Flows before_last;        // `base` before that, for an undo
 
   const Take* find(Revision entry) const {
     const auto take = std::ranges::find(takes, entry, &Take::entry);

@@ -71,7 +71,8 @@ class Session : public Connection {
   void await_request() {
     parser_.emplace();
     parser_->header_limit(limits_.header_bytes);
-    parser_->body_limit(limits_.body_bytes);
+    body_limit_ = limits_.admin_body_bytes;
+    parser_->body_limit(body_limit_);
     head_ = false;
     if (buffer_.size() > 0) return on_first_bytes({}, 0);
     set_deadline(limits_.idle, &Session::disconnect);
@@ -94,6 +95,9 @@ class Session : public Connection {
   }
 
   void on_header(error_code error, std::size_t) {
+    if (!parser_->get().target().starts_with("/api/v1/admin/")) body_limit_ = limits_.body_bytes;
+    parser_->body_limit(body_limit_);
+    if (!error && parser_->content_length().value_or(0) > body_limit_) error = beast::http::error::body_limit;
     if (error || parser_->is_done()) return on_request(error, 0);
     if (!beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) return read_body({}, 0);
     asio::async_write(socket_, asio::buffer(kContinue), then(&Session::read_body));
@@ -127,7 +131,7 @@ class Session : public Connection {
     if (too_slow_)
       return refuse(408, fmt::format("the request took more than {} ms to arrive", limits_.transfer.count()));
     if (error == beast::http::error::body_limit) {
-      return refuse(413, fmt::format("the body is larger than {} bytes", limits_.body_bytes));
+      return refuse(413, fmt::format("the body is larger than {} bytes", body_limit_));
     }
     if (error == beast::http::error::header_limit) {
       return refuse(431, fmt::format("the headers are larger than {} bytes", limits_.header_bytes));
@@ -209,6 +213,7 @@ class Session : public Connection {
   BeastResponse response_;
   std::uint64_t turn_ = 0;  // replies made so far: one that comes for an earlier request is dropped
   std::uint64_t deadlines_ = 0;
+  std::size_t body_limit_ = 0;
   bool head_ = false;
   bool keep_alive_ = false;
   bool too_slow_ = false;

@@ -48,7 +48,11 @@ Rank rank_needed(const web::Request& request) {
   if (!url || path.starts_with("/api/v1/admin/")) return Rank::admin;
   if (request.method == "GET") return Rank::viewer;
   if (path.ends_with("/audio-delay/")) return Rank::operator_;
-  return path.starts_with("/api/v1/salvos/") || path.starts_with("/x-nmos/") ? Rank::operator_ : Rank::admin;
+  const auto operators = {"/api/v1/salvos/", "/api/v1/saved/", "/api/v1/locks/",
+                          "/api/v1/unlock/", "/api/v1/undo/",  "/x-nmos/"};
+  const bool operates =
+      std::ranges::any_of(operators, [&](const char* prefix) { return path.starts_with(prefix); });
+  return operates ? Rank::operator_ : Rank::admin;
 }
 
 bool is_registration(const web::Request& request) {

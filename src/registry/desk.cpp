@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
+#include "registry/intents.h"
 
 namespace fabric::registry {
 namespace {
@@ -33,7 +34,7 @@ std::string check_request(const SalvoRequest& request, bool cancel) {
   if (std::ranges::any_of(request.settings, too_long)) {
     return fmt::format("a setting must fit in {} bytes", kMaxSettingBytes);
   }
-  const bool empty = request.routes.empty() && request.settings.empty();
+  const bool empty = request.routes.empty() && request.settings.empty() && request.intent.verb == Verb::take;
   if (!cancel && (empty || request.routes.size() > kMaxSalvoRoutes)) {
     return fmt::format("a salvo must have 1 to {} routes", kMaxSalvoRoutes);
   }
@@ -43,6 +44,12 @@ std::string check_request(const SalvoRequest& request, bool cancel) {
 void Desk::submit(SalvoRequest request, SalvoCallback done) {
   if (std::string flaw = check_request(request, false); !flaw.empty()) {
     return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
+  }
+  if (const auto timecode = request.intent.timecode) {
+    if (!context_.clock.locked())
+      return done(unavailable(request.id, "this replica does not know the time yet"));
+    const Rate house = context_.plant.house_rate;
+    request.frame = frame_of_timecode(*timecode, frame_at(context_.time(), house), house);
   }
   if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
     return wait_for_entry(std::move(request), false, std::move(done));
@@ -78,8 +85,9 @@ void Desk::lookup(std::string id, SalvoCallback done) {
 void Desk::dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done) {
   confirm(timing::kRequestLife, [this, request, done = std::move(done)](bool confirmed) {
     if (!confirmed) return done(unavailable(request->id, "this replica has no quorum"));
-    Plan plan = planner_.plan(*request, std::nullopt);
-    planner_.release(*request, plan);
+    const auto resolved = resolve(context_, planner_, request);
+    Plan plan = planner_.plan(*resolved, std::nullopt);
+    planner_.release(*resolved, plan);
     done(std::make_shared<const SalvoResult>(std::move(plan.result)));
   });
 }
@@ -112,7 +120,7 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
 
   const Rate house = context_.plant.house_rate;
   const bool hints =
-      !errand.cancel && context_.in_service() &&
+      !errand.cancel && request.intent.verb <= Verb::fire && context_.in_service() &&
       (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
   errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
   const bool leads = context_.plant.replicas[leader] == context_.self;

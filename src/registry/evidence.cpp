@@ -64,6 +64,14 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   }
 }
 
+std::set<std::pair<DestinationId, Revision>> Evidence::misses() const {
+  std::set<std::pair<DestinationId, Revision>> misses;
+  for (const auto& [node, troubles] : troubles_) {
+    for (const pb::Miss& miss : troubles.misses) misses.emplace(miss.destination(), miss.entry());
+  }
+  return misses;
+}
+
 void Evidence::observe(ProcessId from, const pb::Observation& observation) {
   if (observation.destination() >= plant_.destinations.size()) return;
   const Destination& destination = plant_.destinations[observation.destination()];

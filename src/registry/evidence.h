@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/observation.h"
 #include "control/steady.h"
@@ -47,6 +48,8 @@ class Evidence {
   const Testimony& of(ProcessId process) const { return testimony_[process]; }
   Nanos age(ProcessId process) const { return clock_.now() - testimony_[process].proved; }
   const std::map<ProcessId, Troubles>& troubles() const { return troubles_; }
+
+  std::set<std::pair<DestinationId, Revision>> misses() const;
 
   // Silence means something only while this replica was there to listen, and was not the one cut off.
   void note_deafness() { listening_since_ = clock_.now(); }

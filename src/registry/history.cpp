@@ -23,10 +23,20 @@ const Stub* History::stub(SalvoKey key) const {
   return at ? &stubs_[*at] : nullptr;
 }
 
+std::shared_ptr<const Record> History::last_of(std::string_view user) const {
+  const auto last = last_by_user_.find(user);
+  return last == last_by_user_.end() ? nullptr : record(last->second.second);
+}
+
 void History::put(Record record) {
   auto shared = std::make_shared<const Record>(std::move(record));
   if (const auto at = record_index_.find(shared->key)) return records_.set(*at, std::move(shared));
   routes_ += shared->result.routes.size();
+  const SalvoResult& result = shared->result;
+  if (result.outcome == Outcome::accepted && !is_edit(result.verb) && !result.routes.empty()) {
+    auto& last = last_by_user_[std::string(user_of(result.who))];
+    last = std::max(last, {shared->entry, shared->key});
+  }
   append(std::move(shared));
 }
 
@@ -55,6 +65,8 @@ void History::trim(const std::function<bool(const Record&)>& pending) {
       continue;
     }
     record_index_.part(oldest->key).erase(oldest->key);
+    const auto last = last_by_user_.find(user_of(oldest->result.who));
+    if (last != last_by_user_.end() && last->second.second == oldest->key) last_by_user_.erase(last);
     routes_ -= oldest->result.routes.size();
     add({oldest->key, oldest->content, oldest->result.frame, oldest->result.outcome == Outcome::accepted});
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "control/timeline.h"
 #include "registry/paged.h"
@@ -37,6 +38,7 @@ class History {
 
   std::shared_ptr<const Record> record(SalvoKey key) const;
   const Stub* stub(SalvoKey key) const;
+  std::shared_ptr<const Record> last_of(std::string_view user) const;  // that was accepted with routes
   bool knows(SalvoKey key) const { return record(key) || stub(key) != nullptr; }
 
   void put(Record record);  // adds it, or replaces the one with its key
@@ -51,6 +53,7 @@ class History {
   const Records& records() const { return records_; }
   std::size_t ids() const { return records_.size() + stubs_.size(); }
   std::pair<Records, Stubs> freeze() { return {records_.freeze(), stubs_.freeze()}; }
+  Records freeze_records() { return records_.freeze(); }
 
  private:
   // In many small parts, so that growing one never holds up a take.
@@ -71,6 +74,7 @@ class History {
   Index record_index_;
   Index stub_index_;
   std::size_t routes_ = 0;
+  std::map<std::string, std::pair<Revision, SalvoKey>, std::less<>> last_by_user_;
 };
 
 }  // namespace fabric::registry

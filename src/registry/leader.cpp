@@ -6,6 +6,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
+#include "registry/intents.h"
 
 namespace fabric::registry {
 namespace {
@@ -15,6 +16,7 @@ constexpr std::size_t kRecentCancels = 4096;
 }  // namespace
 
 std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
+  if (request.intent.fingerprint != 0) return request.intent.fingerprint;
   std::string text = fmt::format("{} {} {}", request.frame.value_or(FrameNumber{}).value, request.require_all,
                                  request.force);
   for (const RouteRequest& route : request.routes) {
@@ -28,6 +30,7 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
     }
   }
   for (const SettingChange& change : request.settings) text.append(change.key).append(change.value);
+  if (request.intent.override_locks) text += "\noverride";
   return digest(text);
 }
 
@@ -39,8 +42,11 @@ void Leader::consider(const Errand& errand) {
   errand.cancel ? consider_cancel(errand, key) : consider_salvo(errand, key);
 }
 
-void Leader::consider_salvo(const Errand& errand, SalvoKey key) {
+void Leader::consider_salvo(Errand errand, SalvoKey key) {
   if (proposed_.contains(key) || context_.state.history().knows(key)) return;
+  if (is_edit(errand.request->intent.verb)) return propose_edit(errand, key);
+  if (awaits_earlier(*errand.request)) return;
+  errand.request = resolve(context_, planner_, errand.request);
   Plan plan = planner_.plan(*errand.request, errand.hinted);
   if (plan.undecided) return planner_.release(*errand.request, plan);
   if (errand.asked) plan.result.asked = *errand.asked;

@@ -40,7 +40,9 @@ class Leader {
   void note_cancel(std::uint64_t call);
 
  private:
-  void consider_salvo(const Errand& errand, SalvoKey key);
+  void consider_salvo(Errand errand, SalvoKey key);
+  void propose_edit(const Errand& errand, SalvoKey key);
+  bool awaits_earlier(const SalvoRequest& request) const;
   void consider_cancel(const Errand& errand, SalvoKey key);
 
   Context& context_;

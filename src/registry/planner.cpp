@@ -20,6 +20,17 @@ bool is_accepted(const RouteResult& route) { return route.state == RouteState::a
 
 }  // namespace
 
+SalvoResult blank_result(const SalvoRequest& request, PlantTime asked) {
+  return {.id = request.id,
+          .outcome = Outcome::accepted,
+          .dry_run = request.dry_run,
+          .who = request.who,
+          .asked = asked,
+          .verb = request.intent.verb,
+          .subject = request.intent.subject,
+          .require_all = request.require_all};
+}
+
 Planner::Planner(Context& context)
     : context_(context),
       plant_(context.plant),
@@ -59,7 +70,9 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   Plan plan = check_routes(request, true);
   const auto accepted = std::ranges::count_if(plan.result.routes, is_accepted) + std::ssize(plan.orders);
   const PlantTime now = context_.time();
-  if (accepted == 0 && !request.routes.empty()) {
+  if (!request.intent.refusal.empty()) {
+    reject_all(request, plan, Refusal::invalid, request.intent.refusal);
+  } else if (accepted == 0 && !request.routes.empty()) {
     reject_all(request, plan, Refusal::invalid, "every route was rejected");
   } else if (request.require_all && std::cmp_less(accepted, request.routes.size())) {
     reject_all(request, plan, Refusal::invalid, "all routes were required, and another was rejected");
@@ -82,11 +95,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
   Admission& admission = context_.reservations.current(context_.time());
   admission.begin_salvo();
   ++checks_;
-  Plan plan{.result = {.id = request.id,
-                       .outcome = Outcome::accepted,
-                       .dry_run = request.dry_run,
-                       .who = request.who,
-                       .asked = context_.time()},
+  Plan plan{.result = blank_result(request, context_.time()),
             .fetch = std::vector<Nanos>(request.routes.size())};
   plan.result.routes.reserve(request.routes.size());
   for (const RouteRequest& route : request.routes) {
@@ -99,6 +108,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
     }
     if (with_evidence && !route.asked.empty() && check_relay(route, plan, result)) continue;
     std::string refusal = check_shape(route);
+    if (refusal.empty()) refusal = check_lock(request, plan, result);
     if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
     if (refusal.empty()) refusal = check_network(request, route, fetch, result.reason);
     if (!refusal.empty()) {
@@ -144,6 +154,25 @@ std::string Planner::check_shape(const RouteRequest& route) {
     return "the salvo has an earlier route to this destination";
   }
   return {};
+}
+
+std::string Planner::check_lock(const SalvoRequest& request, Plan& plan, RouteResult& route) const {
+  if (locking_.contains(route.destination)) {
+    plan.undecided = true;
+    return "its lock is being changed";
+  }
+  const auto& lock = context_.state.timeline(route.destination).lock;
+  if (!lock) return {};
+  route.locked = true;
+  if (!request.intent.override_locks) return describe(*lock);
+  route.reason = "overrode: it is " + describe(*lock);
+  return {};
+}
+
+void Planner::note_locking(std::span<const DestinationId> destinations, int entries) {
+  for (DestinationId destination : destinations) {
+    if ((locking_[destination] += entries) == 0) locking_.erase(destination);
+  }
 }
 
 std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan& plan,

@@ -21,6 +21,9 @@ struct Plan {
   PlantTime relayable;              // the earliest that their devices can be told
 };
 
+// Accepted, with no routes yet.
+SalvoResult blank_result(const SalvoRequest& request, PlantTime asked);
+
 class Planner {
  public:
   explicit Planner(Context& context);
@@ -34,6 +37,10 @@ class Planner {
 
   // A take asked for at once never goes before another that was.
   void note_proposed(const SalvoRequest& request, const Plan& plan);
+
+  // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
+  void note_locking(std::span<const DestinationId> destinations, int entries);
+  bool is_changing(DestinationId destination) const { return unapplied_[destination] > 0; }
 
   // The earliest instant for an entry that is proposed now, with no hint and no media to wait for.
   PlantTime earliest(std::span<const DestinationId> destinations);
@@ -55,6 +62,7 @@ class Planner {
   bool check_relay(const RouteRequest& route, Plan& plan,
                    RouteResult& result) const;  // false: not the annex's
   std::string check_shape(const RouteRequest& route);
+  std::string check_lock(const SalvoRequest& request, Plan& plan, RouteResult& route) const;
   std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                             std::string& warning);
@@ -73,7 +81,8 @@ class Planner {
   std::uint64_t checks_ = 0;
   std::vector<std::uint32_t> unapplied_;  // by destination: takes accepted, and not yet released
   std::vector<PlantTime> last_at_once_;   // by destination
-  std::array<Nanos, 5> overruns_{};       // of the last commits
+  std::map<DestinationId, int> locking_;
+  std::array<Nanos, 5> overruns_{};  // of the last commits
   std::size_t commits_ = 0;
   SteadyTime last_commit_;
   Nanos overrun_{0};  // their median

@@ -90,9 +90,14 @@ std::vector<Route> held_routes(Context& context) {
   return sound ? wanted_routes(context, context.state) : wanted_routes(context, salvage(context));
 }
 
-void start_epoch(Context& context, const std::vector<Route>* routes) {
+void start_epoch(Context& context, const Restored* restored) {
   State state = salvage(context);
-  if (routes != nullptr) replace_routes(context, state, *routes);
+  if (restored != nullptr) {
+    replace_routes(context, state, restored->routes);
+    if (restored->library) state.set_library(*restored->library);
+    for (DestinationId id = 0; restored->locks && id < restored->routes.size(); ++id)
+      state.set_lock(id, restored->locks->contains(id) ? restored->locks->at(id) : nullptr);
+  }
 
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);

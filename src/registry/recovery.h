@@ -2,6 +2,7 @@
 #pragma once
 
 #include "registry/context.h"
+#include "registry/restored.h"
 
 namespace fabric::registry {
 
@@ -11,7 +12,7 @@ bool nodes_are_estranged(const Context& context);
 // Each destination's route after a forced recovery now. The clock must be locked, as for `start_epoch`.
 std::vector<Route> held_routes(Context& context);
 
-// With `routes`, they replace every timeline, and scheduled takes are cancelled.
-void start_epoch(Context& context, const std::vector<Route>* routes);
+// With `restored`, its routes replace every timeline, and scheduled takes are cancelled.
+void start_epoch(Context& context, const Restored* restored);
 
 }  // namespace fabric::registry

@@ -120,7 +120,11 @@ class Registry::Replica final : public log::Application {
             .self = context.self,
             .leader = leader ? std::optional(context.plant.replicas[*leader]) : std::nullopt,
             .confirmed = confirmed,
-            .third_parties = context.annex != nullptr ? context.annex->freeze_destinations() : nullptr});
+            .third_parties = context.annex != nullptr ? context.annex->freeze_destinations() : nullptr,
+            .records = context.same_plant() ? context.state.freeze_records() : History::Records{},
+            .overrides = context.state.freeze_overrides(),
+            .library = context.state.library(),
+            .misses = context.evidence.misses()});
     return status_;
   }
 
@@ -135,6 +139,7 @@ class Registry::Replica final : public log::Application {
       status_.reset();
       return;
     }
+    if (entry->salvo().has_intent()) publish_library();
     if (entry->has_catalog()) leave_service();
     if (in_service_) {
       const bool names_frame = entry->has_salvo() || entry->has_amend();
@@ -158,6 +163,7 @@ class Registry::Replica final : public log::Application {
   void restore(LocalTime /*now*/, log::Index /*index*/, std::span<const std::string> pieces) override {
     context.state.restore(pieces);
     if (context.annex != nullptr) context.annex->restore(pieces);
+    publish_library();
     leave_service();
   }
 
@@ -172,8 +178,15 @@ class Registry::Replica final : public log::Application {
   }
 
   Context context;
+  std::mutex library_mutex;
+  std::shared_ptr<const Library> library = context.state.library();
 
  private:
+  void publish_library() {
+    const std::lock_guard lock(library_mutex);
+    library = context.state.library();
+  }
+
   // It holds no ids, so it need not say which plant file they are from.
   bool is_heartbeat(ProcessId from, const pb::Control& message) const {
     return message.has_report() && context.plant.processes[from].role != Role::node;
@@ -260,7 +273,7 @@ class Registry::Replica final : public log::Application {
     counts.takes_failed += entry.amend().failed_size();
     if (entry.salvo().put_back()) {
       counts.put_backs += changed;
-    } else if (entry.has_salvo()) {
+    } else if (entry.has_salvo() && !entry.salvo().has_intent()) {
       ++counts.salvos;
       counts.routes_accepted += changed;
       counts.routes_rejected += entry.salvo().result().destinations_size() - changed;
@@ -335,6 +348,11 @@ void Registry::confirm(std::function<void(bool)> done) {
   replica_->desk.confirm(kStatusPatience, std::move(done));
 }
 
+std::shared_ptr<const Library> Registry::library() const {
+  const std::lock_guard lock(replica_->library_mutex);
+  return replica_->library;
+}
+
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
 
@@ -343,9 +361,9 @@ std::vector<Route> Registry::held_routes(LocalTime now) {
   return registry::held_routes(replica_->context);
 }
 
-void Registry::start_epoch(LocalTime now, const std::vector<Route>* routes, std::function<void(bool)> done) {
+void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done) {
   replica_->wake(now);
-  registry::start_epoch(replica_->context, routes);
+  registry::start_epoch(replica_->context, restored);
   log().read(now, [done = std::move(done)](LocalTime, bool current) { done(current); });
 }
 

@@ -5,6 +5,7 @@
 #include "control/salvo.h"
 #include "control/setting.h"
 #include "plant/paths.h"
+#include "registry/restored.h"
 #include "registry/status.h"
 
 namespace fabric {
@@ -41,11 +42,14 @@ class Registry {
   registry::Context& wake(LocalTime now);
   void confirm(std::function<void(bool)> done);
 
+  // The saved salvos as this replica has them, which no quorum has confirmed. Any thread may call this.
+  std::shared_ptr<const registry::Library> library() const;
+
   // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();
   bool nodes_are_estranged() const;
   std::vector<Route> held_routes(LocalTime now);
-  void start_epoch(LocalTime now, const std::vector<Route>* routes, std::function<void(bool)> done);
+  void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
 
  private:
   class Replica;

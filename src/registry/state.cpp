@@ -83,13 +83,25 @@ State::Changed State::apply_catalog(const pb::CatalogEntry& entry) {
 State::Changed State::apply_salvo(const pb::SalvoEntry& entry) {
   Record record{digest(entry.result().id()), entry.content(), revision_, decode(entry.result())};
   if (history_.knows(record.key) && !SABOTAGED("resend-cuts-again")) return {};
+  Changed changed = is_edit(record.result.verb) ? apply_edit(entry, record.result) : add_takes(entry, record);
+  const PlantTime asked = record.result.asked;
+  history_.put(std::move(record));
+  history_.trim([&](const Record& old) {
+    if (old.result.routes.empty()) return old.result.time > asked;  // settings that can still be cancelled
+    return std::ranges::any_of(old.result.routes,
+                               [&](const RouteResult& route) { return holds(route.destination, old.entry); });
+  });
+  return changed;
+}
 
+State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
   Changed changed;
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
   for (const RouteResult& route : record.result.routes) {
     if (route.state != RouteState::accepted) continue;
     if (route.destination >= timelines_.size()) throw FormatError();
     Timeline timeline = this->timeline(route.destination);
+    if (route.locked && timeline.lock) note_override(record.result, route.destination);
     const std::size_t levels = timeline.base.size();
     if (levels > flows.size()) throw FormatError();
     insert_in_order(timeline, {.key = record.key,
@@ -108,13 +120,6 @@ State::Changed State::apply_salvo(const pb::SalvoEntry& entry) {
     changed.push_back(route.destination);
   }
   for (const auto& change : entry.settings()) settings_.change(change, record.key, record.result, revision_);
-  const PlantTime asked = record.result.asked;
-  history_.put(std::move(record));
-  history_.trim([&](const Record& old) {
-    if (old.result.routes.empty()) return old.result.time > asked;  // settings that can still be cancelled
-    return std::ranges::any_of(old.result.routes,
-                               [&](const RouteResult& route) { return holds(route.destination, old.entry); });
-  });
   return changed;
 }
 
@@ -131,10 +136,13 @@ bool State::change_take(DestinationId destination, Revision entry, Change change
 State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
   const auto found = history_.record(entry.key());
   if (!found || entry.too_late()) return {};
-  settings_.cancel(entry.key(), revision_);
-  Record record = *found;
+  return withdraw(*found, entry.who().empty() ? "cancelled" : "cancelled by " + entry.who(), nullptr);
+}
+
+State::Changed State::withdraw(Record record, const std::string& cause, const std::set<DestinationId>* only) {
   Changed changed;
   for (RouteResult& route : record.result.routes) {
+    if (only != nullptr && !only->contains(route.destination)) continue;
     const auto remove = [](Timeline& timeline, auto take) { timeline.takes.erase(take); };
     if (route.state == RouteState::accepted && change_take(route.destination, record.entry, remove)) {
       changed.push_back(route.destination);
@@ -142,8 +150,11 @@ State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
       continue;
     }
     route.state = RouteState::cancelled;
-    route.reason = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
+    route.reason = cause;
   }
+  if (only == nullptr ||
+      std::ranges::count(record.result.routes, RouteState::accepted, &RouteResult::state) == 0)
+    settings_.cancel(record.key, revision_);
   history_.put(std::move(record));
   return changed;
 }
@@ -191,6 +202,10 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
     if (!holds(destination, entry.entries(i))) continue;
     Timeline timeline = this->timeline(destination);
     if (timeline.takes.front().entry != entry.entries(i)) continue;
+    if (!timeline.takes.front().put_back) {
+      timeline.last_salvo = timeline.takes.front().key;
+      timeline.before_last = timeline.base;
+    }
     overlay(timeline.base, timeline.takes.front().flows);
     timeline.takes.erase(timeline.takes.begin());
     store(destination, std::move(timeline));
@@ -200,7 +215,9 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
 }
 
 void State::rebase(DestinationId destination, Flows flows, FrameNumber frame) {
-  Timeline rebased{.revision = timeline(destination).revision, .base = std::move(flows)};
+  Timeline rebased{.revision = timeline(destination).revision,
+                   .base = std::move(flows),
+                   .lock = timeline(destination).lock};
   std::ranges::copy_if(timeline(destination).takes, std::back_inserter(rebased.takes), [&](const Take& take) {
     return !take.immediate && !take.put_back && take.place > frame;
   });

@@ -6,6 +6,8 @@
 #include "control/catalog.pb.h"
 #include "log/log.h"
 #include "registry/history.h"
+#include "registry/library.h"
+#include "registry/locks.h"
 #include "registry/settings.h"
 #include "registry/stored.pb.h"
 
@@ -32,6 +34,9 @@ class State {
   // stay.
   void rebase(DestinationId destination, Flows flows, FrameNumber frame);
 
+  void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);
+  void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
+
   log::SnapshotPieces snapshot();
   void restore(std::span<const std::string> pieces);
 
@@ -45,6 +50,9 @@ class State {
   const std::set<DestinationId>& busy() const { return busy_; }  // those with takes
   const History& history() const { return history_; }
   const Settings& settings() const { return settings_; }
+  const std::shared_ptr<const Library>& library() const { return library_; }
+  History::Records freeze_records() { return history_.freeze_records(); }
+  Overrides freeze_overrides() { return overrides_.freeze(); }
 
  private:
   using Changed = std::vector<DestinationId>;
@@ -54,6 +62,15 @@ class State {
   Changed apply_cancel(const pb::CancelEntry& entry);
   Changed apply_amend(const pb::AmendEntry& entry);
   Changed apply_settle(const pb::SettleEntry& entry);
+
+  Changed add_takes(const pb::SalvoEntry& entry, const Record& record);
+  Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
+  Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
+  Changed stop_takes(const pb::Lock& lock, PlantTime from, SalvoResult& result);
+  void note_override(const SalvoResult& by, DestinationId destination);
+
+  // Cancels a salvo's takes: all of them, or `only` those.
+  Changed withdraw(Record record, const std::string& cause, const std::set<DestinationId>* only);
 
   void set_catalog(const std::string& bytes);
   void store(DestinationId destination, Timeline timeline);
@@ -73,6 +90,8 @@ class State {
   std::set<DestinationId> busy_;
   History history_;
   Settings settings_;
+  std::shared_ptr<const Library> library_ = std::make_shared<Library>();
+  Overrides overrides_;
 };
 
 }  // namespace fabric::registry

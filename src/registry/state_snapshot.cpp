@@ -10,6 +10,28 @@ constexpr std::size_t kCatalogBytesPerPiece = 64'000;
 constexpr std::size_t kItemsPerPiece = 2'000;  // timelines, takes, routes and stubs
 constexpr std::size_t kBytesPerItem = 20;
 
+void write_annex(const Timeline& timeline, pb::Piece& piece) {
+  if (!timeline.lock && timeline.last_salvo == 0) return;
+  pb::Annex& annex = *piece.add_annexes();
+  annex.set_timeline(piece.timelines_size() - 1);
+  if (timeline.lock) *annex.mutable_lock() = *timeline.lock;
+  annex.set_last_salvo(timeline.last_salvo);
+  append_flows(*annex.mutable_before_last(), timeline.before_last);
+}
+
+std::vector<Timeline> read_timelines(const pb::Piece& piece) {
+  std::vector<Timeline> timelines;
+  for (const pb::Timeline& timeline : piece.timelines()) timelines.push_back(decode(timeline));
+  for (const pb::Annex& annex : piece.annexes()) {
+    if (annex.timeline() >= timelines.size()) throw FormatError();
+    Timeline& timeline = timelines[annex.timeline()];
+    if (annex.has_lock()) timeline.lock = std::make_shared<const pb::Lock>(annex.lock());
+    timeline.last_salvo = annex.last_salvo();
+    timeline.before_last = decode_flows(annex.before_last());
+  }
+  return timelines;
+}
+
 struct Writer {
   pb::Piece head;
   std::shared_ptr<const pb::Catalog> catalog;
@@ -17,6 +39,8 @@ struct Writer {
   History::Records records;
   History::Stubs stubs;
   std::vector<SettingPtr> settings;
+  Library::Salvos saved;
+  Overrides overrides;
   std::string catalog_bytes;
   std::size_t catalog_written = 0;
   bool begun = false;
@@ -42,8 +66,10 @@ struct Writer {
     if (timelines.size() > 0) {
       const auto timeline = timelines[timelines.first()];
       encode(timelines.first(), *timeline, *piece.add_timelines());
+      write_annex(*timeline, piece);
       timelines.pop_front();
-      return 1 + timeline->takes.size();
+      return 1 + timeline->takes.size() +
+             (timeline->lock ? timeline->lock->ByteSizeLong() / kBytesPerItem : 0);
     }
     if (records.size() > 0) {
       const auto record = records[records.first()];
@@ -58,6 +84,15 @@ struct Writer {
       const pb::Setting& setting = *piece.add_settings() = *settings.back();
       settings.pop_back();
       return 1 + setting.ByteSizeLong() / kBytesPerItem;
+    }
+    if (!saved.empty()) {
+      const pb::Saved& salvo = *piece.add_saved() = *saved.extract(saved.begin()).mapped();
+      return 1 + salvo.ByteSizeLong() / kBytesPerItem;
+    }
+    if (overrides.size() > 0) {
+      const pb::Override& override = *piece.add_overrides() = *overrides[overrides.first()];
+      overrides.pop_front();
+      return 1 + override.ByteSizeLong() / kBytesPerItem;
     }
     if (stubs.size() == 0) return 0;
     const Stub& stub = stubs[stubs.first()];
@@ -91,13 +126,18 @@ bool fits(const Timeline& timeline, std::size_t levels, std::size_t flow_count) 
     return flows.size() == levels &&
            std::ranges::all_of(flows, [&](FlowId flow) { return !is_flow(flow) || flow < flow_count; });
   };
-  return sound(timeline.base) && std::ranges::all_of(timeline.takes, sound, &Take::flows);
+  return sound(timeline.base) && (timeline.last_salvo == 0 || sound(timeline.before_last)) &&
+         std::ranges::all_of(timeline.takes, sound, &Take::flows);
 }
 
 }  // namespace
 
 log::SnapshotPieces State::snapshot() {
-  Writer writer{.catalog = catalog_, .timelines = timelines_.freeze(), .settings = settings_.all()};
+  Writer writer{.catalog = catalog_,
+                .timelines = timelines_.freeze(),
+                .settings = settings_.all(),
+                .saved = library_->salvos(),
+                .overrides = overrides_.freeze()};
   std::tie(writer.records, writer.stubs) = history_.freeze();
   writer.head.set_format(kStoredFormat);
   writer.head.set_revision(revision_);
@@ -108,6 +148,7 @@ log::SnapshotPieces State::snapshot() {
 void State::restore(std::span<const std::string> pieces) {
   State state(limits_);
   std::string catalog;
+  Library library;
   for (const std::string& bytes : pieces) {
     pb::Piece piece;
     if (!piece.ParseFromString(bytes)) throw FormatError();
@@ -117,11 +158,15 @@ void State::restore(std::span<const std::string> pieces) {
       state.lineage_ = piece.lineage();
     }
     catalog += piece.catalog();
-    for (const pb::Timeline& timeline : piece.timelines()) state.append(decode(timeline));
+    for (Timeline& timeline : read_timelines(piece)) state.append(std::move(timeline));
+    for (const pb::Saved& saved : piece.saved()) library.put(saved);
+    for (const pb::Override& each : piece.overrides())
+      state.overrides_.push_back(std::make_shared<const pb::Override>(each));
     read_history(piece, state.history_);
     for (const pb::Setting& setting : piece.settings()) state.settings_.put(setting);
   }
   state.set_catalog(catalog);
+  state.set_library(std::move(library));
 
   std::size_t flows = 0;
   for (const auto& source : state.catalog().sources()) flows += source.flows_size();

@@ -13,6 +13,18 @@ namespace fabric {
 
 enum class Liveness : std::uint8_t { live, pending, marked, stale, idle, unverified };
 
+enum class Progress : std::uint8_t {
+  waiting,
+  cut,
+  missed,
+  unconfirmed,
+  rejected,
+  cancelled,
+  failed,
+  done,
+  relayed
+};
+
 struct DestinationStatus {
   // One flow or kNoFlow a level. The views last as long as the snapshot.
   std::span<const FlowId> wanted;  // by the log; a scheduled take counts from its frame
@@ -22,6 +34,7 @@ struct DestinationStatus {
   Protection protection = Protection::none;
   std::string_view reason;  // unless live or idle
   std::string_view alarm;   // why its last take failed, until another is taken
+  const pb::Lock* lock = nullptr;
 };
 
 enum class Presence : std::uint8_t { present, absent, unknown };
@@ -61,6 +74,10 @@ class StatusSnapshot {
     std::optional<ProcessId> leader;
     bool confirmed = false;
     ListThirdParties third_parties;  // may be unset
+    registry::History::Records records;
+    registry::Overrides overrides;
+    std::shared_ptr<const registry::Library> library;
+    std::set<std::pair<DestinationId, Revision>> misses;  // takes, by their entry, that await a new frame
   };
 
   StatusSnapshot(const Plant& plant, Contents contents) : plant_(plant), contents_(std::move(contents)) {}
@@ -73,6 +90,9 @@ class StatusSnapshot {
   std::vector<ThirdParty> third_parties() const {
     return contents_.third_parties ? contents_.third_parties() : std::vector<ThirdParty>{};
   }
+
+  Progress progress(const registry::Record& salvo, const RouteResult& route) const;
+  const Contents& contents() const { return contents_; }
 
   // Whether a quorum confirmed that the log was current for this read. If not, nothing is live.
   bool confirmed() const { return contents_.confirmed; }

@@ -97,6 +97,7 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
   const Shape& to = after_.shapes(after_.destinations(new_destination).shape());
   Timeline out = timeline;
   out.base = translate(timeline.base, from, to, kNoFlow);
+  if (out.last_salvo != 0) out.before_last = translate(timeline.before_last, from, to, kNoFlow);
   for (Take& take : out.takes) {
     take.flows = translate(take.flows, from, to, kKeepFlow);
     take.place = convert(take.place, from, to);

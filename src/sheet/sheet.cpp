@@ -116,17 +116,17 @@ Sheet read_sheet(std::string_view text) {
       "no row is a header: one must have \"destination\", and \"source\", \"video\", \"audio\" or \"data\"");
 }
 
-std::string write_sheet(const json::array& destinations) {
-  std::vector<std::string_view> levels;
-  std::ranges::copy_if(api::kLevelNames, std::back_inserter(levels), [&](std::string_view level) {
-    return std::ranges::any_of(
-        destinations, [&](const json::value& row) { return row.at("wanted").as_object().contains(level); });
+std::string write_sheet(const json::array& routes) {
+  std::vector<std::string_view> levels{"source"};
+  std::ranges::copy(api::kLevelNames, std::back_inserter(levels));
+  std::erase_if(levels, [&](std::string_view level) {
+    return std::ranges::none_of(routes,
+                                [&](const json::value& row) { return row.as_object().contains(level); });
   });
   std::string text = fmt::format("destination,{}\r\n", fmt::join(levels, ","));
-  for (const json::value& destination : destinations) {
-    text += write_cell(destination.at("name").as_string());
-    for (const std::string_view level : levels)
-      text += ',' + level_cell(destination.at("wanted").as_object(), level);
+  for (const json::value& route : routes) {
+    text += write_cell(route.at("destination").as_string());
+    for (const std::string_view level : levels) text += ',' + level_cell(route.as_object(), level);
     text += "\r\n";
   }
   return text;

@@ -24,7 +24,7 @@ struct Sheet {
 
 Sheet read_sheet(std::string_view text);
 
-// The wanted routes of destinations as GET /api/v1/destinations lists them. No cell runs as a formula.
-std::string write_sheet(const boost::json::array& destinations);
+// Routes as a salvo takes them. No cell runs as a formula.
+std::string write_sheet(const boost::json::array& routes);
 
 }  // namespace fabric::sheet

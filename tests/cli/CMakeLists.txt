@@ -7,3 +7,6 @@ endforeach()
 
 add_test(NAME cli.Recovery COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/recovery.py)
 set_tests_properties(cli.Recovery PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 600)
+
+add_test(NAME cli.Operations COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/operations.py)
+set_tests_properties(cli.Operations PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)

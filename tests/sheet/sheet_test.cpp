@@ -55,12 +55,10 @@ TEST(Sheet, NamesTheCause) {
 
 TEST(Sheet, ExportsNoFormulaAndReadsItsOwnExport) {
   for (const std::string name : {"=1+1", "+a", "-a", "@SUM(A1)", "'=a", "'a", "a;=b", "a\",=b", "caméra"}) {
-    const json::array destinations = {{{"name", name}, {"wanted", {{"video", name}, {"data", nullptr}}}},
-                                      {{"name", "desk"}, {"wanted", {{"audio2", "mic"}, {"audio", "mic"}}}}};
-    const std::string text = write_sheet(destinations);
-    EXPECT_THAT(text, testing::Not(testing::ContainsRegex("(\n|[^\"],|[^\"]\",)\"?[-=+@]"))) << name;
     const json::array routes = {{{"destination", name}, {"video", name}, {"data", nullptr}},
                                 {{"destination", "desk"}, {"audio", "mic"}, {"audio2", "mic"}}};
+    const std::string text = write_sheet(routes);
+    EXPECT_THAT(text, testing::Not(testing::ContainsRegex("(\n|[^\"],|[^\"]\",)\"?[-=+@]"))) << name;
     EXPECT_EQ(read_sheet(text).routes, routes) << text;
   }
   EXPECT_EQ(write_cell(" =1"), "\"' =1\"");

@@ -1,0 +1,35 @@
+// How an endpoint reaches its replica's registry from a server's thread. Cheap to copy.
+#pragma once
+
+#include "api/salvo_json.h"
+#include "api/status_json.h"
+#include "api/worker.h"
+#include "io/io.h"
+#include "registry/registry.h"
+
+namespace fabric::api {
+
+struct Front {
+  Io& io;
+  Registry& registry;
+  std::shared_ptr<const Names> names;
+  Worker::Post in_background;
+
+  // `use` runs on the machine's thread.
+  void with_status(StatusCallback use) const;
+
+  void show(StatusView view, web::Reply reply) const;
+  void submit(SalvoRequest request, web::Reply reply) const;
+
+  // Adds an endpoint whose action is given this front.
+  using Act = void (*)(const Front&, const Call&, const web::Reply&);
+  void add(Router& router, Endpoint endpoint, Act act) const {
+    router.add(std::move(endpoint), std::bind_front(act, *this));
+  }
+};
+
+void add_lock_routes(Router& router, const Front& front);
+void add_saved_routes(Router& router, const Front& front);
+void add_history_routes(Router& router, const Front& front);
+
+}  // namespace fabric::api

@@ -1,0 +1,107 @@
+#include "api/fields.h"
+#include "api/front.h"
+#include "api/operations_json.h"
+#include "api/words.h"
+#include "control/codec.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::string_view kLockKeys[] = {"id", "destinations", "reason", "override"};
+constexpr std::string_view kUnlockKeys[] = {"id", "destinations", "override"};
+
+template <Verb verb>
+void change_locks(const Front& front, const Call& call, const web::Reply& reply) {
+  Body body = read_body(call, *front.names, verb,
+                        verb == Verb::lock ? std::span<const std::string_view>(kLockKeys) : kUnlockKeys);
+  for (DestinationId id : read_destinations("destinations", body.members["destinations"], *front.names))
+    body.request.routes.push_back({.destination = id});
+  if (verb == Verb::lock) {
+    const boost::json::value& reason = body.members["reason"];
+    if (!reason.is_null()) body.request.intent.note = read_text("reason", reason);
+    if (body.request.intent.note.empty()) throw BadRequest("a lock needs a \"reason\", for whoever meets it");
+  }
+  front.submit(std::move(body.request), reply);
+}
+
+void list_locks(const Front& front, const Call&, const web::Reply& reply) {
+  front.show(
+      [&names = *front.names](const StatusSnapshot& status) {
+        JsonText json;
+        return finish(write_locks(json, names, status), status);
+      },
+      reply);
+}
+
+web::Response write_overrides(const StatusSnapshot& status) {
+  const registry::Overrides& overrides = status.contents().overrides;
+  JsonText json;
+  json.open('[');
+  for (std::size_t at = overrides.end(); at-- > overrides.first();) {
+    const pb::Override& each = *overrides[at];
+    json.open('{').key("time").plain(time_text(decode_time(each.time()))).key("who").text(each.who());
+    json.key("salvo").text(each.salvo()).key("action").plain(word(decode_enum(each.verb(), Verb::erase)));
+    write_lock(json.key("destination").text(each.destination()), each.lock()).close('}');
+  }
+  return finish(json.close(']'), status);
+}
+
+}  // namespace
+
+JsonText& write_lock(JsonText& json, const pb::Lock& lock) {
+  json.key("owner").text(lock.owner()).key("reason").text(lock.reason());
+  return json.key("since").plain(time_text(decode_time(lock.since())));
+}
+
+JsonText& write_locks(JsonText& json, const Names& names, const StatusSnapshot& status) {
+  const registry::Timelines& timelines = status.contents().timelines;
+  json.open('[');
+  for (DestinationId id = 0; id < timelines.size(); ++id) {
+    if (!timelines[id]->lock) continue;
+    write_lock(json.open('{').key("destination").raw(names.quoted_destination(id)), *timelines[id]->lock)
+        .close('}');
+  }
+  return json.close(']');
+}
+
+std::vector<DestinationId> read_destinations(std::string_view key, const boost::json::value& value,
+                                             const Names& names) {
+  if (!value.is_array()) wrong_type(quote(key), "a list of destinations' names", value);
+  if (value.get_array().empty()) throw BadRequest(quote(key) + " is empty");
+  std::set<DestinationId> ids;
+  for (const boost::json::value& each : value.get_array()) {
+    const std::string_view name = read_text(key, each);
+    const auto id = names.destinations().find(name);
+    if (!id) throw BadRequest(names.destinations().unknown(name, true));
+    ids.insert(*id);
+  }
+  return {ids.begin(), ids.end()};
+}
+
+void read_locks(const boost::json::value& list, const Names& names, registry::Restored& into,
+                std::vector<std::string>& skipped) {
+  if (!list.is_array()) wrong_type("\"locks\"", "an array", list);
+  into.locks.emplace();
+  for (const boost::json::value& each : list.get_array()) {
+    const auto text = [&](std::string_view key) { return std::string(read_text(key, member(each, key))); };
+    pb::Lock lock;
+    lock.set_owner(text("owner"));
+    lock.set_reason(text("reason"));
+    lock.set_since(read_time_ns("since", text("since")));
+    if (const auto id = names.destinations().find(text("destination"))) {
+      (*into.locks)[*id] = std::make_shared<const pb::Lock>(std::move(lock));
+    } else {
+      skipped.push_back("a lock: " + names.destinations().unknown(text("destination"), false));
+    }
+  }
+}
+
+void add_lock_routes(Router& router, const Front& front) {
+  front.add(router, {"GET", "/api/v1/locks"}, list_locks);
+  front.add(router, {"POST", "/api/v1/locks"}, change_locks<Verb::lock>);
+  front.add(router, {"POST", "/api/v1/unlock"}, change_locks<Verb::unlock>);
+  front.add(router, {"GET", "/api/v1/overrides"},
+            [](const Front& via, const Call&, const web::Reply& reply) { via.show(write_overrides, reply); });
+}
+
+}  // namespace fabric::api

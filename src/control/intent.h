@@ -1,0 +1,38 @@
+// What a request is for, beyond switching the routes that it lists. All kinds travel as salvos do, so each
+// has an id, survives a failover, and is on record with who asked.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace fabric {
+
+enum class Verb : std::uint8_t { take, fire, undo, lock, unlock, save, erase };
+
+// These name no frame, and their verdict is reached when the entry is applied.
+constexpr bool is_edit(Verb verb) { return verb >= Verb::lock; }
+
+struct Intent {
+  Verb verb = Verb::take;
+  std::string subject;  // a saved salvo's name, or the id to undo
+  std::string note;     // a lock's reason, or a saved salvo's description
+  bool override_locks = false;
+  std::optional<std::uint64_t> revision;  // that the saved salvo must have; 0 if there must be none
+
+  std::string routes;  // to save: JSON with names, so that they outlast an edit of the plant file
+  std::uint32_t count = 0;
+
+  std::optional<std::int64_t> timecode;  // frames since midnight, in place of the request's frame
+
+  // Stands for the request in telling a resend, where its routes or frame depend on when it is read.
+  std::uint64_t fingerprint = 0;
+
+  std::string refusal;  // the registry's own, of the whole request
+};
+
+// "ada" of "ada at 10.0.0.5 (operator)". A client that gave no name is known by the rest.
+constexpr std::string_view user_of(std::string_view who) { return who.substr(0, who.rfind(" at ")); }
+
+}  // namespace fabric

@@ -1,0 +1,17 @@
+// What a restore puts in place of the registry's state.
+#pragma once
+
+#include "plant/plant.h"
+#include "registry/library.h"
+
+namespace fabric::registry {
+
+struct Restored {
+  std::vector<Route> routes;  // by destination
+
+  // A backup that does not mention these leaves them as they are.
+  std::optional<std::map<DestinationId, std::shared_ptr<const pb::Lock>>> locks;
+  std::optional<Library> library;
+};
+
+}  // namespace fabric::registry

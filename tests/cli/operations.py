@@ -1,0 +1,112 @@
+"""Locks, saved salvos, undo and the history, against a plant of real processes."""
+import json
+import os
+import signal
+import unittest
+from typing import Any
+
+from end_to_end import WALL, WithPlant
+from running_plant import wait_until
+
+
+class Operations(WithPlant):
+    def setUp(self) -> None:
+        os.environ["USER"] = "ada"
+
+    def read(self, *arguments: str) -> Any:
+        return json.loads(self.expect(0, *arguments, "--json"))
+
+    def test_locks(self) -> None:
+        self.expect(0, "lock", "mon1", WALL, "--reason", "on <air>")
+        self.expect(1, "lock", "mno1", "--reason", "x", says='did you mean "mon1"')
+        self.expect(4, "take", "mon1", "cam2", says="locked by ada: on <air>")
+        self.assertEqual(self.plant.get("/api/v1/destinations/mon1")["lock"]["owner"], "ada")
+        self.assertEqual([each["destination"] for each in self.plant.get("/api/v1/locks")], ["mon1", WALL])
+        os.environ["USER"] = "bob"
+        self.expect(4, "unlock", "mon1", says="locked by ada")
+        self.expect(0, "take", "mon1", "cam2", "--override", says="overrode")
+        self.expect(0, "unlock", "mon1", WALL, "--override")
+        self.assertEqual(
+            [each["action"] for each in self.plant.get("/api/v1/overrides")], ["unlock"] * 2 + ["take"]
+        )
+        self.expect(0, "locks", "--overrides", says="bob at 127.0.0.1")
+        self.assertEqual(self.read("locks"), [])
+
+    def test_saved_salvos(self) -> None:
+        sheet = "destination,source,audio\r\nmon2,cam2,\r\nmon3,cam3,(none)\r\n"
+        self.expect(1, "save", "a/b", "-", stdin=sheet.replace("cam3", "cma3"), says="cam3")
+        self.expect(0, "save", "a/b", "-", "--description", "the break", stdin=sheet)
+        self.assertEqual(self.expect(0, "saved", "a/b").replace('"', "").splitlines(), sheet.splitlines())
+        self.expect(4, "save", "a/b", "--current", "--revision", "0", says="since you read it")
+        self.expect(0, "save", "before", "--current")
+        self.expect(0, "save", "two", "--current", "mon2", "mon3")
+        self.assertEqual([each["count"] for each in self.plant.get("/api/v1/saved")], [2, 5, 2])
+        self.assertEqual(self.plant.get("/api/v1/saved/a%2Fb")["require"], "all")
+
+        before = self.plant.wanted()
+        self.expect(0, "fire", "a/b", "--dry-run", says="would be accepted")
+        self.expect(0, "lock", "mon3", "--reason", "rehearsal")
+        self.expect(4, "fire", "a/b", says="all routes were required")
+        self.expect(0, "unlock", "mon3")
+        self.assertEqual(self.plant.wanted(), before)
+        self.expect(0, "fire", "a/b", "--id", "go")
+        self.plant.wait_for("mon3", video="cam3", audio=None)
+        wait_until(
+            lambda: self.plant.get("/api/v1/history/go")["results"] == {"cut": 2}, "both are seen to cut"
+        )
+        self.expect(0, "history", says="fire a/b")
+        self.expect(0, "forget", "a/b")
+        self.expect(0, "fire", "a/b", "--id", "go", says="already on record")
+        self.expect(4, "fire", "a/b", says="no salvo is saved")
+
+        os.environ["USER"] = "bob"
+        self.expect(0, "take", "mon2", "cam4")
+        os.environ["USER"] = "ada"
+        self.expect(3, "undo", says="changed since by bob")
+        self.assertEqual(self.plant.wanted()["mon3"], before["mon3"])
+        self.expect(0, "fire", "before")
+        self.assertEqual(self.plant.wanted(), before)
+
+    def test_a_timecode_names_a_frame(self) -> None:
+        def timecode(frame: int) -> str:
+            second = frame // 25
+            return f"{second // 3600 % 24:02}:{second // 60 % 60:02}:{second % 60:02}:{frame % 25:02}"
+
+        now = self.plant.get("/api/v1/plant")["frame"]
+        self.expect(4, "take", "mon4", "cam2", "--timecode", timecode(now - 50), says="is past")
+        self.expect(1, "take", "mon4", "cam2", "--timecode", "12:00:00:25", says="below 25")
+        scheduled = self.read("take", "mon4", "cam2", "--timecode", timecode(now + 9000))
+        self.assertEqual(scheduled["frame"], now + 9000)
+        self.assertEqual(
+            [each["id"] for each in self.plant.get("/api/v1/history?waiting=true")], [scheduled["id"]]
+        )
+        self.expect(0, "cancel", scheduled["id"])
+        self.expect(0, "history", scheduled["id"], says="cancelled by ada")
+
+
+class Durability(WithPlant):
+    def test_locks_and_saved_salvos_outlast_a_restore_and_the_leader(self) -> None:
+        backup = str(self.plant.dir / "backup.json")
+        self.expect(0, "lock", "mon1", "--reason", "on air")
+        self.expect(0, "save", "kept", "--current", "mon2")
+        self.expect(0, "backup", backup)
+        before = [self.plant.get(path) for path in ("/api/v1/locks", "/api/v1/saved")]
+        self.expect(0, "unlock", "mon1")
+        self.expect(0, "lock", "mon2", "--reason", "since the backup")
+        self.expect(0, "forget", "kept")
+        self.expect(0, "restore", backup, "--confirm")
+
+        def agree() -> bool:
+            urls = [self.plant.processes[name]["url"] for name in ("reg1", "reg2", "reg3")]
+            logs = [self.plant.get("/api/v1/admin/log", url) for url in urls]
+            return all(log["serving"] and log["epoch"] == logs[0]["epoch"] and log["leader"] for log in logs)
+
+        wait_until(agree, "every replica is in the new epoch")
+        os.kill(self.plant.processes[self.plant.get("/api/v1/admin/log")["leader"]]["pid"], signal.SIGKILL)
+        self.expect(4, "take", "mon1", "cam2", says="on air")
+        self.expect(0, "fire", "kept")
+        self.assertEqual([json.loads(self.expect(0, each, "--json")) for each in ("locks", "saved")], before)
+
+
+if __name__ == "__main__":
+    unittest.main()
