@@ -68,9 +68,8 @@ class Cuts:
                 )
         for take in {take for take, previous in zip(owners, before) if take is not previous}:
             # A put-back after a withdrawn take, or resuming after a restart, is not a second cut.
-            if any(
-                take is owner and previous.state not in WITHDRAWN for owner, previous in zip(owners, before)
-            ):
+            displaced = [was for owner, was in zip(owners, before) if owner is take and was is not take]
+            if any(was.state not in WITHDRAWN for was in displaced):
                 if not (take.cuts and self.restarted(old, new)):
                     take.cuts.append(new.first)
                     self.verdict.expect(

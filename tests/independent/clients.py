@@ -91,7 +91,8 @@ class Clients:
                 self.call(draw.choice(self.replicas), "POST", body["id"], other, 0.5)
             if draw.random() < 0.5:
                 self.call(draw.choice(self.replicas), "GET", body["id"], timeout=0.5)
-            self.revisit(draw, draw.choice(past[-draw.choice([3, 10, 1000]):]))
+            recent = draw.choice([3, 10, 1000])
+            self.revisit(draw, draw.choice(past[-recent:]))
 
     def revisit(self, draw: random.Random, body: Json) -> None:
         via, chance = draw.choice(self.replicas), draw.random()

@@ -121,9 +121,10 @@ class Faults:
         injections += [
             ("down", [name]) for _, names in halts for name in names if self.record.roles[name] == "router"
         ]
-        until = self.inject(injections, seconds) if injections else now() + int(seconds * SECOND)
+        until = self.inject(injections, seconds) if injections else 0
         for kind, names in halts:
             self.halt(kind, names)
+            until = max(until, now() + int(seconds * SECOND))
         # A process that starts knows of no injected fault, so those end first.
         time.sleep(max(0, until - now()) / SECOND)
         self.revive([name for _, names in halts for name in names])
@@ -190,16 +191,22 @@ class Faults:
             shutil.copytree(disk, saved)
 
     def revive(self, names: list[str]) -> None:
+        ended = []
         for name in names:
             fault, end = self.halted.pop(name), now()
             if fault.kind in KILLS:
                 self.plant.start(name)
             else:
                 self.plant.signal(name, signal.SIGCONT)
-            self.record.faults.append(fault._replace(end=end, latest=now()))
+            ended.append(fault._replace(end=end))
+        for fault in ended:  # a busy host can take seconds to start a process
+            wait_for(lambda: self.plant.ask(fault.targets[0], "GET", "/healthz").status == 200, 30)
+            self.record.faults.append(fault._replace(latest=now()))
 
     def note_crashes(self) -> None:
         for name in self.record.roles:
             if name not in self.halted and self.plant.has_ended(name):
-                self.record.crashes.append(f"{name} ended by itself before {self.record.at(now())}")
+                self.record.crashes.append(
+                    f"{name} ended ({self.plant.exit_status(name)}) by {self.record.at(now())}"
+                )
                 self.plant.start(name)

@@ -77,7 +77,12 @@ class Plant:
     def spawn(self, name: str, argv: list[str]) -> "subprocess.Popen[bytes]":
         (self.folder / "logs").mkdir(parents=True, exist_ok=True)
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
-            child = subprocess.Popen(["setpriv", "--pdeathsig", "TERM", *argv], stdout=log, stderr=log)
+            child = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "TERM" if name == "up" else "KILL", *argv],
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
         self.children.append(child)
         return child
 
@@ -109,6 +114,10 @@ class Plant:
 
     def has_ended(self, name: str, within: float = 0) -> bool:
         return bool(select.select([self.handles[name]], [], [], within)[0])
+
+    def exit_status(self, name: str) -> str:
+        own = [child for child in self.children if name in str(child.args)]
+        return f"status {own[-1].poll()}" if own else "see logs/up.log"
 
     def signal(self, name: str, number: signal.Signals) -> None:
         with suppress(ProcessLookupError):
