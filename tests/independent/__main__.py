@@ -35,9 +35,7 @@ def run(options: argparse.Namespace, folder: Path) -> Record:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.independent", description=__doc__)
-    parser.add_argument(
-        "--seconds", type=float, default=30, help="of faults; the fixed opening takes about 28"
-    )
+    parser.add_argument("--seconds", type=float, default=30, help="of faults; at least 28")
     parser.add_argument("--seed", type=int, default=1, help="draws the requests, faults and clock errors")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, help="default: a free block")

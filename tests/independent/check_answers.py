@@ -92,7 +92,7 @@ def check_cut_off(record: Record, salvo: Salvo, verdict: Verdict) -> None:
 
 def check_one_frame(record: Record, salvo: Salvo, verdict: Verdict) -> None:
     last = salvo.verdicts[-1]
-    faults = aftermath(record, salvo.calls[0].sent, last.reply["time_ns"])
+    faults = aftermath(record, salvo.calls[0].sent, last.reply["time_ns"] + CLOCK_SLACK)
     # The node that is dead for long has no routes accepted, so it cannot split a salvo.
     faults = [
         fault
@@ -101,16 +101,16 @@ def check_one_frame(record: Record, salvo: Salvo, verdict: Verdict) -> None:
     ]
     struck = {target for fault in faults for target in fault.targets}
     if all(is_of_registry(record, fault) for fault in faults) and len(struck) < 2:
-        frames = {
-            record.destinations[route["destination"]].due(route["frame"]) // FRAME
+        dues = {
+            record.destinations[route["destination"]].due(route["frame"])
             for route in last.reply["routes"]
             if route["state"] == "accepted"
         }
         if len(last.reply["routes"]) > 1:
             verdict.expect(
                 "P2 one_frame",
-                len(frames) < 2,
-                lambda: f"{last.id} at {record.at(last.reply['time_ns'])} cut on {sorted(frames)}, "
+                max(dues, default=0) - min(dues, default=0) < FRAME,
+                lambda: f"{last.id} cut at {sorted(map(record.at, dues))}, "
                 f"after {[(fault.kind, fault.targets) for fault in faults]}",
             )
 

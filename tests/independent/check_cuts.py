@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 
-from .history import Take
+from .history import NEVER, Take
 from .reach import aftermath, harms_media, without_quorum
 from .record import CLOCK_SLACK, SECOND, STARTING, Record, Run
 from .verdict import Verdict
@@ -131,32 +131,45 @@ class Cuts:
             for level, source in take.levels.items()
             if shown[level] != source and (owners[level].before(take) or owners[level].state != "accepted")
         ]
-        self.verdict.expect(
-            "P1 applied",
-            not missing or self.overtaken(take, missing),
-            lambda: f"{self.where(take.frame)} shows {shown}, not {take}",
-        )
+        replaced = self.replaced_at(take, missing)
 
-    def overtaken(self, take: Take, levels: list[int]) -> bool:
-        """A take that missed need not fire if later ones set its levels before it could be renamed."""
-        recovered, nodes = self.destination.due(take.frame) + 2 * SECOND, self.nodes_of(take)
-        for fault in sorted(self.record.faults, key=lambda fault: fault.earliest):
-            if fault.earliest < recovered and (
-                harms_media(self.record, fault, nodes)
-                or without_quorum(
-                    self.record, self.destination.node, self.record.during(fault.start, fault.start)
-                )
-            ):
-                recovered = max(recovered, fault.latest + 3 * SECOND)
+        def evidence() -> str:
+            return f"{self.where(take.frame)} shows {shown}, not {take}"
+
+        self.verdict.expect("P1 applied", replaced < NEVER, evidence)
+        self.verdict.expect("P1 prompt", replaced < self.recovered_at(take), evidence)
+        if missing and self.runs[index].first <= take.frame:
+            self.verdict.notes[
+                "takes were replaced after a miss, yet look-ups give the frame they missed"
+            ] += 1
+
+    def replaced_at(self, take: Take, levels: list[int]) -> int:
+        """When later takes had asked for all these levels, after which one that missed need not fire."""
         later = [
             other
             for other in self.takes
-            if other is not take
-            and other.state == "accepted"
-            and not other.before(take)
-            and other.sent < recovered
+            if other is not take and other.state == "accepted" and not other.before(take)
         ]
-        return all(any(level in other.levels for other in later) for level in levels)
+        return max(
+            (
+                min((other.sent for other in later if level in other.levels), default=NEVER)
+                for level in levels
+            ),
+            default=0,
+        )
+
+    def recovered_at(self, take: Take) -> int:
+        """When the plant should have been able to name a new frame for it."""
+        recovered, nodes = self.destination.due(take.frame) + 2 * SECOND, self.nodes_of(take)
+        for fault in sorted(aftermath(self.record, take.sent, NEVER), key=lambda fault: fault.earliest):
+            if fault.earliest >= recovered:
+                break
+            acting = self.record.during(fault.start, fault.start)
+            if harms_media(self.record, fault, nodes) or without_quorum(
+                self.record, self.destination.node, acting
+            ):
+                recovered = max(recovered, fault.latest + 3 * SECOND)
+        return recovered
 
     def out_of_reach(self, start: int, end: int) -> bool:
         faults = aftermath(self.record, start, end)
@@ -167,9 +180,8 @@ class Cuts:
     def check_withdrawn(self, take: Take) -> None:
         due = self.destination.due(take.frame)
         if not self.out_of_reach(min(take.cancelled, due), due):
-            timely = take.state == "failed" or take.cancelled + SECOND < due
             self.verdict.expect(
-                "P2 withdrawn" if timely else "P2 cancel",
+                "P2 failed" if take.state == "failed" else "P2 cancel",
                 not take.cuts,
                 lambda: f"{self.where(take.cuts[0])}: {take}",
             )

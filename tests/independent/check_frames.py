@@ -108,4 +108,4 @@ def check(record: Record, verdict: Verdict) -> None:
     if two_clocks:
         verdict.expect("P3 plays", any(not any(run.marks) for run in two_clocks), lambda: "none ever played")
     unread = sum(run.unread_before for runs in record.outputs.values() for run in runs)
-    verdict.notes.append(f"The ring reader fell behind at a destination {unread} times.")
+    verdict.notes["gaps where the ring reader fell behind, which shows that the host stalled"] = unread

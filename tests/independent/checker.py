@@ -11,7 +11,7 @@ from .verdict import Verdict
 def summary(record: Record, salvos: dict[str, Salvo]) -> list[str]:
     statuses = Counter(f"{call.method} {call.status or 'unanswered'}" for call in record.calls)
     routes = Counter(
-        "renamed" if route.get("renamed") else route["state"]
+        route["state"] + (" and renamed" if route.get("renamed") else "")
         for salvo in salvos.values()
         for call in salvo.verdicts[-1:]
         for route in call.reply["routes"]
@@ -46,5 +46,5 @@ def check(record: Record) -> Verdict:
     check_frames.check(record, verdict)
     check_status.check(record, takes, verdict)
     verdict.expect("no crash", not record.crashes, lambda: "; ".join(record.crashes))
-    verdict.notes += summary(record, salvos)
+    verdict.summary = summary(record, salvos)
     return verdict

@@ -7,7 +7,7 @@ from typing import Any
 from . import payload
 from .checker import check
 from .history import Salvo, Take, salvos_of, takes_of
-from .record import STARTING, Call, Fault, Listing, Record, Run
+from .record import SECOND, STARTING, Call, Fault, Listing, Record, Run
 from .verdict import Verdict
 
 Forgery = tuple[str, Record]
@@ -45,7 +45,7 @@ def with_rows(record: Record, name: str, change: Callable[[list[Any]], list[Any]
 
 
 def plain_cuts(record: Record, salvos: dict[str, Salvo]) -> Iterator[tuple[str, int, Take]]:
-    """Clean cuts of every level that then played for some seconds, with the index of the new run."""
+    """Clean, scheduled cuts of every level that were their destination's last, with the new run's index."""
     for name, takes in takes_of(record, salvos).items():
         runs = record.outputs[name]
         for index, (old, new) in enumerate(zip(runs, runs[1:]), 1):
@@ -61,12 +61,13 @@ def plain_cuts(record: Record, salvos: dict[str, Salvo]) -> Iterator[tuple[str, 
                     for take in takes
                     if take.named == {new.first}
                     and take.state == "accepted"
+                    and record.destinations[name].due(new.first) > take.acknowledged + SECOND // 2
                     and list(take.levels.values()) == new.labels
                     and not any(other.place >= take.place for other in takes if other is not take)
                 )
 
 
-def forged_outputs(record: Record, name: str, index: int) -> Iterator[Forgery]:
+def forged_outputs(record: Record, name: str, index: int, take: Take) -> Iterator[Forgery]:
     runs = record.outputs[name]
     old, new = runs[index - 1:index + 1]
     yield "P2 named_cut", with_runs(
@@ -75,7 +76,11 @@ def forged_outputs(record: Record, name: str, index: int) -> Iterator[Forgery]:
     yield "P2 whole", with_runs(record, name, index, playing(new, new.labels[:2] + old.labels[2:]))
     lost = with_runs(record, name, index, *(playing(run, old.labels) for run in runs[index:]))
     yield "P1 applied", lost
+    yield "P1 prompt", lost
     yield "P2 settles", lost
+    cut = take.acknowledged + SECOND // 5
+    cut_off = Fault("cut_control", [record.destinations[name].node], cut, cut, record.ended, record.ended)
+    yield "P5 held_fire", replace(lost, faults=[cut_off])
     bounce = with_runs(
         record,
         name,
@@ -126,8 +131,11 @@ def forged_answers(record: Record, salvo: Salvo) -> Iterator[Forgery]:
     yield "P2 naming", asked(frame=1)
     yield "P2 past", asked(frame=1)
     yield "P2 require", asked(routes=[route | {"data": "no-such-source"} for route in salvo.body["routes"]])
-    failed = [route | {"state": "failed"} for route in last.reply["routes"]]
-    yield "P2 withdrawn", replace(lastly(reply=last.reply | {"routes": failed}), faults=[])
+    for statement, state in (("P2 failed", "failed"), ("P2 cancel", "cancelled")):
+        routes = [route | {"state": state} for route in last.reply["routes"]]
+        yield statement, replace(lastly(reply=last.reply | {"routes": routes}), faults=[])
+    split = [*last.reply["routes"], last.reply["routes"][0] | {"frame": 1}]
+    yield "P2 one_frame", replace(lastly(reply=last.reply | {"routes": split}), faults=[])
 
 
 def forged_status(record: Record, name: str) -> Iterator[Forgery]:
@@ -187,7 +195,7 @@ def unnoticed(whole: Record) -> tuple[int, list[str]]:
     record = narrowed(whole, name)
     honest = check(record)
     forgeries = [
-        *forged_outputs(record, name, index),
+        *forged_outputs(record, name, index, take),
         *forged_answers(record, salvos[take.salvo]),
         *forged_status(record, name),
     ]

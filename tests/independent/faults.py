@@ -98,7 +98,12 @@ class Faults:
             [("essence_loss", silent), (halt, leader)],
             [("link_cut", [f"core-{plane}", f"{self.draw.choice(player + sender).split('-')[0]}-{plane}"])],
         ]
-        return self.draw.choice([0.05, 0.3, 1.5, 2.5, 4.5]), self.draw.choice(choices)
+        steps, more = self.draw.sample(choices, 2)
+        struck = [name for _, names in steps + more for name in names]
+        planes = {name.split("-")[1] for name in struck if self.record.roles.get(name) == "router"}
+        if self.draw.random() < 0.5 and len(set(struck)) == len(struck) and len(planes) < 2:
+            steps = steps + more
+        return self.draw.choice([0.05, 0.3, 1.5, 2.5, 4.5]), steps
 
     def run(self, seconds: float) -> None:
         """One node is dead from the start until it must be stale. The essentials run even if time is up."""
