@@ -192,6 +192,7 @@ int main(int argc, char** argv) try {
   const int connections = argc == 3 ? std::stoi(argv[2]) : fabric::kNodes;
   if (argc < 2 || argc > 3 || connections < 1 || connections > fabric::kNodes)
     throw std::invalid_argument("usage: nmos_bench URL [CONNECTIONS, from 1 to 48]");
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // a registry that stops answering ends the run abruptly
   fabric::run(argv[1], connections);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
