@@ -151,4 +151,4 @@ class Clients:
             )
 
     def look_up(self, salvo: str, via: str) -> None:
-        wait_for(lambda: self.call(via, "GET", salvo).status in VERDICTS, 5)
+        wait_for(lambda: self.call(via, "GET", salvo).status in VERDICTS, 30)

@@ -1,0 +1,47 @@
+# The independent check
+
+**Problem.** The judge was written beside the product, and uses its plant loader and path function. A misreading of a promise that both
+share would pass every drill. `tests/independent/` was written from the promises and the manual, without reading `src/`, `lab/` or the C++ tests.
+
+## Choices
+
+- **Record first, judge afterwards.** The checker sees only a saved record, so a failure can be studied without repeating it, and forged
+  records can show that each statement can fail. All 39 forgeries are caught.
+- **Each destination is given the sources in turn.** An output then shows which request it came from, so no search over orders is needed.
+- **Frames are stored as runs of like frames**, and decoded bytes are cached, since many destinations output the same ones. That lets one
+  Python process read 5,400 frames a second.
+- **Timing is reported apart.** The host was shared, with load averages of 60 to 325 on 32 cores. Three plants run side by side lost frames at the same instant.
+
+## Results
+
+Eleven runs of 120 to 150 s (seeds 2 to 9 and 11 to 13), on a shared machine. Seed 6 was set to strike only replicas, seed 9 only routers,
+and seed 11 ran under ASan and UBSan, which reported nothing.
+
+| Statement | Cases | Against |
+|---|---|---|
+| an accepted route plays, or is replaced | 192,048 | 0 |
+| a cut is whole | 186,479 | 0 |
+| a two-clock frame is aligned | 2,933,601 | 0 |
+| `live` is true | 1,943,702 | 0 |
+| a route to a cut-off node is not accepted | 8,491 | 0 |
+| a rejected take never fires | 58,909 | 0 |
+
+Timing was not always kept: frames were marked or skipped with no fault, and a few salvos split. The cases looked into coincided with stalls of
+the host, but not all were looked into, and no run was on a quiet machine.
+
+## Found
+
+- **A look-up can name a frame on which nothing cut.** A take that misses, and is replaced by a later one before it fires, stays `accepted`
+  with the frame that it missed and no flag: 10 to 130 routes a run. Nothing wrong plays, but a client cannot tell from the look-up. Open.
+- **One router kill muted 25 two-clock frames** (`clock_unconfirmed`, 0.3 s after the kill, 80 ms link offset), against P6. It did not
+  recur in 26 router kills and pauses on a later build, and the host stalled in that run. The cause is unknown.
+- The manual did not say what the true time of a fault's `start_ns` is.
+
+## Wrong guesses
+
+- Two takes seemed to cut twice. Both were put-backs of one level after a cut-off node had fired a cancelled breakaway, and the checker
+  counted the levels that had not changed. It now looks only at those that did.
+- A paused replica seemed to crash with no log line. The shell job that had started the run ended at that moment, and a stopped `sleep` gets
+  SIGHUP in the same way. The plant now runs in a session of its own.
+- A salvo seemed split because its routes fell in two house frames. They were 30 ms apart, with different link offsets, which one instant
+  explains. The check now asks that all lie within one frame period.
