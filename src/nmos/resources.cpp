@@ -5,6 +5,8 @@
 #include <boost/json.hpp>
 #include <boost/url/parse.hpp>
 
+#include "plant/describe.h"
+
 namespace fabric::nmos {
 namespace {
 
@@ -25,6 +27,17 @@ json::object core(std::string_view id, PlantTime version, std::string_view label
 void add_group_hint(json::object& resource, std::string group, std::string_view role) {
   std::ranges::replace(group, ':', '_');
   resource["tags"].as_object()[kGroupHintTag] = json::array{fmt::format("{}:{}", group, role)};
+}
+
+// BCP-002-02.
+void add_asset_tag(json::object& resource, std::string_view name, std::string_view value) {
+  resource["tags"].as_object()[fmt::format("urn:x-nmos:tag:asset:{}/v1.0", name)] = json::array{value};
+}
+
+void add_asset_tags(json::object& resource, const Plant& plant, const Process& node) {
+  add_asset_tag(resource, "manufacturer", "fabric");
+  add_asset_tag(resource, "product", "fabric node");
+  add_asset_tag(resource, "instance-id", plant.name + '/' + node.name);
 }
 
 json::object rational(Rate rate) { return {{"numerator", rate.num}, {"denominator", rate.den}}; }
@@ -55,7 +68,7 @@ void add_video(json::object& flow, const Format& format) {
 
 // BCP-004-01.
 json::object constraint_set(const Format& format) {
-  json::object set;
+  json::object set{{"urn:x-nmos:cap:meta:label", describe(format)}, {"urn:x-nmos:cap:meta:enabled", true}};
   const auto only = [&set](std::string_view name, json::value value) {
     set[fmt::format("urn:x-nmos:cap:format:{}", name)].emplace_object()["enum"].emplace_array().push_back(
         std::move(value));
@@ -145,6 +158,7 @@ json::object Resources::node(ProcessId node, PlantTime version) const {
   const std::string href = url_of_(node) + '/';
   const boost::urls::url_view url = boost::urls::parse_uri(href).value();
   json::object resource = core(node_id(node), version, process.name, process.site);
+  add_asset_tags(resource, plant_, process);
   resource["href"] = href;
   resource["caps"].emplace_object();
   resource["services"].emplace_array();
@@ -166,6 +180,8 @@ json::object Resources::node(ProcessId node, PlantTime version) const {
 json::object Resources::device(ProcessId node, PlantTime version) const {
   const Process& process = plant_.processes[node];
   json::object resource = core(device_id(node), version, process.name, process.site);
+  add_asset_tags(resource, plant_, process);
+  add_asset_tag(resource, "function", "Router");
   resource["type"] = "urn:x-nmos:device:generic";
   resource["node_id"] = node_id(node);
   resource["senders"].emplace_array();  // deprecated in favour of device_id

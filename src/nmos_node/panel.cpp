@@ -165,7 +165,9 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
       request.routes[probe.route].refusal = error.what();
     }
   }
-  if (order.after && clock_.locked()) order.at = clock_.plant_time(now) + *order.after;
+  if (order.after && clock_.locked())
+    order.at =
+        frame_start(frame_at(clock_.plant_time(now) + *order.after, plant_.house_rate), plant_.house_rate);
   if (order.at) request.frame = frame_at(*order.at - 1ns, plant_.house_rate) + 1;
   if (!order.at || !order.or_at_once) return agent_.submit(now, request, done);
 

@@ -41,10 +41,10 @@ struct Order {
   };
 
   SalvoRequest request;
-  std::optional<PlantTime> at;
-  std::optional<Nanos> after;
-  bool or_at_once = true;     // if that time is past, or too near
-  std::vector<Probe> probes;  // a route is refused if its ports cannot be had
+  std::optional<PlantTime> at;  // the first frame that starts then or later
+  std::optional<Nanos> after;   // the frame in which this time runs out
+  bool or_at_once = true;       // if that time is past, or too near
+  std::vector<Probe> probes;    // a route is refused if its ports cannot be had
 };
 
 class Panel final : private AgentWatcher {

@@ -29,7 +29,7 @@ std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const C
       {node_.name, input_key(plant_, choice.flow), request.settings.back().value, route->second});
   order.probes.push_back({route->second, *choice.binding});
   lead_ = std::max(lead_, kJoinTime + plant_.flows[choice.flow].input_buffer +
-                              2 * frame_period(destination.rate) + destination.link_offset);
+                              3 * frame_period(destination.rate) + destination.link_offset);
   return route->second;
 }
 

@@ -49,6 +49,11 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
   if (root.has("allowed_origins")) plant.allowed_origins = root.names("allowed_origins");
   if (root.has("nmos_registries")) plant.nmos_registries = root.names("nmos_registries");
   if (root.has("allowed_networks")) plant.allowed_networks = read_networks(root, "allowed_networks");
+  for (const std::string& url : plant.nmos_registries) {
+    if (!url.starts_with("http://") && !url.starts_with("https://"))
+      root.fail("nmos_registries",
+                fmt::format(R"("{}" is not an address such as "http://10.1.0.5:8010")", url));
+  }
   read_processes(root, seed, plant);
   read_links(root, seed, plant);
   read_endpoints(root, file.parent_path(), plant);

@@ -106,6 +106,8 @@ class EndpointReader {
     flow.input_buffer = frame * scale_ceil(buffer.count(), 1, frame.count());
     flow.spare = entry.flag("spare", false) || entry.has("sender");
     if (flow.spare && flow.input) entry.fail(level.name, "a spare input is given its address later");
+    if (entry.has("sender") && level.fields.has("node"))
+      level.fields.fail("node", "the levels of a source with a sender share its node");
     if (locked) {
       if (!flow.spare && !flow.input) entry.fail("locked_within", "it is for foreign streams only");
       flow.locked_within = entry.duration("locked_within", 1ns, 1ms, 0s);
