@@ -56,31 +56,43 @@ def measure(nodes: dict[str, http.client.HTTPConnection], rounds: int) -> None:
     times: dict[str, list[float]] = {"bulk of 500": [], "single": []}
     for turn in range(1, rounds + 1):
         bulk = [
-            {"id": each["id"], "params": patches[f"cam{(turn + i // 2) % 25 + turn % 2 * 25 + 1} {each['label'].split()[1]}"]}
+            {
+                "id": each["id"],
+                "params": patches[
+                    f"cam{(turn + i // 2) % 25 + turn % 2 * 25 + 1} {each['label'].split()[1]}"
+                ],
+            }
             for i, each in enumerate(receivers)
         ]
         time.sleep(0.2 + random.random() * 0.02)  # any phase of the frame
         results, milliseconds = call(nodes["out"], "POST", CONNECTION + "/bulk/receivers", bulk)
-        assert [each["code"] for each in results] == [200] * 500, results
+        assert [each["code"] for each in results] == [200] * 500, max(results, key=lambda each: each["code"])
         times["bulk of 500"].append(milliseconds)
         time.sleep(0.05 + random.random() * 0.02)
         path = f"{CONNECTION}/single/receivers/{bulk[0]['id']}/staged"
         times["single"].append(call(nodes["out"], "PATCH", path, bulk[2]["params"])[1])
     for name, each in times.items():
-        print(f"{name}: median {statistics.median(each):.1f} ms, least {min(each):.1f}, most {max(each):.1f}, of {rounds}")
+        print(f"{name}: median {statistics.median(each):.1f} ms, from {min(each):.1f} to {max(each):.1f}")
 
 
 def main(rounds: str = "50", base_port: str = "23000") -> None:
     with tempfile.TemporaryDirectory(dir=FABRIC.parent) as folder:
         plant, started = Path(folder, "bulk.toml"), Path(folder, "plant.json")
         plant.write_text(PLANT)
-        with subprocess.Popen([FABRIC, "up", plant, "--dir", folder, "--base-port", base_port], stdout=sys.stderr) as up:
+        with subprocess.Popen(
+            [FABRIC, "up", plant, "--dir", folder, "--base-port", base_port], stdout=sys.stderr
+        ) as up:
             try:
                 while not started.exists():
                     assert up.poll() is None, "the plant did not start"
                     time.sleep(0.1)
-                urls = {each["name"]: urlsplit(each["url"]) for each in json.loads(started.read_text())["processes"]}
-                measure({name: http.client.HTTPConnection(url.netloc) for name, url in urls.items()}, int(rounds))
+                urls = {
+                    each["name"]: urlsplit(each["url"])
+                    for each in json.loads(started.read_text())["processes"]
+                }
+                measure(
+                    {name: http.client.HTTPConnection(url.netloc) for name, url in urls.items()}, int(rounds)
+                )
             finally:
                 up.terminate()
 

@@ -14,12 +14,14 @@ using api::BadRequest;
 using Result = std::shared_ptr<const SalvoResult>;
 
 constexpr Nanos kPatience = 3s;  // from the log's answer until this node shows the change
+constexpr Nanos kDoubt = 60s;
 
 struct Item : PatchOutcome {
   End* target = nullptr;
   Patched patched;
   pb::Connection connection;
   Choice choice;
+  SalvoKey salvo = 0;
   std::size_t route = 0;
   bool locks = false;  // it has made its end busy
   std::optional<std::multimap<FlowId, edge::Binding>::iterator> claim;
@@ -36,7 +38,7 @@ void fail_with(const SalvoResult& result, Item& item) {
   if (result.refusal == Refusal::unavailable) return item.fail(503, result.reason);
   const bool has_route = item.route < result.routes.size() && item.activates();
   if (has_route && result.routes[item.route].state == RouteState::rejected)
-    return item.fail(500, result.routes[item.route].reason);
+    return item.fail(result.routes[item.route].locked ? 423 : 500, result.routes[item.route].reason);
   if (result.outcome != Outcome::accepted) item.fail(500, result.reason);
 }
 
@@ -122,6 +124,7 @@ class Job : public std::enable_shared_from_this<Job> {
                                              patience = kPatience + salvo.lead()](const Result& result) {
       for (Item* item : items) fail_with(*result, *item);
       const SalvoKey key = digest(result->id);
+      for (Item* item : items) item->salvo = key;
       self->service_.await(
           [items, key] { return std::ranges::all_of(items, std::bind_front(has_arrived, key)); }, patience,
           [self, items, key] { self->conclude(items, key); });
@@ -195,12 +198,20 @@ class Job : public std::enable_shared_from_this<Job> {
     finish_step();
   }
 
+  // An activation with no verdict may yet fire, and must not then find another stream on its spare.
+  void release_spare(const Item& item) {
+    if (!item.claim) return;
+    service_.await([end = item.end, known = item.code != 504,
+                    key = item.salvo] { return known || end->has_record(key); },
+                   kDoubt, [&service = service_, claim = *item.claim] { service.claimed.erase(claim); });
+  }
+
   void finish_step() {
     if (--open_ > 0) return;
     for (End* end : borrowed_) end->busy = false;
     for (Item& item : items_) {
       if (item.locks) item.target->busy = false;
-      if (item.claim) service_.claimed.erase(*item.claim);
+      release_spare(item);
     }
     done_({items_.begin(), items_.end()});
   }

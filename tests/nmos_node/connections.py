@@ -142,7 +142,10 @@ class CutOff(PlantTest):
             os.kill(pid, signal.SIGSTOP)
         try:
             idle = {"activation": NOW}
-            wait_until(lambda: request("PATCH", self.receiver("single audio") + "/staged", idle)[0] == 503, "its lease ends")
+            wait_until(
+                lambda: request("PATCH", self.receiver("single audio") + "/staged", idle)[0] == 503,
+                "its lease ends",
+            )
             self.assertIn("no contact", self.patch(end, patch, 503)["error"])
         finally:
             for pid in replicas:

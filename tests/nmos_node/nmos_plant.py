@@ -42,7 +42,9 @@ def check_schema(name: str, document: Any) -> None:
     """AMWA's schemas are not part of this project, so this checks only where they lie beside it."""
     for path in SCHEMAS.glob(f"*/**/{name}.json"):
         schema = json.loads(path.read_text())
-        jsonschema.Draft4Validator(schema, resolver=jsonschema.RefResolver(path.as_uri(), schema)).validate(document)
+        jsonschema.Draft4Validator(schema, resolver=jsonschema.RefResolver(path.as_uri(), schema)).validate(
+            document
+        )
 
 
 def listener() -> socket.socket:
@@ -80,7 +82,10 @@ def packets(udp: socket.socket) -> Iterator[bytes]:
 
 
 def rtp(payload_type: int, sequence: int, timestamp: int, payload: bytes, marker: bool = False) -> bytes:
-    return struct.pack(">BBHII", 0x80, marker << 7 | payload_type, sequence % 2**16, timestamp % 2**32, 7) + payload
+    return (
+        struct.pack(">BBHII", 0x80, marker << 7 | payload_type, sequence % 2**16, timestamp % 2**32, 7)
+        + payload
+    )
 
 
 def audio_sdp(*legs: tuple[str, int], source: str = "127.0.0.1") -> str:
@@ -166,7 +171,11 @@ class PlantTest(unittest.TestCase):
         ports = {f"{level}_output": port_of(udp) for level, udp in cls.outputs.items()}
         template = string.Template((Path(__file__).parent / "plant.toml").read_text())
         file = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "plant.toml"
-        file.write_text(template.substitute(ports, registries=json.dumps(cls.registries)).replace("nmos_registries = []", ""))
+        file.write_text(
+            template.substitute(ports, registries=json.dumps(cls.registries)).replace(
+                "nmos_registries = []", ""
+            )
+        )
         cls.plant = RunningPlant(file)
         cls.addClassCleanup(cls.plant.stop)
 
@@ -187,6 +196,9 @@ class PlantTest(unittest.TestCase):
 
     def receiver(self, label: str) -> str:
         return f"{self.url('out')}{CONNECTION}/single/receivers/{self.resource('receivers', label)['id']}"
+
+    def target(self, label: str) -> str:
+        return f"{self.url('out')}{NODE}/receivers/{self.resource('receivers', label)['id']}/target"
 
     def to(self, sender: Optional[str], activation: Any = NOW) -> dict[str, Any]:
         sender_id = sender and self.resource("senders", sender)["id"]

@@ -9,8 +9,21 @@ import unittest
 import uuid
 from typing import Any
 
-from nmos_plant import (NODE, NOW, Device, PlantTest, audio_sdp, free_port, listener, packets, port_of, request,
-                        rtp, sending, tone, with_file)
+from nmos_plant import (
+    NOW,
+    Device,
+    PlantTest,
+    audio_sdp,
+    free_port,
+    listener,
+    packets,
+    port_of,
+    request,
+    rtp,
+    sending,
+    tone,
+    with_file,
+)
 from running_plant import wait_until
 
 ROW_BYTES, ROWS = 80, 18
@@ -50,7 +63,9 @@ def decoded(captured: list[bytes], *fields: str) -> list[str]:
         file.write(struct.pack("=IHH8xII", 0xA1B2C3D4, 2, 4, 65535, 101))
         for packet in captured:
             size = len(packet) + 28
-            file.write(struct.pack("=8xII", size, size) + struct.pack(">BxH4xBB2xII", 0x45, size, 64, 17, 1, 2))
+            file.write(
+                struct.pack("=8xII", size, size) + struct.pack(">BxH4xBB2xII", 0x45, size, 64, 17, 1, 2)
+            )
             file.write(struct.pack(">HHH2x", 5004, 5004, size - 20) + packet)
         file.flush()
         command = ["tshark", "-n", "-r", file.name, "-d", "udp.port==5004,rtp", "-T", "fields"]
@@ -65,16 +80,25 @@ class Streams(PlantTest):
     def test_a_sender_sends_the_same_well_formed_packets_on_both_legs(self) -> None:
         for label, payload_type in (("cam1 video", 96), ("cam1 audio", 97)):
             with listener() as red, listener() as blue:
-                legs = [{"destination_ip": "127.0.0.1", "destination_port": port_of(each)} for each in (red, blue)]
-                self.patch(self.sender(label), {"master_enable": True, "transport_params": legs, "activation": NOW})
+                legs = [
+                    {"destination_ip": "127.0.0.1", "destination_port": port_of(each)} for each in (red, blue)
+                ]
+                self.patch(
+                    self.sender(label), {"master_enable": True, "transport_params": legs, "activation": NOW}
+                )
                 first = [[each.recv(2000) for _ in range(20)] for each in (red, blue)]
                 self.assertEqual(first[0], first[1])
                 active = self.get(self.sender(label) + "/active")
                 self.assertEqual(red.recvfrom(2000)[1][1], active["transport_params"][0]["source_port"])
                 seconds, nanos = map(int, active["activation"]["activation_time"].split(":"))
                 rate = 90_000 if payload_type == 96 else 48_000
-                self.assertEqual(timestamp(first[0][0]), (seconds * 10**9 + nanos) * rate // 10**9 % 2**32)
-                self.assertIn(f" {port_of(blue)} RTP/AVP {payload_type}", self.get(self.sender(label) + "/transportfile"))
+                self.assertEqual(
+                    timestamp(first[0][0]), (seconds * 10**9 + nanos) * rate // 10**9 % 2**32
+                )
+                self.assertIn(
+                    f" {port_of(blue)} RTP/AVP {payload_type}",
+                    self.get(self.sender(label) + "/transportfile"),
+                )
                 self.patch(self.sender(label), {"master_enable": False, "activation": NOW})
             self.assertEqual(decoded(first[0], "rtp.p_type", "_ws.malformed"), [f"{payload_type}\t"] * 20)
 
@@ -88,7 +112,10 @@ class Streams(PlantTest):
             active = self.get(self.receiver("speaker audio") + "/active")
             self.restart("out")
             self.hear(0x22)
-            self.assertEqual(self.get(self.receiver("speaker audio") + "/active")["transport_file"], active["transport_file"])
+            self.assertEqual(
+                self.get(self.receiver("speaker audio") + "/active")["transport_file"],
+                active["transport_file"],
+            )
 
     def test_a_port_in_use_and_a_lack_of_spares_are_named(self) -> None:
         with listener() as taken:
@@ -104,7 +131,7 @@ class Streams(PlantTest):
     def test_a_target_is_read_from_its_manifest(self) -> None:
         leg = ("127.0.0.1", free_port())
         with Device(lambda *_: (200, audio_sdp(leg))) as device, tone(0x33, leg):
-            target = f"{self.url('out')}{NODE}/receivers/{self.resource('receivers', 'speaker audio')['id']}/target"
+            target = self.target("speaker audio")
             sender = {"id": str(uuid.uuid4()), "manifest_href": device.url + "/a.sdp"}
             self.assertEqual(request("PUT", target, sender), (202, sender))
             self.hear(0x33)
@@ -117,17 +144,25 @@ class Streams(PlantTest):
             sent = [(rtp(100, number, ticks, b"\0\0" + anc_of(ticks), True), data)]
             for field, row in itertools.product((0, 1), range(ROWS // 2)):
                 payload = struct.pack(">2xHHH", ROW_BYTES, field << 15 | row, 0) + row_of(ticks, field)
-                sent.append((rtp(96, number * ROWS + len(sent), ticks + 1800 * field, payload, row == 8), video))
+                sent.append(
+                    (rtp(96, number * ROWS + len(sent), ticks + 1800 * field, payload, row == 8), video)
+                )
             return [(packet, ("127.0.0.1", port)) for packet, port in sent]
 
         with sending(25, frame):
             self.patch(self.receiver("air video"), with_file(VIDEO_SDP.format(video), activation=NOW))
             self.patch(self.receiver("air data"), with_file(DATA_SDP.format(data), activation=NOW))
-            wait_until(lambda: self.plant.get("/api/v1/destinations/air")["alignment"] == "proven", "it is proven")
-            heard = list(itertools.islice((each for each in packets(self.outputs["data"]) if len(each) > 20), 25))
+            wait_until(
+                lambda: self.plant.get("/api/v1/destinations/air")["alignment"] == "proven", "it is proven"
+            )
+            heard = list(
+                itertools.islice((each for each in packets(self.outputs["data"]) if len(each) > 20), 25)
+            )
             for packet in heard:
                 self.assertEqual(packet[14:], anc_of(timestamp(packet)))
-            pictures = (each for each in packets(self.outputs["video"]) if not each.endswith(b"\x80\x04\x08\x00\x40"))
+            pictures = (
+                each for each in packets(self.outputs["video"]) if not each.endswith(b"\x80\x04\x08\x00\x40")
+            )
             for packet in itertools.islice(pictures, 100):
                 field = packet[16] >> 7
                 self.assertEqual(packet[-5:], row_of((timestamp(packet) - 1800 * field) % 2**32, field)[:5])
@@ -142,8 +177,11 @@ class Streams(PlantTest):
             return [(rtp(101, n, 192 * n, samples), leg)]
 
         def wait_for_delay(samples: int) -> None:
-            next(each for each in packets(self.outputs["audio"])
-                 if (timestamp(each) - int.from_bytes(each[12:18], "big")) % 2**32 == samples)
+            next(
+                each
+                for each in packets(self.outputs["audio"])
+                if (timestamp(each) - int.from_bytes(each[12:18], "big")) % 2**32 == samples
+            )
 
         others = [self.receiver(f"{name} audio") for name in ("mon1", "mon2")]
         for end in others:  # which leaves the locked spare
@@ -162,8 +200,17 @@ class Streams(PlantTest):
 
 class RegisteredSenders(PlantTest):
     def register(self, kind: str, **fields: Any) -> str:
-        data = {"id": str(uuid.uuid4()), "version": f"{int(time.time())}:0", "label": "", "description": "", "tags": {}, **fields}
-        status, reply = request("POST", self.plant.url + "/x-nmos/registration/v1.3/resource", {"type": kind, "data": data})
+        data = {
+            "id": str(uuid.uuid4()),
+            "version": f"{int(time.time())}:0",
+            "label": "",
+            "description": "",
+            "tags": {},
+            **fields,
+        }
+        status, reply = request(
+            "POST", self.plant.url + "/x-nmos/registration/v1.3/resource", {"type": kind, "data": data}
+        )
         self.assertEqual(status, 201, reply)
         return str(data["id"])
 
@@ -172,21 +219,36 @@ class RegisteredSenders(PlantTest):
         device = self.enterContext(Device(lambda _, path: (200, audio_sdp(legs[path]))))
         api = {"versions": ["v1.3"], "endpoints": []}
         node = self.register("node", href=device.url, caps={}, api=api, services=[], clocks=[], interfaces=[])
-        owner = self.register("device", type="urn:x-nmos:device:generic", node_id=node, senders=[], receivers=[], controls=[])
+        owner = self.register(
+            "device", type="urn:x-nmos:device:generic", node_id=node, senders=[], receivers=[], controls=[]
+        )
         for path in legs:
-            self.register("sender", label=path[1:], device_id=owner, flow_id=None, manifest_href=device.url + path,
-                          transport="urn:x-nmos:transport:rtp", interface_bindings=[],
-                          subscription={"receiver_id": None, "active": True})
+            self.register(
+                "sender",
+                label=path[1:],
+                device_id=owner,
+                flow_id=None,
+                manifest_href=device.url + path,
+                transport="urn:x-nmos:transport:rtp",
+                interface_bindings=[],
+                subscription={"receiver_id": None, "active": True},
+            )
 
         def labels() -> dict[str, str]:
-            return {each["source"]: each["label"] for each in self.plant.get("/api/v1/inputs") if each["label"]}
+            return {
+                each["source"]: each["label"] for each in self.plant.get("/api/v1/inputs") if each["label"]
+            }
 
         wait_until(lambda: labels() == {"booth": "Booth", "guest": "Visitor"}, "both are taken")
         with tone(0x44, legs["/Booth"]), tone(0x55, legs["/Visitor"]):
             for source, byte in (("booth", 0x44), ("guest", 0x55)):
-                self.plant.post({"id": source, "force": True, "routes": [{"destination": "speaker", "source": source}]})
+                self.plant.post(
+                    {"id": source, "force": True, "routes": [{"destination": "speaker", "source": source}]}
+                )
                 self.hear(byte)
-        self.assertEqual(request("DELETE", f"{self.plant.url}/x-nmos/registration/v1.3/resource/nodes/{node}")[0], 204)
+        self.assertEqual(
+            request("DELETE", f"{self.plant.url}/x-nmos/registration/v1.3/resource/nodes/{node}")[0], 204
+        )
         self.assertEqual(self.plant.call("DELETE", "/api/v1/inputs/guest")[0], 200)
         wait_until(lambda: labels() == {"booth": "Booth"}, "only one has let go")
 
@@ -204,23 +266,33 @@ class OwnNetwork(PlantTest):
         with tone(0x66, group):
             stranger = with_file(audio_sdp(group, source="127.0.0.9"), activation=NOW)
             self.patch(self.receiver("speaker audio"), stranger)
-            self.assertEqual({each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 500)}, {0})
+            self.assertEqual(
+                {each[-1] for each in itertools.islice(packets(self.outputs["audio"]), 500)}, {0}
+            )
             self.patch(self.receiver("speaker audio"), with_file(audio_sdp(group), activation=NOW))
             self.hear(0x66)
 
         legs = [{"destination_ip": f"233.252.0.{host}"} for host in (2, 3)]
-        self.patch(self.sender("cam1 video"), {"master_enable": True, "transport_params": legs, "activation": NOW})
+        self.patch(
+            self.sender("cam1 video"), {"master_enable": True, "transport_params": legs, "activation": NOW}
+        )
         sdp = self.get(self.sender("cam1 video") + "/transportfile")
         self.patch(self.receiver("mon1 video"), with_file(sdp, sender_id=None, activation=NOW))
         self.plant.wait_for("mon1", video="locked")
 
     def test_nothing_is_sent_or_fetched_outside_the_allowed_networks(self) -> None:
-        patch = {"master_enable": True, "transport_params": [{"destination_ip": "192.0.2.1"}, {}], "activation": NOW}
+        patch = {
+            "master_enable": True,
+            "transport_params": [{"destination_ip": "192.0.2.1"}, {}],
+            "activation": NOW,
+        }
         self.assertIn("allowed_networks", self.patch(self.sender("cam2 video"), patch, 400)["error"])
         patch = with_file(audio_sdp(("233.252.1.1", 5000)), activation=NOW)
         self.assertIn("allowed_networks", self.patch(self.receiver("mon2 audio"), patch, 400)["error"])
-        target = f"{self.url('out')}{NODE}/receivers/{self.resource('receivers', 'mon2 audio')['id']}/target"
-        status, reply = request("PUT", target, {"id": str(uuid.uuid4()), "manifest_href": "http://192.0.2.1/a.sdp"})
+        target = self.target("mon2 audio")
+        status, reply = request(
+            "PUT", target, {"id": str(uuid.uuid4()), "manifest_href": "http://192.0.2.1/a.sdp"}
+        )
         self.assertEqual(status, 400)
         self.assertIn("allowed_networks", reply["error"])
 

@@ -1,0 +1,40 @@
+# IS-05 on top of the log
+
+**Problem.** An IS-05 activation says more than a route does: addresses, an SDP, a mode and a time. Senders, spare inputs and audio
+trims have no route at all. A node has no disk, and must come back from a restart doing what was acknowledged.
+
+## Where the parameters live
+
+| Option | Why not, or why |
+|---|---|
+| A file on the node | It can disagree with the log after a crash between the two writes, and is lost with the machine. |
+| A note on each take | Cancels and failures would come free, but every take would grow, and senders and trims have no take. |
+| One value for each key, in its own entry | Two entries are not atomic, and a cancel has nothing to go back to. |
+| **The last three values for each key, carried by the salvo's entry** | One entry, one frame and one cancel. A salvo with no settings costs nothing more. |
+
+These were weighed on paper, and only the last was built. Three values are the one in force, a scheduled one, and its replacement
+during a partial cancel. The registry does not read them. A node believes a receiver's record only while the destination really plays
+the flow that it names, which is all that `/active` needs to follow salvos from elsewhere and takes that fail.
+
+## Other choices
+
+- **Cancelling one receiver of a bulk.** The log cancels whole salvos. A counter-take on the same frame would also undo any salvo made
+  in between. So the rest is asked for again, and then the first salvo is cancelled. If the node dies between the two, all
+  still fires, and no cancel was acknowledged.
+- **Spare inputs, not new flows.** Flow ids, admission and trunk labels come from the plant file, so a foreign stream borrows a
+  declared flow. Rebinding the spare that is on air would save one, but the cut could not land on a frame.
+- **A spare stays claimed after a 504**, for up to a minute. The first version freed it at once. A benchmark run that lost its quorum (on a shared
+  machine, at a load average of 386) prompted the question: if that salvo commits late, its receiver plays whichever stream took the spare next.
+- **`"*"` never takes a second device by itself.** Reusing a vanished sender's source would put a stranger on air under a known name.
+- **Senders forward the captured packets** without the clock stamp. Going through a playout would add a frame and a link offset.
+- **A mirror on the web thread.** The machine's thread posts what changed, and only after the first request. No lock is shared.
+
+## What the suite found
+
+The first runs had no failure, and 39, 59 and 56 passes.
+
+- Two warnings: a relative activation of 200 ms was rounded up to the next frame, so it was not yet active after 200 ms. A relative
+  time is shared with no other device, so it now rounds down. Absolute times still round up.
+- The rest of the gap was optional fields (constraint set labels, asset tags) and SDPoker not being installed.
+
+BENCH
