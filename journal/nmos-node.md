@@ -37,4 +37,9 @@ The first runs had no failure, and 39, 59 and 56 passes.
   time is shared with no other device, so it now rounds down. Absolute times still round up.
 - The rest of the gap was optional fields (constraint set labels, asset tags) and SDPoker not being installed.
 
-BENCH
+After those changes: 42, 62 and 56.
+
+## Cost
+
+`bench/nmos_bulk.py 30`, on a shared machine at a load average of about 400: a bulk of 500 with an SDP in every item took 47 ms at the median
+(37 to 76), and a single PATCH 14 ms (5 to 24). Both include the wait for the frame. An earlier run, at a like load, lost its quorum and gave no figure.

@@ -43,6 +43,19 @@ class Ledger : public testing::Test {
   ClockLedger ledger{Plant{.processes = std::vector<Process>(3)}};
 };
 
+TEST_F(Ledger, ALockedSendersBoundCountsOnItsOwnNodeAndAcrossClocks) {
+  const auto locked = [](Nanos bound) {
+    StampSpan one;
+    one.add(ClockStamp::of(good(1)).widened(bound));
+    return one;
+  };
+  const StampSpan local = span({good(1)});
+  EXPECT_EQ(judge(locked(1us), local), proven);
+  EXPECT_EQ(judge(locked(9us), local), assumed);
+  EXPECT_EQ(judge(locked(1us), span({good(2, 8us)})), proven);
+  EXPECT_EQ(judge(locked(4us), span({good(2, 12us)})), too_wide);
+}
+
 TEST_F(Ledger, OneClockNeedsNoBound) {
   EXPECT_EQ(judge(span({{.clock = 1, .bound = 1s}}), span({{.clock = 1, .run = 3, .era = 9}})), proven);
 }

@@ -1,0 +1,29 @@
+// Any PATCH of /staged is either refused with a cause, or can be activated and shown.
+#include <boost/json.hpp>
+
+#include "api/json_text.h"
+#include "api/router.h"
+#include "nmos_node/staging.h"
+#include "plant/load.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace fabric;
+  static const Plant plant = parse_plant(R"(
+    registry = [{ name = "r" }]
+    node = [{ name = "n" }]
+    source = [{ name = "s", node = "n", audio = true }]
+    destination = [{ name = "d", node = "n", video = { width = 16, height = 8 }, audio = true, data = true }])");
+  static nmos_node::Mirror mirror({plant, [](ProcessId) { return "http://127.0.0.1:80"; }}, 1);
+  for (const nmos_node::End& end : mirror.ends()) {
+    try {
+      const boost::json::value patch = api::parse_json({reinterpret_cast<const char*>(data), size});
+      nmos_node::End changed = end;
+      changed.active.connection = resolve(mirror, end, apply_patch(mirror, end, patch));
+      check_networks(plant, changed.active.connection);
+      boost::json::serialize(active_json(mirror, changed));
+    } catch (const api::BadRequest&) {
+      continue;
+    }
+  }
+  return 0;
+}
