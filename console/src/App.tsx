@@ -10,11 +10,13 @@ import { MapView } from "./views/MapView";
 import { Multiviewer } from "./views/Multiviewer";
 import { Panel } from "./views/Panel";
 import { SalvoView } from "./views/SalvoView";
+import { Saved } from "./views/Saved";
 import { StatusWall } from "./views/StatusWall";
 
 const VIEWS = {
   panel: Panel,
   salvos: SalvoView,
+  saved: Saved,
   status: StatusWall,
   multiviewer: Multiviewer,
   map: MapView,
@@ -23,7 +25,7 @@ const VIEWS = {
 const NAMES = Object.keys(VIEWS) as (keyof typeof VIEWS)[];
 
 const KEYS = {
-  "1 to 6": "Change the view",
+  "1 to 7": "Change the view",
   "D, S": "Search destinations, or sources",
   Enter: "Pick the first match, and move on",
   "Shift+Enter, Ctrl+A": "Select every destination found",
@@ -31,7 +33,8 @@ const KEYS = {
   "V, A, X": "Switch video, audio or data off and on, for a breakaway",
   C: "Check the preset",
   "Ctrl+Enter": "Take",
-  M: "Monitor the selected destinations",
+  "N, U": "Save the preset under a name; undo your last salvo",
+  "M, L": "Monitor the selected destinations; lock or unlock them",
   "Escape, Delete": "Clear the selection; clear the preset",
 };
 

@@ -86,7 +86,7 @@ class Panel(WithConsole):
 
         wait_until(lambda: alike() is False, "two sources give two pictures")
         self.preset("mon1", "cam2")
-        self.page.see(".preset-row", "mon1cam2")
+        self.page.see(".preset-row", "mon1 cam2")
         self.assertEqual(self.plant.wanted()["mon1"]["video"], "cam1")
         self.page.take()
         self.page.see(".latest", "1 cut")
@@ -149,8 +149,8 @@ class Panel(WithConsole):
         self.preset("<i>odd", "<b>odd")
         self.page.take()
         self.page.see(".latest", "1 cut")
-        for key, view in enumerate(["panel", "salvos", "wall", "multiviewer", "map"], start=1):
-            self.page.type(str(key))
+        for key, view in zip("12456", ["panel", "salvos", "wall", "multiviewer", "map"]):
+            self.page.type(key)
             self.page.see(f"main.{view}", "<i>odd")
             self.assertEqual(self.page.texts("main img, main script"), [])
         self.assertEqual(self.page.driver.title, "console · fabric")
@@ -166,6 +166,65 @@ class Panel(WithConsole):
         for ids in ["", "5", "-1", "x", "0,", ",".join("0" * 17)]:
             self.assertEqual(status_of(f"{url}outputs?destinations={ids}"), 400, ids)
         self.assertEqual(status_of(url + "paths?destination=0&flows=999"), 400)
+
+
+class Operations(WithConsole):
+    def test_a_lock_stops_a_take_until_it_is_overridden_or_lifted(self) -> None:
+        self.open()
+        self.page.click(named(".tile", "mon3"))
+        self.page.type("l", "<u>on air</u>" + Keys.ENTER)
+        self.page.see(named(".tile", "mon3") + " .padlock")
+        self.preset("mon3", "cam1")
+        self.page.take()
+        self.page.see(".preset-row .bad", "<u>on air</u>")
+        self.assertEqual(self.plant.wanted()["mon3"]["video"], "cam3")
+
+        self.page.click("label", "Override 1 lock")
+        self.page.take()
+        self.plant.wait_for("mon3", video="cam1")
+        self.assertEqual([each["destination"] for each in self.plant.get("/api/v1/overrides")], ["mon3"])
+        self.page.click("footer button", "Unlock")
+        self.page.click("dialog .primary")
+        self.page.see_none(".padlock")
+
+    def test_a_named_salvo_is_saved_edited_checked_fired_and_undone(self) -> None:
+        self.open()
+        self.preset("mon1", "cam3")
+        self.page.type("n", "half <time>/2" + Keys.ENTER)
+        self.page.see_none(".preset-row")
+        self.page.type("3")
+        self.page.click(".salvo-row", "half <time>/2")
+        self.page.click("button", "Edit on the panel")
+        self.page.see(".preset h2", "Editing")
+        self.preset("mon2", "cam3")
+        self.page.type("n", Keys.ENTER)
+        self.page.see_none(".preset-row")
+
+        self.page.type("3")
+        self.page.click(".salvo-row", "2 routes")
+        self.page.click("button", "Check")
+        self.page.see(".notice", "Checked 2 routes: 0 findings")
+        self.assertEqual(self.plant.wanted()["mon1"]["video"], "cam1")
+        self.page.take()
+        self.page.see(".latest", "2 cut")
+
+        self.plant.post({"id": "since", "routes": [{"destination": "mon2", "source": "cam1"}]}, {"From": "bo"})
+        self.page.type("1", "u")
+        self.page.see("dialog", "It skips 1, such as mon2")
+        self.page.click("dialog .primary")
+        self.plant.wait_for("mon1", video="cam1")
+        self.assertEqual(self.plant.wanted()["mon2"]["video"], "cam1")
+
+    def test_the_current_routes_are_saved_and_deleted(self) -> None:
+        self.open("saved")
+        self.page.click("button", "Save the current routes")
+        self.page.type("as it was" + Keys.ENTER)
+        self.page.click(".salvo-row", "as it was5 routes")
+        self.page.see(".preset-row", "wall")
+        self.page.click("header button", "Delete")
+        self.page.click("dialog .primary")
+        self.page.see_none(".preset-row")
+        self.assertNotIn("as it was", [each["name"] for each in self.plant.get("/api/v1/saved")])
 
 
 class Failures(WithConsole):
@@ -197,7 +256,7 @@ class Failures(WithConsole):
         self.addCleanup(self.signal, signal.SIGCONT, "in")
         self.signal(signal.SIGSTOP, "in")
         self.page.see(named(".monitor", "mon1") + " .marks", "no media arrived in time")
-        self.page.type("3")
+        self.page.type("4")
         self.page.see(named(".states", "mon1") + " .badge", "marked")
         self.page.see(".alarms", "Process not answering")
 
@@ -206,7 +265,7 @@ class Failures(WithConsole):
         leader = self.leader()
         self.open(replica=leader)
         self.preset("mon", "cam2")
-        self.page.see(".preset-row", "mon3cam2")
+        self.page.see(".preset-row", "mon3 cam2")
         # The leader dies with the request in its socket, so the page cannot know whether it was taken.
         self.signal(signal.SIGSTOP, leader)
         self.page.take()
@@ -228,7 +287,7 @@ class Demo(WithConsole):
         self.page.see(".path .blue", "in › blue › out")
         self.page.click(".banner button", "Cut a link")
         self.page.see(".link.down")
-        self.page.type("3")
+        self.page.type("4")
         self.page.see(".alarms", "Protection lost")
 
         leader = self.leader()
@@ -236,10 +295,10 @@ class Demo(WithConsole):
         self.page.see(".alarms", f"Process not answering{leader}")
         self.page.click(".banner button", "Step a clock")
         self.page.see(".notice", "Stepped the clock of in")
-        self.page.type("6")
+        self.page.type("7")
         self.page.see(named(".clocks", "in"), "µs")
 
-        self.page.type("3")
+        self.page.type("4")
         self.page.see_none(".banner button:disabled")
         self.page.see(".alarms", "No alarms")
         self.page.see(".counts", "5 live")

@@ -58,7 +58,7 @@ export class Network {
       if (reply?.processes.length === this.bounds.length) {
         reply.processes.forEach((vitals, id) => this.hear(id, vitals, asked - reply.age_ms));
         this.surveyed = true;
-        changed();
+changed();
       }
       await sleep(reply ? PERIOD_MS : 150);
     }

@@ -101,3 +101,10 @@ export function routeText(plant: Plant, destination: Destination, flows: readonl
   if (new Set(names).size === 1) return at(names, 0);
   return names.map((name, level) => `${levelLetter(at(destination.levels, level))} ${name}`).join(" · ");
 }
+
+const byName = new WeakMap<Plant, Map<string, Destination>>();
+
+export function destinationNamed(plant: Plant, name: string): Destination | undefined {
+  if (!byName.has(plant)) byName.set(plant, new Map(plant.destinations.map((each) => [each.name, each])));
+  return byName.get(plant)?.get(name);
+}

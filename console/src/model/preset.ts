@@ -1,6 +1,7 @@
 // The routes that are set up on the panel and not yet taken.
 import { changed } from "./changes";
 import { levelLetter, type Destination } from "./plant";
+import type { Verdict } from "./salvos";
 
 /** As the API takes it: "source" for every level, levels over that, and null to disconnect. */
 export type Route = { destination: string } & Partial<Record<string, string | null>>;
@@ -16,9 +17,9 @@ export class Preset {
   selected = new Set<Destination>();
   readonly heldBack = new Set<string>(); // levels that a breakaway leaves as they are
   routes = new Map<string, Route>();
-  findings = new Map<string, { rejected: boolean; reason: string }>(); // of the last check
+  verdict?: Verdict; // on these routes
+  editing?: { name: string; description: string; revision: number }; // the named salvo that they came from
   requireAll = true;
-  force = false;
 
   select(destinations: Iterable<Destination>): void {
     this.selected = new Set(destinations);
@@ -47,9 +48,14 @@ export class Preset {
     this.load([...this.routes.values()].filter((route) => route.destination !== destination));
   }
 
-  load(routes: Route[]): void {
+  clear(): void {
+    this.load([]);
+  }
+
+  load(routes: Route[], verdict?: Verdict): void {
     this.routes = new Map(routes.map((route) => [route.destination, route]));
-    this.findings = new Map();
+    this.verdict = verdict;
+    if (routes.length === 0) this.editing = undefined;
     changed();
   }
 }

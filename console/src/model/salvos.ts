@@ -1,101 +1,104 @@
-// Sends salvos until each has a verdict, and follows what becomes of them.
-import { changed } from "./changes";
-import type { Feed } from "./feed";
-import type { Plant } from "./plant";
+// Salvos, and the other changes that the registry answers in the same way: locks, saving and undo.
 import type { Route } from "./preset";
 import type { Replicas } from "./replicas";
-import { Salvo, type SalvoReply } from "./salvo";
-import { sleep, steady } from "./time";
+import { frameStart, sleep, steady, type Rate } from "./time";
 
-export interface Request {
-  routes?: Route[];
-  require?: "all" | "any";
-  frame?: number;
-  force?: boolean;
-  dry_run?: boolean;
+export type Result =
+  "waiting" | "cut" | "missed" | "unconfirmed" | "rejected" | "cancelled" | "failed" | "done";
+
+interface Entry {
+  id: string;
+  outcome: "accepted" | "rejected" | "unknown" | "not_found";
+  action?: string;
+  subject?: string;
+  reason?: string;
+  frame?: number | null;
+  who?: string;
 }
 
-const PATH = "/api/v1/salvos";
+export interface Verdict extends Entry {
+  routes: { destination: string; state: string; reason?: string }[];
+}
+
+export interface Summary extends Entry {
+  count: number;
+  results: Partial<Record<Result, number>>;
+}
+
+export interface RouteResult {
+  destination: string;
+  result: Result;
+  frame: number | null;
+  renamed?: boolean;
+  reason?: string;
+}
+
+/** What this page has sent. The registry keeps no record of some of it, such as a request that it refused. */
+export interface Sent {
+  id: string;
+  title: string;
+  routes: Route[];
+  sendings: number;
+  verdict?: Verdict;
+}
+
+export interface Change {
+  method?: "POST" | "PUT" | "DELETE";
+  path: string;
+  body?: { routes?: Route[]; dry_run?: boolean } & Record<string, unknown>;
+}
+
 const RESEND_FOR_MS = 5000; // a take that comes much later than its button would surprise the operator
-const KEPT = 100;
+
+export const apiPath = (...segments: string[]): string =>
+  `/api/v1/${segments.map(encodeURIComponent).join("/")}`;
 
 // crypto.randomUUID needs a secure context, which plain HTTP through a proxy is not.
-const newId = () => `console-${crypto.getRandomValues(new BigUint64Array(1)).join()}`;
+export const newId = (): string => `console-${crypto.getRandomValues(new BigUint64Array(1)).join()}`;
 
-export const salvoPath = (id: string): string => `${PATH}/${encodeURIComponent(id)}`;
-
-export class Salvos {
-  all: Salvo[] = []; // the latest first
-  shown?: Salvo;
-
-  constructor(
-    private readonly plant: Plant,
-    private readonly replicas: Replicas,
-    private readonly feed: Feed,
-  ) {}
-
-  async fire(title: string, request: Request, path = PATH): Promise<Salvo> {
-    const salvo = new Salvo(this.plant, newId(), title, request.routes);
-    if (!request.dry_run) this.add(salvo);
-    salvo.hear(await this.send(salvo, path, request));
-    changed();
+/** The same id never acts twice, so it is safe to go from replica to replica until one gives a verdict. */
+export async function deliver(
+  replicas: Replicas,
+  sent: Sent,
+  { method = "POST", path, body }: Change,
+): Promise<Verdict> {
+  const { id } = sent;
+  let reason = "no replica answered";
+  let mayAct = false;
+  for (const began = steady(); steady() - began < RESEND_FOR_MS;) {
+    const url = replicas.current;
+    sent.sendings += 1;
+    const answer = await (method === "DELETE"
+      ? replicas.ask<Partial<Verdict>>(`${path}?id=${id}`, { method, url })
+      : replicas.ask<Partial<Verdict>>(path, { method, url, body: { ...body, id } }));
+    reason = answer?.body.error ?? answer?.body.reason ?? reason;
+    if (answer && answer.status < 500) {
+      if (mayAct && !answer.body.outcome) break;
+      return { id, outcome: "rejected", routes: [], reason: answer.body.error, ...answer.body };
+    }
+    // A refusal speaks only of its own sending, and an earlier one may yet commit.
+    mayAct ||= answer?.status !== 503;
+    replicas.moveOnFrom(url);
     await sleep(100);
-    await this.feed.refresh();
-    return salvo;
   }
+  return { id, outcome: mayAct ? "unknown" : "rejected", routes: [], reason };
+}
 
-  add(salvo: Salvo): void {
-    this.all = [salvo, ...this.all].filter((each, place) => place < KEPT || each.dueIn(this.feed.plantTime));
-    this.shown = salvo;
-    changed();
-  }
+/** One sentence on whatever did not simply succeed. */
+export function complaint({ outcome, reason, routes }: Verdict): string | undefined {
+  const refused = routes.filter((route) => route.state === "rejected");
+  const first = refused[0] && `${refused[0].destination}: ${refused[0].reason ?? ""}`;
+  if (outcome === "unknown") return `It may or may not happen: ${reason ?? ""}.`;
+  if (outcome !== "accepted") return `Rejected: ${reason ?? first ?? outcome}.`;
+  return first && `${refused.length} of ${routes.length} rejected. ${first}.`;
+}
 
-  /** Resolves to the reason, if the salvo is not known to be cancelled. */
-  async cancel(salvo: Salvo): Promise<string | undefined> {
-    const answer = await this.replicas.ask<SalvoReply>(salvoPath(salvo.id), {
-      method: "DELETE",
-      timeout: 4000,
-    });
-    if (answer?.status !== 200) return answer?.body.reason ?? answer?.body.error ?? "no replica answered";
-    salvo.hear(answer.body);
-    changed();
-    return undefined;
-  }
+export function summarise({ id, routes, verdict }: Sent): Summary {
+  return { id, outcome: "unknown", ...verdict, count: routes.length, results: {} };
+}
 
-  async run(): Promise<void> {
-    while (!this.feed.outdated) {
-      for (const salvo of this.all.filter((each) => each.worthFollowing(each === this.shown))) {
-        // In this order, so that the frame in the look-up is the one that the evidence is about.
-        const { snapshot } = this.feed;
-        const answer = await this.replicas.ask<SalvoReply>(salvoPath(salvo.id));
-        if (answer?.body.outcome === "accepted") salvo.hear(answer.body, snapshot);
-      }
-      changed();
-      await sleep(400);
-    }
-  }
-
-  /** The same id never cuts twice, so it is safe to go from replica to replica. */
-  private async send(salvo: Salvo, path: string, request: Request): Promise<SalvoReply> {
-    const body = { ...request, id: salvo.id };
-    let reason = "no replica answered";
-    let mayFire = false;
-    for (const began = steady(); steady() - began < RESEND_FOR_MS;) {
-      const url = this.replicas.current;
-      salvo.sendings += 1;
-      const answer = await this.replicas.ask<Partial<SalvoReply>>(path, { method: "POST", body, url });
-      reason = answer?.body.error ?? answer?.body.reason ?? reason;
-      if (answer && answer.status < 500) {
-        if (answer.body.outcome === "accepted" || !mayFire) {
-          return { outcome: "rejected", frame: null, routes: [], reason: answer.body.error, ...answer.body };
-        }
-        break;
-      }
-      // A refusal speaks only of its own sending, and an earlier one may yet commit.
-      mayFire ||= answer?.status !== 503;
-      this.replicas.moveOnFrom(url);
-      await sleep(100);
-    }
-    return { outcome: mayFire ? "unknown" : "rejected", frame: null, routes: [], reason };
-  }
+/** How long until a scheduled salvo fires, or 0 if it is due within a moment anyway. */
+export function dueIn({ frame, results }: Summary, now: number | undefined, rate: Rate): number {
+  const wait = frame && now !== undefined && results.waiting ? frameStart(frame, rate) - now : 0;
+  return wait > 300 ? wait : 0;
 }

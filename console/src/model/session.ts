@@ -2,16 +2,17 @@
 import { changed } from "./changes";
 import { Feed } from "./feed";
 import { Network } from "./network";
-import type { Catalog, Destination, Plant } from "./plant";
+import { destinationNamed, type Catalog, type Destination, type Plant } from "./plant";
 import { Preset } from "./preset";
+import { Records } from "./records";
 import type { Replicas } from "./replicas";
-import { destinationNamed } from "./salvo";
-import { Salvos } from "./salvos";
+import { complaint, type Change, type Verdict } from "./salvos";
 import type { Row } from "./status";
 import { steady } from "./time";
 
 export const MOST_MONITORS = 16;
 const TICK_MS = 100;
+const REDRAW_MS = 450;
 const NOTICE_MS = 8000;
 const NO_ROWS: Row[] = [];
 
@@ -19,7 +20,7 @@ export class Session {
   readonly plant: Plant;
   readonly feed: Feed;
   readonly network: Network;
-  readonly salvos: Salvos;
+  readonly records: Records;
   readonly preset = new Preset();
   monitored: Destination[];
   notice?: { text: string; until: number };
@@ -31,7 +32,7 @@ export class Session {
     this.plant = catalog.plant;
     this.feed = new Feed(catalog, replicas);
     this.network = new Network(this.plant, replicas);
-    this.salvos = new Salvos(this.plant, replicas, this.feed);
+    this.records = new Records(replicas);
     const saved = (localStorage.getItem(this.monitorsKey) ?? "").split("\n");
     const kept = saved.flatMap((name) => destinationNamed(this.plant, name) ?? []);
     this.monitored = kept.length > 0 ? kept : this.plant.destinations.slice(0, 8);
@@ -53,18 +54,34 @@ export class Session {
 
   /** Resolves when the plant has changed, so that the catalog must be read again. */
   async run(): Promise<void> {
-    const tick = () => {
-      this.feed.snapshot?.judge(steady());
-      if (this.notice && steady() > this.notice.until) this.notice = undefined;
-      changed();
-    };
+let drawn = { at: 0, rows: NO_ROWS, expiry: 0 };
+// Draws at once when evidence expires, and otherwise only often enough for countdowns.
+const tick = () => {
+  const now = steady();
+  this.feed.snapshot?.judge(now);
+  if (this.notice && now > this.notice.until) this.notice = undefined;
+  const expiry = this.network.nextExpiry();
+  if (this.rows === drawn.rows && expiry === drawn.expiry && now - drawn.at < REDRAW_MS) return;
+  drawn = { at: now, rows: this.rows, expiry };
+  changed();
+};
     const timer = setInterval(tick, TICK_MS);
     document.addEventListener("visibilitychange", tick);
-    void this.salvos.run();
+    const stopRecords = this.records.start();
     void this.network.run(() => this.feed.outdated);
     await this.feed.run();
+    stopRecords();
     clearInterval(timer);
     document.removeEventListener("visibilitychange", tick);
+  }
+
+  /** Tells the operator of anything but plain success. */
+  async change(title: string, change: Change): Promise<Verdict> {
+    this.notice = undefined;
+    const verdict = await this.records.change(title, change);
+    const text = complaint(verdict);
+    if (text) this.tell(text);
+    return verdict;
   }
 
   tell(text: string): void {

@@ -85,11 +85,6 @@ export class Snapshot {
     return heard ? (at(this.reply.texts, at(this.reply.sources, source)) as Presence) : "unknown";
   }
 
-  /** The plant time that the evidence from a process is no older than. */
-  evidenceTime(process: number): number {
-    return this.time - at(this.reply.ages_ms, process);
-  }
-
   private expiry(process: number): number {
     return this.asked + EVIDENCE_LIFE_MS - at(this.reply.ages_ms, process);
   }

@@ -2,22 +2,25 @@ import { lostProtection } from "../model/alarms";
 import { routeText, type Destination } from "../model/plant";
 import { describeRoute } from "../model/preset";
 import { useSession } from "./hooks";
+import { lockText, Padlock } from "./Locks";
 import { Shape } from "./Shape";
 
 export function DestinationTile({ destination }: { destination: Destination }): React.JSX.Element {
-  const { plant, rows, preset } = useSession();
+  const { plant, rows, preset, records } = useSession();
   const row = rows[destination.id];
+  const lock = records.lock(destination.name);
   const next = preset.routes.get(destination.name);
   const route = row ? routeText(plant, destination, row.active) : "";
   return (
     <div
       className="tile"
       data-name={destination.name}
-      title={[destination.label, route, row?.reason].filter(Boolean).join("\n")}
+      title={[destination.label, route, row?.reason, lock && lockText(lock)].filter(Boolean).join("\n")}
     >
       <div>
         <Shape status={row?.status ?? "stale"} />
         <b>{destination.name}</b>
+        <Padlock lock={lock} />
       </div>
       {destination.label !== destination.name && <small>{destination.label}</small>}
       <div>

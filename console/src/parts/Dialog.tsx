@@ -23,10 +23,10 @@ export function Dialog({ title, close, submit, children }: Props): React.JSX.Ele
         <h2>{title}</h2>
         {children}
         <footer>
+          {submit && <button className="primary">{title}</button>}
           <button type="button" onClick={close}>
             Close
           </button>
-          {submit && <button className="primary">{title}</button>}
         </footer>
       </form>
     </dialog>

@@ -1,31 +1,35 @@
 // How a salvo went, in brief. These are records of the past, so none is green.
-import type { Salvo } from "../model/salvo";
+import { dueIn, type Summary } from "../model/salvos";
 import { countdown } from "../model/time";
 import { useSession } from "./hooks";
 
-export function Fates({ salvo }: { salvo: Salvo }): React.JSX.Element {
-  const session = useSession();
-  const wait = salvo.dueIn(session.feed.plantTime);
-  const outcome = salvo.reply?.outcome ?? "sending";
-  if (outcome !== "accepted") return <span className={`fate ${outcome}`}>{outcome}</span>;
-  if (wait > 300) return <span className="fate countdown">{countdown(wait)}</span>;
+export function Fates({ salvo }: { salvo: Summary }): React.JSX.Element {
+  const { feed, plant, records } = useSession();
+  const wait = dueIn(salvo, feed.plantTime, plant.rate);
+  const sent = records.find(salvo.id);
+  const results = Object.entries(salvo.results).filter(([, amount]) => amount > 0);
+  if (wait > 0) return <span className="fate countdown">{countdown(wait)}</span>;
+  if (results.length === 0)
+    return (
+      <span className={`fate ${salvo.outcome}`}>{sent && !sent.verdict ? "sending" : salvo.outcome}</span>
+    );
   return (
     <>
-      {salvo.tally().map(([fate, amount]) => (
-        <span key={fate} className={`fate ${fate}`}>
-          {amount} {fate}
+      {results.map(([result, amount]) => (
+        <span key={result} className={`fate ${result}`}>
+          {amount} {result}
         </span>
       ))}
     </>
   );
 }
 
-export function CancelButton({ salvo }: { salvo: Salvo }): React.JSX.Element | null {
+export function CancelButton({ salvo }: { salvo: Summary }): React.JSX.Element | null {
   const session = useSession();
   async function cancel(): Promise<void> {
-    const reason = await session.salvos.cancel(salvo);
+    const reason = await session.records.cancel(salvo.id);
     if (reason) session.tell(`Not known to be cancelled: ${reason}.`);
   }
-  if (!session.mayTake || salvo.dueIn(session.feed.plantTime) < 300) return null;
+  if (!session.mayTake || dueIn(salvo, session.feed.plantTime, session.plant.rate) === 0) return null;
   return <button onClick={() => void cancel()}>Cancel</button>;
 }

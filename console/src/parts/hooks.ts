@@ -3,12 +3,14 @@ import {
   useContext,
   useEffect,
   useLayoutEffect,
+  useMemo,
   useRef,
   useState,
   useSyncExternalStore,
   type RefObject,
 } from "react";
 import { currentVersion, subscribe } from "../model/changes";
+import { Poll } from "../model/poll";
 import type { Session } from "../model/session";
 
 export const SessionContext = createContext<Session | undefined>(undefined);
@@ -19,6 +21,14 @@ export function useSession(): Session {
   const session = useContext(SessionContext);
   if (!session) throw new Error("there is no session");
   return session;
+}
+
+/** Asks again and again while the component is shown, unless the path is empty. */
+export function usePoll<Body>(path: string, period: number): Poll<Body> {
+  const { replicas } = useSession();
+  const poll = useMemo(() => new Poll<Body>(replicas, path), [replicas, path]);
+  useEffect(() => (path ? poll.start(period) : undefined), [poll, path, period]);
+  return poll;
 }
 
 export function useSize(): [RefObject<HTMLDivElement>, number, number] {

@@ -1,11 +1,11 @@
 // Routers, links and load, and the path of each essence of one destination.
-import { useEffect, useState } from "react";
+import { useState } from "react";
 import { rateText } from "../model/network";
 import { at, linkName, NO_FLOW, processName, sourceOf, type Destination, type Plant } from "../model/plant";
 import { cutLink, FaultButton } from "../parts/Faults";
 import { useFinder } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
-import { useKeys, useSession } from "../parts/hooks";
+import { useKeys, usePoll, useSession } from "../parts/hooks";
 import { Shape } from "../parts/Shape";
 import { Diagram } from "./Diagram";
 
@@ -13,19 +13,10 @@ const PLANES = ["red", "blue"] as const;
 type Path = { flow: number } & Record<(typeof PLANES)[number], number[]>;
 
 function usePaths(destination?: Destination): Path[] {
-  const { replicas, rows } = useSession();
+  const { rows } = useSession();
   const flows = destination && rows[destination.id]?.active.filter((flow) => flow !== NO_FLOW).join();
-  const query = destination && flows ? `destination=${destination.id}&flows=${flows}` : "";
-  const [known, setKnown] = useState({ query, paths: [] as Path[] });
-  useEffect(() => {
-    if (!query) return;
-    const look = async () =>
-      setKnown({ query, paths: (await replicas.read<Path[]>(`/console/paths?${query}`)) ?? [] });
-    const timer = setInterval(() => void look(), 700);
-    void look();
-    return () => clearInterval(timer);
-  }, [replicas, query]);
-  return known.query === query ? known.paths : [];
+  const path = destination && flows ? `/console/paths?destination=${destination.id}&flows=${flows}` : "";
+  return usePoll<Path[]>(path, 700).current ?? [];
 }
 
 function hops(plant: Plant, node: number, links: number[]): string {

@@ -6,6 +6,7 @@ import { DestinationTile } from "../parts/DestinationTile";
 import { useFinder } from "../parts/Finder";
 import { Grid, type Gesture } from "../parts/Grid";
 import { classes, useKeys, useSession } from "../parts/hooks";
+import { LockButton } from "../parts/Locks";
 import { Monitors } from "../parts/Monitors";
 import { Shape } from "../parts/Shape";
 import { PresetPane } from "./PresetPane";
@@ -65,6 +66,7 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
         <button disabled={preset.selected.size === 0} onClick={watch}>
           Monitor
         </button>
+        <LockButton />
       </footer>
     </section>
   );

@@ -1,95 +1,98 @@
 // Recent salvos, and for one of them what became of each route.
 import { changed } from "../model/changes";
-import { describeRoute } from "../model/preset";
-import { destinationNamed, dueTime, type Fate, type RouteReply, type Salvo } from "../model/salvo";
-import { frameAt, timecode } from "../model/time";
+import { destinationNamed } from "../model/plant";
+import { describeRoute, type Route } from "../model/preset";
+import { apiPath, type Result, type RouteResult, type Summary } from "../model/salvos";
+import { frameAt, frameStart, timecode } from "../model/time";
 import { CancelButton, Fates } from "../parts/Fates";
 import { Grid } from "../parts/Grid";
-import { useSession } from "../parts/hooks";
+import { usePoll, useSession } from "../parts/hooks";
 import { Badge } from "../parts/Shape";
 
-// In the order shown, so that trouble comes first.
-const MEANINGS: Record<Fate, string> = {
-  failed: "its source stayed absent, so the old one plays on",
-  rejected: "",
-  missed: "its frame has passed, and it still plays the old source",
-  "new frame": "it missed the salvo's frame, and was given this one",
-  waiting: "not yet seen to cut",
-  cancelled: "",
-  replaced: "changed again before this console saw it cut",
-  cut: "",
-};
-const ORDER = Object.keys(MEANINGS);
+const TROUBLE_FIRST: Result[] = [
+  "failed",
+  "rejected",
+  "missed",
+  "unconfirmed",
+  "waiting",
+  "cancelled",
+  "cut",
+  "done",
+];
+const HEADINGS = ["Destination", "Result", "Output at", "Now", "Asked for", "Why"];
 
-function RouteRow({ salvo, route }: { salvo: Salvo; route: RouteReply }): React.JSX.Element {
+const rank = (route: RouteResult) => TROUBLE_FIRST.indexOf(route.result) - (route.renamed ? 0.5 : 0);
+
+function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): React.JSX.Element {
   const { plant, rows } = useSession();
   const destination = destinationNamed(plant, route.destination);
   const status = destination && rows[destination.id]?.status;
-  const asked = salvo.asked.get(route.destination);
-  const fate = salvo.fate(route);
-  const due = destination && route.frame !== null && dueTime(destination, route.frame);
-  const why = [MEANINGS[fate], fate === "new frame" && salvo.hasCut(route) && "it has cut", route.reason]
+  // A route's frame is numbered by its capture, at the destination's own rate.
+  const due =
+    destination && route.frame
+      ? frameStart(route.frame + 1, destination.rate) + destination.offset_ns / 1e6
+      : undefined;
+  const why = [route.renamed && "it missed the salvo's frame, and was given this one", route.reason]
     .filter(Boolean)
     .join("; ");
   return (
     <div className="columns routes" data-name={route.destination}>
       <b>{route.destination}</b>
-      <span>{asked && describeRoute(asked)}</span>
       <span>
-        <span className={`fate ${fate}`}>{fate}</span>
+        <span className={`fate ${route.result}`}>{route.result}</span>{" "}
+        {route.renamed && <span className="fate missed">new frame</span>}
       </span>
       <time title={`Its own frame ${route.frame ?? ""}`}>
         {due && timecode(frameAt(due + 0.01, plant.rate), plant.rate)}
       </time>
       <span>{status && <Badge status={status} />}</span>
+      <span>{asked && describeRoute(asked)}</span>
       <span title={why}>{why}</span>
     </div>
   );
 }
 
-function Details({ salvo }: { salvo: Salvo }): React.JSX.Element {
-  const { plant } = useSession();
-  const { frame, who, reason, routes = [] } = salvo.reply ?? {};
-  const rank = (route: RouteReply) => ORDER.indexOf(salvo.fate(route));
+function Details({ id }: { id: string }): React.JSX.Element {
+  const { plant, records } = useSession();
+  const recorded = usePoll<Summary & { routes: RouteResult[] }>(apiPath("history", id), 700).last;
+  const salvo = recorded ?? records.salvos.find((each) => each.id === id);
+  const sent = records.find(id);
+  const asked = new Map(sent?.routes.map((route) => [route.destination, route]));
+  const refused = sent?.verdict?.routes.filter((route) => route.state === "rejected") ?? [];
+  const routes =
+    recorded?.routes ?? refused.map((route): RouteResult => ({ ...route, result: "rejected", frame: null }));
+  const facts = {
+    Frame: salvo?.frame,
+    "Asked by": salvo?.who,
+    Id: id,
+    Sent: sent && sent.sendings > 1 && `${sent.sendings} times, under one id`,
+    Reason: salvo?.reason,
+  };
   return (
-    <section className="details">
-      <header>
-        <h2 className="grow name">{salvo.title}</h2>
-        <Fates salvo={salvo} />
-        <CancelButton salvo={salvo} />
-      </header>
+    <section>
+      {salvo && (
+        <header>
+          <h2 className="grow name">{records.title(salvo)}</h2>
+          <Fates salvo={salvo} />
+          <CancelButton salvo={salvo} />
+        </header>
+      )}
       <dl className="facts">
         <div>
           <dt>Cuts at</dt>
-          <dd className="large">{frame ? timecode(frame, plant.rate) : "—"}</dd>
+          <dd className="large">{salvo?.frame ? timecode(salvo.frame, plant.rate) : "—"}</dd>
         </div>
-        <div>
-          <dt>Frame</dt>
-          <dd>{frame ?? "—"}</dd>
-        </div>
-        <div>
-          <dt>Asked by</dt>
-          <dd>{who ?? "—"}</dd>
-        </div>
-        <div>
-          <dt>Id</dt>
-          <dd>{salvo.id}</dd>
-        </div>
-        {salvo.sendings > 1 && (
-          <div>
-            <dt>Sent</dt>
-            <dd>{salvo.sendings} times, under one id</dd>
-          </div>
-        )}
-        {reason && (
-          <div>
-            <dt>Reason</dt>
-            <dd>{reason}</dd>
-          </div>
+        {Object.entries(facts).map(([name, fact]) =>
+          fact ? (
+            <div key={name}>
+              <dt>{name}</dt>
+              <dd>{fact}</dd>
+            </div>
+          ) : null,
         )}
       </dl>
       <div className="columns routes head">
-        {["Destination", "Source", "Result", "Output at", "Now", "Why"].map((name) => (
+        {HEADINGS.map((name) => (
           <span key={name}>{name}</span>
         ))}
       </div>
@@ -98,16 +101,16 @@ function Details({ salvo }: { salvo: Salvo }): React.JSX.Element {
         items={[...routes].sort((a, b) => rank(a) - rank(b))}
         height={30}
         empty="No route is on record."
-        draw={(route) => <RouteRow salvo={salvo} route={route} />}
+        draw={(route) => <RouteRow route={route} asked={asked.get(route.destination)} />}
       />
     </section>
   );
 }
 
 export function SalvoView(): React.JSX.Element {
-  const { salvos, plant } = useSession();
-  const show = (salvo: Salvo) => {
-    salvos.shown = salvo;
+  const { records, plant } = useSession();
+  const show = ({ id }: Summary) => {
+    records.shown = id;
     changed();
   };
   return (
@@ -118,25 +121,25 @@ export function SalvoView(): React.JSX.Element {
         </header>
         <Grid
           label="Recent salvos"
-          items={salvos.all}
+          items={records.salvos}
           height={48}
           empty="Nothing has been taken yet."
-          selected={(salvo) => salvo === salvos.shown}
+          selected={({ id }) => id === records.shown}
           pick={show}
           draw={(salvo) => (
             <div className="salvo-row">
-              <b>{salvo.title}</b>
+              <b>{records.title(salvo)}</b>
               <span>
                 <Fates salvo={salvo} />
               </span>
-              <small>{salvo.reply?.who}</small>
-              <time>{salvo.reply?.frame && timecode(salvo.reply.frame, plant.rate)}</time>
+              <small>{salvo.who}</small>
+              <time>{salvo.frame ? timecode(salvo.frame, plant.rate) : ""}</time>
             </div>
           )}
         />
       </section>
-      {salvos.shown ? (
-        <Details salvo={salvos.shown} />
+      {records.shown ? (
+        <Details key={records.shown} id={records.shown} />
       ) : (
         <section>
           <p className="empty">Pick a salvo to see its routes.</p>

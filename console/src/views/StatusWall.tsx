@@ -6,8 +6,10 @@ import { STATUSES, type Row } from "../model/status";
 import { useFinder } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
 import { classes, useKeys, useSession } from "../parts/hooks";
+import { Padlock } from "../parts/Locks";
 import { Badge, Shape } from "../parts/Shape";
 import { Overview } from "./Overview";
+import { Why } from "./Why";
 
 const HEADINGS = ["Destination", "Wanted", "Active", "Verified", "Alignment", "Planes", "Reason"];
 const PLANES: Partial<Record<string, string>> = { both: "▮▮ both", single: "▮▯ single" };
@@ -17,7 +19,7 @@ const troubled = (destination: Destination, row?: Row) =>
   !row || !["live", "idle"].includes(row.status) || row.alarm !== "" || lostProtection(destination, row);
 
 function StatusRow({ destination, row }: { destination: Destination; row?: Row }): React.JSX.Element {
-  const { plant } = useSession();
+  const { plant, records } = useSession();
   if (!row) return <b>{destination.name}</b>;
   const wanted = routeText(plant, destination, row.wanted);
   const active = routeText(plant, destination, row.active);
@@ -25,7 +27,7 @@ function StatusRow({ destination, row }: { destination: Destination; row?: Row }
   return (
     <div className={classes("columns states", row.status === "stale" && "old")} data-name={destination.name}>
       <span>
-        <b>{destination.name}</b>{" "}
+        <b>{destination.name}</b> <Padlock lock={records.lock(destination.name)} />{" "}
         {destination.label !== destination.name && <small>{destination.label}</small>}
       </span>
       <span title={wanted}>{wanted}</span>
@@ -44,6 +46,7 @@ function StatusRow({ destination, row }: { destination: Destination; row?: Row }
 }
 
 function Alarms({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
+  const [selected] = useSession().preset.selected;
   return (
     <section className="alarms">
       <header>
@@ -62,6 +65,7 @@ function Alarms({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
         ))}
         {alarms.length === 0 && <p className="empty">No alarms.</p>}
       </ul>
+      {selected && <Why destination={selected} />}
       <footer className="legend">
         {STATUSES.map((status) => (
           <Badge key={status} status={status} />
@@ -84,7 +88,12 @@ export function StatusWall({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
   return (
     <main className="wall">
       <section>
-        <Overview pick={({ name }) => finder.setQuery(name)} />
+        <Overview
+          pick={(destination) => {
+            finder.setQuery(destination.name);
+            preset.select([destination]);
+          }}
+        />
         <header>
           {finder.controls}
           <button aria-pressed={troubleOnly} onClick={() => setTroubleOnly(!troubleOnly)}>

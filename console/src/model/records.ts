@@ -1,0 +1,102 @@
+// The registry's locks and recent salvos, and this page's changes to them.
+import { changed } from "./changes";
+import { Poll } from "./poll";
+import type { Replicas } from "./replicas";
+import {
+  apiPath,
+  deliver,
+  newId,
+  summarise,
+  type Change,
+  type Sent,
+  type Summary,
+  type Verdict,
+} from "./salvos";
+
+export interface Lock {
+  destination: string;
+  owner: string;
+  reason: string;
+}
+
+const KEPT = 100;
+
+export class Records {
+  sent: Sent[] = []; // the latest first
+  shown?: string; // the id that the salvo view shows
+  private readonly locks: Poll<Lock[]>;
+  private readonly recent: Poll<Summary[]>;
+  private readonly waiting: Poll<Summary[]>;
+  private readonly lockIndex = new WeakMap<Lock[], Map<string, Lock>>();
+
+  constructor(private readonly replicas: Replicas) {
+    this.locks = new Poll(replicas, apiPath("locks"));
+    this.recent = new Poll(replicas, `${apiPath("history")}?limit=${KEPT}`);
+    this.waiting = new Poll(replicas, `${apiPath("history")}?limit=${KEPT}&waiting=true`);
+  }
+
+  /** Until the returned function is called. */
+  start(): () => void {
+    const stops = [this.locks.start(1000), this.recent.start(1000), this.waiting.start(1000)];
+    return () => stops.forEach((stop) => stop());
+  }
+
+  lock(destination: string): Lock | undefined {
+    const locks = this.locks.last;
+    if (!locks) return undefined;
+    if (!this.lockIndex.has(locks))
+      this.lockIndex.set(locks, new Map(locks.map((lock) => [lock.destination, lock])));
+    return this.lockIndex.get(locks)?.get(destination);
+  }
+
+  get scheduled(): Summary[] {
+    return this.waiting.last ?? [];
+  }
+
+  /** The latest first, after this page's last request if that is not on record. */
+  get salvos(): Summary[] {
+    const known = new Map([...(this.recent.last ?? []), ...this.scheduled].map((salvo) => [salvo.id, salvo]));
+    const unrecorded = this.sent.slice(0, 1).filter(({ id }) => !known.has(id));
+    return [...unrecorded.map(summarise), ...known.values()];
+  }
+
+  find(id: string | undefined): Sent | undefined {
+    return this.sent.find((each) => each.id === id);
+  }
+
+  title({ id, action, subject, count }: Summary): string {
+    const destinations = `${count.toLocaleString("en")} destination${count === 1 ? "" : "s"}`;
+    if (!action) return this.find(id)?.title ?? `Take ${destinations}`;
+    const verb = action.charAt(0).toUpperCase() + action.slice(1);
+    return `${verb} ${subject && action !== "undo" ? subject : destinations}`;
+  }
+
+  async change(title: string, change: Change): Promise<Verdict> {
+    const sent: Sent = { id: newId(), title, routes: change.body?.routes ?? [], sendings: 0 };
+    if (!change.body?.dry_run) {
+      this.sent = [sent, ...this.sent].slice(0, KEPT);
+      this.shown = sent.id;
+      changed();
+    }
+    sent.verdict = await deliver(this.replicas, sent, change);
+    this.refresh();
+    changed();
+    return sent.verdict;
+  }
+
+  /** Resolves to the reason, if the salvo is not known to be cancelled. */
+  async cancel(id: string): Promise<string | undefined> {
+    const answer = await this.replicas.ask<Verdict>(apiPath("salvos", id), {
+      method: "DELETE",
+      timeout: 4000,
+    });
+    this.refresh();
+    return answer?.status === 200
+      ? undefined
+      : (answer?.body.reason ?? answer?.body.error ?? "no replica answered");
+  }
+
+  private refresh(): void {
+    for (const poll of [this.locks, this.recent, this.waiting]) void poll.refresh();
+  }
+}

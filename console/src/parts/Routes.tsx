@@ -1,0 +1,40 @@
+// Routes that have not been taken, with what the last check found.
+import { describeRoute, type Route } from "../model/preset";
+import type { Verdict } from "../model/salvos";
+import { Grid } from "./Grid";
+import { useSession } from "./hooks";
+import { Padlock } from "./Locks";
+
+interface Props {
+  routes: Route[];
+  verdict?: Verdict;
+  empty: string;
+  remove?: (destination: string) => void;
+}
+
+export function Routes({ routes, verdict, empty, remove }: Props): React.JSX.Element {
+  const { records } = useSession();
+  const findings = new Map(
+    verdict?.routes.filter((route) => route.reason).map((route) => [route.destination, route]),
+  );
+  const draw = (route: Route) => {
+    const finding = findings.get(route.destination);
+    return (
+      <div className="preset-row" title={finding?.reason}>
+        <b>
+          {route.destination} <Padlock lock={records.lock(route.destination)} />
+        </b>
+        <span className="next">{describeRoute(route)}</span>
+        {remove && (
+          <button aria-label={`Remove ${route.destination}`} onClick={() => remove(route.destination)}>
+            ×
+          </button>
+        )}
+        {finding && <small className={finding.state === "rejected" ? "bad" : "warn"}>{finding.reason}</small>}
+      </div>
+    );
+  };
+  return (
+    <Grid label="Routes" items={routes} height={findings.size > 0 ? 62 : 30} empty={empty} draw={draw} />
+  );
+}
