@@ -15,11 +15,15 @@ constexpr auto kSharedFor = 400ms;  // so that many consoles cost the plant litt
 struct Vitals {
   LocalTime now;
   ClockState clock;
+  std::uint64_t steps = 0;                            // of its own oscillator
   std::vector<std::pair<bool, std::uint64_t>> ports;  // whether its link is up, and the bytes ever sent
 };
 
 Vitals read_vitals(const Site& site, LocalTime now) {
   Vitals vitals{now, site.station.clock().state(now)};
+  site.station.clock().count([&](std::string_view name, std::uint64_t count) {
+    if (name == "clock_oscillator_steps") vitals.steps = count;
+  });
   const std::vector<Port>& ports = site.plant.processes[site.self].ports;
   for (PortId port = 0; port < ports.size(); ++port) {
     vitals.ports.emplace_back(site.station.paths().link_up(ports[port].link), site.station.bytes_sent(port));
@@ -34,7 +38,7 @@ web::Response write_vitals(const Vitals& vitals) {
   json.key("leader").number(clock.leader).key("root").number(clock.root).key("parents").open('[');
   for (const ProcessId parent : clock.parents) json.number(parent);
   json.close(']').key("bound_ns").number(clock.bound.count()).key("holdover").flag(clock.holdover);
-  json.key("confirmed").flag(clock.confirmed).key("ports").open('[');
+  json.key("confirmed").flag(clock.confirmed).key("steps").number(vitals.steps).key("ports").open('[');
   for (const auto& [up, bytes] : vitals.ports) json.open('[').flag(up).number(bytes).close(']');
   return json.close(']').close('}').finish();
 }

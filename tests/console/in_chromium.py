@@ -296,7 +296,7 @@ class Demo(WithConsole):
         self.page.click(".banner button", "Step a clock")
         self.page.see(".notice", "Stepped the clock of in")
         self.page.type("7")
-        self.page.see(named(".clocks", "in"), "µs")
+        self.page.see(named(".clocks", "in") + " small", "step")
 
         self.page.type("4")
         self.page.see_none(".banner button:disabled")

@@ -14,12 +14,14 @@ export interface Vitals {
   bound_ns: number;
   holdover: boolean;
   confirmed: boolean;
+  steps: number;
   ports: [up: boolean, bytes: number][];
 }
 
 interface Account {
   vitals: Vitals;
   asked: number;
+  steppedAt: number;
   rates: number[]; // bits a second sent, by port
 }
 
@@ -33,6 +35,7 @@ export const SAMPLE_NS = 1e9 / 48000;
 export const SHARE_NS = (SAMPLE_NS - 4000) / 2;
 const LOST_NS = 1e6;
 export const HISTORY = 90;
+const STEP_SHOWN_MS = 5000;
 const PERIOD_MS = 650;
 
 export class Network {
@@ -58,7 +61,7 @@ export class Network {
       if (reply?.processes.length === this.bounds.length) {
         reply.processes.forEach((vitals, id) => this.hear(id, vitals, asked - reply.age_ms));
         this.surveyed = true;
-changed();
+        changed();
       }
       await sleep(reply ? PERIOD_MS : 150);
     }
@@ -67,6 +70,11 @@ changed();
   /** Undefined unless the process has answered lately. */
   vitals(process: number): Vitals | undefined {
     return this.expiry(process) > steady() ? this.accounts[process]?.vitals : undefined;
+  }
+
+  /** A clock recovers from a step between two looks, so the step is remembered for a while. */
+  steppedLately(process: number): boolean {
+    return steady() - (this.accounts[process]?.steppedAt ?? -Infinity) < STEP_SHOWN_MS;
   }
 
   nextExpiry(): number {
@@ -108,7 +116,8 @@ changed();
     const rates = vitals.ports.map(([, bytes], port) =>
       Math.max(0, ((bytes - (before?.vitals.ports[port]?.[1] ?? bytes)) * 8) / seconds),
     );
-    this.accounts[process] = { vitals, asked, rates };
+    const steppedAt = before && vitals.steps > before.vitals.steps ? asked : (before?.steppedAt ?? -Infinity);
+    this.accounts[process] = { vitals, asked, steppedAt, rates };
   }
 }
 

@@ -54,17 +54,17 @@ export class Session {
 
   /** Resolves when the plant has changed, so that the catalog must be read again. */
   async run(): Promise<void> {
-let drawn = { at: 0, rows: NO_ROWS, expiry: 0 };
-// Draws at once when evidence expires, and otherwise only often enough for countdowns.
-const tick = () => {
-  const now = steady();
-  this.feed.snapshot?.judge(now);
-  if (this.notice && now > this.notice.until) this.notice = undefined;
-  const expiry = this.network.nextExpiry();
-  if (this.rows === drawn.rows && expiry === drawn.expiry && now - drawn.at < REDRAW_MS) return;
-  drawn = { at: now, rows: this.rows, expiry };
-  changed();
-};
+    let drawn = { at: 0, rows: NO_ROWS, expiry: 0 };
+    // Draws at once when evidence expires, and otherwise only often enough for countdowns.
+    const tick = () => {
+      const now = steady();
+      this.feed.snapshot?.judge(now);
+      if (this.notice && now > this.notice.until) this.notice = undefined;
+      const expiry = this.network.nextExpiry();
+      if (this.rows === drawn.rows && expiry === drawn.expiry && now - drawn.at < REDRAW_MS) return;
+      drawn = { at: now, rows: this.rows, expiry };
+      changed();
+    };
     const timer = setInterval(tick, TICK_MS);
     document.addEventListener("visibilitychange", tick);
     const stopRecords = this.records.start();

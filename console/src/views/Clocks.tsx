@@ -4,7 +4,7 @@ import { boundText, HISTORY, SAMPLE_NS, SHARE_NS, type Network } from "../model/
 import { at, processName, type Plant } from "../model/plant";
 import { FaultButton, stepClock } from "../parts/Faults";
 import { Grid } from "../parts/Grid";
-import { useSession } from "../parts/hooks";
+import { count, useSession } from "../parts/hooks";
 import { Shape } from "../parts/Shape";
 
 interface Branch {
@@ -57,6 +57,7 @@ function ClockRow({ id, depth }: Branch): React.JSX.Element {
     : [
         vitals.leader === id && "leader",
         vitals.root === id && "root",
+        vitals.steps > 0 && count(vitals.steps, "step"),
         vitals.holdover && "holdover",
         !vitals.confirmed && "unconfirmed",
         ...vitals.parents.slice(1).map((parent) => `checked by ${processName(plant, parent)}`),
