@@ -26,13 +26,13 @@ FLAGS = [
 
 class Browser:
     def __init__(self, width: int = 1440, height: int = 810) -> None:
-        options = webdriver.ChromeOptions()
+        options: Any = webdriver.ChromeOptions()
         options.binary_location = shutil.which("chromium") or "chromium"
         options.accept_insecure_certs = True
         options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
         for flag in FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(flag)
-        self.driver = webdriver.Chrome(service=Service("chromedriver"), options=options)
+        self.driver: Any = webdriver.Chrome(service=Service("chromedriver"), options=options)
         size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
         self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
 

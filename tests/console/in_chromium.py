@@ -20,6 +20,7 @@ PIXEL = """
 const canvas = document.querySelector(`.monitor[data-name="${arguments[0]}"] canvas`);
 return canvas && [...canvas.getContext("2d").getImageData(arguments[1], arguments[2], 1, 1).data];
 """
+STOP_TIMERS = "for (let id = setTimeout(() => {}); id > 0; id--) clearTimeout(id); setTimeout = () => 0"
 GREEN_IN_SIGHT = """
 const veiled = getComputedStyle(document.querySelector(".veil")).opacity === "1";
 return veiled ? 0 : document.querySelectorAll(arguments[0]).length;
@@ -208,7 +209,8 @@ class Operations(WithConsole):
         self.page.take()
         self.page.see(".latest", "2 cut")
 
-        self.plant.post({"id": "since", "routes": [{"destination": "mon2", "source": "cam1"}]}, {"From": "bo"})
+        since = {"id": "since", "routes": [{"destination": "mon2", "source": "cam1"}]}
+        self.plant.post(since, {"From": "bo"})
         self.page.type("1", "u")
         self.page.see("dialog", "It skips 1, such as mon2")
         self.page.click("dialog .primary")
@@ -248,7 +250,7 @@ class Failures(WithConsole):
 
     def test_2_a_page_whose_timers_stop_is_covered(self) -> None:
         self.open("status")
-        self.page.run("for (let id = setTimeout(() => {}); id > 0; id--) clearTimeout(id); setTimeout = () => 0")
+        self.page.run(STOP_TIMERS)
         wait_until(lambda: self.page.run(GREEN_IN_SIGHT, ".live") == 0, "the page is covered")
 
     def test_3_a_marked_output_shows_its_reason(self) -> None:
