@@ -59,6 +59,7 @@ void add_outputs(api::Router& router, const Site& site, Peers& peers) {
       by_node[site.plant.destinations[id].node].push_back(id);
     Peers::Questions questions;
     for (const auto& [node, ids] : by_node) {
+      if (site.plant.processes[node].role != Role::node) continue;  // it has no ring
       questions.push_back(
           {node, {"GET", fmt::format("/console/outputs?destinations={}", fmt::join(ids, ","))}});
     }

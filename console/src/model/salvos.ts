@@ -22,6 +22,7 @@ export interface Verdict extends Entry {
 
 export interface Summary extends Entry {
   count: number;
+  renamed: number;
   results: Partial<Record<Result, number>>;
 }
 
@@ -94,7 +95,7 @@ export function complaint({ outcome, reason, routes }: Verdict): string | undefi
 }
 
 export function summarise({ id, routes, verdict }: Sent): Summary {
-  return { id, outcome: "unknown", ...verdict, count: routes.length, results: {} };
+  return { id, outcome: "unknown", ...verdict, count: routes.length, renamed: 0, results: {} };
 }
 
 /** How long until a scheduled salvo fires, or 0 if it is due within a moment anyway. */

@@ -20,6 +20,7 @@ export function Fates({ salvo }: { salvo: Summary }): React.JSX.Element {
           {amount} {result}
         </span>
       ))}
+      {salvo.renamed > 0 && <span className="fate missed">{salvo.renamed} on a new frame</span>}
     </>
   );
 }

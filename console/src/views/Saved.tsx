@@ -54,7 +54,7 @@ function Details({ named }: { named: Named }): React.JSX.Element {
         verb="Fire"
         title={`Fire ${named.name}`}
         destinations={routes.map((route) => route.destination)}
-        change={{ path: `${path}/fire` }}
+        change={{ path: `${path}/fire`, body: { revision: full?.revision } }}
         heard={setVerdict}
       />
       {deleting && (
