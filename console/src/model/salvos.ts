@@ -4,7 +4,7 @@ import type { Replicas } from "./replicas";
 import { frameStart, sleep, steady, type Rate } from "./time";
 
 export type Result =
-  "waiting" | "cut" | "missed" | "unconfirmed" | "rejected" | "cancelled" | "failed" | "done";
+  "waiting" | "cut" | "missed" | "unconfirmed" | "rejected" | "cancelled" | "failed" | "done" | "relayed";
 
 interface Entry {
   id: string;

@@ -16,6 +16,7 @@ const TROUBLE_FIRST: Result[] = [
   "unconfirmed",
   "waiting",
   "cancelled",
+  "relayed",
   "cut",
   "done",
 ];
