@@ -57,5 +57,7 @@ Lists keep only their visible rows (1,149 elements for the panel at 1920 by 1080
 
 - **Tiles of a fixed width** cut all 9,000 names to `room1-mon0…`, losing the one part that differs. They now fit the longest name.
 - **The clock alarm was at half a sample, for every clock.** Audio mutes at 8.4 us a side, not 10.4, and only source nodes' clocks count.
+- **The bad route was buried.** With all or nothing, every route comes back rejected, and the one that was locked came last.
+  Routes with a reason of their own now come first.
 - **The page worked out for itself whether a route had cut**, from status. It could not tell a cut from a later take by
   someone else. It now shows the registry's history.

@@ -85,12 +85,16 @@ export async function deliver(
   return { id, outcome: mayAct ? "unknown" : "rejected", routes: [], reason };
 }
 
+/** When all or nothing is asked, hundreds of good routes may be rejected, and must not bury the bad one. */
+export const hasOwnReason = ({ reason }: { reason?: string }): boolean =>
+  reason !== undefined && !reason.startsWith("all routes were required");
+
 /** One sentence on whatever did not simply succeed. */
 export function complaint({ outcome, reason, routes }: Verdict): string | undefined {
-  const refused = routes.filter((route) => route.state === "rejected");
+  const refused = routes.filter((route) => route.state === "rejected" && hasOwnReason(route));
   const first = refused[0] && `${refused[0].destination}: ${refused[0].reason ?? ""}`;
   if (outcome === "unknown") return `It may or may not happen: ${reason ?? ""}.`;
-  if (outcome !== "accepted") return `Rejected: ${reason ?? first ?? outcome}.`;
+  if (outcome !== "accepted") return `Rejected: ${first ?? reason ?? outcome}.`;
   return first && `${refused.length} of ${routes.length} rejected. ${first}.`;
 }
 

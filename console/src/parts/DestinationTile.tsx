@@ -22,11 +22,12 @@ export function DestinationTile({ destination }: { destination: Destination }): 
         <b>{destination.name}</b>
         <Padlock lock={lock} />
       </div>
-      {destination.label !== destination.name && <small>{destination.label}</small>}
+      {!next && destination.label !== destination.name && <small>{destination.label}</small>}
       <div>
-        {next ? <span className="next">→ {describeRoute(next)}</span> : <span>{route}</span>}
+        <span>{route}</span>
         {row && lostProtection(destination, row) && <em title="On one plane">◖</em>}
       </div>
+      {next && <span className="next">→ {describeRoute(next)}</span>}
     </div>
   );
 }

@@ -1,6 +1,6 @@
 // Routes that have not been taken, with what the last check found.
 import { describeRoute, type Route } from "../model/preset";
-import type { Verdict } from "../model/salvos";
+import { hasOwnReason, type Verdict } from "../model/salvos";
 import { Grid } from "./Grid";
 import { useSession } from "./hooks";
 import { Padlock } from "./Locks";
@@ -14,9 +14,7 @@ interface Props {
 
 export function Routes({ routes, verdict, empty, remove }: Props): React.JSX.Element {
   const { records } = useSession();
-  const findings = new Map(
-    verdict?.routes.filter((route) => route.reason).map((route) => [route.destination, route]),
-  );
+  const findings = new Map(verdict?.routes.filter(hasOwnReason).map((route) => [route.destination, route]));
   const draw = (route: Route) => {
     const finding = findings.get(route.destination);
     return (
@@ -34,7 +32,14 @@ export function Routes({ routes, verdict, empty, remove }: Props): React.JSX.Ele
       </div>
     );
   };
+  const found = (route: Route) => Number(findings.has(route.destination));
   return (
-    <Grid label="Routes" items={routes} height={findings.size > 0 ? 62 : 30} empty={empty} draw={draw} />
+    <Grid
+      label="Routes"
+      items={[...routes].sort((a, b) => found(b) - found(a))}
+      height={findings.size > 0 ? 62 : 30}
+      empty={empty}
+      draw={draw}
+    />
   );
 }

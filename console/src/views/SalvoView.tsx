@@ -2,7 +2,7 @@
 import { changed } from "../model/changes";
 import { destinationNamed } from "../model/plant";
 import { describeRoute, type Route } from "../model/preset";
-import { apiPath, type Result, type RouteResult, type Summary } from "../model/salvos";
+import { apiPath, hasOwnReason, type Result, type RouteResult, type Summary } from "../model/salvos";
 import { frameAt, frameStart, timecode } from "../model/time";
 import { CancelButton, Fates } from "../parts/Fates";
 import { Grid } from "../parts/Grid";
@@ -22,7 +22,8 @@ const TROUBLE_FIRST: Result[] = [
 ];
 const HEADINGS = ["Destination", "Result", "Output at", "Now", "Asked for", "Why"];
 
-const rank = (route: RouteResult) => TROUBLE_FIRST.indexOf(route.result) - (route.renamed ? 0.5 : 0);
+const rank = (route: RouteResult) =>
+  TROUBLE_FIRST.indexOf(route.result) - (route.renamed || hasOwnReason(route) ? 0.5 : 0);
 
 function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): React.JSX.Element {
   const { plant, rows } = useSession();
