@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "lab/drill/hosts.h"
 #include "lab/drill/run.h"
 #include "lab/harness/files.h"
 #include "lab/search/search.h"
@@ -46,7 +47,7 @@ fs::path find_drill(const std::string& name) {
   return folder / (name + ".toml");
 }
 
-int drill_command(DrillArguments& arguments) {
+Drill chosen_drill(const DrillArguments& arguments) {
   if (arguments.name.empty() && arguments.plant.empty())
     throw std::invalid_argument("name a drill, or give --plant");
   Drill drill = arguments.name.empty() ? Drill{.name = "events"} : load_drill(find_drill(arguments.name));
@@ -55,29 +56,42 @@ int drill_command(DrillArguments& arguments) {
     std::ranges::move(load_events(arguments.events), std::back_inserter(drill.events));
   if (arguments.seed) drill.seed = *arguments.seed;
   if (arguments.seconds) drill.length = Nanos{std::llround(*arguments.seconds * 1e9)};
+  return drill;
+}
 
+int publish(const boost::json::object& report, const std::string& file) {
+  if (!file.empty()) write_file(file, serialize(report) + "\n");
+  fmt::print("{}", summarise(report));
+  return report.at("violations").as_array().empty() ? 0 : kBroken;
+}
+
+int drill_command(DrillArguments& arguments) {
+  const Drill drill = chosen_drill(arguments);
   const Plant plant = load_plant(drill.plant_file, drill.seed);
   if (!arguments.report.empty()) write_file(arguments.report, "");  // fail now, not after a long run
   arguments.real.plant_file = fs::absolute(drill.plant_file);
   arguments.real.fabric = program_folder() / "fabric";
-  const auto report =
-      run_drill(plant, drill, arguments.simulate ? std::nullopt : std::optional{arguments.real});
-  if (!arguments.report.empty()) write_file(arguments.report, serialize(report) + "\n");
-  fmt::print("{}", summarise(report));
-  return report.at("violations").as_array().empty() ? 0 : kBroken;
+  // Thinned media says nothing about a real host, and such plants have more processes than one can hold.
+  const bool simulate = arguments.simulate || drill.control_only;
+  return publish(run_drill(plant, drill, simulate ? std::nullopt : std::optional{arguments.real}),
+                 arguments.report);
+}
+
+void add_drill_choice(CLI::App& command, DrillArguments& arguments) {
+  command.add_option("drill", arguments.name, "A drill's name, or its TOML file");
+  command.add_option("--plant", arguments.plant, "A plant file, in place of the drill's");
+  command.add_option("--seed", arguments.seed,
+                     "Draws the traffic, the clocks' errors and the network's noise");
+  command.add_option("--seconds", arguments.seconds, "How long to measure")->check(CLI::Range(0.001, 1e6));
 }
 
 void add_drill_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<DrillArguments>();
   auto* command =
       app.add_subcommand("drill", "Run a plant through traffic and faults, and judge its outputs");
-  command->add_option("drill", arguments->name, "A drill's name, or its TOML file");
-  command->add_option("--plant", arguments->plant, "A plant file, in place of the drill's");
+  add_drill_choice(*command, *arguments);
   command->add_option("--events", arguments->events, "An events file, added to the drill's events");
   command->add_option("--report", arguments->report, "Where to write the report, as JSON");
-  command->add_option("--seed", arguments->seed,
-                      "Draws the traffic, the clocks' errors and the network's noise");
-  command->add_option("--seconds", arguments->seconds, "How long to measure")->check(CLI::Range(0.001, 1e6));
   auto* simulate =
       command->add_flag("--simulate", arguments->simulate, "Run in virtual time, in this process");
   command
@@ -87,6 +101,45 @@ void add_drill_command(CLI::App& app, int& exit_code) {
                       "The plant's first port; by default a free one");
   command->add_option("--readers", arguments->real.readers, "The judge's threads")->check(CLI::Range(1, 64));
   command->callback([arguments, &exit_code] { exit_code = drill_command(*arguments); });
+}
+
+void add_witness_command(CLI::App& app) {
+  const auto arguments = std::make_shared<DrillArguments>();
+  const auto options = std::make_shared<WitnessOptions>();
+  auto* command = app.add_subcommand("witness", "Record one host's outputs, in a plant that is running");
+  add_drill_choice(*command, *arguments);
+  command->add_option("--dir", options->running.dir, "The plant's folder on this host")->required();
+  command->add_option("--base-port", options->running.base_port, "The plant's first port")
+      ->capture_default_str();
+  command->add_option("--credentials", options->running.credentials, "The plant's credentials");
+  command->add_option("--begin", options->begin, "When to begin, in Unix seconds; the same on every host")
+      ->required();
+  command->add_flag("--operate", options->operate, "Also send the drill's traffic; on one host only");
+  command->add_option("--record", arguments->report, "Where to write the record")->required();
+  command->callback([arguments, options] {
+    const Drill drill = chosen_drill(*arguments);
+    const Plant plant = load_plant(drill.plant_file, drill.seed);
+    write_file(arguments->report, "");
+    write_file(arguments->report, serialize(witness(plant, drill, *options)));
+  });
+}
+
+void add_verdict_command(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<DrillArguments>();
+  const auto records = std::make_shared<std::vector<fs::path>>();
+  const auto within_ms = std::make_shared<double>();
+  auto* command = app.add_subcommand("verdict", "Judge a plant from the records of all its hosts");
+  add_drill_choice(*command, *arguments);
+  command->add_option("--records", *records, "One from each host")->required();
+  command->add_option("--clocks-within-ms", *within_ms, "How far apart the hosts' dates were, at most")
+      ->required()
+      ->check(CLI::NonNegativeNumber);
+  command->add_option("--report", arguments->report, "Where to write the report, as JSON");
+  command->callback([=, &exit_code] {
+    const Drill drill = chosen_drill(*arguments);
+    const Plant plant = load_plant(drill.plant_file, drill.seed);
+    exit_code = publish(hear_witnesses(plant, drill, *records, *within_ms), arguments->report);
+  });
 }
 
 void add_search_command(CLI::App& app, int& exit_code) {
@@ -111,6 +164,8 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   int exit_code = 0;
   fabric::lab::add_drill_command(app, exit_code);
+  fabric::lab::add_witness_command(app);
+  fabric::lab::add_verdict_command(app, exit_code);
   fabric::lab::add_search_command(app, exit_code);
   try {
     app.parse(argc, argv);

@@ -83,6 +83,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   take(drill.warm_up, fields.time("warm_up"));
   take(drill.settle, fields.time("settle"));
   drill.poll = std::max<Nanos>(fields.time("poll").value_or(drill.poll), 10ms);
+  drill.control_only = fields.flag("control_only");
   drill.linearizable = fields.flag("linearizable");
   drill.wrap_after = fields.time("wrap_after");
   if (const auto* traffic = fields.find("traffic")) drill.traffic = read_traffic(*traffic);

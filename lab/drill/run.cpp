@@ -7,6 +7,7 @@
 
 #include "faults/json_fields.h"
 #include "lab/drill/script.h"
+#include "lab/drill/steps.h"
 #include "lab/judge/grid.h"
 
 namespace fabric::lab {
@@ -24,6 +25,8 @@ TrueTime simulated_start(const Drill& drill) {
   return kBothWrap - drill.wrap_after.value_or(Dice(drill.seed, 2).between(2h, 12h));
 }
 
+}  // namespace
+
 JudgeOptions judge_options(const Plant& plant, const Drill& drill, bool real) {
   JudgeOptions options = drill.judge;
   options.strict &= !real;
@@ -32,6 +35,8 @@ JudgeOptions judge_options(const Plant& plant, const Drill& drill, bool real) {
   }
   return options;
 }
+
+namespace {
 
 bool all_live(const std::optional<web::Response>& response) {
   if (!response || response->status != 200) return false;
@@ -57,6 +62,8 @@ std::optional<Nanos> await_live(Harness& harness, Clients& clients, const Judge&
   return *live;
 }
 
+}  // namespace
+
 void ask_last_questions(const Plant& plant, Harness& harness, Clients& clients) {
   const auto await_replies = [&] {
     while (clients.waiting() > 0) harness.run_until(harness.now() + kStep);
@@ -69,6 +76,28 @@ void ask_last_questions(const Plant& plant, Harness& harness, Clients& clients) 
   for (const ProcessId replica : plant.replicas) clients.list_destinations(replica);
   await_replies();
 }
+
+boost::json::object report_head(const Plant& plant, const Drill& drill, bool simulated) {
+  return {{"drill", drill.name},
+          {"seed", drill.seed},
+          {"simulated", simulated},
+          {"control_only", drill.control_only},
+          {"routers", std::ranges::count(plant.processes, Role::router, &Process::role)},
+          {"sources", plant.sources.size()},
+          {"destinations", plant.destinations.size()}};
+}
+
+boost::json::object report_findings(const Verdict& verdict, const Usage& spent, Nanos length) {
+  boost::json::object report = to_json(verdict);
+  report["clean_share"] =
+      static_cast<double>(verdict.clean) / static_cast<double>(std::max(verdict.frames, 1UL));
+  report["cores"] = spent.cpu_seconds / to_seconds(length);
+  report["rss_mib"] = spent.peak_rss_mib;
+  report["pss_mib"] = spent.pss_mib;
+  return report;
+}
+
+namespace {
 
 void add_violation(boost::json::object& report, const Violation& violation) {
   report["violations"].as_array().push_back(boost::json::object{{"promise", violation.promise},
@@ -110,19 +139,14 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   clients.poll_destinations(drill.poll);
   harness.run_until(begin + script.length());
   judge.end(harness.now());
-  const Usage after = harness.usage();
+  const Usage spent = harness.usage().since(before);
 
   harness.run_until(harness.now() + drill.settle);
   ask_last_questions(plant, harness, clients);
   injuries.finish();
   const Verdict verdict = judge.finish(harness.now());
 
-  boost::json::object report = to_json(verdict);
-  report["clean_share"] =
-      static_cast<double>(verdict.clean) / static_cast<double>(std::max(verdict.frames, 1UL));
-  report["cores"] = (after.cpu_seconds - before.cpu_seconds) / to_seconds(script.length());
-  report["rss_mib"] = after.peak_rss_mib;
-  report["pss_mib"] = after.pss_mib;
+  boost::json::object report = report_findings(verdict, spent, script.length());
   report["launch_s"] = launch ? boost::json::value(to_seconds(*launch)) : nullptr;
   if (!launch)
     add_violation(report, {"drill", "never_live", plant.name, 0, "not every destination went live"});
@@ -144,12 +168,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   Judge judge(plant, judge_options(plant, drill, real.has_value()));
   const auto harness = real ? launch_plant(plant, drill.seed, *real, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
-  boost::json::object report{{"drill", drill.name},
-                             {"seed", drill.seed},
-                             {"simulated", !real},
-                             {"routers", std::ranges::count(plant.processes, Role::router, &Process::role)},
-                             {"sources", plant.sources.size()},
-                             {"destinations", plant.destinations.size()}};
+  boost::json::object report = report_head(plant, drill, !real);
   try {
     const auto findings = conduct(plant, drill, script, *harness, judge);
     report.insert(findings.begin(), findings.end());
@@ -176,6 +195,7 @@ std::string summarise(const boost::json::object& report) {
                   value_to<std::string>(report.at("drill")), violations.empty() ? "passed" : "FAILED",
                   number("seconds"), number("route_changes_per_s"), number("cores"), number("rss_mib"),
                   report.at("simulated") == true ? " (of the simulator)" : "");
+  if (report.at("control_only") == true) text += "  a test of control only: the plant carried less media\n";
   text += fmt::format("  frames {}, {:.4f}% clean, {:.4f}% at the worst destination\n",
                       serialize(report.at("frames")), 100 * number("clean_share"),
                       100 * number("worst_destination_clean"));

@@ -19,6 +19,14 @@ struct Usage {
   double cpu_seconds = 0;
   double peak_rss_mib = 0;
   double pss_mib = 0;  // now, with each shared page counted once
+
+  Usage since(const Usage& before) const { return {cpu_seconds - before.cpu_seconds, peak_rss_mib, pss_mib}; }
+  Usage& operator+=(const Usage& other) {
+    cpu_seconds += other.cpu_seconds;
+    peak_rss_mib += other.peak_rss_mib;
+    pss_mib += other.pss_mib;
+    return *this;
+  }
 };
 
 class Harness {
@@ -61,9 +69,17 @@ struct RealOptions {
   unsigned readers = 0;         // the judge's threads; 0: by the size of the plant
 };
 
-// Both attach the judge, which must finish before the harness is destroyed.
+// This host's part of a plant that `fabric up --test-signal` is already running.
+struct RunningOptions {
+  std::filesystem::path dir;
+  std::filesystem::path credentials;
+  std::uint16_t base_port = 7000;
+};
+
+// These attach the judge, which must finish before the harness is destroyed.
 std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge);
 std::unique_ptr<Harness> launch_plant(const Plant& plant, std::uint64_t seed, const RealOptions& options,
                                       Judge& judge);
+std::unique_ptr<Harness> join_plant(const Plant& plant, const RunningOptions& options, Judge& judge);
 
 }  // namespace fabric::lab

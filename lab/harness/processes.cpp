@@ -128,10 +128,7 @@ Usage PlantProcesses::usage() const {
   Usage total = usage_of(up_);
   total.cpu_seconds += cpu_of_the_dead_;
   for (const Child& child : processes_) {
-    const Usage usage = child.pid == 0 ? Usage{} : usage_of(child.pid);
-    total.cpu_seconds += usage.cpu_seconds;
-    total.peak_rss_mib += usage.peak_rss_mib;
-    total.pss_mib += usage.pss_mib;
+    if (child.pid != 0) total += usage_of(child.pid);
   }
   return total;
 }

@@ -25,6 +25,9 @@ struct JudgeOptions {
 
   // Whether packet loss on a route's paths must be repaired, and so excuses nothing.
   bool loss_is_repaired = false;
+
+  // Whether it sees one host of several, and ends with Judge::testify.
+  bool witness = false;
 };
 
 // One request to the API and its reply: a salvo, resend, cancel or lookup, or a list of destinations or

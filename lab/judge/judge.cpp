@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <boost/json/value.hpp>
+#include <boost/json/value_to.hpp>
 #include <thread>
 
 #include "lab/judge/hearing.h"
+#include "lab/judge/record.h"
 #include "lab/judge/ring_reader.h"
 #include "runtime/priority.h"
 
@@ -32,6 +34,7 @@ struct Judge::State {
   void look_until_stopped(const std::stop_token& stop, const std::function<TrueTime()>& clock);
   void read_until_stopped(const std::stop_token& stop, std::size_t first);
   bool settled(const Salvo& salvo, TrueTime now) const;
+  void stop_reading();
 
   const Plant& plant;
   const JudgeOptions options;
@@ -40,7 +43,10 @@ struct Judge::State {
   std::vector<std::unique_ptr<RingReader>> rings;  // by process
   std::vector<RingReader*> attached;
 
-  std::mutex mutex;  // for the next three
+  std::vector<ProcessId> malformed;  // nodes whose ring contradicts the plant
+
+  std::mutex mutex;              // for the next four
+  boost::json::array exchanges;  // of a witness
   Ledger ledger;
   FaultLog faults;
   Window measured{TrueTime::max(), TrueTime::max()};
@@ -79,7 +85,7 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
   return std::ranges::all_of(salvo.takes, [&](const Take& take) {
     if (take.state != Take::State::accepted || !take.destination) return true;
     const auto& ring = rings[plant.destinations[*take.destination].node];
-    if (!ring) return true;
+    if (!ring) return salvo.found > salvo.due + kRenamedBy;  // another host has it
     const auto held = ring->lock();
     const Tape& tape = tapes[*take.destination];
     const Standing standing = standing_of(take, tape, ledger.takes_for(*take.destination));
@@ -89,6 +95,15 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
     return salvo.found > tape.due(take.named.back()) + kRenamedBy &&
            !faults.any({salvo.found - kRenamedBy, salvo.found});
   });
+}
+
+void Judge::State::stop_reading() {
+  threads.clear();
+  for (ProcessId node = 0; node < rings.size(); ++node) {
+    if (!rings[node]) continue;
+    rings[node]->read();
+    if (rings[node]->malformed()) malformed.push_back(node);
+  }
 }
 
 Judge::Judge(const Plant& plant, const JudgeOptions& options)
@@ -151,6 +166,7 @@ void Judge::record(const Exchange& exchange) {
   const boost::json::value reply = parse_or_null(exchange.reply);
   const std::lock_guard held(state_->mutex);
   state_->ledger.record(exchange, reply);
+  if (state_->options.witness) state_->exchanges.push_back(save_exchange(exchange));
 }
 
 void Judge::note(const FaultNote& fault) {
@@ -175,15 +191,13 @@ std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
 
 Verdict Judge::finish(TrueTime now) {
   State& state = *state_;
-  state.threads.clear();
+  state.stop_reading();
   const std::lock_guard held(state.mutex);
-  for (RingReader* ring : state.attached) ring->read();
   for (Tape& tape : state.tapes) tape.close(now - 100ms);
 
   const Window measured{std::min(state.measured.from, now), std::min(state.measured.until, now)};
   Hearing hearing{state.plant, state.options, state.tapes, state.ledger, state.faults, measured, now};
-  for (ProcessId node = 0; node < state.rings.size(); ++node) {
-    if (!state.rings[node] || !state.rings[node]->malformed()) continue;
+  for (const ProcessId node : state.malformed) {
     hearing.accuse("P2", "malformed_ring", state.plant.processes[node].name, now,
                    "its ring does not match the plant");
   }
@@ -199,6 +213,37 @@ Verdict Judge::finish(TrueTime now) {
   verdict.longest_judge_stall = state.longest_stall;
   std::ranges::stable_sort(verdict.violations, {}, &Violation::at_s);
   return std::move(verdict);
+}
+
+boost::json::object Judge::testify() {
+  State& state = *state_;
+  state.stop_reading();
+  const std::lock_guard held(state.mutex);
+  boost::json::object tapes;
+  for (DestinationId id = 0; id < state.tapes.size(); ++id) {
+    if (!state.tapes[id].runs().empty()) tapes[state.plant.destinations[id].name] = state.tapes[id].save();
+  }
+  boost::json::array malformed;
+  for (const ProcessId node : state.malformed) malformed.emplace_back(state.plant.processes[node].name);
+  return {{"tapes", std::move(tapes)},
+          {"exchanges", std::move(state.exchanges)},
+          {"malformed", std::move(malformed)},
+          {"stalls", state.stalls},
+          {"longest_stall_ns", state.longest_stall.count()}};
+}
+
+void Judge::hear(const boost::json::value& testimony) {
+  State& state = *state_;
+  for (const auto& entry : testimony.at("tapes").as_object()) {
+    state.tapes[state.plant.destination_ids.at(entry.key())].load(entry.value());
+  }
+  for (const auto& exchange : testimony.at("exchanges").as_array())
+    record(load_exchange(state.plant, exchange));
+  for (const auto& node : testimony.at("malformed").as_array()) {
+    state.malformed.push_back(state.plant.process_ids.at(value_to<std::string>(node)));
+  }
+  state.stalls += value_to<std::uint64_t>(testimony.at("stalls"));
+  state.longest_stall = std::max(state.longest_stall, Nanos{testimony.at("longest_stall_ns").as_int64()});
 }
 
 }  // namespace fabric::lab

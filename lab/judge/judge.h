@@ -1,6 +1,7 @@
 // Judges a plant from its output rings and from what its clients saw. docs/judge.md gives the method.
 #pragma once
 
+#include <boost/json/fwd.hpp>
 #include <functional>
 #include <memory>
 
@@ -46,6 +47,10 @@ class Judge {
   std::vector<std::string> lookups(TrueTime now, bool last = false);
 
   Verdict finish(TrueTime now);
+
+  // Across hosts: a witness on each ends with `testify`, and one judge hears them all and then finishes.
+  boost::json::object testify();
+  void hear(const boost::json::value& testimony);
 
  private:
   struct State;

@@ -1,6 +1,7 @@
 // Everything that one destination output, as runs of like frames.
 #pragma once
 
+#include <boost/json/fwd.hpp>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -83,6 +84,10 @@ class Tape {
   // Between true time and frames, by the nearest run. The tape must not be empty.
   TrueTime due(std::int64_t frame) const;
   std::int64_t first_due_at(TrueTime time) const;
+
+  // For a judge on another host. `load` throws if the record does not fit this destination.
+  boost::json::value save() const;
+  void load(const boost::json::value& record);
 
  private:
   void pass_over(std::int64_t end, Flaw flaw);

@@ -45,6 +45,8 @@ std::string boot_id() {
 
 TrueTime true_now() { return TrueTime{read_clock(CLOCK_MONOTONIC) + anchor().load()}; }
 
+TrueTime true_time_of(Nanos unix_time) { return TrueTime{unix_time + kTaiMinusUtc}; }
+
 void save_time_anchor(const std::filesystem::path& dir) {
   std::ofstream(dir / kAnchorFile) << anchor().load().count() << ' ' << boot_id() << '\n';
 }

@@ -9,6 +9,7 @@ namespace fabric::runtime {
 
 // Equal to the nanosecond in all processes of a host, unless the date was set between their starts.
 TrueTime true_now();
+TrueTime true_time_of(Nanos unix_time);
 
 // Removes that exception: the plant's folder records what `up` saw, and other processes adopt it.
 void save_time_anchor(const std::filesystem::path& dir);

@@ -1,0 +1,59 @@
+#include "lab/harness/real_time.h"
+
+#include <fcntl.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_future.hpp>
+
+#include "runtime/layout.h"
+#include "runtime/priority.h"
+#include "runtime/true_clock.h"
+
+namespace fabric::lab {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr std::size_t kDestinationsPerReader = 2'500;
+
+}  // namespace
+
+RealTime::RealTime() : launched_(runtime::true_now()) {
+  signals_.async_wait([](const auto& error, int) {
+    if (!error) throw std::runtime_error("interrupted");
+  });
+}
+
+TrueTime RealTime::now() const { return runtime::true_now(); }
+
+void RealTime::at(TrueTime time, std::function<void()> task) {
+  auto timer = std::make_shared<asio::steady_timer>(context_, time - now());
+  timer->async_wait([timer, task = std::move(task)](const auto&) { task(); });
+}
+
+void RealTime::aside(std::function<void()> work) { asio::post(worker_, std::move(work)); }
+void RealTime::flush() { asio::post(worker_, asio::use_future).wait(); }
+
+void RealTime::request(ProcessId to, web::Request request, OnResponse done) {
+  clients_[to].send(
+      std::move(request), [done = std::move(done)](http::Result result) { done(std::move(result.response)); },
+      kRequestTimeout);
+}
+
+void RealTime::watch(const Plant& plant, const std::filesystem::path& dir, unsigned readers, Judge& judge) {
+  std::size_t destinations = 0;
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    const auto path = runtime::ring_path(dir, plant.processes[id].name);
+    if (plant.processes[id].destinations.empty() || !std::filesystem::exists(path)) continue;
+    const runtime::Descriptor file{
+        runtime::checked(open(path.c_str(), O_RDWR), "cannot open " + path.string())};
+    judge.attach(id, rings_.emplace_back(std::filesystem::file_size(path), MAP_SHARED, file.get()).bytes());
+    destinations += plant.processes[id].destinations.size();
+  }
+  const auto needed = static_cast<unsigned>(1 + destinations / kDestinationsPerReader);
+  if (destinations > 0) judge.watch(runtime::true_now, readers != 0 ? readers : needed);
+  runtime::run_in_real_time(runtime::Urgency::control);  // operators send on schedule
+}
+
+}  // namespace fabric::lab
