@@ -19,3 +19,7 @@ target_link_libraries(agent_bench PRIVATE fabric_roles fabric_sim benchmark::ben
 
 add_executable(nmos_bench nmos_bench.cpp)
 target_link_libraries(nmos_bench PRIVATE fabric_nmos)
+
+add_executable(paths_bench paths_bench.cpp)
+target_link_libraries(paths_bench PRIVATE fabric_plant benchmark::benchmark_main)
+target_compile_definitions(paths_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")

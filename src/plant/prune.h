@@ -2,6 +2,8 @@
 // memory.
 #pragma once
 
+#include <utility>
+
 #include "plant/plant.h"
 
 namespace fabric {
@@ -11,8 +13,9 @@ inline void forget_other_destinations(Plant& plant, ProcessId self) {
   for (Destination& destination : plant.destinations) {
     if (destination.node == self) continue;
     plant.destination_ids.erase(destination.name);
-    destination = {
-        .node = destination.node, .rate = destination.rate, .link_offset = destination.link_offset};
+    // Moved out first, since a string that is assigned to keeps its memory.
+    const Destination whole = std::exchange(destination, {});
+    destination = {.node = whole.node, .rate = whole.rate, .link_offset = whole.link_offset};
   }
 }
 
