@@ -60,6 +60,17 @@ void check_cut_off(Hearing& hearing, const Salvo& salvo, const Destination& dest
                  fmt::format("salvo {} was accepted over 1 s after its node lost the registry", salvo.id));
 }
 
+// Whether it was renamed, and another take that kept the first frame cut to all the same flows on it. The
+// output then looks the same whenever this one fired.
+bool hidden(const Hearing& hearing, const Take& take) {
+  const auto covers = [](FlowId asked, FlowId other) { return asked == kLeftAlone || asked == other; };
+  return take.named.back() > take.fired &&
+         std::ranges::any_of(hearing.ledger.takes_for(*take.destination), [&](const Take* other) {
+           return other->fired == take.fired && other->named.back() == take.fired &&
+                  std::ranges::equal(take.flows, other->flows, covers);
+         });
+}
+
 // Destinations differ in rate and link offset, so one instant is anything within a period of it.
 void check_split(Hearing& hearing, const Salvo& salvo) {
   Nanos first_end = Nanos::max();
@@ -70,7 +81,7 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
     if (!take.destination || take.named.empty() || take.state == Take::State::cancelled) continue;
     const Tape& tape = hearing.tapes[*take.destination];
     never += take.state == Take::State::failed;
-    if (!take.fired) continue;
+    if (!take.fired || hidden(hearing, take)) continue;
     // Where frames were skipped, the cut is taken to be on the frame named.
     const auto named = std::ranges::upper_bound(take.named, *take.fired);
     const std::int64_t frame = named == take.named.begin() ? *take.fired : *std::prev(named);
