@@ -12,7 +12,7 @@ Assumptions::Assumptions(const Plant& plant) {
     wander = std::max(wander, 2 * process.clock.wander_ppb_per_s * 1e-18);
   }
   for (const Link& link : plant.links) {
-    longest_link = std::max(longest_link, std::max(link.a_to_b.delay, link.b_to_a.delay));
+    longest_link = std::max(longest_link, std::max(link.a_to_b.steady_delay(), link.b_to_a.steady_delay()));
   }
   for (const Flow& flow : plant.flows) longest_lag = std::max(longest_lag, flow.lag);
 }

@@ -6,7 +6,7 @@ namespace {
 constexpr std::uint32_t kSyncToken = 0x10000;  // with the sequence number
 
 Nanos answer_time(const Plant& plant, const Link& link) {
-  return 3ms + plant.tick + link.a_to_b.delay + link.b_to_a.delay;
+  return 3ms + plant.tick + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
 }
 
 }  // namespace

@@ -31,6 +31,9 @@ struct Impairment {
   double loss = 0;     // share of datagrams
   double reorder = 0;  // share of datagrams that later ones overtake
   Nanos clump{0};      // traffic is held, and released once in each such period
+  Nanos latency{0};    // the most that a real link adds by itself: planned for, and not injected
+
+  Nanos steady_delay() const { return latency + delay; }
 };
 
 struct Link {

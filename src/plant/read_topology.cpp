@@ -56,12 +56,13 @@ Impairment read_impairment(const Fields& fields, const Impairment& base) {
           .jitter = fields.duration("jitter", 0s, 1s, base.jitter),
           .loss = fields.number("loss", 0, 1, base.loss),
           .reorder = fields.number("reorder", 0, 1, base.reorder),
-          .clump = fields.duration("clump", 0s, 1s, base.clump)};
+          .clump = fields.duration("clump", 0s, 1s, base.clump),
+          .latency = fields.duration("latency", 0s, 1s, base.latency)};
 }
 
 Impairment read_direction(const Fields& entry, std::string_view key) {
   const Fields direction = entry.table(key);
-  direction.allow_only({"delay", "jitter", "loss", "reorder", "clump"});
+  direction.allow_only({"delay", "jitter", "loss", "reorder", "clump", "latency"});
   return read_impairment(direction, read_impairment(entry, {}));
 }
 
@@ -101,9 +102,10 @@ void connect(const Fields& entry, Link link, Plant& plant) {
 }
 
 void add_links(const Fields& entry, std::uint64_t seed, Plant& plant) {
-  entry.allow_only({"each", "a", "b", "mesh", "count", "plane", "media", "capacity", "mtu", "max_asymmetry",
-                    "asymmetry", "ptp_aware", "delay", "jitter", "loss", "reorder", "clump", "a_to_b",
-                    "b_to_a"});
+  entry.allow_only({"each",      "a",         "b",        "mesh",   "count",
+                    "plane",     "media",     "capacity", "mtu",    "max_asymmetry",
+                    "asymmetry", "ptp_aware", "delay",    "jitter", "loss",
+                    "reorder",   "clump",     "latency",  "a_to_b", "b_to_a"});
   const bool mesh = entry.has("mesh");
   if (mesh && (entry.has("a") || entry.has("b"))) entry.fail("mesh", "give either mesh, or a and b");
   const std::vector<ProcessId> as = read_process_ids(entry, mesh ? "mesh" : "a", plant);

@@ -32,7 +32,7 @@ std::int64_t trunk_bit_rate(const Format& format);
 const Impairment& inbound(const Plant& plant, const Port& port);
 const Impairment& outbound(const Plant& plant, const Port& port);
 
-constexpr Nanos worst_delay(const Impairment& way) { return way.delay + way.jitter + way.clump; }
+inline Nanos worst_delay(const Impairment& way) { return way.steady_delay() + way.jitter + way.clump; }
 
 // The longest that live media takes from capture to the start of `path` (as Paths::path gives it): the
 // flow's lag, a tick at the sender, and each link's worst delay and a tick.

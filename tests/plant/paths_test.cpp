@@ -6,6 +6,7 @@
 #include <map>
 
 #include "plant/seeded.h"
+#include "plant/timing.h"
 #include "tests/plant/small_plant.h"
 
 namespace fabric {
@@ -31,6 +32,14 @@ link = [{ a = "r1", b = "{in,out}" }, { a = "r2", b = "{in,r3}", plane = "red" }
   EXPECT_EQ(walk(plant, paths, 0, Plane::blue), "");
   paths.set_link_up(0, true);
   EXPECT_EQ(walk(plant, paths, 0), "r1 in ");
+}
+
+TEST(Paths, ARealLinksLatencyCountsInTransitAndIsNotInjected) {
+  const Plant plant = small_plant(R"(source = [{ name = "a" }]
+link = [{ a = "in", b = "out", latency = "7ms", delay = "1ms" }])");
+  const auto path = Paths(plant).path(plant.process_ids.at("out"), 0, Plane::red);
+  EXPECT_EQ(live_transit(plant, 0, path), 8ms + 2 * plant.tick);
+  EXPECT_EQ(plant.links[0].a_to_b.delay, 1ms);
 }
 
 TEST(Paths, PlanesShareNothingWhereLinksBelongToBoth) {
