@@ -14,7 +14,8 @@ void lose_a_router(benchmark::State& state, const char* file, const char* self, 
   bool up = true;
   while (state.KeepRunning()) {
     up = !up;
-    for (const Port& port : plant.processes[plant.process_ids.at(lost)].ports) paths.set_link_up(port.link, up);
+    for (const Port& port : plant.processes[plant.process_ids.at(lost)].ports)
+      paths.set_link_up(port.link, up);
     for (const Process& node : plant.processes) {
       if (!node.flows.empty()) benchmark::DoNotOptimize(paths.upstream(at, node.flows[0], Plane::red));
     }
@@ -23,7 +24,8 @@ void lose_a_router(benchmark::State& state, const char* file, const char* self, 
 
 BENCHMARK_CAPTURE(lose_a_router, one_border, "larkspur.toml", "room1-node01", "venue2-red-border");
 BENCHMARK_CAPTURE(lose_a_router, one_core, "larkspur.toml", "room1-node01", "core-red2");
-BENCHMARK_CAPTURE(lose_a_router, ten_border, "ten-larkspurs.toml", "r01-room1-node01", "r02-venue2-red-border");
+BENCHMARK_CAPTURE(lose_a_router, ten_border, "ten-larkspurs.toml", "r01-room1-node01",
+                  "r02-venue2-red-border");
 BENCHMARK_CAPTURE(lose_a_router, ten_core, "ten-larkspurs.toml", "r01-room1-node01", "r02-core-red2");
 
 }  // namespace

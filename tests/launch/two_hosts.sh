@@ -1,16 +1,17 @@
 #!/usr/bin/env bash
-# Plays one plant across two network namespaces with credentials, cuts the cable, and makes a take.
-# The namespaces are private and have no route out. Usage: two_hosts.sh FABRIC
+# Plays one plant across two network namespaces with credentials, cuts the cable, makes a take, and has it judged.
+# The namespaces are private and have no route out. Usage: two_hosts.sh FABRIC FABRIC_LAB
 set -euo pipefail
 fabric=$1
+lab=$2
 plant=$(dirname "$0")/two_hosts.toml
 PATH=$PATH:/usr/sbin
 
-if [ $# = 1 ]; then
+if [ $# = 2 ]; then
   private=(unshare --net --mount)
   [ "$(id -u)" = 0 ] || private+=(--map-root-user)
   "${private[@]}" true || { echo "skipped: this user may not make namespaces" && exit 77; }
-  exec "${private[@]}" "$0" "$fabric" inside
+  exec "${private[@]}" "$0" "$fabric" "$lab" inside
 fi
 
 work=$(mktemp -d)
@@ -27,7 +28,8 @@ for pair in studio:1 gallery:2; do
   ip -n "$host" address add "192.0.2.${pair#*:}/24" dev cable
   ip -n "$host" link set cable up
   ip -n "$host" link set lo up
-  ip netns exec "$host" "$fabric" up "$plant" --host "$host" --dir "$work/$host" --credentials "$work/secrets" &
+  ip netns exec "$host" "$fabric" up "$plant" --host "$host" --dir "$work/$host" --credentials "$work/secrets" \
+    --test-signal &
   ups+=($!)
 done
 
@@ -51,6 +53,24 @@ eventually shows marked ""
 ip -n studio link set cable up
 eventually operator studio take mon cam2
 eventually shows live '"active": *{"video": *"cam2"'
+
+# The judge expects the first routes. The studio sends the takes, and only the gallery sees the outputs.
+eventually operator studio take mon cam1
+eventually shows live '"active": *{"video": *"cam1"'
+printf 'plant = "%s"\nseconds = 2\ntraffic = { changes_per_s = 2, salvo_routes = 0 }\n' "$(realpath "$plant")" >"$work/drill.toml"
+begin=$(($(date +%s) + 10))
+witness() {
+  ip netns exec "$1" "$lab" witness "$work/drill.toml" --dir "$work/$1" --credentials "$work/secrets" \
+    --begin "$begin" --record "$work/$1.json" "${@:2}"
+}
+witness gallery &
+witness studio --operate
+wait $!
+verdict() { "$lab" verdict "$work/drill.toml" --clocks-within-ms 0 --records "$@"; }
+verdict "$work"/{studio,gallery}.json | tee "$work/verdict"
+grep -Eq '2 route changes/s' "$work/verdict"
+grep -Eq '"total":(49|50|51),"clean":[1-9]' "$work/verdict"
+(verdict "$work/studio.json" || true) | grep 'it never output a frame'
 
 kill "${ups[@]}"
 for up in "${ups[@]}"; do wait "$up"; done
