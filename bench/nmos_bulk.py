@@ -66,7 +66,8 @@ def measure(nodes: dict[str, http.client.HTTPConnection], rounds: int) -> None:
         ]
         time.sleep(0.2 + random.random() * 0.02)  # any phase of the frame
         results, milliseconds = call(nodes["out"], "POST", CONNECTION + "/bulk/receivers", bulk)
-        assert [each["code"] for each in results] == [200] * 500, max(results, key=lambda each: each["code"])
+        refused = [each for each in results if each["code"] != 200]
+        assert len(results) == 500 and not refused, refused[:1]
         times["bulk of 500"].append(milliseconds)
         time.sleep(0.05 + random.random() * 0.02)
         path = f"{CONNECTION}/single/receivers/{bulk[0]['id']}/staged"

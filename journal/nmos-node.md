@@ -39,6 +39,9 @@ The first runs had no failure, and 39, 59 and 56 passes.
 
 After those changes: 42, 62 and 56.
 
+Beside nmos-cpp, in a private namespace: a node registered all its resources with nmos-cpp's registry, and a `"*"` source took the
+example node's two-leg data sender and refused its other senders by format. That example sends no media, so nothing was played from it.
+
 ## Cost
 
 `bench/nmos_bulk.py 30`, on a shared machine at a load average of about 400: a bulk of 500 with an SDP in every item took 47 ms at the median

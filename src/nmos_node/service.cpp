@@ -68,7 +68,7 @@ void Service::cancel(std::string id, std::string who, SalvoCallback done) {
 }
 
 void Service::call_device(const std::string& url, web::Request request,
-                          std::function<void(http::Result)> done) {
+                          const std::function<void(http::Result)>& done) {
   const auto parts = boost::urls::parse_uri(url);
   if (!parts || (parts->scheme() != "http" && parts->scheme() != "https"))
     return done({.error = "it is not an http or https address"});

@@ -40,7 +40,8 @@ class Service {
   void cancel(std::string id, std::string who, SalvoCallback done);
 
   // To an address that a device has named, and so only within the allowed networks. `url` includes the path.
-  void call_device(const std::string& url, web::Request request, std::function<void(http::Result)> done);
+  void call_device(const std::string& url, web::Request request,
+                   const std::function<void(http::Result)>& done);
 
   // Spare inputs that activations on their way have taken.
   std::multimap<FlowId, edge::Binding> claimed;

@@ -19,7 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       const boost::json::value patch = api::parse_json({reinterpret_cast<const char*>(data), size});
       nmos_node::End changed = end;
       changed.active.connection = resolve(mirror, end, apply_patch(mirror, end, patch));
-      check_networks(plant, changed.active.connection);
+      nmos_node::check_networks(plant, changed.active.connection);
       boost::json::serialize(active_json(mirror, changed));
     } catch (const api::BadRequest&) {
       continue;

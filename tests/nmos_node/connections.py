@@ -180,7 +180,7 @@ class OutsideRegistry(PlantTest):
         self.patch(self.receiver("mon1 video"), self.to("cam2 video"))
         wait_until(lambda: self.posted(self.resource("receivers", "mon1 video")), "the change is registered")
         self.assertTrue(self.broken.heard)
-        known = set()
+        known: set[str] = set()
         for body in [body for _, _, body in self.working.heard if body]:
             parents = {body["data"].get(key) for key in ("node_id", "device_id", "source_id", "flow_id")}
             self.assertLessEqual(parents - {None}, known)
