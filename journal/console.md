@@ -59,5 +59,7 @@ Lists keep only their visible rows (1,149 elements for the panel at 1920 by 1080
 - **The clock alarm was at half a sample, for every clock.** Audio mutes at 8.4 us a side, not 10.4, and only source nodes' clocks count.
 - **The bad route was buried.** With all or nothing, every route comes back rejected, and the one that was locked came last.
   Routes with a reason of their own now come first.
+- **A starved page blamed the plant.** When its own survey was late, it raised "not answering" against all 111 processes.
+  It now says that it has no recent word.
 - **The page worked out for itself whether a route had cut**, from status. It could not tell a cut from a later take by
   someone else. It now shows the registry's history.

@@ -43,6 +43,8 @@ export function outputAlarms(plant: Plant, rows: readonly Row[]): Alarm[] {
 export function networkAlarms(plant: Plant, network: Network): Alarm[] {
   const alarms = new Alarms();
   if (!network.surveyed) return [];
+  if (network.outOfTouch)
+    return [{ severity: "fault", title: "No recent word of processes, clocks or links", subjects: [] }];
   plant.processes.forEach(({ name }, id) => {
     const margin = network.margin(id);
     if (margin === "unknown") alarms.raise("fault", "Process not answering", name);

@@ -39,7 +39,7 @@ const STEP_SHOWN_MS = 5000;
 const PERIOD_MS = 650;
 
 export class Network {
-  surveyed = false;
+  private surveyedAt?: number;
   readonly bounds: number[][]; // by process, the latest last; NaN where unknown
   private readonly senders: Set<number>;
   private readonly accounts: (Account | undefined)[] = [];
@@ -60,11 +60,20 @@ export class Network {
       );
       if (reply?.processes.length === this.bounds.length) {
         reply.processes.forEach((vitals, id) => this.hear(id, vitals, asked - reply.age_ms));
-        this.surveyed = true;
+        this.surveyedAt = asked - reply.age_ms;
         changed();
       }
       await sleep(reply ? PERIOD_MS : 150);
     }
+  }
+
+  get surveyed(): boolean {
+    return this.surveyedAt !== undefined;
+  }
+
+  /** If so, a process's silence says nothing about that process. */
+  get outOfTouch(): boolean {
+    return steady() - (this.surveyedAt ?? Infinity) >= EVIDENCE_LIFE_MS;
   }
 
   /** Undefined unless the process has answered lately. */
