@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bitset>
+#include <boost/icl/interval_set.hpp>
+#include <cstring>
 #include <limits>
 #include <vector>
 
@@ -20,39 +22,63 @@ std::size_t ring_slot(std::int64_t index, std::size_t size) {
 class SampleBuffer final : public Buffer {
  public:
   SampleBuffer(const Format& format, Nanos span)
-      : width_(format.instant_bytes()),
-        held_(scale_ceil(span.count(), kSampleRate, kNanosPerSecond), kNothing),
-        bytes_(held_.size() * width_) {}
+      : width_(static_cast<std::int64_t>(format.instant_bytes())),
+        capacity_(scale_ceil(span.count(), kSampleRate, kNanosPerSecond)),
+        bytes_(capacity_ * width_) {}
 
   Stored store(std::int64_t ticks, const wire::RtpPacket& packet) override {
     const Bytes samples = packet.payload;
     if (samples.empty() || samples.size() % width_ != 0 || samples.size() > bytes_.size())
       return Stored::malformed;
-    bool fresh = false;
-    for (std::size_t at = 0; at < samples.size(); at += width_, ++ticks) {
-      const std::size_t slot = ring_slot(ticks, held_.size());
-      if (held_[slot] >= ticks) continue;
-      fresh = true;
-      held_[slot] = ticks;
-      std::copy_n(&samples[at], width_, &bytes_[slot * width_]);
+    const std::int64_t end = ticks + std::ssize(samples) / width_;
+    const std::int64_t oldest = (held_.empty() ? end : std::max(end, upper(held_))) - capacity_;
+    if (end <= oldest) return Stored::repeated;
+    const Run run(std::max(ticks, oldest), end);
+    const auto keep = [&](const Run& fresh) {
+      pieces(fresh, [&](std::int64_t sample, std::size_t at, std::size_t size) {
+        std::memcpy(&bytes_[at], &samples[(sample - ticks) * width_], size);
+      });
+    };
+    if (contains(held_, run)) return Stored::repeated;
+    if (intersects(held_, run)) {
+      std::ranges::for_each(Runs(run) - held_, keep);
+    } else {
+      keep(run);
     }
-    return fresh ? Stored::yes : Stored::repeated;
+    held_ += run;
+    held_ -= Run(kNothing, oldest);
+    return Stored::yes;
   }
 
   std::size_t fetch(std::int64_t index, MutableBytes out) const override {
-    for (std::size_t at = 0; at < out.size(); at += width_, ++index) {
-      const std::size_t slot = ring_slot(index, held_.size());
-      if (held_[slot] != index) return 0;
-      std::copy_n(&bytes_[slot * width_], width_, &out[at]);
-    }
+    const Run run(index, index + std::ssize(out) / width_);
+    if (!contains(held_, run)) return 0;
+    pieces(run, [&](std::int64_t sample, std::size_t at, std::size_t size) {
+      std::memcpy(&out[(sample - index) * width_], &bytes_[at], size);
+    });
     return out.size();
   }
 
-  void clear() override { std::ranges::fill(held_, kNothing); }
+  void clear() override { held_.clear(); }
 
  private:
-  std::size_t width_;
-  std::vector<std::int64_t> held_;  // the sample in each slot
+  using Run = boost::icl::right_open_interval<std::int64_t>;
+  using Runs = boost::icl::interval_set<std::int64_t, std::less, Run>;
+
+  // A run lies in the ring in one piece or two. Gives each one's first sample, place and size.
+  template <class Visit>
+  void pieces(const Run& run, const Visit& visit) const {
+    for (std::int64_t sample = run.lower(); sample < run.upper();) {
+      const auto slot = static_cast<std::int64_t>(ring_slot(sample, capacity_));
+      const std::int64_t count = std::min(run.upper() - sample, capacity_ - slot);
+      visit(sample, slot * width_, count * width_);
+      sample += count;
+    }
+  }
+
+  std::int64_t width_;
+  std::int64_t capacity_;  // in samples
+  Runs held_;
   std::vector<std::uint8_t> bytes_;
 };
 

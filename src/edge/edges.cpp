@@ -8,11 +8,13 @@ Edges::Edges(const Plant& plant, ProcessId self, Io& io)
     const Destination& destination = plant.destinations[id];
     for (std::size_t level = 0; level < destination.levels.size(); ++level) {
       if (!destination.levels[level].output) continue;
-      senders_[id].push_back({level,
-                              {destination, destination.levels[level], destination.name + "@" + node_.name,
-                               sending_socket(), io, counts_}});
+      levels_[id].push_back({level, outputs_.size()});
+      outputs_.emplace_back(destination, destination.levels[level], destination.name + "@" + node_.name,
+                            sending_socket(), io, counts_);
     }
   }
+  for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].take_turns(i, outputs_.size());
+  due_.resize(outputs_.size(), PlantTime::max());
 }
 
 EdgeSocket Edges::sending_socket() {
@@ -21,15 +23,19 @@ EdgeSocket Edges::sending_socket() {
 }
 
 void Edges::write(const OutputFrame& frame) {
-  const auto found = senders_.find(frame.destination);
-  if (found == senders_.end()) return;
-  for (Sender& sender : found->second) sender.output.write(frame.frame, frame.levels[sender.level].bytes);
+  const auto found = levels_.find(frame.destination);
+  if (found == levels_.end()) return;
+  for (const auto [level, output] : found->second) {
+    outputs_[output].write(frame.frame, frame.levels[level].bytes);
+    due_[output] = PlantTime::min();
+  }
 }
 
 PlantTime Edges::poll(PlantTime now) {
   PlantTime next = PlantTime::max();
-  for (auto& [destination, senders] : senders_) {
-    for (Sender& sender : senders) next = std::min(next, sender.output.poll(now));
+  for (std::size_t i = 0; i < due_.size(); ++i) {
+    if (due_[i] <= now) due_[i] = outputs_[i].poll(now);
+    next = std::min(next, due_[i]);
   }
   return next;
 }

@@ -38,9 +38,9 @@ class Edges {
   void count(const CounterSink& sink) const;
 
  private:
-  struct Sender {
+  struct SentLevel {
     std::size_t level = 0;
-    edge::RtpOutput output;
+    std::size_t output = 0;
   };
 
   edge::Counts counts_;
@@ -48,7 +48,9 @@ class Edges {
   const Process& node_;
   edge::Inputs inputs_;
   std::optional<EdgeSocket> socket_;
-  std::map<DestinationId, std::vector<Sender>> senders_;
+  std::map<DestinationId, std::vector<SentLevel>> levels_;
+  std::vector<edge::RtpOutput> outputs_;
+  std::vector<PlantTime> due_;  // of each output, kept apart so that a wake-up touches only those that send
 };
 
 }  // namespace fabric

@@ -1,6 +1,8 @@
 #include "edge/rtp_output.h"
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 #include "edge/buffers.h"
 #include "edge/rtcp.h"
@@ -10,6 +12,11 @@ namespace fabric::edge {
 namespace {
 
 constexpr Nanos kReportPeriod = 1s;
+
+// A call costs the kernel several times what one more packet in it does. AES67 lets a sender be 17 ms or 17
+// packet times late, whichever is less; the rest is left for a late wake-up.
+constexpr std::size_t kCallsEachMillisecond = 25;
+constexpr std::int64_t kLongestTurn = 12;
 
 // ST 2110-20 allows three row headers in a packet, so a packet holds two rows' worth at most.
 std::size_t output_packets(const Format& format) {
@@ -40,26 +47,45 @@ RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::st
       counts_(counts),
       ssrc_(io.random()),
       sequence_(io.random() & 0x7FFF),
-      queue_(3 * output_packets(format_) + 1) {
+      queue_(3 * output_packets(format_) + 1),
+      bytes_(std::make_unique_for_overwrite<std::uint8_t[]>(2 * queue_.capacity() * wire::kMaxRtpBytes)) {
   if (format_.essence == Essence::video) packer_.emplace(format_, output_packets(format_));
+}
+
+void RtpOutput::take_turns(std::size_t place, std::size_t outputs) {
+  const Nanos spacing = frame_period(format_.rate) / static_cast<std::int64_t>(output_packets(format_));
+  const std::int64_t needed = scale_ceil(static_cast<std::int64_t>(outputs), 1, kCallsEachMillisecond);
+  const std::chrono::milliseconds period{std::min({needed, kLongestTurn, kLongestTurn * spacing / 1ms})};
+  if (needed == 1 || period <= spacing || period == 0ms) return;
+  turn_period_ = period;
+  turn_phase_ = std::chrono::milliseconds(place) % period;
+}
+
+PlantTime RtpOutput::next_turn() const {
+  if (queue_.empty()) return PlantTime::max();
+  const PlantTime due = queue_.front().due;
+  if (turn_period_ == 0ns) return due;
+  return due + (turn_period_ + turn_phase_ - due.time_since_epoch() % turn_period_) % turn_period_;
 }
 
 template <class Fill>
 void RtpOutput::queue(PlantTime due, std::int64_t timestamp, bool marker, const Fill& fill) {
   if (queue_.full()) send_due(queue_.front().due);  // only while the node catches up after a stall
-  queue_.push_back({.due = due});
-  Packet& packet = queue_.back();
-  packet.size =
-      wire::write_rtp_header(packet.bytes.data(), {.marker = marker,
-                                                   .payload_type = to_.payload_type,
-                                                   .sequence = static_cast<std::uint16_t>(sequence_),
-                                                   .timestamp = static_cast<std::uint32_t>(timestamp),
-                                                   .ssrc = ssrc_});
-  packet.size += fill(&packet.bytes[packet.size]);
+  std::uint8_t* out = &bytes_[end_];
+  std::size_t size = wire::write_rtp_header(out, {.marker = marker,
+                                                  .payload_type = to_.payload_type,
+                                                  .sequence = static_cast<std::uint16_t>(sequence_),
+                                                  .timestamp = static_cast<std::uint32_t>(timestamp),
+                                                  .ssrc = ssrc_});
+  size += fill(out + size);
+  queue_.push_back({due, size});
+  end_ += size;
   ++sequence_;
 }
 
 void RtpOutput::write(FrameNumber frame, Bytes content) {
+  std::memmove(bytes_.get(), &bytes_[begin_], end_ - begin_);
+  end_ -= std::exchange(begin_, 0);
   if (packer_) return write_picture(*packer_, frame, content);
   if (format_.essence == Essence::audio) return write_samples(frame, content);
   write_data(frame, content);
@@ -109,14 +135,14 @@ void RtpOutput::send_due(PlantTime now) {
   while (ready()) {
     const std::size_t size = queue_.front().size;
     const std::size_t most = std::min(kMaxBatchDatagrams, kMaxBatchBytes / size) * size;
-    batch_.clear();
-    for (; ready() && queue_.front().size == size && batch_.size() < most; queue_.pop_front()) {
-      batch_.insert(batch_.end(), queue_.front().bytes.data(), queue_.front().bytes.data() + size);
+    const std::size_t first = begin_;
+    for (; ready() && queue_.front().size == size && begin_ - first < most; queue_.pop_front()) {
+      begin_ += size;
       ++packets_sent_;
       ++counts_.sent;
       payload_bytes_sent_ += size - wire::kRtpHeaderBytes;
     }
-    io_.send_edge(socket_, to_, {batch_, size});
+    io_.send_edge(socket_, to_, {{&bytes_[first], begin_ - first}, size});
   }
 }
 
@@ -135,8 +161,8 @@ void RtpOutput::send_report(PlantTime now) {
 
 PlantTime RtpOutput::poll(PlantTime now) {
   if (!queue_.empty() && now >= next_report_) send_report(now);
-  send_due(now);
-  return queue_.empty() ? PlantTime::max() : queue_.front().due;
+  if (next_turn() <= now) send_due(now);
+  return next_turn();
 }
 
 }  // namespace fabric::edge

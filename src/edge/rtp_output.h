@@ -1,7 +1,6 @@
 // One level of a destination, sent out as plain RTP.
 #pragma once
 
-#include <array>
 #include <boost/circular_buffer.hpp>
 
 #include "edge/counts.h"
@@ -22,6 +21,9 @@ class RtpOutput {
   RtpOutput(const Destination& destination, const Level& level, std::string cname, EdgeSocket socket, Io& io,
             Counts& counts);
 
+  // On a node with many outputs, holds packets for a turn so that several leave in one call.
+  void take_turns(std::size_t place, std::size_t outputs);
+
   void write(FrameNumber frame, Bytes content);
   PlantTime poll(PlantTime now);  // returns when the next packet is due
 
@@ -29,7 +31,6 @@ class RtpOutput {
   struct Packet {
     PlantTime due;
     std::size_t size = 0;
-    std::array<std::uint8_t, wire::kMaxRtpBytes> bytes;
   };
 
   template <class Fill>
@@ -37,6 +38,7 @@ class RtpOutput {
   void write_picture(const wire::VideoPacker& packer, FrameNumber frame, Bytes picture);
   void write_samples(FrameNumber frame, Bytes samples);
   void write_data(FrameNumber frame, Bytes payload);
+  PlantTime next_turn() const;
   void send_due(PlantTime now);
   void send_report(PlantTime now);
 
@@ -54,9 +56,13 @@ class RtpOutput {
   std::uint32_t packets_sent_ = 0;
   std::uint32_t payload_bytes_sent_ = 0;
   PlantTime next_report_;
+  Nanos turn_period_{0};
+  Nanos turn_phase_{0};
 
   boost::circular_buffer<Packet> queue_;
-  std::vector<std::uint8_t> batch_;
+  std::unique_ptr<std::uint8_t[]> bytes_;  // the queue's packets, end to end from `begin_` to `end_`
+  std::size_t begin_ = 0;
+  std::size_t end_ = 0;
   std::vector<std::uint8_t> unsent_;  // samples that do not yet fill a packet
   SampleNumber first_unsent_;
 };

@@ -12,9 +12,11 @@ using Packet = std::vector<std::uint8_t>;
 class RecordingIo final : public Io {
  public:
   std::map<std::uint16_t, std::vector<Packet>> sent;  // by the port sent to
+  std::size_t calls = 0;
 
   EdgeSocket open_edge(const std::string& /*address*/, std::uint16_t port) override { return port; }
   void send_edge(EdgeSocket /*socket*/, const EdgeAddress& to, Datagrams datagrams) override {
+    ++calls;
     for (Bytes rest = datagrams.bytes; !rest.empty();) {
       const Bytes packet = rest.first(std::min(rest.size(), datagrams.segment));
       sent[to.port].emplace_back(packet.begin(), packet.end());

@@ -116,6 +116,37 @@ TEST_P(Output, ReportsTieTimestampsToPlantTime) {
               testing::HasSubstr("m=audio 20 RTP/AVP 97\r\n"));
 }
 
+TEST(ManyOutputs, TakeTurnsWithinTheJitterThatAes67Allows) {
+  std::string text = R"(registry = [{ name = "r" }]
+node = [{ name = "n" }]
+)";
+  constexpr DestinationId kOutputs = 600;
+  for (DestinationId i = 0; i < kOutputs; ++i) {
+    text += "[[destination]]\nname = 'd" + std::to_string(i) +
+            "'\nnode = 'n'\naudio.output = " + std::to_string(2'000 + 2 * i) + "\n";
+  }
+  const Plant plant = parse_plant(text);
+  RecordingIo io;
+  Edges edges(plant, 1, io);
+  const Packet sound(4 * 960);
+  const OutputLevel levels[] = {{0, Mark::none, sound}};
+  for (DestinationId i = 0; i < kOutputs; ++i)
+    edges.write({.destination = i, .frame = kFirst, .levels = levels});
+
+  const PlantTime first_due = frame_due(kFirst, plant.house_rate, 40ms) + 1ms;
+  for (int elapsed = 0; elapsed < 32; ++elapsed) {
+    const std::size_t calls_before = io.calls;
+    edges.poll(first_due + elapsed * 1ms);
+    // The first poll sends every output's report too.
+    EXPECT_LE(io.calls - calls_before, kOutputs / 12 + (elapsed == 0 ? kOutputs : 0));
+    for (DestinationId i = 0; i < kOutputs; ++i) {
+      const auto sent = std::ssize(io.sent[2'000 + 2 * i]);
+      ASSERT_LE(sent, elapsed + 1);
+      ASSERT_GE(sent, std::min(elapsed + 1 - 11, 20));
+    }
+  }
+}
+
 TEST(PacketSizes, ThePlantFilesBoundHoldsForThePacker) {
   SeededDraws draws(1);
   Packet payload(2 * kMaxRtpBytes);
