@@ -1,0 +1,256 @@
+#!/usr/bin/env python3
+"""Relays the same plain RTP through the fabric, GStreamer and a baseline, on the same cores.
+
+rtp_load sends L16 audio and checks every byte that returns, on the other half of the cores. It all runs in a
+network namespace of its own, so it needs root.
+"""
+import argparse
+import contextlib
+import json
+import math
+import os
+import resource
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Iterator, Optional
+
+from plants import BUILD, Plant, cpu_seconds, running, started, wait_until
+
+# Inputs, outputs, and milliseconds in a packet. The last offers 9 million packets a second, to show overload.
+SHAPES = {
+    "1to1000": (1, 1000, 1),
+    "100to100": (100, 100, 1),
+    "2400to9000": (2400, 9000, 4),
+    "2400to9000-fast": (2400, 9000, 1),
+}
+SIZES = ("small", "large")
+CPUS = sorted(os.sched_getaffinity(0))
+HALF = len(CPUS) // 2
+RELAY_CPUS, LOAD_CPUS = CPUS[:HALF], CPUS[HALF:]
+TRUNK_HEADER_BYTES = 32  # a label, and the RTP header with its clock stamp
+INPUTS_A_NODE, OUTPUTS_A_NODE, INPUTS_A_ROUTER = 150, 250, 600
+
+
+@dataclass
+class Case:
+    inputs: int
+    outputs: int
+    packet_ms: int
+    large: bool
+    offload: bool
+
+    @property
+    def channels(self) -> int:
+        return 12 // self.packet_ms if self.large else 1
+
+    @property
+    def payload_bytes(self) -> int:
+        return 96 * self.channels * self.packet_ms
+
+
+@dataclass
+class Relay:
+    pids: list[int]
+    plant: Optional[Plant] = None
+
+    def routers(self) -> tuple[float, float]:
+        """The bytes that they have forwarded, and their CPU time."""
+        if not self.plant:
+            return math.nan, math.nan
+        try:
+            return self.plant.counter("live_bytes_sent", "router"), cpu_seconds(
+                self.plant.each("pid", "router")
+            )
+        except OSError:  # too overloaded to answer
+            return math.nan, math.nan
+
+
+def pinned(cpus: list[int]) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cpus))]
+
+
+# These two agree with relay_ports.h.
+def input_port(index: int) -> int:
+    return 2000 + 2 * index
+
+
+def output_port(index: int) -> int:
+    return 10000 + 2 * index
+
+
+def plant_text(case: Case) -> str:
+    """Input nodes, two ranks of routers, and output nodes, on one plane."""
+    senders, receivers = math.ceil(case.inputs / INPUTS_A_NODE), math.ceil(case.outputs / OUTPUTS_A_NODE)
+    routers = math.ceil(case.inputs / INPUTS_A_ROUTER)
+    text = f"""
+        formats.sound = {{ channels = {case.channels}, packet_time = "{case.packet_ms}ms" }}
+        defaults.source = {{ audio = "sound", locked_within = "1us", input_buffer = "20ms" }}
+        defaults.destination = {{ audio = "sound", plane = "red", link_offset = "40ms" }}
+        defaults.link.capacity = "100Gbit/s"
+        registry = [{{ name = "registry" }}]
+        router = [{{ name = "{{near,far}}{{0..{routers - 1}}}" }}]
+        node = [{{ name = ["in{{0..{senders - 1}}}", "out{{0..{receivers - 1}}}"] }}]
+        [[link]]
+        a = "near{{0..{routers - 1}}}"
+        b = ["far{{0..{routers - 1}}}", "registry"]
+    """
+    for side, rank, count in (("in", "near", senders), ("out", "far", receivers)):
+        text += "".join(f'[[link]]\na = "{side}{i}"\nb = "{rank}{i % routers}"\n' for i in range(count))
+    for i in range(case.inputs):
+        text += f'[[source]]\nname = "s{i}"\nnode = "in{i % senders}"\naudio.input = {input_port(i)}\n'
+    # Outputs of one input are neighbours, as an engineer would patch them.
+    for place, i in enumerate(sorted(range(case.outputs), key=lambda output: output % case.inputs)):
+        text += (
+            f'[[destination]]\nname = "d{i}"\nnode = "out{place // OUTPUTS_A_NODE}"\n'
+            f'route = "s{i % case.inputs}"\naudio.output = {output_port(i)}\n'
+        )
+    return text
+
+
+@contextlib.contextmanager
+def fabric(case: Case) -> Iterator[Relay]:
+    with running(plant_text(case), pinned(RELAY_CPUS)) as plant:
+        yield Relay(plant.each("pid"), plant)
+
+
+@contextlib.contextmanager
+def listening(commands: list[list[str]], case: Case) -> Iterator[Relay]:
+    def all_bound() -> bool:
+        last = input_port(case.inputs - 1)
+        sockets = subprocess.check_output(["ss", "-Hlun", f"sport <= {last}"])
+        return len(sockets.splitlines()) >= case.inputs
+
+    with contextlib.ExitStack() as stack:
+        processes = [stack.enter_context(started(pinned(RELAY_CPUS) + command)) for command in commands]
+        wait_until(all_bound, "the relay listens")
+        yield Relay([process.pid for process in processes])
+
+
+def gstreamer(case: Case) -> "contextlib.AbstractContextManager[Relay]":
+    """A thread for each input, a hundred to a process."""
+
+    def branch(index: int) -> list[str]:
+        clients = ",".join(f"127.0.0.1:{output_port(i)}" for i in range(index, case.outputs, case.inputs))
+        return [
+            "udpsrc",
+            "address=127.0.0.1",
+            f"port={input_port(index)}",
+            "retrieve-sender-address=false",
+            "!",
+            "multiudpsink",
+            f"clients={clients}",
+            "bind-address=127.0.0.1",
+            "sync=false",
+            "async=false",
+        ]
+
+    groups = [range(first, min(first + 100, case.inputs)) for first in range(0, case.inputs, 100)]
+    return listening(
+        [["gst-launch-1.0", "-q", *(word for i in group for word in branch(i))] for group in groups], case
+    )
+
+
+def baseline(case: Case) -> "contextlib.AbstractContextManager[Relay]":
+    return listening([[str(BUILD / "baseline_relay"), str(case.inputs), str(case.outputs)]], case)
+
+
+RELAYS = {"fabric": fabric, "gst": gstreamer, "base": baseline}
+
+
+@dataclass
+class Result:
+    per_core: float  # right packets delivered for each second of CPU
+    router_per_core: float
+    text: str
+
+
+def measure(case: Case, relay: Relay, seconds: float) -> Result:
+    command = [
+        *pinned(LOAD_CPUS),
+        BUILD / "rtp_load",
+        "--inputs",
+        case.inputs,
+        "--outputs",
+        case.outputs,
+        "--channels",
+        case.channels,
+        "--packet-ms",
+        case.packet_ms,
+        "--offload",
+        case.offload,
+        "--measure-ms",
+        int(seconds * 1000),
+        "--threads",
+        len(LOAD_CPUS),
+    ]
+    with started(command, stdout=subprocess.PIPE) as load, ThreadPoolExecutor() as pool:
+        assert load.stdout
+        load.stdout.readline()
+        began, cpu, before = time.monotonic(), cpu_seconds(relay.pids), pool.submit(relay.routers)
+        load.stdout.readline()
+        cpu = (cpu_seconds(relay.pids) - cpu) * seconds / (time.monotonic() - began)
+        forwarded, router_cpu = (end - start for end, start in zip(relay.routers(), before.result()))
+        tally = json.load(load.stdout)
+    packets = forwarded / (TRUNK_HEADER_BYTES + case.payload_bytes)
+    offered = case.outputs * seconds * 1000 / case.packet_ms
+    text = (
+        f"{tally['good'] / cpu / 1000:.0f}k {tally['good'] / offered:.1%} {cpu / seconds:.1f}c "
+        f"{tally['p50_ms']:.1f}/{tally['p99_ms']:.0f}ms"
+    )
+    text += "".join(
+        f" {key} {tally[key] / offered:.2%}" for key in ("silent", "wrong", "unread") if tally[key]
+    )
+    return Result(tally["good"] / cpu, packets / router_cpu, text)
+
+
+def compare(case: Case, names: list[str], seconds: float) -> str:
+    results = {}
+    for name in names:
+        with RELAYS[name](case) as relay:
+            results[name] = measure(case, relay, seconds)
+        time.sleep(0.2)
+    parts = [f"{name} {result.text}" for name, result in results.items()]
+    ours = results.pop("fabric", None)
+    best = max((result.per_core for result in results.values()), default=math.nan)
+    if ours:
+        parts.append(
+            f"x{ours.per_core / best:.1f}; routers {ours.router_per_core / 1000:.0f}k "
+            f"x{ours.router_per_core / best:.1f}"
+        )
+    return " | ".join(parts)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    for option, choices in (("--shapes", SHAPES), ("--sizes", SIZES), ("--relays", RELAYS)):
+        parser.add_argument(option, nargs="+", choices=list(choices), default=list(choices))
+    parser.add_argument("--seconds", type=float, default=3)
+    parser.add_argument(
+        "--offload",
+        action="store_true",
+        help="receivers take batches whole, so that no relay pays for cutting them up",
+    )
+    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if not options.inside:
+        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--inside"])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    print(
+        f"packets/s a core, delivered, cores/{len(RELAY_CPUS)}, delay p50/p99, load {os.getloadavg()[0]:.0f}"
+    )
+    for shape in options.shapes:
+        for size in options.sizes:
+            case = Case(*SHAPES[shape], size == "large", options.offload)
+            print(
+                f"{shape} {12 + case.payload_bytes}B: {compare(case, options.relays, options.seconds)}",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    main()

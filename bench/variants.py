@@ -1,0 +1,89 @@
+"""Plants that differ from Larkspur in one way each."""
+import re
+
+from plants import ROOT
+
+LARKSPUR = (ROOT / "plants/larkspur.toml").read_text()
+
+
+def changed(*pairs: tuple[str, str]) -> str:
+    text = LARKSPUR
+    for old, new in pairs:
+        if old not in text:
+            raise ValueError(f"plants/larkspur.toml no longer has {old}")
+        text = text.replace(old, new)
+    return text
+
+
+def small_nodes() -> str:
+    """300 nodes in place of 60."""
+    return changed(
+        ("node{1..4}", "node{01..20}"),
+        ("node{01..12}", "node{01..60}"),
+        ('"{01..06}"', '"{01..30}"'),
+        ('"{07..12}"', '"{31..60}"'),
+    )
+
+
+def flat() -> str:
+    return changed(("zipf = 0.8", "zipf = 0"))
+
+
+def far_venues() -> str:
+    text = changed(('link_offset = "40ms"', 'link_offset = "140ms"'))
+    return re.sub(r'(name = "venue\d", delay = )"\dms"', r'\1"100ms"', text)
+
+
+def short_offsets() -> str:
+    """10 ms needs a campus: no delay between sites, and each source on one clock."""
+    text = changed(
+        ('link_offset = "40ms"', 'link_offset = "10ms"'), ("split_audio = 0.1", ""), ('jitter = "0.5ms"', "")
+    )
+    return re.sub(r'(delay|extra) = "[\d.]+ms"', r'\1 = "0.1ms"', text)
+
+
+def mixed_rates() -> str:
+    """Each room and two venues at their own rate."""
+    rooms = {"room1": ("1..2", 50), "room2": ("3..4", 59.94), "room3": ("5..6", 25)}
+    text = re.sub(r"\[\[(source|destination|audience)\]\]\n(.+\n)+", "", LARKSPUR)
+    for room, (venues, rate) in rooms.items():
+        for venue in venues.split(".."):
+            text += (
+                f'[[source]]\nname = "venue{venue}-cam{{001..400}}"\nnode = "venue{venue}-node{{1..4}}"\n'
+                f"split_audio = 0.1\nrate = {rate}\n"
+            )
+        text += f"""
+            [[destination]]
+            name = "{room}-mon{{0001..3000}}"
+            node = "{room}-node{{01..12}}"
+            rate = {rate}
+            [[audience]]
+            destinations = "{room}-mon{{0001..3000}}"
+            sources = "venue{{{venues}}}-cam{{001..400}}"
+            zipf = 0.8
+            cold = 0.1
+        """
+    return text
+
+
+def with_destinations(count: int) -> str:
+    return changed(("{0001..3000}", f"{{0001..{count // 3:04}}}"))
+
+
+def full_pictures(flows: int, nodes: int) -> str:
+    """1080p50 10-bit flows on one plane through one router, dealt to that many nodes at each end."""
+    return f"""
+        formats.hd = {{ width = 1920, height = 1080, depth = 10 }}
+        defaults.link.capacity = "100Gbit/s"
+        registry = [{{ name = "registry" }}]
+        router = [{{ name = "hub" }}]
+        node = [{{ name = "{{in,out}}{{1..{nodes}}}" }}]
+        link = [{{ a = "hub", b = ["registry", "{{in,out}}{{1..{nodes}}}"] }}]
+        source = [{{ name = "cam{{1..{flows}}}", node = "in{{1..{nodes}}}", video = "hd" }}]
+        [[destination]]
+        name = "mon{{1..{flows}}}"
+        node = "out{{1..{nodes}}}"
+        route = "cam{{1..{flows}}}"
+        video = "hd"
+        plane = "red"
+    """

@@ -1,0 +1,342 @@
+#!/usr/bin/env python3
+"""Times the fabric on plants and loads that it was not tuned to, and checks its answers.
+
+Takes are given as median/worst in milliseconds, with `!N` if N failed.
+Plants are Larkspur unless a case says not.
+"""
+import argparse
+import contextlib
+import json
+import os
+import random
+import signal
+import statistics
+import subprocess
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Callable, Optional
+
+import variants
+from plants import BASE_PORT, BUILD, ROOT, Plant, cpu_seconds, fetch, running, started, wait_until
+from variants import LARKSPUR
+
+MATCH_DAY = "traffic = { salvo_interval_s = 1 }"
+DESTINATIONS = 9000
+
+
+class WrongAnswer(Exception):
+    pass
+
+
+def check(holds: bool, what: str) -> None:
+    if not holds:
+        raise WrongAnswer(what)
+
+
+def drill(plant: str, script: str, seconds: float, beside: Optional[Callable[[Plant], None]] = None) -> Any:
+    """Runs the plant under the judge, and returns its report."""
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        (folder / "plant.toml").write_text(plant)
+        (folder / "drill.toml").write_text(f'plant = "plant.toml"\nsettle_s = 1\n{script}')
+        command = [
+            BUILD / "fabric-lab",
+            "drill",
+            folder / "drill.toml",
+            "--seconds",
+            seconds,
+            "--seed",
+            random.randrange(1 << 30),
+            "--report",
+            folder / "report.json",
+            "--keep",
+            folder / "run",
+            "--base-port",
+            BASE_PORT,
+        ]
+        with started(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as lab:
+            if beside:
+                beside(Plant(folder / "run", lab))
+            errors = lab.communicate(timeout=seconds * 1.2 + 20)[1]
+        if lab.returncode not in (0, 1):
+            raise ChildProcessError(errors.strip()[-100:])
+        report = json.loads((folder / "report.json").read_text())
+    check(not report["violations"], f"{json.dumps(report['violation_counts'])} {cost(report)}")
+    return report
+
+
+def takes(report: Any, kind: str) -> str:
+    figures = report["take_ms"][kind]
+    times = [each for each in figures["samples"] if each is not None]
+    spread = f"{statistics.median(times):.0f}/{max(times):.0f}" if times else "none"
+    return spread + (f"!{figures['failed']}" if figures["failed"] else "")
+
+
+def unclean(report: Any) -> int:
+    """Frames that the judge was too slow to read are not counted here."""
+    return sum(count for cause, count in report["frames"]["unclean"].items() if cause != "judge_unread")
+
+
+def cost(report: Any) -> str:
+    total, unread = report["frames"]["total"], report["frames"]["unclean"].get("judge_unread", 0)
+    frames = f"{unclean(report) / total:.3%} bad" if unclean(report) else "clean"
+    return f"{report['cores']:.1f}c {frames}" + (f" {unread / total:.1%} unread" if unread else "")
+
+
+def summary(report: Any) -> str:
+    return f"salvo {takes(report, 'salvo')} single {takes(report, 'single')} {cost(report)}"
+
+
+def reference(seconds: float) -> str:
+    report = drill(LARKSPUR, MATCH_DAY, seconds)
+    return f"{summary(report)}, live after {report['launch_s']:.1f}s"
+
+
+def whole_plant_salvos(seconds: float) -> str:
+    events = "".join(
+        f'[[event]]\nkind = "salvo"\nid = "all{at}"\nat_s = {at}\nroutes = {DESTINATIONS}\n'
+        for at in range(0, int(seconds), 2)
+    )
+    report = drill(LARKSPUR, events, seconds)
+    return f"{takes(report, 'salvo')} {cost(report)}"
+
+
+def busy(seconds: float) -> str:
+    report = drill(
+        LARKSPUR, "traffic = { changes_per_s = 6000, surge_factor = 1, salvo_interval_s = 1 }", seconds
+    )
+    return f"{report['route_changes_per_s']:.0f}/s {summary(report)}"
+
+
+def leader_death(seconds: float) -> str:
+    events = "".join(
+        f"""
+        [[event]]
+        kind = "salvo"
+        id = "s{at}"
+        at_s = {at}.5
+        routes = 500
+        [[event]]
+        kind = "kill"
+        target = "registry:leader"
+        after_sent = "s{at}"
+        spread_ms = 4
+        duration_ms = 600
+    """
+        for at in range(0, int(seconds), 5)
+    )
+    return summary(
+        drill(LARKSPUR, "traffic = { salvo_routes = 0 }\njudge.big_salvo = 500\n" + events, seconds)
+    )
+
+
+def timed(action: Callable[[], object]) -> float:
+    began = time.perf_counter()
+    action()
+    return (time.perf_counter() - began) * 1000
+
+
+def status_clients(seconds: float) -> str:
+    """Each of 50 clients lists every destination once a second."""
+    times: list[float] = []
+
+    def client(url: str) -> None:
+        time.sleep(random.random())
+        for _ in range(int(seconds) + 1):
+            began = time.perf_counter()
+            body = fetch(f"{url}/api/v1/destinations")
+            times.append(time.perf_counter() - began)
+            check(len(body) > 100 * DESTINATIONS and body.rstrip().endswith(b"]"), "a short list")
+            time.sleep(max(0, 1 - times[-1]))
+
+    def beside(plant: Plant) -> None:
+        with ThreadPoolExecutor(50) as pool:
+            list(pool.map(client, (plant.each("url", "registry") * 17)[:50]))
+
+    report = drill(LARKSPUR, MATCH_DAY, seconds, beside)
+    return f"list {statistics.median(times) * 1000:.0f}/{max(times) * 1000:.0f}ms {summary(report)}"
+
+
+def listed(url: str, what: str) -> Any:
+    return json.loads(fetch(f"{url}/api/v1/{what}"))
+
+
+def time_salvo(plant: Plant, count: int, by_command: bool) -> float:
+    """From asking to the answer. Status must then show every route playing."""
+    url = plant.each("url", "registry")[0]
+    names = [f"room{room}-mon{number:04}" for room in (1, 2, 3) for number in range(1, 3001)]
+    routes = {
+        name: f"venue{random.randint(1, 6)}-cam{random.randint(1, 400):03}"
+        for name in random.sample(names, count)
+    }
+    if by_command:
+        sheet = plant.folder / "salvo.csv"
+        sheet.write_text(
+            "destination,source\n" + "".join(f"{to},{source}\n" for to, source in routes.items())
+        )
+        command = [str(BUILD / "fabric"), "salvo", str(sheet), "--url", url]
+        took = timed(lambda: subprocess.run(command, check=True, stdout=subprocess.DEVNULL))
+    else:
+        body = {
+            "id": str(random.random()),
+            "routes": [{"destination": to, "source": source} for to, source in routes.items()],
+        }
+        took = timed(lambda: fetch(f"{url}/api/v1/salvos", body))
+
+    def playing() -> bool:
+        rows = {row["name"]: row for row in listed(url, "destinations")}
+        return all(
+            set(rows[to]["active"].values()) == {source} and rows[to]["status"] == "live"
+            for to, source in routes.items()
+        )
+
+    wait_until(playing, f"{count} routes play", 5)
+    return took
+
+
+def catch_up(plant: Plant) -> float:
+    """From starting a replica on an empty disk until it serves, with the same routes as another."""
+    first, _, last = (process for process in plant.processes if process["role"] == "registry")
+
+    def serves() -> bool:
+        with contextlib.suppress(OSError):
+            return bool(listed(last["url"], "admin/log")["serving"])
+        return False
+
+    os.kill(last["pid"], signal.SIGKILL)
+    wait_until(lambda: not Path(f"/proc/{last['pid']}").exists(), "the replica ends")
+    for stored in Path(last["data_dir"]).iterdir():
+        stored.unlink()
+    with started(last["argv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+        took = timed(lambda: wait_until(serves, "the replica serves"))
+        ours, theirs = (
+            [row["wanted"] for row in listed(one["url"], "destinations")] for one in (last, first)
+        )
+    check(ours == theirs, "the replica's routes differ")
+    return took
+
+
+def clients(_: float) -> str:
+    """Replies to salvos of each size by the API and the command line, a listing, and a replica's catch-up."""
+    with running(LARKSPUR) as plant:
+        url = plant.each("url", "registry")[0]
+        lists = [timed(lambda: fetch(f"{url}/api/v1/destinations")) for _attempt in range(9)]
+        check(len(listed(url, "destinations")) == DESTINATIONS, "a short list")
+        api, command = (
+            "/".join(f"{time_salvo(plant, count, by_command):.0f}" for count in (1, 500, DESTINATIONS))
+            for by_command in (False, True)
+        )
+        return (
+            f"reply to 1/500/9000 API {api}ms CLI {command}ms, list {statistics.median(lists):.0f}ms, "
+            f"catch-up {catch_up(plant):.0f}ms"
+        )
+
+
+def sizes(seconds: float) -> str:
+    counts = (1125, 2250, 4500, 9000)
+    return ", ".join(
+        f"{count} {cost(drill(variants.with_destinations(count), '', seconds / 4))}" for count in counts
+    )
+
+
+def most_pictures(seconds: float, counts: tuple[int, ...], one_node: bool) -> str:
+    best = "none clean"
+    for flows in counts:
+        try:
+            report = drill(variants.full_pictures(flows, 1 if one_node else flows), "", seconds / 2)
+        except (ChildProcessError, subprocess.TimeoutExpired):  # it never went live
+            return f"{best}; {flows} never live"
+        if report["clean_share"] < 1:
+            return f"{best}; {flows} {cost(report)}"
+        best = f"{flows} clean on {report['cores']:.1f}c"
+    return best
+
+
+def idle_demo(seconds: float) -> str:
+    with running((ROOT / "plants/demo.toml").read_text()) as plant:
+        before = cpu_seconds(plant.each("pid"))
+        time.sleep(seconds / 2)
+        cores = (cpu_seconds(plant.each("pid")) - before) / (seconds / 2)
+        rows = listed(plant.each("url", "registry")[0], "destinations")
+        check(all(row["status"] == "live" for row in rows), "not live")
+        return f"{cores:.2f}c"
+
+
+def memory(seconds: float, plant_text: str, script: str) -> str:
+    """Private memory of the replicas and of the rest, at five evenly spaced times."""
+    samples: list[str] = []
+
+    def mib(pids: list[int]) -> float:
+        lines = (line for pid in pids for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+        return sum(int(line.split()[1]) for line in lines if line.startswith("RssAnon")) / 1024
+
+    def beside(plant: Plant) -> None:
+        for _ in range(5):
+            time.sleep(seconds / 5)
+            replicas = mib(plant.each("pid", "registry"))
+            samples.append(f"{replicas:.0f}+{mib(plant.each('pid')) - replicas:.0f}")
+
+    report = drill(plant_text, script, seconds, beside)
+    return f"{' '.join(samples)} MiB in {seconds:g}s {cost(report)}"
+
+
+def variant(plant: Callable[[], str], script: str = MATCH_DAY) -> Callable[[float], str]:
+    return lambda seconds: summary(drill(plant(), script, seconds))
+
+
+CASES: dict[str, Callable[[float], str]] = {
+    "reference": reference,
+    "salvo-9000": whole_plant_salvos,
+    "clients": clients,
+    "6000-a-second": busy,
+    "50-clients": status_clients,
+    "leader-death": leader_death,
+    "300-nodes": variant(variants.small_nodes),
+    "flat": variant(variants.flat, "traffic = { salvo_interval_s = 1, zipf = 0 }"),
+    "mixed-rates": variant(variants.mixed_rates),
+    "far-venues": variant(variants.far_venues),
+    "10ms-offsets": variant(variants.short_offsets),
+    "hd-node": lambda seconds: most_pictures(seconds, (1, 2, 3, 4, 6), one_node=True),
+    "hd-router": lambda seconds: most_pictures(seconds, (2, 4, 6, 8), one_node=False),
+    "sizes": sizes,
+    "idle-demo": idle_demo,
+}
+LONG_CASES: dict[str, Callable[[float], str]] = {
+    "memory": lambda seconds: memory(seconds, LARKSPUR, "traffic = {}"),
+    "memory-demo": lambda seconds: memory(
+        seconds, (ROOT / "plants/demo.toml").read_text(), "traffic = { changes_per_s = 20, salvo_routes = 4 }"
+    ),
+}
+
+
+def main() -> int:
+    every = CASES | LONG_CASES
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "cases",
+        nargs="*",
+        metavar="CASE",
+        default=list(CASES),
+        help=f"{', '.join(CASES)}; only when named: {', '.join(LONG_CASES)}",
+    )
+    parser.add_argument("--seconds", type=float, default=4, help="measured in each case")
+    options = parser.parse_args()
+    if unknown := set(options.cases) - set(every):
+        parser.error(f"unknown case {min(unknown)}")
+    failed = False
+    for name in options.cases:
+        load = os.getloadavg()[0]
+        try:
+            result = every[name](options.seconds)
+        except subprocess.TimeoutExpired:
+            result, failed = "FAILED to go live and finish in time", True
+        except (WrongAnswer, OSError, subprocess.CalledProcessError) as error:
+            result, failed = f"FAILED {error}", True
+        print(f"{name} (load {load:.0f}): {result}", flush=True)
+    return int(failed)
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
