@@ -1,6 +1,7 @@
 """The NMOS registry, as real processes."""
 import json
 import os
+import re
 import signal
 import time
 import unittest
@@ -143,6 +144,14 @@ class Leases(WithRegistry):
 class Failover(WithRegistry):
     def test_registrations_outlive_the_leader_and_a_restart(self) -> None:
         node = self.add("node", devices.node("kept"))
+        revisions = iter(range(1, 100_000))
+
+        def snapshot_built() -> bool:
+            large = {"version": f"1:{next(revisions)}", "description": "x" * 250_000}
+            self.add("node", {**node, **large})
+            return bool(re.search(r"log_snapshots_built\S* [1-9]", self.plant.get("/metrics")))
+
+        wait_until(snapshot_built, "the registration is in a snapshot")
         self.kill_leader()
         self.assertEqual(self.beat(node), 200)
         self.add("device", devices.device(node), via=1)
