@@ -314,6 +314,62 @@ paths:
           headers: *read
           content: {application/json: {schema: {$ref: "#/components/schemas/Recent"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/destinations/{name}/why:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: explain
+      summary: Why an output is as it is, or was as it was
+      parameters: [{name: at, in: query, description: "A past time, as SECONDS:NANOSECONDS", schema: {type: string}}]
+      responses:
+        "200":
+          description: The explanation
+          headers: *read
+          content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/events:
+    get:
+      operationId: followEvents
+      summary: Every change of status, as server-sent events
+      parameters:
+        - {name: after, in: query, description: The id of the last tick received, schema: {type: string}}
+        - {name: Last-Event-ID, in: header, description: The same, schema: {type: string}}
+      responses:
+        "200": {description: It does not end, content: {text/event-stream: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/nodes/{name}/drain:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getDrain
+      summary: Whether a process could be stopped, and how far its drain has got
+      responses:
+        "200":
+          description: Judged afresh
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [drain, possible, unprotected]
+                properties:
+                  drain: {enum: [none, draining, drained]}
+                  possible: {type: boolean}
+                  reason: {type: string}
+                  unprotected: {type: integer, description: Destinations that would lose their second plane}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: drain
+      summary: Move flows and leadership away from a process
+      requestBody: &onlyId
+        required: true
+        content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+      responses: *change
+  /api/v1/nodes/{name}/undrain:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: undrain
+      summary: Put a drained process back to work
+      requestBody: *onlyId
+      responses: *change
   /api/v1/admin/log:
     get:
       operationId: showLog
@@ -504,7 +560,7 @@ components:
       properties:
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
-        action: &action {enum: [take, fire, undo, lock, unlock, save, delete]}
+        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain]}
         subject: {type: string, description: "A saved salvo's name, or the id undone"}
         refusal: {enum: [invalid, id_reused, too_late, unavailable]}
         reason: {type: string}
@@ -608,6 +664,28 @@ components:
         who: {type: string}
         time: {$ref: "#/components/schemas/Time"}
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
+    Why:
+      type: object
+      additionalProperties: false
+      required: [destination, time, status, summary, findings, events]
+      properties:
+        destination: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+        status: {enum: [live, pending, marked, stale, idle, unknown]}
+        summary: {type: string}
+        findings:
+          type: array
+          items:
+            type: object
+            required: [cause, remedy]
+            propertyNames: {enum: [level, hop, clock, cause, remedy]}
+            additionalProperties: {type: string}
+        events:
+          type: array
+          items:
+            type: object
+            required: [time, text]
+            properties: {time: {$ref: "#/components/schemas/Time"}, text: {type: string}}
     Recent:
       description: A salvo's own members, and these
       type: object
@@ -676,3 +754,4 @@ components:
         site: {type: string}
         status: {enum: [alive, stale]}
         leader: {type: boolean}
+        drain: {enum: [draining, drained]}

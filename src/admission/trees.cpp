@@ -58,7 +58,7 @@ void FlowTrees::refresh() {
   bool lost = false;
   all_up_ = true;
   for (LinkId link = 0; link < up_.size(); ++link) {
-    const bool up = paths_.link_up(link);
+    const bool up = paths_.carries_media(link);
     returned = returned || (up && !up_[link]);
     lost = lost || (!up && loads_[2 * link] + loads_[2 * link + 1] > 0);
     all_up_ = all_up_ && up;

@@ -45,6 +45,9 @@ void Agent::played(LocalTime /*now*/, const OutputFrame& frame) {
     line.mark = frame.levels[level].mark;
     line.marked_level = level;
   }
+  if (line.mark != Mark::none && line.route != nullptr) [[unlikely]] {
+    blemishes_.note(frame.destination, frame.frame, *line.route, line.mark, line.marked_level);
+  }
   if (frame.frame < line.attention) [[likely]] {
     return;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/activations.h"
+#include "agent/blemishes.h"
 #include "agent/crosspoint.h"
 #include "clock/clock.h"
 #include "control/observation.h"
@@ -82,6 +83,7 @@ class Agent final : public Switcher {
   Activations activations_;
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
+  Blemishes blemishes_{plant_};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
   std::vector<Reported> reported_;

@@ -24,6 +24,7 @@ pb::Report Agent::survey(LocalTime now) {
     if (observation != reported_[slot].observation)
       reported_[slot] = {std::move(observation), report_number_};
   }
+  blemishes_.report(time, report);
   for (FlowId flow : plant_.processes[self_].flows) {
     if (!media_.capturing(flow)) report.add_absent_flows(flow);
   }

@@ -17,10 +17,17 @@ class Heartbeat {
   // Replicas tell each other this, since only one that knows plant time can name a frame.
   void set_locked(bool locked);
 
+  // For routers. Nothing until a replica has said.
+  std::optional<bool> drained() const { return drained_; }
+  void set_emptied(bool emptied);
+
  private:
   Io& io_;
   Contacts contacts_;
   bool locked_ = false;
+  std::optional<bool> drained_;
+  std::pair<std::uint64_t, std::uint64_t> drained_as_of_;  // epoch and revision
+  bool emptied_ = false;
 };
 
 }  // namespace fabric

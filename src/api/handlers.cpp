@@ -201,7 +201,8 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
   const auto worker = std::make_shared<Worker>();
   router.keep(worker);
   const Front front{process.io, registry, {replica, &replica->names()}, worker->poster()};
-  for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes})
+  for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_why_route,
+                                add_events_route, add_drain_routes})
     add_routes(router, front);
   add_recovery_routes(router, process.io, registry, {replica, &replica->names()});
   return router;

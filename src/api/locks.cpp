@@ -40,7 +40,7 @@ web::Response write_overrides(const StatusSnapshot& status) {
   for (std::size_t at = overrides.end(); at-- > overrides.first();) {
     const pb::Override& each = *overrides[at];
     json.open('{').key("time").plain(time_text(decode_time(each.time()))).key("who").text(each.who());
-    json.key("salvo").text(each.salvo()).key("action").plain(word(decode_enum(each.verb(), Verb::erase)));
+    json.key("salvo").text(each.salvo()).key("action").plain(word(decode_enum(each.verb(), kLastVerb)));
     write_lock(json.key("destination").text(each.destination()), each.lock()).close('}');
   }
   return finish(json.close(']'), status);

@@ -75,8 +75,6 @@ void write_destination(JsonText& json, const Names& names, DestinationId id,
   json.close('}');
 }
 
-namespace {
-
 void write_third_party(JsonText& json, const ThirdParty& row) {
   const auto write_level = [&](std::string_view key, const std::string& source) {
     json.key(key).open('{').key(row.level);
@@ -99,7 +97,29 @@ void write_third_party(JsonText& json, const ThirdParty& row) {
   json.close('}');
 }
 
-}  // namespace
+JsonText& write_moment(JsonText& json, const Plant& plant, const StatusSnapshot& status) {
+  json.key("frame").number(frame_at(status.time(), plant.house_rate).value);
+  json.key("time").plain(time_text(status.time()));
+  json.key("confirmed").flag(status.confirmed()).key("revision").number(status.revision());
+  return json;
+}
+
+void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status) {
+  const Plant& plant = names.plant();
+  json.open('{').raw(names.source_fields(id)).key("levels").open('[');
+  for (const FlowId flow : plant.sources[id].flows) json.plain(plant.flows[flow].level);
+  json.close(']').key("status").plain(word(status.source(id))).close('}');
+}
+
+void write_process(JsonText& json, const Plant& plant, ProcessId id, const StatusSnapshot& status) {
+  const Process& process = plant.processes[id];
+  const ProcessStatus row = status.process(id);
+  json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
+  json.key("site").text(process.site).key("status").plain(kProcessWords[row.alive ? 0 : 1]);
+  if (process.role == Role::registry) json.key("leader").flag(row.leader);
+  if (row.drain != Drain::none) json.key("drain").plain(word(row.drain));
+  json.close('}');
+}
 
 web::Response finish(JsonText& json, const StatusSnapshot& status) {
   web::Response response = json.finish();
@@ -124,9 +144,7 @@ StatusView plant_view(const Call&, const Names& names) {
     json.open('{').key("name").text(plant.name);
     json.key("rate").open('{').key("numerator").number(plant.house_rate.num);
     json.key("denominator").number(plant.house_rate.den).close('}');
-    json.key("frame").number(frame_at(status.time(), plant.house_rate).value);
-    json.key("time").plain(time_text(status.time()));
-    json.key("confirmed").flag(status.confirmed()).key("revision").number(status.revision());
+    write_moment(json, plant, status);
     json.key("sources").number(plant.sources.size()).key("destinations").number(plant.destinations.size());
     return finish(json.close('}'), status);
   };
@@ -179,9 +197,7 @@ StatusView sources_view(const Call& call, const Names& names) {
       const Source& source = plant.sources[id];
       const std::string_view presence = word(status.source(id));
       if (!filter.keeps(source.name, plant.processes[source.node], presence)) continue;
-      json.open('{').raw(names.source_fields(id)).key("levels").open('[');
-      for (const FlowId flow : source.flows) json.plain(plant.flows[flow].level);
-      json.close(']').key("status").plain(presence).close('}');
+      write_source(json, names, id, status);
     }
     return finish(json.close(']'), status);
   };
@@ -196,10 +212,7 @@ StatusView nodes_view(const Call& call, const Names& names) {
       const ProcessStatus row = status.process(id);
       const std::string_view state = kProcessWords[row.alive ? 0 : 1];
       if (!filter.keeps(process.name, process, state)) continue;
-      json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
-      json.key("site").text(process.site).key("status").plain(state);
-      if (process.role == Role::registry) json.key("leader").flag(row.leader);
-      json.close('}');
+      write_process(json, plant, id, status);
     }
     return finish(json.close(']'), status);
   };

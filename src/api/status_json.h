@@ -13,6 +13,12 @@ JsonText& write_levels(JsonText& json, const Names& names, const Destination& de
                        std::span<const FlowId> flows);
 
 void write_destination(JsonText& json, const Names& names, DestinationId id, const DestinationStatus& status);
+void write_third_party(JsonText& json, const ThirdParty& row);
+void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status);
+void write_process(JsonText& json, const Plant& plant, ProcessId id, const StatusSnapshot& status);
+
+// Members that say when the snapshot was taken, and whether a quorum confirmed it.
+JsonText& write_moment(JsonText& json, const Plant& plant, const StatusSnapshot& status);
 
 // A list stays a bare array, so what is true of the whole read goes in headers.
 web::Response finish(JsonText& json, const StatusSnapshot& status);

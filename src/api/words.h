@@ -19,10 +19,13 @@ inline constexpr std::string_view kRouteStateWords[] = {"accepted", "rejected", 
                                                         "accepted"};
 inline constexpr std::string_view kRefusalWords[] = {"none", "invalid", "id_reused", "too_late",
                                                      "unavailable"};
-inline constexpr std::string_view kVerbWords[] = {"take", "fire", "undo", "lock", "unlock", "save", "delete"};
+inline constexpr std::string_view kVerbWords[] = {"take", "fire",   "undo",  "lock",   "unlock",
+                                                  "save", "delete", "drain", "undrain"};
 inline constexpr std::string_view kProgressWords[] = {
     "waiting", "cut", "missed", "unconfirmed", "rejected", "cancelled", "failed", "done", "relayed"};
+inline constexpr std::string_view kDrainWords[] = {"none", "draining", "drained"};
 
+constexpr std::string_view word(Drain value) { return kDrainWords[static_cast<int>(value)]; }
 constexpr std::string_view word(Verb value) { return kVerbWords[static_cast<int>(value)]; }
 constexpr std::string_view word(Progress value) { return kProgressWords[static_cast<int>(value)]; }
 constexpr std::string_view word(Role value) { return kRoleWords[static_cast<int>(value)]; }

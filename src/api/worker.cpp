@@ -1,6 +1,6 @@
 #include "api/worker.h"
 
-#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <mutex>
 
@@ -24,16 +24,16 @@ Worker::~Worker() {
   thread_->pool.reset();
 }
 
-Worker::Post Worker::poster() const {
-  return [thread = thread_](std::function<void()> task) {
-    const std::lock_guard lock(thread->mutex);
-    if (thread->ended) return;
-    if (!thread->pool) thread->pool = std::make_unique<boost::asio::thread_pool>(1);
-    boost::asio::post(*thread->pool, [task = std::move(task)] {
-      http::lower_priority_once();
-      task();
-    });
-  };
+void Worker::Post::operator()(std::function<void()> task, std::chrono::milliseconds delay) const {
+  const std::lock_guard lock(thread->mutex);
+  if (thread->ended) return;
+  if (!thread->pool) thread->pool = std::make_unique<boost::asio::thread_pool>(1);
+  auto timer = std::make_shared<boost::asio::steady_timer>(*thread->pool, delay);
+  boost::asio::steady_timer& waiting = *timer;
+  waiting.async_wait([timer = std::move(timer), task = std::move(task)](boost::system::error_code) {
+    http::lower_priority_once();
+    task();
+  });
 }
 
 }  // namespace fabric::api

@@ -1,6 +1,7 @@
 // A thread of low priority, for work that is too long for the machine's thread and is not a reply.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 
@@ -8,19 +9,24 @@ namespace fabric::api {
 
 // Its thread starts with the first task, and ends with it. No task may own it.
 class Worker {
+  struct Thread;
+
  public:
-  using Post = std::function<void(std::function<void()>)>;
+  // For any thread, and safe to keep: once the worker has ended, it drops the task.
+  struct Post {
+    void operator()(std::function<void()> task, std::chrono::milliseconds delay = {}) const;
+
+    std::shared_ptr<Thread> thread;
+  };
 
   Worker();
   ~Worker();
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
 
-  // For any thread, and safe to keep: once the worker has ended, it drops the task.
-  Post poster() const;
+  Post poster() const { return {thread_}; }
 
  private:
-  struct Thread;
   std::shared_ptr<Thread> thread_;
 };
 

@@ -36,6 +36,8 @@ void add_lookup_and_cancel(Commands& commands);
 void add_saved(Commands& commands);
 void add_locks(Commands& commands);
 void add_history(Commands& commands);
+void add_why(Commands& commands);
+void add_drain(Commands& commands);
 void add_status(Commands& commands);
 void add_watch(Commands& commands);
 void add_export(Commands& commands);

@@ -100,6 +100,12 @@ Exit fire(json::object salvo, const FireOptions& options, const std::vector<std:
 Exit send_change(const std::string& method, std::string target, json::object salvo,
                  const FireOptions& options, const std::vector<std::size_t>& rows) {
   Replicas replicas(options.client);
+  return report_salvo(ask_change(replicas, method, std::move(target), std::move(salvo), options),
+                      options.client.json, rows);
+}
+
+Answer ask_change(Replicas& replicas, const std::string& method, std::string target, json::object salvo,
+                  const FireOptions& options) {
   if (!options.id.empty()) salvo["id"] = options.id;
   salvo.emplace("id", new_id());
   if (options.frame) salvo["frame"] = *options.frame;
@@ -113,14 +119,13 @@ Exit send_change(const std::string& method, std::string target, json::object sal
   if (in_query) target += "?id=" + percent_encoded(text_of(salvo, "id"));
 
   try {
-    return report_salvo(replicas.ask(method, target, in_query ? "" : json::serialize(salvo)),
-                        options.client.json, rows);
+    return replicas.ask(method, target, in_query ? "" : json::serialize(salvo));
   } catch (const Failure& failure) {
     if (failure.exit != Exit::unknown) throw;
     const json::value silence{{"id", salvo["id"]},      {"outcome", "unknown"}, {"reason", failure.what()},
                               {"frame", nullptr},       {"time", nullptr},      {"rejected", 0},
                               {"routes", json::array()}};
-    return report_salvo({.body = silence}, options.client.json);
+    return {.body = silence};
   }
 }
 

@@ -28,6 +28,9 @@ Exit fire(boost::json::object salvo, const FireOptions& options, const std::vect
 Exit send_change(const std::string& method, std::string target, boost::json::object salvo,
                  const FireOptions& options, const std::vector<std::size_t>& rows = {});
 
+Answer ask_change(Replicas& replicas, const std::string& method, std::string target,
+                  boost::json::object salvo, const FireOptions& options);
+
 struct SalvoFile {
   boost::json::object salvo;
   std::vector<std::size_t> rows;

@@ -114,10 +114,11 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
       const http::Result result =
           attempt({method, target, body}, std::min({left(), round * kFirstPatience, kLastPatience}));
       const int status = result.response ? result.response->status : 0;
-      if (result.response && status < 500)
+      const bool turned_away = status == 429 || status == 503;
+      if (result.response && status < 500 && !turned_away)
         return {status, unless_error(body_of(*result.response), status), in_doubt};
       reached |= result.sent;
-      in_doubt |= result.sent && status != 503 && method != "GET";
+      in_doubt |= result.sent && !turned_away && method != "GET";
       if (!result.response) continue;
       boost::json::value answer = body_of(*result.response);
       if (answer.is_object() && answer.get_object().contains("outcome"))
@@ -162,6 +163,17 @@ boost::json::value Replicas::read_confirmed(const std::string& target) {
   if (!reading.confirmed)
     throw Failure(Exit::unreachable, "no replica has a quorum, so what they hold may be out of date");
   return std::move(reading.body);
+}
+
+std::string Replicas::follow(const std::string& target, const http::OnBody& on_body) {
+  const Replica& replica = replicas_[current_];
+  pass_on();
+  bool listening = true;
+  const http::Result result = replica.client->send(
+      {"GET", target}, timeout_, [&](std::string_view bytes) { return listening = on_body(bytes); });
+  if (!listening) return {};
+  if (!result.response) return replica.url + ": " + result.error;
+  return replica.url + (result.response->status == 200 ? " ended its events" : ": " + result.response->body);
 }
 
 std::string Replicas::problems() const {

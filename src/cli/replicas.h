@@ -49,6 +49,10 @@ class Replicas {
   // Throws Failure if no replica has a quorum.
   boost::json::value read_confirmed(const std::string& target);
 
+  // Listens to one replica's stream until `on_body` says to stop, and turns to the next replica. Returns what
+  // went wrong, if it ended for any other reason.
+  std::string follow(const std::string& target, const http::OnBody& on_body);
+
  private:
   struct Replica {
     std::string url;

@@ -3,6 +3,7 @@
 #include <iostream>
 #include <thread>
 
+#include "api/json_text.h"
 #include "cli/options.h"
 #include "cli/print.h"
 
@@ -15,6 +16,7 @@ using Seconds = std::chrono::duration<double>;
 
 // Short enough that silence is reported while the last evidence is still young.
 constexpr double kPatienceSeconds = 1.5;
+constexpr std::chrono::milliseconds kPause{100};
 
 std::string describe_change(const json::value& row) {
   const std::string wanted = describe_route(row.at("wanted"));
@@ -31,9 +33,6 @@ std::string describe_change(const json::value& row) {
 struct Watch {
   void declare(CLI::App& app) {
     declare_options(app, selection);
-    app.add_option("--every", period_s, "Time between readings (0.25)")
-        ->type_name("SECONDS")
-        ->check(CLI::Range(0.02, 3600.0).description(""));
     app.add_option("--for", duration_s, "Stop after this long")
         ->type_name("SECONDS")
         ->check(CLI::Range(0.0, 1e9).description(""));
@@ -43,19 +42,45 @@ struct Watch {
 
   Exit run() {
     Replicas replicas(client);
-    // Statuses are chosen here, so that a destination is seen to leave one as well as to enter it.
-    const std::string target = "/api/v1/destinations" + Selection{selection.names, selection.sites}.query();
     replicas.read("/api/v1/destinations" + selection.query());  // a mistake in the arguments ends it here
-    const auto start = Steady::now();
-    do {
-      try {
-        show_changes(replicas.read(target).body.as_array());
-      } catch (const Failure& failure) {
-        show_loss(failure.what());
-      }
-      std::this_thread::sleep_for(Seconds(period_s));
-    } while (!duration_s || Steady::now() - start < Seconds(*duration_s));
-    return lost ? Exit::unreachable : Exit::ok;
+    // Statuses are chosen row by row, so that a destination is seen to leave one as well as to enter it.
+    const json::value chosen =
+        replicas.read("/api/v1/destinations" + Selection{selection.names, selection.sites}.query()).body;
+    for (const json::value& row : chosen.as_array()) shown[text_of(row, "name")];
+    start = Steady::now();
+    while (true) {
+      unread.clear();
+      const std::string problem =
+          replicas.follow("/api/v1/events", [this](std::string_view bytes) { return take(bytes); });
+      if (!problem.empty()) show_loss(problem);
+      if (is_over()) return lost ? Exit::unreachable : Exit::ok;
+      std::this_thread::sleep_for(kPause);
+    }
+  }
+
+  bool is_over() const { return duration_s && Steady::now() - start >= Seconds(*duration_s); }
+
+  // Returns whether to go on listening to this replica.
+  bool take(std::string_view bytes) {
+    std::size_t searched = unread.size();
+    unread += bytes;
+    for (std::size_t end = 0; (end = unread.find('\n', searched)) != std::string::npos; searched = 0) {
+      const std::string line = unread.substr(0, end);
+      unread.erase(0, end + 1);
+      if (line.starts_with("event: ")) event = line.substr(7);
+      if (line.starts_with("data: ") && !on_event(line.substr(6))) return false;
+    }
+    return true;
+  }
+
+  bool on_event(const std::string& data) {
+    if (event == "destinations") {
+      const json::value rows = api::parse_json(data);
+      for (const json::value& row : rows.as_array()) show_change(row);
+    }
+    if (event != "tick") return true;
+    lost = false;
+    return api::parse_json(data).at("confirmed").as_bool() && !is_over();
   }
 
   bool is_selected(const json::value& row) const {
@@ -63,34 +88,32 @@ struct Watch {
            (selection.statuses.empty() || std::ranges::count(selection.statuses, text_of(row, "status")) > 0);
   }
 
-  void show_changes(const json::array& rows) {
-    lost = false;
-    for (const json::value& row : rows) {
-      json::value& before = shown[text_of(row, "name")];
-      if (before == row) continue;
-      if (is_selected(row) || is_selected(before)) show(row.as_object(), describe_change(row));
-      before = row;
-    }
+  void show_change(const json::value& row) {
+    const auto before = shown.find(text_of(row, "name"));
+    if (before == shown.end() || before->second == row) return;
+    if (is_selected(row) || is_selected(before->second)) show(row.as_object(), describe_change(row));
+    before->second = row;
   }
 
   // Everything is shown again once a replica answers.
   void show_loss(const std::string& cause) {
     if (!std::exchange(lost, true)) show({{"error", cause}}, "nothing above is known to hold: " + cause);
-    shown.clear();
+    for (auto& [name, row] : shown) row = nullptr;
   }
 
-  void show(json::object event, const std::string& line) const {
+  void show(json::object change, const std::string& line) const {
     const std::time_t now = std::time(nullptr);
-    event["seen"] = fmt::format("{:%FT%TZ}", fmt::gmtime(now));
-    if (client.json) return print_json(event);
+    change["seen"] = fmt::format("{:%FT%TZ}", fmt::gmtime(now));
+    if (client.json) return print_json(change);
     std::cout << fmt::format("{:%T}  ", fmt::localtime(now)) << printable(line) << std::endl;
   }
 
   Selection selection;
-  double period_s = 0.25;
   std::optional<double> duration_s;
   ClientOptions client;
-  std::unordered_map<std::string, json::value> shown;
+  Steady::time_point start;
+  std::unordered_map<std::string, json::value> shown;  // has every destination that is chosen
+  std::string unread, event;
   bool lost = false;
 };
 

@@ -35,7 +35,7 @@ Take decode(const pb::Take& take) {
 }
 
 Intent decode(const pb::Intent& intent) {
-  return {.verb = decode_enum(intent.verb(), Verb::erase),
+  return {.verb = decode_enum(intent.verb(), kLastVerb),
           .subject = intent.subject(),
           .note = intent.note(),
           .override_locks = intent.override_locks(),
@@ -180,7 +180,7 @@ SalvoResult decode(const pb::Result& result) {
                   .resent = result.resent(),
                   .who = result.who(),
                   .asked = decode_time(result.asked()),
-                  .verb = decode_enum(result.verb(), Verb::erase),
+                  .verb = decode_enum(result.verb(), kLastVerb),
                   .subject = result.subject(),
                   .require_all = result.require_all()};
   out.routes.resize(std::min(result.destinations_size(), result.frames_size()));

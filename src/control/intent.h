@@ -9,17 +9,20 @@
 
 namespace fabric {
 
-enum class Verb : std::uint8_t { take, fire, undo, lock, unlock, save, erase };
+enum class Verb : std::uint8_t { take, fire, undo, lock, unlock, save, erase, drain, undrain };
+inline constexpr Verb kLastVerb = Verb::undrain;
 
 // These name no frame, and their verdict is reached when the entry is applied.
 constexpr bool is_edit(Verb verb) { return verb >= Verb::lock; }
 
 struct Intent {
   Verb verb = Verb::take;
-  std::string subject;  // a saved salvo's name, or the id to undo
-  std::string note;     // a lock's reason, or a saved salvo's description
+  std::string subject;  // a saved salvo's or a process's name, or the id to undo
+  std::string note;     // a lock's reason, a saved salvo's description, or why a drain is refused
   bool override_locks = false;
-  std::optional<std::uint64_t> revision;  // that the saved salvo must have; 0 if there must be none
+
+  // That the saved salvo must have, or 0 if there must be none. For a drain, the one that it was judged at.
+  std::optional<std::uint64_t> revision;
 
   std::string routes;  // to save: JSON with names, so that they outlast an edit of the plant file
   std::uint32_t count = 0;

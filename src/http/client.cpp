@@ -102,12 +102,12 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     buffer_.reserve(kReadBytes);
   }
 
-  void start(std::chrono::milliseconds timeout) {
-    asio::post(socket_.get_executor(), [self = shared_from_this(), timeout] {
-      self->timer_.expires_after(timeout);
-      self->timer_.async_wait([self, timeout](error_code) {
-        self->fail("no answer within " + std::to_string(timeout.count()) + " ms");
-      });
+  void start(std::chrono::milliseconds timeout, OnBody on_body) {
+    timeout_ = timeout;
+    on_body_ = std::move(on_body);
+    if (on_body_) parser_.body_limit(std::numeric_limits<std::uint64_t>::max());
+    asio::post(socket_.get_executor(), [self = shared_from_this()] {
+      self->set_timer();
       self->socket_.next_layer().is_open() ? self->write() : self->find_server();
     });
   }
@@ -120,6 +120,13 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
       if (error) return self->fail(error.message());
       if (self->done_) step(result);
     };
+  }
+
+  void set_timer() {
+    timer_.expires_after(timeout_);
+    timer_.async_wait([self = shared_from_this()](error_code error) {
+      if (!error) self->fail("no answer within " + std::to_string(self->timeout_.count()) + " ms");
+    });
   }
 
   void find_server() {
@@ -150,11 +157,22 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void read() {
+    if (on_body_)
+      return beast::http::async_read_some(socket_, buffer_, parser_,
+                                          then([this](std::size_t) { pass_on(); }));
     beast::http::async_read(socket_, buffer_, parser_, then([this](std::size_t) { succeed(); }));
   }
 
+  void pass_on() {
+    if (parser_.is_header_done() && parser_.get().result_int() == 200) {
+      if (!on_body_(std::exchange(parser_.get().body(), {}))) return succeed();
+      set_timer();
+    }
+    parser_.is_done() ? succeed() : read();
+  }
+
   void succeed() {
-    if (parser_.keep_alive() && buffer_.size() == 0) origin_->keep(std::move(socket_));
+    if (parser_.is_done() && parser_.keep_alive() && buffer_.size() == 0) origin_->keep(std::move(socket_));
     BeastResponse reply = parser_.release();
     finish({.response = web::Response{.status = static_cast<int>(reply.result_int()),
                                       .body = std::move(reply.body()),
@@ -184,6 +202,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   BeastRequest request_;
   beast::flat_buffer buffer_;
   beast::http::response_parser<beast::http::string_body> parser_;
+  std::chrono::milliseconds timeout_{};
+  OnBody on_body_;
   bool sent_ = false;
 };
 
@@ -197,8 +217,10 @@ Client::Client(asio::io_context& context, std::string_view url, const Access& ac
   origin_ = std::make_shared<Origin>(context, *parsed, access);
 }
 
-void Client::send(web::Request request, std::function<void(Result)> done, std::chrono::milliseconds timeout) {
-  std::make_shared<Exchange>(origin_, std::move(request), std::move(done))->start(timeout);
+void Client::send(web::Request request, std::function<void(Result)> done, std::chrono::milliseconds timeout,
+                  OnBody on_body) {
+  std::make_shared<Exchange>(origin_, std::move(request), std::move(done))
+      ->start(timeout, std::move(on_body));
 }
 
 BlockingClient::BlockingClient(std::string_view url, const Access& access)
@@ -206,10 +228,10 @@ BlockingClient::BlockingClient(std::string_view url, const Access& access)
 
 BlockingClient::~BlockingClient() = default;
 
-Result BlockingClient::send(web::Request request, std::chrono::milliseconds timeout) {
+Result BlockingClient::send(web::Request request, std::chrono::milliseconds timeout, OnBody on_body) {
   std::optional<Result> result;
   client_.send(
-      std::move(request), [&](Result given) { result = std::move(given); }, timeout);
+      std::move(request), [&](Result given) { result = std::move(given); }, timeout, std::move(on_body));
   context_->restart();
   while (!result) context_->run_one();
   return std::move(*result);

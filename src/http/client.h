@@ -31,6 +31,9 @@ struct Access {
 
 inline constexpr std::chrono::milliseconds kDefaultTimeout{5'000};
 
+// Given the body of a long-lived reply as it comes. Returns whether to go on.
+using OnBody = std::function<bool(std::string_view)>;
+
 // Talks to one server. Requests never wait for each other: each takes an idle connection or opens one.
 // Nothing is resent. Any thread may call `send`; `done` runs once, on one of the context's threads.
 class Client {
@@ -38,8 +41,9 @@ class Client {
   // `url` is such as "http://127.0.0.1:8080", or https. Throws std::invalid_argument for any other kind.
   Client(boost::asio::io_context& context, std::string_view url, const Access& access = {});
 
+  // With `on_body`, the timeout is for each silence, and a reply of status 200 comes back with no body.
   void send(web::Request request, std::function<void(Result)> done,
-            std::chrono::milliseconds timeout = kDefaultTimeout);
+            std::chrono::milliseconds timeout = kDefaultTimeout, OnBody on_body = {});
 
  private:
   struct Origin;
@@ -53,7 +57,7 @@ class BlockingClient {
   explicit BlockingClient(std::string_view url, const Access& access = {});
   ~BlockingClient();
 
-  Result send(web::Request request, std::chrono::milliseconds timeout = kDefaultTimeout);
+  Result send(web::Request request, std::chrono::milliseconds timeout = kDefaultTimeout, OnBody on_body = {});
 
  private:
   std::unique_ptr<boost::asio::io_context> context_;

@@ -24,6 +24,10 @@ struct Limits {
   std::size_t queued_queries = 256;          // 503
   std::size_t stream_queue_bytes = 8 << 20;  // a stream further behind than this is disconnected
 
+  // From one address, and as many again in a burst: 429 beyond. Reads and changes are counted apart, so that
+  // no flood of reads can have a take refused.
+  std::size_t requests_per_second = 10'000;
+
   std::chrono::milliseconds idle{60'000};       // between requests
   std::chrono::milliseconds transfer{10'000};   // to send a whole request (408), or to take a whole reply
   std::chrono::milliseconds reply{30'000};      // for the handler to answer (504)

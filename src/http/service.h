@@ -12,6 +12,7 @@
 #include <shared_mutex>
 #include <unordered_map>
 
+#include "http/rate_limit.h"
 #include "http/server.h"
 #include "security/socket.h"
 
@@ -53,6 +54,8 @@ class Service {
 
   const Limits& limits() const { return limits_; }
 
+  RateLimit& rate_of(bool reads) { return reads ? reads_ : changes_; }
+
   // False if the server has stopped.
   bool admit(const std::shared_ptr<Connection>& connection);
   void forget(const Connection* connection);
@@ -80,6 +83,8 @@ class Service {
 
  private:
   const Limits limits_;
+  RateLimit reads_{limits_.requests_per_second, limits_.requests_per_second};
+  RateLimit changes_{limits_.requests_per_second, limits_.requests_per_second};
 
   std::shared_mutex handler_mutex_;
   web::Handler handler_;

@@ -24,6 +24,14 @@ constexpr std::size_t kReadBytes = 64 << 10;
 constexpr std::chrono::seconds kLinger{1};
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
+web::Response too_many_requests(const Limits& limits) {
+  web::Response response = error_response(
+      429, fmt::format("more than {} requests a second came from your address; this one was not looked at",
+                       limits.requests_per_second));
+  response.headers["retry-after"] = "1";
+  return response;
+}
+
 class Session : public Connection {
  public:
   Session(std::shared_ptr<Service> service, Socket socket)
@@ -120,6 +128,8 @@ class Session : public Connection {
                          .peer = peer_};
     set_deadline(limits_.reply, &Session::give_up_on_handler);
     const web::Reply reply = make_reply(request.method == "GET");
+    if (!service_->rate_of(request.method == "GET").admit(peer_, std::chrono::steady_clock::now()))
+      return reply(web::Ready{too_many_requests(limits_)});
     try {
       service_->unless_stopped([&](const web::Handler& handler) { handler(std::move(request), reply); });
     } catch (const std::exception& failure) {

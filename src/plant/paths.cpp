@@ -38,6 +38,21 @@ void Paths::set_link_up(LinkId link, bool up) {
   via_hops_.clear();
 }
 
+void Paths::set_drained(ProcessId process, bool drained) {
+  if (plant_.processes[process].role != Role::router || (forwards_[process] == 0) == drained) return;
+  forwards_[process] = drained ? 0 : 1;
+  ++version_;
+  for (Toward& known : toward_) known.hops.clear();
+  via_hops_.clear();
+}
+
+bool Paths::carries_media(LinkId link) const {
+  const auto drained = [&](ProcessId end) {
+    return forwards_[end] == 0 && plant_.processes[end].role == Role::router;
+  };
+  return up_[link] && !drained(plant_.links[link].a) && !drained(plant_.links[link].b);
+}
+
 Paths::Hops Paths::search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const {
   Hops hops(plant_.processes.size(), kUnreachable);
   hops[origin] = 0;
@@ -94,7 +109,7 @@ const Paths::Hops& Paths::hops_to_via(FlowId flow, Plane plane) const {
   if (!added) return entry->second;
   const Hops& direct = hops_to(plant_.flows[flow].node, plane);
   for (const ProcessId via : plant_.flows[flow].via) {
-    if (direct[via] == kUnreachable) continue;
+    if (direct[via] == kUnreachable || forwards_[via] == 0) continue;
     std::vector<ProcessId> stretch;
     for (ProcessId at = via; const auto port = descend(at, flow, plane, direct);) {
       at = plant_.processes[at].ports[*port].peer;

@@ -22,6 +22,11 @@ class Paths {
 
   bool link_up(LinkId link) const { return up_[link]; }
   void set_link_up(LinkId link, bool up);
+
+  // A drained router keeps its links, for clocks and control, but no path passes through it.
+  void set_drained(ProcessId process, bool drained);
+  bool carries_media(LinkId link) const;  // it is up, and no router at either end is drained
+
   std::uint64_t version() const { return version_; }  // grows whenever a link changes
 
   // The port of `at` that leads toward the flow's node. None at that node, or with no path.

@@ -50,6 +50,9 @@ struct Context {
 
   // Whether the stored ids are those of this replica's plant file.
   bool same_plant() const { return state.catalog_digest() == channel.catalog(); }
+  bool is_drained(ProcessId process) const {
+    return state.drains()->names.contains(plant.processes[process].name);
+  }
   bool in_service() const { return log->serving() && same_plant() && clock.locked(); }
 };
 

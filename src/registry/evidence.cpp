@@ -5,6 +5,12 @@
 
 namespace fabric::registry {
 
+bool fits(const Plant& plant, const Destination& destination, const Observation& seen) {
+  const auto exists = [&](FlowId flow) { return flow == kNoFlow || flow < plant.flows.size(); };
+  return seen.active.size() == destination.levels.size() && seen.marked_level < seen.active.size() &&
+         std::ranges::all_of(seen.active, exists);
+}
+
 Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
     : plant_(plant),
       clock_(run, now),
@@ -40,6 +46,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   Testimony& testimony = testimony_[from];
   testimony = {.proved = proved,
                .locked = report.locked(),
+               .emptied = report.emptied(),
                .era = decode(report.era()),
                .revision = report.revision(),
                .fired_through = decode_time(report.fired_through()),
@@ -82,11 +89,7 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
                    .marked_level = static_cast<std::uint8_t>(observation.marked_level()),
                    .alignment = decode_enum(observation.alignment(), Alignment::assumed),
                    .protection = decode_enum(observation.protection(), Protection::both)};
-  const auto exists = [&](FlowId flow) { return flow == kNoFlow || flow < plant_.flows.size(); };
-  if (seen.active.size() != destination.levels.size() || seen.marked_level >= seen.active.size() ||
-      !std::ranges::all_of(seen.active, exists)) {
-    seen = {};
-  }
+  if (!fits(plant_, destination, seen)) seen = {};
   observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
 }
 

@@ -20,6 +20,7 @@ struct Testimony {
   // When this replica issued the ticket that the report echoed. The report is no older than that.
   SteadyTime proved;
   bool locked = false;
+  bool emptied = false;
   Era era;
   Revision revision = 0;
   PlantTime fired_through;
@@ -29,6 +30,9 @@ struct Testimony {
 
   bool reports_absent(FlowId flow) const { return absent && std::ranges::binary_search(*absent, flow); }
 };
+
+// Whether it has the destination's levels, and only flows that exist.
+bool fits(const Plant& plant, const Destination& destination, const Observation& seen);
 
 class Evidence {
  public:
@@ -58,6 +62,7 @@ class Evidence {
   }
 
   const std::vector<Testimony>& all() const { return testimony_; }
+  const std::shared_ptr<const Observation>& observation(DestinationId id) const { return observations_[id]; }
   Observations freeze_observations() { return observations_.freeze(); }
 
  private:

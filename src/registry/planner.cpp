@@ -186,10 +186,15 @@ std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan&
     plan.undecided = plan.undecided || !evidence.silent_for(node, timing::kContact);
     return fmt::format("the registry has no contact with its node, \"{}\"", plant_.processes[node].name);
   }
+  if (!force && context_.is_drained(node))
+    return fmt::format("its node, \"{}\", is drained", plant_.processes[node].name);
   if (shuns(evidence.of(node).era, context_.era())) return std::string(kEstranged);
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
     const ProcessId sender = plant_.flows[flow].node;
+    if (!force && context_.is_drained(sender))
+      return fmt::format("{} comes from \"{}\", which is drained", describe_flow(plant_, flow),
+                         plant_.processes[sender].name);
     const bool gone = evidence.silent_for(sender, timing::kProcessAge);
     const bool reported =
         evidence.age(sender) <= timing::kEvidenceAge && evidence.of(sender).reports_absent(flow);

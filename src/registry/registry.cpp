@@ -43,6 +43,7 @@ class Registry::Replica final : public log::Application {
                 .state = State(),
                 .reservations{plant, paths, context.state},
                 .now = now},
+        chronicle(plant, self, paths),
         heartbeat_(plant, self, io, now) {
     log::Options options{.self = replica_number(plant, self).value_or(0),
                          .replicas = static_cast<log::Replica>(plant.replicas.size())};
@@ -87,7 +88,7 @@ class Registry::Replica final : public log::Application {
 
   LocalTime poll() {
     leader_.store_catalog();
-    hand_over_if_unlocked();
+    hand_over_if_unfit();
     heartbeat_.set_locked(context.clock.locked());
     LocalTime next = heartbeat_.poll(context.now);
     const SteadyTime soonest =
@@ -95,6 +96,10 @@ class Registry::Replica final : public log::Application {
     next = std::min({next, context.evidence.clock().local(soonest), context.log->poll(context.now)});
     follow_service();
     if (in_service_) context.reservations.current(context.time());
+    if (context.clock.locked()) {
+      const bool informed = in_service_ && context.log->has_quorum(context.now, timing::kEvidenceAge);
+      chronicle.poll(context.time(), context.evidence, context.state, informed);
+    }
     status_.reset();
     return std::exchange(poll_again_, false) ? context.now : next;
   }
@@ -124,6 +129,7 @@ class Registry::Replica final : public log::Application {
             .records = context.same_plant() ? context.state.freeze_records() : History::Records{},
             .overrides = context.state.freeze_overrides(),
             .library = context.state.library(),
+            .drains = context.state.drains(),
             .misses = context.evidence.misses()});
     return status_;
   }
@@ -146,6 +152,9 @@ class Registry::Replica final : public log::Application {
       const auto reach_by = names_frame ? std::optional(decode_time(entry->reach_by())) : std::nullopt;
       if (!entry->has_settle()) courier_.push(changed, reach_by);
       context.reservations.touch(changed);
+      chronicle.on_entry(context.time(), *entry, context.state);
+      if (context.state.drains()->revision == context.state.revision())
+        probe(entry->salvo().result().subject());
     }
     if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
     tally(*entry, changed.size());
@@ -178,6 +187,7 @@ class Registry::Replica final : public log::Application {
   }
 
   Context context;
+  Chronicle chronicle;
   std::mutex library_mutex;
   std::shared_ptr<const Library> library = context.state.library();
 
@@ -196,6 +206,13 @@ class Registry::Replica final : public log::Application {
     return context.annex != nullptr ? context.annex->poll() : SteadyTime::max();
   }
 
+  // A router learns that it is drained from the answer to its next report.
+  void probe(const std::string& name) {
+    const auto process = context.plant.process_ids.find(name);
+    if (process != context.plant.process_ids.end() && process->second != context.self)
+      courier_.probe(process->second);
+  }
+
   void leave_service() {
     in_service_ = false;
     status_.reset();
@@ -208,13 +225,15 @@ class Registry::Replica final : public log::Application {
     desk.on_leading();
   }
 
-  // Only a replica that knows plant time can name a frame.
-  void hand_over_if_unlocked() {
-    if (!context.log->leading() || context.clock.locked() || context.steady() < next_hand_over_) return;
+  // Only a replica that knows plant time can name a frame, and one that is drained is about to stop.
+  void hand_over_if_unfit() {
+    const bool fit = context.clock.locked() && !context.is_drained(context.self);
+    if (!context.log->leading() || fit || context.steady() < next_hand_over_) return;
     for (log::Replica other = 0; other < context.plant.replicas.size(); ++other) {
       const ProcessId process = context.plant.replicas[other];
       if (!context.evidence.of(process).locked || context.evidence.age(process) > timing::kEvidenceAge)
         continue;
+      if (context.clock.locked() && context.is_drained(process)) continue;
       context.log->transfer(context.now, other);
       next_hand_over_ = context.steady() + timing::kHeartbeatPeriod;
       return;
@@ -225,11 +244,17 @@ class Registry::Replica final : public log::Application {
     pb::Control answer;
     if (context.evidence.hear(from, report, *answer.mutable_grant())) {
       mender_.on_report();
+      if (context.clock.locked()) chronicle.on_report(context.time(), from, report, context.evidence);
     } else {
       ++context.counts.stale_reports;
     }
     const bool has_quorum = in_service_ && context.log->has_quorum(context.now, timing::kQuorumAge);
     answer.mutable_grant()->set_lease(has_quorum);
+    if (context.plant.processes[from].role == Role::router) {
+      answer.mutable_grant()->set_drained(context.is_drained(from));
+      answer.mutable_grant()->set_epoch(context.log->epoch());
+      answer.mutable_grant()->set_drains_revision(context.state.drains()->revision);
+    }
     context.channel.send(from, answer);
     if (has_quorum) courier_.catch_up(from, report);
   }
@@ -352,6 +377,8 @@ std::shared_ptr<const Library> Registry::library() const {
   const std::lock_guard lock(replica_->library_mutex);
   return replica_->library;
 }
+
+Annals Registry::annals() { return replica_->chronicle.freeze(); }
 
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }

@@ -5,6 +5,7 @@
 #include "control/salvo.h"
 #include "control/setting.h"
 #include "plant/paths.h"
+#include "registry/chronicle.h"
 #include "registry/restored.h"
 #include "registry/status.h"
 
@@ -44,6 +45,9 @@ class Registry {
 
   // The saved salvos as this replica has them, which no quorum has confirmed. Any thread may call this.
   std::shared_ptr<const registry::Library> library() const;
+
+  // What this replica has seen change. It may be called from a status callback, and needs no poll.
+  registry::Annals annals();
 
   // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();

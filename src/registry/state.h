@@ -23,6 +23,12 @@ struct FormatError : std::runtime_error {
 
 using Timelines = Paged<std::shared_ptr<const Timeline>>;
 
+// The processes that are out of service for maintenance.
+struct Drains {
+  Revision revision = 0;  // of the last entry that changed them
+  std::set<std::string> names;
+};
+
 class State {
  public:
   explicit State(HistoryLimits limits = {}) : limits_(limits), history_(limits) {}
@@ -51,6 +57,7 @@ class State {
   const History& history() const { return history_; }
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
+  const std::shared_ptr<const Drains>& drains() const { return drains_; }
   History::Records freeze_records() { return history_.freeze_records(); }
   Overrides freeze_overrides() { return overrides_.freeze(); }
 
@@ -66,6 +73,7 @@ class State {
   Changed add_takes(const pb::SalvoEntry& entry, const Record& record);
   Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
+  void apply_drain(const pb::Intent& intent, SalvoResult& result);
   Changed stop_takes(const pb::Lock& lock, PlantTime from, SalvoResult& result);
   void note_override(const SalvoResult& by, DestinationId destination);
 
@@ -92,6 +100,7 @@ class State {
   Settings settings_;
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();
   Overrides overrides_;
+  std::shared_ptr<const Drains> drains_ = std::make_shared<Drains>();
 };
 
 }  // namespace fabric::registry

@@ -1,5 +1,5 @@
-// Locks and saved salvos. Their verdicts are reached here, in the log's order, so two that race cannot both
-// win.
+// Locks, saved salvos and drains. Their verdicts are reached here, in the log's order, so two that race
+// cannot both win.
 #include "control/codec.h"
 #include "registry/state.h"
 
@@ -17,6 +17,10 @@ void reject(SalvoResult& result, std::string reason) {
 State::Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
   if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, result);
   const pb::Intent& intent = entry.intent();
+  if (result.verb >= Verb::drain) {
+    apply_drain(intent, result);
+    return {};
+  }
   const auto revision = intent.has_revision() ? std::optional(intent.revision()) : std::nullopt;
   std::string refusal =
       revision || result.verb == Verb::erase ? library_->check(result.subject, revision) : "";
@@ -40,6 +44,21 @@ State::Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& resul
     reject(result, std::move(refusal));
   }
   return {};
+}
+
+// Each of two drains may be safe alone and not together, so one that was judged without the other is refused.
+void State::apply_drain(const pb::Intent& intent, SalvoResult& result) {
+  Drains drains{revision_, drains_->names};
+  if (result.verb == Verb::undrain) {
+    drains.names.erase(result.subject);
+  } else if (!intent.note().empty()) {
+    return reject(result, intent.note());
+  } else if (intent.revision() < drains_->revision) {
+    return reject(result, "another process was drained or undrained at the same moment; ask again");
+  } else {
+    drains.names.insert(result.subject);
+  }
+  drains_ = std::make_shared<const Drains>(std::move(drains));
 }
 
 State::Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {

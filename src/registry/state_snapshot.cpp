@@ -10,24 +10,24 @@ constexpr std::size_t kCatalogBytesPerPiece = 64'000;
 constexpr std::size_t kItemsPerPiece = 2'000;  // timelines, takes, routes and stubs
 constexpr std::size_t kBytesPerItem = 20;
 
-void write_annex(const Timeline& timeline, pb::Piece& piece) {
+void write_unsent(const Timeline& timeline, pb::Piece& piece) {
   if (!timeline.lock && timeline.last_salvo == 0) return;
-  pb::Annex& annex = *piece.add_annexes();
-  annex.set_timeline(piece.timelines_size() - 1);
-  if (timeline.lock) *annex.mutable_lock() = *timeline.lock;
-  annex.set_last_salvo(timeline.last_salvo);
-  append_flows(*annex.mutable_before_last(), timeline.before_last);
+  pb::Unsent& unsent = *piece.add_unsent();
+  unsent.set_timeline(piece.timelines_size() - 1);
+  if (timeline.lock) *unsent.mutable_lock() = *timeline.lock;
+  unsent.set_last_salvo(timeline.last_salvo);
+  append_flows(*unsent.mutable_before_last(), timeline.before_last);
 }
 
 std::vector<Timeline> read_timelines(const pb::Piece& piece) {
   std::vector<Timeline> timelines;
   for (const pb::Timeline& timeline : piece.timelines()) timelines.push_back(decode(timeline));
-  for (const pb::Annex& annex : piece.annexes()) {
-    if (annex.timeline() >= timelines.size()) throw FormatError();
-    Timeline& timeline = timelines[annex.timeline()];
-    if (annex.has_lock()) timeline.lock = std::make_shared<const pb::Lock>(annex.lock());
-    timeline.last_salvo = annex.last_salvo();
-    timeline.before_last = decode_flows(annex.before_last());
+  for (const pb::Unsent& unsent : piece.unsent()) {
+    if (unsent.timeline() >= timelines.size()) throw FormatError();
+    Timeline& timeline = timelines[unsent.timeline()];
+    if (unsent.has_lock()) timeline.lock = std::make_shared<const pb::Lock>(unsent.lock());
+    timeline.last_salvo = unsent.last_salvo();
+    timeline.before_last = decode_flows(unsent.before_last());
   }
   return timelines;
 }
@@ -66,7 +66,7 @@ struct Writer {
     if (timelines.size() > 0) {
       const auto timeline = timelines[timelines.first()];
       encode(timelines.first(), *timeline, *piece.add_timelines());
-      write_annex(*timeline, piece);
+      write_unsent(*timeline, piece);
       timelines.pop_front();
       return 1 + timeline->takes.size() +
              (timeline->lock ? timeline->lock->ByteSizeLong() / kBytesPerItem : 0);
@@ -142,6 +142,8 @@ log::SnapshotPieces State::snapshot() {
   writer.head.set_format(kStoredFormat);
   writer.head.set_revision(revision_);
   writer.head.set_lineage(lineage_);
+  writer.head.set_drains_revision(drains_->revision);
+  for (const std::string& name : drains_->names) writer.head.add_drained(name);
   return writer;
 }
 
@@ -156,6 +158,8 @@ void State::restore(std::span<const std::string> pieces) {
       if (piece.format() != kStoredFormat) throw FormatError();
       state.revision_ = piece.revision();
       state.lineage_ = piece.lineage();
+      state.drains_ = std::make_shared<const Drains>(
+          Drains{piece.drains_revision(), {piece.drained().begin(), piece.drained().end()}});
     }
     catalog += piece.catalog();
     for (Timeline& timeline : read_timelines(piece)) state.append(std::move(timeline));

@@ -103,8 +103,13 @@ Presence StatusSnapshot::source(SourceId source) const {
 }
 
 ProcessStatus StatusSnapshot::process(ProcessId process) const {
-  return {.alive = process == contents_.self || age(process) <= timing::kProcessAge,
-          .leader = process == contents_.leader};
+  ProcessStatus status{.alive = process == contents_.self || age(process) <= timing::kProcessAge,
+                       .leader = process == contents_.leader};
+  if (!is_drained(process)) return status;
+  const bool carries =
+      plant_.processes[process].role == Role::router && !contents_.testimony[process].emptied;
+  status.drain = status.alive && (carries || status.leader) ? Drain::draining : Drain::drained;
+  return status;
 }
 
 }  // namespace fabric

@@ -39,9 +39,12 @@ struct DestinationStatus {
 
 enum class Presence : std::uint8_t { present, absent, unknown };
 
+enum class Drain : std::uint8_t { none, draining, drained };
+
 struct ProcessStatus {
   bool alive = false;
   bool leader = false;
+  Drain drain = Drain::none;
 };
 
 // A receiver that registered through NMOS. Nothing is known of what it plays but what it says.
@@ -77,6 +80,7 @@ class StatusSnapshot {
     registry::History::Records records;
     registry::Overrides overrides;
     std::shared_ptr<const registry::Library> library;
+    std::shared_ptr<const registry::Drains> drains;
     std::set<std::pair<DestinationId, Revision>> misses;  // takes, by their entry, that await a new frame
   };
 
@@ -91,6 +95,9 @@ class StatusSnapshot {
     return contents_.third_parties ? contents_.third_parties() : std::vector<ThirdParty>{};
   }
 
+  bool is_drained(ProcessId process) const {
+    return contents_.drains && contents_.drains->names.contains(plant_.processes[process].name);
+  }
   Progress progress(const registry::Record& salvo, const RouteResult& route) const;
   const Contents& contents() const { return contents_; }
 

@@ -3,7 +3,9 @@
 namespace fabric {
 
 RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now)
-    : Station(plant, self, io, now), heartbeat_(plant, self, io, now) {}
+    : Station(plant, self, io, now),
+      heartbeat_(plant, self, io, now),
+      priority_(plant.processes[self].clock.priority) {}
 
 // A stream is taken only from the neighbour that it was asked of, so no packet can circle.
 void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
@@ -31,8 +33,18 @@ void RouterRole::on_control(LocalTime now, ProcessId from, std::string_view mess
 }
 
 LocalTime RouterRole::work(LocalTime now, bool tick) {
-  if (tick) heartbeat_.poll(now);
+  if (!tick) return LocalTime::max();
+  if (const auto drained = heartbeat_.drained()) follow_drain(now, *drained);
+  heartbeat_.poll(now);
   return LocalTime::max();
+}
+
+// It goes on forwarding what its neighbours have joined, until they have all moved.
+void RouterRole::follow_drain(LocalTime now, bool drained) {
+  link_states().set_drained(drained);
+  heartbeat_.set_emptied(drained && joins().empty());
+  if (std::exchange(drained_, drained) != drained)
+    on_clock_rank_fault(now, drained ? std::numeric_limits<std::uint8_t>::max() : priority_, false);
 }
 
 void RouterRole::count(const CounterSink& sink) const {

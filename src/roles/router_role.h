@@ -16,8 +16,11 @@ class RouterRole final : public Station {
 
  private:
   LocalTime work(LocalTime now, bool tick) override;
+  void follow_drain(LocalTime now, bool drained);
 
   Heartbeat heartbeat_;
+  std::uint8_t priority_;  // of its clock, unless it is drained
+  bool drained_ = false;
   std::uint64_t packets_received_ = 0;
   std::uint64_t packets_unwanted_ = 0;
 };

@@ -32,6 +32,10 @@ class Joins {
   // Restates the next part of the joins on a port, which repairs whatever its neighbour has lost.
   void restate(PortId port, wire::Hello& hello);
 
+  bool empty() const {
+    return std::ranges::all_of(port_of_, [](std::uint8_t port) { return port == kNotJoined; });
+  }
+
  private:
   static constexpr std::uint8_t kNotJoined = 0xFF;
   static constexpr std::uint8_t kNoPath = 0xFE;

@@ -10,8 +10,8 @@ constexpr Nanos kStartGrace = 1s;
 constexpr PortMask kAllPorts = ~PortMask{0};
 constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change still on its way
 
-std::uint64_t digest_of(ProcessId origin, std::uint64_t version, PortMask down) {
-  return version == 0 ? 0 : boost::hash_value(std::tuple(origin, version, down));
+std::uint64_t digest_of(ProcessId origin, std::uint64_t version, PortMask down, bool drained) {
+  return version == 0 ? 0 : boost::hash_value(std::tuple(origin, version, down, drained));
 }
 
 }  // namespace
@@ -43,7 +43,7 @@ void LinkStates::on_hello(PortId port, const wire::Hello& hello) {
 
 // News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
 void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
-  const State news{state.version(), state.down()};
+  const State news{state.version(), state.down(), state.drained()};
   if (state.origin() < states_.size() && news > states_[state.origin()]) {
     adopt(state.origin(), news, ~port_bit(port));
   }
@@ -51,8 +51,10 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
 
 void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
   const State old = std::exchange(states_[origin], state);
-  digest_ ^= digest_of(origin, old.version, old.down) ^ digest_of(origin, state.version, state.down);
+  digest_ ^= digest_of(origin, old.version, old.down, old.drained) ^
+             digest_of(origin, state.version, state.down, state.drained);
   untold_[origin] = tell;
+  paths_.set_drained(origin, state.drained);
   const std::vector<Port>& ports = plant_.processes[origin].ports;
   for (PortId id = 0; id < ports.size(); ++id) {
     const Port& port = ports[id];
@@ -60,6 +62,11 @@ void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
         (state.down & port_bit(id)) == 0 && (states_[port.peer].down & port_bit(port.peer_port)) == 0;
     if (up != paths_.link_up(port.link)) paths_.set_link_up(port.link, up);
   }
+}
+
+void LinkStates::set_drained(bool drained) {
+  const State own = states_[self_];
+  if (own.drained != drained) adopt(self_, {own.version + 1, own.down, drained}, kAllPorts);
 }
 
 PortMask LinkStates::poll(LocalTime now) {
@@ -74,13 +81,14 @@ PortMask LinkStates::poll(LocalTime now) {
     // Flows that moved to a router with an old map would be lost there until it had caught up.
     if (neighbour.returning || !neighbour.hears_us) down |= port_bit(port);
   }
-  if (down != states_[self_].down) adopt(self_, {states_[self_].version + 1, down}, kAllPorts);
+  if (down != states_[self_].down)
+    adopt(self_, {states_[self_].version + 1, down, states_[self_].drained}, kAllPorts);
   if (!untold_.empty()) flood();
   return silent & ~std::exchange(silent_, silent);
 }
 
 void LinkStates::flood() {
-  constexpr std::size_t kStateBytes = 30;
+  constexpr std::size_t kStateBytes = 32;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     for (const auto& [origin, ports] : untold_) {
       if ((ports & port_bit(port)) == 0) continue;
@@ -88,6 +96,7 @@ void LinkStates::flood() {
       state.set_origin(origin);
       state.set_version(states_[origin].version);
       state.set_down(states_[origin].down);
+      state.set_drained(states_[origin].drained);
       const bool full = (message_.link_states_size() + 1) * kStateBytes > trunks_.control_room(port);
       if (full) trunks_.send(port, Lane::live, message_);
     }

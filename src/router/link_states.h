@@ -21,6 +21,9 @@ class LinkStates {
   void on_link_state(PortId port, const wire::LinkState& state);
   void fill(LocalTime now, PortId port, wire::Hello& hello) const;
 
+  // Until this is called, a restarted router keeps what its neighbours remember of it.
+  void set_drained(bool drained);
+
   // Judges the process's own links and floods what has changed. Returns the ports that have fallen silent.
   PortMask poll(LocalTime now);
 
@@ -28,6 +31,7 @@ class LinkStates {
   struct State {
     std::uint64_t version = 0;
     PortMask down = 0;
+    bool drained = false;
 
     auto operator<=>(const State&) const = default;
   };

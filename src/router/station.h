@@ -60,6 +60,7 @@ class Station : public Machine {
     hand_over();
   }
 
+  LinkStates& link_states() { return link_states_; }
   Joins& joins() { return joins_; }
   Forwarder& forwarder() { return forwarder_; }
 

@@ -1,12 +1,16 @@
-"""Locks, saved salvos, undo and the history, against a plant of real processes."""
+"""Locks, saved salvos, undo, events, `why` and `drain`, against a plant of real processes."""
+import http.client
 import json
 import os
 import signal
+import subprocess
 import unittest
-from typing import Any
+from contextlib import closing
+from typing import Any, Callable
+from urllib.parse import urlsplit
 
 from end_to_end import WALL, WithPlant
-from running_plant import wait_until
+from running_plant import FABRIC, PATIENCE_S, wait_until
 
 
 class Operations(WithPlant):
@@ -82,6 +86,60 @@ class Operations(WithPlant):
         )
         self.expect(0, "cancel", scheduled["id"])
         self.expect(0, "history", scheduled["id"], says="cancelled by ada")
+
+
+class Events(WithPlant):
+    def listen(self, replica: str, after: str, done: Callable[[str], bool]) -> tuple[str, str]:
+        """The events up to the first tick at which they satisfy `done`, and that tick's id."""
+        address = urlsplit(self.plant.processes[replica]["url"]).netloc
+        with closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
+            connection.request("GET", "/api/v1/events", headers={"Last-Event-ID": after})
+            text = ""
+            with connection.getresponse() as reply:
+                for line in map(bytes.decode, reply):
+                    if line.startswith("id: ") and done(text):
+                        return text, line[4:].strip()
+                    text += line
+        raise AssertionError("the stream ended")
+
+    def test_a_subscriber_resumes_or_starts_again(self) -> None:
+        first, last_id = self.listen("reg1", "", bool)
+        self.assertTrue(first.startswith("event: reset\n"))
+        self.expect(0, "take", "mon2", "cam3", "--id", "while-away")
+        self.plant.wait_for("mon2", video="cam3")
+        missed, _ = self.listen("reg1", last_id, lambda text: '"results":{"cut":1}' in text)
+        self.assertNotIn("event: reset", missed)
+        self.assertIn('"active":{"video":"cam3"', missed)
+        elsewhere, _ = self.listen("reg2", last_id, lambda text: "while-away" in text)
+        self.assertTrue(elsewhere.startswith("event: reset\n"))
+
+    def test_why_and_drain(self) -> None:
+        self.expect(0, "take", "mon4", "(none)")
+        wait_until(
+            lambda: self.plant.get("/api/v1/destinations/mon4/why")["status"] == "idle", "mon4 is idle"
+        )
+        self.assertIn("nothing is routed", self.plant.fabric("why", "mon4").stdout)
+        self.expect(5, "why", "mon4", "--at", "2h", says="does not go back")
+        self.expect(2, "why", "mon4", "--at", "noon", says="19:45:10")
+        self.expect(4, "drain", "hub", says="quorum")
+        self.assertFalse(self.plant.get("/api/v1/nodes/hub/drain")["possible"])
+        wait_until(lambda: self.plant.fabric("drain", "reg2").returncode == 0, "reg2 is drained")
+        self.assertIn("drain", self.plant.get("/api/v1/nodes?name=reg2")[0])
+        self.expect(4, "drain", "reg3", "--dry-run", says="quorum")
+        self.expect(0, "undrain", "reg2")
+
+
+class Watch(WithPlant):
+    def test_it_moves_to_another_replica(self) -> None:
+        command = [FABRIC, "watch", "mon1", "--dir", str(self.plant.dir), "--timeout", "30", "--for", "60"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
+            assert watch.stdout is not None
+            self.assertIn("mon1", watch.stdout.readline())
+            os.kill(self.plant.processes["reg1"]["pid"], signal.SIGKILL)
+            self.expect(0, "take", "mon1", "cam2")
+            seen = any("live  cam2" in line for line in watch.stdout)
+            watch.terminate()
+        self.assertTrue(seen)
 
 
 class Durability(WithPlant):

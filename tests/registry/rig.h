@@ -145,6 +145,7 @@ class Rig {
     void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) override {
       role->on_clock_sent(port, token, left);
     }
+    void on_signal_fault(FlowId flow, bool present) override { role->on_signal_fault(flow, present); }
     LocalTime poll(LocalTime now) override { return role->poll(now); }
 
     Rig& rig;

@@ -52,6 +52,32 @@ class Stored : public testing::Test {
   State state{kSmall};
 };
 
+TEST_F(Stored, ASnapshotKeepsLocksOverridesSavedSalvosDrainsAndWhatUndoNeeds) {
+  const auto edit = [&](const std::string& who, Verb verb, const std::string& subject) {
+    SalvoResult result{
+        .id = who + subject, .outcome = Outcome::accepted, .who = who, .verb = verb, .subject = subject};
+    if (verb == Verb::lock) result.routes = {{.destination = 2}};
+    pb::Entry entry;
+    encode(result, *entry.mutable_salvo()->mutable_result());
+    encode(Intent{.override_locks = true, .routes = "[]"}, *entry.mutable_salvo()->mutable_intent());
+    apply(entry);
+  };
+  fired_salvo("a", 2);
+  edit("ada", Verb::lock, "");
+  edit("bob", Verb::lock, "");
+  edit("bob", Verb::save, "wall");
+  edit("bob", Verb::drain, "hub");
+
+  State copy;
+  copy.restore(pieces(state.snapshot()));
+  EXPECT_EQ(copy.timeline(2).lock->owner(), "bob");
+  EXPECT_EQ(copy.freeze_overrides()[0]->lock().owner(), "ada");
+  EXPECT_EQ(copy.library()->find("wall")->routes(), "[]");
+  EXPECT_TRUE(copy.drains()->names.contains("hub"));
+  EXPECT_EQ(copy.timeline(0).last_salvo, digest("a"));
+  EXPECT_TRUE(std::ranges::equal(copy.timeline(0).before_last, plant.destinations[0].first_route));
+}
+
 TEST_F(Stored, HistoryIsBoundedButKeepsWhatIsPendingAndStopsOldResends) {
   salvo("pending", 1, 1);
   for (int i = 0; i < 5000; ++i) fired_salvo(std::to_string(i), 2);

@@ -1,0 +1,1 @@
+fabric_library(diagnosis fabric_registry)

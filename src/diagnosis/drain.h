@@ -1,0 +1,17 @@
+// What would be lost if a process were switched off, along with those that are drained already.
+#pragma once
+
+#include "registry/status.h"
+
+namespace fabric::diagnosis {
+
+struct DrainVerdict {
+  std::string objection;        // empty if it may be drained
+  std::size_t unprotected = 0;  // destinations that would lose their second plane
+};
+
+// `links_up` is by link. For any thread, and too slow for the machine's.
+DrainVerdict judge_drain(const Plant& plant, const StatusSnapshot& status,
+                         std::span<const std::int64_t> links_up, ProcessId process);
+
+}  // namespace fabric::diagnosis

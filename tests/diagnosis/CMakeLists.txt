@@ -1,0 +1,1 @@
+fabric_test(diagnosis fabric_roles fabric_sim)
