@@ -41,5 +41,27 @@ Half a round is less than the one web thread needs to turn 48 requests round, so
 - nmos-cpp's node refused a salvo to an L16 source with a bare 500, because its receivers take L24 alone. The route
   showed `failed`, as it should. Checking `caps` when the salvo is planned would give a better reason, and is not done.
   With L24 it switched. In three runs its activations came 0.2 to 0.7 ms after the named instant, by its own account.
-- Once, 14 s after the leader was killed, a salvo's lookup found no quorum for 2.5 s while the machine was overloaded.
-  Six repeats did not show it again, and the cause is not known.
+- Twice a plant lost its quorum for seconds with no fault injected, and two runs of the suite on a sanitizer build failed
+  11 and 3 tests by timing out. The first guess was a bug after failover, but six repeats showed none. Then four separate plants
+  were watched beside a plain `fdatasync` loop: all stalled together, when one sync of the shared disk took 0.97 s.
+  A replica whose disk stalls answers 503, even to queries. The earlier, longer stalls were not watched in that way.
+
+## Beside nmos-cpp
+
+One run of `nmos_bench` on each in turn, at a load average of 100 to 125, neither with real-time priority. Ours had three replicas
+with real syncs, and was asked through a follower.
+
+| | Ours | nmos-cpp | Ratio |
+|---|---|---|---|
+| register 16,296 resources, 48 connections | 3.05 s | 8.99 s | 2.9 |
+| heartbeats a second | 16,604 | 8,646 | 1.9 |
+| query by id, p50 | 0.91 ms | 0.95 ms | 1.0 |
+| by label | 1.61 ms | 18.9 ms | 12 |
+| by device, 188 found | 2.48 ms | 33.8 ms | 14 |
+| by RQL range | 21.5 ms | 61.2 ms | 2.8 |
+| all receivers | 7.6 ms | 119 ms | 16 |
+| updates a second of 600, beside four query clients | 600 | 43 | |
+
+The goal of five times is met for filters on equality, and missed for registration and ranges. Registration follows the disk: other
+runs took 4.4, 5.0 and 8.4 s (the last with lingering), 11.1 s on 24 connections, and 1.05 to 1.25 s with real-time priority. Four more
+runs of nmos-cpp did not finish under that load.

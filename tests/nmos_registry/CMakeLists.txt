@@ -5,3 +5,6 @@ foreach(suite Api Leases Failover Receivers)
   set_tests_properties(nmos_registry.EndToEnd.${suite} PROPERTIES TIMEOUT 300
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cli")
 endforeach()
+
+# A take for a third party is given up after 2 s, which one stall of a busy machine's disk can use up.
+set_property(TEST nmos_registry.EndToEnd.Api nmos_registry.EndToEnd.Receivers APPEND PROPERTY ENVIRONMENT TMPDIR=/dev/shm)
