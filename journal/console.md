@@ -4,7 +4,7 @@
 
 A status page fails by staying green. Its feed stops, or answers late, or comes from a replica that has lost its quorum, and
 the last good picture stays up. It must also list 9,000 destinations, on a machine whose cores belong to the media.
-All timings here were taken on a shared machine, at a load average of 75 to 105 on 32 cores.
+All timings here were taken on a shared machine, at a load average of 39 to 105 on 32 cores.
 
 ## Whole snapshots, not a stream of changes
 
@@ -20,8 +20,8 @@ asking elsewhere.
 | `/console/catalog`, once | 1,594,292 |
 
 That is 0.7 MB/s a console: fine on a LAN, and poor over a slow VPN, where the page would go stale rather than lie. The three
-replicas together took 0.48 cores with no console and 0.54 to 1.08 with one, while the machine's load rose, so the cost is not
-yet known well. Deltas were not tried.
+replicas together took 0.31 cores with no console and 0.28 to 0.32 with one. An earlier run, while the machine's load rose, gave
+0.48 and 0.54 to 1.08. Deltas were not tried.
 
 A replica calls an output live on evidence up to 2.5 s old, so "3 s since the last reply" would have allowed 5.5 s. The reply
 gives each node's age, and the test stops a node 1.2 s before the replicas to tell the two apart.
@@ -52,6 +52,21 @@ The build must need only Debian's packages. Its Preact is version 8, without hoo
 packages and no Node.js. Debian's TypeScript 4.8 and ESLint 6 come without typescript-eslint, so linting alone uses npm.
 Lists keep only their visible rows (1,149 elements for the panel at 1920 by 1080, 377 for the status wall), and the wall's
 9,000 shapes are a canvas on which only those that changed are drawn.
+
+On the reference plant's 111 processes, 2,400 sources and 9,000 destinations, with media thinned to 5 frames a second and no
+audio, in headless Chromium with no GPU, for 3 s each:
+
+| View | ms between frames: median, p95, worst, at a load of 39 | The same at 104, redrawing ten times a second |
+|---|---|---|
+| panel | 17, 19, 30 | 19, 51, 79 |
+| panel, scrolling 40 px a frame | 21, 38, 46 | 186, 378, 378 |
+| status wall | 17, 18, 25 | 19, 83, 129 |
+| status wall, scrolling | 17, 20, 25 | 128, 1599, 1599 |
+| multiviewer | 17, 18, 27 | 166, 804, 804 |
+| map; clocks | 17, 22, 31; 17, 18, 24 | the run timed out |
+
+The page's thread was busy for under a third of the second run, so it was waiting for a core. While scrolling the panel, script
+is under a quarter of the thread's work, and the rest is the browser's.
 
 ## What was wrong at first
 
