@@ -92,6 +92,21 @@ class Receivers(PlantTest):
         self.assertEqual(self.activation("mon2 audio")["requested_time"], "4:0")
         self.assertEqual(self.plant.wanted()["mon1"]["audio"], "cam1")
 
+    def test_a_sender_can_be_scheduled_and_cancelled(self) -> None:
+        end = self.sender("cam2 video")
+        legs = [{"destination_port": 6000}, {}]
+        self.patch(end, {"transport_params": legs, "activation": after(3600)}, 202)
+        self.patch(end, {"activation": NOW}, 423)
+        self.patch(end, CANCEL)
+        self.assertEqual(self.get(end + "/active")["transport_params"][0]["destination_port"], 5004)
+        self.patch(end, {"activation": after(1)}, 202)
+        wait_until(lambda: "m=video 6000 " in self.get(end + "/transportfile"), "the time has come")
+
+    def test_a_locked_destination_is_refused(self) -> None:
+        self.plant.call("POST", "/api/v1/locks", {"id": "lock", "destinations": ["mon2"], "reason": "on air"})
+        self.addCleanup(self.plant.call, "POST", "/api/v1/unlock", {"id": "unlock", "destinations": ["mon2"]})
+        self.assertIn("locked", self.patch(self.receiver("mon2 video"), self.to("cam2 video"), 423)["error"])
+
     def test_a_past_time_means_now(self) -> None:
         past = {"mode": "activate_scheduled_absolute", "requested_time": "5:0"}
         self.patch(self.receiver("mon1 video"), self.to("cam2 video", past), 202)
