@@ -46,3 +46,5 @@ example node's two-leg data sender and refused its other senders by format. That
 
 `bench/nmos_bulk.py 30`, on a shared machine at a load average of about 400: a bulk of 500 with an SDP in every item took 47 ms at the median
 (37 to 76), and a single PATCH 14 ms (5 to 24). Both include the wait for the frame. An earlier run, at a like load, lost its quorum and gave no figure.
+Two later runs, at loads of 43 and 72, gave medians of 62 and 49 ms, and at worst 120. The web threads use about 30 ms of CPU a round, with no
+hot spot but the allocator: every item's staged document is a JSON tree, and the mirror copies its records.
