@@ -261,6 +261,8 @@ class Failures(WithConsole):
         self.page.type("4")
         self.page.see(named(".states", "mon1") + " .badge", "marked")
         self.page.see(".alarms", "Process not answering")
+        self.page.click(named(".states", "mon1"))
+        self.page.see(".why p small")
 
     def test_4_a_salvo_outlives_the_leader_that_served_the_page(self) -> None:
         self.open()
