@@ -4,7 +4,16 @@ import type { Replicas } from "./replicas";
 import { frameStart, sleep, steady, type Rate } from "./time";
 
 export type Result =
-  "waiting" | "cut" | "missed" | "unconfirmed" | "rejected" | "cancelled" | "failed" | "done" | "relayed";
+  | "waiting"
+  | "cut"
+  | "missed"
+  | "unconfirmed"
+  | "rejected"
+  | "cancelled"
+  | "failed"
+  | "done"
+  | "relayed"
+  | "replaced";
 
 interface Entry {
   id: string;

@@ -13,6 +13,7 @@ const TROUBLE_FIRST: Result[] = [
   "failed",
   "rejected",
   "missed",
+  "replaced",
   "unconfirmed",
   "waiting",
   "cancelled",
