@@ -584,6 +584,7 @@ components:
               frame: {type: [integer, "null"]}
               renamed: {const: true}
               reason: {type: string}
+              replaced: {const: true, description: "It missed its frame, and a later take cut first"}
               locked: {const: true, description: "A lock rejected it, or was overridden"}
     LockRequest:
       type: object
@@ -695,7 +696,7 @@ components:
         renamed: {type: integer, description: How many routes missed and got a new frame}
         results:
           type: object
-          propertyNames: &result {enum: [waiting, cut, missed, unconfirmed, rejected, cancelled, failed, done, relayed]}
+          propertyNames: &result {enum: [waiting, cut, missed, unconfirmed, rejected, cancelled, failed, done, relayed, replaced]}
           additionalProperties: {type: integer}
         routes:
           type: array

@@ -145,7 +145,7 @@ void Crosspoint::note_misses(FrameNumber next) {
     const FrameNumber frame = timeline_.takes[i].frame;
     if (progress.fired || frame >= next) continue;
     if (superseded(i, FrameNumber{})) {
-      progress = {.fired = true};
+      progress = {.fired = true, .replaced = !timeline_.takes[i].put_back};
     } else if (!progress.missed) {
       progress.missed = true;
       if (progress.short_of_media && !progress.starved_since) progress.starved_since = frame;
@@ -244,6 +244,11 @@ void Crosspoint::report(pb::Report& report) const {
   for (std::size_t i = 0; i < progress_.size(); ++i) {
     const Take& take = timeline_.takes[i];
     const Progress& progress = progress_[i];
+    if (progress.replaced || (progress.missed && !wants_new_frame(i))) {
+      pb::Miss& miss = *report.add_overtaken();
+      miss.set_destination(id_);
+      miss.set_entry(take.entry);
+    }
     if (progress.fired) continue;
     report.set_fired_through(std::min(report.fired_through(), epoch_ns(due_at(spec_, take.place)) - 1));
     if (!progress.missed) {

@@ -45,6 +45,7 @@ class Crosspoint {
   struct Progress {
     bool fired = false;
     bool missed = false;
+    bool replaced = false;        // it counts as fired, but a later take cut first
     bool short_of_media = false;  // when last asked for its present frame
     std::optional<FrameNumber> starved_since;
   };

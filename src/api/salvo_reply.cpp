@@ -26,6 +26,7 @@ JsonText& write_route(JsonText& json, const RouteResult& route, const Names& nam
                                                                 : json.number(route.frame.value);
   if (route.renamed) json.key("renamed").flag(true);
   if (!route.reason.empty()) json.key("reason").text(route.reason);
+  if (route.replaced) json.key("replaced").flag(true);
   if (route.locked) json.key("locked").flag(true);
   return json;
 }

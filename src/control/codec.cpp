@@ -162,6 +162,7 @@ void encode(const SalvoResult& result, pb::Result& out) {
       note.set_reason(route.reason);
       note.set_renamed(route.renamed);
       note.set_locked(route.locked);
+      note.set_replaced(route.replaced);
     }
     out.add_destinations(encode_destination(route.destination));
     out.add_frames(route.frame - before);
@@ -198,6 +199,7 @@ SalvoResult decode(const pb::Result& result) {
     route.reason = note.reason();
     route.renamed = note.renamed();
     route.locked = note.locked();
+    route.replaced = note.replaced();
   }
   return out;
 }

@@ -66,6 +66,9 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   for (const pb::Miss& miss : report.misses()) {
     if (its_own(miss.destination())) troubles_[from].misses.push_back(miss);
   }
+  for (const pb::Miss& miss : report.overtaken()) {
+    if (its_own(miss.destination())) troubles_[from].overtaken.emplace(miss.destination(), miss.entry());
+  }
   for (const pb::Stray& stray : report.strays()) {
     if (its_own(stray.destination())) troubles_[from].strays.push_back(stray);
   }
@@ -75,6 +78,7 @@ std::set<std::pair<DestinationId, Revision>> Evidence::misses() const {
   std::set<std::pair<DestinationId, Revision>> misses;
   for (const auto& [node, troubles] : troubles_) {
     for (const pb::Miss& miss : troubles.misses) misses.emplace(miss.destination(), miss.entry());
+    misses.insert(troubles.overtaken.begin(), troubles.overtaken.end());
   }
   return misses;
 }

@@ -39,6 +39,7 @@ class Evidence {
   struct Troubles {
     std::vector<pb::Miss> misses;
     std::vector<pb::Stray> strays;
+    std::set<std::pair<DestinationId, Revision>> overtaken;
   };
 
   Evidence(const Plant& plant, std::uint64_t run, LocalTime now);

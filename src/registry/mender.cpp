@@ -162,6 +162,10 @@ void Mender::settle() {
     if (said.era != context_.era()) continue;
     for (const Take& take : context_.state.timeline(id).takes) {
       if (take.entry > said.revision || due_at(destination, take.place) > said.fired_through) break;
+      const auto troubles = context_.evidence.troubles().find(destination.node);
+      if (troubles != context_.evidence.troubles().end() &&
+          troubles->second.overtaken.contains({id, take.entry}))
+        settle.add_replaced(settle.entries_size());
       settle.add_destinations(id);
       settle.add_entries(take.entry);
     }

@@ -8,6 +8,7 @@ Progress StatusSnapshot::progress(const registry::Record& salvo, const RouteResu
   if (route.state == RouteState::cancelled) return Progress::cancelled;
   if (route.state == RouteState::failed) return Progress::failed;
   if (route.state == RouteState::relayed) return Progress::relayed;
+  if (route.replaced) return Progress::replaced;
   if (is_edit(salvo.result.verb)) return Progress::done;
   if (route.destination >= contents_.timelines.size()) return Progress::unconfirmed;
 

@@ -197,11 +197,14 @@ State::Changed State::apply_amend(const pb::AmendEntry& entry) {
 State::Changed State::apply_settle(const pb::SettleEntry& entry) {
   if (entry.destinations_size() != entry.entries_size()) throw FormatError();
   Changed changed;
+  std::map<SalvoKey, std::set<DestinationId>> replaced;
   for (int i = 0; i < entry.destinations_size(); ++i) {
     const DestinationId destination = entry.destinations(i);
     if (!holds(destination, entry.entries(i))) continue;
     Timeline timeline = this->timeline(destination);
     if (timeline.takes.front().entry != entry.entries(i)) continue;
+    if (std::ranges::binary_search(entry.replaced(), static_cast<std::uint32_t>(i)))
+      replaced[timeline.takes.front().key].insert(destination);
     if (!timeline.takes.front().put_back) {
       timeline.last_salvo = timeline.takes.front().key;
       timeline.before_last = timeline.base;
@@ -211,7 +214,20 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
     store(destination, std::move(timeline));
     changed.push_back(destination);
   }
+  for (const auto& [key, destinations] : replaced) note_replaced(key, destinations);
   return changed;
+}
+
+void State::note_replaced(SalvoKey key, const std::set<DestinationId>& destinations) {
+  const auto found = history_.record(key);
+  if (!found) return;
+  Record record = *found;
+  for (RouteResult& route : record.result.routes) {
+    if (route.state != RouteState::accepted || !destinations.contains(route.destination)) continue;
+    route.replaced = true;
+    route.reason = "it missed its frame and never played, since a later take cut first";
+  }
+  history_.put(std::move(record));
 }
 
 void State::rebase(DestinationId destination, Flows flows, FrameNumber frame) {

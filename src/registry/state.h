@@ -75,6 +75,7 @@ class State {
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
   void apply_drain(const pb::Intent& intent, SalvoResult& result);
   Changed stop_takes(const pb::Lock& lock, PlantTime from, SalvoResult& result);
+  void note_replaced(SalvoKey key, const std::set<DestinationId>& destinations);
   void note_override(const SalvoResult& by, DestinationId destination);
 
   // Cancels a salvo's takes: all of them, or `only` those.

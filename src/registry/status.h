@@ -22,7 +22,8 @@ enum class Progress : std::uint8_t {
   cancelled,
   failed,
   done,
-  relayed
+  relayed,
+  replaced
 };
 
 struct DestinationStatus {
@@ -81,7 +82,8 @@ class StatusSnapshot {
     registry::Overrides overrides;
     std::shared_ptr<const registry::Library> library;
     std::shared_ptr<const registry::Drains> drains;
-    std::set<std::pair<DestinationId, Revision>> misses;  // takes, by their entry, that await a new frame
+    std::set<std::pair<DestinationId, Revision>>
+        misses;  // takes, by their entry, that have missed their frame
   };
 
   StatusSnapshot(const Plant& plant, Contents contents) : plant_(plant), contents_(std::move(contents)) {}

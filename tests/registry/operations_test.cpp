@@ -128,6 +128,22 @@ TEST_F(Operations, ASalvoBehindALockInTheLogIsRejectedThoughTheLockIsNotYetAppli
   EXPECT_EQ(submit(via, by("bob", {route("mon1", "cam2")}))->routes.at(0).reason, "locked by ada: on air");
 }
 
+TEST_F(Operations, ATakeThatMissedAndWasOvertakenIsNeverSaidToHaveCut) {
+  Fault loss{.kind = FaultKind::essence_loss, .start = sim.now(), .targets = {process("in")}};
+  loss.flows = route("mon1", "cam2").flows;
+  sim.inject(loss);
+  run(60ms);  // so that the loss has reached the frames being output, and has not yet been reported
+  const SalvoRequest first = by("ada", {route("mon1", "cam2")});
+  ASSERT_EQ(submit(first)->outcome, Outcome::accepted);
+  run(40ms);
+  const SalvoRequest second = by("bob", {route("mon1", "cam3")});
+  submit(second);
+  for (int i = 0; i < 100; ++i, run(5ms)) ASSERT_NE(progress(first.id), Progress::cut) << i;
+  EXPECT_EQ(progress(first.id), Progress::replaced);
+  EXPECT_TRUE(lookup(first.id)->routes.at(0).replaced);
+  EXPECT_EQ(progress(second.id), Progress::cut);
+}
+
 TEST_F(Operations, UndoSkipsWhatOthersChangedAndWorksAfterAFailover) {
   submit(by("ada", {route("mon1", "cam4")}));
   const SalvoRequest mine = by("ada", {route("mon1", "cam2"), route("mon2", "cam2"), route("mon3", "cam2")});
