@@ -200,7 +200,10 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
   add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
   const auto worker = std::make_shared<Worker>();
   router.keep(worker);
-  const Front front{process.io, registry, {replica, &replica->names()}, worker->poster()};
+  const Front front{process.io,
+                    registry,
+                    {replica, &replica->names()},
+                    process.threads ? worker->poster() : Worker::Post{}};
   for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_why_route,
                                 add_events_route, add_drain_routes})
     add_routes(router, front);

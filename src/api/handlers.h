@@ -19,6 +19,7 @@ struct ProcessView {
   Io& io;
   std::function<void(const CounterSink&)> count;
   std::function<std::string(LocalTime now)> not_ready;  // the cause, or nothing; may be unset
+  bool threads = false;                                 // may be started; a simulation allows none
 };
 
 // /metrics, /healthz and /readyz.

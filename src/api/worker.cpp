@@ -25,6 +25,7 @@ Worker::~Worker() {
 }
 
 void Worker::Post::operator()(std::function<void()> task, std::chrono::milliseconds delay) const {
+  if (!thread) return delay.count() == 0 ? task() : void();
   const std::lock_guard lock(thread->mutex);
   if (thread->ended) return;
   if (!thread->pool) thread->pool = std::make_unique<boost::asio::thread_pool>(1);

@@ -12,7 +12,8 @@ class Worker {
   struct Thread;
 
  public:
-  // For any thread, and safe to keep: once the worker has ended, it drops the task.
+  // For any thread, and safe to keep: once the worker has ended, it drops the task. With no thread, as in a
+  // simulation, it runs the task at once, unless that has a delay.
   struct Post {
     void operator()(std::function<void()> task, std::chrono::milliseconds delay = {}) const;
 

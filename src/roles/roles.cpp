@@ -31,7 +31,9 @@ RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now
                        const RoleOptions& options) {
   if (plant.processes[self].role == Role::registry) {
     auto replica = std::make_unique<ReplicaRole>(plant, self, io, options, now);
-    api::Router routes = api::replica_routes(view_of(plant, self, io, *replica), replica->registry());
+    api::ProcessView view = view_of(plant, self, io, *replica);
+    view.threads = options.web_context != nullptr;
+    api::Router routes = api::replica_routes(view, replica->registry());
     nmos_node::add_settings_api(routes, plant, io, replica->registry());
     web::Handler web = api::make_handler(std::move(routes), plant);
     web = nmos::mount([&registrar = replica->registrar()] { return nmos::registry_routes(registrar); }, plant,
