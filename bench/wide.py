@@ -298,8 +298,8 @@ CASES: dict[str, Callable[[float], str]] = {
     "mixed-rates": variant(variants.mixed_rates),
     "far-venues": variant(variants.far_venues),
     "10ms-offsets": variant(variants.short_offsets),
-    "hd-node": lambda seconds: most_pictures(seconds, (1, 2, 3, 4, 6), one_node=True),
-    "hd-router": lambda seconds: most_pictures(seconds, (2, 4, 6, 8), one_node=False),
+    "hd-node": lambda seconds: most_pictures(seconds, (3, 4, 5, 6, 8), one_node=True),
+    "hd-router": lambda seconds: most_pictures(seconds, (3, 4, 5, 6, 8), one_node=False),
     "sizes": sizes,
     "idle-demo": idle_demo,
 }

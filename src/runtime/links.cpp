@@ -16,6 +16,11 @@ constexpr std::size_t kMaxDepartures = 256;
 // A flood on one socket must leave the machine time to poll.
 constexpr int kMaxReceivesAtOnce = 512;
 
+// At this rate a few milliseconds fill the largest socket buffer that a host usually permits.
+constexpr std::int64_t kTorrentBytesPerSecond = 600'000'000;
+constexpr Nanos kRateWindow = 40ms;
+constexpr Nanos kTorrentDrainPeriod = 500us;
+
 constexpr Traffic kTraffic[] = {Traffic::live, Traffic::urgent, Traffic::clock};
 
 Address address_of(const Plant& plant, const PortLayout& layout, ProcessId process, std::size_t set,
@@ -120,6 +125,18 @@ void Links::receive(bool urgent) {
     receive_clocks(socket(set, Traffic::clock));
     receive_trunks(socket(set, Traffic::live), Traffic::live);
   }
+  plan_drain(true_now());
+}
+
+// A process that receives a torrent cannot leave it in the socket until the next tick.
+void Links::plan_drain(TrueTime now) {
+  if (now - window_start_ >= kRateWindow) {
+    const auto bytes = static_cast<std::int64_t>(counts_.bytes_received - bytes_before_window_);
+    torrent_ = bytes / ((now - window_start_) / 1ms) > kTorrentBytesPerSecond / 1000;
+    window_start_ = now;
+    bytes_before_window_ = counts_.bytes_received;
+  }
+  drain_by_ = torrent_ ? now + kTorrentDrainPeriod : TrueTime::max();
 }
 
 // One call a batch, and not recvmmsg, because each batch must land right after the last to keep chunks dense.

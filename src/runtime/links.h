@@ -33,7 +33,7 @@ class Links {
   void deliver(TrueTime now, const Oscillator& oscillator, Machine& machine);
   void report_departures(const Oscillator& oscillator, Machine& machine);
 
-  TrueTime wake_by() const { return backlogged_ ? TrueTime::min() : urgent_.next_due(); }
+  TrueTime wake_by() const { return backlogged_ ? TrueTime::min() : std::min(urgent_.next_due(), drain_by_); }
 
   void count(const CounterSink& sink) const;
 
@@ -67,6 +67,7 @@ class Links {
   Socket& socket(std::size_t set, Traffic traffic) { return sockets_[set * kChannels + index(traffic)]; }
   static std::size_t index(Traffic traffic) { return static_cast<std::size_t>(traffic); }
 
+  void plan_drain(TrueTime now);
   void receive_trunks(Socket& socket, Traffic traffic);
   void receive_clocks(Socket& socket);
   void admit(const Socket& socket, Traffic traffic, const Received& received);
@@ -84,6 +85,10 @@ class Links {
   std::deque<Departure> departures_;
   Nanos realtime_to_true_{0};
   bool backlogged_ = false;
+  TrueTime drain_by_ = TrueTime::max();
+  TrueTime window_start_;
+  std::uint64_t bytes_before_window_ = 0;
+  bool torrent_ = false;
 
   struct {
     std::uint64_t sends = 0, bytes_sent = 0, sends_failed = 0, receives = 0, bytes_received = 0;
