@@ -95,3 +95,7 @@ Simulated, each with one defence taken out of `fabric-lab-sabotaged`. With the d
 | the bounds | `-asymmetry` | 768 frames up to 40 us apart |
 
 The whole 50 minutes of `leader-handover` simulates in 22 s of CPU on a shared machine, with all 600,000 frames clean.
+
+It also ran once for 50 minutes on real processes, with ordinary scheduling, on a machine at load 60 to 90 where other plants ran
+in real time. No frame was misaligned. **The drill failed** all the same: 98.03% of frames were clean, and stalls of 1 to 2 s that
+hit every route at once broke P6. It has not been repeated on a quiet machine.

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -6,6 +8,10 @@
 
 namespace fabric::runtime {
 namespace {
+
+// Made before any thread starts, as in the product: ThreadSanitizer cannot see the library guard its
+// creation.
+const auto kLogger = spdlog::default_logger();
 
 namespace asio = boost::asio;
 
