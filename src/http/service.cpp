@@ -10,6 +10,7 @@ constexpr std::size_t kQueryThreads = 2;
 
 web::Response too_busy() {
   web::Response response = http::error_response(503, "too many queries are waiting; ask again shortly");
+  response.headers["access-control-allow-origin"] = "*";  // so that another replica's console can read why
   response.headers["retry-after"] = "1";
   return response;
 }
