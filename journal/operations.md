@@ -62,3 +62,10 @@ may be fatal together, so the entry carries the revision that it was judged at.
 
 `maintenance`, simulated: two core routers, one of them the clock leader, and a replica are drained and killed in turn. 36,000 of 36,000 frames were
 clean, at eight destinations that have only one plane too.
+
+## What the stream costs
+
+One real run on a shared machine, with 9,000 unrouted destinations: the replica used 0.07 cores with no subscribers and 0.10 with 70. Twenty of them
+never read, while every row was changed 24 times by locking all destinations. The one that was checked had been disconnected, and none of the 50 readers
+was. Memory went from 55 to 83 MiB; the history's record of those 216,000 routes would explain that, but it was not measured apart.
+Each such lock, of which six were timed, was answered in 14 to 23 ms. It is applied on the registry's thread, as a salvo of its size would be.

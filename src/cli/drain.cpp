@@ -80,7 +80,8 @@ void add_drain(Commands& commands) {
   commands.add<Drain>("drain", "Move flows and leadership away from a process, before maintenance",
                       "  fabric drain registry1 --dry-run --dir run\n"
                       "  fabric drain registry1 --dir run");
-  commands.add<Undrain>("undrain", "Put a drained process back to work", "  fabric undrain registry1 --dir run");
+  commands.add<Undrain>("undrain", "Put a drained process back to work",
+                        "  fabric undrain registry1 --dir run");
 }
 
 }  // namespace fabric::cli

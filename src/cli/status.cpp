@@ -20,7 +20,7 @@ const Listing kDestinations{
     {"name", "status", "wanted", "active", "alignment", "protection", "reason", "alarm"},
     {"live", "idle"}};
 const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
-const Listing kNodes{"nodes", {"name", "status", "role", "site", "leader"}, {"alive"}};
+const Listing kNodes{"nodes", {"name", "status", "role", "site", "leader", "drain"}, {"alive"}};
 
 void print_rows(const json::array& rows, Cells columns) {
   std::erase_if(columns, [&](const std::string& column) {

@@ -11,6 +11,7 @@ using registry::Topic;
 
 constexpr Nanos kBefore = 10min;
 constexpr Nanos kAfter = 5s;
+constexpr Nanos kFirstContact = 2s;  // a replica that has just started hears from everyone
 constexpr std::size_t kMaxHappenings = 30;
 
 struct Teller {
@@ -80,6 +81,7 @@ std::vector<Happening> happenings(const Plant& plant, const registry::Annals& an
     const registry::Annals::Events& events = annals.events[topic];
     for (std::size_t at = events.first(); at < events.end(); ++at) {
       if (events[at].time < time - kBefore || events[at].time > time + kAfter) continue;
+      if (Topic(topic) == Topic::process && events[at].time < annals.complete_from + kFirstContact) continue;
       std::string text = teller.tell(static_cast<Topic>(topic), events[at]);
       if (!text.empty()) told.push_back({events[at].time, std::move(text)});
     }

@@ -34,11 +34,32 @@ std::string put_back(const Context& context, SalvoKey salvo, RouteRequest& route
   return {};
 }
 
+bool changed_routes(const Record& salvo) {
+  return !is_edit(salvo.result.verb) &&
+         std::ranges::count(salvo.result.routes, RouteState::accepted, &RouteResult::state) > 0;
+}
+
+// One that was cancelled or failed is passed over, with a search that is short enough for the registry's
+// thread.
+std::shared_ptr<const Record> last_change(const History& history, std::string_view user) {
+  constexpr std::size_t kMaxSearched = 2'000;
+  auto last = history.last_of(user);
+  const History::Records& records = history.records();
+  if (!last || changed_routes(*last)) return last;
+  std::shared_ptr<const Record> best;
+  for (std::size_t at = records.end() - std::min(records.size(), kMaxSearched); at < records.end(); ++at) {
+    const auto& salvo = records[at];
+    if (user_of(salvo->result.who) == user && changed_routes(*salvo) && (!best || salvo->entry > best->entry))
+      best = salvo;
+  }
+  return best ? best : last;
+}
+
 std::string add_undo_routes(const Context& context, const Planner& planner, SalvoRequest& request) {
   const History& history = context.state.history();
   const std::string_view user = user_of(request.who);
   std::string& subject = request.intent.subject;
-  const auto record = subject.empty() ? history.last_of(user) : history.record(digest(subject));
+  const auto record = subject.empty() ? last_change(history, user) : history.record(digest(subject));
   if (!record)
     return subject.empty() ? fmt::format("no salvo of {} is on record", user) : "no such salvo is on record";
   subject = record->result.id;

@@ -45,7 +45,7 @@ class Api(WithPlant):
         }
         self.assertEqual(described, {**served, ("get", "/api/v1"): []})
         for method, path in served:
-            if method == "get" and "{" not in path and path != "/api/v1/events":  # operations.py reads that one
+            if method == "get" and "{" not in path and path != "/api/v1/events":  # which never ends
                 wait_until(lambda: self.plant.call("GET", path)[0] == 200, f"{path} answers")
 
     def test_a_salvo_cuts_once_and_can_be_looked_up(self) -> None:

@@ -170,7 +170,8 @@ TEST_F(Operations, UndoIsOfOnesOwnSalvoAndOnlyOnceItHasFired) {
   EXPECT_THAT(undo("ada")->reason, HasSubstr("no salvo of ada"));
   const SalvoRequest mine = by("ada", {route("mon1", "cam2")});
   submit(mine);
-  EXPECT_EQ(undo("ada")->outcome, Outcome::accepted);
+  cancel(submit(later(by("ada", {route("mon3", "cam2")})))->id);
+  EXPECT_EQ(undo("ada")->subject, mine.id);
   EXPECT_THAT(submit(by("bob", {}, {.verb = Verb::undo, .subject = mine.id}))->reason,
               HasSubstr("only its sender"));
   submit(later(by("ada", {route("mon2", "cam2")})));
