@@ -107,6 +107,12 @@ class Receivers(PlantTest):
         self.addCleanup(self.plant.call, "POST", "/api/v1/unlock", {"id": "unlock", "destinations": ["mon2"]})
         self.assertIn("locked", self.patch(self.receiver("mon2 video"), self.to("cam2 video"), 423)["error"])
 
+    def test_a_lock_cancels_a_scheduled_activation(self) -> None:
+        self.patch(self.receiver("mon1 video"), self.to("cam2 video", after(3600)), 202)
+        self.assertIn("cancelled", self.plant.fabric("lock", "mon1", "--reason", "on air").stdout)
+        self.addCleanup(self.plant.fabric, "unlock", "mon1")
+        wait_until(lambda: self.activation("mon1 video", "staged")["mode"] is None, "the node has dropped it")
+
     def test_a_past_time_means_now(self) -> None:
         past = {"mode": "activate_scheduled_absolute", "requested_time": "5:0"}
         self.patch(self.receiver("mon1 video"), self.to("cam2 video", past), 202)
