@@ -21,3 +21,5 @@ if(FABRIC_TESTS)
   include(GoogleTest)
   fabric_add_folders(tests/* bench)
 endif()
+
+include(cmake/Install.cmake)

@@ -34,10 +34,18 @@ struct DrillArguments {
 
 fs::path program_folder() { return fs::read_symlink("/proc/self/exe").parent_path(); }
 
+// In a checkout, or where `cmake --install` puts it.
+fs::path drills_folder() {
+  for (const char* place : {"drills", "share/fabric/drills"}) {
+    fs::path folder = program_folder().parent_path() / place;
+    if (fs::exists(folder)) return folder;
+  }
+  return fs::path{FABRIC_SOURCE_DIR} / "drills";
+}
+
 fs::path find_drill(const std::string& name) {
   if (name.ends_with(".toml")) return name;
-  const fs::path beside = program_folder().parent_path() / "drills";
-  const fs::path folder = fs::exists(beside) ? beside : fs::path{FABRIC_SOURCE_DIR} / "drills";
+  const fs::path folder = drills_folder();
   std::vector<std::string> names;
   for (const auto& file : fs::directory_iterator(folder)) {
     if (file.path().extension() == ".toml") names.push_back(file.path().stem());

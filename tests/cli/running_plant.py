@@ -68,7 +68,7 @@ class RunningPlant:
         self.processes = {
             each["name"]: each for each in json.loads((self.dir / "plant.json").read_text())["processes"]
         }
-        self.url: str = self.processes["reg1"]["url"]
+        self.url: str = next(each["url"] for each in self.processes.values() if each["role"] == "registry")
 
     def start(self, base_port: int) -> bool:
         """False if another test has one of the ports."""

@@ -1,0 +1,88 @@
+# Each plant is one scrape job. These rules expect it to be named fabric.
+groups:
+  - name: fabric
+    rules:
+      - alert: FabricProcessDown
+        expr: up{job="fabric"} == 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: "Read the process's log, and start it again."
+      - alert: FabricNotScraped
+        expr: absent(up{job="fabric"} == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No process of the plant answers, so no other alert can be trusted."
+          description: "Check the plant, and the scrape job named fabric."
+      - alert: FabricNoQuorum
+        expr: >-
+          max by (job) (fabric_status_confirmed) == 0
+          or (max by (job) (up{job="fabric"}) == 1 unless on (job) fabric_status_confirmed)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica can confirm the plant's state, so takes are refused."
+          description: "Bring back a majority of the replicas."
+      - alert: FabricOutputsNotLive
+        expr: >-
+          max by (job, status) (fabric_status_destinations{status=~"marked|stale|pending"}
+          and on (job, instance) fabric_status_confirmed == 1) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} destinations are {{ $labels.status }}."
+          description: "Run `fabric status`, then `fabric why DESTINATION`."
+      - alert: FabricProtectionLost
+        expr: >-
+          max by (job) (fabric_status_live_destinations{protection="single"}
+          and on (job, instance) fabric_status_confirmed == 1) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} live destinations depend on one plane."
+          description: "Look for a lost link or router on the console's map."
+      - alert: FabricFramesMarked
+        expr: increase(fabric_frames_marked[1m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} has marked frames in the last minute."
+          description: "Run `fabric why DESTINATION --at TIME`."
+      - alert: FabricTakesMissed
+        expr: increase(fabric_takes_missed[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Takes on {{ $labels.process }} missed their frame."
+          description: "Check the replicas' disks and each link's latency in the plant file."
+      - alert: FabricLogWritesFailing
+        expr: increase(fabric_log_writes_failed[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.process }} cannot write its log."
+          description: "Check that its disk works and has room."
+      - alert: FabricLeaderUnsteady
+        expr: increase(fabric_log_elections[10m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} keeps standing for election."
+          description: "Check the replicas' disks and the network between them."
+      - alert: FabricHostOverloaded
+        expr: >-
+          increase(fabric_socket_overflows[5m]) > 0 or increase(fabric_frames_skipped_after_stall[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} lost media while it waited for its host."
+          description: "Allow real-time scheduling, raise the socket buffers, or move other work away."
+      - alert: FabricClockStepped
+        expr: increase(fabric_clock_oscillator_steps[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The oscillator of {{ $labels.process }} has stepped."
+          description: "Look at the console's clock tree."
+      - alert: FabricForgedDatagrams
+        expr: increase(fabric_datagrams_forged[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} is dropping datagrams with bad seals."
+          description: "Check that every host has the same credentials."
