@@ -1,0 +1,15 @@
+# Packaging and monitoring
+
+**The package's name.** `apt-cache policy fabric` shows Debian's own `fabric` 2.6.0, an unrelated program. Our 0.1.0 under that
+name would have been replaced by it at the next upgrade, so the package is `media-fabric`.
+
+**Two kinds of unit.** `fabric up` restarts nothing, and exits when the plant cannot start. Restarting it would repeat a bad plant
+file for ever, so its unit has `Restart=no`. A plant that wants dead processes back runs one unit for each, in place of `up`.
+The package never restarts a unit, since that takes outputs off air, and a purge keeps the stored routes.
+
+**Installed files mirror the checkout**, because drills name plants by relative paths. `fabric-lab` used to fall back to the folder
+it was built in, which works on the build machine and nowhere else. The check therefore moved the clone away first.
+
+**Alerts were run, not only parsed.** Prometheus 2.42 scraped the demo while a router and a node were killed, then two replicas,
+then the third, then everything. `FabricNoQuorum` has a second clause because, with every replica dead, the series that it
+compares with 0 no longer exists. Comparing names with what is served also found one in the manual with a `_total` that it never had.
