@@ -19,7 +19,7 @@ from typing import Iterator, Optional
 
 from plants import BUILD, Plant, cpu_seconds, running, started, wait_until
 
-# Inputs, outputs, and milliseconds in a packet. The last offers 9 million packets a second, to show overload.
+# Inputs, outputs, and milliseconds in a packet. The last overloads 32 cores, so it runs only when named.
 SHAPES = {
     "1to1000": (1, 1000, 1),
     "100to100": (100, 100, 1),
@@ -192,7 +192,8 @@ def measure(case: Case, relay: Relay, seconds: float) -> Result:
         began, cpu, before = time.monotonic(), cpu_seconds(relay.pids), pool.submit(relay.routers)
         load.stdout.readline()
         cpu = (cpu_seconds(relay.pids) - cpu) * seconds / (time.monotonic() - began)
-        forwarded, router_cpu = (end - start for end, start in zip(relay.routers(), before.result()))
+        first = before.result() if before.done() else (math.nan, math.nan)
+        forwarded, router_cpu = (end - start for end, start in zip(relay.routers(), first))
         tally = json.load(load.stdout)
     packets = forwarded / (TRUNK_HEADER_BYTES + case.payload_bytes)
     offered = case.outputs * seconds * 1000 / case.packet_ms
@@ -216,10 +217,9 @@ def compare(case: Case, names: list[str], seconds: float) -> str:
     ours = results.pop("fabric", None)
     best = max((result.per_core for result in results.values()), default=math.nan)
     if ours:
-        parts.append(
-            f"x{ours.per_core / best:.1f}; routers {ours.router_per_core / 1000:.0f}k "
-            f"x{ours.router_per_core / best:.1f}"
-        )
+        parts.append(f"x{ours.per_core / best:.1f}")
+    if ours and not math.isnan(ours.router_per_core):
+        parts.append(f"routers {ours.router_per_core / 1000:.0f}k x{ours.router_per_core / best:.1f}")
     return " | ".join(parts)
 
 
@@ -227,6 +227,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for option, choices in (("--shapes", SHAPES), ("--sizes", SIZES), ("--relays", RELAYS)):
         parser.add_argument(option, nargs="+", choices=list(choices), default=list(choices))
+    parser.set_defaults(shapes=list(SHAPES)[:-1])
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument(
         "--offload",

@@ -25,6 +25,11 @@ def small_nodes() -> str:
     )
 
 
+def small_nodes_slow_tick() -> str:
+    """Half the wake-ups, so that one host can run them all."""
+    return 'tick = "4ms"\n' + small_nodes().replace('link_offset = "40ms"', 'link_offset = "60ms"')
+
+
 def flat() -> str:
     return changed(("zipf = 0.8", "zipf = 0"))
 

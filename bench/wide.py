@@ -81,7 +81,7 @@ def unclean(report: Any) -> int:
 
 def cost(report: Any) -> str:
     total, unread = report["frames"]["total"], report["frames"]["unclean"].get("judge_unread", 0)
-    frames = f"{unclean(report) / total:.3%} bad" if unclean(report) else "clean"
+    frames = f"{100 * unclean(report) / total:.2g}% bad" if unclean(report) else "clean"
     return f"{report['cores']:.1f}c {frames}" + (f" {unread / total:.1%} unread" if unread else "")
 
 
@@ -293,7 +293,7 @@ CASES: dict[str, Callable[[float], str]] = {
     "6000-a-second": busy,
     "50-clients": status_clients,
     "leader-death": leader_death,
-    "300-nodes": variant(variants.small_nodes),
+    "300-nodes-4ms-tick": variant(variants.small_nodes_slow_tick),
     "flat": variant(variants.flat, "traffic = { salvo_interval_s = 1, zipf = 0 }"),
     "mixed-rates": variant(variants.mixed_rates),
     "far-venues": variant(variants.far_venues),
@@ -303,7 +303,8 @@ CASES: dict[str, Callable[[float], str]] = {
     "sizes": sizes,
     "idle-demo": idle_demo,
 }
-LONG_CASES: dict[str, Callable[[float], str]] = {
+NAMED_CASES: dict[str, Callable[[float], str]] = {
+    "300-nodes": variant(variants.small_nodes),  # needs more than 32 cores, and stalls a host that has fewer
     "memory": lambda seconds: memory(seconds, LARKSPUR, "traffic = {}"),
     "memory-demo": lambda seconds: memory(
         seconds, (ROOT / "plants/demo.toml").read_text(), "traffic = { changes_per_s = 20, salvo_routes = 4 }"
@@ -312,14 +313,14 @@ LONG_CASES: dict[str, Callable[[float], str]] = {
 
 
 def main() -> int:
-    every = CASES | LONG_CASES
+    every = CASES | NAMED_CASES
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
         "cases",
         nargs="*",
         metavar="CASE",
         default=list(CASES),
-        help=f"{', '.join(CASES)}; only when named: {', '.join(LONG_CASES)}",
+        help=f"{', '.join(CASES)}; only when named: {', '.join(NAMED_CASES)}",
     )
     parser.add_argument("--seconds", type=float, default=4, help="measured in each case")
     options = parser.parse_args()

@@ -1,0 +1,60 @@
+# Going wide
+
+## Problem
+
+Everything was tuned on one plant and one load. `bench/wide.py` runs others by name, under the judge or with status checked.
+
+All figures are from single runs of 4 s or less on a shared 32-core virtual machine, so a case has only one to four large salvos.
+Takes are median and worst in milliseconds. A take that missed its frame counts as failed, even if it was then given another.
+
+## Results
+
+| Case | Load | Salvo | Single | Cores | Frames and other figures |
+|---|---|---|---|---|---|
+| Larkspur | 33 | 45, 51 | 25, 34 | 9.6 | clean; live 2.4 s after launch |
+| salvos of 9,000 | 34 | 89, 99 | | 9.1 | clean |
+| 6,000 changes a second | 38 | 45, 52 | 23, 56; 6 failed | 15.3 | clean |
+| the same | 167 | 507, 747 | 86, 791; 45 failed | 18.8 | 37% known clean; in a second such run nearly all the rest were unread by the judge |
+| 50 clients, each listing all once a second | 39 | 47, 52 | 25, 39 | 10.9 | clean; a list took 31, at worst 68. At load 160, one got 503 |
+| the leader killed during a salvo | 42 | 139 | 23, 184; 2 failed | 11.4 | clean |
+| 300 nodes | 40 | | | over 29 | **collapsed**: the host was full, and no judged run went live |
+| 300 nodes, a 4 ms tick and 60 ms offsets | 228 | 47, 55 | 23, 33; 1 failed | 21.2 | clean |
+| flat popularity | 132 | 39, 43 | 25, 33 | 12.5 | clean |
+| rooms at 50, 59.94 and 25 frames a second | 118 | 70, 73 | 27, 52 | 8.9 | clean |
+| venues 100 ms away, 140 ms offsets | 110 | 238, 248 | 25, 122 | 10.7 | clean |
+| 10 ms offsets on a campus, the default 0.5 ms tick | 166 | | | over 29 | **never went live** |
+| the same with a 1 ms tick | 99 | 34, 42 | 32, 41; 6 failed | 11.8 | clean |
+
+| Case | Load | Result |
+|---|---|---|
+| reply to 1, 500 and 9,000 routes | 39 | API 10, 16 and 107 ms; command line 24, 41 and 130 ms. At load 179, 9,000 were once not all live within 5 s |
+| listing 9,000 destinations, in Python | 39 | 25 ms, against a goal of 10 |
+| a replica started on an empty disk | 39 | serves after 197 ms, with the same routes |
+| 1080p50 10-bit flows, one plane, one node at each end | 88 | 5 clean; 6 lost 1% of frames |
+| the same through one router, a node for each flow | 67 | 6 clean; 8 lost 0.4%, and were clean at load 31 |
+| cores for 1,125, 2,250, 4,500 and 9,000 destinations | 45 | 5.2, 6.2, 7.3 and 12.3 |
+| the idle demo | 43 | 0.36 cores |
+| Larkspur's private memory over 14 s, replicas and the rest | 252 | 126 and 2,597 MiB, then 148 and 2,651 |
+
+Memory was not watched for an hour. `bench/wide.py memory --seconds 3600` does that.
+
+## Large pictures overflowed the socket
+
+Five 1080p flows are 1.3 GB/s. A node that only receives woke every 5 ms, and the host allows a socket 8 MiB with overheads. We knew
+from `socket_overflows`: 700 to 1,600 in 2 s, with 1.4%, 4.8% and 33% of frames marked in three runs. A 1 ms tick cured the node, but a
+tick is the whole plant's, and first routes do not say what a process will receive later. So a process that is receiving over 600 MB/s
+now drains its sockets every 0.5 ms. Run alternately with the old code, it had 19 and 0 overflows, and every frame clean. A router's one
+thread is 82% busy at eight flows.
+
+## Wake-ups bound a host
+
+The two cases that collapse both ask for too many wake-ups, not too many bytes. With a 0.5 ms tick, 31% of samples were in the
+kernel's task switch; with 300 nodes, 17%, and the nodes took over 16 cores. Each has its own tick and its own clock exchanges.
+Real-time processes that fill a host starve the replicas and `fabric up` too, which then took over a minute to stop. Both plants play
+with twice the tick. We left the default alone, since a longer tick refuses routes that a plant spread over several hosts could carry.
+
+## Not done
+
+At 6,000 changes a second a replica's thread is about 40% busy. Its largest cost of our own is cache misses in the reservation trees
+(7% of the replicas' samples), and SHA-256 was not among the 25 largest. Applying a large salvo was not made faster, and routers
+still keep the memory of their first burst.
