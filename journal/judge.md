@@ -63,7 +63,7 @@ repair taken out showed the real cause at once.
 The last two rows were measured with a trial allowance in the planner. Admission's own, which replaced it, also split none of the 16 seeds.
 It is more generous: on a tight link it names a frame so late that no backfill is needed, and so taking out the pacing did no harm at 1.9 or
 2.4 Gbit/s, nor at 4 with link offsets up to 80 ms. The drill now has a 4 Gbit/s link and 1,000 more destinations with a 300 ms link offset,
-whose backfill does fill it. No kept drill has the 1.9 Gbit/s link.
+whose backfill does fill it. `tests/drills/tight-link.toml` keeps the 1.9 Gbit/s link.
 
 | Taken out | The judge sees |
 |---|---|

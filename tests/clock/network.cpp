@@ -33,15 +33,16 @@ void Host::wake(TrueTime now) {
   if (now >= step_.first) oscillator.step(std::exchange(step_.first, TrueTime::max()), step_.second);
   if (!clock || now < paused_until) return;
   const LocalTime reading = local();
+  // Stamps come back a whole tick late, which is the worst that a runtime does.
+  for (const Departure& sent : std::exchange(departures_, {})) {
+    clock->on_sent(sent.port, sent.token, oscillator.read(sent.at));
+  }
   for (PortId port = 0; port < inboxes_.size(); ++port) {
     for (auto& inbox = inboxes_[port]; !inbox.empty() && inbox.front().at <= now; inbox.pop_front()) {
       clock->on_message(reading, port, inbox.front().message, oscillator.read(inbox.front().at));
     }
   }
   clock->poll(reading);
-  for (const Departure& sent : std::exchange(departures_, {})) {
-    clock->on_sent(sent.port, sent.token, oscillator.read(sent.at));
-  }
 }
 
 // As kernel stamps on a busy loopback: 1.3 us apart at the median, 2.9 at p99, and 0.5% over 5.

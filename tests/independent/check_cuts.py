@@ -136,12 +136,12 @@ class Cuts:
         def evidence() -> str:
             return f"{self.where(take.frame)} shows {shown}, not {take}"
 
-        self.verdict.expect("P1 applied", replaced < NEVER, evidence)
-        self.verdict.expect("P1 prompt", replaced < self.recovered_at(take), evidence)
-        if missing and self.runs[index].first <= take.frame:
-            self.verdict.notes[
-                "takes were replaced after a miss, yet look-ups give the frame they missed"
-            ] += 1
+        # Nearly every take is followed by another in the end, so a late one counts only if a look-up says so.
+        prompt = replaced < self.recovered_at(take)
+        self.verdict.expect("P1 applied", prompt or (take.replaced and replaced < NEVER), evidence)
+        self.verdict.expect("P1 prompt", prompt, evidence)
+        if missing and not take.replaced and self.runs[index].first <= take.frame:
+            self.verdict.notes["takes were replaced after a miss, yet no look-up says so"] += 1
 
     def replaced_at(self, take: Take, levels: list[int]) -> int:
         """When later takes had asked for all these levels, after which one that missed need not fire."""
@@ -180,8 +180,9 @@ class Cuts:
     def check_withdrawn(self, take: Take) -> None:
         due = self.destination.due(take.frame)
         if not self.out_of_reach(min(take.cancelled, due), due):
+            timely = take.state == "failed" or take.cancelled + SECOND < due
             self.verdict.expect(
-                "P2 failed" if take.state == "failed" else "P2 cancel",
+                "P2 withdrawn" if timely else "P2 cancel",
                 not take.cuts,
                 lambda: f"{self.where(take.cuts[0])}: {take}",
             )

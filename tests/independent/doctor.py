@@ -131,7 +131,7 @@ def forged_answers(record: Record, salvo: Salvo) -> Iterator[Forgery]:
     yield "P2 naming", asked(frame=1)
     yield "P2 past", asked(frame=1)
     yield "P2 require", asked(routes=[route | {"data": "no-such-source"} for route in salvo.body["routes"]])
-    for statement, state in (("P2 failed", "failed"), ("P2 cancel", "cancelled")):
+    for statement, state in (("P2 withdrawn", "failed"), ("P2 cancel", "cancelled")):
         routes = [route | {"state": state} for route in last.reply["routes"]]
         yield statement, replace(lastly(reply=last.reply | {"routes": routes}), faults=[])
     split = [*last.reply["routes"], last.reply["routes"][0] | {"frame": 1}]

@@ -43,6 +43,7 @@ class Take:
     acknowledged: int = NEVER
     cancelled: int = NEVER
     state: str = "rejected"  # as last looked up; also for dry runs and ids that are not on record
+    replaced: bool = False  # a look-up said that it never played
     place: int = -1  # the frame first named, which orders takes
     frame: int = -1  # the frame last named
     named: set[int] = field(default_factory=set)
@@ -73,6 +74,7 @@ def learn(record: Record, takes: dict[str, Take], call: Call) -> None:
     for route in call.reply["routes"]:
         take = takes[route["destination"]]
         take.state = route["state"]
+        take.replaced |= route.get("replaced", False)
         if take.state == "cancelled":
             take.cancelled = min(take.cancelled, call.done)
         if take.state != "rejected":

@@ -19,7 +19,7 @@ ALWAYS = {
     "P2 intact": "frames go forward, and hold the named source's bytes, or blanks under a mark",
     "P2 require": "a bad route is rejected alone, or with all the others under `require: all`",
     "P2 past": "a frame that is past is rejected",
-    "P2 failed": "a take that failed never fires, if its node was in reach",
+    "P2 withdrawn": "with its node in reach, a take that failed or was cancelled 1 s ahead never fires",
     "P2 settles": "in the end every destination plays its last accepted take",
     "P3 aligned": "unmarked essences are within one sample in true capture time",
     "P3 two_clocks": "the same, where they come from two clocks",
@@ -30,21 +30,21 @@ ALWAYS = {
     "P4 stale": "a node dead for 12 s is `stale`, and so are its destinations",
     "P4 stale_soon": "a process is `stale` after 4 s of silence, and a destination after 2 s",
     "P4 listed": "every process and destination is in every list",
+    "P4 recovers": "after the faults every replica shows every destination `live`, on both planes",
     "P5 rejects": "a route to a node that has been cut off for 1 s is not accepted",
     "P5 never_fires": "a rejected take or a dry run never fires",
     "P5 keeps_routes": "a node drops its routes only when it restarts",
+    "P6 shown": "protection is not `both` once a plane has had no path for 3 s",
     "no crash": "no process ends by itself, or refuses a documented fault",
 }
 # These also need every process to get a core when it wants one.
 TIMELY = {
     "P1 prompt": "a take that missed fires or is replaced within 2 s, or 3 s after a fault",
     "P2 one_frame": "a salvo cuts at one instant everywhere, with no fault or one replica's",
-    "P2 cancel": "a cancelled take never fires, if its node was in reach",
+    "P2 cancel": "a take cancelled at shorter notice never fires, if its node was in reach",
     "P3 clean": "with no fault, every frame is clean: there, unmarked and on time",
-    "P4 recovers": "after the faults every replica shows every destination `live`, on both planes",
     "P5 plays_on": "every frame is clean while the registry is down or out of reach",
     "P5 held_fire": "a take that a node held before it was cut off fires on its frame",
-    "P6 shown": "protection is not `both` once a plane has had no path for 3 s",
     "P6 hitless": "every frame is clean while one router or link is lost",
 }
 

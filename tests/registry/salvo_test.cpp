@@ -140,6 +140,7 @@ TEST_F(Salvo, TheFrameAllowsForBackfillOverANearlyFullLink) {
     const std::string source = phase % 2 == 0 ? "cam2" : "cam1";
     const Answer answer =
         submit({.id = std::to_string(phase), .routes = {route("mon1", source), route("far1", source)}});
+    EXPECT_LT(answer->time - answer->asked, 90ms);
     sim.run_until(TrueTime{answer->time.time_since_epoch()} + 1ms);
     EXPECT_EQ(playing("mon1"), fmt::format("{0} {0}", source));
     EXPECT_EQ(playing("far1"), fmt::format("{0} {0}", source));

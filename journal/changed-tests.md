@@ -1,0 +1,30 @@
+# Tests that were changed after they failed
+
+A test that is changed until it passes may no longer test anything. Each such change was read again, and the old form run where it
+could be. Runs were in simulation, but for the independent check, which ran on a shared machine.
+
+## Weaker than before, and restored
+
+| Test | What had been lost | Now |
+|---|---|---|
+| clock network | Departure stamps came back at once, and no longer a tick late. | A tick late again. All clock tests pass. |
+| `salvo-failover` | No resend during a fault had its answer checked, and 12 salvos were not resent during theirs. The old form was wrong only in its timing: 439 ms on 1 of 3 seeds. | Every old resend is back, beside the new ones. 6 of 6 seeds pass. |
+| `cut-off` | With the kill made a pause, no node died in it. | It has both. |
+| a take over a tight link | It had no limit on time, where it once had 35 ms. | 90 ms. The planner names 68 to 86 ms there, so the old limit cannot be kept. |
+| `microburst` | The 1.9 Gbit/s link, on which salvos once split. | `tests/drills/tight-link.toml`. The old plant passes 3 of 3 seeds in both drills. |
+| independent check | Recovery, lost protection and a cancel 1 s ahead no longer failed a run. Any later take excused one that never played. | The three fail a run again. A take replaced late is excused only if its look-up says `replaced`. |
+
+The 2 s limit on renaming stays under `--strict`, since it limits only time.
+
+## Rightly changed
+
+- `old-disk`: only the replica with the full disk answers 503, as the manual says.
+- `salvo-order`: the old take cut cleanly, so nothing was renamed, and the drill missed its subject.
+- Seed 20587 fails with 18 misaligned frames if the signal reads true time once a packet. It and seed 42491 also pass as the search draws them.
+- A backward step applied early makes the test's own true time ambiguous. The clock tests pass today either way.
+
+## What the judge does not see
+
+- Any fault in the last second excuses a forced take's first frame, related or not.
+- The frame of a put-back is not checked, since no client is told of it.
+- It does not object to `both` where two planes share a router. Only `tests/drills/planes-meet.toml` does.
