@@ -521,6 +521,16 @@ components:
         routes: {$ref: "#/components/schemas/SalvoRequest/properties/routes"}
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
         saved: {type: array, items: {$ref: "#/components/schemas/Saved"}}
+        settings:
+          type: array
+          items:
+            type: object
+            required: [node, key, since, value]
+            properties:
+              node: {type: string}
+              key: {type: string}
+              since: {$ref: "#/components/schemas/Time"}
+              value: {type: string, description: "As the node stores it, in hexadecimal"}
     Role: {enum: [registry, router, node]}
     Time: {type: [string, "null"], pattern: "^[0-9]+:[0-9]+$", description: "TAI, as SECONDS:NANOSECONDS"}
     Levels:

@@ -23,6 +23,10 @@ the flow that it names, which is all that `/active` needs to follow salvos from 
   still fires, and no cancel was acknowledged.
 - **Spare inputs, not new flows.** Flow ids, admission and trunk labels come from the plant file, so a foreign stream borrows a
   declared flow. Rebinding the spare that is on air would save one, but the cut could not land on a frame.
+- **The registry says which spares are lent.** A node sees only its own destinations, so at first it rebound a spare that another node
+  still played: a wrong source. Grants now list the lent spares, and the leader refuses a rebinding that races with a take. The refusal alone
+  would not do, since the node would pick the same spare each time. Pushes would need a per-node revision for other nodes' takes; a grant needs none.
+  A cancel used to put back the spare's earlier stream, which was the same fault by another way, so a binding now outlasts its salvo.
 - **A spare stays claimed after a 504**, for up to a minute. The first version freed it at once. A benchmark run that lost its quorum (on a shared
   machine, at a load average of 386) prompted the question: if that salvo commits late, its receiver plays whichever stream took the spare next.
 - **`"*"` never takes a second device by itself.** Reusing a vanished sender's source would put a stranger on air under a known name.

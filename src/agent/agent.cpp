@@ -62,7 +62,7 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
   } else if (!channel_.same_plant(*control)) {
     ++other_plant_;
   } else if (control->has_grant()) {
-    contacts_.on_grant(now, from, control->grant());
+    on_grant(now, from, control->grant());
   } else if (control->has_answer()) {
     activations_.on_answer(control->answer());
   } else if (control->has_probe()) {
@@ -100,6 +100,16 @@ void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
     crosspoints_[slots_[destination]].hint(hint.key(), std::move(flows), now, decode_time(hint.not_before()));
     refresh(slots_[destination]);
   }
+}
+
+// Loans follow one replica, since the others may be a little ahead or behind.
+void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
+  contacts_.on_grant(now, from, grant);
+  if (!grant.lease() || std::ranges::equal(lent_, grant.lent())) return;
+  const Contacts::Replica* lessor = contacts_.lessor(now);
+  if (lessor == nullptr || lessor->id != from) return;
+  lent_.assign(grant.lent().begin(), grant.lent().end());
+  if (watcher_ != nullptr) watcher_->on_loans();
 }
 
 void Agent::on_push(const pb::Push& push) {

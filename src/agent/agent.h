@@ -17,6 +17,7 @@ class AgentWatcher {
 
   virtual void on_setting(const std::string& key) = 0;
   virtual void on_takes(DestinationId destination) = 0;  // its route or its takes may have changed
+  virtual void on_loans() = 0;
 };
 
 // Give it control messages before playout runs, and poll it after playout and before joins are sent.
@@ -44,6 +45,7 @@ class Agent final : public Switcher {
   const Crosspoint& crosspoint(DestinationId destination) const { return crosspoints_[slots_[destination]]; }
 
   const SettingsByKey& settings() const { return settings_; }
+  const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
   void watch(AgentWatcher& watcher) { watcher_ = &watcher; }
 
  private:
@@ -64,6 +66,7 @@ class Agent final : public Switcher {
 
   bool is_mine(DestinationId destination) const;
   bool is_sound(DestinationId destination, const Flows& flows) const;
+  void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
   void on_hint(PlantTime now, const pb::Hint& hint);
   void on_push(const pb::Push& push);
   bool enter_era(const pb::Push& push);
@@ -91,6 +94,7 @@ class Agent final : public Switcher {
   std::size_t needing_new_frame_ = 0;
 
   SettingsByKey settings_;
+  std::vector<FlowId> lent_;
   AgentWatcher* watcher_ = nullptr;
 
   Era era_;

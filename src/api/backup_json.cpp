@@ -5,6 +5,7 @@
 #include "api/operations_json.h"
 #include "api/router.h"
 #include "api/salvo_json.h"
+#include "api/settings_json.h"
 #include "api/status_json.h"
 #include "plant/describe.h"
 
@@ -50,7 +51,8 @@ void write_route(JsonText& json, const Names& names, DestinationId id, std::span
   json.close('}');
 }
 
-web::Response write_backup(const Names& names, const StatusSnapshot& status) {
+web::Response write_backup(const Names& names, const StatusSnapshot& status,
+                           const std::vector<SettingPtr>& settings) {
   const Plant& plant = names.plant();
   JsonText json;
   json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
@@ -59,6 +61,7 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status) {
   for (DestinationId id = 0; id < plant.destinations.size(); ++id)
     write_route(json, names, id, status.destination(id).wanted);
   write_locks(json.close(']').key("locks"), names, status);
+  write_settings(json.key("settings"), plant, status, settings);
   return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
 }
 
@@ -86,6 +89,8 @@ Backup read_backup(std::string_view body, const Names& names) {
   if (const auto* locks = object->if_contains("locks"))
     read_locks(*locks, names, backup.rest, backup.skipped);
   if (const auto* saved = object->if_contains("saved")) backup.rest.library = read_library(*saved);
+  if (const auto* settings = object->if_contains("settings"))
+    backup.rest.settings = read_settings(*settings, names.plant(), backup.skipped);
   return backup;
 }
 

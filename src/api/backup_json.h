@@ -14,13 +14,14 @@ namespace fabric::api {
 struct Backup {
   std::vector<RouteRequest> routes;
   std::vector<std::string> skipped;  // why, for each route that this plant cannot play
-  registry::Restored rest;           // its locks and saved salvos
+  registry::Restored rest;           // its locks, saved salvos and settings
 };
 
 // As a salvo takes it.
 void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows);
 
-web::Response write_backup(const Names& names, const StatusSnapshot& status);
+web::Response write_backup(const Names& names, const StatusSnapshot& status,
+                           const std::vector<SettingPtr>& settings);
 
 // Throws BadRequest unless it is a whole backup.
 Backup read_backup(std::string_view body, const Names& names);

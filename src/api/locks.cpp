@@ -10,11 +10,19 @@ namespace {
 constexpr std::string_view kLockKeys[] = {"id", "destinations", "reason", "override"};
 constexpr std::string_view kUnlockKeys[] = {"id", "destinations", "override"};
 
+std::vector<DestinationId> read_lockable(const boost::json::value& list, const Names& names) try {
+  return read_destinations("destinations", list, names);
+} catch (const BadRequest& error) {
+  throw BadRequest(
+      std::string(error.what()) +
+      " (only the plant file's destinations have locks; third-party receivers cannot be locked)");
+}
+
 template <Verb verb>
 void change_locks(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, verb,
                         verb == Verb::lock ? std::span<const std::string_view>(kLockKeys) : kUnlockKeys);
-  for (DestinationId id : read_destinations("destinations", body.members["destinations"], *front.names))
+  for (DestinationId id : read_lockable(body.members["destinations"], *front.names))
     body.request.routes.push_back({.destination = id});
   if (verb == Verb::lock) {
     const boost::json::value& reason = body.members["reason"];

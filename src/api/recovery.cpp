@@ -45,7 +45,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       if (!status->confirmed()) {
         return reply(web::Ready{refusal(503, "it has no quorum, so its routes may be out of date")});
       }
-      reply([self, status = std::move(status)] { return write_backup(*self->names_, *status); });
+      reply([self, status = std::move(status), settings = self->all_settings()] {
+        return write_backup(*self->names_, *status, settings);
+      });
     });
   }
 
@@ -58,6 +60,14 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
  private:
+  std::vector<SettingPtr> all_settings() const {
+    std::vector<SettingPtr> all;
+    for (ProcessId node = 0; node < names_->plant().processes.size(); ++node) {
+      for (const auto& [key, setting] : registry_.settings(node)) all.push_back(setting);
+    }
+    return all;
+  }
+
   void with_status(std::function<void(LocalTime, Snapshot)> use) {
     io_.post([self = shared_from_this(), use = std::move(use)](LocalTime now) {
       self->registry_.read_status(now, [self, use](Snapshot status) {
@@ -116,7 +126,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     write_log(json.key("log"), names_->plant(), log);
     json.key("may_lose").open('[');
     if (plan.backup) {
-      json.text("every change to routes, locks and saved salvos since the backup, and every scheduled take");
+      json.text(
+          "every change to routes, locks, saved salvos and settings since the backup, and every scheduled "
+          "take");
     }
     json.text(fmt::format(
         "salvos and cancels after its entry {}: a lookup will not find them, a resend will cut again, "

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "control/control.pb.h"
+#include "plant/plant.h"
 
 namespace fabric {
 
@@ -17,6 +18,14 @@ using SettingsByKey = std::map<std::string, SettingPtr, std::less<>>;
 inline SettingPtr find_setting(const SettingsByKey& settings, std::string_view key) {
   const auto found = settings.find(key);
   return found == settings.end() ? nullptr : found->second;
+}
+
+// The setting that gives a spare input its stream holds at once and outlasts a cancel: from then on any
+// destination may be routed to that spare, and must not find its earlier stream there.
+inline bool is_input(const pb::Setting& setting) { return setting.key().starts_with("input "); }
+
+inline std::string input_key(const Plant& plant, FlowId flow) {
+  return "input " + plant.flows[flow].level + ' ' + plant.sources[plant.flows[flow].source].name;
 }
 
 }  // namespace fabric

@@ -5,21 +5,16 @@
 #include <charconv>
 
 namespace fabric::nmos_node {
-namespace {
-
-std::string flow_key(std::string_view kind, const Plant& plant, FlowId flow) {
-  return fmt::format("{} {} {}", kind, plant.flows[flow].level, plant.sources[plant.flows[flow].source].name);
-}
-
-}  // namespace
 
 std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver) {
   const Destination& destination = plant.destinations[receiver.destination];
   return fmt::format("receiver {} {}", destination.levels[receiver.level].name, destination.name);
 }
 
-std::string sender_key(const Plant& plant, FlowId flow) { return flow_key("sender", plant, flow); }
-std::string input_key(const Plant& plant, FlowId flow) { return flow_key("input", plant, flow); }
+std::string sender_key(const Plant& plant, FlowId flow) {
+  return fmt::format("sender {} {}", plant.flows[flow].level, plant.sources[plant.flows[flow].source].name);
+}
+
 std::string delay_key(const Plant& plant, SourceId source) { return "delay " + plant.sources[source].name; }
 
 pb::Connection connection_of(const pb::Setting::Value& value) {

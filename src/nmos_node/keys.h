@@ -8,10 +8,9 @@
 
 namespace fabric::nmos_node {
 
-// The first three hold a pb::Connection, and the last a count of samples.
+// The last holds a count of samples. The others, like input_key, hold a pb::Connection.
 std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver);
 std::string sender_key(const Plant& plant, FlowId flow);
-std::string input_key(const Plant& plant, FlowId flow);  // of a spare input
 std::string delay_key(const Plant& plant, SourceId source);
 
 // Nothing is enabled in one that cannot be read.

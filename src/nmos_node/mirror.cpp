@@ -49,6 +49,7 @@ void Mirror::add(End end) {
 std::vector<const End*> Mirror::apply(const Update& update) {
   source_port_ = update.source_port;
   current_ = update.current;
+  lent_ = update.lent;
   std::set<End*> touched;
   for (const auto& [key, setting] : update.settings) take_setting(key, setting, touched);
   for (const DestinationView& view : update.destinations) {
@@ -166,6 +167,7 @@ FlowId Mirror::flow_of(const pb::Connection& connection) const {
 }
 
 bool Mirror::plays(FlowId flow) const {
+  if (std::ranges::count(lent_, flow) != 0) return true;
   return std::ranges::any_of(
       views_, [&](const auto& each) { return std::ranges::count(each.second.active, flow) != 0; });
 }

@@ -92,6 +92,7 @@ class Mirror {
   std::map<DestinationId, DestinationView> views_;
   std::map<std::string, FlowId> input_keys_;
   std::map<FlowId, pb::Connection> inputs_;
+  std::vector<FlowId> lent_;
   std::unordered_map<std::string, FlowId> senders_;
 };
 

@@ -40,6 +40,11 @@ void Panel::on_takes(DestinationId destination) {
   if (!spares_.empty()) next_binding_ = {};
 }
 
+void Panel::on_loans() {
+  publish_due_ = true;
+  next_binding_ = {};
+}
+
 void Panel::poll(LocalTime now) {
   if (!publish_ && uses_.empty() && changed_settings_.empty()) return;
   const PlantTime time = clock_.locked() ? clock_.plant_time(now) : PlantTime{};
@@ -112,7 +117,7 @@ void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
   capture_.set_input(flow, delay);
 }
 
-// A receiver's stream is left when nothing here plays it. A source that takes a registered sender keeps it.
+// A receiver's stream is left when nothing plays it. A source that takes a registered sender keeps it.
 void Panel::bind_spares(PlantTime now) {
   next_binding_ = PlantTime::max();
   for (const auto& [flow, binding] : spares_) {
@@ -128,6 +133,7 @@ void Panel::bind_spares(PlantTime now) {
 
 bool Panel::is_routed(FlowId flow) const {
   const auto has_flow = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
+  if (has_flow(agent_.lent())) return true;
   return std::ranges::any_of(node_.destinations, [&](DestinationId destination) {
     const Crosspoint& crosspoint = agent_.crosspoint(destination);
     const auto& takes = crosspoint.timeline().takes;
@@ -153,6 +159,7 @@ void Panel::publish(PlantTime now) {
       update.destinations.push_back(view_of(agent_.crosspoint(id), plant_.destinations[id]));
   }
   for (const std::string& key : changed_settings_) update.settings.emplace(key, setting(key));
+  update.lent = agent_.lent();
   publish_(std::move(update));
 }
 

@@ -30,7 +30,8 @@ struct Update {
   std::uint16_t source_port = 0;
   bool current = false;  // the node has had a lease for long enough to have been sent its settings
   std::vector<DestinationView> destinations;
-  SettingsByKey settings;  // null where one is gone
+  SettingsByKey settings;    // null where one is gone
+  std::vector<FlowId> lent;  // always all of them
 };
 
 // A salvo as the web side asks for it, which knows no time.
@@ -65,6 +66,7 @@ class Panel final : private AgentWatcher {
 
   void on_setting(const std::string& key) override { changed_settings_.insert(key); }
   void on_takes(DestinationId destination) override;
+  void on_loans() override;
 
   void apply(const std::string& key, PlantTime now);
   void set_sender(FlowId flow, const pb::Setting& setting, PlantTime now);

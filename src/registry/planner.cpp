@@ -5,6 +5,7 @@
 
 #include "control/timing.h"
 #include "plant/describe.h"
+#include "registry/loans.h"
 
 namespace fabric::registry {
 namespace {
@@ -109,6 +110,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
     if (with_evidence && !route.asked.empty() && check_relay(route, plan, result)) continue;
     std::string refusal = check_shape(route);
     if (refusal.empty()) refusal = check_lock(request, plan, result);
+    if (refusal.empty() && with_evidence) refusal = check_spares(request, plan.result.routes.size() - 1);
     if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
     if (refusal.empty()) refusal = check_network(request, route, fetch, result.reason);
     if (!refusal.empty()) {
@@ -119,6 +121,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
     ++unapplied_[route.destination];
     for (FlowId flow : route.flows) {
       if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);
+      if (is_loan(plant_, route.destination, flow)) unapplied_loans_.insert(flow);
     }
   }
   return plan;
@@ -166,6 +169,19 @@ std::string Planner::check_lock(const SalvoRequest& request, Plan& plan, RouteRe
   route.locked = true;
   if (!request.intent.override_locks) return describe(*lock);
   route.reason = "overrode: it is " + describe(*lock);
+  return {};
+}
+
+// A node avoids the spares that it knows to be lent, but it learns of a loan only from its next grant.
+std::string Planner::check_spares(const SalvoRequest& request, std::size_t route) const {
+  if (request.settings.empty()) return {};
+  for (FlowId flow : request.routes[route].flows) {
+    if (!is_flow(flow) || !plant_.flows[flow].spare) continue;
+    if (std::ranges::count(request.settings, input_key(plant_, flow), &SettingChange::key) == 0) continue;
+    if (unapplied_loans_.contains(flow) || lent_spares(plant_, context_.state).contains(flow))
+      return fmt::format("a destination on another node has just taken {}; ask again",
+                         describe_flow(plant_, flow));
+  }
   return {};
 }
 
@@ -249,6 +265,8 @@ void Planner::release(const SalvoRequest& request, const Plan& plan) {
     for (FlowId flow : request.routes[i].flows) {
       if (is_flow(flow))
         context_.reservations.admission().release(request.routes[i].destination, flow, Use::planned);
+      if (is_loan(plant_, request.routes[i].destination, flow))
+        unapplied_loans_.erase(unapplied_loans_.find(flow));
     }
   }
 }

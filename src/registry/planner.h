@@ -63,6 +63,7 @@ class Planner {
                    RouteResult& result) const;  // false: not the annex's
   std::string check_shape(const RouteRequest& route);
   std::string check_lock(const SalvoRequest& request, Plan& plan, RouteResult& route) const;
+  std::string check_spares(const SalvoRequest& request, std::size_t route) const;
   std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                             std::string& warning);
@@ -79,8 +80,9 @@ class Planner {
   Route route_;                        // being checked
   std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
   std::uint64_t checks_ = 0;
-  std::vector<std::uint32_t> unapplied_;  // by destination: takes accepted, and not yet released
-  std::vector<PlantTime> last_at_once_;   // by destination
+  std::vector<std::uint32_t> unapplied_;   // by destination: takes accepted, and not yet released
+  std::vector<PlantTime> last_at_once_;    // by destination
+  std::multiset<FlowId> unapplied_loans_;  // the spare inputs that unreleased takes borrow
   std::map<DestinationId, int> locking_;
   std::array<Nanos, 5> overruns_{};  // of the last commits
   std::size_t commits_ = 0;

@@ -67,6 +67,15 @@ void replace_routes(const Context& context, State& state, const std::vector<Rout
   }
 }
 
+void replace_settings(State& state, const std::vector<pb::Setting>& restored) {
+  Settings settings;
+  for (pb::Setting setting : restored) {
+    setting.set_revision(state.revision());
+    settings.put(std::move(setting));
+  }
+  state.set_settings(std::move(settings));
+}
+
 std::vector<Route> wanted_routes(const Context& context, const State& state) {
   std::vector<Route> routes;
   for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
@@ -95,6 +104,7 @@ void start_epoch(Context& context, const Restored* restored) {
   if (restored != nullptr) {
     replace_routes(context, state, restored->routes);
     if (restored->library) state.set_library(*restored->library);
+    if (restored->settings) replace_settings(state, *restored->settings);
     for (DestinationId id = 0; restored->locks && id < restored->routes.size(); ++id)
       state.set_lock(id, restored->locks->contains(id) ? restored->locks->at(id) : nullptr);
   }

@@ -7,6 +7,7 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "registry/desk.h"
+#include "registry/loans.h"
 #include "registry/mender.h"
 #include "registry/recovery.h"
 
@@ -255,6 +256,7 @@ class Registry::Replica final : public log::Application {
       answer.mutable_grant()->set_epoch(context.log->epoch());
       answer.mutable_grant()->set_drains_revision(context.state.drains()->revision);
     }
+    if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
     context.channel.send(from, answer);
     if (has_quorum) courier_.catch_up(from, report);
   }
@@ -310,6 +312,7 @@ class Registry::Replica final : public log::Application {
   Courier courier_{context};
   Leader leader_{context, planner_, courier_};
   Mender mender_{context, planner_, courier_, leader_};
+  Loans loans_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
   bool in_service_ = false;

@@ -12,6 +12,7 @@ struct Restored {
   // A backup that does not mention these leaves them as they are.
   std::optional<std::map<DestinationId, std::shared_ptr<const pb::Lock>>> locks;
   std::optional<Library> library;
+  std::optional<std::vector<pb::Setting>> settings;
 };
 
 }  // namespace fabric::registry

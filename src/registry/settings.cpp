@@ -18,6 +18,7 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
   setting.set_revision(revision);
 
   auto& values = *setting.mutable_values();
+  if (is_input(setting)) values.Clear();
   const auto outlived = [&] { return values.size() > 1 && values[1].time() <= epoch_ns(result.asked); };
   while (values.size() >= kMaxValues || outlived()) values.DeleteSubrange(0, 1);
   pb::Setting::Value& value = *values.Add();
@@ -33,7 +34,7 @@ void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const Sal
 void Settings::cancel(SalvoKey salvo, Revision revision) {
   for (const SettingPtr& old : all()) {
     const auto value = std::ranges::find(old->values(), salvo, &pb::Setting::Value::salvo);
-    if (value == old->values().end()) continue;
+    if (value == old->values().end() || is_input(*old)) continue;
     pb::Setting setting = *old;
     setting.mutable_values()->DeleteSubrange(static_cast<int>(value - old->values().begin()), 1);
     setting.set_revision(revision);

@@ -42,6 +42,7 @@ class State {
 
   void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
+  void set_settings(Settings settings) { settings_ = std::move(settings); }
 
   log::SnapshotPieces snapshot();
   void restore(std::span<const std::string> pieces);

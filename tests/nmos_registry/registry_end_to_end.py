@@ -234,6 +234,14 @@ class Receivers(WithRegistry):
         wait_until(lambda: self.box.patches(self.speaker), "the new leader hands it over")
         self.assertEqual(self.box.patches(self.speaker)[0]["activation"]["requested_time"], kept["time"])
 
+    def test_a_lock_is_refused_whole_and_says_why(self) -> None:
+        for name in ("speaker", self.speaker["id"]):
+            lock = {"id": name, "destinations": ["mon1", name], "reason": "on air"}
+            status, reply = self.plant.call("POST", "/api/v1/locks", lock)
+            self.assertEqual(status, 400)
+            self.assertIn("third-party receivers cannot be locked", reply["error"])
+        self.assertEqual(self.plant.get("/api/v1/locks"), [])
+
     def test_refusals_have_reasons_and_nothing_outside_the_allowed_networks_is_called(self) -> None:
         outside = self.serve("127.0.0.2")
         self.add(

@@ -55,6 +55,55 @@ TEST_F(Settings, AreWithdrawnByACancelOnlyWhileThereIsTime) {
   EXPECT_THAT(values("in", "key"), ElementsAre("one"));
 }
 
+class Spares : public testing::Test, protected Rig {
+ protected:
+  Spares()
+      : Rig(R"(
+    source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true }]
+    destination = [{ name = "mon1", node = "out1", route = "cam1" }, { name = "far1", node = "out2", route = "cam1" }]
+  )") {
+    start();
+  }
+
+  Answer bind(const std::string& stream, std::optional<FrameNumber> frame = {}) {
+    return submit({.id = stream,
+                   .frame = frame,
+                   .force = true,
+                   .routes = {route("mon1", "spare")},
+                   .settings = {{"out1", key, stream, 0}}});
+  }
+
+  std::string stream() {
+    run(1s);
+    return agent(process("out1")).settings().at(key)->values().rbegin()->content();
+  }
+
+  const std::string key = input_key(plant, route("mon1", "spare").flows[0]);
+};
+
+TEST_F(Spares, AreNotReboundWhileAnotherNodeHasATakeWaiting) {
+  bind("one");
+  submit({.id = "far", .frame = frame_in(60s), .force = true, .routes = {route("far1", "spare")}});
+  EXPECT_THAT(bind("two")->routes.at(0).reason, testing::HasSubstr("another node"));
+  EXPECT_EQ(stream(), "one");
+  EXPECT_THAT(agent(process("out1")).lent(),
+              testing::UnorderedElementsAreArray(route("far1", "spare").flows));
+
+  cancel("far");
+  EXPECT_EQ(bind("three")->outcome, Outcome::accepted);
+  EXPECT_EQ(stream(), "three");
+  EXPECT_THAT(agent(process("out1")).lent(), IsEmpty());
+}
+
+TEST_F(Spares, KeepTheirStreamThroughACancel) {
+  bind("one");
+  bind("two", frame_in(60s));
+  EXPECT_EQ(cancel("two")->outcome, Outcome::accepted);
+  EXPECT_EQ(stream(), "two");
+  bind("three");
+  EXPECT_EQ(stream(), "three");
+}
+
 TEST(StoredSettings, PassThroughASnapshot) {
   registry::State state;
   pb::Entry entry;

@@ -1,0 +1,20 @@
+// The nodes' settings, as a backup holds them.
+#pragma once
+
+#include <boost/json/value.hpp>
+
+#include "api/json_text.h"
+#include "registry/restored.h"
+#include "registry/status.h"
+
+namespace fabric::api {
+
+// Writes a list of the values in force. Those that are scheduled are left out, as their takes are.
+JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapshot& status,
+                         const std::vector<SettingPtr>& settings);
+
+// Those of nodes that are gone are noted in `skipped`. Throws BadRequest.
+std::vector<pb::Setting> read_settings(const boost::json::value& list, const Plant& plant,
+                                       std::vector<std::string>& skipped);
+
+}  // namespace fabric::api

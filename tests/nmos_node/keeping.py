@@ -1,0 +1,97 @@
+"""What must stay as it is: a spare that another node uses, and the settings in a backup."""
+import json
+import unittest
+from typing import Any
+
+from nmos_plant import NOW, PlantTest, audio_sdp, free_port, request, tone, with_file
+from running_plant import wait_until
+
+DELAY = "/api/v1/sources/cam1/audio-delay"
+
+
+class Keeping(PlantTest):
+    def connect(self, leg: tuple[str, int]) -> None:
+        self.patch(self.receiver("speaker audio"), with_file(audio_sdp(leg), activation=NOW))
+
+    def spares(self) -> dict[str, Any]:
+        return {each["source"]: each["legs"] for each in self.plant.get("/api/v1/inputs") if each["legs"]}
+
+    def take(self, destination: str, source: str) -> None:
+        routes = [{"destination": destination, "source": source}]
+        self.plant.post({"id": destination + source, "force": True, "routes": routes})
+        self.plant.wait_for(destination, audio=source)
+
+    def restore(self, backup: Any) -> Any:
+        epoch = self.plant.get("/api/v1/admin/log")["epoch"]
+        status, reply = self.plant.call("POST", f"/api/v1/admin/restore?confirm={epoch}", backup)
+        self.assertEqual(status, 201, reply)
+        return reply
+
+    def backup(self) -> Any:
+        file = self.plant.dir / "backup.json"
+        wait_until(lambda: self.plant.fabric("backup", str(file)).returncode == 0, "it has a quorum")
+        return json.loads(file.read_text())
+
+
+class LentSpare(Keeping):
+    def test_it_keeps_its_stream_until_the_other_node_leaves_it(self) -> None:
+        first, second, third = (("127.0.0.1", free_port()) for _ in range(3))
+        speaker = self.receiver("speaker audio")
+        with tone(0x11, first), tone(0x22, second):
+            self.connect(first)
+            self.take("far", "spare1")
+            self.patch(speaker, self.to(None))
+            patch = with_file(audio_sdp(second), activation=NOW)
+            wait_until(lambda: request("PATCH", speaker + "/staged", patch)[0] == 200, "it knows of the loan")
+            self.hear(0x22)
+            self.assertEqual(self.spares()["spare1"], [f"127.0.0.1:{first[1]}"])
+            wait_until(lambda: self.plant.get("/api/v1/destinations/far")["status"] == "live", "it plays on")
+
+            self.take("far", "cam1")
+
+            def is_reused() -> bool:
+                self.patch(speaker, self.to(None))
+                self.connect(third)
+                return bool(self.spares()["spare1"] == [f"127.0.0.1:{third[1]}"])
+
+            wait_until(is_reused, "the spare is free again")
+
+
+class Backups(Keeping):
+    def test_a_restore_brings_back_parameters_spares_and_trims(self) -> None:
+        first, second = (("127.0.0.1", free_port()) for _ in range(2))
+        speaker, sender = self.receiver("speaker audio"), self.sender("cam1 audio")
+        with tone(0x11, first), tone(0x22, second):
+            self.connect(first)
+            active = self.get(speaker + "/active")
+            later = {"mode": "activate_scheduled_relative", "requested_time": "600:0"}
+            self.patch(speaker, self.to("cam2 audio", later), 202)
+            self.assertEqual(self.plant.call("PUT", DELAY, {"delay": "1ms"})[0], 200)
+            backup = self.backup()
+
+            self.patch(speaker, {"activation": {"mode": None}})
+            self.patch(speaker, self.to(None))
+            self.connect(second)  # on the same spare
+            self.hear(0x22)
+            self.assertEqual(self.plant.call("PUT", DELAY, {"delay": "2ms"})[0], 200)
+            legs = [{"destination_ip": "127.0.0.1", "destination_port": free_port()} for _ in range(2)]
+            self.patch(sender, {"master_enable": True, "transport_params": legs, "activation": NOW})
+
+            gone = {**backup["settings"][0], "node": "gone"}
+            reply = self.restore({**backup, "settings": [*backup["settings"], gone]})
+            self.assertIn('no node "gone"', reply["skipped"][0])
+            self.hear(0x11)
+            wait_until(lambda: self.get(speaker + "/active") == active, "the receiver is as it was")
+            wait_until(lambda: not self.get(sender + "/active")["master_enable"], "the sender has stopped")
+            self.assertEqual(self.backup()["settings"], backup["settings"])
+            self.assertEqual(self.plant.get(DELAY)["samples"], 48)
+
+        damaged = {**backup, "settings": [{**gone, "value": "0x"}]}
+        self.assertIn("hexadecimal", self.plant.call("POST", "/api/v1/admin/restore", damaged)[1]["error"])
+        settings = backup.pop("settings")
+        self.restore(backup)
+        self.assertEqual(self.backup()["settings"], settings)
+
+
+if __name__ == "__main__":
+    unittest.main()
