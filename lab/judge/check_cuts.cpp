@@ -122,6 +122,26 @@ class CutCheck {
            (cut_frame(take) == cut.frame && standing_of(take, tape_, timeline_) != Standing::missing);
   }
 
+  // A cancel that a fault held up lets its take fire, while another for that flow and frame may miss.
+  bool withdrawn_one_shows(const Cut& cut) const {
+    return std::ranges::any_of(timeline_, [&](const Take* take) {
+      return fit(*take, cut) == Fit::excused && shows_whole(*take, cut);
+    });
+  }
+
+  // Whether a withdrawn take, whose cancel a fault held up, had kept this flow from playing by firing on the
+  // same frame as the take that asked for it.
+  bool was_overridden(const Cut& cut) const {
+    return std::ranges::any_of(timeline_, [&](const Take* take) {
+      if (take->state != State::accepted || !take->fired || take->flows[cut.level] != cut.flow) return false;
+      return std::ranges::any_of(timeline_, [&](const Take* other) {
+        return other->withdrawn() && other->flows[cut.level] == levels_[cut.level].flow &&
+               std::ranges::count(other->named, *take->fired) > 0 &&
+               hearing_.faults.any({other->salvo->due, tape_.due(*take->fired)});
+      });
+    });
+  }
+
   void explain(const Cut& cut) {
     Take* best = nullptr;
     Fit best_fit = Fit::none;
@@ -130,6 +150,7 @@ class CutCheck {
       if (found == Fit::none || found > best_fit) continue;
       // Of two takes that name this flow and frame, one may have fired while the other missed.
       const bool whole = found == Fit::named && shows_whole(*take, cut);
+      if (found == Fit::named && !whole && withdrawn_one_shows(cut)) continue;
       if (whole && !take->fired) take->fired = cut.frame;
       if (found == Fit::named && !whole && best_fit == Fit::named && best->fired == cut.frame) continue;
       best = take;
@@ -138,7 +159,7 @@ class CutCheck {
 
     LevelState& level = levels_[cut.level];
     const bool was_withdrawn = level.owner && level.owner->withdrawn();
-    if (was_withdrawn && best_fit > Fit::put_back && cut.flow == level.rightful) {
+    if (best_fit > Fit::put_back && ((was_withdrawn && cut.flow == level.rightful) || was_overridden(cut))) {
       level = {cut.flow};  // put back
       return;
     }
@@ -183,6 +204,7 @@ class CutCheck {
     if (hearing_.faults.any({hearing_.finished - 3s, hearing_.finished})) return;
     for (const LevelState& level : levels_) {
       if (!level.owner || !level.owner->withdrawn() || level.wrong) continue;
+      if (level.flow == level.rightful) continue;  // putting it back changes nothing that can be seen
       const auto sets_level = [&](const Take* take) {
         return take->state == State::accepted && take->flows[&level - levels_.data()] != kLeftAlone;
       };

@@ -47,10 +47,20 @@ bool Excuses::recovering(ProcessId node, TrueTime due) const {
   return std::ranges::any_of(faults_.all(), [&](const FaultNote& down) {
     if (down.kind != Kind::down || !aims_at(down, node) || down.from > due + kOnset) return false;
     return std::ranges::any_of(faults_.all(), [&](const FaultNote& other) {
-      return FaultLog::breaks_links(other) && other.from - kNodeRecovery < down.until &&
-             other.until >= down.until && overlaps(other, lately(due, kNodeRecovery));
+      return (FaultLog::breaks_links(other) || stops_registry(other)) &&
+             other.from - kNodeRecovery < down.until && other.until >= down.until &&
+             overlaps(other, lately(due, kNodeRecovery));
     });
   });
+}
+
+// Once most replicas have been down, the registry waits for all of them, so one full disk holds it up.
+bool Excuses::stops_registry(const FaultNote& fault) const {
+  const auto went_down = [&](ProcessId replica) {
+    return faults_.any({fault.from, fault.until}, Kind::down, replica);
+  };
+  return fault.kind == Kind::disk &&
+         2 * std::ranges::count_if(hearing_.plant.replicas, went_down) > std::ssize(hearing_.plant.replicas);
 }
 
 // A step of a millisecond or more moves media against its deadlines, whichever clock it is from.

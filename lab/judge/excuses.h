@@ -15,6 +15,7 @@ class Excuses {
 
  private:
   bool recovering(ProcessId node, TrueTime due) const;
+  bool stops_registry(const FaultNote& fault) const;
   bool clock_jumped(ProcessId node, TrueTime due) const;
   bool forced_early(std::size_t level, TrueTime due) const;
   bool cover_clock_mark(TrueTime due) const;
