@@ -51,7 +51,7 @@ boost::json::object witness(const Plant& plant, const Drill& drill, const Witnes
   JudgeOptions judging = judge_options(plant, drill, true);
   judging.witness = true;
   Judge judge(plant, judging);
-  const auto harness = join_plant(plant, options.running, judge);
+  const auto harness = join_plant(plant, drill.seed, options.running, judge);
   try {
     const Usage spent = attend(plant, drill, script, options, *harness, judge);
     return {{"begin", options.begin},        {"length_ns", script.length().count()},

@@ -80,6 +80,7 @@ struct RunningOptions {
 std::unique_ptr<Harness> simulate_plant(const Plant& plant, std::uint64_t seed, TrueTime start, Judge& judge);
 std::unique_ptr<Harness> launch_plant(const Plant& plant, std::uint64_t seed, const RealOptions& options,
                                       Judge& judge);
-std::unique_ptr<Harness> join_plant(const Plant& plant, const RunningOptions& options, Judge& judge);
+std::unique_ptr<Harness> join_plant(const Plant& plant, std::uint64_t seed, const RunningOptions& options,
+                                    Judge& judge);
 
 }  // namespace fabric::lab

@@ -1,5 +1,6 @@
 // One host's part of a plant that something else has started, and that this program cannot harm.
 #include <boost/json/value_to.hpp>
+#include <deque>
 
 #include "faults/json_fields.h"
 #include "lab/harness/files.h"
@@ -12,12 +13,25 @@
 namespace fabric::lab {
 namespace {
 
+constexpr std::size_t kMostOpenLookups = 16;
+
+// The seed draws the first routes, so with another every output would seem to show the wrong source.
+void check_started_for_drill(const std::vector<std::string>& argv, std::uint64_t seed) {
+  const std::array<std::string, 2> same_seed{"--seed", std::to_string(seed)};
+  const bool seeded = std::search(argv.begin(), argv.end(), same_seed.begin(), same_seed.end()) != argv.end();
+  if (!seeded || std::ranges::count(argv, "--test-signal") == 0) {
+    throw std::invalid_argument("start the plant with --test-signal --seed " + same_seed[1]);
+  }
+}
+
 class RunningPlant final : public RealTime {
  public:
-  RunningPlant(const Plant& plant, const RunningOptions& options, Judge& judge) {
+  RunningPlant(const Plant& plant, std::uint64_t seed, const RunningOptions& options, Judge& judge) {
     const auto listing = parse_json(read_file(options.dir / "plant.json"));
-    for (const auto& entry : listing.at("processes").as_array())
+    for (const auto& entry : listing.at("processes").as_array()) {
+      check_started_for_drill(value_to<std::vector<std::string>>(entry.at("argv")), seed);
       pids_.push_back(value_to<pid_t>(entry.at("pid")));
+    }
     runtime::adopt_time_anchor(options.dir);
 
     const auto credentials = launch::credentials_for(plant, plant.replicas, options.credentials);
@@ -27,6 +41,16 @@ class RunningPlant final : public RealTime {
       connect(layout.url(plant, id, credentials.has_value()), access);
     }
     watch(plant, options.dir, 0, judge);
+  }
+
+  // The judge asks after hundreds of salvos at once. Each would open a connection, and with credentials the
+  // handshakes would hold up the takes that it is timing.
+  void request(ProcessId to, web::Request request, OnResponse done) override {
+    if (request.method != "GET" || !request.target.starts_with("/api/v1/salvos/")) {
+      return RealTime::request(to, std::move(request), std::move(done));
+    }
+    lookups_.push_back({to, std::move(request), std::move(done)});
+    send_lookups();
   }
 
   void inject(const Fault& /*fault*/) override { refuse(); }
@@ -42,15 +66,36 @@ class RunningPlant final : public RealTime {
   }
 
  private:
+  struct Lookup {
+    ProcessId to;
+    web::Request request;
+    OnResponse done;
+  };
+
+  void send_lookups() {
+    for (; !lookups_.empty() && open_lookups_ < kMostOpenLookups; lookups_.pop_front()) {
+      Lookup& next = lookups_.front();
+      ++open_lookups_;
+      RealTime::request(next.to, std::move(next.request), [this, done = std::move(next.done)](auto response) {
+        --open_lookups_;
+        done(std::move(response));
+        send_lookups();
+      });
+    }
+  }
+
   static void refuse() { throw std::invalid_argument("a witness injects no faults"); }
 
   std::vector<pid_t> pids_;
+  std::deque<Lookup> lookups_;
+  std::size_t open_lookups_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Harness> join_plant(const Plant& plant, const RunningOptions& options, Judge& judge) {
-  return std::make_unique<RunningPlant>(plant, options, judge);
+std::unique_ptr<Harness> join_plant(const Plant& plant, std::uint64_t seed, const RunningOptions& options,
+                                    Judge& judge) {
+  return std::make_unique<RunningPlant>(plant, seed, options, judge);
 }
 
 }  // namespace fabric::lab

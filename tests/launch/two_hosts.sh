@@ -29,7 +29,7 @@ for pair in studio:1 gallery:2; do
   ip -n "$host" link set cable up
   ip -n "$host" link set lo up
   ip netns exec "$host" "$fabric" up "$plant" --host "$host" --dir "$work/$host" --credentials "$work/secrets" \
-    --test-signal &
+    --test-signal --seed 1 &
   ups+=($!)
 done
 
