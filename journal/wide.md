@@ -35,8 +35,9 @@ Takes are median and worst in milliseconds. A take that missed its frame counts 
 | cores for 1,125, 2,250, 4,500 and 9,000 destinations | 45 | 5.2, 6.2, 7.3 and 12.3 |
 | the idle demo | 43 | 0.36 cores |
 | Larkspur's private memory over 14 s, replicas and the rest | 252 | 126 and 2,597 MiB, then 148 and 2,651 |
+| the demo's over 240 s, at 20 changes a second | 208 | replicas grew steadily from 15 to 22 MiB, and the rest stayed at 67; 0.03% of frames were not clean |
 
-Memory was not watched for an hour. `bench/wide.py memory --seconds 3600` does that.
+Memory was not watched for an hour, so we have not seen the replicas' level off. `bench/wide.py memory --seconds 3600` does that.
 
 ## Large pictures overflowed the socket
 
