@@ -1,6 +1,6 @@
 fabric_test(launch fabric_launch fabric_http fabric_runtime)
 target_compile_definitions(launch_test PRIVATE FABRIC_PROGRAM="$<TARGET_FILE:fabric>")
-add_dependencies(launch_test fabric)
+add_dependencies(launch_test fabric fabric-lab)
 
 add_test(NAME launch.two_hosts COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/two_hosts.sh $<TARGET_FILE:fabric> $<TARGET_FILE:fabric-lab>)
 set_tests_properties(launch.two_hosts PROPERTIES SKIP_RETURN_CODE 77)
