@@ -28,3 +28,9 @@ The 2 s limit on renaming stays under `--strict`, since it limits only time.
 - Any fault in the last second excuses a forced take's first frame, related or not.
 - The frame of a put-back is not checked, since no client is told of it.
 - It does not object to `both` where two planes share a router. Only `tests/drills/planes-meet.toml` does.
+
+## A refusal while the leader dies
+
+`cli.Operations` killed the leader and required the very next take, of a locked destination, to exit as rejected. On a busy machine it once exited as
+`unknown`: one attempt got no verdict, and the manual says that a later refusal is then reported so. The test was wrong. That take must now end in one of
+those two ways, and a second take must be rejected with the lock's reason, as before.

@@ -160,7 +160,11 @@ class Durability(WithPlant):
             return all(log["serving"] and log["epoch"] == logs[0]["epoch"] and log["leader"] for log in logs)
 
         wait_until(agree, "every replica is in the new epoch")
-        os.kill(self.plant.processes[self.plant.get("/api/v1/admin/log")["leader"]]["pid"], signal.SIGKILL)
+        leader = self.plant.get("/api/v1/admin/log")["leader"]
+        os.kill(self.plant.processes[leader]["pid"], signal.SIGKILL)
+        # The dying leader may swallow one attempt, and then a refusal must be reported as unknown.
+        during = self.plant.fabric("take", "mon1", "cam2")
+        self.assertRegex(f"{during.returncode} {during.stdout}", "(?s)^4 .*on air|^5 .*later one was refused")
         self.expect(4, "take", "mon1", "cam2", says="on air")
         self.expect(0, "fire", "kept")
         self.assertEqual([json.loads(self.expect(0, each, "--json")) for each in ("locks", "saved")], before)
