@@ -9,7 +9,7 @@ We read every table sized by the plant, started single real processes of both pl
 | Cost | One Larkspur | Ten | Outcome |
 |---|---|---|---|
 | an idle node's private memory | 8 MiB | 102 MiB | Halved to 52. Other nodes' destinations were "forgotten" by assignment, and a string that is assigned to keeps its buffer. Larkspur's names are short enough to have none, which hid it. |
-| starting a process (loading, the catalog's digest, clock ranks) | 0.05 to 0.09 s | 0.6 to 0.9 s | Left: in step with the plant for each process, so square for the whole, but spread over its hosts. |
+| starting a process (loading, the catalog's digest, clock ranks) | 0.05 to 0.1 s | 0.5 to 1.1 s | Left: in step with the plant for each process, so square for the whole, but spread over its hosts. |
 | paths after a link changes, in every process | 8 to 20 us | 1.3 ms | Left; see below. |
 | a replica's CPU time a second, with one list of destinations between the three | 0.03 to 0.12 s | 0.2 to 1.2 s | In step with the traffic. It includes building replies, which a real replica does on another thread. |
 | a replica applying a 500-route salvo | under 8 ms | 10 to 20 ms | Left. Mostly searches in admission's trees, with cold caches. It is more than the 6.5 ms allowed for noise, so real runs may rename frames. |

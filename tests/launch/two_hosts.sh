@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Plays one plant across two network namespaces with credentials, cuts the cable, makes a take, and has it judged.
+# Plays one plant across two network namespaces with credentials, has it judged, cuts the cable, and makes a take.
 # The namespaces are private and have no route out. Usage: two_hosts.sh FABRIC FABRIC_LAB
 set -euo pipefail
 fabric=$1
@@ -48,15 +48,9 @@ operator() {
 shows() { operator gallery status --json | grep "\"status\": *\"$1\"" | grep "$2"; }
 
 eventually shows live cam1
-ip -n studio link set cable down
-eventually shows marked ""
-ip -n studio link set cable up
-eventually operator studio take mon cam2
-eventually shows live '"active": *{"video": *"cam2"'
+eventually test -e "$work/studio/plant.json"
 
-# The judge expects the first routes. The studio sends the takes, and only the gallery sees the outputs.
-eventually operator studio take mon cam1
-eventually shows live '"active": *{"video": *"cam1"'
+# Only a fresh plant can be judged. The studio sends the takes, and only the gallery sees the outputs.
 printf 'plant = "%s"\nseconds = 2\ntraffic = { changes_per_s = 2, salvo_routes = 0 }\n' "$(realpath "$plant")" >"$work/drill.toml"
 begin=$(($(date +%s) + 10))
 witness() {
@@ -71,6 +65,14 @@ verdict "$work"/{studio,gallery}.json | tee "$work/verdict"
 grep -Eq '2 route changes/s' "$work/verdict"
 grep -Eq '"total":(49|50|51),"clean":[1-9]' "$work/verdict"
 (verdict "$work/studio.json" || true) | grep 'it never output a frame'
+
+eventually operator studio take mon cam1
+eventually shows live '"active": *{"video": *"cam1"'
+ip -n studio link set cable down
+eventually shows marked ""
+ip -n studio link set cable up
+eventually operator studio take mon cam2
+eventually shows live '"active": *{"video": *"cam2"'
 
 kill "${ups[@]}"
 for up in "${ups[@]}"; do wait "$up"; done
