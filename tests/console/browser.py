@@ -5,7 +5,11 @@ from typing import Any
 
 from running_plant import wait_until
 from selenium import webdriver
-from selenium.common.exceptions import NoSuchElementException, StaleElementReferenceException
+from selenium.common.exceptions import (
+    ElementNotInteractableException,
+    NoSuchElementException,
+    StaleElementReferenceException,
+)
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
@@ -64,8 +68,15 @@ class Browser:
 
     def type(self, *keys: str) -> None:
         """Sends each to whatever has the focus by then."""
+        def sent(text: str) -> bool:
+            try:
+                self.driver.switch_to.active_element.send_keys(text)
+            except (ElementNotInteractableException, StaleElementReferenceException):
+                return False  # it was disabled or removed after being found, so nothing was typed
+            return True
+
         for each in keys:
-            self.driver.switch_to.active_element.send_keys(each)
+            wait_until(lambda: sent(each), "something that takes keys has the focus")
 
     def take(self) -> None:
         self.see(".take:enabled")
