@@ -51,3 +51,32 @@ Routers settled at twice the memory that their backlog needs. We blamed backfill
 made first routes start from live media; the sum of peaks did not move (4,659 MiB, then 4,740). Routers still overflow their sockets
 in the first moments, and keep the burst's memory. Touching the expected memory first took the sum from 4,899 MiB to 4,465 in one
 pair of runs. About 1,400 MiB of that sum is the program and its libraries, counted once for each of 111 processes.
+
+## Lost changes on an overloaded host
+
+One 400 s run, in which the judge left 23 million frames unread, reported 27 `lost_change`. Its details were not kept, so
+**the cause of those 27 is unknown**. Trimmed history is unlikely: the run asks for about 240,000 routes, and 250,000 are kept.
+
+We stopped and continued processes of `three-rooms` without telling the judge. Stalls of the judge, of all replicas, or of random
+processes, up to 4 s long, gave no `lost_change` in 22 runs. Nor did half-second stalls of the rooms' nodes, in one. Stalls of those nodes for
+1.2 to 3.5 s, at 2,000 changes a second for 30 s, did:
+
+| Judge | `lost_change`, by run | `unnamed_cut` and `rejected_fired`, by run |
+|---|---|---|
+| as it was | 3, 1, 0, 0, 2 | 55, 48, 80, 50, 34 |
+| a rejected salvo claims nothing | 41, 2, 0, 0 | 0, 0, 3, 0 |
+| and lookups outlast a stall | 0, 0, 0, 0, 0 | 0, 0, 0, 0, 0 |
+
+We checked 15 of those 49, and each was on record as `replaced`. In the four that we traced, the node slept through the take's frame, and a
+newer take for that destination was accepted just after it woke. So the take never played, but the registry had not lost it and said
+what became of it, as [the manual](../docs/salvos.md) describes. The judge allows that only within 2 s of the missed frame, or near a declared fault.
+We kept that limit, since excusing whatever the registry calls `replaced` would trust the accused. So the last row's zeros in that column are
+luck, and a stall of over 2 s can still give a `lost_change`. Its text now says whether the take is on record as replaced.
+
+The other column came from two bugs in the judge. Each ended a salvo's lookups before its new frame was named, so a proper cut looked unnamed.
+
+- The routes of a salvo that was rejected whole still counted as later takes. Any such request for the old source made a missed take look
+  superseded, **which could also hide a real lost change**.
+- A lookup 2 s after the frame was taken as final, even if the node had not played since. The 2 s now run from the next frame seen.
+
+The stricter judge passed seeds 1 to 8,000 of the search.

@@ -93,7 +93,7 @@ class CutCheck {
   Fit fit(const Take& take, const Cut& cut) const {
     const Salvo& salvo = *take.salvo;
     if (take.flows[cut.level] != cut.flow || salvo.due > cut.window.until) return Fit::none;
-    if (take.state == State::rejected || salvo.all_attempts_rejected) return Fit::rejected;
+    if (take.rejected()) return Fit::rejected;
     if (take.fired && *take.fired != cut.frame && !restarted(cut)) {
       return take.named.empty() || take.named.back() >= cut.earliest ? Fit::twice : Fit::none;
     }

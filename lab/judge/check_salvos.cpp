@@ -49,9 +49,10 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
   const bool still_troubled = !hearing.faults.at_most_one_replica_fails({settled, hearing.finished});
   if (due > settled || still_troubled || take.salvo->may_be_cancelled() || overtaken(hearing, take, id))
     return;
-  hearing.accuse("P1", "lost_change", where, due,
-                 fmt::format("salvo {} was acknowledged for frames [{}] and never cut", take.salvo->id,
-                             fmt::join(take.named, ", ")));
+  hearing.accuse(
+      "P1", "lost_change", where, due,
+      fmt::format("salvo {} was acknowledged for frames [{}] and never cut{}", take.salvo->id,
+                  fmt::join(take.named, ", "), take.replaced ? "; it is on record as replaced" : ""));
 }
 
 void check_cut_off(Hearing& hearing, const Salvo& salvo, const Destination& destination) {

@@ -27,8 +27,8 @@ Standing standing_of(const Take& take, const Tape& tape, std::span<Take* const> 
   for (std::size_t level = 0; level < take.flows.size(); ++level) {
     const FlowId shown = tape.route(*run)[level];
     const auto claims = [&](const Take* other) {
-      return other->flows[level] == shown && other->state != Take::State::rejected &&
-             other->planned <= frame && other->salvo->due < tape.due(frame) && !other->precedes(take);
+      return other->flows[level] == shown && !other->rejected() && other->planned <= frame &&
+             other->salvo->due < tape.due(frame) && !other->precedes(take);
     };
     if (take.flows[level] == shown) {
       standing = Standing::applied;

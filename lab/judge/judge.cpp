@@ -92,7 +92,9 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
     if (standing != Standing::applied && standing != Standing::superseded) return false;
     if (standing == Standing::applied && tape.cuts_on(take.named.back())) return true;
     // With no cut to be seen it may have missed, and only look settled because the sources are the same.
-    return salvo.found > tape.due(take.named.back()) + kRenamedBy &&
+    // A node that stalled over that frame reports the miss only once it plays again.
+    const std::int64_t played = std::max(take.named.back(), tape.known_from(cut_frame(take))->frame);
+    return salvo.found > tape.due(played) + kRenamedBy &&
            !faults.any({salvo.found - kRenamedBy, salvo.found});
   });
 }

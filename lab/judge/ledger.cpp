@@ -83,6 +83,8 @@ json::value parse_or_null(std::string_view text) {
   return json::parse(text, error, json::make_shared_resource<json::monotonic_resource>());
 }
 
+bool Take::rejected() const { return state == State::rejected || salvo->all_attempts_rejected; }
+
 bool Take::precedes(const Take& other) const {
   if (named.empty() || other.named.empty()) return false;
   return planned != other.planned ? planned < other.planned : salvo->acknowledged < other.salvo->due;
@@ -184,6 +186,7 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     salvo.contradicted |=
         take.state != Take::State::unknown && (take.state == Take::State::rejected) != rejected;
     take.state = std::max(take.state, state);
+    take.replaced |= field(routes[i], "replaced") == true;
     if (rejected || !take.destination) continue;
 
     const std::int64_t planned = grid_of(plant_.destinations[*take.destination]).first_due_at(instant);

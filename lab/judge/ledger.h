@@ -26,8 +26,10 @@ struct Take {
   std::int64_t planned = 0;           // the salvo's frame at this destination
   std::vector<std::int64_t> named;    // that, and every frame named for it since, in order
   std::optional<std::int64_t> fired;  // where the output was seen to change
+  bool replaced = false;              // an answer said that a later take cut first, which excuses nothing
 
   bool renamed() const { return named.size() > 1; }
+  bool rejected() const;  // by itself, or with its whole salvo
   bool withdrawn() const { return state == State::failed || state == State::cancelled; }
 
   // Whether `other` is certain to come after this in their destination's timeline.

@@ -140,7 +140,8 @@ std::string Stage::reply(const std::string& id, std::string_view outcome, std::i
     list.push_back({{"destination", route.destination},
                     {"state", route.state},
                     {"frame", origin_.value + route.renamed_to.value_or(frame)},
-                    {"renamed", route.renamed_to.has_value()}});
+                    {"renamed", route.renamed_to.has_value()},
+                    {"replaced", route.replaced}});
   }
   const FrameNumber house = frame_at(frame_due(origin_ + frame, plant_.house_rate, 40ms), plant_.house_rate);
   return serialize(json::object{{"id", id}, {"outcome", outcome}, {"frame", house.value}, {"routes", list}});

@@ -33,6 +33,7 @@ struct RouteAnswer {
   std::string source;
   std::string state = "accepted";
   std::optional<std::int64_t> renamed_to;
+  bool replaced = false;
 };
 
 // Sources cam1 to cam3, and "split" with its audio on a second clock. Destinations mon1 and mon2 start on

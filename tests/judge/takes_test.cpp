@@ -111,6 +111,26 @@ TEST(Takes, ALostChangeIsCaughtEvenIfALaterTakeCoversIt) {
   EXPECT_THAT(kinds(play(stage, {{200, "mon1", "cam3"}})), ElementsAre("lost_change"));
 }
 
+TEST(Takes, ARejectedSalvoForTheOldSourceHidesNoLostChange) {
+  Stage stage;
+  stage.post("a", 5, "rejected", 5, {{"mon1", "cam1", "rejected"}});
+  stage.post("b", 10, "accepted", 10, kOne);
+  stage.play(130);
+  stage.ask("GET", "b", 125, "accepted", 10, kOne);
+  EXPECT_THAT(stage.judge().lookups(stage.due(130)), ElementsAre("b"));
+  EXPECT_THAT(kinds(play(stage, {})), ElementsAre("lost_change"));
+}
+
+TEST(Takes, ATakeThatIsReplacedTooLateIsLostAndTheVerdictSaysHow) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, kOne);
+  stage.post("b", 200, "accepted", 200, {{"mon1", "cam3"}});
+  stage.ask("GET", "a", 220, "accepted", 10, {{.destination = "mon1", .source = "cam2", .replaced = true}});
+  const Verdict verdict = play(stage, {{200, "mon1", "cam3"}});
+  ASSERT_THAT(kinds(verdict), ElementsAre("lost_change"));
+  EXPECT_THAT(verdict.violations[0].what, testing::EndsWith("on record as replaced"));
+}
+
 TEST(Takes, ARenamedFrameIsFoundByLookupAndReportedApart) {
   Stage stage;
   stage.post("a", 10, "accepted", 10, kOne);
@@ -133,6 +153,16 @@ TEST(Takes, ATakeThatChangedNothingInSightIsLookedUp) {
   stage.post("a", 10, "accepted", 10, {{"mon1", "cam1"}});
   stage.play(50);
   EXPECT_THAT(stage.judge().lookups(stage.due(50)), ElementsAre("a"));
+}
+
+TEST(Takes, ALookupDuringAStallSettlesNothing) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, {{"mon1", "cam1"}});
+  stage.play(160, [](Shot& shot) { shot.skip = shot.number >= 8 && shot.number < 150; });
+  stage.ask("GET", "a", 140, "accepted", 10, {{"mon1", "cam1"}});
+  EXPECT_THAT(stage.judge().lookups(stage.due(160)), ElementsAre("a"));
+  stage.ask("GET", "a", 260, "accepted", 10, {{"mon1", "cam1"}});
+  EXPECT_THAT(stage.judge().lookups(stage.due(300)), IsEmpty());
 }
 
 TEST(Takes, ASplitSalvoIsAViolationUnlessMoreThanOneReplicaFailed) {
