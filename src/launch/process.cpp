@@ -127,7 +127,12 @@ int run_process(const ProcessOptions& options) {
   signals.async_wait(signals.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
 
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
-  runtime::run_in_real_time(runtime::Urgency::media);
+  // Real-time threads do not preempt each other, so on a shared CPU one long step would hold up all the rest.
+  if (options.cpu) {
+    runtime::run_in_turn();
+  } else {
+    runtime::run_in_real_time(runtime::Urgency::media);
+  }
   loop.run(*role.machine, options.cpu);
   worker.stop();
   spdlog::info("stopped");

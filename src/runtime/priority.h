@@ -13,4 +13,10 @@ inline bool run_in_real_time(Urgency urgency) {
   return pthread_setschedparam(pthread_self(), SCHED_RR, &priority) == 0;
 }
 
+// Back to ordinary scheduling.
+inline void run_in_turn() {
+  const sched_param priority{};
+  pthread_setschedparam(pthread_self(), SCHED_OTHER, &priority);
+}
+
 }  // namespace fabric::runtime
