@@ -80,3 +80,29 @@ The other column came from two bugs in the judge. Each ended a salvo's lookups b
 - A lookup 2 s after the frame was taken as final, even if the node had not played since. The 2 s now run from the next frame seen.
 
 The stricter judge passed seeds 1 to 8,000 of the search.
+
+## A thousand salvos, and real time on a shared CPU
+
+Short runs had looked clean, so we ran five of 400 s on an otherwise idle Zen 3 virtual machine, pinned and in real time.
+
+| Seconds that the host withheld CPUs | Cores | Clean frames | Salvos failed, of 200 | Median salvo |
+|---|---|---|---|---|
+| 125 | 15.6 | 98.90% | 9 | 50.7 ms |
+| 8 | 14.5 | 99.89% | 6 of 199 | 49.8 |
+| 9 | 15.5 | 99.57% | 21 | 50.5 |
+| 9 | 15.1 | 99.68% | 17 | 50.0 |
+| 457 | 18.1 | 84.8%, with the `lost_change` reports above | 49 | 52.2 |
+
+So the p99 was infinite, and cold salvos failed most. The early version, with neither pins nor real time, had kept 99.98% or more in
+four of five short runs between these. We had tuned on a faster machine that was busy, and made the idle, slower one worse.
+Two runs of 28 s for each alternative followed (in a third round the host withheld CPUs, and all three did badly):
+
+| | Cores | Clean frames | Salvos failed, of 28 | Singles failed, of about 2,200 |
+|---|---|---|---|---|
+| **pinned, ordinary scheduling** | 13.0, 13.7 | 99.996%, 99.975% | 1 | 3 |
+| not pinned, ordinary scheduling | 16.0, 17.9 | 99.998%, 99.998% | 1 | 5 |
+| pinned, real time, letting go at the first late wake-up | 18.5, 18.1 | 99.99998%, 100% | 2 | 43 |
+
+A pinned media thread now uses ordinary scheduling, and all others stay in real time. Our reading is that real-time threads do not
+preempt each other, so one process's backfill held up its neighbours; that was not traced. The evidence is thin, the price is that a
+heavy plant again suffers from other work on its host, and about 3% of salvos still fail. That is the first thing to work on.
