@@ -72,7 +72,17 @@ class CutCheck {
     const Take* owner = nullptr;
     FlowId rightful = kNoFlow;  // what played before a withdrawn take fired
     bool wrong = false;
+    std::int64_t since = 0;  // the frame of its last cut
   };
+
+  // Whether an accepted take has asked, since the level's last cut, for the flow that it plays anyway.
+  bool adopted(const Cut& cut) const {
+    const LevelState& level = levels_[cut.level];
+    return std::ranges::any_of(timeline_, [&](const Take* take) {
+      return take->state == State::accepted && take->flows[cut.level] == level.flow && !take->named.empty() &&
+             take->planned > level.since && take->named.back() < cut.earliest;
+    });
+  }
 
   bool restarted(const Cut& cut) const {
     return cut.earliest < cut.frame &&
@@ -130,10 +140,11 @@ class CutCheck {
   }
 
   // Whether a withdrawn take, whose cancel a fault held up, had kept this flow from playing by firing on the
-  // same frame as the take that asked for it.
+  // same frame as the take that asked for it. That explains only the level's next cut.
   bool was_overridden(const Cut& cut) const {
     return std::ranges::any_of(timeline_, [&](const Take* take) {
       if (take->state != State::accepted || !take->fired || take->flows[cut.level] != cut.flow) return false;
+      if (levels_[cut.level].since > *take->fired || adopted(cut)) return false;
       return std::ranges::any_of(timeline_, [&](const Take* other) {
         return other->withdrawn() && other->flows[cut.level] == levels_[cut.level].flow &&
                std::ranges::count(other->named, *take->fired) > 0 &&
@@ -158,13 +169,13 @@ class CutCheck {
     }
 
     LevelState& level = levels_[cut.level];
-    const bool was_withdrawn = level.owner && level.owner->withdrawn();
+    const bool was_withdrawn = level.owner && level.owner->withdrawn() && !adopted(cut);
     if (best_fit > Fit::put_back && ((was_withdrawn && cut.flow == level.rightful) || was_overridden(cut))) {
-      level = {cut.flow};  // put back
+      level = {.flow = cut.flow, .since = cut.frame};  // put back
       return;
     }
     if (best && !best->fired && !best->named.empty()) best->fired = cut.frame;
-    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::put_back};
+    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::put_back, cut.frame};
     if (level.wrong) accuse(best_fit, best, cut);
   }
 

@@ -53,7 +53,7 @@ struct FaultNote {
     delay,      // `links`, or the control messages of `processes`, are up to `amount` later
     clock,      // a step, drift or change of rank in `processes`, or asymmetry on `links`
     essence,    // `flows` are absent at their source
-    disk,       // the disks of `processes` are old, empty, corrupt or full
+    disk,       // the disks of `processes` are old, empty, corrupt or full, or slower by `amount`
   };
 
   Kind kind = Kind::down;

@@ -59,7 +59,7 @@ bool Excuses::stops_registry(const FaultNote& fault) const {
   const auto went_down = [&](ProcessId replica) {
     return faults_.any({fault.from, fault.until}, Kind::down, replica);
   };
-  return fault.kind == Kind::disk &&
+  return fault.kind == Kind::disk && fault.amount == 0ns &&  // a slow one does not
          2 * std::ranges::count_if(hearing_.plant.replicas, went_down) > std::ssize(hearing_.plant.replicas);
 }
 

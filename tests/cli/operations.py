@@ -167,6 +167,7 @@ class Durability(WithPlant):
         self.assertRegex(f"{during.returncode} {during.stdout}", "(?s)^4 .*on air|^5 .*later one was refused")
         self.expect(4, "take", "mon1", "cam2", says="on air")
         self.expect(0, "fire", "kept")
+        self.assertNotIn("cam2", self.expect(0, "export", "mon1"))  # the unknown one did not pass the lock
         self.assertEqual([json.loads(self.expect(0, each, "--json")) for each in ("locks", "saved")], before)
 
 

@@ -149,6 +149,17 @@ TEST(Frames, OneRouterDownExcusesNothingButBothPlanesDo) {
   }
 }
 
+TEST(Frames, ARestartedNodeMayWaitForAFullDiskButNotForASlowOne) {
+  for (const Nanos slowed_by : {0ms, 100ms}) {
+    Stage stage;
+    stage.fault(Kind::down, {"out", "reg1", "reg2"}, 5, 15);
+    const ProcessId third = stage.plant().process_ids.at("reg3");
+    stage.judge().note({Kind::disk, stage.due(4), stage.due(600), {third}, {}, {}, slowed_by});
+    stage.play(620, on("mon1", 5, 600, lose));
+    EXPECT_EQ(stage.finish().violation_counts["lost_frames"], slowed_by > 0ns ? 1U : 0U);
+  }
+}
+
 TEST(Frames, ADelayExcusesOnlyRoutesWithTooLittleSlack) {
   for (const Nanos amount : {10ms, 40ms}) {
     Stage stage;

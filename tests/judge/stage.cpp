@@ -151,7 +151,7 @@ void Stage::post(const std::string& id, std::int64_t sent, std::string_view outc
                  const std::vector<RouteAnswer>& routes) {
   json::array list;
   for (const RouteAnswer& route : routes)
-    list.push_back({{"destination", route.destination}, {"source", route.source}});
+    list.push_back({{"destination", route.destination}, {route.level, route.source}});
   record("POST", "/api/v1/salvos", serialize(json::object{{"id", id}, {"routes", list}}), sent,
          outcome.empty() ? 0 : 200, outcome.empty() ? "" : reply(id, outcome, frame, routes));
 }

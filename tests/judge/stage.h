@@ -34,6 +34,7 @@ struct RouteAnswer {
   std::string state = "accepted";
   std::optional<std::int64_t> renamed_to;
   bool replaced = false;
+  std::string level = "source";  // the request's key
 };
 
 // Sources cam1 to cam3, and "split" with its audio on a second clock. Destinations mon1 and mon2 start on

@@ -227,6 +227,59 @@ TEST(Takes, ACancelledTakeMayFireOnlyWhenCutOffAndMustThenBePutBack) {
   EXPECT_THAT(judged(true, true), IsEmpty());
 }
 
+// The cut-off node fires "b", though cancelled, over the audio of "a". That is put back on frame 70.
+TEST(Takes, AnOverriddenTakeExcusesOnePutBackAndNoLaterCut) {
+  for (const bool cuts_again : {false, true}) {
+    Stage stage;
+    stage.fault(Kind::partition, {"out"}, 15, 60);
+    stage.post("a", 8, "accepted", 30, kOne);
+    stage.post("b", 10, "accepted", 30, {{.destination = "mon1", .source = "cam1", .level = "audio"}});
+    stage.ask("DELETE", "b", 20, "accepted", 30, {{"mon1", "cam1", "cancelled"}});
+    stage.post("c", 100, "accepted", 100, {{"mon1", "cam1"}});
+    const auto audio = [&](Shot& shot) {
+      if (shot.destination != "mon1") return;
+      if (shot.number == 30) shot.sources[1] = "cam1";
+      if (shot.number == 70 || (cuts_again && shot.number == 200)) shot.sources[1] = "cam2";
+    };
+    const Verdict verdict = play(stage, {{30, "mon1", "cam2"}, {100, "mon1", "cam1"}}, audio);
+    EXPECT_EQ(verdict.violations.size(), cuts_again ? 1U : 0U);
+  }
+}
+
+TEST(Takes, ATakeOfWhatACancelledOnePlaysChangesWhatMustBePutBack) {
+  const auto judged = [](bool second_cancelled_take, const std::vector<CutAt>& cuts) {
+    Stage stage;
+    stage.fault(Kind::partition, {"out"}, 15, 40);
+    stage.fault(Kind::partition, {"out"}, 65, 90);
+    stage.post("a", 10, "accepted", 30, kOne);
+    stage.ask("DELETE", "a", 20, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+    stage.post("b", 45, "accepted", 45, kOne);
+    if (second_cancelled_take) {
+      stage.post("c", 50, "accepted", 80, {{"mon1", "cam1"}});
+      stage.ask("DELETE", "c", 70, "accepted", 80, {{"mon1", "cam1", "cancelled"}});
+    }
+    return kinds(play(stage, cuts));
+  };
+  const CutAt first{30, "mon1", "cam2"};
+  const CutAt back{80, "mon1", "cam1"};
+  EXPECT_THAT(judged(false, {first}), IsEmpty());
+  EXPECT_THAT(judged(false, {first, back}), ElementsAre("wrong_source"));
+  EXPECT_THAT(judged(true, {first, back}), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(judged(true, {first, back, {100, "mon1", "cam2"}}), IsEmpty());
+}
+
+TEST(Takes, ACancelledTakeThatFiresHidesNoLossOfAnotherOnItsFrame) {
+  Stage stage;
+  stage.fault(Kind::partition, {"out"}, 15, 60);
+  stage.post("a", 8, "accepted", 30, {{.destination = "mon1", .source = "cam2", .level = "video"}});
+  stage.post("b", 10, "accepted", 30, kOne);
+  stage.ask("DELETE", "a", 20, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+  const auto only_video = [](Shot& shot) {
+    if (shot.destination == "mon1" && shot.number == 30) shot.sources[0] = "cam2";
+  };
+  EXPECT_THAT(kinds(play(stage, {}, only_video)), ElementsAre("lost_change"));
+}
+
 TEST(Takes, AResendMustNotCutTwice) {
   Stage stage;
   stage.post("a", 10, "accepted", 10, kOne);
