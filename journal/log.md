@@ -88,3 +88,16 @@ while one had a full disk, and expected acceptance; that replica rightly answere
 Of two real runs, the one without real-time scheduling on the overloaded machine failed, with cuts on frames that the judge thought unnamed. Stopping
 routers and nodes by hand, unknown to the judge, gave the same. For the five such cuts that we traced, the registry's log held an entry that
 renamed the take to exactly that frame, so the judge had missed the renaming: it stopped looking salvos up too early, and has been corrected.
+
+## The store, read against SQLite's manual
+
+We read `src/store` against the pages on pragmas, corruption and power-safe overwrite of SQLite 3.40, and then watched its syncs from a test.
+
+| Mismatch | What a power cut could do | Now |
+|---|---|---|
+| SQLite syncs its own folder, but not the folders above | Lose a new plant's whole data folder, on every replica at once. ext4's journal hides this. | Every folder up to the root is synced on opening. |
+| A commit written but not synced by a killed process is read back as if durable | Take back entries that the restarted replica had counted as its own | The files are synced before they are read. |
+| A corrupt log was renamed with no sync, and without its rollback journal | Pair an old journal with the new file | All three are moved, and the folder is synced. |
+| `journal_mode` can fail silently, and `FULL` is not durable in the default mode | Undo the last commit | `EXTRA`, which in WAL mode is the same one sync. |
+
+We kept SQLite's assumption that a write harms no bytes outside its range, and the manual now states it.

@@ -1,16 +1,13 @@
 // The log in one SQLite file, in WAL mode: one fsync a batch. docs/recovery.md describes the folder.
 #include "store/store.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
-#include <unistd.h>
 
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
-#include <system_error>
 
 #include "store/database.h"
+#include "store/folder.h"
 
 namespace fabric::store {
 namespace {
@@ -25,9 +22,10 @@ constexpr std::string_view kSetAside = "corrupt.sqlite";
 // Entries that a snapshot covers go a few at a time, so that no one write is slow.
 constexpr std::uint64_t kTrimPerWrite = 32;
 
+// EXTRA is FULL in WAL mode. It also makes a commit durable if SQLite declines that mode, as it may silently.
 constexpr std::string_view kSettings[] = {
-    "PRAGMA locking_mode = EXCLUSIVE", "PRAGMA journal_mode = WAL",
-    "PRAGMA synchronous = FULL",       "PRAGMA secure_delete = OFF",
+    "PRAGMA locking_mode = EXCLUSIVE", "PRAGMA synchronous = EXTRA",
+    "PRAGMA journal_mode = WAL",       "PRAGMA secure_delete = OFF",
     "PRAGMA wal_autocheckpoint = 200", "PRAGMA journal_size_limit = 4194304",
 };
 
@@ -61,30 +59,9 @@ struct Head {
   }
 };
 
-class FolderLock {
- public:
-  explicit FolderLock(const fs::path& folder) {
-    std::error_code error;
-    fs::create_directories(folder, error);
-    if (error) throw StorageError(error.message());
-    descriptor_ = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-    if (descriptor_ >= 0 && ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return;
-    const int cause = errno;
-    if (descriptor_ >= 0) ::close(descriptor_);
-    throw StorageError(cause == EWOULDBLOCK ? "another process is using it"
-                                            : std::generic_category().message(cause));
-  }
-  FolderLock(const FolderLock&) = delete;
-  FolderLock& operator=(const FolderLock&) = delete;
-  ~FolderLock() { ::close(descriptor_); }
-
- private:
-  int descriptor_ = -1;
-};
-
 class Store final : public log::Storage {
  public:
-  explicit Store(const fs::path& folder) : folder_(folder), lock_(folder) {
+  explicit Store(const fs::path& folder) : folder_(folder) {
     try {
       connect();
       if (database_->number("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") != 0) {
@@ -126,6 +103,7 @@ class Store final : public log::Storage {
  private:
   void connect() {
     head_ = {};
+    folder_.sync();
     database_ = std::make_unique<Database>(folder_ / kFile);
     for (const std::string_view setting : kSettings) database_->run(setting);
     const std::uint64_t format = database_->number("PRAGMA user_version");
@@ -138,7 +116,7 @@ class Store final : public log::Storage {
 
   void set_aside() {
     database_.reset();
-    for (const std::string_view suffix : {"-wal", ""}) {
+    for (const std::string_view suffix : {"-journal", "-wal", ""}) {
       const fs::path file = folder_ / fmt::format("{}{}", kFile, suffix);
       const fs::path aside = folder_ / fmt::format("{}{}", kSetAside, suffix);
       fs::remove(aside);
@@ -220,8 +198,7 @@ class Store final : public log::Storage {
     }
   }
 
-  fs::path folder_;
-  FolderLock lock_;
+  Folder folder_;
   std::unique_ptr<Database> database_;
   Head head_;
   std::string cause_;
