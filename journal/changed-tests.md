@@ -34,3 +34,23 @@ The 2 s limit on renaming stays under `--strict`, since it limits only time.
 `cli.Operations` killed the leader and required the very next take, of a locked destination, to exit as rejected. On a busy machine it once exited as
 `unknown`: one attempt got no verdict, and the manual says that a later refusal is then reported so. The test was wrong. That take must now end in one of
 those two ways, and a second take must be rejected with the lock's reason, as before.
+
+## The second reading
+
+Each later change was read by a reader who had not written it, who then tried to get a real fault past it.
+
+| Change | Fault tried | Verdict |
+|---|---|---|
+| a take overridden by a cancelled one explains a put-back | a cut to that source 170 frames later, after another take | **Passed the judge.** It now explains only the level's next cut. |
+| no put-back is needed where the first source plays again | an operator takes what a cancelled take plays; a second cancelled take fires and stays | **Passed.** So did an older form: a put-back after that operator's take. An accepted take now changes what must be put back. |
+| a disk fault holds up a restarted node | 12 s of black while a disk is only slow | **Passed.** Only a full disk counts now. |
+| a cancelled take stands in for another on its frame (two rules) | only its level cuts, and the accepted take never does | Caught, as `lost_change` where it was `torn`. |
+| a rejected salvo claims nothing; lookups outlast a stall | none: both only remove excuses | Stricter. |
+| `unknown` for a take that meets a dying leader | that take passes the lock | Nothing looked. The route is now checked afterwards. |
+| the console test finds the focus again | none found: a key sent twice or to the wrong place fails the unchanged assertions | As strict. |
+| a test's plant moves if a port is taken | by reading: a plant that sometimes collides with itself | Would pass. The retry is gone, and tests claim their ports. |
+| a witness has 16 lookups open at most | by reading: a lookup that is never sent | The drill waits for all, and a lookup is dated from when it was queued, which only asks for more. As strict. |
+| the pattern for formulas in an export | no guard at all; no guard on sources | Both caught. |
+| the sweep of every GET leaves out the events | by reading | `cli.Operations` reads them, with resuming. As strict. |
+
+The first three forgeries are tests now. The tighter judge passed seeds 1 to 6,000 and every seed kept from earlier searches.

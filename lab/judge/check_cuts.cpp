@@ -175,7 +175,8 @@ class CutCheck {
       return;
     }
     if (best && !best->fired && !best->named.empty()) best->fired = cut.frame;
-    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::put_back, cut.frame};
+    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::put_back,
+             cut.frame};
     if (level.wrong) accuse(best_fit, best, cut);
   }
 

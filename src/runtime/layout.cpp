@@ -1,6 +1,7 @@
 #include "runtime/layout.h"
 
 #include <fmt/format.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <map>
@@ -16,6 +17,7 @@ namespace {
 constexpr int kLowestTrialPort = 20'000;
 constexpr int kHighestTrialPort = 32'767;
 constexpr int kTrials = 100;
+constexpr int kPortsPerClaim = 32;
 
 void try_port(int type, const Address& address, const std::string& user) {
   const Descriptor probe(checked(socket(AF_INET, type | SOCK_CLOEXEC, 0), "cannot open a socket"));
@@ -31,6 +33,19 @@ bool all_free(const Plant& plant, const PortLayout& layout) try {
   return true;
 } catch (const std::system_error&) {
   return false;
+}
+
+// A claim is a socket with an abstract name, which only one process can hold and which goes when it ends.
+// Empty if any of the ports is claimed already.
+std::vector<Descriptor> claim_ports(int base, int count) {
+  std::vector<Descriptor> claims;
+  for (int port = base; port < base + count; port += kPortsPerClaim) {
+    sockaddr_un name{.sun_family = AF_UNIX};
+    fmt::format_to(name.sun_path + 1, "fabric-ports-{}", port);
+    claims.emplace_back(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+    if (bind(claims.back().get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return {};
+  }
+  return claims;
 }
 
 }  // namespace
@@ -67,10 +82,15 @@ void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId pr
 
 std::uint16_t find_base_port(const Plant& plant) {
   const int count = static_cast<int>(PortLayout(plant, 1).port_count());
+  static std::vector<std::vector<Descriptor>> held;
   std::random_device random;
   for (int trial = 0; trial < kTrials && count <= kHighestTrialPort - kLowestTrialPort; ++trial) {
-    const int base = std::uniform_int_distribution(kLowestTrialPort, kHighestTrialPort - count)(random);
-    if (all_free(plant, PortLayout(plant, base))) return base;
+    const int drawn = std::uniform_int_distribution(kLowestTrialPort, kHighestTrialPort - count)(random);
+    const int base = drawn - drawn % kPortsPerClaim;
+    std::vector<Descriptor> claims = claim_ports(base, count);
+    if (claims.empty() || !all_free(plant, PortLayout(plant, base))) continue;
+    held.push_back(std::move(claims));
+    return base;
   }
   throw std::runtime_error(fmt::format("found no {} free ports in a row", count));
 }

@@ -42,7 +42,8 @@ class PortLayout {
 // Throws, naming the port, if another program has one of this process's.
 void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process);
 
-// A base from which the plant's ports are all free just now. For tests and drills.
+// A base from which the plant's ports are all free, for tests and drills. No other caller on this host is
+// given any of them until this process ends, so they stay free while a plant starts or restarts.
 std::uint16_t find_base_port(const Plant& plant);
 
 inline std::filesystem::path ring_path(const std::filesystem::path& dir, const std::string& node) {

@@ -5,9 +5,11 @@ import os
 import random
 import re
 import shutil
+import socket
 import subprocess
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable, Optional, Sequence
 from urllib.parse import urlsplit
@@ -49,6 +51,15 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
         time.sleep(0.05)
 
 
+def claim_ports(claim: socket.socket) -> int:
+    """The first of 200 ports that no other test uses while the socket is open."""
+    for base in random.sample(range(12_000, 20_000, 200), 40):
+        with suppress(OSError):
+            claim.bind(f"\0fabric-test-ports-{base}")
+            return base
+    raise AssertionError("other tests have claimed every port")
+
+
 class RunningPlant:
     def __init__(
         self, plant_file: Path = PLANT_FILE, stored: Optional[Path] = None, options: Sequence[str] = ()
@@ -60,8 +71,10 @@ class RunningPlant:
         if stored:
             shutil.copytree(stored, self.dir / "data/reg1")
         try:
-            while not self.start(random.randrange(10_000, 32_000)):
-                pass
+            self.claim = socket.socket(socket.AF_UNIX)
+            while not self.start(claim_ports(self.claim)):
+                self.claim.close()
+                self.claim = socket.socket(socket.AF_UNIX)
         except BaseException:
             self.stop()
             raise
@@ -71,7 +84,7 @@ class RunningPlant:
         self.url: str = next(each["url"] for each in self.processes.values() if each["role"] == "registry")
 
     def start(self, base_port: int) -> bool:
-        """False if another test has one of the ports."""
+        """False if another program has one of the ports."""
         log = self.dir / "up.log"
         with log.open("w") as output:
             command = [
@@ -94,6 +107,7 @@ class RunningPlant:
     def stop(self) -> None:
         self.up.terminate()
         self.up.wait()
+        self.claim.close()
         self.folder.cleanup()
 
     def call(

@@ -79,21 +79,12 @@ class SmallPlant : public testing::Test {
     return start(options);
   }
 
-  // Another test may take a port after it was found free. Only a first start may move, as a restart must
-  // show that its own ports were released.
-  boost::process::child& play(const Words& options = {}) {
-    for (int moves_left = processes.empty() ? 5 : 0;; --moves_left) {
-      const std::size_t said_before = output().size();
-      boost::process::child& child = up(options);
-      eventually([&] { return fs::exists(listing) || !child.running(); });
-      if (fs::exists(listing)) {
-        processes = boost::json::parse(contents(listing)).at("processes").as_array();
-        return child;
-      }
-      if (moves_left == 0 || output().find("Address already in use", said_before) == std::string::npos)
-        throw std::runtime_error("the plant did not start");
-      base_port = runtime::find_base_port(plant);
-    }
+  boost::process::child& play(Words options = {}) {
+    boost::process::child& child = up(std::move(options));
+    eventually([&] { return fs::exists(listing) || !child.running(); });
+    if (!fs::exists(listing)) throw std::runtime_error("the plant did not start");
+    processes = boost::json::parse(contents(listing)).at("processes").as_array();
+    return child;
   }
 
   const boost::json::value& listed(std::string_view name) const {
@@ -138,7 +129,7 @@ class SmallPlant : public testing::Test {
   const fs::path dir = folder / "run";
   const fs::path listing = dir / "plant.json";
   const Plant plant = load_plant(FABRIC_SOURCE_DIR "/tests/launch/small.toml");
-  std::uint16_t base_port = runtime::find_base_port(plant);
+  const std::uint16_t base_port = runtime::find_base_port(plant);
   boost::json::array processes;
   http::Access access;
 
