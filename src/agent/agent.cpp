@@ -8,7 +8,7 @@ namespace fabric {
 
 Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, MediaAccess& media,
              LocalTime now)
-    : plant_(plant),
+    : plant_(&plant),
       self_(self),
       clock_(clock),
       media_(media),
@@ -57,7 +57,7 @@ void Agent::played(LocalTime /*now*/, const OutputFrame& frame) {
 
 void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) {
   Pooled<pb::Control> control;
-  if (!control.parse(message) || std::ranges::count(plant_.replicas, from) == 0) {
+  if (!control.parse(message) || std::ranges::count(plant_->replicas, from) == 0) {
     ++malformed_;
   } else if (!channel_.same_plant(*control)) {
     ++other_plant_;
@@ -75,26 +75,26 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
 }
 
 bool Agent::is_mine(DestinationId destination) const {
-  return destination < slots_.size() && plant_.destinations[destination].node == self_;
+  return destination < slots_.size() && plant_->destinations[destination].node == self_;
 }
 
 // Formats are left to playout, which marks a level that its flow does not fit, as a first route may not.
 bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
   return std::ranges::equal(
-      flows, plant_.destinations[destination].levels, [&](FlowId flow, const Level& level) {
+      flows, plant_->destinations[destination].levels, [&](FlowId flow, const Level& level) {
         if (!is_flow(flow)) return true;
-        return flow < plant_.flows.size() && plant_.flows[flow].format.essence == level.format.essence;
+        return flow < plant_->flows.size() && plant_->flows[flow].format.essence == level.format.essence;
       });
 }
 
 void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
   std::span<const std::uint32_t> rest(hint.flows().data(), hint.flows_size());
   for (DestinationId destination : hint.destinations()) {
-    if (!is_mine(destination) || plant_.destinations[destination].levels.size() > rest.size()) {
+    if (!is_mine(destination) || plant_->destinations[destination].levels.size() > rest.size()) {
       ++malformed_;
       return;
     }
-    Flows flows = decode_flows(rest.first(plant_.destinations[destination].levels.size()));
+    Flows flows = decode_flows(rest.first(plant_->destinations[destination].levels.size()));
     rest = rest.subspan(flows.size());
     if (!is_sound(destination, flows)) continue;  // the leader will reject this route
     crosspoints_[slots_[destination]].hint(hint.key(), std::move(flows), now, decode_time(hint.not_before()));

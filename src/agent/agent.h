@@ -77,7 +77,7 @@ class Agent final : public Switcher {
   Observation observe(std::size_t slot, PlantTime now) const;
   void add_observations(std::uint64_t since, pb::Report& report) const;
 
-  const Plant& plant_;
+  const Plant* plant_;
   ProcessId self_;
   const Clock& clock_;
   MediaAccess& media_;
@@ -86,7 +86,7 @@ class Agent final : public Switcher {
   Activations activations_;
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
-  Blemishes blemishes_{plant_};
+  Blemishes blemishes_{*plant_};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
   std::vector<Reported> reported_;

@@ -25,7 +25,7 @@ pb::Report Agent::survey(LocalTime now) {
       reported_[slot] = {std::move(observation), report_number_};
   }
   blemishes_.report(time, report);
-  for (FlowId flow : plant_.processes[self_].flows) {
+  for (FlowId flow : plant_->processes[self_].flows) {
     if (!media_.capturing(flow)) report.add_absent_flows(flow);
   }
   return report;
@@ -39,7 +39,7 @@ Observation Agent::observe(std::size_t slot, PlantTime now) const {
                    .mark = line.mark,
                    .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
                    .alignment = line.alignment};
-  if (due_at(plant_.destinations[destination], line.last_frame) < now - timing::kFrameAge) {
+  if (due_at(plant_->destinations[destination], line.last_frame) < now - timing::kFrameAge) {
     seen.mark = Mark::missing;
   }
   std::optional<Protection> weakest;

@@ -14,7 +14,7 @@ constexpr Nanos kRepeat = 1s;
 
 void Blemishes::note(DestinationId destination, FrameNumber frame, const Route& route, Mark mark,
                      std::uint8_t level) {
-  const Destination& spec = plant_.destinations[destination];
+  const Destination& spec = plant_->destinations[destination];
   pb::Blemish& run = latest_[destination];
   if (run.frames() == 0 || due_at(spec, frame) - due_at(spec, FrameNumber{run.last_frame()}) > kGap) {
     run.Clear();
@@ -31,7 +31,7 @@ void Blemishes::note(DestinationId destination, FrameNumber frame, const Route& 
 void Blemishes::report(PlantTime now, pb::Report& report) {
   for (auto run = latest_.begin(); run != latest_.end();) {
     const Nanos ended =
-        now - due_at(plant_.destinations[run->first], FrameNumber{run->second.last_frame()} + 2);
+        now - due_at(plant_->destinations[run->first], FrameNumber{run->second.last_frame()} + 2);
     if (ended > 0ns) *report.add_blemishes() = run->second;
     run = ended > kRepeat ? latest_.erase(run) : std::next(run);
   }

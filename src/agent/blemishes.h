@@ -10,7 +10,7 @@ namespace fabric {
 
 class Blemishes {
  public:
-  explicit Blemishes(const Plant& plant) : plant_(plant) {}
+  explicit Blemishes(const Plant& plant) : plant_(&plant) {}
 
   void note(DestinationId destination, FrameNumber frame, const Route& route, Mark mark, std::uint8_t level);
 
@@ -18,7 +18,7 @@ class Blemishes {
   void report(PlantTime now, pb::Report& report);
 
  private:
-  const Plant& plant_;
+  const Plant* plant_;
   std::map<DestinationId, pb::Blemish> latest_;
 };
 

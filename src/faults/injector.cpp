@@ -33,7 +33,7 @@ bool acted_out(FaultKind kind) {
 }  // namespace
 
 FaultInjector::FaultInjector(const Plant& plant, ProcessId self, std::uint64_t seed)
-    : plant_(plant),
+    : plant_(&plant),
       self_(self),
       dice_(seed, self),
       last_on_port_(plant.processes[self].ports.size()),
@@ -56,7 +56,7 @@ void FaultInjector::add(const Fault& fault) {
 }
 
 std::size_t FaultInjector::way_from(ProcessId from, LinkId link) const {
-  return link * 2 + (plant_.links[link].a == from ? 0 : 1);
+  return link * 2 + (plant_->links[link].a == from ? 0 : 1);
 }
 
 void FaultInjector::refresh(TrueTime now) {
@@ -64,7 +64,7 @@ void FaultInjector::refresh(TrueTime now) {
                 [&](const Held& held) { return held.fault.end <= now && !acted_out(held.fault.kind); });
   hops_.clear();
   ways_.clear();
-  for (const Link& link : plant_.links) ways_.insert(ways_.end(), {{link.a_to_b}, {link.b_to_a}});
+  for (const Link& link : plant_->links) ways_.insert(ways_.end(), {{link.a_to_b}, {link.b_to_a}});
 
   ways_until_ = TrueTime::max();
   for (const auto& [fault, acted] : faults_) {
@@ -72,7 +72,7 @@ void FaultInjector::refresh(TrueTime now) {
     ways_until_ = std::min(ways_until_, now < fault.start ? fault.start : fault.end);
     if (fault.kind > FaultKind::partition || fault.control_only || !fault.active(now)) continue;
     for (std::size_t way = 0; way < ways_.size(); ++way) {
-      const Link& link = plant_.links[way / 2];
+      const Link& link = plant_->links[way / 2];
       if (!(way % 2 == 0 ? fault.covers(link.a, link.b) : fault.covers(link.b, link.a))) continue;
       ways_[way].cut |= fault.kind != FaultKind::link_impair;
       ways_[way].queue |= fault.queue;
@@ -83,7 +83,7 @@ void FaultInjector::refresh(TrueTime now) {
 
 // Both lanes share one queue.
 TrueTime FaultInjector::queue_for(PortId port, TrueTime sent, std::size_t bytes) {
-  const Link& link = plant_.links[plant_.processes[self_].ports[port].link];
+  const Link& link = plant_->links[plant_->processes[self_].ports[port].link];
   const Nanos sending{scale_ceil(bytes * 8, kNanosPerSecond, link.capacity)};
   return busy_until_[port] = std::max(busy_until_[port], sent) + sending;
 }
@@ -96,7 +96,7 @@ TrueTime FaultInjector::cross(const Impairment& impairment, TrueTime sent) {
 Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams,
                             std::size_t bytes) {
   if (sent >= ways_until_) refresh(sent);
-  const Port& end = plant_.processes[self_].ports[port];
+  const Port& end = plant_->processes[self_].ports[port];
   const auto& [impairment, cut, queue] = ways_[way_from(end.peer, end.link)];
   TrueTime& last = last_on_port_[port][static_cast<std::size_t>(traffic)];
   if (cut) return {.at = std::max(last, sent)};
@@ -104,7 +104,7 @@ Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::si
   const bool waits = queue && traffic != Traffic::clock;
   last = std::max(last, cross(impairment, waits ? queue_for(port, sent, bytes) : sent));
   Passage passage{.at = last, .delivered = datagrams < 64 ? (1ULL << datagrams) - 1 : ~0ULL};
-  if (plant_.links[end.link].ptp_aware) passage.correction = last - sent - impairment.delay;
+  if (plant_->links[end.link].ptp_aware) passage.correction = last - sent - impairment.delay;
   if (impairment.loss == 0 && impairment.reorder == 0) return passage;
 
   // A clock message that was overtaken would need a correction of its own.
@@ -124,14 +124,14 @@ Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::si
 // Dijkstra's search, backward from this process. Only routers that run carry a message onward.
 void FaultInjector::find_control_paths(TrueTime now) {
   const auto carries = [&](ProcessId process) {
-    return plant_.processes[process].role == Role::router &&
+    return plant_->processes[process].role == Role::router &&
            std::ranges::none_of(faults_, [&](const Held& held) {
              return held.fault.kind == FaultKind::down && held.fault.active(now) &&
                     held.fault.aims_at(process);
            });
   };
-  hops_.assign(plant_.processes.size(), std::nullopt);
-  std::vector<Nanos> best(plant_.processes.size(), Nanos::max());
+  hops_.assign(plant_->processes.size(), std::nullopt);
+  std::vector<Nanos> best(plant_->processes.size(), Nanos::max());
   using Reached = std::pair<Nanos, ProcessId>;
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
   frontier.emplace(best[self_] = 0ns, self_);
@@ -139,7 +139,7 @@ void FaultInjector::find_control_paths(TrueTime now) {
     const auto [delay, at] = frontier.top();
     frontier.pop();
     if (delay > best[at] || (at != self_ && !carries(at))) continue;
-    for (const Port& port : plant_.processes[at].ports) {
+    for (const Port& port : plant_->processes[at].ports) {
       const std::size_t way = way_from(port.peer, port.link);
       const auto& [impairment, cut, queue] = ways_[way];
       const Nanos total = delay + impairment.delay + (impairment.jitter + impairment.clump) / 2 + 1ns;
@@ -184,14 +184,14 @@ void FaultInjector::act(const Fault& fault, bool on, TrueTime now, Oscillator& o
   if (fault.kind == FaultKind::clock_step) oscillator.step(when, on ? fault.amount : -fault.amount);
   if (fault.kind == FaultKind::clock_rate) oscillator.change_rate(when, on ? fault.ppm : -fault.ppm);
   if (fault.kind == FaultKind::clock_rank) {
-    const std::uint8_t priority = on ? fault.priority : plant_.processes[self_].clock.priority;
+    const std::uint8_t priority = on ? fault.priority : plant_->processes[self_].clock.priority;
     machine.on_clock_rank_fault(oscillator.read(now), priority, on && fault.insist);
   }
   for (const FlowId flow : fault.flows) {
     const bool lost = std::ranges::any_of(faults_, [&](const Held& held) {
       return held.acted && std::ranges::find(held.fault.flows, flow) != held.fault.flows.end();
     });
-    if (plant_.flows[flow].node == self_) machine.on_signal_fault(flow, !lost);
+    if (plant_->flows[flow].node == self_) machine.on_signal_fault(flow, !lost);
   }
 }
 

@@ -71,7 +71,7 @@ class FaultInjector {
   TrueTime cross(const Impairment& impairment, TrueTime sent);
   void act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator, Machine& machine) const;
 
-  const Plant& plant_;
+  const Plant* plant_;
   ProcessId self_;
   Dice dice_;
   std::vector<Held> faults_;

@@ -25,8 +25,8 @@ DestinationView view_of(const Crosspoint& crosspoint, const Destination& destina
 
 Panel::Panel(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Agent& agent, Edges& edges,
              Capture& capture)
-    : plant_(plant),
-      node_(plant.processes[self]),
+    : plant_(&plant),
+      node_(&plant.processes[self]),
       io_(io),
       clock_(clock),
       agent_(agent),
@@ -64,12 +64,12 @@ void Panel::poll(LocalTime now) {
 
 void Panel::apply(const std::string& key, PlantTime now) {
   if (uses_.empty()) {
-    for (const FlowId id : node_.flows) {
-      const Flow& flow = plant_.flows[id];
-      uses_.emplace(sender_key(plant_, id), std::pair(Use::sender, id));
-      if (flow.spare) uses_.emplace(input_key(plant_, id), std::pair(Use::input, id));
+    for (const FlowId id : node_->flows) {
+      const Flow& flow = plant_->flows[id];
+      uses_.emplace(sender_key(*plant_, id), std::pair(Use::sender, id));
+      if (flow.spare) uses_.emplace(input_key(*plant_, id), std::pair(Use::input, id));
       if (flow.format.essence == Essence::audio)
-        uses_.emplace(delay_key(plant_, flow.source), std::pair(Use::delay, id));
+        uses_.emplace(delay_key(*plant_, flow.source), std::pair(Use::delay, id));
     }
   }
   for (auto [each, end] = uses_.equal_range(key); each != end; ++each) {
@@ -79,9 +79,9 @@ void Panel::apply(const std::string& key, PlantTime now) {
     if (use == Use::sender) set_sender(flow, values, now);
     if (use == Use::delay) set_delay(flow, values);
     if (use != Use::input) continue;
-    spares_[flow] = binding_of(latest_connection(found), node_);
+    spares_[flow] = binding_of(latest_connection(found), *node_);
     std::erase_if(spares_[flow].legs, [&](const EdgePort& leg) {
-      return leg.address != node_.address && !may_reach(plant_, leg.address);
+      return leg.address != node_->address && !may_reach(*plant_, leg.address);
     });
     next_binding_ = {};
   }
@@ -97,9 +97,9 @@ void Panel::set_sender(FlowId flow, const pb::Setting& setting, PlantTime now) {
     const pb::Connection connection = connection_of(value);
     edge::FlowOutput::Legs& legs = schedule[time] = {};
     for (const pb::Connection::Leg& leg : connection.legs()) {
-      if (!connection.enabled() || !leg.enabled() || !may_reach(plant_, leg.address())) continue;
+      if (!connection.enabled() || !leg.enabled() || !may_reach(*plant_, leg.address())) continue;
       legs.push_back({leg.address(), static_cast<std::uint16_t>(leg.port()),
-                      usual_payload_type(plant_.flows[flow].format.essence)});
+                      usual_payload_type(plant_->flows[flow].format.essence)});
     }
   }
   edge::FlowOutput& output = outputs_.try_emplace(flow, edges_.make_output()).first->second;
@@ -112,7 +112,7 @@ void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
   for (const pb::Setting::Value& value : setting.values())
     schedule[decode_time(value.time())] = delay_of(value);
   edge::AudioDelay& delay =
-      delays_.try_emplace(flow, capture_.input(flow), plant_.flows[flow].format).first->second;
+      delays_.try_emplace(flow, capture_.input(flow), plant_->flows[flow].format).first->second;
   delay.set(std::move(schedule));
   capture_.set_input(flow, delay);
 }
@@ -121,7 +121,7 @@ void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
 void Panel::bind_spares(PlantTime now) {
   next_binding_ = PlantTime::max();
   for (const auto& [flow, binding] : spares_) {
-    const bool wanted = !plant_.sources[plant_.flows[flow].source].sender.empty() || is_routed(flow);
+    const bool wanted = !plant_->sources[plant_->flows[flow].source].sender.empty() || is_routed(flow);
     try {
       edges_.inputs().bind(flow, wanted ? binding : edge::Binding{});
     } catch (const std::system_error&) {
@@ -134,7 +134,7 @@ void Panel::bind_spares(PlantTime now) {
 bool Panel::is_routed(FlowId flow) const {
   const auto has_flow = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
   if (has_flow(agent_.lent())) return true;
-  return std::ranges::any_of(node_.destinations, [&](DestinationId destination) {
+  return std::ranges::any_of(node_->destinations, [&](DestinationId destination) {
     const Crosspoint& crosspoint = agent_.crosspoint(destination);
     const auto& takes = crosspoint.timeline().takes;
     for (std::size_t take = 0; take < takes.size(); ++take) {
@@ -147,7 +147,7 @@ bool Panel::is_routed(FlowId flow) const {
 void Panel::subscribe(std::function<void(Update)> publish) {
   publish_ = std::move(publish);
   publish_due_ = true;
-  changed_destinations_.insert(node_.destinations.begin(), node_.destinations.end());
+  changed_destinations_.insert(node_->destinations.begin(), node_->destinations.end());
   for (const auto& [key, value] : agent_.settings()) changed_settings_.insert(key);
 }
 
@@ -156,7 +156,7 @@ void Panel::publish(PlantTime now) {
   Update update{now, source_port_, current_};
   for (const DestinationId id : std::exchange(changed_destinations_, {})) {
     if (agent_.active(id) != nullptr)
-      update.destinations.push_back(view_of(agent_.crosspoint(id), plant_.destinations[id]));
+      update.destinations.push_back(view_of(agent_.crosspoint(id), plant_->destinations[id]));
   }
   for (const std::string& key : changed_settings_) update.settings.emplace(key, setting(key));
   update.lent = agent_.lent();
@@ -174,8 +174,8 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
   }
   if (order.after && clock_.locked())
     order.at =
-        frame_start(frame_at(clock_.plant_time(now) + *order.after, plant_.house_rate), plant_.house_rate);
-  if (order.at) request.frame = frame_at(*order.at - 1ns, plant_.house_rate) + 1;
+        frame_start(frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate), plant_->house_rate);
+  if (order.at) request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
   if (!order.at || !order.or_at_once) return agent_.submit(now, request, done);
 
   const auto kept = std::make_shared<SalvoRequest>(std::move(request));

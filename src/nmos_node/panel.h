@@ -76,8 +76,8 @@ class Panel final : private AgentWatcher {
   SettingPtr setting(const std::string& key) const { return find_setting(agent_.settings(), key); }
   void publish(PlantTime now);
 
-  const Plant& plant_;
-  const Process& node_;
+  const Plant* plant_;
+  const Process* node_;
   Io& io_;
   const Clock& clock_;
   Agent& agent_;

@@ -9,7 +9,7 @@ Feeds::Feeds(const Plant& plant, ProcessId self, const Clock& clock, const Paths
     : index_(plant.flows.size(), kNotHeld),
       streams_(plant),
       ledger_(plant),
-      plant_(plant),
+      plant_(&plant),
       self_(self),
       clock_(clock),
       paths_(paths),
@@ -68,8 +68,8 @@ inline void Feeds::accept(std::size_t index, PacketNumber number, Bytes packet) 
 
 void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, FrameNumber from) {
   const PlantTime time = clock_.plant_time(now);
-  FeedShelf& shelf = shelf_for(plant_.flows[flow].format);
-  const Cadence cadence(shelf.packing(), plant_.flows[flow]);
+  FeedShelf& shelf = shelf_for(plant_->flows[flow].format);
+  const Cadence cadence(shelf.packing(), plant_->flows[flow]);
   const PacketNumber first = std::clamp(shelf.packing().parts(from, destination.rate).first,
                                         cadence.next_after(time - retention_), cadence.next_after(time));
   const bool fresh = index_[flow] == kNotHeld;

@@ -71,7 +71,7 @@ class Feeds {
   void close(std::size_t index);
   FeedShelf& shelf_for(const Format& format);
   void measure_paths(std::size_t index);
-  bool is_local(FlowId flow) const { return plant_.flows[flow].node == self_; }
+  bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;
   void start_on_clock(PlantTime now);
   PlantTime check(std::size_t index, PlantTime now);
@@ -88,7 +88,7 @@ class Feeds {
   std::array<std::uint64_t, 4> arrivals_{};
   std::uint64_t packets_unwanted_ = 0;
   std::uint64_t repairs_asked_ = 0;
-  const Plant& plant_;
+  const Plant* plant_;
   ProcessId self_;
   const Clock& clock_;
   const Paths& paths_;

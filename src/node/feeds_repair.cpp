@@ -61,13 +61,14 @@ void Feeds::measure_paths(std::size_t index) {
     Nanos round_trip{0};
     for (const Port& port : path) {
       const bool shared = std::ranges::count(passed, port.peer) != 0;
-      lines_[index].planes_meet |= shared && plant_.processes[port.peer].role == Role::router;
+      lines_[index].planes_meet |= shared && plant_->processes[port.peer].role == Role::router;
       passed.push_back(port.peer);
-      round_trip += worst_delay(inbound(plant_, port)) + worst_delay(outbound(plant_, port)) + kHopAllowance;
+      round_trip +=
+          worst_delay(inbound(*plant_, port)) + worst_delay(outbound(*plant_, port)) + kHopAllowance;
     }
     held.round_trip = std::min(held.round_trip, round_trip);
     held.transit =
-        std::max(held.transit, live_transit(plant_, held.flow, path) - plant_.flows[held.flow].lag);
+        std::max(held.transit, live_transit(*plant_, held.flow, path) - plant_->flows[held.flow].lag);
   }
   lines_[index].overdue_after = held.cadence.delay() + held.transit;
 }

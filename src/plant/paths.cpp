@@ -19,7 +19,7 @@ std::size_t slot(std::size_t id, Plane plane) { return id * 2 + static_cast<std:
 }  // namespace
 
 Paths::Paths(const Plant& plant)
-    : plant_(plant), up_(plant.links.size(), true), toward_(plant.processes.size() * 2) {
+    : plant_(&plant), up_(plant.links.size(), true), toward_(plant.processes.size() * 2) {
   for (const Flow& flow : plant.flows) origins_.push_back({flow.node, !flow.via.empty()});
   for (const Link& link : plant.links) usable_.push_back(media_planes(link));
   for (const Process& process : plant.processes) forwards_.push_back(process.role == Role::router);
@@ -28,18 +28,18 @@ Paths::Paths(const Plant& plant)
 void Paths::set_link_up(LinkId link, bool up) {
   if (up_[link] == up) return;
   up_[link] = up;
-  usable_[link] = up ? media_planes(plant_.links[link]) : kNeither;
+  usable_[link] = up ? media_planes(plant_->links[link]) : kNeither;
   ++version_;
-  for (ProcessId node = 0; node < plant_.processes.size(); ++node) {
+  for (ProcessId node = 0; node < plant_->processes.size(); ++node) {
     for (const Plane plane : kPlanes) {
-      if (media_planes(plant_.links[link]).has(plane)) toward_[slot(node, plane)].hops.clear();
+      if (media_planes(plant_->links[link]).has(plane)) toward_[slot(node, plane)].hops.clear();
     }
   }
   via_hops_.clear();
 }
 
 void Paths::set_drained(ProcessId process, bool drained) {
-  if (plant_.processes[process].role != Role::router || (forwards_[process] == 0) == drained) return;
+  if (plant_->processes[process].role != Role::router || (forwards_[process] == 0) == drained) return;
   forwards_[process] = drained ? 0 : 1;
   ++version_;
   for (Toward& known : toward_) known.hops.clear();
@@ -48,18 +48,18 @@ void Paths::set_drained(ProcessId process, bool drained) {
 
 bool Paths::carries_media(LinkId link) const {
   const auto drained = [&](ProcessId end) {
-    return forwards_[end] == 0 && plant_.processes[end].role == Role::router;
+    return forwards_[end] == 0 && plant_->processes[end].role == Role::router;
   };
-  return up_[link] && !drained(plant_.links[link].a) && !drained(plant_.links[link].b);
+  return up_[link] && !drained(plant_->links[link].a) && !drained(plant_->links[link].b);
 }
 
 Paths::Hops Paths::search(ProcessId origin, Plane plane, const std::vector<ProcessId>& avoided) const {
-  Hops hops(plant_.processes.size(), kUnreachable);
+  Hops hops(plant_->processes.size(), kUnreachable);
   hops[origin] = 0;
   std::vector<ProcessId> queue{origin};
   for (std::size_t next = 0; next < queue.size(); ++next) {
     const ProcessId at = queue[next];
-    for (const Port& port : plant_.processes[at].ports) {
+    for (const Port& port : plant_->processes[at].ports) {
       if (!usable(port.link, plane) || hops[port.peer] != kUnreachable) continue;
       if (std::ranges::find(avoided, port.peer) != avoided.end()) continue;
       hops[port.peer] = hops[at] + 1;
@@ -88,7 +88,7 @@ bool Paths::leads_closer(ProcessId at, const Port& port, Plane plane, const Hops
 // Rendezvous hashing: a flow ranks neighbours alike wherever it is asked, so its branches merge early, and
 // losing a link moves only the flows that used it. Blue takes red's last choice, which keeps them apart.
 std::optional<PortId> Paths::descend(ProcessId at, FlowId flow, Plane plane, const Hops& hops) const {
-  const std::vector<Port>& ports = plant_.processes[at].ports;
+  const std::vector<Port>& ports = plant_->processes[at].ports;
   const std::uint64_t salt = mix(flow, 0);
   const std::uint64_t flip = plane == Plane::red ? 0 : ~std::uint64_t{0};
   const auto rank = [&](const Port& port) {
@@ -107,12 +107,12 @@ std::optional<PortId> Paths::descend(ProcessId at, FlowId flow, Plane plane, con
 const Paths::Hops& Paths::hops_to_via(FlowId flow, Plane plane) const {
   const auto [entry, added] = via_hops_.try_emplace(slot(flow, plane));
   if (!added) return entry->second;
-  const Hops& direct = hops_to(plant_.flows[flow].node, plane);
-  for (const ProcessId via : plant_.flows[flow].via) {
+  const Hops& direct = hops_to(plant_->flows[flow].node, plane);
+  for (const ProcessId via : plant_->flows[flow].via) {
     if (direct[via] == kUnreachable || forwards_[via] == 0) continue;
     std::vector<ProcessId> stretch;
     for (ProcessId at = via; const auto port = descend(at, flow, plane, direct);) {
-      at = plant_.processes[at].ports[*port].peer;
+      at = plant_->processes[at].ports[*port].peer;
       stretch.push_back(at);
     }
     entry->second = search(via, plane, stretch);
@@ -132,7 +132,7 @@ std::optional<PortId> Paths::upstream(ProcessId at, FlowId flow, Plane plane) co
   const std::optional<PortId> port = descend(at, flow, plane, known.hops);
   if (port && only == kUnknown) {
     const auto closer = [&](const Port& each) { return leads_closer(at, each, plane, known.hops); };
-    only = std::ranges::count_if(plant_.processes[at].ports, closer) == 1 ? *port : kSeveral;
+    only = std::ranges::count_if(plant_->processes[at].ports, closer) == 1 ? *port : kSeveral;
   }
   return port;
 }
@@ -140,7 +140,7 @@ std::optional<PortId> Paths::upstream(ProcessId at, FlowId flow, Plane plane) co
 std::vector<Port> Paths::path(ProcessId at, FlowId flow, Plane plane) const {
   std::vector<Port> ports;
   while (const auto port = upstream(at, flow, plane)) {
-    ports.push_back(plant_.processes[at].ports[*port]);
+    ports.push_back(plant_->processes[at].ports[*port]);
     at = ports.back().peer;
   }
   return ports;

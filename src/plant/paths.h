@@ -60,7 +60,7 @@ class Paths {
   std::optional<PortId> descend(ProcessId at, FlowId flow, Plane plane, const Hops& hops) const;
   const Hops& hops_to_via(FlowId flow, Plane plane) const;
 
-  const Plant& plant_;
+  const Plant* plant_;
   std::vector<bool> up_;
   std::vector<PlaneSet> usable_;        // by link
   std::vector<std::uint8_t> forwards_;  // by process

@@ -6,7 +6,7 @@ namespace fabric {
 
 NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal, LocalTime now)
     : Station(plant, self, io, now),
-      plant_(plant),
+      plant_(&plant),
       now_(now),
       edges_(plant, self, io),
       feeds_(plant, self, clock(), paths(), joins(), forwarder()),
@@ -18,8 +18,8 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
 
 Input* NodeRole::open_input(FlowId flow, bool test_signal) {
   if (Input* foreign = edges_.input(flow)) return foreign;
-  const Signal signal = test_signal ? Signal::test : plant_.sources[plant_.flows[flow].source].signal;
-  return generators_.emplace_back(make_generator(plant_, flow, signal)).get();
+  const Signal signal = test_signal ? Signal::test : plant_->sources[plant_->flows[flow].source].signal;
+  return generators_.emplace_back(make_generator(*plant_, flow, signal)).get();
 }
 
 void NodeRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) {
@@ -50,17 +50,17 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
 }
 
 void NodeRole::hold(DestinationId destination, FlowId flow, FrameNumber from) {
-  feeds_.hold(now_, plant_.destinations[destination], flow, from);
+  feeds_.hold(now_, plant_->destinations[destination], flow, from);
 }
 
 void NodeRole::release(DestinationId destination, FlowId flow) {
-  feeds_.release(plant_.destinations[destination], flow);
+  feeds_.release(plant_->destinations[destination], flow);
 }
 
 bool NodeRole::complete(DestinationId destination, FlowId flow, FrameNumber frame) const {
   const Feed* feed = feeds_.find(flow);
   StampSpan stamps;
-  return feed != nullptr && feed->check(feed->packing().parts(frame, plant_.destinations[destination].rate),
+  return feed != nullptr && feed->check(feed->packing().parts(frame, plant_->destinations[destination].rate),
                                         stamps) == Mark::none;
 }
 
@@ -69,7 +69,7 @@ FrameNumber NodeRole::next_frame(DestinationId destination) const {
 }
 
 Protection NodeRole::protection(DestinationId destination, FlowId flow) const {
-  return feeds_.protection(now_, plant_.destinations[destination], flow);
+  return feeds_.protection(now_, plant_->destinations[destination], flow);
 }
 
 void NodeRole::count(const CounterSink& sink) const {

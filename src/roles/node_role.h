@@ -34,7 +34,7 @@ class NodeRole final : public Station, private MediaAccess {
   Protection protection(DestinationId destination, FlowId flow) const override;
   bool capturing(FlowId flow) const override { return capture_.capturing(flow); }
 
-  const Plant& plant_;
+  const Plant* plant_;
   LocalTime now_;
   std::vector<std::unique_ptr<Input>> generators_;
   Edges edges_;

@@ -24,7 +24,7 @@ Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& 
       backlog_(backlog_time(plant) - frame_period(plant.house_rate) * 3 / 4),
       trunks_(trunks),
       joins_(joins),
-      plant_(plant),
+      plant_(&plant),
       self_(self),
       relays_(plant.processes[self].role == Role::router),
       streams_(plant),
@@ -84,8 +84,8 @@ void Forwarder::on_message(LocalTime now, PortId port, const wire::TrunkMessage&
 
 bool Forwarder::may_carry(StreamId stream, PortId port) const {
   if (stream >= streams_.count()) return false;
-  const Link& link = plant_.links[plant_.processes[self_].ports[port].link];
-  const bool has_it = relays_ || plant_.flows[streams_.flow(stream)].node == self_;
+  const Link& link = plant_->links[plant_->processes[self_].ports[port].link];
+  const bool has_it = relays_ || plant_->flows[streams_.flow(stream)].node == self_;
   return has_it && link.media && link.planes.has(streams_.plane(stream));
 }
 

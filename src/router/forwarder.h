@@ -91,7 +91,7 @@ class Forwarder {
   Backlog backlog_;
   Trunks& trunks_;
   Joins& joins_;
-  const Plant& plant_;
+  const Plant* plant_;
   ProcessId self_;
   bool relays_;  // a router; any other process sends only its own flows
   Streams streams_;

@@ -17,7 +17,7 @@ std::uint64_t digest_of(ProcessId origin, std::uint64_t version, PortMask down, 
 }  // namespace
 
 LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks& trunks, LocalTime now)
-    : plant_(plant),
+    : plant_(&plant),
       self_(self),
       paths_(paths),
       trunks_(trunks),
@@ -55,7 +55,7 @@ void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
              digest_of(origin, state.version, state.down, state.drained);
   untold_[origin] = tell;
   paths_.set_drained(origin, state.drained);
-  const std::vector<Port>& ports = plant_.processes[origin].ports;
+  const std::vector<Port>& ports = plant_->processes[origin].ports;
   for (PortId id = 0; id < ports.size(); ++id) {
     const Port& port = ports[id];
     const bool up =

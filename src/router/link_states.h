@@ -45,7 +45,7 @@ class LinkStates {
   void adopt(ProcessId origin, State state, PortMask tell);
   void flood();
 
-  const Plant& plant_;
+  const Plant* plant_;
   ProcessId self_;
   Paths& paths_;
   Trunks& trunks_;
