@@ -11,6 +11,7 @@
 #include "lab/harness/files.h"
 #include "lab/harness/usage.h"
 #include "runtime/layout.h"
+#include "runtime/pin.h"
 #include "runtime/system.h"
 
 namespace fabric::lab {
@@ -77,6 +78,7 @@ bool PlantProcesses::found() {
         .argv = value_to<std::vector<std::string>>(entry.at("argv")),
         .url = value_to<std::string>(entry.at("url"))};
   }
+  runtime::keep_to(value_to<std::vector<int>>(listing.at("spare_cpus")));
   return true;
 }
 

@@ -29,6 +29,9 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
   command.add_option("--reserve-mib", options->reserve_mib, "Memory for media, to make ready at the start");
   command.add_option("--cpu", options->cpu, "Move media on this CPU while it has time to spare")
       ->check(CLI::Range(0, 1023));
+  command.add_option("--spare-cpus", options->spare_cpus, "Do all other work on these CPUs, such as 6,7")
+      ->delimiter(',')
+      ->check(CLI::Range(0, 1023));
   command
       .add_option("--started", options->plant.started_ns, "When simulated drift began, in TAI nanoseconds")
       ->check(CLI::NonNegativeNumber);

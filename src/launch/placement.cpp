@@ -60,4 +60,10 @@ std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std
   return placed;
 }
 
+std::vector<int> left_over(const std::map<ProcessId, int>& placed, std::vector<int> cpus) {
+  if (placed.empty()) return {};
+  for (const auto& [process, cpu] : placed) std::erase(cpus, cpu);
+  return cpus;
+}
+
 }  // namespace fabric::launch

@@ -16,4 +16,7 @@ namespace fabric::launch {
 std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
                                std::span<const int> cpus);
 
+// The CPUs for everything else, which would hold up media if it ran beside it. None if nothing is placed.
+std::vector<int> left_over(const std::map<ProcessId, int>& placed, std::vector<int> cpus);
+
 }  // namespace fabric::launch

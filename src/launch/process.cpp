@@ -72,6 +72,16 @@ runtime::LoopOptions loop_options(const PlantOptions& options, const Credentials
   return {options.dir, options.base_port, options.seed, start, credentials};
 }
 
+// Gives the calling thread, which is about to move media, its CPU and priority. Others keep out of its way.
+std::optional<runtime::Pin> take_place(const ProcessOptions& options) {
+  std::optional<runtime::Pin> pin;
+  if (options.cpu) pin.emplace(*options.cpu);
+  runtime::keep_to(options.spare_cpus);
+  // A node that shares a CPU gives way to routers: it has milliseconds in hand, and many nodes wait on them.
+  if (!pin || options.role == Role::router) runtime::run_in_real_time(runtime::Urgency::media);
+  return pin;
+}
+
 }  // namespace
 
 int run_process(const ProcessOptions& options) {
@@ -127,13 +137,7 @@ int run_process(const ProcessOptions& options) {
   signals.async_wait(signals.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
 
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
-  // Real-time threads do not preempt each other, so on a shared CPU one long step would hold up all the rest.
-  if (options.cpu) {
-    runtime::run_in_turn();
-  } else {
-    runtime::run_in_real_time(runtime::Urgency::media);
-  }
-  loop.run(*role.machine, options.cpu);
+  loop.run(*role.machine, take_place(options));
   worker.stop();
   spdlog::info("stopped");
   return 0;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "plant/plant.h"
 
@@ -25,7 +26,8 @@ struct ProcessOptions {
   Role role = Role::router;
   std::string name;
   std::size_t reserve_mib = 0;
-  std::optional<int> cpu;  // for the thread that moves media
+  std::optional<int> cpu;       // for the thread that moves media
+  std::vector<int> spare_cpus;  // for all the others
 };
 
 // Returns 0 after SIGINT or SIGTERM. Throws, with the cause, if the process cannot start.

@@ -102,6 +102,7 @@ class Supervisor {
     runtime::save_time_anchor(options_.dir);
     estimate_ = estimate(plant_);
     cpus_ = place(plant_, estimate_, here_, runtime::allowed_cpus());
+    spare_cpus_ = left_over(cpus_, runtime::allowed_cpus());
     for (const ProcessId id : here_) start(id);
   }
 
@@ -126,7 +127,8 @@ class Supervisor {
   }
 
   void announce() const {
-    write_whole(listing_path(options_), json::object{{"processes", listing_}});
+    write_whole(listing_path(options_),
+                json::object{{"processes", listing_}, {"spare_cpus", json::value_from(spare_cpus_)}});
     std::cout << fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}/",
                              plant_.name, here_.size(), (options_.dir / "logs").string(),
                              url_of(plant_.replicas[0]))
@@ -161,6 +163,8 @@ class Supervisor {
       argv.insert(argv.end(), {"--reserve-mib", std::to_string(mib)});
     }
     if (cpus_.contains(id)) argv.insert(argv.end(), {"--cpu", std::to_string(cpus_[id])});
+    if (!spare_cpus_.empty())
+      argv.insert(argv.end(), {"--spare-cpus", fmt::to_string(fmt::join(spare_cpus_, ","))});
     const fs::path data = runtime::data_path(options_.dir, process.name);
     fs::create_directories(data);
     const pid_t pid = children_.start(process.name, argv, runtime::log_path(options_.dir, process.name));
@@ -196,6 +200,7 @@ class Supervisor {
   Children children_;
   Estimate estimate_;
   std::map<ProcessId, int> cpus_;
+  std::vector<int> spare_cpus_;
   json::array listing_;
 };
 

@@ -40,8 +40,8 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
 
 LocalTime Loop::now() const { return oscillator_.read(true_now()); }
 
-void Loop::run(Machine& machine, std::optional<int> cpu) {
-  if (cpu) pin_.emplace(*cpu);
+void Loop::run(Machine& machine, std::optional<Pin> pin) {
+  pin_ = pin;
   prctl(PR_SET_TIMERSLACK, 1);
   for (bool urgent = true; running_; ++wake_ups_) urgent = sleep(step(machine, urgent));
   if (disk_) disk_->stop();

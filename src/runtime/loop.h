@@ -33,7 +33,7 @@ class Loop final : public Io {
   Loop(const Plant& plant, ProcessId self, const LoopOptions& options);
 
   LocalTime now() const;
-  void run(Machine& machine, std::optional<int> cpu = {});
+  void run(Machine& machine, std::optional<Pin> pin = {});
 
   // For any thread.
   void stop();

@@ -1,6 +1,7 @@
 #include "runtime/pin.h"
 
 #include <algorithm>
+#include <filesystem>
 
 namespace fabric::runtime {
 namespace {
@@ -19,6 +20,14 @@ std::vector<int> allowed_cpus() {
     if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+void keep_to(std::span<const int> cpus) {
+  if (cpus.empty()) return;
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task"))
+    sched_setaffinity(std::stoi(thread.path().filename()), sizeof set, &set);
 }
 
 Pin::Pin(int cpu) {

@@ -1,8 +1,9 @@
-// Keeps a thread on one CPU, unless that CPU proves too busy for it.
+// Which CPUs a process's threads run on.
 #pragma once
 
 #include <sched.h>
 
+#include <span>
 #include <vector>
 
 #include "time/instant.h"
@@ -12,6 +13,10 @@ namespace fabric::runtime {
 // The CPUs that this thread may use.
 std::vector<int> allowed_cpus();
 
+// Moves every thread of this process to `cpus`, and so any that they start. Does nothing if there are none.
+void keep_to(std::span<const int> cpus);
+
+// Keeps a thread on one CPU, unless that CPU proves too busy for it.
 class Pin {
  public:
   // For the calling thread, from its first wake-up.

@@ -31,6 +31,11 @@ TEST(Placement, KeepsAVenueTogetherAndLeavesReplicasAndSomeCpusFree) {
   EXPECT_LE(used.size(), 26);
 }
 
+TEST(Placement, LeavesOverTheCpusThatMoveNoMedia) {
+  EXPECT_EQ(left_over({{0, 4}, {1, 4}, {2, 6}}, {4, 5, 6, 7}), (std::vector{5, 7}));
+  EXPECT_TRUE(left_over({}, {4, 5}).empty());
+}
+
 TEST(Placement, PinsNothingThatIsLightOrDoesNotFit) {
   EXPECT_TRUE(place_all(load_plant(FABRIC_SOURCE_DIR "/plants/demo.toml"), 32).empty());
   const Plant larkspur = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");

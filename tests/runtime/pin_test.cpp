@@ -1,0 +1,32 @@
+#include "runtime/pin.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+namespace fabric::runtime {
+namespace {
+
+TEST(Pin, OtherThreadsKeepToTheSpareCpusWhileOneHasItsOwn) {
+  const std::vector<int> all = allowed_cpus();
+  const std::vector spare{all.back()};
+  std::promise<void> moved;
+  auto other = std::async(std::launch::async, [&] {
+    moved.get_future().wait();
+    return allowed_cpus();
+  });
+  Pin pin(all.front());
+  keep_to(spare);
+  pin.woke(TrueTime{}, 0ns);
+  moved.set_value();
+  EXPECT_EQ(other.get(), spare);
+  EXPECT_EQ(allowed_cpus(), std::vector{all.front()});
+
+  for (int i = 0; i < 20; ++i) pin.woke(TrueTime{}, 5ms);
+  EXPECT_EQ(allowed_cpus(), all);
+  EXPECT_EQ(pin.releases(), 1);
+  keep_to(all);
+}
+
+}  // namespace
+}  // namespace fabric::runtime
