@@ -34,6 +34,10 @@ void Crosspoint::update(Timeline timeline) {
   timeline_ = std::move(timeline);
   progress_ = std::move(progress);
   cut_frame_ = kNever;
+  // If the take that replaced one has turned out to be cancelled, that one is wanted after all.
+  for (std::size_t i = progress_.size(); i-- > 0;) {
+    if (progress_[i].replaced && !superseded(i, FrameNumber{})) progress_[i] = {};
+  }
 
   const FrameNumber next = media_.next_frame(id_);
   if (active_.empty()) {
@@ -160,12 +164,10 @@ bool Crosspoint::superseded(std::size_t take, FrameNumber before) const {
   if (timeline_.takes[take].put_back) return !astray();
   Flows left = timeline_.takes[take].flows;
   for (std::size_t later = take + 1; later < progress_.size(); ++later) {
-    if (!progress_[later].fired && timeline_.takes[later].place >= before) continue;
-    for (std::size_t level = 0; level < left.size(); ++level) {
-      if (timeline_.takes[later].flows[level] != kKeepFlow) left[level] = kKeepFlow;
-    }
+    if (progress_[later].fired || timeline_.takes[later].place < before)
+      strike_out(left, timeline_.takes[later].flows);
   }
-  return std::ranges::all_of(left, [](FlowId flow) { return flow == kKeepFlow; });
+  return keeps_all(left);
 }
 
 bool Crosspoint::wants_new_frame(std::size_t take) const {

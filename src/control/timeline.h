@@ -71,6 +71,18 @@ void overlay(Levels& route, const Changes& changes) {
   }
 }
 
+// Leaves in `changes` only the levels that `later` does not set.
+inline void strike_out(Flows& changes, const Flows& later) {
+  for (std::size_t level = 0; level < changes.size(); ++level) {
+    if (later[level] != kKeepFlow) changes[level] = kKeepFlow;
+  }
+}
+
+template <class Changes>
+bool keeps_all(const Changes& changes) {
+  return std::ranges::all_of(changes, [](FlowId flow) { return flow == kKeepFlow; });
+}
+
 // The route after every take that was asked for at once, or is placed no later than `frame`.
 inline Flows wanted_at(const Timeline& timeline, FrameNumber frame) {
   Flows flows = timeline.base;

@@ -36,6 +36,8 @@ class Leader {
   bool propose(pb::Entry& entry, std::function<void()> settled);
   bool propose_salvo(const Errand& errand, Plan plan, bool put_back, std::function<void()> settled = {});
 
+  bool is_cancelling() const { return !proposed_cancels_.empty(); }
+
   // On every replica, since any may lead next.
   void note_cancel(std::uint64_t call);
 

@@ -79,12 +79,35 @@ std::set<ProcessId> Mender::unheard(const Record& salvo, const Misses& misses) c
     const Destination& destination = context_.plant.destinations[route.destination];
     // A node that has been silent for this long is not slow but gone.
     if (take == nullptr || context_.evidence.silent_for(destination.node, timing::kContact)) continue;
-    const Testimony& said = context_.evidence.of(destination.node);
-    const PlantTime due = due_at(destination, take->frame);
-    if (due < soon && (said.revision < take->named_by || said.decided_through < due))
+    if (due_at(destination, take->frame) < soon && !has_decided(route.destination, *take))
       nodes.insert(destination.node);
   }
   return nodes;
+}
+
+// Whether the node's last report was made after the frame that is named now.
+bool Mender::has_decided(DestinationId id, const Take& take) const {
+  const Destination& destination = context_.plant.destinations[id];
+  const Testimony& said = context_.evidence.of(destination.node);
+  return said.revision >= take.named_by && said.decided_through >= due_at(destination, take.frame);
+}
+
+bool Mender::is_overtaken(DestinationId destination, const Take& take) const {
+  const auto troubles = context_.evidence.troubles().find(context_.plant.destinations[destination].node);
+  return troubles != context_.evidence.troubles().end() &&
+         troubles->second.overtaken.contains({destination, take.entry});
+}
+
+std::vector<DestinationId> Mender::overtaken(const Record& salvo) const {
+  std::vector<DestinationId> destinations;
+  for (const RouteResult& route : salvo.result.routes) {
+    if (route.destination == kNoDestination) continue;
+    const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
+    if (take != nullptr && is_current(context_.plant.destinations[route.destination].node) &&
+        is_overtaken(route.destination, *take) && has_decided(route.destination, *take))
+      destinations.push_back(route.destination);
+  }
+  return destinations;
 }
 
 void Mender::amend(const Record& salvo, const Misses& misses) {
@@ -105,6 +128,9 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
     growths = std::max(growths, std::min(renames, starved > 0ns ? 1 : kMaxGrowths));
     renamed.push_back(destination);
   }
+  // Those that a later take has overtaken get the frame too. If that one is withdrawn, they cut with the
+  // rest.
+  if (!renamed.empty()) std::ranges::copy(overtaken(salvo), std::back_inserter(renamed));
   const PlantTime time = planner_.earliest(renamed) + timing::kRenameLead * (1 << (2 * growths));
   for (DestinationId destination : renamed) {
     amend.add_renamed(destination);
@@ -157,21 +183,33 @@ void Mender::settle() {
   pb::Entry entry;
   pb::SettleEntry& settle = *entry.mutable_settle();
   for (DestinationId id : context_.state.busy()) {
-    const Destination& destination = context_.plant.destinations[id];
-    const Testimony& said = context_.evidence.of(destination.node);
-    if (said.era != context_.era()) continue;
-    for (const Take& take : context_.state.timeline(id).takes) {
-      if (take.entry > said.revision || due_at(destination, take.place) > said.fired_through) break;
-      const auto troubles = context_.evidence.troubles().find(destination.node);
-      if (troubles != context_.evidence.troubles().end() &&
-          troubles->second.overtaken.contains({id, take.entry}))
-        settle.add_replaced(settle.entries_size());
+    for (const Take& take : finished_takes(id)) {
+      if (is_overtaken(id, take)) settle.add_replaced(settle.entries_size());
       settle.add_destinations(id);
       settle.add_entries(take.entry);
     }
     if (settle.entries_size() >= kMaxSettledAtOnce) break;
   }
   if (settle.entries_size() > 0) settling_ = leader_.propose(entry, [this] { settling_ = false; });
+}
+
+// The first takes of a timeline that have fired, or been replaced for good. The node may not yet know that
+// the take which replaced one is cancelled, so that must be among them, and no cancel or lock be on its way.
+std::span<const Take> Mender::finished_takes(DestinationId id) const {
+  const Destination& destination = context_.plant.destinations[id];
+  const Testimony& said = context_.evidence.of(destination.node);
+  if (said.era != context_.era()) return {};
+  const auto& takes = context_.state.timeline(id).takes;
+  auto end = std::ranges::find_if(takes, [&](const Take& take) {
+    return take.entry > said.revision || due_at(destination, take.place) > said.fired_through;
+  });
+  for (auto take = end; take != takes.begin();) {
+    if (!is_overtaken(id, *--take)) continue;
+    Flows left = take->flows;
+    for (auto later = take + 1; later != end; ++later) strike_out(left, later->flows);
+    if (!keeps_all(left) || leader_.is_cancelling() || planner_.is_locking(id)) end = take;
+  }
+  return {takes.data(), static_cast<std::size_t>(end - takes.begin())};
 }
 
 }  // namespace fabric::registry

@@ -25,9 +25,13 @@ class Mender {
   std::map<SalvoKey, Misses> open_misses() const;
   void mend_misses();
   std::set<ProcessId> unheard(const Record& salvo, const Misses& misses) const;
+  bool has_decided(DestinationId destination, const Take& take) const;
+  bool is_overtaken(DestinationId destination, const Take& take) const;
+  std::vector<DestinationId> overtaken(const Record& salvo) const;
   void amend(const Record& salvo, const Misses& misses);
   void put_back();
   void settle();
+  std::span<const Take> finished_takes(DestinationId destination) const;
 
   Context& context_;
   Planner& planner_;

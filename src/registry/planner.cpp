@@ -150,7 +150,7 @@ std::string Planner::check_shape(const RouteRequest& route) {
       !std::ranges::all_of(route.flows, exists)) {
     return "the route does not fit the destination's levels";
   }
-  if (std::ranges::all_of(route.flows, [](FlowId flow) { return flow == kKeepFlow; })) {
+  if (keeps_all(route.flows)) {
     return "the route changes no essence";
   }
   if (std::exchange(listed_[route.destination], checks_) == checks_) {
@@ -160,7 +160,7 @@ std::string Planner::check_shape(const RouteRequest& route) {
 }
 
 std::string Planner::check_lock(const SalvoRequest& request, Plan& plan, RouteResult& route) const {
-  if (locking_.contains(route.destination)) {
+  if (is_locking(route.destination)) {
     plan.undecided = true;
     return "its lock is being changed";
   }

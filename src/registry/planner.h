@@ -40,6 +40,7 @@ class Planner {
 
   // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
   void note_locking(std::span<const DestinationId> destinations, int entries);
+  bool is_locking(DestinationId destination) const { return locking_.contains(destination); }
   bool is_changing(DestinationId destination) const { return unapplied_[destination] > 0; }
 
   // The earliest instant for an entry that is proposed now, with no hint and no media to wait for.

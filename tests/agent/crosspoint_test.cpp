@@ -171,6 +171,19 @@ TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
   EXPECT_EQ(held, (Held{{0, 1}, {1, 1}}));
 }
 
+TEST_F(Takes, AReplacedTakeIsWantedAgainIfWhatReplacedItIsCancelled) {
+  const Take missed = take(1, 90, {2, 3});
+  push({missed, take(2, 105, {4, 5})});
+  EXPECT_EQ(play_through(105), (Route{4, 5}));
+  EXPECT_EQ(report().overtaken_size(), 1);
+  push({missed});
+  EXPECT_EQ(report().overtaken_size(), 0);
+  EXPECT_EQ(report().misses_size(), 1);
+  push({renamed(missed, 110)});
+  EXPECT_EQ(play_through(110), (Route{2, 3}));
+  EXPECT_FALSE(crosspoint.needs_new_frame());
+}
+
 TEST_F(Takes, AHintJoinsAndHoldsFramesBackButCutsNothingAndExpires) {
   const PlantTime now = due_at(spec, next) - 10ms;
   crosspoint.hint(9, {2, kKeep}, now, now);

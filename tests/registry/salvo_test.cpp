@@ -226,6 +226,37 @@ TEST_F(Salvo, ANodeThatLostEveryPushCatchesUpOnANewFrame) {
   EXPECT_EQ(status(leader())->destination(0).status, Liveness::live);
 }
 
+// "lost" reaches the node late. "dropped" fires there, since the node does not hear of its cancel in time.
+TEST_F(Salvo, ATakeThatACancelledOneReplacedStillPlaysAndIsOnRecordWithItsFrame) {
+  const auto deaf = [&](ProcessId, ProcessId, std::string_view message) {
+    return !is(message, pb::Control::kPush);
+  };
+  submit({.id = "dropped", .frame = frame_in(300ms), .routes = {route("mon1", "cam3")}});
+  run(20ms);
+  std::vector<std::pair<ProcessId, std::string>> held;
+  tap = [&](ProcessId from, ProcessId to, std::string_view message) {
+    if (!deaf(from, to, message)) held.emplace_back(from, message);
+    return deaf(from, to, message);
+  };
+  submit(take("lost", "mon1", "cam2"));
+  run(20ms);
+  tap = deaf;
+  ASSERT_EQ(cancel("dropped")->outcome, Outcome::accepted);
+  run(400ms);
+  deliver(held.at(0).first, process("out1"), held.at(0).second);
+  run(500ms);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+  EXPECT_FALSE(lookup("lost")->routes[0].replaced);
+
+  tap = {};
+  const FrameNumber healed = first_due(plant.destinations[0], PlantTime{sim.now().time_since_epoch()});
+  run(1s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  const RouteResult record = lookup("lost")->routes[0];
+  EXPECT_FALSE(record.replaced);
+  EXPECT_GT(record.frame, healed);
+}
+
 TEST_F(Salvo, EachNodeGetsOneHintAndOnePushFromEachReplica) {
   run(50ms);  // between two rounds of reports
   int hints = 0;
