@@ -123,11 +123,23 @@ bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
     cut_[level] = flow;
     if (flow == kNoFlow) continue;
     hold(flow, frame);  // held already, unless the node has stalled
-    if (media_.complete(id_, flow, frame) || (timeline_.takes[*setter].force && last_chance)) continue;
+    if (media_.complete(id_, flow, frame) || (last_chance && cuts_without(*setter, level))) continue;
     progress_[*setter].short_of_media = true;
     ready = false;
   }
   return ready;
+}
+
+// Media that is only held up is worth a new frame, even for a forced take.
+bool Crosspoint::cuts_without(std::size_t take, std::size_t level) const {
+  const Take& named = timeline_.takes[take];
+  return named.force && ((named.awaited >> level & 1U) == 0 || starved(take) >= timing::kStarvation);
+}
+
+// From the first frame that it missed for want of media, to the one named now.
+Nanos Crosspoint::starved(std::size_t take) const {
+  const auto since = progress_[take].starved_since;
+  return since ? due_at(spec_, timeline_.takes[take].frame) - due_at(spec_, *since) : 0ns;
 }
 
 void Crosspoint::played(FrameNumber frame) {
@@ -263,9 +275,7 @@ void Crosspoint::report(pb::Report& report) const {
     miss.set_destination(id_);
     miss.set_entry(take.entry);
     miss.set_named_by(take.named_by);
-    if (progress.short_of_media && progress.starved_since) {
-      miss.set_starved((due_at(spec_, take.frame) - due_at(spec_, *progress.starved_since)).count());
-    }
+    if (progress.short_of_media) miss.set_starved(starved(i).count());
   }
   if (!any_missed && needs_new_frame()) {
     pb::Stray& stray = *report.add_strays();

@@ -66,6 +66,8 @@ class Crosspoint {
   void accept_vouching(const Timeline& older);
   bool fires_on(std::size_t take, FrameNumber frame) const;
   bool prepare_cut(FrameNumber frame, bool last_chance);
+  bool cuts_without(std::size_t take, std::size_t level) const;
+  Nanos starved(std::size_t take) const;
   void note_misses(FrameNumber next);
   bool superseded(std::size_t take, FrameNumber before) const;
   bool wants_new_frame(std::size_t take) const;

@@ -17,6 +17,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_put_back(take.put_back);
   out.set_immediate(take.immediate);
   out.set_renames(take.renames);
+  out.set_awaited(take.awaited);
 }
 
 Take decode(const pb::Take& take) {
@@ -31,7 +32,8 @@ Take decode(const pb::Take& take) {
           .put_back = take.put_back(),
           .immediate = take.immediate(),
           .renames = static_cast<std::uint8_t>(take.renames()),
-          .late = take.late()};
+          .late = take.late(),
+          .awaited = take.awaited() & kAllLevels};
 }
 
 Intent decode(const pb::Intent& intent) {

@@ -41,6 +41,9 @@ struct Take {
   bool immediate = false;
   std::uint8_t renames = 0;
   bool late = false;  // only in a push: the replica learned of `frame` too late to vouch for it
+
+  // One bit a level. Though forced, it cuts without these only once it has lacked them for kStarvation.
+  std::uint32_t awaited : kMaxLevels = 0;
 };
 
 struct Timeline {
@@ -60,6 +63,7 @@ struct Timeline {
   }
 };
 
+inline constexpr std::uint32_t kAllLevels = (1U << kMaxLevels) - 1;
 inline constexpr std::size_t kMaxTakes = 256;  // on one timeline
 
 constexpr bool is_flow(FlowId flow) { return flow < kKeepFlow; }

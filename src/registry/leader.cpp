@@ -68,8 +68,9 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
   salvo.set_put_back(put_back);
   for (const std::string& order : plan.orders) salvo.add_orders(order);
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
-    if (plan.result.routes[i].state == RouteState::accepted)
-      append_flows(*salvo.mutable_flows(), request.routes[i].flows);
+    if (plan.result.routes[i].state != RouteState::accepted) continue;
+    append_flows(*salvo.mutable_flows(), request.routes[i].flows);
+    if (request.force) salvo.add_awaited(put_back ? kAllLevels : planner_.expected_levels(request.routes[i]));
   }
   for (const SettingChange& change : request.settings) {
     if (plan.result.outcome != Outcome::accepted) break;

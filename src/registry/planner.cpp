@@ -211,16 +211,34 @@ std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan&
     if (!force && context_.is_drained(sender))
       return fmt::format("{} comes from \"{}\", which is drained", describe_flow(plant_, flow),
                          plant_.processes[sender].name);
-    const bool gone = evidence.silent_for(sender, timing::kProcessAge);
-    const bool reported =
-        evidence.age(sender) <= timing::kEvidenceAge && evidence.of(sender).reports_absent(flow);
-    if (!gone && !reported) continue;
-    std::string cause =
-        fmt::format("{} is absent{}", describe_flow(plant_, flow), gone ? ": its node is stale" : "");
+    std::string cause = absence(flow);
+    if (cause.empty()) continue;
     if (!force) return cause;
     warning = std::move(cause);
   }
   return {};
+}
+
+std::string Planner::absence(FlowId flow) const {
+  const Evidence& evidence = context_.evidence;
+  const ProcessId sender = plant_.flows[flow].node;
+  const bool gone = evidence.silent_for(sender, timing::kProcessAge);
+  const bool reported =
+      evidence.age(sender) <= timing::kEvidenceAge && evidence.of(sender).reports_absent(flow);
+  if (!gone && !reported) return {};
+  return fmt::format("{} is absent{}", describe_flow(plant_, flow), gone ? ": its node is stale" : "");
+}
+
+// A spare input may be given its stream by the same salvo, so what it carries now says nothing.
+std::uint32_t Planner::expected_levels(const RouteRequest& route) {
+  std::uint32_t levels = 0;
+  for (std::size_t level = 0; level < route.flows.size(); ++level) {
+    const FlowId flow = route.flows[level];
+    if (is_flow(flow) && !plant_.flows[flow].spare && absence(flow).empty() &&
+        context_.reservations.admission().fetch_time(route.destination, flow))
+      levels |= 1U << level;
+  }
+  return levels;
 }
 
 std::string Planner::check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,

@@ -35,6 +35,9 @@ class Planner {
   Plan plan(const SalvoRequest& request, std::optional<Hinted> hinted);
   void release(const SalvoRequest& request, const Plan& plan);
 
+  // One bit for each level whose media should come: its source is not known to be absent or out of reach.
+  std::uint32_t expected_levels(const RouteRequest& route);
+
   // A take asked for at once never goes before another that was.
   void note_proposed(const SalvoRequest& request, const Plan& plan);
 
@@ -66,6 +69,7 @@ class Planner {
   std::string check_lock(const SalvoRequest& request, Plan& plan, RouteResult& route) const;
   std::string check_spares(const SalvoRequest& request, std::size_t route) const;
   std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
+  std::string absence(FlowId flow) const;
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                             std::string& warning);
   std::string warn_of_mute(const Route& route) const;

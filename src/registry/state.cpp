@@ -104,6 +104,8 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
     if (route.locked && timeline.lock) note_override(record.result, route.destination);
     const std::size_t levels = timeline.base.size();
     if (levels > flows.size()) throw FormatError();
+    const int accepted = static_cast<int>(changed.size());
+    const std::uint32_t awaited = accepted < entry.awaited_size() ? entry.awaited(accepted) : 0;
     insert_in_order(timeline, {.key = record.key,
                                .entry = revision_,
                                .place = route.frame,
@@ -112,7 +114,8 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
                                .flows = decode_flows(flows.first(levels)),
                                .force = entry.force(),
                                .put_back = entry.put_back(),
-                               .immediate = entry.immediate()});
+                               .immediate = entry.immediate(),
+                               .awaited = awaited & kAllLevels});
     flows = flows.subspan(levels);
     timeline.revision = revision_;
     timeline.failed = timeline.failed && entry.put_back();

@@ -257,6 +257,31 @@ TEST_F(Salvo, ATakeThatACancelledOneReplacedStillPlaysAndIsOnRecordWithItsFrame)
   EXPECT_GT(record.frame, healed);
 }
 
+TEST_F(Salvo, AForcedTakeGetsANewFrameWhileItsSourceIsOnlyHeldUp) {
+  sim.inject(
+      {.kind = FaultKind::link_cut, .start = sim.now(), .end = sim.now() + 70ms, .targets = {process("in")}});
+  submit({.id = "a", .force = true, .routes = {route("mon1", "cam2")}});
+  run(60ms);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  run(600ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_TRUE(lookup("a")->routes[0].renamed);
+}
+
+TEST_F(Salvo, AForcedTakeCutsToAnAbsentSourceAfterASecondOrAtOnceIfThatIsKnown) {
+  sim.kill(process("in"), false);
+  submit({.id = "a", .force = true, .routes = {route("mon1", "cam2")}});
+  run(900ms);
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  run(300ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(lookup("a")->routes[0].state, RouteState::accepted);
+
+  submit({.id = "b", .force = true, .routes = {route("mon1", "cam3")}});
+  run(60ms);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
 TEST_F(Salvo, EachNodeGetsOneHintAndOnePushFromEachReplica) {
   run(50ms);  // between two rounds of reports
   int hints = 0;
