@@ -174,6 +174,16 @@ void Clients::list_destinations(ProcessId via, OnResponse done) {
   ask(via, {"GET", "/api/v1/destinations"}, harness_.now(), std::move(done));
 }
 
+void Clients::look_up_put_backs() {
+  const ProcessId via = next_replica();
+  ask(via, {"GET", std::string(kListPutBacks)}, harness_.now(), [this, via](const auto& response) {
+    if (!response || response->status != 200) return;
+    const auto salvos = parse_json(response->body);
+    for (const auto& salvo : salvos.as_array())
+      ask(via, salvo_request("GET", std::string(salvo.at("id").as_string())), harness_.now());
+  });
+}
+
 // The judge may be busy with a long list, and no request must wait for that.
 void Clients::look_up_salvos(bool last) {
   ++waiting_;

@@ -27,6 +27,7 @@ class Clients {
 
   void poll_nodes();  // from now on
   void poll_destinations(Nanos period);
+  void look_up_put_backs();
   void look_up_salvos(bool last);
   void list_destinations(ProcessId via, OnResponse done = {});
 

@@ -74,6 +74,7 @@ void ask_last_questions(const Plant& plant, Harness& harness, Clients& clients) 
   clients.look_up_salvos(true);
   await_replies();
   for (const ProcessId replica : plant.replicas) clients.list_destinations(replica);
+  clients.look_up_put_backs();
   await_replies();
 }
 

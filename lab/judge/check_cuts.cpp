@@ -1,5 +1,6 @@
 // Walks each destination's tape and demands, for every change of source, an entry that named that frame.
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -9,6 +10,8 @@ namespace fabric::lab {
 namespace {
 
 using State = Take::State;
+
+constexpr Nanos kCalm = 3s;  // with no fault for this long, all is put back and the registry answers
 
 // A level changed to `flow` somewhere from `earliest` to `frame`. They differ where frames were not seen.
 struct Cut {
@@ -25,12 +28,12 @@ enum class Fit : std::uint8_t {
   named,
   unresolved,
   excused,
-  put_back,
   undoes_later,
   twice,
   withdrawn,
   rejected,
   unnamed,
+  denied,
   none
 };
 
@@ -63,7 +66,7 @@ class CutCheck {
       if (std::ranges::any_of(levels_, &LevelState::wrong)) discount(run);
       previous = &run;
     }
-    check_put_back();
+    check_nothing_is_astray();
   }
 
  private:
@@ -89,21 +92,42 @@ class CutCheck {
            hearing_.faults.any(cut.window, FaultNote::Kind::down, destination_.node);
   }
 
-  // A cut-off node that fires a withdrawn take drops the missed ones that it overrides. The registry then
-  // puts it back to them, by an entry of its own that no client is told of.
-  bool puts_back_to(const Take& take, const Cut& cut) const {
-    return take.fired.value_or(cut.frame) == cut.frame && !take.named.empty() &&
-           std::ranges::any_of(timeline_, [&](const Take* later) {
-             return later->withdrawn() && later->flows[cut.level] != kLeftAlone && !later->named.empty() &&
-                    !later->precedes(take) && later->planned < cut.frame &&
-                    hearing_.faults.any({later->salvo->due, tape_.due(later->named.back())});
+  bool falls_on(std::int64_t frame, const Cut& cut) const {
+    return frame <= cut.frame && (frame >= cut.earliest || restarted(cut));
+  }
+
+  // A put-back is a salvo of the registry's own. A take that is renamed past it may do its work.
+  bool put_back_is_named(const Cut& cut) const {
+    const Ledger& ledger = hearing_.ledger;
+    if (!ledger.knows_put_backs() || hearing_.faults.any({hearing_.finished - kCalm, hearing_.finished}) ||
+        !ledger.must_remember(cut.window.from - kCalm, hearing_.finished) || restarted(cut))
+      return true;
+    const auto on_cut = [&](std::int64_t frame) { return falls_on(frame, cut); };
+    return std::ranges::any_of(ledger.put_backs_for(id_), on_cut) ||
+           std::ranges::any_of(timeline_, [&](const Take* take) {
+             return take->renamed() && take->flows[cut.level] != kLeftAlone && on_cut(take->named.back());
            });
+  }
+
+  void check_put_back(const Cut& cut) {
+    const auto blame = [&](std::string_view promise, const std::string& kind, std::string_view why) {
+      hearing_.accuse(
+          promise, kind, destination_.name, cut.window.until,
+          fmt::format("it was put back to {} on frame {}, {}", hearing_.describe(cut.flow), cut.frame, why));
+    };
+    if (!put_back_is_named(cut)) blame("P2", "unnamed_cut", "which no put-back on record names");
+    const Window before{cut.window.from - kCalm, cut.window.from};
+    const LevelState& level = levels_[cut.level];
+    if (hearing_.options.strict && level.owner && level.owner->withdrawn() &&
+        tape_.due(level.since) < before.from && !hearing_.faults.any(before))
+      blame("P5", "withdrawn_fired", "over 3 s after the last fault");
   }
 
   Fit fit(const Take& take, const Cut& cut) const {
     const Salvo& salvo = *take.salvo;
     if (take.flows[cut.level] != cut.flow || salvo.due > cut.window.until) return Fit::none;
     if (take.rejected()) return Fit::rejected;
+    if (take.replaced) return Fit::denied;
     if (take.fired && *take.fired != cut.frame && !restarted(cut)) {
       return take.named.empty() || take.named.back() >= cut.earliest ? Fit::twice : Fit::none;
     }
@@ -112,14 +136,8 @@ class CutCheck {
 
     const Take* owner = levels_[cut.level].owner;
     const bool undoes_later = owner && !owner->withdrawn() && take.precedes(*owner);
-    const auto in_gap = [&](std::int64_t frame) {
-      return frame <= cut.frame && (frame >= cut.earliest || restarted(cut));
-    };
-    if (std::ranges::none_of(take.named, in_gap)) {
-      if (take.withdrawn()) return Fit::withdrawn;
-      if (!puts_back_to(take, cut)) return Fit::unnamed;
-      return undoes_later ? Fit::undoes_later : Fit::put_back;
-    }
+    if (std::ranges::none_of(take.named, [&](std::int64_t frame) { return falls_on(frame, cut); }))
+      return take.withdrawn() ? Fit::withdrawn : Fit::unnamed;
     if (take.withdrawn())
       return hearing_.faults.any({salvo.due, cut.window.until}) ? Fit::excused : Fit::withdrawn;
     return undoes_later ? Fit::undoes_later : Fit::named;
@@ -168,15 +186,21 @@ class CutCheck {
       best_fit = found;
     }
 
+    if (spdlog::should_log(spdlog::level::debug)) {
+      spdlog::debug("{} cut to {} on frame {}, at {:.3f} s, for {}", destination_.name,
+                    hearing_.describe(cut.flow), cut.frame,
+                    to_seconds(cut.window.until - hearing_.measured.from),
+                    best ? best->salvo->id : "no salvo");
+    }
     LevelState& level = levels_[cut.level];
     const bool was_withdrawn = level.owner && level.owner->withdrawn() && !adopted(cut);
-    if (best_fit > Fit::put_back && ((was_withdrawn && cut.flow == level.rightful) || was_overridden(cut))) {
-      level = {.flow = cut.flow, .since = cut.frame};  // put back
+    if (best_fit > Fit::excused && ((was_withdrawn && cut.flow == level.rightful) || was_overridden(cut))) {
+      check_put_back(cut);
+      level = {.flow = cut.flow, .since = cut.frame};
       return;
     }
     if (best && !best->fired && !best->named.empty()) best->fired = cut.frame;
-    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::put_back,
-             cut.frame};
+    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::excused, cut.frame};
     if (level.wrong) accuse(best_fit, best, cut);
   }
 
@@ -200,6 +224,8 @@ class CutCheck {
         return blame("P5", "rejected_fired", "was rejected");
       case Fit::unnamed:
         return blame("P2", "unnamed_cut", "did not name that frame");
+      case Fit::denied:
+        return blame("P1", "replaced_fired", "is on record as never played");
       default:
         return blame("P2", "wrong_source", "no request asked for that");
     }
@@ -212,8 +238,8 @@ class CutCheck {
     if (run.flaw == Flaw::none && frames > 0) hearing_.wrong_frames[id_] += frames;
   }
 
-  void check_put_back() {
-    if (hearing_.faults.any({hearing_.finished - 3s, hearing_.finished})) return;
+  void check_nothing_is_astray() {
+    if (hearing_.faults.any({hearing_.finished - kCalm, hearing_.finished})) return;
     for (const LevelState& level : levels_) {
       if (!level.owner || !level.owner->withdrawn() || level.wrong) continue;
       if (level.flow == level.rightful) continue;  // putting it back changes nothing that can be seen

@@ -11,10 +11,6 @@ namespace {
 constexpr Nanos kRejectWithin = 1s;
 constexpr Nanos kRenameWithin = 2s;
 
-// The registry's history is bounded, but must reach back this far.
-constexpr std::size_t kRememberedRoutes = 10'000;
-constexpr std::size_t kRememberedSalvos = 1'000;
-
 // A take that missed its frame is dropped if later ones claim its levels before it is renamed.
 bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
   const Tape& tape = hearing.tapes[id];
@@ -102,15 +98,8 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
 }
 
 void check_remembered(Hearing& hearing, const Salvo& salvo) {
-  if (salvo.forgotten < salvo.acknowledged) return;
-  std::size_t salvos = 0;
-  std::size_t routes = 0;
-  for (const Salvo& later : hearing.ledger.salvos) {
-    if (later.due < salvo.due || later.due > salvo.forgotten) continue;
-    ++salvos;
-    routes += later.takes.size();
-  }
-  if (salvos > kRememberedSalvos || routes > kRememberedRoutes) return;
+  if (salvo.forgotten < salvo.acknowledged || !hearing.ledger.must_remember(salvo.due, salvo.forgotten))
+    return;
   hearing.accuse("P1", "forgotten", salvo.id, salvo.forgotten,
                  "it was acknowledged, and a later lookup found no such salvo");
 }

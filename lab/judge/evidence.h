@@ -30,8 +30,11 @@ struct JudgeOptions {
   bool witness = false;
 };
 
-// One request to the API and its reply: a salvo, resend, cancel or lookup, or a list of destinations or
-// nodes. The judge ignores other targets.
+// The registry's own salvos. Ask at the end, and then look up each.
+inline constexpr std::string_view kListPutBacks = "/api/v1/history?who=registry&limit=1000";
+
+// One request to the API and its reply: a salvo, resend, cancel or lookup, or a list of destinations, nodes
+// or put-backs. The judge ignores other targets.
 struct Exchange {
   std::string method;
   std::string target;

@@ -34,7 +34,7 @@ bool Excuses::cover(TrueTime due) const {
     return flow < hearing_.plant.flows.size() && cover_flow(flow, due);
   };
   for (std::size_t level = 0; level < route_.size(); ++level) {
-    if (run_.plays(level) || troubled(route_[level]) || forced_early(level, due)) continue;
+    if (run_.plays(level) || troubled(route_[level])) continue;
     // Trouble with any flow of the route also holds up the word that its clock was confirmed.
     const bool for_its_clock = (run_.clock_levels >> level & 1) != 0;
     if (!for_its_clock || !(cover_clock_mark(due) || std::ranges::any_of(route_, troubled))) return false;
@@ -69,16 +69,6 @@ bool Excuses::clock_jumped(ProcessId node, TrueTime due) const {
     return fault.kind == Kind::clock && std::chrono::abs(fault.amount) >= 1ms && aims_at(fault, node) &&
            overlaps(fault, lately(due, kClockRecovery));
   });
-}
-
-// A forced take cuts on its frame even if a fault has held up the backfill for it.
-bool Excuses::forced_early(std::size_t level, TrueTime due) const {
-  const DestinationId id = hearing_.plant.destination_ids.at(destination_.name);
-  const bool first_frame = due < run_.due + grid_of(destination_).period() / 2;
-  return first_frame && faults_.any(lately(due, kSignalRecovery)) &&
-         std::ranges::any_of(hearing_.ledger.takes_for(id), [&](const Take* take) {
-           return take->salvo->forced && take->fired == run_.frame && take->flows[level] == route_[level];
-         });
 }
 
 bool Excuses::cover_clock_mark(TrueTime due) const {

@@ -17,7 +17,6 @@ class Excuses {
   bool recovering(ProcessId node, TrueTime due) const;
   bool stops_registry(const FaultNote& fault) const;
   bool clock_jumped(ProcessId node, TrueTime due) const;
-  bool forced_early(std::size_t level, TrueTime due) const;
   bool cover_clock_mark(TrueTime due) const;
   bool cover_flow(FlowId flow, TrueTime due) const;
   bool plane_fails(FlowId flow, Plane plane, TrueTime due) const;

@@ -15,6 +15,9 @@ namespace json = boost::json;
 
 constexpr std::string_view kSalvos = "/api/v1/salvos";
 
+constexpr std::size_t kRememberedRoutes = 10'000;
+constexpr std::size_t kRememberedSalvos = 1'000;
+
 const json::value* find(const json::value& object, std::string_view key) {
   return object.is_object() ? object.get_object().if_contains(key) : nullptr;
 }
@@ -94,12 +97,41 @@ void Ledger::record(const Exchange& exchange, const json::value& reply) {
   const std::string_view target = exchange.target;
   if (target == kSalvos) {
     if (exchange.method == "POST") record_attempt(exchange, reply);
+  } else if (target == kListPutBacks) {
+    if (exchange.status == 200) list_put_backs(reply);
+  } else if (exchange.status == 200 && unread_put_backs_.contains(text(field(reply, "id")))) {
+    record_put_back(reply);
   } else if (target.starts_with(kSalvos) && target[kSalvos.size()] == '/') {
     const auto id = boost::urls::make_pct_string_view(target.substr(kSalvos.size() + 1));
     if (id) record_question(salvo_named(id->decode()), exchange, reply);
   } else if (exchange.status == 200 && (target == "/api/v1/destinations" || target == "/api/v1/nodes")) {
     record_status(exchange, reply, target == "/api/v1/destinations");
   }
+}
+
+void Ledger::list_put_backs(const json::value& reply) {
+  for (const json::value& salvo : items(reply)) unread_put_backs_.emplace(text(field(salvo, "id")));
+  put_backs_listed_ = items(reply).size() < kRememberedSalvos;
+}
+
+void Ledger::record_put_back(const json::value& reply) {
+  unread_put_backs_.erase(std::string(text(field(reply, "id"))));
+  for (const json::value& route : items(field(reply, "routes"))) {
+    const auto destination = id_of(plant_.destination_ids, field(route, "destination"));
+    const auto frame = number(field(route, "frame"));
+    if (destination && frame) put_backs_[*destination].push_back(*frame);
+  }
+}
+
+bool Ledger::must_remember(TrueTime asked, TrueTime now) const {
+  std::size_t count = 0;
+  std::size_t routes = 0;
+  for (const Salvo& later : salvos) {
+    if (later.due < asked || later.due > now) continue;
+    ++count;
+    routes += later.takes.size();
+  }
+  return count <= kRememberedSalvos && routes <= kRememberedRoutes;
 }
 
 Salvo& Ledger::salvo_named(const std::string& id) {
@@ -134,7 +166,6 @@ void Ledger::record_attempt(const Exchange& exchange, const json::value& reply) 
 }
 
 void Ledger::add_takes(Salvo& salvo, const json::value& request) {
-  salvo.forced = field(request, "force") == true;
   salvo.asked_frame = number(field(request, "frame"));
   for (const json::value& route : items(field(request, "routes"))) {
     Take& take =

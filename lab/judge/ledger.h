@@ -3,6 +3,7 @@
 
 #include <boost/json/fwd.hpp>
 #include <deque>
+#include <set>
 #include <span>
 
 #include "lab/judge/evidence.h"
@@ -46,7 +47,6 @@ struct Salvo {
   std::optional<TrueTime> cancel_sent;
   std::optional<TrueTime> cancel_unanswered;
   std::optional<std::int64_t> asked_frame;
-  bool forced = false;
   bool all_attempts_rejected = true;
   bool contradicted = false;  // two replies disagree on whether a route was accepted
   bool misnamed = false;      // a route's frame is not the salvo's, or the salvo's not the one asked for
@@ -79,7 +79,8 @@ struct StatusAnswer {
 
 class Ledger {
  public:
-  explicit Ledger(const Plant& plant) : plant_(plant), timelines_(plant.destinations.size()) {}
+  explicit Ledger(const Plant& plant)
+      : plant_(plant), timelines_(plant.destinations.size()), put_backs_(plant.destinations.size()) {}
 
   void record(const Exchange& exchange, const boost::json::value& reply);
 
@@ -89,7 +90,19 @@ class Ledger {
 
   std::span<Take* const> takes_for(DestinationId destination) const { return timelines_[destination]; }
 
+  // The frames that the registry's own salvos name, and whether all of those were listed and looked up.
+  std::span<const std::int64_t> put_backs_for(DestinationId destination) const {
+    return put_backs_[destination];
+  }
+  bool knows_put_backs() const { return put_backs_listed_ && unread_put_backs_.empty(); }
+
+  // The registry's history is bounded, but must still hold at `now` what was asked at `asked`, if little came
+  // between.
+  bool must_remember(TrueTime asked, TrueTime now) const;
+
  private:
+  void list_put_backs(const boost::json::value& reply);
+  void record_put_back(const boost::json::value& reply);
   Salvo& salvo_named(const std::string& id);
   void record_attempt(const Exchange& exchange, const boost::json::value& reply);
   void record_question(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
@@ -100,6 +113,9 @@ class Ledger {
   const Plant& plant_;
   std::unordered_map<std::string, Salvo*> by_id_;
   std::vector<std::vector<Take*>> timelines_;
+  std::vector<std::vector<std::int64_t>> put_backs_;
+  std::set<std::string, std::less<>> unread_put_backs_;
+  bool put_backs_listed_ = false;
 };
 
 // Null if the text is not JSON.

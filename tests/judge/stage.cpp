@@ -162,6 +162,11 @@ void Stage::ask(const std::string& method, const std::string& id, std::int64_t s
          reply(id, outcome, frame, routes));
 }
 
+void Stage::put_back(std::optional<std::int64_t> frame) {
+  record("GET", std::string(kListPutBacks), "", next_, 200, frame ? R"([{"id": "put-back-1"}])" : "[]");
+  if (frame) ask("GET", "put-back-1", next_, "accepted", *frame, {{"mon1"}});
+}
+
 void Stage::status(std::int64_t sent, std::string_view status, const std::string& wanted,
                    std::string_view protection, std::string_view others) {
   json::array list;

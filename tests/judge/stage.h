@@ -58,6 +58,9 @@ class Stage {
   void ask(const std::string& method, const std::string& id, std::int64_t sent, std::string_view outcome,
            std::int64_t frame, const std::vector<RouteAnswer>& routes);
 
+  // The registry's history at the end, with one put-back of mon1, or none.
+  void put_back(std::optional<std::int64_t> frame);
+
   // A list of destinations, in which the first three values are those of mon1.
   void status(std::int64_t sent, std::string_view status, const std::string& wanted,
               std::string_view protection = "both", std::string_view others = "live");

@@ -280,6 +280,28 @@ TEST(Takes, ACancelledTakeThatFiresHidesNoLossOfAnotherOnItsFrame) {
   EXPECT_THAT(kinds(play(stage, {}, only_video)), ElementsAre("lost_change"));
 }
 
+TEST(Takes, APutBackMustCutSoonAndOnAFrameThatIsOnRecord) {
+  const auto judged = [](std::int64_t cut, std::optional<std::int64_t> named) {
+    Stage stage;
+    stage.fault(Kind::partition, {"out"}, 15, 60);
+    stage.post("a", 10, "accepted", 30, kOne);
+    stage.ask("DELETE", "a", 20, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+    stage.put_back(named);
+    return kinds(play(stage, {{30, "mon1", "cam2"}, {cut, "mon1", "cam1"}}));
+  };
+  EXPECT_THAT(judged(70, 70), IsEmpty());
+  EXPECT_THAT(judged(70, 69), ElementsAre("unnamed_cut"));
+  EXPECT_THAT(judged(70, std::nullopt), ElementsAre("unnamed_cut"));
+  EXPECT_THAT(judged(250, 250), ElementsAre("withdrawn_fired"));
+}
+
+TEST(Takes, ATakeThatPlayedMustNotBeOnRecordAsReplaced) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, kOne);
+  stage.ask("GET", "a", 50, "accepted", 10, {{.destination = "mon1", .source = "cam2", .replaced = true}});
+  EXPECT_THAT(kinds(play(stage, {{10, "mon1", "cam2"}})), ElementsAre("replaced_fired"));
+}
+
 TEST(Takes, AResendMustNotCutTwice) {
   Stage stage;
   stage.post("a", 10, "accepted", 10, kOne);
