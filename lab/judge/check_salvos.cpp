@@ -11,10 +11,20 @@ namespace {
 constexpr Nanos kRejectWithin = 1s;
 constexpr Nanos kRenameWithin = 2s;
 
+// For how long the destination was seen to play between two frames. While it outputs nothing it can fire no
+// take, and what the judge could not read may have held one.
+Nanos time_played(const Tape& tape, std::int64_t from, std::int64_t until) {
+  std::int64_t frames = 0;
+  for (const Run& run : tape.from(from)) {
+    if (run.frame >= until) break;
+    if (run.route_known) frames += std::min(run.end, until) - std::max(run.frame, from);
+  }
+  return frames * tape.grid().period();
+}
+
 // A take that missed its frame is dropped if later ones claim its levels before it is renamed.
 bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
   const Tape& tape = hearing.tapes[id];
-  const TrueTime missed = tape.due(take.named.back());
   const auto shown = tape.route(*tape.known_from(take.named.back()));
   for (std::size_t level = 0; level < take.flows.size(); ++level) {
     if (take.flows[level] == kLeftAlone || take.flows[level] == shown[level]) continue;
@@ -24,7 +34,8 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
         return other->fired && other->flows[level] == take.flows[level];  // it did this one's work
       const TrueTime due = tape.due(other->planned);
       return !other->precedes(take) &&
-             (due < missed + kRenameWithin || hearing.faults.any({due - kRenameWithin, due}));
+             (time_played(tape, take.named.back(), other->planned) < kRenameWithin ||
+              hearing.faults.any({due - kRenameWithin, due}));
     };
     if (std::ranges::none_of(hearing.ledger.takes_for(id), claims)) return false;
   }

@@ -131,6 +131,20 @@ TEST(Takes, ATakeThatIsReplacedTooLateIsLostAndTheVerdictSaysHow) {
   EXPECT_THAT(verdict.violations[0].what, testing::EndsWith("on record as replaced"));
 }
 
+TEST(Takes, ATakeMayBeReplacedHoweverLateIfItsNodeHardlyPlayedInBetween) {
+  const auto judged = [](std::int64_t wakes, std::string_view later) {
+    Stage stage({.strict = false});
+    stage.post("a", 10, "accepted", 10, kOne);
+    stage.post("b", 200, later, 200, {{"mon1", "cam3", std::string(later)}});
+    const std::vector<CutAt> cuts(later == "accepted" ? 1 : 0, {200, "mon1", "cam3"});
+    const auto stall = [&](Shot& shot) { shot.skip = shot.number >= 8 && shot.number < wakes; };
+    return play(stage, cuts, stall).violation_counts["lost_change"];
+  };
+  EXPECT_EQ(judged(195, "accepted"), 0U);
+  EXPECT_EQ(judged(95, "accepted"), 1U);
+  EXPECT_EQ(judged(195, "rejected"), 1U);
+}
+
 TEST(Takes, ARenamedFrameIsFoundByLookupAndReportedApart) {
   Stage stage;
   stage.post("a", 10, "accepted", 10, kOne);
