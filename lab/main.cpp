@@ -116,7 +116,7 @@ void add_witness_command(CLI::App& app) {
   const auto options = std::make_shared<WitnessOptions>();
   auto* command = app.add_subcommand("witness", "Record one host's outputs, in a plant that is running");
   add_drill_choice(*command, *arguments);
-  command->add_option("--dir", options->running.dir, "The plant's folder on this host")->required();
+  command->add_option("--dir", options->running.dir, "The plant's folder, if this host runs part of it");
   command->add_option("--base-port", options->running.base_port, "The plant's first port")
       ->capture_default_str();
   command->add_option("--credentials", options->running.credentials, "The plant's credentials");
@@ -134,19 +134,24 @@ void add_witness_command(CLI::App& app) {
 
 void add_verdict_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<DrillArguments>();
-  const auto records = std::make_shared<std::vector<fs::path>>();
-  const auto within_ms = std::make_shared<double>();
+  const auto options = std::make_shared<HearingOptions>();
   auto* command = app.add_subcommand("verdict", "Judge a plant from the records of all its hosts");
   add_drill_choice(*command, *arguments);
-  command->add_option("--records", *records, "One from each host")->required();
-  command->add_option("--clocks-within-ms", *within_ms, "How far apart the hosts' dates were, at most")
+  command->add_option("--records", options->records, "One from each host")->required();
+  command
+      ->add_option("--clocks-within-ms", options->clocks_within_ms,
+                   "How far apart the hosts' dates were, at most")
       ->required()
       ->check(CLI::NonNegativeNumber);
+  command->add_option("--faults", options->faults, "An events file of the faults that were caused meanwhile");
+  command->add_option("--from-s", options->from_s, "Count frames and takes from this second")
+      ->check(CLI::Range(0.0, 1e6));
+  command->add_option("--until-s", options->until_s, "And until this one")->check(CLI::Range(0.0, 1e6));
   command->add_option("--report", arguments->report, "Where to write the report, as JSON");
   command->callback([=, &exit_code] {
     const Drill drill = chosen_drill(*arguments);
     const Plant plant = load_plant(drill.plant_file, drill.seed);
-    exit_code = publish(hear_witnesses(plant, drill, *records, *within_ms), arguments->report);
+    exit_code = publish(hear_witnesses(plant, drill, *options), arguments->report);
   });
 }
 

@@ -1,5 +1,6 @@
 #include "lab/drill/hosts.h"
 
+#include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
 
 #include "faults/json_fields.h"
@@ -43,10 +44,47 @@ Usage attend(const Plant& plant, const Drill& drill, Script& script, const Witne
   return spent;
 }
 
+Nanos from_seconds(double seconds) {
+  return std::chrono::round<Nanos>(std::chrono::duration<double>{seconds});
+}
+
+// What an event of `--faults` did, with its times counted from zero.
+Fault fault_of(const Event& event) {
+  if (event.anchor != Event::Anchor::start || event.spread != 0ns)
+    throw std::invalid_argument("a fault that has happened needs an exact time");
+  if (const auto* fault = std::get_if<Fault>(&event.action)) return *fault;
+  const auto* change = std::get_if<ProcessChange>(&event.action);
+  using enum ProcessChange::Kind;
+  if (change == nullptr || (change->kind != kill && change->kind != power_loss && change->kind != pause))
+    throw std::invalid_argument("it must be a fault, a kill, a power_loss or a pause");
+  return {.kind = FaultKind::down,
+          .start = TrueTime{},
+          .end = change->duration ? TrueTime{*change->duration} : TrueTime::max(),
+          .targets = change->targets};
+}
+
+void tell_of_faults(const Plant& plant, const std::filesystem::path& file, TrueTime begin, Judge& judge) {
+  Plant harmed = plant;
+  harmed.allow_faults = true;  // nothing is injected
+  for (const EventLine& line : load_events(file)) {
+    const Event event = parse_event(harmed, line, plant.replicas.at(0));
+    placed(line.where, [&] {
+      if (serialize(line.json).find("registry:") != std::string::npos)
+        throw std::invalid_argument("name the replica, since the judge does not know which one led");
+      Fault fault = fault_of(event);
+      if (fault.end != TrueTime::max()) fault.end = begin + event.at + (fault.end - fault.start);
+      fault.start = begin + event.at;
+      for (const FaultNote& note : notes_on(plant, fault)) judge.note(note);
+    });
+  }
+}
+
 }  // namespace
 
 boost::json::object witness(const Plant& plant, const Drill& drill, const WitnessOptions& options) {
   if (!drill.events.empty()) throw std::invalid_argument("a drill across hosts has traffic, and no events");
+  if (options.running.dir.empty() && !options.operate)
+    throw std::invalid_argument("give --dir, or --operate, or both");
   Script script(plant, drill);
   JudgeOptions judging = judge_options(plant, drill, true);
   judging.witness = true;
@@ -64,15 +102,17 @@ boost::json::object witness(const Plant& plant, const Drill& drill, const Witnes
   }
 }
 
-boost::json::object hear_witnesses(const Plant& plant, const Drill& drill,
-                                   const std::vector<std::filesystem::path>& records,
-                                   double clocks_within_ms) {
+boost::json::object hear_witnesses(const Plant& plant, const Drill& drill, const HearingOptions& options) {
   const Script script(plant, drill);
+  const Nanos from = from_seconds(options.from_s);
+  const Nanos until = options.until_s ? from_seconds(*options.until_s) : script.length();
+  if (from >= until || until > script.length())
+    throw std::invalid_argument("--from-s and --until-s must give a part of the measured time");
   Judge judge(plant, judge_options(plant, drill, true));
   std::optional<std::int64_t> began;
   std::size_t operators = 0;
   Usage spent;
-  for (const auto& file : records) {
+  for (const auto& file : options.records) {
     const std::string text = read_file(file);
     placed(file, [&] {
       const auto record = parse_json(text);
@@ -90,14 +130,15 @@ boost::json::object hear_witnesses(const Plant& plant, const Drill& drill,
     throw std::invalid_argument("one of the records must be made with --operate, and no more");
 
   const TrueTime begin = runtime::true_time_of(std::chrono::seconds{*began});
-  judge.begin(begin);
-  judge.end(begin + script.length());
+  if (!options.faults.empty()) tell_of_faults(plant, options.faults, begin, judge);
+  judge.begin(begin + from);
+  judge.end(begin + until);
   boost::json::object report = report_head(plant, drill, false);
   const auto findings =
       report_findings(judge.finish(end_of_watch(drill, script, begin)), spent, script.length());
   report.insert(findings.begin(), findings.end());
-  report["hosts"] = records.size();
-  report["clocks_within_ms"] = clocks_within_ms;
+  report["hosts"] = options.records.size();
+  report["clocks_within_ms"] = options.clocks_within_ms;
   return report;
 }
 

@@ -14,9 +14,14 @@ struct WitnessOptions {
 
 boost::json::object witness(const Plant& plant, const Drill& drill, const WitnessOptions& options);
 
-// Each host's true time is its own date, so the report says how far apart those were.
-boost::json::object hear_witnesses(const Plant& plant, const Drill& drill,
-                                   const std::vector<std::filesystem::path>& records,
-                                   double clocks_within_ms);
+struct HearingOptions {
+  std::vector<std::filesystem::path> records;
+  double clocks_within_ms = 0;   // each host's true time is its own date, so the report repeats this
+  std::filesystem::path faults;  // an events file of those that were caused by other means
+  double from_s = 0;             // frames and takes are counted in this part of the measured time
+  std::optional<double> until_s;
+};
+
+boost::json::object hear_witnesses(const Plant& plant, const Drill& drill, const HearingOptions& options);
 
 }  // namespace fabric::lab

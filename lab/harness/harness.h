@@ -71,7 +71,7 @@ struct RealOptions {
 
 // This host's part of a plant that `fabric up --test-signal` is already running.
 struct RunningOptions {
-  std::filesystem::path dir;
+  std::filesystem::path dir;  // empty: this host has none
   std::filesystem::path credentials;
   std::uint16_t base_port = 7000;
 };

@@ -27,13 +27,7 @@ void check_started_for_drill(const std::vector<std::string>& argv, std::uint64_t
 class RunningPlant final : public RealTime {
  public:
   RunningPlant(const Plant& plant, std::uint64_t seed, const RunningOptions& options, Judge& judge) {
-    const auto listing = parse_json(read_file(options.dir / "plant.json"));
-    for (const auto& entry : listing.at("processes").as_array()) {
-      check_started_for_drill(value_to<std::vector<std::string>>(entry.at("argv")), seed);
-      pids_.push_back(value_to<pid_t>(entry.at("pid")));
-    }
-    runtime::adopt_time_anchor(options.dir);
-
+    if (!options.dir.empty()) adopt(options.dir, seed);
     const auto credentials = launch::credentials_for(plant, plant.replicas, options.credentials);
     const http::Access access = launch::access_as(security::Rank::admin, credentials);
     const runtime::PortLayout layout(plant, options.base_port);
@@ -71,6 +65,15 @@ class RunningPlant final : public RealTime {
     web::Request request;
     OnResponse done;
   };
+
+  void adopt(const std::filesystem::path& dir, std::uint64_t seed) {
+    const auto listing = parse_json(read_file(dir / "plant.json"));
+    for (const auto& entry : listing.at("processes").as_array()) {
+      check_started_for_drill(value_to<std::vector<std::string>>(entry.at("argv")), seed);
+      pids_.push_back(value_to<pid_t>(entry.at("pid")));
+    }
+    runtime::adopt_time_anchor(dir);
+  }
 
   void send_lookups() {
     for (; !lookups_.empty() && open_lookups_ < kMostOpenLookups; lookups_.pop_front()) {

@@ -65,6 +65,11 @@ verdict "$work"/{studio,gallery}.json | tee "$work/verdict"
 grep -Eq '2 route changes/s' "$work/verdict"
 grep -Eq '"total":(49|50|51),"clean":[1-9]' "$work/verdict"
 (verdict "$work/studio.json" || true) | grep 'it never output a frame'
+verdict "$work"/{studio,gallery}.json --from-s 1 | grep -E '"total":(24|25|26),'
+
+# Told that the nodes were down, the judge no longer believes the status that it heard.
+echo '{"kind": "partition", "target": "reg1", "control_only": true, "at_s": 0}' >"$work/faults.jsonl"
+(verdict "$work"/{studio,gallery}.json --faults "$work/faults.jsonl" || true) | grep live_without_quorum
 
 eventually operator studio take mon cam1
 eventually shows live '"active": *{"video": *"cam1"'
