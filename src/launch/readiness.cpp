@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/json.hpp>
+#include <set>
 
 namespace fabric::launch {
 namespace {
@@ -37,11 +38,9 @@ bool is_foreign(const Plant& plant, const json::value& source) {
                              [&](FlowId flow) { return plant.flows[flow].input.has_value(); });
 }
 
-bool settled(const Plant& plant, const json::value& destination) {
-  const std::string_view status = text(destination, "status");
-  if (status == "live" || status == "idle" || status == "unverified") return true;
+bool awaits_foreign(const Plant& plant, const json::value& destination) {
   const json::object& wanted = destination.at("wanted").as_object();
-  return status != "stale" &&
+  return text(destination, "status") != "stale" &&
          std::any_of(wanted.begin(), wanted.end(),
                      [&](const json::key_value_pair& level) { return is_foreign(plant, level.value()); });
 }
@@ -55,12 +54,19 @@ Readiness ask_readiness(const Plant& plant, const std::string& replica_url, cons
     if (text(process, "status") != "alive") return {Readiness::starting, state_of(process)};
   }
   if (std::ranges::none_of(processes, leads)) return {Readiness::starting, "no replica leads"};
-  for (const json::value& destination : fetch_list(client, "/api/v1/destinations")) {
-    if (!settled(plant, destination)) return {Readiness::running, state_of(destination)};
+  for (const json::value& destination :
+       fetch_list(client, "/api/v1/destinations?status=pending,marked,stale")) {
+    if (!awaits_foreign(plant, destination)) return {Readiness::running, state_of(destination)};
   }
   return {Readiness::playing, ""};
 } catch (const std::exception& error) {
   return {Readiness::starting, fmt::format("{}: {}", replica_url, error.what())};
+}
+
+Nanos readiness_interval(const Plant& plant) {
+  std::set<std::string_view> hosts;
+  for (const Process& process : plant.processes) hosts.insert(process.host);
+  return 100ms * std::max<std::int64_t>(std::ssize(hosts) / std::ssize(plant.replicas), 1);
 }
 
 }  // namespace fabric::launch

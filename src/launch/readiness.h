@@ -22,4 +22,7 @@ struct Readiness {
 // Destinations that want a foreign stream are not waited for, since it may start later.
 Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access);
 
+// Every host of a plant asks, so with many each asks less often, and no replica hears over ten a second.
+Nanos readiness_interval(const Plant& plant);
+
 }  // namespace fabric::launch

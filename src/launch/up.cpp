@@ -27,6 +27,7 @@ namespace json = boost::json;
 using runtime::true_now;
 
 constexpr auto kLookInterval = 100ms;
+constexpr auto kTimeToTell = 10s;
 constexpr auto kTimeToRun = 120s;
 constexpr auto kTimeToPlay = 15s;  // after which a destination that does not play is a matter for the status
 
@@ -109,14 +110,17 @@ class Supervisor {
   // False if asked to stop first.
   bool await_playing() {
     TrueTime deadline = spans_hosts_ ? TrueTime::max() : true_now() + kTimeToRun;
-    for (std::size_t turn = 0; pause(kLookInterval); ++turn) {
+    const Nanos interval = spans_hosts_ ? readiness_interval(plant_) : kLookInterval;
+    const std::size_t turns_to_tell = kTimeToTell / interval + 1;
+    for (std::size_t turn = here_.front(); pause(interval); ++turn) {
       const ProcessId replica = plant_.replicas[turn % plant_.replicas.size()];
       const Readiness readiness =
           ask_readiness(plant_, url_of(replica), access_as(security::Rank::viewer, credentials_));
       for (const Children::Ending& ending : children_.reap()) throw std::runtime_error(ending.account);
       if (readiness.stage == Readiness::playing) return true;
       if (readiness.stage == Readiness::running) deadline = std::min(deadline, true_now() + kTimeToPlay);
-      if (turn % 100 == 99) std::cerr << "Waiting: " << readiness.awaited << '\n';
+      if ((turn + 1 - here_.front()) % turns_to_tell == 0)
+        std::cerr << "Waiting: " << readiness.awaited << '\n';
       if (true_now() < deadline) continue;
       if (readiness.stage == Readiness::starting)
         throw std::runtime_error("the plant did not start: " + readiness.awaited);
