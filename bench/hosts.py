@@ -1,0 +1,143 @@
+#!/usr/bin/env python3
+"""Prints a plant file that spreads some number of Larkspurs over machines. See docs/scale.md."""
+
+import argparse
+import json
+import math
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+PLANES_MS = {"red": 0, "blue": 3}
+VENUES_MS = (1, 2, 3, 5, 7, 9)
+CORES_MS = (1, 1.5, 2)
+ROOMS = 3
+HOSTS_IN_REGION = ROOMS + len(PLANES_MS) * len(CORES_MS) + len(VENUES_MS)
+
+HEAD = """name = "larkspurs-on-hosts"
+house_rate = 50
+tick = "2ms"
+formats.small = { width = 32, height = 18, depth = 8, packets_per_frame = 6 }
+formats.mono = { channels = 1, encoding = "L16", packet_time = "1ms" }
+defaults.process.clock = { max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }
+defaults.source = { video = "small", audio = "mono", data = true }
+defaults.destination = { video = "small", audio = "mono", data = true, link_offset = "40ms" }"""
+
+
+def entry(table: str, **keys: object) -> None:
+    print(f"\n[[{table}]]")
+    for key, value in keys.items():
+        print(f"{key} = {json.dumps(value)}")
+
+
+class Writer:
+    """Takes the next address for each machine. A host's name is its address."""
+
+    def __init__(self, options: argparse.Namespace, addresses: Iterator[str]) -> None:
+        self.addresses = addresses
+        self.share: float = min(options.larkspurs, 1)
+        self.split_audio: float = options.split_audio
+        self.wan: dict[str, object] = {
+            "capacity": options.capacity,
+            "mtu": options.mtu,
+            "latency": options.latency,
+            "max_asymmetry": options.latency,
+        }
+
+    def machine(self, site: str) -> dict[str, object]:
+        address = next(self.addresses)
+        return {"site": site, "host": address, "address": address}
+
+    def replicas(self) -> None:
+        for number in range(1, ROOMS + 1):
+            room = f"r1-room{number}"
+            entry("registry", name=f"{room}-registry", **self.machine(room))
+            for plane in PLANES_MS:
+                border = f"{room}-{plane}-border"
+                entry("link", a=f"{room}-registry", b=border, plane=plane, media=False, **self.wan)
+
+    def room(self, region: str, room: str) -> None:
+        place = self.machine(room)
+        nodes = [f"{room}-node{n}" for n in range(1, max(round(12 * self.share), 2) + 1)]
+        entry("router", name=f"{room}-{{red,blue}}-{{border,access1,access2}}", **place)
+        entry("node", name=nodes, **place)
+        entry("destination", name=f"{room}-mon{{1..{round(3000 * self.share)}}}", node=nodes)
+        for plane in PLANES_MS:
+            border = f"{room}-{plane}-border"
+            for core, delay in enumerate(CORES_MS, 1):
+                router = f"{region}-core-{plane}{core}"
+                entry("link", a=router, b=border, plane=plane, delay=f"{delay}ms", **self.wan)
+            for bay in (1, 2):
+                entry("link", a=f"{room}-{plane}-access{bay}", b=[border, *nodes[bay - 1::2]], plane=plane)
+
+    def core(self, region: str) -> None:
+        for plane in PLANES_MS:
+            for core in range(1, len(CORES_MS) + 1):
+                place = self.machine(f"{region}-core")
+                entry("router", name=f"{region}-core-{plane}{core}", **place, **{"clock.priority": 64})
+        entry("link", mesh=f"{region}-core-{{red,blue}}{{1..3}}", media=False, **self.wan)
+
+    def venue(self, region: str, venue: str, delay: int) -> None:
+        place = self.machine(venue)
+        nodes = [f"{venue}-node{n}" for n in range(1, max(round(4 * self.share), 2) + 1)]
+        entry("router", name=f"{venue}-{{red,blue}}-{{access,border}}", **place)
+        entry("node", name=nodes, **place)
+        cameras = f"{venue}-cam{{1..{round(400 * self.share)}}}"
+        entry("source", name=cameras, node=nodes, split_audio=self.split_audio)
+        for plane, extra in PLANES_MS.items():
+            border = f"{venue}-{plane}-border"
+            entry("link", a=[*nodes, border], b=f"{venue}-{plane}-access", plane=plane)
+            cores = f"{region}-core-{plane}{{1..3}}"
+            entry("link", a=border, b=cores, plane=plane, delay=f"{delay + extra}ms", **self.wan)
+
+    def region(self, region: str, crossing: float) -> None:
+        for number in range(1, ROOMS + 1):
+            self.room(region, f"{region}-room{number}")
+        self.core(region)
+        for number, delay in enumerate(VENUES_MS, 1):
+            self.venue(region, f"{region}-venue{number}", delay)
+        entry(
+            "audience",
+            destinations=f"{region}-room{{1..3}}-mon{{1..{round(3000 * self.share)}}}",
+            sources=f"{region}-venue{{1..6}}-cam{{1..{round(400 * self.share)}}}",
+            zipf=0.8,
+            cold=0.1,
+            crossing=crossing,
+        )
+
+    def join(self, regions: int) -> None:
+        for plane in PLANES_MS:
+            for core in range(1, len(CORES_MS) + 1):
+                routers = f"r{{1..{regions}}}-core-{plane}{core}"
+                entry("link", mesh=routers, plane=plane, delay="2ms", **self.wan)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("larkspurs", type=float, choices=[0.25, 0.5, *range(1, 11)])
+    parser.add_argument(
+        "addresses",
+        type=Path,
+        help="a file of one a line: 3 replicas, then each region's 3 rooms, 6 core routers and 6 venues",
+    )
+    parser.add_argument("--capacity", default="2Gbit/s", help="of a link between machines")
+    parser.add_argument("--mtu", type=int, default=1500)
+    parser.add_argument("--latency", default="2ms", help="one way, at worst")
+    parser.add_argument("--split-audio", type=float, default=0, help="the share of sources with two clocks")
+    options = parser.parse_args()
+    regions = math.ceil(options.larkspurs)
+    addresses = options.addresses.read_text().split()
+    if len(addresses) < (needed := ROOMS + regions * HOSTS_IN_REGION):
+        sys.exit(f"{options.addresses}: {needed} addresses are needed; repeat one to share its machine")
+
+    print(HEAD)
+    writer = Writer(options, iter(addresses))
+    writer.replicas()
+    for region in range(1, regions + 1):
+        writer.region(f"r{region}", 0.2 if regions > 1 else 0)
+    if regions > 1:
+        writer.join(regions)
+
+
+if __name__ == "__main__":
+    main()
