@@ -13,6 +13,13 @@ constexpr Nanos kUpdatePeriod = kBeatPeriod / 2;
 // Later than a founder's move to the most central router, and than any rival founder's defeat, as a rule.
 constexpr Nanos kSettling = 300ms;
 
+// Media from one clock plays on through a smaller step back than this.
+constexpr Nanos kPlainStep = 1ms;
+
+// After a leap, links take about half a second to measure. A clock that has none waits no longer than this.
+constexpr Nanos kLeap = 3s;
+constexpr Nanos kLeapPatience = 2s;
+
 }  // namespace
 
 Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
@@ -75,6 +82,8 @@ void Clock::poll(LocalTime now) {
 // An oscillator that goes back has stepped, and no exchange is needed to show it.
 void Clock::watch(LocalTime now) {
   if (now < latest_ - tick_) on_own_step();
+  if (now < latest_ - kPlainStep) ++pass_;
+  if (now > latest_ + kLeap) leapt_ = now;
   latest_ = now;
 }
 
@@ -107,7 +116,11 @@ void Clock::turn_dial(LocalTime now) {
   const Timescale& timescale = follower_.timescale();
   if (!locked() && timescale.base.value_at(now) - timescale.era.founded < kSettling) return;
   if (follower_.trusted()) stepped_ = false;
-  dial_.turn_to(follower_.target(now));
+  if (leapt_ && (follower_.fresh(now) || abs(now - *leapt_) > kLeapPatience)) leapt_.reset();
+  if (dial_.turn_to(follower_.aim(now))) {
+    ++pass_;
+    custody_.renumber();
+  }
   recent_bounds_.add(now, follower_.trusted() ? to_double(bound(now)) : kUnknown);
 }
 
@@ -140,6 +153,7 @@ ClockStamp Clock::stamp(LocalTime now) const {
   const double bridge = follower_.fresh(now) ? std::min(timescale.bridge, kUnknown) : kUnknown;
   const LocalTime through = SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.through();
   return ClockStamp::of({.clock = self_,
+                         .pass = pass_,
                          .run = custody_.run(),
                          .era = timescale.era.id,
                          .previous_era = timescale.era.previous,

@@ -44,6 +44,10 @@ class Clock {
   // Whether plant time is known. Once true it stays true, and the bound tells how good the time is.
   bool locked() const { return dial_.set(); }
 
+  // The oscillator has just leapt by seconds, and no link has yet told a stall from a step. What cannot be
+  // taken back, such as writing a frame, should wait.
+  bool may_be_far_ahead() const { return leapt_.has_value(); }
+
   // These go back only if the oscillator does, or to undo a fault of more than 10 ms.
   PlantTime plant_time(LocalTime local) const { return dial_.plant_time(local); }
   LocalTime local_time(PlantTime time) const { return dial_.local_time(time); }
@@ -79,6 +83,8 @@ class Clock {
 
   LocalTime latest_;
   LocalTime updated_;
+  std::optional<LocalTime> leapt_;
+  unsigned pass_ = 0;     // changes whenever plant time is seen to go back, or is made to jump
   bool stepped_ = false;  // and the time has not been measured since
   bool news_ = false;
   clock::Advert announced_;

@@ -26,6 +26,9 @@ class Custody {
 
   void end_run();
 
+  // Plant time has jumped, so the times that were confirmed before name other instants now.
+  void renumber() { ++run_; }
+
   bool running() const { return running_; }
   std::uint8_t run() const { return run_; }
   LocalTime through() const { return through_; }

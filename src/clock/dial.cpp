@@ -11,7 +11,7 @@ constexpr double kLongestSpan = 250e6;
 constexpr double kGentleRate = 500e-6;
 
 // An error this large has already made the media late, and comes only from a fault of the same size.
-constexpr Nanos kBeyondRepair = 10ms;
+constexpr double kBeyondRepair = 10e6;
 
 }  // namespace
 
@@ -39,18 +39,21 @@ LocalTime Dial::local_time(PlantTime time) const {
   return plant_time(local) < time ? local + 1ns : local;
 }
 
-void Dial::turn_to(const Estimate<PlantTime>& target) {
+bool Dial::turn_to(const Estimate<PlantTime>& target) {
   const PlantTime shown = plant_time(target.at);
-  if (!set() || abs(target.value - shown) > kBeyondRepair || SABOTAGED("clock-handover-jumps")) {
-    steps_ += set() ? 1 : 0;
+  const double gap = to_double(target.value - shown);
+  const bool jumps = set() && std::abs(gap) - target.error > kBeyondRepair;
+  if (!set() || jumps || SABOTAGED("clock-handover-jumps")) {
+    steps_ += jumps ? 1 : 0;
     count_ = 0;
     push({target});
-    return;
+    return jumps;
   }
-  const double correction = to_double(target.value - shown);
+  const double correction = std::clamp(gap, -kBeyondRepair, kBeyondRepair);
   push({{target.at, shown, target.rate},
         correction,
         std::clamp(std::abs(correction) / kGentleRate, kShortestSpan, kLongestSpan)});
+  return false;
 }
 
 void Dial::push(const Leg& leg) {

@@ -10,8 +10,9 @@ namespace fabric::clock {
 // It remembers its recent past, so that essences with different lags read the same time for one instant.
 class Dial {
  public:
-  // Until the first call it shows the oscillator. `target` is where it should be now.
-  void turn_to(const Estimate<PlantTime>& target);
+  // Until the first call it shows the oscillator. `target` is where it should be now. Returns whether it
+  // jumped, which it does only if all of the target's interval is far away.
+  bool turn_to(const Estimate<PlantTime>& target);
 
   bool set() const { return count_ > 0; }
   PlantTime plant_time(LocalTime local) const;

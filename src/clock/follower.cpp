@@ -1,5 +1,7 @@
 #include "clock/follower.h"
 
+#include "faults/sabotage.h"
+
 namespace fabric::clock {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr double kDetourCost = 20'000;
 // Candidates for root wait their turn, so that as a rule only one steps forward.
 constexpr Nanos kTurn = 100ms;
 constexpr std::uint32_t kLastTurn = 12;
+
+constexpr double kGuess = 4e6;
 
 constexpr std::int32_t kUnbridgedGenerations = 10'000;
 constexpr std::int64_t kMaxGeneration = 1 << 30;
@@ -38,13 +42,22 @@ void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, Loca
   } else if (trusted_) {
     follow(now, Era{timescale_.era});
   }
+  if (trusted_) turn_flywheel(now);
   // A clock that may just have stepped must not define the time.
   if (abs(now - confirmed) < assumed_.root_timeout() / 4) consider_rooting(now, neighbours, era.has_value());
   if (!trusted_) return;
 
   const BaseTime base = timescale_.base.value_at(now);
   for (const Offer& offer : offers_) election_.hear(neighbours[offer.port].advert(now)->leader, base);
-  election_.update(now, timescale_);
+  Timescale steady = timescale_;
+  steady.base = flywheel_.line();
+  election_.update(now, steady);
+}
+
+void Follower::turn_flywheel(LocalTime now) {
+  Estimate<BaseTime> measured = timescale_.base.moved_to(now, assumed_.wander);
+  measured.error = SABOTAGED("clock-follows-queues") ? 0 : measured.error + timescale_.doubt;
+  flywheel_.update(measured);
 }
 
 void Follower::distrust() {
@@ -140,13 +153,15 @@ void Follower::cross_check(const Offer& chosen) {
 }
 
 void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool era_live) {
-  const Nanos own_turn = turn(ranking_.as_root(self_));
+  // A root's time is exact by definition, so one that has only guessed it would carry the others off.
+  const bool guessing = trusted_ && flywheel_.line().error > kGuess;
+  const Nanos own_turn = turn(ranking_.as_root(self_)) + (guessing ? turn(kLastTurn) + kTurn : 0ms);
   if (era_live) {
     waiting_.reset();
     // Stamps bridge one change of era at a time, so each era but the first is left to spread.
     const Nanos settle = timescale_.era.began == timescale_.era.founded ? 0s : 2s;
     const bool more_central = ranking_.reach(self_) < ranking_.reach(timescale_.era.root);
-    if (more_central && now - joined_ >= settle + own_turn) begin_era(now, -1);
+    if (more_central && !guessing && now - joined_ >= settle + own_turn) begin_era(now, -1);
     return;
   }
   // A neighbour that still has the time will make a better root, or soon offer one.
@@ -168,8 +183,14 @@ void Follower::begin_era(LocalTime now, std::int32_t generations) {
     timescale_.base = {now, era.founded};
     timescale_.slew = {.from = era.founded};
     election_.on_founded(now);
+    turn_flywheel(now);
   }
-  timescale_.base = {now, timescale_.base.value_at(now), timescale_.base.rate};
+  const BaseTime shown = flywheel_.line().value_at(now);
+  if (previous_) {
+    previous_->doubt += to_double(abs(shown - previous_->base.value_at(now)));
+    previous_->base.rate_error += std::abs(flywheel_.line().rate - previous_->base.rate);
+  }
+  timescale_.base = {now, shown, flywheel_.line().rate};
   constexpr std::uint32_t kEras = 1U << kEraBits;
   era.previous = era.id;
   era.id = static_cast<std::uint16_t>((era.id + 1 + io_.random() % (kEras - 1)) % kEras);
@@ -210,6 +231,16 @@ Estimate<PlantTime> Follower::target(LocalTime now) const {
           .value = timescale_.slew.apply(base),
           .rate = timescale_.base.rate + timescale_.slew.rate_at(base),
           .error = base_error(timescale_, now) + missed_slews(base - timescale_.beat) + 2};
+}
+
+Estimate<PlantTime> Follower::aim(LocalTime now) const {
+  const Estimate<PlantTime> middle = target(now);
+  const BaseTime base = flywheel_.line().value_at(now);
+  const PlantTime value = timescale_.slew.apply(base);
+  return {.at = now,
+          .value = value,
+          .rate = flywheel_.line().rate + timescale_.slew.rate_at(base),
+          .error = middle.error + to_double(abs(value - middle.value))};
 }
 
 Advert Follower::advert(LocalTime now) const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "clock/election.h"
+#include "clock/flywheel.h"
 #include "clock/neighbour.h"
 
 namespace fabric::clock {
@@ -32,6 +33,9 @@ class Follower {
 
   // Plant time as best known. Its error counts the slews that may have been missed.
   Estimate<PlantTime> target(LocalTime now) const;
+
+  // The same interval, widened about the time that the clock had best show.
+  Estimate<PlantTime> aim(LocalTime now) const;
   Advert advert(LocalTime now) const;
 
  private:
@@ -46,6 +50,7 @@ class Follower {
   bool live(const Timescale& timescale, LocalTime now) const;
   double base_error(const Timescale& timescale, LocalTime now) const;
   double cost(const Timescale& timescale, LocalTime now) const;
+  void turn_flywheel(LocalTime now);
   void gather(LocalTime now, std::span<const Neighbour> neighbours);
   std::optional<Era> best_era(LocalTime now) const;
   void follow(LocalTime now, const Era& era);
@@ -65,6 +70,7 @@ class Follower {
   bool trusted_ = false;
   bool rooted_ = false;  // this era began here, since this process started
   Timescale timescale_;
+  Flywheel flywheel_;
   std::optional<Timescale> previous_;  // at the root: the era before, held over
   std::optional<PortId> parent_;
   std::optional<PortId> checker_;

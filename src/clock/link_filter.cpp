@@ -3,6 +3,7 @@
 #include <span>
 
 #include "faults/sabotage.h"
+#include "plant/timing.h"
 
 namespace fabric::clock {
 namespace {
@@ -21,10 +22,15 @@ constexpr Nanos kJumpSpan = 100ms;
 // A change in the round trip below this moves the offset by less than an undetectable step.
 constexpr double kDelayDeadband = 1500;
 
+// A round trip this much longer than the plant file says is a queue, even if no shorter one was ever seen.
+constexpr double kPlainQueue = 4e6;
+
 }  // namespace
 
-LinkFilter::LinkFilter(Nanos max_asymmetry, double wander)
-    : asymmetry_(to_double(max_asymmetry)), wander_(wander) {
+LinkFilter::LinkFilter(const Link& link, double wander)
+    : asymmetry_(to_double(link.max_asymmetry)),
+      declared_round_trip_(to_double(worst_delay(link.a_to_b) + worst_delay(link.b_to_a))),
+      wander_(wander) {
   restart();
 }
 
@@ -149,6 +155,10 @@ void LinkFilter::measure_rate(double now) {
 // The declared asymmetry is of the path as it first was. Any change since may be all in one direction.
 void LinkFilter::compare_delay() {
   const Delay delay{floor_, std::max(slack_, kDelayDeadband)};
+  if (!first_delay_ && floor_ > declared_round_trip_ + kPlainQueue) {
+    path_change_ = floor_;
+    return;
+  }
   if (!first_delay_) first_delay_ = delay;
   const double change = std::abs(delay.value - first_delay_->value);
   const bool changed = change > std::max(delay.doubt, first_delay_->doubt);

@@ -17,7 +17,7 @@ struct Crossing {
 // Every crossing limits the offset from one side, so the best of each direction make an interval.
 class LinkFilter {
  public:
-  LinkFilter(Nanos max_asymmetry, double wander);
+  LinkFilter(const Link& link, double wander);
 
   enum class Verdict : std::uint8_t {
     agreed,
@@ -77,6 +77,7 @@ class LinkFilter {
   void compare_delay();
 
   double asymmetry_;
+  double declared_round_trip_;
   double wander_;
   std::optional<Delay> first_delay_;
 

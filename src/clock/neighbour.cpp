@@ -25,7 +25,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       answers_(duty_of(plant.processes[self]) == Duty::router && !is_router()),
       drift_(assumed.drift),
       patience_(200ms + 2 * assumed.longest_link),
-      link_(plant.links[plant.processes[self].ports[port].link].max_asymmetry, assumed.wander),
+      link_(plant.links[plant.processes[self].ports[port].link], assumed.wander),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
       sync_sequence_(static_cast<std::uint16_t>(io.random())) {}
 

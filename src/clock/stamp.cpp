@@ -18,7 +18,7 @@ constexpr unsigned kBudget =
 // The first eight bytes of a stamp.
 struct Claim {
   bool assumed;
-  unsigned clock;
+  unsigned clock;  // with its pass
   unsigned run;
   unsigned era;
   unsigned previous_era;
@@ -56,7 +56,7 @@ std::int64_t in_units(PlantTime time) { return epoch_ns(time) >> ClockStamp::kTi
 
 ClockStamp ClockStamp::of(const Fields& fields) {
   const Claim claim{false,
-                    fields.clock,
+                    fields.pass * (kClockMask + 1) + fields.clock,
                     fields.run,
                     fields.era,
                     fields.previous_era,
@@ -73,6 +73,12 @@ ClockStamp ClockStamp::widened(Nanos bound) const {
   ClockStamp stamp = *this;
   stamp.bytes[6] = std::min(bytes[6] + in_units(bound), kNoBound);
   return stamp.bytes[6] + in_units(bound) <= kBudget ? stamp : as_assumed();
+}
+
+ClockStamp ClockStamp::unbounded() const {
+  ClockStamp stamp = *this;
+  stamp.bytes[6] = kNoBound;
+  return stamp;
 }
 
 ClockStamp ClockStamp::as_assumed() const {
@@ -114,7 +120,7 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
 
 bool ClockLedger::confirmed(const StampSpan& span, PlantTime end) const {
   const Claim claim = Claim::of(span.claim_);
-  const std::size_t index = std::size_t{claim.clock} * ClockStamp::kRuns + claim.run;
+  const std::size_t index = std::size_t{claim.clock & ClockStamp::kClockMask} * ClockStamp::kRuns + claim.run;
   // Both times were rounded down, so only a later unit is sure to be later.
   return index < confirmed_.size() &&
          shortly_after(confirmed_[index], in_units(std::min(end, span.captured_by_)));

@@ -13,19 +13,21 @@ namespace fabric {
 
 // The body of the RTP header extension: the clock's identity, timescale, bound and confirmed-through time.
 //
-//   bits:  1        15     4    14   14            8      8       24
-//          assumed  clock  run  era  previous era  bound  bridge  confirmed through
+//   bits:  1        3     12     4    14   14            8      8       24
+//          assumed  pass  clock  run  era  previous era  bound  bridge  confirmed through
 struct ClockStamp {
   static constexpr std::size_t kBytes = 11;  // 11 or 15, so that the extension needs no padding
   static constexpr Nanos kBoundUnit = 100ns;
   static constexpr unsigned kNoBound = 255;
+  static constexpr unsigned kClockMask = 0xFFF;
   static constexpr unsigned kRuns = 16;
   static constexpr int kTimeShift = 16;  // confirmed-through counts units of 65.5 us, and wraps
 
   struct Fields {
     ProcessId clock = 0;
-    unsigned run = 0;  // changes whenever confirmation breaks off
-    unsigned era = 0;  // the root's term, which `bound` counts from
+    unsigned pass = 0;  // changes when the clock jumps, which makes it another clock to a receiver
+    unsigned run = 0;   // changes whenever confirmation breaks off
+    unsigned era = 0;   // the root's term, which `bound` counts from
     unsigned previous_era = 0;
     Nanos bound{0};
     Nanos bridge{0};      // the most that the two eras differ
@@ -36,6 +38,9 @@ struct ClockStamp {
   std::array<std::uint8_t, kBytes> bytes{};
 
   bool operator==(const ClockStamp&) const = default;
+
+  // The same stamp, for media that was not captured by the clock as it is now.
+  ClockStamp unbounded() const;
 
   // The same stamp, for a foreign stream that was put on this clock's timeline without proof.
   ClockStamp as_assumed() const;
@@ -54,7 +59,7 @@ struct ClockStamp {
 
   bool bounded() const { return bytes[6] != kNoBound; }
   bool assumed() const { return (bytes[0] & 0x80) != 0; }
-  std::uint16_t clock() const { return (claim() >> 48) & 0x7FFF; }
+  std::uint16_t clock() const { return (claim() >> 48) & kClockMask; }
   std::uint8_t run() const { return bytes[2] >> 4; }
 };
 

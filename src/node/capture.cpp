@@ -10,18 +10,19 @@ namespace {
 constexpr std::size_t kChunkBytes = 128 << 10;
 constexpr std::size_t kWriteLead = 2048;
 constexpr Nanos kLately = 200ms;
+constexpr Nanos kLongestWait = 1s;
 constexpr std::uint8_t kPayloadTypes[] = {96, 97, 100};  // by Essence
 
 }  // namespace
 
 Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Forwarder& forwarder,
                  Feeds& feeds, const InputOf& input_of)
-    : io_(io),
-      clock_(clock),
+    : clock_(clock),
       forwarder_(forwarder),
       feeds_(feeds),
       streams_(plant),
-      retention_(backlog_time(plant)) {
+      retention_(backlog_time(plant)),
+      shutter_(io, clock, 2 * retention_) {
   std::vector<FlowId> flows = plant.processes[self].flows;
   std::ranges::sort(flows);
   for (const FlowId flow : flows) {
@@ -32,6 +33,7 @@ Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     Sender& sender = senders_.emplace_back(
         Sender{.cadence = {shape->packing, plant.flows[flow]}, .input = input_of(flow), .flow = flow});
     sender.foreign_bound = plant.flows[flow].locked_within.value_or(0ns);
+    if (format.essence != Essence::audio) shutter_.add_rate(format.rate);
     if (format.essence != Essence::video) continue;
     sender.packer =
         shape->packer ? &*shape->packer : &shape->packer.emplace(format, shape->packing.packets_per_unit());
@@ -39,14 +41,30 @@ Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
   }
 }
 
+// Senders wait for a clock that has gone back a little. After a longer way they start again.
+void Capture::watch(LocalTime now) {
+  if (senders_.empty() || !clock_.locked()) return;
+  const PlantTime time = clock_.plant_time(now);
+  if (shutter_.passed() - time > kLongestWait) {
+    shutter_.rewind();
+    for (Sender& sender : senders_) {
+      sender.due = {};
+      sender.next = {};
+    }
+    doubted_until_ = {};
+  } else if (time < shutter_.passed()) {
+    doubted_until_ = shutter_.passed() + retention_;
+  }
+  shutter_.advance(time);
+}
+
 void Capture::poll(LocalTime now) {
   if (senders_.empty() || !clock_.locked()) return;
   polled_ = clock_.plant_time(now);
-  true_times_.fill({});
   if (chunks_.empty()) start_chunk(now);
   forwarder_.keep(now, chunks_.back());
 
-  const ClockStamp stamp = clock_.stamp(now);
+  const ClockStamp stamp = polled_ > doubted_until_ ? clock_.stamp(now) : clock_.stamp(now).unbounded();
   const ClockStamp assumed = stamp.as_assumed();
   prefetch<true>(senders_.data(), senders_.size() * sizeof(Sender));
   for (const Sender& sender : senders_) {
@@ -103,7 +121,7 @@ void Capture::send_next(LocalTime now, Sender& sender, const ClockStamp& stamp) 
 std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header,
                                    std::uint8_t* out) {
   const Packing& packing = sender.cadence.packing();
-  const auto captured = [&] { return true_time(packing.capture_time(unit)); };
+  const auto captured = [&] { return shutter_.frame(packing.capture_time(unit)); };
   switch (packing.format().essence) {
     case Essence::audio:
       return write_samples(sender, unit, out) ? packing.unit_bytes() : 0;
@@ -129,25 +147,17 @@ std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpH
 // A millisecond at a time: while a clock makes up for a step, true time cannot be carried across a longer
 // packet.
 bool Capture::write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out) {
-  constexpr std::int64_t kPiece = kSampleRate / 1000;
+  constexpr std::int64_t kPiece = Shutter::kBlockSamples;
   const Packing& packing = sender.cadence.packing();
   const Format& format = packing.format();
   const SampleNumber first{unit * format.samples_per_packet};
   for (std::int64_t done = 0; done < format.samples_per_packet; done += kPiece) {
     const std::size_t count = std::min(kPiece, format.samples_per_packet - done);
-    const TrueTime captured = true_time(done == 0 ? packing.capture_time(unit) : sample_time(first + done));
-    if (!sender.input->samples(first + done, captured,
+    if (!sender.input->samples(first + done, shutter_.sample(first + done),
                                {out + done * format.instant_bytes(), count * format.instant_bytes()}))
       return false;
   }
   return true;
-}
-
-TrueTime Capture::true_time(PlantTime time) {
-  auto& [known, truth] =
-      true_times_[static_cast<std::uint64_t>(epoch_ns(time)) / 1'000'000 % true_times_.size()];
-  if (std::exchange(known, time) != time) truth = io_.true_time(clock_.local_time(time));
-  return truth;
 }
 
 void Capture::start_chunk(LocalTime now) {

@@ -8,6 +8,7 @@
 #include "media/input.h"
 #include "media/tap.h"
 #include "node/cadence.h"
+#include "node/shutter.h"
 #include "router/forwarder.h"
 #include "wire/video.h"
 
@@ -21,6 +22,9 @@ class Capture {
  public:
   Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Forwarder& forwarder, Feeds& feeds,
           const InputOf& input_of);
+
+  // At every wake-up, before poll().
+  void watch(LocalTime now);
 
   // Sends every packet that is due.
   void poll(LocalTime now);
@@ -63,22 +67,21 @@ class Capture {
   void send_next(LocalTime now, Sender& sender, const ClockStamp& stamp);
   std::size_t write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header, std::uint8_t* out);
   bool write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out);
-  TrueTime true_time(PlantTime time);
   void start_chunk(LocalTime now);
   std::size_t index_of(FlowId flow) const;
 
-  Io& io_;
   const Clock& clock_;
   Forwarder& forwarder_;
   Feeds& feeds_;
   Streams streams_;
   Nanos retention_;
+  Shutter shutter_;
   std::vector<Sender> senders_;  // in order of flow
   std::deque<Shape> shapes_;
   std::deque<Chunk> chunks_;  // packets are written to the last, and the backlog holds on to them there
   std::size_t chunk_used_ = 0;
-  std::array<std::pair<PlantTime, TrueTime>, 8> true_times_{};  // most flows ask for the same few instants
   PlantTime polled_;
+  PlantTime doubted_until_;  // media that was captured before the clock went back may still be unsent
   std::uint64_t packets_sent_ = 0;
   std::uint64_t packets_skipped_ = 0;
 };

@@ -24,7 +24,7 @@ void Feeds::repair(LocalTime now) {
   if (!clock_.locked()) return;
   const PlantTime time = clock_.plant_time(now);
   ledger_.advance(time);
-  if (!std::exchange(clock_known_, true)) start_on_clock(time);
+  if (!std::exchange(clock_known_, true) || time < paid_at_ - retention_) start_on_clock(time);
   if (std::exchange(paths_version_, paths_.version()) != paths_.version()) {
     for (std::size_t index = 0; index < held_.size(); ++index) measure_paths(index);
   }
@@ -39,13 +39,15 @@ void Feeds::repair(LocalTime now) {
   }
 }
 
-// Holds made before the clock locked went by a guess at the time.
+// Holds made before the clock locked, or before it jumped back, went by a wrong time.
 void Feeds::start_on_clock(PlantTime now) {
+  paid_at_ = std::min(paid_at_, now);
   for (std::size_t index = 0; index < held_.size(); ++index) {
     Held& held = held_[index];
     held.wanted_from = held.whole_to = held.cadence.next_after(now);
     lines_[index].feed.keep_near(held.whole_to);
     held.joined_at = check_at_[index] = now;
+    held.quiet_until = {};
   }
 }
 

@@ -79,7 +79,7 @@ const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed&
 
 LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
   LocalTime wake = LocalTime::max();
-  if (!clock_.locked()) return wake;
+  if (!clock_.locked() || clock_.may_be_far_ahead()) return wake;
   const PlantTime time = clock_.plant_time(now);
   for (Group& group : groups_) {
     if (time - group.due > kLatest) {

@@ -39,6 +39,7 @@ void NodeRole::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) {
 
 LocalTime NodeRole::work(LocalTime now, bool tick) {
   now_ = now;
+  capture_.watch(now);
   if (tick) capture_.poll(now);
   const LocalTime frame_due = playout_.poll(now, agent_);
   const LocalTime agent_due = agent_.poll(now);

@@ -10,7 +10,7 @@ void Backlog::keep(LocalTime now, const BufferHold& hold) {
 }
 
 void Backlog::expire(LocalTime now) {
-  while (!kept_.empty() && now - kept_.front().time > retention_) kept_.pop_front();
+  while (!kept_.empty() && abs(now - kept_.front().time) > retention_) kept_.pop_front();
   oldest_ = kept_.empty() ? next_ : kept_.front().first;
 }
 

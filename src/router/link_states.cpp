@@ -22,7 +22,8 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
       paths_(paths),
       trunks_(trunks),
       neighbours_(trunks.port_count(), Neighbour{now + kStartGrace}),
-      states_(plant.processes.size()) {}
+      states_(plant.processes.size()),
+      polled_(now) {}
 
 void LinkStates::fill(LocalTime now, PortId port, wire::Hello& hello) const {
   hello.set_hears_you(now < neighbours_[port].silent_at);
@@ -70,6 +71,11 @@ void LinkStates::set_drained(bool drained) {
 }
 
 PortMask LinkStates::poll(LocalTime now) {
+  // A leap of this process's own oscillator says nothing of its neighbours.
+  if (const Nanos gap = now - std::exchange(polled_, now); gap > kHelloInterval || gap < 0ns) {
+    for (Neighbour& neighbour : neighbours_)
+      neighbour.silent_at = std::min(neighbour.silent_at + gap, now + kLinkTimeout);
+  }
   PortMask silent = 0;
   PortMask down = 0;
   for (PortId port = 0; port < neighbours_.size(); ++port) {

@@ -51,6 +51,7 @@ class LinkStates {
   Trunks& trunks_;
   std::vector<Neighbour> neighbours_;
   std::vector<State> states_;
+  LocalTime polled_;
   std::map<ProcessId, PortMask> untold_;
   std::uint64_t digest_ = 0;
   PortMask silent_ = 0;

@@ -165,6 +165,32 @@ TEST_F(TwoPlanes, ASiteThatWasCutOffGivesWayToThePlant) {
   EXPECT_EQ(network.total("clock_time_steps"), 0U);
 }
 
+// Also where the root gives way, or a router starts, while the queues stand.
+TEST_F(TwoPlanes, AQueueOnEveryPathMovesNoClock) {
+  const auto queue = [&](Nanos by) {
+    network.way("core-red", "west-red").impairment.delay += by;
+    network.way("core-blue", "west-blue").impairment.delay += by;
+  };
+  const auto run_steadily = [&](Nanos span) {
+    for (; span > 0ns; span -= 100ms) {
+      ASSERT_EQ(network.run(100ms).leaked, 0U);
+      ASSERT_LT(abs(network.plant_offset("west") - network.plant_offset("east")), 200us);
+    }
+  };
+  queue(34ms);
+  run_steadily(3s);
+  network["west-red"].start(network.now());
+  run_steadily(3s);
+  network.cut("core-red", "west-red");
+  network.cut("core-blue", "west-blue");
+  run_steadily(3s);
+  network.cut("core-red", "west-red", false);
+  network.cut("core-blue", "west-blue", false);
+  queue(-34ms);
+  expect_recovery(network);
+  EXPECT_EQ(network["west"].counter("clock_time_steps"), 0U);
+}
+
 TEST(TwoParents, CatchAnAsymmetryThatWasNeverDeclared) {
   Network network(two_planes());
   network.way("west-red", "west").impairment.delay += 60us;

@@ -60,6 +60,18 @@ TEST_F(Ledger, OneClockNeedsNoBound) {
   EXPECT_EQ(judge(span({{.clock = 1, .bound = 1s}}), span({{.clock = 1, .run = 3, .era = 9}})), proven);
 }
 
+TEST_F(Ledger, AClockThatHasJumpedIsAnotherClock) {
+  const Fields before{.clock = 1, .bound = 1s};
+  const Fields after{.clock = 1, .pass = 1, .bound = 1s};
+  EXPECT_EQ(judge(span({before}), span({after})), too_wide);
+  EXPECT_EQ(judge(span({before}), span({before, after})), too_wide);
+  EXPECT_EQ(judge(span({after}), span({after})), proven);
+
+  Fields settled = good(1);
+  settled.pass = 15;
+  EXPECT_EQ(judge(span({settled}), span({good(2)})), proven);
+}
+
 TEST_F(Ledger, TwoBoundsAndAStepMustFitInOneSample) {
   EXPECT_EQ(judge(span({good(0, 8350ns)}), span({good(1, 8350ns)})), proven);
   EXPECT_EQ(judge(span({good(0, 8350ns)}), span({good(1, 8500ns)})), too_wide);
