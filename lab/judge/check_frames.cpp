@@ -98,7 +98,6 @@ class FrameCheck {
       case Flaw::corrupt:
         return accuse("P2", "corrupt", run.due, frames_of(run) + ", hold bytes that no one source sent");
       case Flaw::misaligned:
-        if (stepped_as_one(run)) return;
         return accuse("P3", "misaligned", run.due,
                       fmt::format("{}, are up to {:.1f} us apart", frames_of(run), to_ms(run.skew) * 1e3));
       case Flaw::slipped:
@@ -117,25 +116,10 @@ class FrameCheck {
     }
   }
 
-  // The generator reads true time for each essence at a slightly different moment, and a step can come
-  // between. The frame still counts as misaligned, and is no violation only if every sample is in its place.
-  bool stepped_as_one(const Run& run) const {
-    const auto route = tape_.route(run);
-    if (run.end - run.frame > 1 || !run.in_place || !on_one_clock(hearing_.plant, route, run.marked_levels))
-      return false;
-    const TrueTime captured = run.due - destination_.link_offset - tape_.grid().period();
-    const auto near = [&](TrueTime time) { return time > captured - 20ms && time < captured + 20ms; };
-    return std::ranges::any_of(hearing_.faults.all(), [&](const FaultNote& fault) {
-      return fault.kind == FaultNote::Kind::clock && (near(fault.from) || near(fault.until)) &&
-             std::ranges::any_of(route, [&](FlowId flow) {
-               return flow < hearing_.plant.flows.size() && aims_at(fault, hearing_.plant.flows[flow].node);
-             });
-    });
-  }
-
   void check_clock_mark(const Run& run) {
     if (!is_clock_mark(run.mark)) return;
-    if (on_one_clock(hearing_.plant, tape_.route(run))) {
+    const bool jumped = Excuses(hearing_, destination_, run, tape_.route(run)).source_jumped(run.last_due);
+    if (on_one_clock(hearing_.plant, tape_.route(run)) && !jumped) {
       accuse("P3", "muted_one_clock", run.due,
              frames_of(run) + ", were marked for their clock, and have only one");
     } else if (destination_.levels[0].format.essence == Essence::video && !run.plays(0)) {

@@ -28,7 +28,8 @@ Excuses::Excuses(const Hearing& hearing, const Destination& destination, const R
 bool Excuses::cover(TrueTime due) const {
   if (!faults_.any(lately(due, kNodeRecovery))) return false;
   if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;
-  if (run_.flaw != Flaw::marked) return false;
+  // A source that is ahead captures early, so a frame that leaves on time is late by its payload.
+  if (run_.flaw != Flaw::marked) return run_.flaw == Flaw::late && source_jumped(due);
 
   const auto troubled = [&](FlowId flow) {
     return flow < hearing_.plant.flows.size() && cover_flow(flow, due);
@@ -68,6 +69,12 @@ bool Excuses::clock_jumped(ProcessId node, TrueTime due) const {
   return std::ranges::any_of(faults_.all(), [&](const FaultNote& fault) {
     return fault.kind == Kind::clock && std::chrono::abs(fault.amount) >= 1ms && aims_at(fault, node) &&
            overlaps(fault, lately(due, kClockRecovery));
+  });
+}
+
+bool Excuses::source_jumped(TrueTime due) const {
+  return std::ranges::any_of(route_, [&](FlowId flow) {
+    return flow < hearing_.plant.flows.size() && clock_jumped(hearing_.plant.flows[flow].node, due);
   });
 }
 

@@ -13,6 +13,9 @@ class Excuses {
   // For the run's frame that was due then.
   bool cover(TrueTime due) const;
 
+  // Whether a clock that captures part of the route has lately stepped by a millisecond or more.
+  bool source_jumped(TrueTime due) const;
+
  private:
   bool recovering(ProcessId node, TrueTime due) const;
   bool stops_registry(const FaultNote& fault) const;

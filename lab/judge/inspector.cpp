@@ -11,6 +11,8 @@ namespace {
 // A longer gap between two looks at a ring is the judge's own stall.
 constexpr Nanos kUsualGap = 2500us;
 
+constexpr Nanos kAstray = 10ms;
+
 constexpr std::int64_t kLastFrame = std::int64_t{1} << 40;
 
 struct Range {
@@ -131,9 +133,7 @@ void Inspector::inspect_playing(Frame& frame, std::size_t level, const SlotLevel
   if (label.source != source) frame.blame(Flaw::mislabelled);
 
   const bool audio = destination_.levels[level].format.essence == Essence::audio;
-  const bool in_place = reading->position == (audio ? frame.first_sample : frame.frame);
-  frame.in_place &= in_place;
-  if (!in_place) frame.blame(Flaw::slipped);
+  if (reading->position != (audio ? frame.first_sample : frame.frame)) frame.blame(Flaw::slipped);
   const Nanos phase{audio ? static_cast<std::int64_t>(grid_.sample_phase_ns(frame.frame)) : 0};
   frame.starts.add(reading->captured - phase);
   frame.all.add(reading->captured - phase);
@@ -150,15 +150,20 @@ void Inspector::judge_timing(Frame& frame, Sighting sighting) {
   }
 
   Nanos lead = true_lead_->load(std::memory_order_relaxed);
+  const auto due_by = [&](Nanos some_lead) { return TrueTime{grid_.due(frame.frame) + some_lead}; };
+  Nanos decoded = lead;
   if (!frame.starts.empty() && (frame.flaw == Flaw::none || frame.flaw == Flaw::marked)) {
-    const Nanos decoded = frame.starts.low.time_since_epoch() - grid_.start(frame.frame);
+    decoded = frame.starts.low.time_since_epoch() - grid_.start(frame.frame);
+    // A source whose clock is far out sets its frames' deadlines, but not when the plant's frames were due.
+    const bool astray = abs(decoded - lead) > kAstray &&
+                        abs(sighting.seen - due_by(decoded)) > abs(sighting.seen - due_by(lead));
     // Small changes are not stored, so that the readers do not fight over one cache line.
-    if (std::chrono::abs(decoded - lead) > 50us) true_lead_->store(decoded, std::memory_order_relaxed);
-    lead = decoded;
+    if (!astray && abs(decoded - lead) > 50us) true_lead_->store(decoded, std::memory_order_relaxed);
+    if (!astray) lead = decoded;
   }
-  frame.due = TrueTime{grid_.due(frame.frame) + lead};
+  frame.due = due_by(lead);
 
-  const TrueTime deadline = frame.due + kLateAfter;
+  const TrueTime deadline = due_by(decoded) + kLateAfter;
   if (sighting.seen <= deadline) return;
   const bool looked_away =
       sighting.looked_before < deadline && sighting.seen - sighting.looked_before > kUsualGap;

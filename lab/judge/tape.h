@@ -40,7 +40,6 @@ struct Finding {
   Mark mark = Mark::none;           // of the first marked level
   std::uint32_t marked_levels = 0;  // one bit a level
   std::uint32_t clock_levels = 0;   // those of them that were marked for their clock
-  bool in_place = true;             // every level holds the picture or samples of this frame
   Nanos skew{0};
   TrueTime due;
   TrueTime seen;

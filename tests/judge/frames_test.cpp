@@ -185,6 +185,23 @@ TEST(Frames, AClockFaultExcusesMutingOnlyAnotherClocksAudio) {
   EXPECT_THAT(judged("mon1", 1, 12), ElementsAre("muted_one_clock"));
 }
 
+TEST(Frames, AStepExcusesAMarkOnOneClockAndLatenessButNeverMisalignment) {
+  const auto judged = [](Nanos step, const Change& change) {
+    Stage stage;
+    const ProcessId node = stage.plant().flows[stage.plant().destinations[0].first_route[0]].node;
+    stage.judge().note({Kind::clock, stage.due(8), stage.due(100), {node}, {}, {}, step});
+    stage.play(30, on("mon1", 10, 11, change));
+    return kinds(stage.finish());
+  };
+  const Change mute = [](Shot& s) { s.marks[1] = Mark::clock_bound; };
+  const Change early = [](Shot& s) { s.clock_error.fill(-1s); };
+  EXPECT_THAT(judged(15ms, [](Shot& s) { s.clock_error[1] = 15ms; }), ElementsAre("misaligned"));
+  EXPECT_THAT(judged(15ms, mute), IsEmpty());
+  EXPECT_THAT(judged(900us, mute), ElementsAre("muted_one_clock"));
+  EXPECT_THAT(judged(1s, early), IsEmpty());
+  EXPECT_THAT(judged(900us, early), ElementsAre("lost_frames"));
+}
+
 TEST(Frames, ItsOwnThreadsReadTheRing) {
   Stage stage;
   stage.judge_looks = false;
