@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <utility>
 #include <vector>
 
@@ -58,6 +59,10 @@ const Words kNodes = {"in1", "in2", "out1", "out2"};
 const Words kLinks = {R"(target = "red1", peer = "red2")", R"(target = "blue2", peer = "blue1")",
                       R"(target = "in1", peer = "red1")",  R"(target = "blue1", peer = "in2")",
                       R"(target = "red2", peer = "out1")", R"(target = "out2", peer = "blue2")"};
+const Words kWaysOut = {R"(target = "in1", peer = "role:router")", R"(target = "role:router", peer = "in2")",
+                        R"(target = "out1", peer = "role:router")",
+                        R"(target = "site:venue", peer = "site:room")",
+                        R"(target = "site:room", peer = "site:venue")"};
 
 class Author {
  public:
@@ -72,7 +77,11 @@ class Author {
     } else {
       for (int count = roll(1, 4); count > 0; --count) add_fault();
       if (dice_.chance(0.25)) add_bad_disk();
-      if (dice_.chance(0.25)) add_clock_fault();
+      if (dice_.chance(0.25)) {
+        add_clock_fault();
+      } else if (dice_.chance(0.2)) {
+        dice_.chance(0.7) ? add_any_step() : add_queue();
+      }
     }
     return {name, plant, fmt::format(kDrill, name, seed_, (kBusy + longest_) / 1ms / 1000.0, events_)};
   }
@@ -254,6 +263,24 @@ class Author {
     if (choice <= 2) add("amount_us = {}", sign * roll(1, choice == 1 ? 50 : 2000));
     if (choice == 3) add("priority = 0, insist = {}", dice_.chance(0.5));
     end();
+  }
+
+  // From a microsecond to ten seconds, evenly by order of magnitude.
+  void add_any_step() {
+    begin("clock_step", any_time());
+    aim_at(dice_.chance(0.25) ? kRouters : kNodes);
+    const double size_us = std::pow(10, 7 * dice_.fraction());
+    add("amount_us = {}", std::llround(dice_.chance(0.5) ? size_us : -size_us));
+    end();
+  }
+
+  // On every path of a node or a site, and never reported in correctionField.
+  void add_queue() {
+    begin("link_impair", any_time());
+    add("{}, one_way = true", one_of(kWaysOut));
+    add("delay_ms = {}", roll(1, 80));
+    if (dice_.chance(0.5)) add("loss = {}", roll(1, 30) / 100.0);
+    end_after_a_while();
   }
 
   std::uint64_t seed_;
