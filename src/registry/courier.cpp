@@ -39,6 +39,7 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan) {
   pb::Hint& hint = *message.mutable_hint();
   hint.set_key(digest(request.id));
   hint.set_not_before(epoch_ns(std::max(plan.result.time, context_.time() + longest_fetch)));
+  const bool several = routes.size() > 1;
   for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
     hint.clear_destinations();
     hint.clear_flows();
@@ -48,9 +49,41 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan) {
     }
     context_.channel.send(node, message);
   });
+
+  // A leader cannot tell how long it was held up before they left, so its followers time this.
+  if (!several || !context_.log->leading()) return;
+  hint.clear_destinations();
+  hint.clear_flows();
+  for (ProcessId replica : context_.plant.replicas) {
+    if (replica != context_.self) context_.channel.send(replica, message);
+  }
 }
 
-void Courier::push(const std::vector<DestinationId>& changed, std::optional<PlantTime> reach_by) {
+void Courier::on_hinted(ProcessId leader, SalvoKey key) {
+  if (!context_.clock.locked()) return;
+  const PlantTime now = context_.time();
+  while (!hinted_.empty() && hinted_.front().second < now - timing::kHintWait) hinted_.pop_front();
+  hinted_.emplace_back(key, now - context_.transit.at_least(leader, context_.self));
+}
+
+// Late hints would let a salvo's warm routes cut while its cold ones miss.
+bool Courier::hints_were_late(const pb::Entry& entry) {
+  if (entry.hints_by() == 0) return false;
+  const PlantTime deadline = decode_time(entry.hints_by());
+
+  // They left before the entry did, which has since been to another replica.
+  Nanos way = Nanos::max();
+  for (ProcessId other : context_.plant.replicas) {
+    if (other != context_.self) way = std::min(way, context_.transit.at_least(other, context_.self));
+  }
+  if (context_.time() - way * (context_.log->leading() ? 2 : 1) <= deadline) return false;
+  const SalvoKey key = digest(entry.salvo().result().id());
+  const auto word =
+      std::ranges::find(hinted_.rbegin(), hinted_.rend(), key, &decltype(hinted_)::value_type::first);
+  return word == hinted_.rend() || word->second > deadline;
+}
+
+void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& changed) {
   std::vector<std::pair<ProcessId, std::uint32_t>> destinations;
   Nanos longest_transit{0};
   for (DestinationId destination : changed) {
@@ -62,8 +95,9 @@ void Courier::push(const std::vector<DestinationId>& changed, std::optional<Plan
   const PlantTime now = context_.time();
   const Revision revision = context_.state.revision();
   std::erase_if(late_, [&](const auto& entry) { return entry.second < now; });
-  if (reach_by && !changed.empty() &&
-      now + longest_transit + timing::push_noise(changed.size()) > *reach_by) {
+  const bool names_frame = (applied.has_salvo() || applied.has_amend()) && !changed.empty();
+  const PlantTime arrival = now + longest_transit + timing::push_noise(changed.size());
+  if (names_frame && (arrival > decode_time(applied.reach_by()) || hints_were_late(applied))) {
     late_[revision] = now + timing::kRequestLife;
     ++context_.counts.late_entries;
   }

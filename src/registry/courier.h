@@ -1,6 +1,8 @@
 // What a replica sends to nodes: hints, and the timelines that committed entries have changed.
 #pragma once
 
+#include <deque>
+
 #include "registry/planner.h"
 
 namespace fabric::registry {
@@ -11,8 +13,10 @@ class Courier {
 
   void hint(const SalvoRequest& request, const Plan& plan);
 
-  // For the entry just applied. With `reach_by`, it names a frame, and must be at every node by then.
-  void push(const std::vector<DestinationId>& changed, std::optional<PlantTime> reach_by);
+  // The leader's word that its hints for this salvo have left.
+  void on_hinted(ProcessId leader, SalvoKey key);
+
+  void push(const pb::Entry& applied, const std::vector<DestinationId>& changed);
 
   // Sends a node what its report shows that it lacks.
   void catch_up(ProcessId node, const pb::Report& report);
@@ -25,10 +29,13 @@ class Courier {
  private:
   void send(ProcessId node, Revision since, std::span<const DestinationId> destinations);
   const Settings::OfNode& settings_of(ProcessId node) const;
+  bool hints_were_late(const pb::Entry& entry);
   bool is_late(DestinationId destination, const Take& take) const;
 
   Context& context_;
   std::vector<Revision> revisions_;  // by node: of the last entry that changed one of its timelines
+
+  std::deque<std::pair<SalvoKey, PlantTime>> hinted_;  // lately by the leader, and by when they had left
 
   // The entries whose frames this replica learned too late to vouch for.
   std::map<Revision, PlantTime> late_;  // and when each can be forgotten

@@ -59,6 +59,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
   const SalvoRequest& request = *errand.request;
   Pooled<pb::Entry> entry;
   entry->set_reach_by(epoch_ns(plan.reach_by));
+  entry->set_hints_by(epoch_ns(plan.hints_by));
   pb::SalvoEntry& salvo = *entry->mutable_salvo();
   encode(plan.result, *salvo.mutable_result());
   salvo.set_content(content_digest(context_.plant, request));

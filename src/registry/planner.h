@@ -14,6 +14,7 @@ struct Plan {
   SalvoResult result;
   std::vector<Nanos> fetch;  // by route: from a node's joining until it has the media
   PlantTime reach_by;        // for the entry
+  PlantTime hints_by;        // for this replica's hints to leave, if the frame rests on them alone
   bool needs_hint = false;   // from this replica, now
   bool undecided = false;    // this replica has not yet listened for long enough to judge a node silent
 
@@ -59,6 +60,7 @@ class Planner {
     PlantTime unhinted;
     PlantTime by_entry;  // for a salvo of several nodes: from here on, lost hints cannot split it
     Nanos longest_fetch{0};
+    Nanos hint_lead{0};  // for a salvo of several routes: from the hints' leaving until every node is ready
   };
 
   Plan skim(const SalvoRequest& request);

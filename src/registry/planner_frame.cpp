@@ -39,6 +39,9 @@ void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earl
   plan.result.time = frame_start(frame, house);
   const bool again = hinted.by != context_.self && plan.result.time < soonest.by_entry;
   plan.needs_hint = hint_covers(frame) && (!earlier || again);
+  if (hint_covers(frame) && hinted.by == context_.self && soonest.hint_lead > 0ns &&
+      plant_.replicas.size() > 1)
+    plan.hints_by = plan.result.time - soonest.hint_lead;
   plan.reach_by =
       plan.result.time - (hint_covers(frame) ? timing::kLastChance : notice(soonest.longest_fetch));
   for (RouteResult& route : plan.result.routes) {
@@ -65,8 +68,11 @@ Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
     const PlantTime hint = hinted.at + context_.transit.between(hinted.by, node).value_or(0ns);
     soonest.hinted =
         std::max({soonest.hinted, entry + timing::kLastChance + noise, hint + notice(fetch) + noise});
+    if (routes > 1) soonest.hint_lead = std::max(soonest.hint_lead, hint - hinted.at + notice(fetch));
     // A replica that fails may get its hints to only some nodes. The margin for noise pays for that too.
-    if (fetches.size() > 1 && !SABOTAGED("lone-push")) {
+    // A follower's may also come late, and then a node has only its warm routes in time.
+    const bool may_lag = routes > 1 && hinted.by != context_.self && notice(fetch) > kWriteAhead;
+    if ((fetches.size() > 1 || may_lag) && !SABOTAGED("lone-push")) {
       soonest.by_entry = std::max(soonest.by_entry, entry + notice(fetch));
       // The leader hints again, which covers any other replica. Only its entry covers its own failure.
       const PlantTime again = context_.time() + context_.transit.between(context_.self, node).value_or(0ns);

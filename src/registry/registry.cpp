@@ -84,6 +84,8 @@ class Registry::Replica final : public log::Application {
       on_report(from, message->report());
     } else if (message->has_request()) {
       on_request(from, message->request());
+    } else if (message->has_hint() && replica) {
+      courier_.on_hinted(from, message->hint().key());
     }
   }
 
@@ -149,9 +151,7 @@ class Registry::Replica final : public log::Application {
     if (entry->salvo().has_intent()) publish_library();
     if (entry->has_catalog()) leave_service();
     if (in_service_) {
-      const bool names_frame = entry->has_salvo() || entry->has_amend();
-      const auto reach_by = names_frame ? std::optional(decode_time(entry->reach_by())) : std::nullopt;
-      if (!entry->has_settle()) courier_.push(changed, reach_by);
+      if (!entry->has_settle()) courier_.push(*entry, changed);
       context.reservations.touch(changed);
       chronicle.on_entry(context.time(), *entry, context.state);
       if (context.state.drains()->revision == context.state.revision())

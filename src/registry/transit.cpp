@@ -12,21 +12,21 @@ constexpr Nanos kNoPath = Nanos::max();
 
 }  // namespace
 
-const std::vector<Nanos>& Transit::from(ProcessId replica) {
+const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
   if (times_.empty() || version_ != paths_.version()) times_.assign(plant_.processes.size(), {});
   version_ = paths_.version();
-  std::vector<Nanos>& worst = times_[replica];
-  if (!worst.empty()) return worst;
+  std::vector<Times>& times = times_[replica];
+  if (!times.empty()) return times;
 
-  worst.assign(plant_.processes.size(), kNoPath);
+  times.resize(plant_.processes.size());
   using Step = std::tuple<Nanos, Nanos, ProcessId>;  // least delay, worst delay, and where it leads
   std::priority_queue<Step, std::vector<Step>, std::greater<>> frontier;
   frontier.emplace(0ns, 0ns, replica);
   while (!frontier.empty()) {
     const auto [least, most, at] = frontier.top();
     frontier.pop();
-    if (worst[at] != kNoPath) continue;
-    worst[at] = most;
+    if (times[at].most) continue;
+    times[at] = {least, most};
     if (at != replica && plant_.processes[at].role != Role::router) continue;
     for (const Port& port : plant_.processes[at].ports) {
       if (!paths_.link_up(port.link)) continue;
@@ -34,13 +34,12 @@ const std::vector<Nanos>& Transit::from(ProcessId replica) {
       frontier.emplace(least + way.delay, most + worst_delay(way), port.peer);
     }
   }
-  return worst;
+  return times;
 }
 
-std::optional<Nanos> Transit::between(ProcessId replica, ProcessId to) {
-  const Nanos time = from(replica)[to];
-  return time == kNoPath ? std::nullopt : std::optional(time);
-}
+std::optional<Nanos> Transit::between(ProcessId replica, ProcessId to) { return from(replica)[to].most; }
+
+Nanos Transit::at_least(ProcessId replica, ProcessId to) { return from(replica)[to].least; }
 
 Nanos Transit::entry(ProcessId leader, ProcessId node) {
   Nanos longest = between(leader, node).value_or(0ns) + timing::kDiskSync;

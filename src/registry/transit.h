@@ -12,6 +12,8 @@ class Transit {
 
   std::optional<Nanos> between(ProcessId replica, ProcessId to);
 
+  Nanos at_least(ProcessId replica, ProcessId to);  // with each link at its best; 0 if there is no path
+
   // From a leader's append until a follower has pushed the entry to `node`, whichever follower it is.
   Nanos entry(ProcessId leader, ProcessId node);
 
@@ -21,12 +23,17 @@ class Transit {
   Nanos longest_round_trip();  // between two replicas
 
  private:
-  const std::vector<Nanos>& from(ProcessId replica);
+  struct Times {
+    Nanos least{0};
+    std::optional<Nanos> most;
+  };
+
+  const std::vector<Times>& from(ProcessId replica);
 
   const Plant& plant_;
   const Paths& paths_;
   std::uint64_t version_ = 0;
-  std::vector<std::vector<Nanos>> times_;  // by sender, then receiver
+  std::vector<std::vector<Times>> times_;  // by sender, then receiver
 };
 
 }  // namespace fabric::registry

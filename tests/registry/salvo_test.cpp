@@ -282,6 +282,37 @@ TEST_F(Salvo, AForcedTakeCutsToAnAbsentSourceAfterASecondOrAtOnceIfThatIsKnown) 
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
 }
 
+// cam1 plays on both nodes, and the others must be fetched from 12 ms away.
+TEST(ColdSalvo, IsNotSplitByAReplicaThatIsHeldUpBeforeItsHintsLeave) {
+  std::string hall(kHall.substr(0, kHall.find("link = [")));
+  hall += R"(link = [{ a = "{reg1,reg2,reg3,out1,out2}", b = "hub", plane = "red", delay = "1ms" },
+                     { a = "in", b = "hub", plane = "red", delay = "12ms" }])";
+  Rig rig(kCameras, hall);
+  rig.start();
+  int renamed = 0;
+  for (int round = 0; round < 64; ++round) {
+    const ProcessId via = round % 2 == 0 ? rig.leader() : rig.follower();
+    const std::string warm = round % 4 < 2 ? "mon2" : "far1";
+    const Nanos stall = 3ms * (round / 4);
+    rig.tap = [&, until = rig.sim.now() + stall](ProcessId from, ProcessId to, std::string_view message) {
+      // A follower passes the request on first.
+      if (from != via || rig.sim.now() > until || (via != rig.leader() && to == rig.leader())) return true;
+      rig.sim.at(until + 2ms, [&rig, from, to, held = std::string(message)] { rig.deliver(from, to, held); });
+      return false;
+    };
+    const std::string id = std::to_string(round);
+    rig.submit(
+        via,
+        {.id = id, .routes = {rig.route("mon1", round % 2 == 0 ? "cam2" : "cam3"), rig.route(warm, "cam1")}});
+    rig.run(907ms);
+    const Answer record = rig.lookup(id);
+    EXPECT_EQ(record->routes[0].frame, record->routes[1].frame) << "round " << round;
+    EXPECT_FALSE(record->routes[0].renamed && stall == 0ns);
+    renamed += record->routes[0].renamed ? 1 : 0;
+  }
+  EXPECT_GT(renamed, 0);
+}
+
 TEST_F(Salvo, EachNodeGetsOneHintAndOnePushFromEachReplica) {
   run(50ms);  // between two rounds of reports
   int hints = 0;
