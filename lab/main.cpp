@@ -107,6 +107,15 @@ void add_drill_command(CLI::App& app, int& exit_code) {
       ->excludes(simulate);
   command->add_option("--base-port", arguments->real.base_port,
                       "The plant's first port; by default a free one");
+  const std::map<std::string, Timing> timings{
+      {"ignore", Timing::ignore}, {"judge", Timing::judge}, {"strict", Timing::strict}};
+  command
+      ->add_option_function<std::string>(
+          "--timing", [=](const std::string& word) { arguments->real.timing = timings.at(word); },
+          "Whether frames lost to a fault, and salvos split by one, fail a real run: never, unless the host "
+          "stalled (default), or always")
+      ->check(CLI::IsMember({"ignore", "judge", "strict"}))
+      ->excludes(simulate);
   command->add_option("--readers", arguments->real.readers, "The judge's threads")->check(CLI::Range(1, 64));
   command->callback([arguments, &exit_code] { exit_code = drill_command(*arguments); });
 }

@@ -125,12 +125,13 @@ void check_limits(const Drill& drill, boost::json::object& report) {
 }
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
-                            Judge& judge) {
+                            Judge& judge, bool watch_host) {
   History history(plant);
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr);
   Injuries injuries(plant, harness, clients, judge);
   clients.poll_nodes();
   const std::optional<Nanos> launch = await_live(harness, clients, judge);
+  if (watch_host) harness.watch_host();
   harness.run_until(harness.now() + drill.warm_up);
 
   const Usage before = harness.usage();
@@ -145,6 +146,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   harness.run_until(harness.now() + drill.settle);
   ask_last_questions(plant, harness, clients);
   injuries.finish();
+  judge.note_host_stalls(harness.host_stalls());
   const Verdict verdict = judge.finish(harness.now());
 
   boost::json::object report = report_findings(verdict, spent, script.length());
@@ -166,12 +168,15 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
                               const std::optional<RealOptions>& real) {
   if (plant.replicas.empty()) throw std::invalid_argument("a drill needs a plant with a registry");
   Script script(plant, drill);
-  Judge judge(plant, judge_options(plant, drill, real.has_value()));
+  JudgeOptions options = judge_options(plant, drill, real.has_value());
+  options.hitless = real && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();
+  Judge judge(plant, options);
   const auto harness = real ? launch_plant(plant, drill.seed, *real, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
   boost::json::object report = report_head(plant, drill, !real);
   try {
-    const auto findings = conduct(plant, drill, script, *harness, judge);
+    const auto findings =
+        conduct(plant, drill, script, *harness, judge, options.hitless && real->timing == Timing::judge);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();
@@ -191,12 +196,26 @@ std::string describe_violation(const boost::json::value& violation) {
 std::string summarise(const boost::json::object& report) {
   const auto number = [&](std::string_view key) { return report.at(key).to_number<double>(); };
   const auto& violations = report.at("violations").as_array();
+  const auto& unproven = report.at("unproven");
+  const bool conclusive = unproven.at("frames") == 0 && unproven.at("salvos") == 0;
   std::string text =
       fmt::format("{}: {}\n  {:.1f} s, {:.0f} route changes/s, {:.2f} cores, {:.0f} MiB{}\n",
-                  value_to<std::string>(report.at("drill")), violations.empty() ? "passed" : "FAILED",
+                  value_to<std::string>(report.at("drill")),
+                  !violations.empty() ? "FAILED"
+                  : conclusive        ? "passed"
+                                      : "INCONCLUSIVE",
                   number("seconds"), number("route_changes_per_s"), number("cores"), number("rss_mib"),
                   report.at("simulated") == true ? " (of the simulator)" : "");
   if (report.at("control_only") == true) text += "  a test of control only: the plant carried less media\n";
+  if (!conclusive) {
+    text += fmt::format(
+        "  the host stalled {} times, for {:.0f} ms in all. Stalls may have caused {} frames to be lost and "
+        "{} salvos\n"
+        "  to split during faults, so this run does not show that those faults are harmless. Run it on a "
+        "quiet host.\n",
+        serialize(report.at("host").at("stalls")), report.at("host").at("stalled_ms").to_number<double>(),
+        serialize(unproven.at("frames")), serialize(unproven.at("salvos")));
+  }
   text += fmt::format("  frames {}, {:.4f}% clean, {:.4f}% at the worst destination\n",
                       serialize(report.at("frames")), 100 * number("clean_share"),
                       100 * number("worst_destination_clean"));

@@ -55,11 +55,22 @@ class Harness {
   // Those that have died without being killed. In a simulation such a death ends the simulator.
   virtual std::vector<ProcessId> crashed() const { return {}; }
 
+  // From the first call to the second, the times at which the host kept real processes from running.
+  virtual void watch_host() {}
+  virtual std::vector<Window> host_stalls() { return {}; }
+
   // So far, of all the plant's processes; in a simulation, of the simulator.
   virtual Usage usage() = 0;
 };
 
 inline constexpr auto kRequestTimeout = 4s;
+
+// What a real run makes of frames lost to a fault, and of salvos split by one.
+enum class Timing : std::uint8_t {
+  ignore,  // it only counts them
+  judge,   // they are violations unless the host stalled
+  strict,  // they are violations
+};
 
 struct RealOptions {
   std::filesystem::path fabric;  // the program
@@ -67,6 +78,7 @@ struct RealOptions {
   std::filesystem::path keep;   // the plant's folder; empty: a temporary one
   std::uint16_t base_port = 0;  // 0: any that is free
   unsigned readers = 0;         // the judge's threads; 0: by the size of the plant
+  Timing timing = Timing::judge;
 };
 
 // This host's part of a plant that `fabric up --test-signal` is already running.

@@ -20,6 +20,7 @@ class PlantProcesses {
 
   const std::filesystem::path& dir() const { return dir_; }
   const std::string& url(ProcessId process) const { return processes_[process].url; }
+  pid_t pid(ProcessId process) const { return processes_[process].pid; }
   bool alive(ProcessId process) const { return processes_[process].pid != 0; }
 
   void start(ProcessId process);

@@ -1,5 +1,6 @@
 #include <boost/json/serialize.hpp>
 
+#include "lab/harness/host_watch.h"
 #include "lab/harness/processes.h"
 #include "lab/harness/real_time.h"
 #include "runtime/true_clock.h"
@@ -31,6 +32,7 @@ class RealPlant final : public RealTime {
 
   void start(ProcessId process) override {
     processes_.start(process);
+    if (host_) host_->follow(processes_.pid(process));
     tell(process);
   }
 
@@ -44,6 +46,13 @@ class RealPlant final : public RealTime {
   void change_disk(ProcessId replica, DiskChange change) override { processes_.change_disk(replica, change); }
   std::vector<ProcessId> crashed() const override { return processes_.crashed(); }
   Usage usage() override { return processes_.usage(); }
+
+  void watch_host() override {
+    std::vector<pid_t> pids;
+    for (ProcessId id = 0; id < plant_.processes.size(); ++id) pids.push_back(processes_.pid(id));
+    host_.emplace(std::move(pids));
+  }
+  std::vector<Window> host_stalls() override { return host_ ? host_->finish() : std::vector<Window>{}; }
 
  private:
   // How many of the faults one life of a process has been given.
@@ -74,6 +83,7 @@ class RealPlant final : public RealTime {
   PlantProcesses processes_;
   boost::json::array faults_;
   std::vector<Told> told_;
+  std::optional<HostWatch> host_;
 };
 
 }  // namespace

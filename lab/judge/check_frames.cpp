@@ -12,6 +12,8 @@ namespace {
 // Even where timing is not promised, a mute this long is the product's doing.
 constexpr Nanos kLastingMute = 2s;
 
+constexpr Nanos kAftermath = 3s;  // a frame lost this soon after a fault is put down to it
+
 std::string cause_of(const Run& run) {
   constexpr std::string_view kMarks[] = {
       "", "", "no_routes_yet", "missing", "incomplete", "clock_unconfirmed", "clock_bound"};
@@ -131,21 +133,29 @@ class FrameCheck {
   void check_excuses(const Run& run) {
     const Excuses excuses(hearing_, destination_, run, tape_.route(run));
     std::int64_t frames = 0;
+    std::int64_t faulted = 0;  // of those, during a fault
+    std::int64_t stalled = 0;  // and of those, while the host stalled
     TrueTime first;
     for (std::int64_t frame = run.frame; frame < run.end; ++frame) {
       const TrueTime due = run.due + (frame - run.frame) * tape_.grid().period();
-      if (due >= hearing_.measured.from && !excuses.cover(due) && frames++ == 0) first = due;
+      if (due < hearing_.measured.from || excuses.cover(due)) continue;
+      if (frames++ == 0) first = due;
+      if (!hearing_.options.hitless || !hearing_.faults.any({due - kAftermath, due})) continue;
+      ++faulted;
+      const TrueTime captured = due - destination_.link_offset - tape_.grid().period();
+      stalled += hearing_.faults.host_stalled({captured, due + kLateAfter}) ? 1 : 0;
     }
+    verdict_.unproven_frames += stalled;
     verdict_.unexcused += frames;
     if (run.flaw != Flaw::late) muted_ += frames * tape_.grid().period();
     if (frames == 0) return;
     verdict_.unexcused_by_second[(first - hearing_.measured.from) / 1s] += frames;
-    if (!hearing_.options.strict && muted_ < kLastingMute) return;
+    if (!hearing_.options.strict && muted_ < kLastingMute && faulted == stalled) return;
 
     muted_ = 0ns;
     const std::string what =
         fmt::format("{} frames from {} were {}", frames, tape_.first_due_at(first - 1ms), cause_of(run));
-    if (hearing_.faults.any({first - 3s, run.last_due})) {
+    if (hearing_.faults.any({first - kAftermath, run.last_due})) {
       accuse("P6", "lost_frames", first, what + ", under faults that should have cost none");
     } else {
       accuse("P3", run.flaw == Flaw::late ? "late" : "muted", first, what + ", with no fault");

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Nanos kRejectWithin = 1s;
 constexpr Nanos kRenameWithin = 2s;
+constexpr Nanos kPreparation = 500ms;  // before that, a stall cannot harm a scheduled salvo
 
 // For how long the destination was seen to play between two frames. While it outputs nothing it can fire no
 // take, and what the judge could not read may have held one.
@@ -83,6 +84,8 @@ bool hidden(const Hearing& hearing, const Take& take) {
 void check_split(Hearing& hearing, const Salvo& salvo) {
   Nanos first_end = Nanos::max();
   Nanos last_start = Nanos::min();
+  TrueTime first_cut = TrueTime::max();  // as first named
+  TrueTime last_cut = TrueTime::min();
   std::size_t on_time = 0;
   std::size_t never = 0;
   for (const Take& take : salvo.takes) {
@@ -95,13 +98,22 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
     const std::int64_t frame = named == take.named.begin() ? *take.fired : *std::prev(named);
     first_end = std::min(first_end, tape.grid().due(frame));
     last_start = std::max(last_start, tape.grid().due(frame - 1));
+    first_cut = std::min(first_cut, tape.due(take.planned));
+    last_cut = std::max(last_cut, tape.due(frame));
     on_time += frame == take.planned;
   }
   if (last_start < first_end && (never == 0 || on_time == 0)) return;
   ++hearing.verdict.split_salvos;
   const TrueTime named{salvo.asked_frame ? first_end : salvo.due.time_since_epoch()};
-  if (!hearing.options.strict || !hearing.faults.at_most_one_replica_fails({salvo.due - 3s, named + 1s}))
-    return;
+  const Window around{salvo.due - 3s, named + 1s};
+  if (!hearing.faults.at_most_one_replica_fails(around)) return;
+  if (!hearing.options.strict) {
+    if (!hearing.options.hitless || !hearing.faults.any(around)) return;
+    if (hearing.faults.host_stalled({std::max(salvo.due, first_cut - kPreparation), last_cut})) {
+      ++hearing.verdict.unproven_salvos;
+      return;
+    }
+  }
   hearing.accuse(
       "P2", "split_salvo", salvo.id, salvo.due,
       fmt::format("{} of its {} routes cut on the frame first named, and the others not together with them",

@@ -9,10 +9,19 @@
 
 namespace fabric::lab {
 
+struct Window {
+  TrueTime from;
+  TrueTime until;
+};
+
 struct JudgeOptions {
   // Whether limits on time are promises, as they are in simulation: then every frame that no fault excuses
-  // must be clean. Otherwise unclean frames are counted, and only a lasting mute is a violation.
+  // must be clean. Otherwise unclean frames are counted, and a lasting mute is a violation.
   bool strict = false;
+
+  // Whether, though not strict, frames lost to a fault and salvos split by one are violations unless the host
+  // stalled.
+  bool hitless = false;
 
   // A salvo of at least this many routes is reported under `salvo`.
   std::size_t big_salvo = 500;

@@ -20,6 +20,18 @@ bool FaultLog::any(Window window, Kind kind, ProcessId process) const {
   });
 }
 
+bool FaultLog::host_stalled(Window window) const {
+  constexpr Nanos kLinksFail = 100ms;  // after a stall this long, paths may have to be found again
+  constexpr Nanos kLongestRecovery = 3s;
+  for (auto stall =
+           std::ranges::lower_bound(host_stalls_, window.from - kLongestRecovery, {}, &Window::until);
+       stall != host_stalls_.end() && stall->from <= window.until; ++stall) {
+    const Nanos length = stall->until - stall->from;
+    if (length >= kLinksFail || stall->until + length >= window.from) return true;
+  }
+  return false;
+}
+
 bool FaultLog::at_most_one_replica_fails(Window window) const {
   std::optional<ProcessId> failed;
   for (const FaultNote& fault : faults_) {

@@ -8,11 +8,6 @@
 
 namespace fabric::lab {
 
-struct Window {
-  TrueTime from;
-  TrueTime until;
-};
-
 inline bool overlaps(const FaultNote& fault, Window window) {
   return fault.from <= window.until && fault.until >= window.from;
 }
@@ -28,6 +23,13 @@ class FaultLog {
 
   void add(const FaultNote& fault) { faults_.push_back(fault); }
   const std::vector<FaultNote>& all() const { return faults_; }
+
+  // In order, and apart.
+  void set_host_stalls(std::vector<Window> stalls) { host_stalls_ = std::move(stalls); }
+  const std::vector<Window>& host_stalls() const { return host_stalls_; }
+
+  // Whether the host stalled in the window, or so shortly before that the plant may not have caught up.
+  bool host_stalled(Window window) const;
 
   // At any time in the window.
   bool any(Window window) const;
@@ -51,6 +53,7 @@ class FaultLog {
 
   const Plant& plant_;
   std::vector<FaultNote> faults_;
+  std::vector<Window> host_stalls_;
   mutable std::map<std::vector<std::size_t>, Paths> paths_;  // by the faults that break links
 };
 

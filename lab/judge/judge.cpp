@@ -176,6 +176,11 @@ void Judge::note(const FaultNote& fault) {
   state_->faults.add(fault);
 }
 
+void Judge::note_host_stalls(std::vector<Window> stalls) {
+  const std::lock_guard held(state_->mutex);
+  state_->faults.set_host_stalls(std::move(stalls));
+}
+
 std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
   const std::lock_guard held(state_->mutex);
   std::vector<std::string> ids;
@@ -211,6 +216,10 @@ Verdict Judge::finish(TrueTime now) {
 
   Verdict& verdict = hearing.verdict;
   verdict.seconds = to_seconds(measured.until - measured.from);
+  for (const Window& stall : state.faults.host_stalls()) {
+    ++verdict.host_stalls;
+    verdict.host_stalled += stall.until - stall.from;
+  }
   verdict.judge_stalls = state.stalls;
   verdict.longest_judge_stall = state.longest_stall;
   std::ranges::stable_sort(verdict.violations, {}, &Violation::at_s);

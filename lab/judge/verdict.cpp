@@ -66,6 +66,8 @@ json::object to_json(const Verdict& verdict) {
       {"violation_counts", json::value_from(verdict.violation_counts)},
       {"split_salvos", verdict.split_salvos},
       {"superseded_takes", verdict.superseded_takes},
+      {"host", {{"stalls", verdict.host_stalls}, {"stalled_ms", to_ms(verdict.host_stalled)}}},
+      {"unproven", {{"frames", verdict.unproven_frames}, {"salvos", verdict.unproven_salvos}}},
       {"judge", {{"stalls", verdict.judge_stalls}, {"longest_stall_ms", to_ms(verdict.longest_judge_stall)}}},
       {"take_ms", std::move(takes)}};
 }

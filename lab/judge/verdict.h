@@ -44,6 +44,11 @@ struct Verdict {
   std::uint64_t superseded_takes = 0;  // every route was overtaken by a later take on the same frame
   std::uint64_t split_salvos = 0;      // excused by faults or not
 
+  std::uint64_t host_stalls = 0;
+  Nanos host_stalled{0};              // in all
+  std::uint64_t unproven_frames = 0;  // lost during a fault, but the host had stalled too
+  std::uint64_t unproven_salvos = 0;  // split, likewise
+
   std::uint64_t judge_stalls = 0;  // times that the judge itself looked away for over 5 ms
   Nanos longest_judge_stall{0};
 };

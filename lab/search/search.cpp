@@ -1,6 +1,7 @@
 #include "lab/search/search.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <boost/json/value_to.hpp>
@@ -36,7 +37,9 @@ pid_t start_seed(std::uint64_t seed) {
   std::fflush(stdout);
   const pid_t pid = runtime::checked(fork(), "cannot start a process");
   if (pid != 0) return pid;
-  alarm(kLongestSeedSeconds);
+  const rlimit limit{kLongestSeedSeconds,
+                     kLongestSeedSeconds};  // of CPU time, so that a search can be paused
+  setrlimit(RLIMIT_CPU, &limit);
   const bool passed = passes(seed);
   std::fflush(stdout);
   _exit(passed ? 0 : 1);

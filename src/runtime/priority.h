@@ -5,7 +5,7 @@
 
 namespace fabric::runtime {
 
-enum class Urgency { control = 1, media = 2 };
+enum class Urgency { control = 1, media = 2, witness = 9 };
 
 // For this thread and those that it starts. False without root, CAP_SYS_NICE or an rtprio limit.
 inline bool run_in_real_time(Urgency urgency) {

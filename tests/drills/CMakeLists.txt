@@ -27,8 +27,10 @@ foreach(bug fire-late rename-goes-last trust-disk unconfirmed-status lone-push c
 endforeach()
 
 # On real processes, where only what must always hold is asserted.
-add_test(NAME drills.real COMMAND fabric-lab drill ${here}/traffic.toml --events ${here}/real.jsonl)
-set_tests_properties(drills.real PROPERTIES PROCESSORS 2)
+add_test(NAME drills.real COMMAND fabric-lab drill ${here}/traffic.toml --events ${here}/real.jsonl --timing ignore)
+add_test(NAME drills.real-loss COMMAND fabric-lab drill ${here}/real/loss.toml --timing strict)
+set_tests_properties(drills.real drills.real-loss PROPERTIES PROCESSORS 2)
+set_tests_properties(drills.real-loss PROPERTIES PASS_REGULAR_EXPRESSION "FAILED.*P6 lost_frames")
 
 fabric_test(drill fabric_search)
 

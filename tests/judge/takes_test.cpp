@@ -192,6 +192,35 @@ TEST(Takes, ASplitSalvoIsAViolationUnlessMoreThanOneReplicaFailed) {
   }
 }
 
+TEST(Takes, InRealTimeASplitByOneReplicaIsAViolationUnlessTheHostStalledJustThen) {
+  for (const std::int64_t stall : {9, 30}) {
+    Stage stage({.hitless = true});
+    stage.fault(Kind::down, {"reg1"}, 9, 20);
+    stage.judge().note_host_stalls({{stage.due(stall), stage.due(stall) + 5ms}});
+    stage.post("a", 10, "accepted", 10, kTwo);
+    stage.ask("GET", "a", 50, "accepted", 10, {{"mon1", "cam2"}, {"mon2", "cam2", "accepted", 11}});
+    Verdict verdict = play(stage, {{10, "mon1", "cam2"}, {11, "mon2", "cam2"}});
+    EXPECT_EQ(verdict.violation_counts["split_salvo"], stall == 9 ? 0U : 1U);
+    EXPECT_EQ(verdict.unproven_salvos, stall == 9 ? 1U : 0U);
+  }
+}
+
+TEST(Takes, InRealTimeAFrameLostWithOneRouterIsAViolationUnlessTheHostStalledJustThen) {
+  for (const std::int64_t stall : {10, 28}) {
+    Stage stage({.hitless = true});
+    stage.fault(Kind::down, {"red1"}, 25, 50);
+    stage.judge().note_host_stalls({{stage.due(stall), stage.due(stall) + 5ms}});
+    Verdict verdict = play(stage, {}, [](Shot& shot) {
+      // The second is long after the fault, where a real run only counts it.
+      if (shot.destination == "mon1" && (shot.number == 30 || shot.number == 300))
+        shot.marks[0] = Mark::incomplete;
+    });
+    EXPECT_EQ(verdict.unexcused, 2U);
+    EXPECT_EQ(verdict.violation_counts["lost_frames"], stall == 28 ? 0U : 1U);
+    EXPECT_EQ(verdict.unproven_frames, stall == 28 ? 1U : 0U);
+  }
+}
+
 TEST(Takes, OnOneFrameTheLaterEntryMustWin) {
   for (const std::string winner : {"cam2", "cam3"}) {
     Stage stage;

@@ -1,0 +1,35 @@
+// Finds the times at which the host kept a plant from running, without asking the plant.
+#pragma once
+
+#include <sys/types.h>
+
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "lab/judge/evidence.h"
+
+namespace fabric::lab {
+
+// One thread on each CPU notices if that CPU is taken away, as by a hypervisor. Another reads from the kernel
+// how long each of the plant's threads has waited for a CPU. A process that is slow by its own work is no
+// stall.
+class HostWatch {
+ public:
+  explicit HostWatch(std::vector<pid_t> processes);
+
+  void follow(pid_t process);
+  std::vector<Window> finish();
+
+ private:
+  void probe(const std::stop_token& stop, int cpu);
+  void read_queues(const std::stop_token& stop);
+  void note(Window stall);
+
+  std::mutex mutex_;  // for the next two
+  std::vector<pid_t> processes_;
+  std::vector<Window> stalls_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace fabric::lab
