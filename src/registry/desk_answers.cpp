@@ -41,6 +41,11 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const std::string& id, bo
   const bool only_settings = result.routes.empty() && context_.state.history().record(digest(id));
   const bool cancelled =
       only_settings || std::ranges::count(result.routes, RouteState::cancelled, &RouteResult::state) != 0;
+  // An earlier sending of this cancel may have been in time.
+  const auto is_off = [](const RouteResult& route) {
+    return route.state != RouteState::accepted && route.state != RouteState::relayed;
+  };
+  if (!result.routes.empty() && std::ranges::all_of(result.routes, is_off)) too_late = false;
   if (result.outcome == Outcome::rejected) {
     result.reason = "the salvo was rejected, so there is nothing to cancel";
   } else if (result.outcome == Outcome::accepted && (too_late || !cancelled)) {

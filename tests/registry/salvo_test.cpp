@@ -119,6 +119,7 @@ TEST_F(Salvo, ScheduledTakesFireInTheOrderOfTheirFramesAndCanBeCancelled) {
   run(2500ms);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
   EXPECT_EQ(cancel("first")->refusal, Refusal::too_late);
+  EXPECT_EQ(cancel("dropped")->outcome, Outcome::accepted) << "it stays cancelled after its frame";
   run(1s);
   EXPECT_EQ(playing("mon1"), "cam4 cam4");
 }
