@@ -4,14 +4,12 @@
 
 #include <algorithm>
 
-#include "lab/judge/hearing.h"
+#include "lab/judge/put_backs.h"
 
 namespace fabric::lab {
 namespace {
 
 using State = Take::State;
-
-constexpr Nanos kCalm = 3s;  // with no fault for this long, all is put back and the registry answers
 
 // A level changed to `flow` somewhere from `earliest` to `frame`. They differ where frames were not seen.
 struct Cut {
@@ -45,6 +43,7 @@ class CutCheck {
         destination_(hearing.plant.destinations[id]),
         tape_(hearing.tapes[id]),
         timeline_(hearing.ledger.takes_for(id)),
+        put_backs_(hearing, id),
         levels_(destination_.levels.size()) {
     for (std::size_t i = 0; i < destination_.first_route.size(); ++i)
       levels_[i].flow = destination_.first_route[i];
@@ -73,19 +72,9 @@ class CutCheck {
   struct LevelState {
     FlowId flow = kNoFlow;
     const Take* owner = nullptr;
-    FlowId rightful = kNoFlow;  // what played before a withdrawn take fired
     bool wrong = false;
     std::int64_t since = 0;  // the frame of its last cut
   };
-
-  // Whether an accepted take has asked, since the level's last cut, for the flow that it plays anyway.
-  bool adopted(const Cut& cut) const {
-    const LevelState& level = levels_[cut.level];
-    return std::ranges::any_of(timeline_, [&](const Take* take) {
-      return take->state == State::accepted && take->flows[cut.level] == level.flow && !take->named.empty() &&
-             take->planned > level.since && take->named.back() < cut.earliest;
-    });
-  }
 
   bool restarted(const Cut& cut) const {
     return cut.earliest < cut.frame &&
@@ -96,17 +85,9 @@ class CutCheck {
     return frame <= cut.frame && (frame >= cut.earliest || restarted(cut));
   }
 
-  // A put-back is a salvo of the registry's own. A take that is renamed past it may do its work.
-  bool put_back_is_named(const Cut& cut) const {
-    const Ledger& ledger = hearing_.ledger;
-    if (!ledger.knows_put_backs() || hearing_.faults.any({hearing_.finished - kCalm, hearing_.finished}) ||
-        !ledger.must_remember(cut.window.from - kCalm, hearing_.finished) || restarted(cut))
-      return true;
-    const auto on_cut = [&](std::int64_t frame) { return falls_on(frame, cut); };
-    return std::ranges::any_of(ledger.put_backs_for(id_), on_cut) ||
-           std::ranges::any_of(timeline_, [&](const Take* take) {
-             return take->renamed() && take->flows[cut.level] != kLeftAlone && on_cut(take->named.back());
-           });
+  bool may_be_put_back(const Cut& cut) const {
+    return put_backs_.may_be_astray(cut.level, levels_[cut.level].flow, cut.frame) &&
+           put_backs_.is_rightful(cut.level, cut.flow, cut.frame);
   }
 
   void check_put_back(const Cut& cut) {
@@ -115,7 +96,9 @@ class CutCheck {
           promise, kind, destination_.name, cut.window.until,
           fmt::format("it was put back to {} on frame {}, {}", hearing_.describe(cut.flow), cut.frame, why));
     };
-    if (!put_back_is_named(cut)) blame("P2", "unnamed_cut", "which no put-back on record names");
+    if (!put_backs_.is_named(cut.level, cut.earliest, cut.frame) && !restarted(cut) &&
+        put_backs_.are_known(cut.window.from))
+      blame("P2", "unnamed_cut", "which no put-back on record names");
     const Window before{cut.window.from - kCalm, cut.window.from};
     const LevelState& level = levels_[cut.level];
     if (hearing_.options.strict && level.owner && level.owner->withdrawn() &&
@@ -157,20 +140,6 @@ class CutCheck {
     });
   }
 
-  // Whether a withdrawn take, whose cancel a fault held up, had kept this flow from playing by firing on the
-  // same frame as the take that asked for it. That explains only the level's next cut.
-  bool was_overridden(const Cut& cut) const {
-    return std::ranges::any_of(timeline_, [&](const Take* take) {
-      if (take->state != State::accepted || !take->fired || take->flows[cut.level] != cut.flow) return false;
-      if (levels_[cut.level].since > *take->fired || adopted(cut)) return false;
-      return std::ranges::any_of(timeline_, [&](const Take* other) {
-        return other->withdrawn() && other->flows[cut.level] == levels_[cut.level].flow &&
-               std::ranges::count(other->named, *take->fired) > 0 &&
-               hearing_.faults.any({other->salvo->due, tape_.due(*take->fired)});
-      });
-    });
-  }
-
   void explain(const Cut& cut) {
     Take* best = nullptr;
     Fit best_fit = Fit::none;
@@ -193,14 +162,16 @@ class CutCheck {
                     best ? best->salvo->id : "no salvo");
     }
     LevelState& level = levels_[cut.level];
-    const bool was_withdrawn = level.owner && level.owner->withdrawn() && !adopted(cut);
-    if (best_fit > Fit::excused && ((was_withdrawn && cut.flow == level.rightful) || was_overridden(cut))) {
+    // A take that missed the frame of a put-back may seem to have cut on it, but only in part.
+    const bool doubtful = best_fit == Fit::named && best->fired != cut.frame &&
+                          put_backs_.is_named(cut.level, cut.earliest, cut.frame);
+    if ((best_fit > Fit::excused || doubtful) && may_be_put_back(cut)) {
       check_put_back(cut);
       level = {.flow = cut.flow, .since = cut.frame};
       return;
     }
     if (best && !best->fired && !best->named.empty()) best->fired = cut.frame;
-    level = {cut.flow, best, was_withdrawn ? level.rightful : level.flow, best_fit > Fit::excused, cut.frame};
+    level = {cut.flow, best, best_fit > Fit::excused, cut.frame};
     if (level.wrong) accuse(best_fit, best, cut);
   }
 
@@ -240,19 +211,10 @@ class CutCheck {
 
   void check_nothing_is_astray() {
     if (hearing_.faults.any({hearing_.finished - kCalm, hearing_.finished})) return;
-    for (const LevelState& level : levels_) {
+    for (std::size_t i = 0; i < levels_.size(); ++i) {
+      const LevelState& level = levels_[i];
       if (!level.owner || !level.owner->withdrawn() || level.wrong) continue;
-      if (level.flow == level.rightful) continue;  // putting it back changes nothing that can be seen
-      const auto sets_level = [&](const Take* take) {
-        return take->state == State::accepted && take->flows[&level - levels_.data()] != kLeftAlone;
-      };
-      const auto wants_it_too = [&](const Take* take) {
-        return sets_level(take) && take->flows[&level - levels_.data()] == level.flow &&
-               std::ranges::none_of(timeline_, [&](const Take* later) {
-                 return sets_level(later) && take->precedes(*later) && later->fired;
-               });
-      };
-      if (std::ranges::any_of(timeline_, wants_it_too)) continue;
+      if (put_backs_.is_rightful(i, level.flow, tape_.runs().back().end)) continue;
       hearing_.accuse("P5", "withdrawn_fired", destination_.name, hearing_.finished,
                       fmt::format("salvo {} fired though cancelled or failed, and was never put back",
                                   level.owner->salvo->id));
@@ -264,6 +226,7 @@ class CutCheck {
   const Destination& destination_;
   const Tape& tape_;
   std::span<Take* const> timeline_;
+  PutBacks put_backs_;
   std::vector<LevelState> levels_;
 };
 

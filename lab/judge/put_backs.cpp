@@ -1,0 +1,47 @@
+#include "lab/judge/put_backs.h"
+
+#include <algorithm>
+
+namespace fabric::lab {
+
+bool PutBacks::may_be_astray(std::size_t level, FlowId flow, std::int64_t frame) const {
+  return std::ranges::any_of(timeline_, [&](const Take* take) {
+    return take->withdrawn() && take->flows[level] == flow && !take->named.empty() && take->planned < frame &&
+           (take->fired || hearing_.faults.any({take->salvo->due, tape_.due(take->named.back())}));
+  });
+}
+
+bool PutBacks::is_rightful(std::size_t level, FlowId flow, std::int64_t frame) const {
+  const auto stands = [&](const Take* take) {
+    return take->state == Take::State::accepted && !take->replaced && take->flows[level] != kLeftAlone &&
+           !take->named.empty() && take->named.back() <= frame;
+  };
+  const auto is_last = [&](const Take* take) {
+    return std::ranges::none_of(timeline_, [&](const Take* later) {
+      return stands(later) && !later->salvo->may_be_cancelled() &&
+             (take == nullptr || take->precedes(*later));
+    });
+  };
+  const Route& first = hearing_.plant.destinations[id_].first_route;
+  if (flow == (level < first.size() ? first[level] : kNoFlow) && is_last(nullptr)) return true;
+  return std::ranges::any_of(timeline_, [&](const Take* take) {
+    const bool unanswered = take->state == Take::State::unknown && take->fired;
+    return take->flows[level] == flow && (stands(take) || unanswered) && is_last(take);
+  });
+}
+
+bool PutBacks::is_named(std::size_t level, std::int64_t first, std::int64_t last) const {
+  const auto within = [&](std::int64_t frame) { return first <= frame && frame <= last; };
+  return std::ranges::any_of(hearing_.ledger.put_backs_for(id_), within) ||
+         std::ranges::any_of(timeline_, [&](const Take* take) {
+           return take->renamed() && take->flows[level] != kLeftAlone && within(take->named.back());
+         });
+}
+
+bool PutBacks::are_known(TrueTime from) const {
+  const TrueTime end = hearing_.finished;
+  return hearing_.ledger.knows_put_backs() && !hearing_.faults.any({end - kCalm, end}) &&
+         hearing_.ledger.must_remember(from - kCalm, end);
+}
+
+}  // namespace fabric::lab
