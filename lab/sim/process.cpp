@@ -19,9 +19,8 @@ constexpr Nanos kSlowestWrite = 600us;
 constexpr std::size_t kPausedSocketBytes = 4U << 20U;
 
 std::shared_ptr<std::uint8_t[]> copy_of(Bytes bytes) {
-  auto copy = std::make_shared_for_overwrite<std::uint8_t[]>(bytes.size() + kReadSlack);
+  auto copy = std::make_shared_for_overwrite<std::uint8_t[]>(bytes.size());
   std::ranges::copy(bytes, copy.get());
-  std::memset(copy.get() + bytes.size(), 0, kReadSlack);
   return copy;
 }
 

@@ -31,7 +31,7 @@ class SampleBuffer final : public Buffer {
     if (samples.empty() || samples.size() % width_ != 0 || samples.size() > bytes_.size())
       return Stored::malformed;
     const std::int64_t end = ticks + std::ssize(samples) / width_;
-    const std::int64_t oldest = (held_.empty() ? end : std::max(end, upper(held_))) - capacity_;
+    const std::int64_t oldest = std::max(end, newest_.upper()) - capacity_;
     if (end <= oldest) return Stored::repeated;
     const Run run(std::max(ticks, oldest), end);
     const auto keep = [&](const Run& fresh) {
@@ -39,31 +39,46 @@ class SampleBuffer final : public Buffer {
         std::memcpy(&bytes_[at], &samples[(sample - ticks) * width_], size);
       });
     };
-    if (contains(held_, run)) return Stored::repeated;
-    if (intersects(held_, run)) {
-      std::ranges::for_each(Runs(run) - held_, keep);
-    } else {
+    if (holds(run)) return Stored::repeated;
+    if (ticks == newest_.upper()) {
       keep(run);
+      newest_ = Run(std::max(newest_.lower(), oldest), end);
+    } else {
+      earlier_ += newest_;
+      std::ranges::for_each(Runs(run) - earlier_, keep);
+      earlier_ += run;
+      newest_ = Run(std::max(earlier_.rbegin()->lower(), oldest), earlier_.rbegin()->upper());
+      earlier_ -= newest_;
     }
-    held_ += run;
-    held_ -= Run(kNothing, oldest);
+    if (!earlier_.empty()) earlier_ -= Run(kNothing, oldest);
     return Stored::yes;
   }
 
   std::size_t fetch(std::int64_t index, MutableBytes out) const override {
     const Run run(index, index + std::ssize(out) / width_);
-    if (!contains(held_, run)) return 0;
+    if (!holds(run)) return 0;
     pieces(run, [&](std::int64_t sample, std::size_t at, std::size_t size) {
       std::memcpy(&out[(sample - index) * width_], &bytes_[at], size);
     });
     return out.size();
   }
 
-  void clear() override { held_.clear(); }
+  std::int64_t held_until(std::int64_t index) const override {
+    if (contains(newest_, index)) return newest_.upper();
+    const auto run = earlier_.find(index);
+    return run == earlier_.end() ? index : run->upper();
+  }
+
+  void clear() override {
+    newest_ = Run(kNothing, kNothing);
+    earlier_.clear();
+  }
 
  private:
   using Run = boost::icl::right_open_interval<std::int64_t>;
   using Runs = boost::icl::interval_set<std::int64_t, std::less, Run>;
+
+  bool holds(const Run& run) const { return contains(newest_, run) || contains(earlier_, run); }
 
   // A run lies in the ring in one piece or two. Gives each one's first sample, place and size.
   template <class Visit>
@@ -77,8 +92,9 @@ class SampleBuffer final : public Buffer {
   }
 
   std::int64_t width_;
-  std::int64_t capacity_;  // in samples
-  Runs held_;
+  std::int64_t capacity_;           // in samples
+  Run newest_{kNothing, kNothing};  // apart from the set, so that a packet in order allocates nothing
+  Runs earlier_;
   std::vector<std::uint8_t> bytes_;
 };
 
@@ -116,6 +132,7 @@ class FrameBuffer final : public Buffer {
   std::size_t fetch(std::int64_t index, MutableBytes out) const override {
     const Frame& frame = frames_[ring_slot(index, frames_.size())];
     if (frame.index != index || !frame.complete || frame.size > out.size()) return 0;
+    if (format_.essence == Essence::data && lacks_start(frame)) return 0;
     std::copy_n(frame.bytes.begin(), frame.size, out.begin());
     return frame.size;
   }
@@ -131,7 +148,8 @@ class FrameBuffer final : public Buffer {
     std::size_t size = 0;
     bool complete = false;
     std::size_t runs = 0;      // of consecutive sequence numbers, for data
-    bool ended = false;        // a marker has come, for data
+    std::uint16_t last = 0;    // the highest of them
+    bool ended = false;        // that packet has the marker
     std::bitset<65'536> seen;  // senders leave the upper half of the sequence number at zero
   };
 
@@ -141,6 +159,12 @@ class FrameBuffer final : public Buffer {
     return (scale_floor(ticks, 4 * format_.rate.num, format_.rate.den * kVideoClockRate) +
             (fields ? 1 : 2)) >>
            2;
+  }
+
+  // RFC 8331 marks only a frame's end, so its start is known from the end of the frame before.
+  bool lacks_start(const Frame& frame) const {
+    const Frame& before = frames_[ring_slot(frame.index - 1, frames_.size())];
+    return before.index == frame.index - 1 && before.ended && !frame.seen[(before.last + 1) & 0xFFFF];
   }
 
   bool add_rows(const wire::RtpPacket& packet, Frame& frame) const {
@@ -154,6 +178,7 @@ class FrameBuffer final : public Buffer {
   // A frame's packets are joined into one payload.
   static bool add_data(const wire::RtpPacket& packet, Frame& frame) {
     if (!is_anc_payload(packet.payload)) return false;
+    if (packet.payload[5] >> 6 == 1) return false;  // RFC 8331, 2.1: not a valid field
     const Bytes added = packet.payload.subspan(kAncHeaderBytes);
     if (frame.size == 0) std::fill_n(frame.bytes.begin(), frame.size = kAncHeaderBytes, 0);
     if (frame.size + added.size() > frame.bytes.size() || frame.bytes[4] + packet.payload[4] > 255)
@@ -163,8 +188,11 @@ class FrameBuffer final : public Buffer {
     wire::put16(&frame.bytes[2], frame.size - kAncHeaderBytes);
     frame.bytes[4] += packet.payload[4];
     const std::uint16_t sequence = packet.header.sequence;
+    if (frame.runs == 0 || wrapped_lead(sequence, frame.last) > 0) {
+      frame.last = sequence;
+      frame.ended = packet.header.marker;
+    }
     frame.runs += 1 - frame.seen[(sequence - 1) & 0xFFFF] - frame.seen[(sequence + 1) & 0xFFFF];
-    frame.ended = frame.ended || packet.header.marker;
     frame.complete = frame.ended && frame.runs == 1;
     return true;
   }

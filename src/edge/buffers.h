@@ -22,6 +22,9 @@ class Buffer {
   // `index` counts frames, or for audio samples, from there too. Returns 0 unless all of the piece is here.
   virtual std::size_t fetch(std::int64_t index, MutableBytes out) const = 0;
 
+  // The first sample from `index` on that is not here. Pictures and data answer `index`.
+  virtual std::int64_t held_until(std::int64_t index) const { return index; }
+
   virtual void clear() = 0;
 };
 

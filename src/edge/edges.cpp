@@ -8,9 +8,10 @@ Edges::Edges(const Plant& plant, ProcessId self, Io& io)
     const Destination& destination = plant.destinations[id];
     for (std::size_t level = 0; level < destination.levels.size(); ++level) {
       if (!destination.levels[level].output) continue;
+      scratch_.resize(edge::RtpOutput::kScratchBytes);
       levels_[id].push_back({level, outputs_.size()});
       outputs_.emplace_back(destination, destination.levels[level], destination.name + "@" + node_.name,
-                            sending_socket(), io, counts_);
+                            sending_socket(), io, counts_, scratch_);
     }
   }
   for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].take_turns(i, outputs_.size());
@@ -25,10 +26,8 @@ EdgeSocket Edges::sending_socket() {
 void Edges::write(const OutputFrame& frame) {
   const auto found = levels_.find(frame.destination);
   if (found == levels_.end()) return;
-  for (const auto [level, output] : found->second) {
-    outputs_[output].write(frame.frame, frame.levels[level].bytes);
-    due_[output] = PlantTime::min();
-  }
+  for (const auto [level, output] : found->second)
+    due_[output] = outputs_[output].write(frame.frame, frame.levels[level].bytes);
 }
 
 PlantTime Edges::poll(PlantTime now) {

@@ -29,7 +29,7 @@ class Edges {
     inputs_.on_packet(arrived, socket, packet);
   }
 
-  // Takes every frame that the node outputs, and copies the levels that are to be sent.
+  // Takes every frame that the node outputs, and notes the levels that are to be sent.
   void write(const OutputFrame& frame);
 
   // Sends what is due, and returns when more will be, or PlantTime::max().
@@ -49,6 +49,7 @@ class Edges {
   edge::Inputs inputs_;
   std::optional<EdgeSocket> socket_;
   std::map<DestinationId, std::vector<SentLevel>> levels_;
+  std::vector<std::uint8_t> scratch_;
   std::vector<edge::RtpOutput> outputs_;
   std::vector<PlantTime> due_;  // of each output, kept apart so that a wake-up touches only those that send
 };

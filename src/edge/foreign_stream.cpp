@@ -26,6 +26,7 @@ ForeignStream::ForeignStream(const Flow& flow, Counts& counts)
 void ForeignStream::reset(std::uint8_t payload_type) {
   payload_type_ = payload_type;
   buffer_->clear();
+  read_by_ = {};
   ssrc_.reset();
   stray_.clear();
   last_heard_.reset();
@@ -150,7 +151,17 @@ ForeignStream::WallClock ForeignStream::wall_clock() const {
 void ForeignStream::move_to(PlantTime origin) {
   const Rate rate = flow_.format.rate;
   const bool audio = flow_.format.essence == Essence::audio;
+  if (origin != origin_) read_by_ = {};
   origin_ = audio ? origin : frame_start(frame_at(origin + frame_period(rate) / 2, rate), rate);
+}
+
+// Capture takes a sample no sooner than the flow's lag after its place on the timeline, and within a packet.
+void ForeignStream::plan_read(PlantTime now, Nanos longest) {
+  read_by_ = now;
+  if (flow_.format.essence != Essence::audio || !ssrc_) return;
+  const SampleNumber start = sample_at(start_on_timeline());
+  const std::int64_t next = sample_at(now - flow_.lag) - start - flow_.format.samples_per_packet - 1;
+  read_by_ = std::clamp(sample_time(start + buffer_->held_until(next)) + flow_.lag, now, now + longest);
 }
 
 void ForeignStream::close_window() {

@@ -33,6 +33,10 @@ class ForeignStream final : public Input {
   const Flow& flow() const { return flow_; }
   bool active(PlantTime now) const;
 
+  // Capture will want nothing that has yet to be read before this. Moving the stream brings it to the past.
+  PlantTime read_by() const { return read_by_; }
+  void plan_read(PlantTime now, Nanos longest);
+
   // The instant given to the first timestamp, before the input buffer. Video and data keep to the frame grid.
   PlantTime origin() const { return origin_; }
   void move_to(PlantTime origin);
@@ -72,6 +76,7 @@ class ForeignStream final : public Input {
   PlantTime last_arrival_;
   std::vector<std::uint8_t> stray_;  // the last packet that did not belong
 
+  PlantTime read_by_;
   PlantTime origin_;
   PlantTime arrival_origin_;  // the origin that would make the lateness zero
   Nanos spread_{0};

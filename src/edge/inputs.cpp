@@ -1,8 +1,16 @@
 #include "edge/inputs.h"
 
+#include <algorithm>
 #include <system_error>
+#include <utility>
 
 namespace fabric::edge {
+namespace {
+
+// Even the smallest usual socket buffer holds this much and a tick, in packets of 125 us.
+constexpr Nanos kLongestUnread = 15ms;
+
+}  // namespace
 
 Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io) {
   for (const FlowId id : plant.processes[self].flows) {
@@ -22,10 +30,12 @@ Input* Inputs::find(FlowId flow) {
 void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
   if (foreign.binding == binding) return;
+  for (Foreign* other : std::exchange(patient_, {})) leave(*other, false);  // it may be about to share
+  rebound_ = true;
   unbind(foreign);
   probe(binding);
   foreign.stream->reset(binding.payload_type);
-  for (const EdgePort& leg : binding.legs) listen(leg, {&foreign, false});
+  for (const EdgePort& leg : binding.legs) foreign.sockets.push_back(listen(leg, {&foreign, false}));
   for (EdgePort leg : binding.legs) {
     try {
       if (++leg.port != 0) listen(leg, {&foreign, true});
@@ -42,23 +52,54 @@ void Inputs::probe(const Binding& binding) {
   }
 }
 
-void Inputs::listen(const EdgePort& port, Listener listener) {
+EdgeSocket Inputs::listen(const EdgePort& port, Listener listener) {
   auto open = sockets_.find(port);
   if (open == sockets_.end()) open = sockets_.emplace(port, io_.listen_edge(port)).first;
   for (auto [each, end] = listeners_.equal_range(open->second); each != end; ++each) {
-    if (each->second.foreign == listener.foreign) return;
+    if (each->second.foreign == listener.foreign) return open->second;
   }
   listeners_.emplace(open->second, listener);
+  return open->second;
 }
 
 void Inputs::unbind(Foreign& foreign) {
   foreign.binding = {};
-  std::erase_if(listeners_, [&](const auto& each) { return each.second.foreign == &foreign; });
+  foreign.sockets.clear();
+  for (auto each = listeners_.begin(); each != listeners_.end();)
+    each = each->second.foreign == &foreign ? listeners_.erase(each) : std::next(each);
   std::erase_if(sockets_, [&](const auto& open) {
     const bool idle = !listeners_.contains(open.second);
     if (idle) io_.close_edge(open.second);
     return idle;
   });
+}
+
+void Inputs::leave(Foreign& foreign, bool left) {
+  if (std::exchange(foreign.left, left) == left) return;
+  for (const EdgeSocket socket : foreign.sockets) io_.leave_edge(socket, left);
+}
+
+void Inputs::find_patient() {
+  const auto unshared = [&](EdgeSocket socket) { return listeners_.count(socket) == 1; };
+  for (auto& [id, foreign] : flows_) {
+    const bool audio = foreign.stream->flow().format.essence == Essence::audio;
+    if (audio && !foreign.sockets.empty() && std::ranges::all_of(foreign.sockets, unshared))
+      patient_.push_back(&foreign);
+  }
+}
+
+void Inputs::read_due(PlantTime now) {
+  if (std::exchange(rebound_, false)) find_patient();
+  for (Foreign* foreign : patient_) {
+    ForeignStream& stream = *foreign->stream;
+    if (now < stream.read_by()) continue;
+    if (foreign->left) {
+      for (const EdgeSocket socket : foreign->sockets) io_.read_edge(socket);
+    }
+    // The first wait varies, so that streams which start together are not all read at the same tick.
+    stream.plan_read(now, foreign->left ? kLongestUnread : (1 + starts_++ % (kLongestUnread / 1ms)) * 1ms);
+    leave(*foreign, stream.read_by() > now);
+  }
 }
 
 void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {

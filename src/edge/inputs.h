@@ -1,6 +1,7 @@
 // A node's foreign streams, and the sockets that they come in on.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "edge/foreign_source.h"
@@ -32,25 +33,36 @@ class Inputs {
 
   void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet);
 
+  // To be called before each capture. Audio that has samples in hand is left in its socket until they run
+  // out, so that one call reads many packets. It is read in time for any packet that came in time.
+  void read_due(PlantTime now);
+
  private:
   struct Foreign {
     ForeignSource* source = nullptr;
     ForeignStream* stream = nullptr;
     Binding binding;
+    std::vector<EdgeSocket> sockets;  // of its legs
+    bool left = false;
   };
   struct Listener {
     const Foreign* foreign = nullptr;
     bool rtcp = false;
   };
 
-  void listen(const EdgePort& port, Listener listener);
+  EdgeSocket listen(const EdgePort& port, Listener listener);
   void unbind(Foreign& foreign);
+  void leave(Foreign& foreign, bool left);
+  void find_patient();
 
   Io& io_;
   std::map<SourceId, ForeignSource> sources_;
   std::map<FlowId, Foreign> flows_;
   std::map<EdgePort, EdgeSocket> sockets_;  // streams with different payload types may share one
-  std::multimap<EdgeSocket, Listener> listeners_;
+  boost::container::flat_multimap<EdgeSocket, Listener> listeners_;
+  std::vector<Foreign*> patient_;  // audio that shares no socket
+  bool rebound_ = false;
+  std::int64_t starts_ = 0;
 };
 
 }  // namespace fabric::edge

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "edge/rtp_output.h"
+#include "edge/packetizer.h"
 #include "plant/sdp.h"
 
 namespace fabric {

@@ -24,9 +24,8 @@ struct Datagrams {
 inline constexpr std::size_t kMaxBatchBytes = 65'000;
 inline constexpr std::size_t kMaxBatchDatagrams = 64;
 
-// Received bytes stay valid while a copy of this is held, and this many after them may be read too.
+// Received bytes stay valid while a copy of this is held.
 using BufferHold = std::shared_ptr<const void>;
-inline constexpr std::size_t kReadSlack = 64;
 
 using EdgeSocket = std::uint32_t;
 
@@ -58,6 +57,10 @@ class Io {
   virtual void close_edge(EdgeSocket /*socket*/) {}
   virtual std::uint16_t edge_port(EdgeSocket /*socket*/) const { return 0; }
   virtual void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) = 0;
+
+  // A socket that is left is read only by read_edge, which calls Machine::on_edge before it returns.
+  virtual void leave_edge(EdgeSocket /*socket*/, bool /*left*/) {}
+  virtual void read_edge(EdgeSocket /*socket*/) {}
 
   // This node's output ring: zeros at first, and as it was left after a restart with the same size.
   virtual MutableBytes map_ring(std::size_t size) = 0;

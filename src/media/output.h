@@ -7,6 +7,9 @@
 
 namespace fabric {
 
+// A frame's bytes stay where they are until its destination begins the frame this many later.
+inline constexpr std::uint32_t kOutputFramesKept = 8;
+
 struct OutputLevel {
   FlowId flow = kNoFlow;
   Mark mark = Mark::none;

@@ -5,7 +5,7 @@
 namespace fabric {
 namespace {
 
-constexpr std::uint32_t kSlots = 8;
+constexpr std::uint32_t kSlots = kOutputFramesKept;
 
 constexpr std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
 

@@ -12,6 +12,9 @@ enum class Essence : std::uint8_t { video, audio, data };
 
 constexpr std::uint8_t usual_payload_type(Essence essence) { return 96 + static_cast<int>(essence); }
 
+inline constexpr std::size_t kMaxRtpBytes = 1452;  // ST 2110-10's datagram limit, less the UDP header
+inline constexpr std::size_t kLabelBytes = 4;      // before each packet on a trunk
+
 // One frame's ancillary packets travel as one RFC 8331 payload of at most this size.
 inline constexpr std::size_t kMaxDataBytes = 1400;
 

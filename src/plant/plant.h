@@ -73,6 +73,7 @@ struct EdgeAddress {
   std::string address = "127.0.0.1";
   std::uint16_t port = 0;
   std::uint8_t payload_type = 96;
+  std::optional<std::uint8_t> burst_ms;  // of an output: the most media that may leave at once
 };
 
 inline constexpr int kMulticastHops = 32;

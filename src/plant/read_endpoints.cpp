@@ -37,7 +37,7 @@ class EndpointReader {
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
-        read_levels(entry, {"output", "payload_type"}, "output", folder_, plant_);
+        read_levels(entry, {"output", "payload_type", "burst"}, "output", folder_, plant_);
     Destination model{.label = entry.text("label", ""),
                       .rate = levels.front().format.rate,
                       .link_offset = entry.duration("link_offset", 1ms, 2s, 40ms),

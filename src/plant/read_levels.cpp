@@ -87,6 +87,8 @@ void read_edge(std::string_view key, LevelSpec& level) {
       level.edge ? level.edge->payload_type : usual_payload_type(level.format.essence);
   if (level.fields.has(key)) level.edge = level.fields.parsed(key, parse_edge_address);
   if (level.edge) level.edge->payload_type = level.fields.integer("payload_type", 96, 127, usual_type);
+  if (level.edge && level.fields.has("burst"))
+    level.edge->burst_ms = level.fields.duration("burst", 0ms, 16ms, 0ms) / 1ms;
 }
 
 // The largest RTP packet that every media link carries.

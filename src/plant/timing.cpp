@@ -8,8 +8,7 @@
 namespace fabric {
 namespace {
 
-constexpr std::size_t kRtpHeaderBytes = 12 + 20;  // with the longer form of the clock stamp
-constexpr std::size_t kLabelBytes = 4;
+constexpr std::size_t kRtpHeaderBytes = 12 + 20;             // with the longer form of the clock stamp
 constexpr std::size_t kTrunkOverhead = 1500 - kMaxRtpBytes;  // IP, UDP, trunk header and label
 constexpr std::size_t kExtendedSequenceBytes = 2;
 constexpr std::size_t kRowHeaderBytes = 6;

@@ -40,6 +40,7 @@ void NodeRole::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) {
 LocalTime NodeRole::work(LocalTime now, bool tick) {
   now_ = now;
   capture_.watch(now);
+  if (tick && clock().locked()) edges_.inputs().read_due(clock().plant_time(now));
   if (tick) capture_.poll(now);
   const LocalTime frame_due = playout_.poll(now, agent_);
   const LocalTime agent_due = agent_.poll(now);

@@ -13,7 +13,7 @@ ChunkPool::ChunkPool(std::size_t limit_bytes) : most_chunks_(limit_bytes / kChun
 
 MutableBytes ChunkPool::space() {
   if (hold_.use_count() == 1) used_ = 0;
-  if (!hold_ || used_ + kMaxReceiveBytes + kReadSlack > kChunkBytes) open_chunk();
+  if (!hold_ || used_ + kMaxReceiveBytes > kChunkBytes) open_chunk();
   return hold_ ? MutableBytes{chunk_ + used_, kMaxReceiveBytes} : MutableBytes{};
 }
 

@@ -1,14 +1,11 @@
 #include "runtime/edges.h"
 
-#include <sys/epoll.h>
-
 #include "runtime/true_clock.h"
 
 namespace fabric::runtime {
 namespace {
 
 constexpr std::size_t kMaxPacketBytes = 9216;  // more than ST 2110-10's extended limit
-constexpr int kMaxSocketsAtOnce = 256;
 constexpr int kMaxBatchesAtOnce = 64;
 
 }  // namespace
@@ -34,10 +31,18 @@ EdgeSocket Edges::add(UdpSocket socket, bool listens) {
   if (listens) {
     epoll_event event{EPOLLIN, {.u32 = next_}};
     checked(epoll_ctl(readable_.get(), EPOLL_CTL_ADD, socket.descriptor(), &event), "cannot watch a socket");
-    if (!batch_) batch_.emplace(kMaxPacketBytes);
+    socket.receive_batches();
+    if (!batch_) batch_.emplace(kMaxReceiveBytes);
   }
   sockets_.emplace(next_, std::move(socket));
+  events_.resize(sockets_.size());
   return next_++;
+}
+
+// Taken out of the set altogether, so that its packets cost the kernel no call into it.
+void Edges::leave(EdgeSocket socket, bool left) {
+  epoll_event event{EPOLLIN, {.u32 = socket}};
+  epoll_ctl(readable_.get(), left ? EPOLL_CTL_DEL : EPOLL_CTL_ADD, sockets_.at(socket).descriptor(), &event);
 }
 
 void Edges::close(EdgeSocket socket) {
@@ -51,9 +56,8 @@ void Edges::send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) 
 
 void Edges::deliver(const Oscillator& oscillator, Machine& machine) {
   if (!batch_) return;
-  epoll_event events[kMaxSocketsAtOnce];
-  const int count = epoll_wait(readable_.get(), events, kMaxSocketsAtOnce, 0);
-  for (int i = 0; i < count; ++i) drain(events[i].data.u32, oscillator, machine);
+  const int count = epoll_wait(readable_.get(), events_.data(), static_cast<int>(events_.size()), 0);
+  for (int i = 0; i < count; ++i) drain(events_[i].data.u32, oscillator, machine);
 }
 
 void Edges::drain(EdgeSocket socket, const Oscillator& oscillator, Machine& machine) {
@@ -62,11 +66,17 @@ void Edges::drain(EdgeSocket socket, const Oscillator& oscillator, Machine& mach
     const auto packets = batch_->receive(sockets_.at(socket).descriptor());
     for (const Received& packet : packets) {
       const TrueTime came = packet.stamp ? TrueTime{*packet.stamp + to_true} : true_now();
-      if (packet.truncated) {
+      if (packet.truncated || packet.segment > kMaxPacketBytes) {
         ++oversized_;
-      } else {
-        machine.on_edge(oscillator.read(came), socket, packet.bytes);
+        continue;
       }
+      const LocalTime arrived = oscillator.read(came);
+      Bytes rest = packet.bytes;
+      do {
+        const Bytes one = rest.first(std::min(rest.size(), packet.segment));
+        machine.on_edge(arrived, socket, one);
+        rest = rest.subspan(one.size());
+      } while (!rest.empty());
     }
     if (packets.size() < ReceiveBatch::kCount) return;
   }

@@ -1,7 +1,9 @@
 // A node's sockets for plain RTP and RTCP.
 #pragma once
 
-#include <map>
+#include <sys/epoll.h>
+
+#include <boost/container/flat_map.hpp>
 
 #include "io/counters.h"
 #include "oscillator/oscillator.h"
@@ -19,16 +21,20 @@ class Edges {
   void close(EdgeSocket socket);
   std::uint16_t port(EdgeSocket socket) const { return sockets_.at(socket).port(); }
   void send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams);
+
+  // `deliver` drains every socket but those that are left.
+  void leave(EdgeSocket socket, bool left);
   void deliver(const Oscillator& oscillator, Machine& machine);
+  void drain(EdgeSocket socket, const Oscillator& oscillator, Machine& machine);
 
   void count(const CounterSink& sink) const;
 
  private:
   EdgeSocket add(UdpSocket socket, bool listens);
-  void drain(EdgeSocket socket, const Oscillator& oscillator, Machine& machine);
 
   Address own_;
-  std::map<EdgeSocket, UdpSocket> sockets_;
+  boost::container::flat_map<EdgeSocket, UdpSocket> sockets_;
+  std::vector<epoll_event> events_;  // one for each socket
   EdgeSocket next_ = 0;
   Descriptor readable_;  // an epoll set, so that idle sockets cost nothing
   std::optional<ReceiveBatch> batch_;

@@ -42,6 +42,7 @@ LocalTime Loop::now() const { return oscillator_.read(true_now()); }
 
 void Loop::run(Machine& machine, std::optional<Pin> pin) {
   pin_ = pin;
+  machine_ = &machine;
   prctl(PR_SET_TIMERSLACK, 1);
   for (bool urgent = true; running_; ++wake_ups_) urgent = sleep(step(machine, urgent));
   if (disk_) disk_->stop();

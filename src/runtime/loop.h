@@ -49,6 +49,8 @@ class Loop final : public Io {
   void close_edge(EdgeSocket socket) override { edges_.close(socket); }
   std::uint16_t edge_port(EdgeSocket socket) const override { return edges_.port(socket); }
   void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) override;
+  void leave_edge(EdgeSocket socket, bool left) override { edges_.leave(socket, left); }
+  void read_edge(EdgeSocket socket) override { edges_.drain(socket, oscillator_, *machine_); }
   MutableBytes map_ring(std::size_t size) override;
   void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;
   void post(std::function<void(LocalTime now)> task) override;
@@ -75,6 +77,7 @@ class Loop final : public Io {
   std::atomic<bool> disk_full_ = false;
   std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
   Dice dice_;
+  Machine* machine_ = nullptr;  // while it runs
   bool running_ = true;
   std::optional<Pin> pin_;
   std::uint64_t wake_ups_ = 0;

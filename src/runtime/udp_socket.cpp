@@ -13,6 +13,9 @@ namespace {
 // The kernel lowers this to the most that it permits.
 constexpr int kLargestBuffer = std::numeric_limits<int>::max() / 2;
 
+// Buffers that lay a power of two apart would all compete for the same few sets of the cache.
+constexpr std::size_t kStagger = 5 * kCacheLine;
+
 template <class Value>
 int set_option(int socket, int level, int name, const Value& value) {
   return setsockopt(socket, level, name, &value, sizeof value);
@@ -66,12 +69,13 @@ Received ReceiveHeader::read(msghdr& message, std::size_t size) const {
 }
 
 ReceiveBatch::ReceiveBatch(std::size_t datagram_bytes)
-    : datagram_bytes_(datagram_bytes), buffer_(kCount * datagram_bytes + kReadSlack) {
+    : datagram_bytes_(datagram_bytes), buffer_(kCount * (datagram_bytes + kStagger)) {
   for (std::size_t i = 0; i < kCount; ++i) prepare(i);
 }
 
 void ReceiveBatch::prepare(std::size_t index) {
-  const MutableBytes buffer = MutableBytes(buffer_).subspan(index * datagram_bytes_, datagram_bytes_);
+  const MutableBytes buffer =
+      MutableBytes(buffer_).subspan(index * (datagram_bytes_ + kStagger), datagram_bytes_);
   messages_[index].msg_hdr = headers_[index].prepare(buffer);
 }
 

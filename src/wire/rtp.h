@@ -7,12 +7,14 @@
 #include <optional>
 
 #include "io/bytes.h"
+#include "plant/format.h"
 #include "wire/endian.h"
 
 namespace fabric::wire {
 
+using fabric::kMaxRtpBytes;
+
 inline constexpr std::size_t kRtpHeaderBytes = 12;
-inline constexpr std::size_t kMaxRtpBytes = 1452;  // ST 2110-10's datagram limit, less the UDP header
 inline constexpr std::uint16_t kOneByteProfile = 0xBEDE;
 inline constexpr std::uint8_t kStampElement = 1;  // the extension element that holds the clock stamp
 

@@ -17,10 +17,10 @@ namespace fabric::wire {
 
 enum class TrunkKind : std::uint8_t { live = 1, backlog = 2, control = 3 };
 
+using fabric::kLabelBytes;
 using StreamId = std::uint32_t;
 
 inline constexpr std::size_t kKindBytes = 1;
-inline constexpr std::size_t kLabelBytes = 4;
 inline constexpr std::size_t kControlSpare = 32;
 inline constexpr std::size_t kIpAndUdpBytes = 28;
 

@@ -1,8 +1,13 @@
 // A node's edges, with sockets that only record.
 #pragma once
 
+#include <gtest/gtest.h>
+
+#include <set>
+
 #include "edge/edges.h"
 #include "plant/load.h"
+#include "plant/seeded.h"
 
 namespace fabric {
 
@@ -13,6 +18,8 @@ class RecordingIo final : public Io {
  public:
   std::map<std::uint16_t, std::vector<Packet>> sent;  // by the port sent to
   std::size_t calls = 0;
+  std::set<EdgeSocket> left;
+  std::function<void(EdgeSocket)> on_read;
 
   EdgeSocket open_edge(const std::string& /*address*/, std::uint16_t port) override { return port; }
   void send_edge(EdgeSocket /*socket*/, const EdgeAddress& to, Datagrams datagrams) override {
@@ -23,7 +30,11 @@ class RecordingIo final : public Io {
       rest = rest.subspan(packet.size());
     }
   }
-  std::uint64_t random() override { return random_ += 0x7FF0; }
+  void leave_edge(EdgeSocket socket, bool leave) override {
+    EXPECT_TRUE(leave ? left.insert(socket).second : left.erase(socket) == 1);
+  }
+  void read_edge(EdgeSocket socket) override { on_read(socket); }
+  std::uint64_t random() override { return random_.next(); }
 
   void send_trunk(PortId, Lane, Datagrams) override {}
   void send_clock(PortId, Bytes, std::uint32_t) override {}
@@ -34,7 +45,7 @@ class RecordingIo final : public Io {
   TrueTime true_time(LocalTime) const override { return {}; }
 
  private:
-  std::uint64_t random_ = 0;
+  SeededDraws random_{1};
 };
 
 // Video, audio and data come in on ports 10, 20 and 30 as flows 0, 1 and 2, and go out to the same ports.

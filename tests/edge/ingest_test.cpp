@@ -215,5 +215,50 @@ TEST_F(Ingest, AFramesDataPacketsAreJoined) {
   EXPECT_EQ(Packet(out.begin(), out.begin() + 5), (Packet{0, 0, 0, 36, 3}));
 }
 
+TEST_F(Ingest, AFrameOfDataThatLacksItsFirstOrLastPacketIsNotPlayed) {
+  const Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
+  const auto send = [&](std::uint32_t frame, std::uint16_t sequence, bool marker) {
+    edges.on_packet(kStart + frame * 40ms, kData, rtp({marker, 98, sequence, frame * 3600}, payload));
+    Packet out(kMaxDataBytes);
+    return edges.input(2)->data(frame_at(kStart + 120ms, {25, 1}) + frame, {}, out);
+  };
+  EXPECT_EQ(send(0, 65'535, true), 20);
+  EXPECT_EQ(send(1, 1, true), 0);
+  EXPECT_EQ(send(1, 0, false), 32);
+  EXPECT_EQ(send(2, 2, true), 20);
+  EXPECT_EQ(send(2, 3, false), 0) << "the second field has begun";
+  EXPECT_EQ(send(2, 4, true), 44);
+}
+
+// Single packets, and once a hundred, come with only just enough of the 120 ms buffer to spare.
+TEST_F(Ingest, AudioThatIsLeftInItsSocketIsStillReadInTime) {
+  std::multimap<PlantTime, Packet> socket;
+  for (std::uint32_t ms = 0; ms < 2000; ++ms) {
+    Packet content(192);
+    wire::put32(content.data(), ms);
+    const Nanos late = ms % 400 == 399 ? 119ms : ms / 100 == 16 ? 115ms : 0ms;
+    socket.emplace(kStart + ms * 1ms + late,
+                   rtp({false, 97, static_cast<std::uint16_t>(ms), 48 * ms}, content));
+  }
+  PlantTime now = kStart;
+  int reads = 0;
+  io.on_read = [&](EdgeSocket from) {
+    ++reads;
+    for (; !socket.empty() && socket.begin()->first <= now; socket.erase(socket.begin()))
+      edges.on_packet(socket.begin()->first, from, socket.begin()->second);
+  };
+  for (std::int64_t ms = -120; ms < 2000; ++ms, now += 1ms) {
+    if (!io.left.contains(kAudio)) io.on_read(kAudio);
+    edges.inputs().read_due(now);
+    if (ms < 0) continue;
+    Packet bytes(192);
+    ASSERT_TRUE(edges.input(1)->samples(sample_at(now), {}, bytes)) << ms;
+    ASSERT_EQ(wire::get32(bytes.data()), ms);
+  }
+  EXPECT_LT(reads, 400);
+  edges.inputs().bind(1, {});
+  EXPECT_TRUE(io.left.empty());
+}
+
 }  // namespace
 }  // namespace fabric

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "edge/output_sdp.h"
-#include "plant/seeded.h"
 #include "plant/timing.h"
 #include "tests/edge/edge_bench.h"
 
@@ -32,8 +31,9 @@ class Output : public testing::TestWithParam<const char*>, public EdgeBench {
   // Each frame comes from another source, as if it were a cut.
   void write(FrameNumber frame) {
     const SampleNumber first = first_sample(frame, kRate);
-    const Packet video = picture(frame);
-    const Packet sound = content(4 * (first_sample(frame + 1, kRate) - first), 4 * first.value);
+    auto& [video, sound] = slots[written++ % kOutputFramesKept];
+    video = picture(frame);
+    sound = content(4 * (first_sample(frame + 1, kRate) - first), 4 * first.value);
     const auto flow = static_cast<FlowId>(frame.value);
     const OutputLevel levels[] = {
         {flow, Mark::none, video}, {flow, Mark::none, sound}, {kNoFlow, Mark::unrouted}};
@@ -61,6 +61,9 @@ class Output : public testing::TestWithParam<const char*>, public EdgeBench {
     }
     return packets;
   }
+
+  std::array<std::pair<Packet, Packet>, kOutputFramesKept> slots;  // as in the ring
+  std::size_t written = 0;
 };
 
 TEST_P(Output, NothingLeavesEarlyAndPacketsAreSpreadOverTheFrame) {
@@ -87,6 +90,27 @@ TEST_P(Output, EverySampleLeavesOnceInWholePackets) {
   EXPECT_EQ(stream(kData).size(), 20);
 }
 
+TEST_P(Output, MarkedDataIsAnEmptyPayloadWhateverWasSentBefore) {
+  const Packet timecode{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0, 0, 0, 0, 0};
+  const Packet video = picture(kFirst);
+  const OutputLevel levels[] = {{0, Mark::none, video}, {}, {2, Mark::none, timecode}};
+  edges.write({.frame = kFirst - 1, .levels = levels});
+  edges.poll(due(kFirst) - 1ns);
+  play(1);
+  const Bytes payload = stream(kData).at(1).payload;
+  EXPECT_THAT(Packet(payload.begin() + 2, payload.end()), testing::ElementsAre(0, 0, 0, 0, 0, 0));
+}
+
+TEST_P(Output, SamplesKeepTheirTimestampsAcrossSkippedFrames) {
+  for (const int offset : {0, 1, 9, 10}) write(kFirst + offset);
+  edges.poll(due(kFirst + 12));
+  const std::vector<wire::RtpPacket> packets = stream(kAudio);
+  EXPECT_EQ(packets.size(), 2 * (1601 / 48));
+  for (const wire::RtpPacket& packet : packets)
+    EXPECT_EQ(Packet(packet.payload.begin(), packet.payload.end()),
+              content(192, 4 * packet.header.timestamp));
+}
+
 TEST_P(Output, AnotherNodeTakesThePicturesBackIn) {
   play(5);
   EXPECT_EQ(stream(kVideo).at(16).header.timestamp,
@@ -103,15 +127,25 @@ TEST_P(Output, AStallLosesNoPacket) {
   for (FrameNumber frame = kFirst; frame < kFirst + 10; ++frame) write(frame);
   edges.poll(due(kFirst + 11));
   EXPECT_EQ(stream(kVideo).size(), 40);
+  for (const wire::RtpPacket& packet : stream(kAudio))
+    ASSERT_EQ(Packet(packet.payload.begin(), packet.payload.end()),
+              content(192, 4 * packet.header.timestamp));
 }
 
 TEST_P(Output, ReportsTieTimestampsToPlantTime) {
-  play(70);
-  ASSERT_EQ(io.sent[kAudio + 1].size(), 2);
-  const edge::SenderReport report =
-      edge::parse_sender_report(io.sent[kAudio + 1][1]).value_or(edge::SenderReport{});
-  EXPECT_EQ(report.ssrc, stream(kAudio)[0].header.ssrc);
-  EXPECT_EQ(report.timestamp, static_cast<std::uint32_t>(sample_at(PlantTime{report.wall}).value));
+  play(1200);
+  std::vector<Nanos> walls;
+  for (const Packet& bytes : io.sent[kAudio + 1]) {
+    const edge::SenderReport report = edge::parse_sender_report(bytes).value_or(edge::SenderReport{});
+    EXPECT_EQ(report.ssrc, wire::get32(&io.sent[kAudio][0][8]));
+    EXPECT_EQ(report.timestamp, static_cast<std::uint32_t>(sample_at(PlantTime{report.wall}).value));
+    walls.push_back(report.wall);
+  }
+  ASSERT_NEAR(walls.size(), 20, 3);
+  std::adjacent_difference(walls.begin(), walls.end(), walls.begin());
+  const auto [shortest, longest] = std::ranges::minmax(std::span(walls).subspan(1));
+  EXPECT_TRUE(shortest >= 499ms && shortest < 900ms);
+  EXPECT_TRUE(longest > 1100ms && longest < 1520ms);
   EXPECT_THAT(output_sdp(plant, 0, plant.destinations[0].levels),
               testing::HasSubstr("m=audio 20 RTP/AVP 97\r\n"));
 }
@@ -137,14 +171,44 @@ node = [{ name = "n" }]
   for (int elapsed = 0; elapsed < 32; ++elapsed) {
     const std::size_t calls_before = io.calls;
     edges.poll(first_due + elapsed * 1ms);
-    // The first poll sends every output's report too.
-    EXPECT_LE(io.calls - calls_before, kOutputs / 12 + (elapsed == 0 ? kOutputs : 0));
+    // An output's first turn sends its report too.
+    EXPECT_LE(io.calls - calls_before, kOutputs / 12 * (elapsed < 12 ? 2 : 1));
     for (DestinationId i = 0; i < kOutputs; ++i) {
       const auto sent = std::ssize(io.sent[2'000 + 2 * i]);
       ASSERT_LE(sent, elapsed + 1);
       ASSERT_GE(sent, std::min(elapsed + 1 - 11, 20));
     }
   }
+}
+
+// The calls that one frame takes, on a node that wakes whenever it asks to.
+std::size_t calls_for_a_frame(const std::string& level, RecordingIo& io) {
+  const Plant plant = parse_plant(R"(registry = [{ name = "r" }]
+node = [{ name = "n" }]
+destination = [{ name = "d", node = "n", )" +
+                                  level + " }]");
+  Edges edges(plant, 1, io);
+  const Packet content(plant.destinations[0].levels[0].format.max_frame_bytes());
+  const OutputLevel levels[] = {{0, Mark::none, content}};
+  edges.write({.frame = FrameNumber{800}, .levels = levels});
+  for (PlantTime now; now != PlantTime::max();) now = edges.poll(now);
+  return io.calls - 1;  // a report
+}
+
+TEST(Bursts, AreAsLongAsThePlantFileAllows) {
+  RecordingIo io[3];
+  EXPECT_EQ(calls_for_a_frame("audio.output = 10", io[0]), 20);
+  EXPECT_EQ(calls_for_a_frame("audio = { output = 10, burst = '4ms' }", io[1]), 5);
+  EXPECT_EQ(calls_for_a_frame("audio = { output = 10, burst = '16ms', packet_time = '125us' }", io[2]),
+            160 / 16);
+  EXPECT_THROW(calls_for_a_frame("audio = { output = 10, burst = '17ms' }", io[0]), PlantError);
+}
+
+TEST(Bursts, FullPicturesLeaveInEqualPacketsTwelveToACall) {
+  RecordingIo io;
+  EXPECT_NEAR(calls_for_a_frame("video = { output = 10, width = 1920, height = 1080, depth = 10 }", io), 360,
+              1);
+  EXPECT_THAT(io.sent[10], testing::AllOf(testing::SizeIs(4320), testing::Each(testing::SizeIs(1220))));
 }
 
 TEST(PacketSizes, ThePlantFilesBoundHoldsForThePacker) {

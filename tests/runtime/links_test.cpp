@@ -92,6 +92,21 @@ TEST_F(TwoRouters, EdgeSocketsCarryPlainDatagrams) {
   EXPECT_EQ(second.from, input);
 }
 
+TEST_F(TwoRouters, AnEdgeThatIsLeftIsReadOnlyWhenAsked) {
+  EdgeSocket left = 0;
+  b.run([&] {
+    left = b.loop.open_edge("127.0.0.1", layout.udp_port(plant.replicas[0], 0, Traffic::live));
+    const EdgeSocket other =
+        b.loop.open_edge("127.0.0.1", layout.udp_port(plant.replicas[0], 0, Traffic::urgent));
+    b.loop.leave_edge(left, true);
+    b.loop.send_edge(other, {.port = b.loop.edge_port(left)}, {bytes_of("first")});
+    b.loop.send_edge(other, {.port = b.loop.edge_port(other)}, {bytes_of("second")});
+  });
+  EXPECT_EQ(b.next().bytes, "second");
+  b.run([&] { b.loop.read_edge(left); });
+  EXPECT_EQ(b.next().bytes, "first");
+}
+
 TEST_F(TwoRouters, APortInUseIsNamed) {
   const std::string port = std::to_string(layout.udp_port(a.id, 0, Traffic::live));
   EXPECT_THAT(
