@@ -14,7 +14,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Iterator, Optional
 
 from plants import BUILD, Plant, cpu_seconds, running, started, wait_until
@@ -24,6 +24,7 @@ SHAPES = {
     "1to1000": (1, 1000, 1),
     "100to100": (100, 100, 1),
     "2400to9000": (2400, 9000, 4),
+    "300to1125": (300, 1125, 4),
     "2400to9000-fast": (2400, 9000, 1),
 }
 SIZES = ("small", "large")
@@ -41,6 +42,7 @@ class Case:
     packet_ms: int
     large: bool
     offload: bool
+    burst: Optional[str] = None
 
     @property
     def channels(self) -> int:
@@ -97,6 +99,7 @@ def plant_text(case: Case) -> str:
         a = "near{{0..{routers - 1}}}"
         b = ["far{{0..{routers - 1}}}", "registry"]
     """
+    burst = f'audio.burst = "{case.burst}"\n' if case.burst else ""
     for side, rank, count in (("in", "near", senders), ("out", "far", receivers)):
         text += "".join(f'[[link]]\na = "{side}{i}"\nb = "{rank}{i % routers}"\n' for i in range(count))
     for i in range(case.inputs):
@@ -105,7 +108,7 @@ def plant_text(case: Case) -> str:
     for place, i in enumerate(sorted(range(case.outputs), key=lambda output: output % case.inputs)):
         text += (
             f'[[destination]]\nname = "d{i}"\nnode = "out{place // OUTPUTS_A_NODE}"\n'
-            f'route = "s{i % case.inputs}"\naudio.output = {output_port(i)}\n'
+            f'route = "s{i % case.inputs}"\naudio.output = {output_port(i)}\n{burst}'
         )
     return text
 
@@ -157,7 +160,12 @@ def baseline(case: Case) -> "contextlib.AbstractContextManager[Relay]":
     return listening([[str(BUILD / "baseline_relay"), str(case.inputs), str(case.outputs)]], case)
 
 
-RELAYS = {"fabric": fabric, "gst": gstreamer, "base": baseline}
+def fabric_in_bursts(case: Case) -> "contextlib.AbstractContextManager[Relay]":
+    """For receivers that take all the jitter that AES67 allows a sender."""
+    return fabric(replace(case, burst="16ms"))
+
+
+RELAYS = {"fabric": fabric, "fabric-16ms": fabric_in_bursts, "gst": gstreamer, "base": baseline}
 
 
 @dataclass
@@ -213,14 +221,15 @@ def compare(case: Case, names: list[str], seconds: float) -> str:
         with RELAYS[name](case) as relay:
             results[name] = measure(case, relay, seconds)
         time.sleep(0.2)
-    parts = [f"{name} {result.text}" for name, result in results.items()]
-    ours = results.pop("fabric", None)
-    best = max((result.per_core for result in results.values()), default=math.nan)
-    if ours:
-        parts.append(f"x{ours.per_core / best:.1f}")
-    if ours and not math.isnan(ours.router_per_core):
-        parts.append(f"routers {ours.router_per_core / 1000:.0f}k x{ours.router_per_core / best:.1f}")
-    return " | ".join(parts)
+    peers = [name for name in names if not name.startswith("fabric")]
+    best = max((results[name].per_core for name in peers), default=math.nan)
+    lines = ""
+    for name, result in results.items():
+        lines += f"\n  {name} {result.text}"
+        if name not in peers:
+            routers = result.router_per_core
+            lines += f" | x{result.per_core / best:.2f} | routers {routers / 1000:.0f}k x{routers / best:.1f}"
+    return lines
 
 
 def main() -> None:
@@ -248,7 +257,7 @@ def main() -> None:
         for size in options.sizes:
             case = Case(*SHAPES[shape], size == "large", options.offload)
             print(
-                f"{shape} {12 + case.payload_bytes}B: {compare(case, options.relays, options.seconds)}",
+                f"{shape} {12 + case.payload_bytes}B:{compare(case, options.relays, options.seconds)}",
                 flush=True,
             )
 

@@ -3,6 +3,23 @@
 #include <numeric>
 
 namespace fabric {
+namespace {
+
+// A batch's datagrams are padded to one size, which need be no more than the fullest of them. That saves a
+// fifth of the bytes where packets of 1,200 travel alone. Small packets soon fill one, and end the search.
+std::size_t fullest_datagram(std::span<const TrunkPacket> packets, std::size_t room) {
+  std::size_t fullest = wire::kKindBytes;
+  std::size_t used = wire::kKindBytes;
+  for (const TrunkPacket& packet : packets) {
+    const std::size_t size = wire::kLabelBytes + packet.size;
+    used = (used + size > room ? wire::kKindBytes : used) + size;
+    fullest = std::max(fullest, used);
+    if (fullest > room - room / 32) return room;
+  }
+  return fullest;
+}
+
+}  // namespace
 
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
@@ -42,7 +59,7 @@ void Trunks::flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind) {
   constexpr std::size_t kLead = 16;
   if (queue.packets_.empty()) return;
   const std::span<const TrunkPacket> packets = queue.packets_;
-  const std::size_t segment = datagram_bytes_[port];
+  const std::size_t segment = fullest_datagram(packets, datagram_bytes_[port]);
   const Lane lane = kind == wire::TrunkKind::live ? Lane::live : Lane::urgent;
   std::uint8_t* const start = batch_.data();
   std::uint8_t* const limit = start + std::min(kMaxBatchBytes / segment, kMaxBatchDatagrams) * segment;
