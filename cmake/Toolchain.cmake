@@ -18,6 +18,11 @@ if(FABRIC_SANITIZE)
   add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>")
 endif()
 
+if(CMAKE_UNITY_BUILD)
+  # GCC takes an included source file for a header.
+  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>")
+endif()
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})

@@ -102,7 +102,7 @@ web::Response write_list(const StatusSnapshot& status) {
   return finish(write_library(json, *status.contents().library, false), status);
 }
 
-void show_one(const Front& front, const Call& call, const web::Reply& reply) {
+void show_saved(const Front& front, const Call& call, const web::Reply& reply) {
   front.show(
       [name = name_in(call)](const StatusSnapshot& status) {
         const registry::Library& library = *status.contents().library;
@@ -162,7 +162,7 @@ registry::Library read_library(const boost::json::value& list) {
 void add_saved_routes(Router& router, const Front& front) {
   front.add(router, {"GET", "/api/v1/saved"},
             [](const Front& via, const Call&, const web::Reply& reply) { via.show(write_list, reply); });
-  front.add(router, {"GET", "/api/v1/saved/{name}"}, show_one);
+  front.add(router, {"GET", "/api/v1/saved/{name}"}, show_saved);
   front.add(router, {"PUT", "/api/v1/saved/{name}"}, save);
   front.add(router, {"DELETE", "/api/v1/saved/{name}", {"id"}}, erase);
   front.add(router, {"POST", "/api/v1/saved/{name}/fire"}, fire);

@@ -12,7 +12,7 @@ namespace {
 namespace json = boost::json;
 using Steady = std::chrono::steady_clock;
 
-constexpr std::chrono::milliseconds kPause{200};
+constexpr std::chrono::milliseconds kLookInterval{200};
 
 struct Undrain {
   void declare(CLI::App& app) {
@@ -48,7 +48,7 @@ struct Drain {
     for (; now.at("drain") != "drained"; now = state(replicas)) {
       if (Steady::now() > deadline)
         throw Failure(Exit::unknown, "it is not drained yet; run this again to go on waiting");
-      std::this_thread::sleep_for(kPause);
+      std::this_thread::sleep_for(kLookInterval);
     }
     now.as_object()["unprotected"] = foreseen;
     return report(now, "is drained, and may be stopped", Exit::unhealthy);

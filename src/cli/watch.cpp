@@ -16,7 +16,7 @@ using Seconds = std::chrono::duration<double>;
 
 // Short enough that silence is reported while the last evidence is still young.
 constexpr double kPatienceSeconds = 1.5;
-constexpr std::chrono::milliseconds kPause{100};
+constexpr std::chrono::milliseconds kBetweenReplicas{100};
 
 std::string describe_change(const json::value& row) {
   const std::string wanted = describe_route(row.at("wanted"));
@@ -54,7 +54,7 @@ struct Watch {
           replicas.follow("/api/v1/events", [this](std::string_view bytes) { return take(bytes); });
       if (!problem.empty()) show_loss(problem);
       if (is_over()) return lost ? Exit::unreachable : Exit::ok;
-      std::this_thread::sleep_for(kPause);
+      std::this_thread::sleep_for(kBetweenReplicas);
     }
   }
 

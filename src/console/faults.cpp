@@ -13,7 +13,7 @@ namespace fabric::console {
 namespace {
 
 constexpr Nanos kClockStep = 1ms;
-constexpr auto kTimeToAnswer = 1s;
+constexpr auto kTimeToInject = 1s;
 
 web::Ready under_way() {
   api::JsonText json;
@@ -29,7 +29,7 @@ void inject(const Site& site, Peers& peers, Fault fault, const web::Reply& reply
     questions.push_back({id, {"POST", "/debug/faults", body}});
   }
   peers.ask(
-      std::move(questions), kTimeToAnswer, [reply, target = fault.targets[0]](const Peers::Answers& answers) {
+      std::move(questions), kTimeToInject, [reply, target = fault.targets[0]](const Peers::Answers& answers) {
         reply(answers[target] ? under_way()
                               : web::Ready{http::error_response(502, "the process did not take the fault")});
       });

@@ -14,7 +14,7 @@ namespace {
 namespace shared = boost::interprocess;
 
 constexpr std::size_t kMostOutputs = 16;
-constexpr auto kTimeToAnswer = 500ms;
+constexpr auto kTimeToGlimpse = 500ms;
 
 std::vector<DestinationId> chosen(const api::Call& call, const Plant& plant) {
   return read_ids(call, "destinations", plant.destinations.size(), kMostOutputs);
@@ -63,7 +63,7 @@ void add_outputs(api::Router& router, const Site& site, Peers& peers) {
       questions.push_back(
           {node, {"GET", fmt::format("/console/outputs?destinations={}", fmt::join(ids, ","))}});
     }
-    peers.ask(std::move(questions), kTimeToAnswer, [reply](const Peers::Answers& answers) {
+    peers.ask(std::move(questions), kTimeToGlimpse, [reply](const Peers::Answers& answers) {
       std::string body;
       for (const auto& answer : answers) {
         if (answer) body += *answer;

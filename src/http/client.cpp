@@ -22,12 +22,12 @@ namespace fabric::http {
 namespace {
 
 using asio::ip::tcp;
-using beast::error_code;
+using boost::system::error_code;
 using security::Socket;
 using Steady = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxReplyBytes = 256 << 20;
-constexpr std::size_t kReadBytes = 64 << 10;
+constexpr std::size_t kReplyBufferBytes = 64 << 10;
 constexpr std::size_t kMaxIdleConnections = 64;
 constexpr std::chrono::seconds kMaxIdleTime{20};  // well short of when a server would close it
 
@@ -99,7 +99,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.prepare_payload();
     parser_.body_limit(kMaxReplyBytes);
     parser_.skip(request.method == "HEAD");
-    buffer_.reserve(kReadBytes);
+    buffer_.reserve(kReplyBufferBytes);
   }
 
   void start(std::chrono::milliseconds timeout, OnBody on_body) {

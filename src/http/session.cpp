@@ -17,7 +17,7 @@
 namespace fabric::http {
 namespace {
 
-using beast::error_code;
+using boost::system::error_code;
 using beast::http::verb;
 
 constexpr std::size_t kReadBytes = 64 << 10;

@@ -7,7 +7,7 @@ constexpr std::size_t kBatchBytes = 128 << 10;
 constexpr std::size_t kMaxQueuedBytes = 16 << 20;
 constexpr Nanos kPatience = 2s;  // a node gives a registry about 5 s before it tries the next
 constexpr Nanos kRepeat = 250ms;
-constexpr Nanos kLookAgain = 10ms;
+constexpr Nanos kOutboxPoll = 10ms;
 
 }  // namespace
 
@@ -46,7 +46,7 @@ SteadyTime Outbox::poll() {
     if (sent_.empty() && !queued_.empty()) gather();
     if (!sent_.empty() && (sent_to_ != leader || now >= repeat_at_)) send(*leader);
   }
-  return sent_.empty() && queued_.empty() ? SteadyTime::max() : now + kLookAgain;
+  return sent_.empty() && queued_.empty() ? SteadyTime::max() : now + kOutboxPoll;
 }
 
 void Outbox::gather() {

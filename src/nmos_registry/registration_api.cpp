@@ -6,10 +6,10 @@
 namespace fabric::nmos {
 namespace {
 
-std::string base_of(Minor minor) { return "/x-nmos/registration/" + version_name(minor); }
+std::string root_of(Minor minor) { return "/x-nmos/registration/" + version_name(minor); }
 
 std::string place_of(const stored::Resource& resource) {
-  return fmt::format("{}/resource/{}/{}", base_of(resource.minor()), plural(kind_of(resource)),
+  return fmt::format("{}/resource/{}/{}", root_of(resource.minor()), plural(kind_of(resource)),
                      resource.id());
 }
 
@@ -36,7 +36,7 @@ web::Response write_health(const Verdict& verdict, PlantTime heard) {
   web::Response response = error_response(verdict.status, verdict.cause);
   if (verdict.record)
     response.headers["location"] =
-        fmt::format("{}/health/nodes/{}", base_of(verdict.record->minor()), verdict.record->id());
+        fmt::format("{}/health/nodes/{}", root_of(verdict.record->minor()), verdict.record->id());
   return response;
 }
 
@@ -48,7 +48,7 @@ std::string id_of(const api::Call& call) {
 
 void add_resources(api::Router& router, Registrar& registrar, Minor minor) {
   router.add(
-      {"POST", base_of(minor) + "/resource"}, [&registrar, minor](const api::Call& call, web::Reply reply) {
+      {"POST", root_of(minor) + "/resource"}, [&registrar, minor](const api::Call& call, web::Reply reply) {
         stored::Change change;
         *change.mutable_put() = read_registration(call.request.body, minor);
         if (registrar.resources().owns(change.put().id()))
@@ -56,7 +56,7 @@ void add_resources(api::Router& router, Registrar& registrar, Minor minor) {
         registrar.change(std::move(change), answer(std::move(reply)));
       });
   for (const Kind kind : kKinds) {
-    const std::string path = fmt::format("{}/resource/{}/{{id}}", base_of(minor), plural(kind));
+    const std::string path = fmt::format("{}/resource/{}/{{id}}", root_of(minor), plural(kind));
     router.add({"GET", path}, [&registrar, kind, minor](const api::Call& call, web::Reply reply) {
       registrar.find(kind, minor, id_of(call), answer(std::move(reply)));
     });
@@ -72,7 +72,7 @@ void add_resources(api::Router& router, Registrar& registrar, Minor minor) {
 
 void add_health(api::Router& router, Registrar& registrar, Minor minor) {
   for (const bool beat : {false, true}) {
-    router.add({beat ? "POST" : "GET", base_of(minor) + "/health/nodes/{id}"},
+    router.add({beat ? "POST" : "GET", root_of(minor) + "/health/nodes/{id}"},
                [&registrar, minor, beat](const api::Call& call, web::Reply reply) {
                  registrar.health(minor, id_of(call), beat,
                                   [reply = std::move(reply)](const Verdict& verdict, PlantTime heard) {
@@ -90,7 +90,7 @@ api::Router registry_routes(Registrar& registrar) {
   for (Minor minor = kOldestMinor; minor <= kNewestMinor; ++minor) {
     versions.push_back(version_name(minor));
     add_query_api(router, registrar, minor);
-    add_listing(router, base_of(minor), {"resource", "health"});
+    add_listing(router, root_of(minor), {"resource", "health"});
     add_resources(router, registrar, minor);
     add_health(router, registrar, minor);
   }

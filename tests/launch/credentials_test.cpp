@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/beast/core/detail/base64.hpp>
 
-#include "plant_fixture.h"
+#include "tests/launch/plant_fixture.h"
 
 namespace fabric {
 namespace {

@@ -1,5 +1,5 @@
-#include "plant_fixture.h"
 #include "runtime/udp_socket.h"
+#include "tests/launch/plant_fixture.h"
 
 namespace fabric {
 namespace {

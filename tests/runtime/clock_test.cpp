@@ -1,6 +1,6 @@
 #include "clock/clock.h"
 
-#include "bench.h"
+#include "tests/runtime/bench.h"
 
 namespace fabric::runtime {
 namespace {

@@ -4,7 +4,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "bench.h"
+#include "tests/runtime/bench.h"
 
 namespace fabric::runtime {
 namespace {

@@ -1,4 +1,4 @@
-#include "bench.h"
+#include "tests/runtime/bench.h"
 
 namespace fabric::runtime {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "bench.h"
+#include "tests/runtime/bench.h"
 
 namespace fabric::runtime {
 namespace {
