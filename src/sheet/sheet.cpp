@@ -17,8 +17,8 @@ namespace json = boost::json;
 
 constexpr char kSeparators[] = {',', ';', '\t', '|'};
 constexpr std::string_view kMainColumns[] = {"destination", "source", "video", "audio", "data"};
-constexpr std::string_view kRemarkColumns[] = {"note",     "notes", "comment",
-                                               "comments", "label", "description"};
+constexpr std::string_view kRemarkColumns[] = {"note",   "notes",   "comment", "comments",
+                                               "remark", "remarks", "label",   "description"};
 
 [[noreturn]] void fail(std::size_t row_index, std::string_view cause) {
   throw SheetError(fmt::format("row {}: {}", row_index + 1, cause));

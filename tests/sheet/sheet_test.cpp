@@ -23,6 +23,7 @@ TEST(Sheet, ReadsEveryWayOfSavingAlike) {
       "\xEF\xBB\xBF\"Destination\";SOURCE;Audio 1\r\nmon1;\"cam, left\"\r\n mon2\xC2\xA0; cam2 ;(none)\r\n",
       "Final, 2\nsep=;\n;;\n\ndestination;source;audio\n\nmon1;cam, left\n;;\nmon2;cam2;(none)\n\n",
       ";Audio;Notes;Source;Destination;\n;;\"two\nlines\";cam, left;mon1;\n;;spare;;;\n;(none);;cam2;mon2;\n",
+      "destination;source;audio;Remarks\nmon1;cam, left;;wide\nmon2;cam2;(none)\n",
       "destination;source;audio\nmon1;cam, left;\ndestination;source;audio\nmon2;cam2;(none)\n"};
   for (const std::string& text : sheets) EXPECT_EQ(json::value(read_sheet(text).routes), expected) << text;
 }
