@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "{{ $labels.process }} lost media while it waited for its host."
           description: "Allow real-time scheduling, raise the socket buffers, or move other work away."
+      - alert: FabricClockMarginShrinking
+        expr: fabric_clock_holdover > 0 or (fabric_clock_bound_ns > 6700 and fabric_packets_captured > 0)
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Audio broken away across the clock of {{ $labels.process }} is close to being muted."
+          description: "Look at the console's clock tree."
       - alert: FabricClockStepped
         expr: increase(fabric_clock_oscillator_steps[5m]) > 0
         labels: {severity: warning}

@@ -130,8 +130,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void sdp(const Call& call, web::Reply reply) { reply(web::Ready{destination_sdp(call, names_)}); }
 
   void metrics(const Call&, web::Reply reply) {
-    with_status([&process = process_, reply = std::move(reply)](LocalTime, Snapshot status) {
-      reply([&plant = process.plant, self = process.self, counts = gather_counts(process),
+    with_status([&process = process_, reply = std::move(reply)](LocalTime now, Snapshot status) {
+      reply([&plant = process.plant, self = process.self, counts = gather_counts(process, now),
              status = std::move(status)] { return write_metrics(plant, self, counts, status.get()); });
     });
   }
@@ -170,8 +170,8 @@ Router process_routes(const ProcessView& process) {
     process.io.post([process, reply](LocalTime now) { reply(web::Ready{readiness(process, now)}); });
   });
   router.add({"GET", "/metrics"}, [process](const Call&, const web::Reply& reply) {
-    process.io.post([process, reply](LocalTime) {
-      reply([process, counts = gather_counts(process)] {
+    process.io.post([process, reply](LocalTime now) {
+      reply([process, counts = gather_counts(process, now)] {
         return write_metrics(process.plant, process.self, counts, nullptr);
       });
     });

@@ -17,7 +17,7 @@ struct ProcessView {
   const Plant& plant;
   ProcessId self;
   Io& io;
-  std::function<void(const CounterSink&)> count;
+  std::function<void(LocalTime now, const CounterSink&)> count;
   std::function<std::string(LocalTime now)> not_ready;  // the cause, or nothing; may be unset
   bool threads = false;                                 // may be started; a simulation allows none
 };

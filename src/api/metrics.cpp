@@ -68,9 +68,9 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
 
 }  // namespace
 
-Counts gather_counts(const ProcessView& process) {
+Counts gather_counts(const ProcessView& process, LocalTime now) {
   Counts counts;
-  process.count([&](std::string_view name, std::uint64_t count) { counts[std::string(name)] += count; });
+  process.count(now, [&](std::string_view name, std::uint64_t count) { counts[std::string(name)] += count; });
   return counts;
 }
 

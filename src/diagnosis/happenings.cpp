@@ -7,11 +7,12 @@ namespace fabric::diagnosis {
 namespace {
 
 using registry::Event;
+using registry::kFirstContact;
 using registry::Topic;
 
 constexpr Nanos kBefore = 10min;
 constexpr Nanos kAfter = 5s;
-constexpr Nanos kFirstContact = 2s;  // a replica that has just started hears from everyone
+constexpr std::int64_t kWideBoundNs = 8'000;  // two narrower ones always play together
 constexpr std::size_t kMaxHappenings = 30;
 
 struct Teller {
@@ -56,8 +57,10 @@ struct Teller {
     }
     if (!processes.contains(event.id)) return {};
     const std::string& name = plant.processes[event.id].name;
-    if (topic == Topic::clock)
+    if (topic == Topic::clock) {
+      if (std::max(event.before, event.after) < kWideBoundNs) return {};
       return fmt::format("the clock of \"{}\" was {}", name, describe_bound(event.after));
+    }
     if (topic == Topic::drain) return fmt::format("\"{}\" was {}", name, on ? "drained" : "undrained");
     return fmt::format("\"{}\" {}", name, on ? "was heard from" : "had fallen silent");
   }

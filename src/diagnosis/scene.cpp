@@ -14,10 +14,6 @@ std::string_view name_of(Plane plane) { return plane == Plane::red ? "red" : "bl
 
 }  // namespace
 
-std::string describe_link(const Plant& plant, LinkId link) {
-  return plant.processes[plant.links[link].a].name + " - " + plant.processes[plant.links[link].b].name;
-}
-
 std::string describe_bound(std::int64_t nanoseconds) {
   if (nanoseconds >= kNanosPerSecond) return "not known";
   return fmt::format("within about {:.1f} us",

@@ -40,7 +40,6 @@ class Scene {
   std::vector<std::int64_t> heard_, drained_, bounds_, sent_;
 };
 
-std::string describe_link(const Plant& plant, LinkId link);
 std::string describe_bound(std::int64_t nanoseconds);
 
 // The chronicle's events that concern the destination, its route or their paths, in the time around `time`.

@@ -67,7 +67,7 @@ std::vector<Children::Ending> Children::reap() {
         WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : fmt::format("exit code {}", WEXITSTATUS(status));
     endings.push_back({fmt::format("{} ended ({}); {} ends: {}", child.name, how, child.log.string(),
                                    last_line(child.log, child.log_start)),
-                       status == 0});
+                       status == 0, child.name});
     return true;
   });
   return endings;

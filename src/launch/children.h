@@ -26,6 +26,7 @@ class Children {
   struct Ending {
     std::string account;  // who ended, how, and its last words
     bool clean = false;
+    std::string name;
   };
 
   // Those that have ended since the last call.

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "launch/logging.h"
 #include "launch/up.h"
 #include "plant/load.h"
 #include "security/credentials.h"
@@ -17,6 +18,7 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
   command.add_option("--seed", options.seed, "Draws the simulated clock errors and link impairments");
   command.add_option("--credentials", options.credentials, "The folder made by `fabric credentials`");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
+  command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }
 
 void add_role(CLI::App& app, Role role, const std::string& description, int& exit_code) {
@@ -56,10 +58,14 @@ void add_credentials(CLI::App& app) {
       *app.add_subcommand("credentials", "Create the keys and tokens that a plant needs beyond loopback");
   command.add_option("plant", options->plant_file, "The plant file")->required();
   command.add_option("folder", options->credentials, "A new folder for them")->required();
+  command.add_flag("--json", options->json, "Print JSON");
+  command.footer("Example:\n  fabric credentials plants/demo.toml secrets");
   command.callback([options] {
     security::create_credentials(load_plant(options->plant_file), options->credentials);
-    std::cout << "Created " << options->credentials.string()
-              << ". Copy it to each host, and pass it to --credentials.\n";
+    const std::string folder = options->credentials.string();
+    Herald(options->json)
+        .news("created", "Created " + folder + ". Copy it to each host, and pass it to --credentials.",
+              {{"folder", folder}});
   });
 }
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <malloc.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -15,6 +14,7 @@
 #include "http/server.h"
 #include "launch/access.h"
 #include "launch/fault_endpoint.h"
+#include "launch/logging.h"
 #include "launch/signals.h"
 #include "plant/load.h"
 #include "plant/names.h"
@@ -87,7 +87,7 @@ std::optional<runtime::Pin> take_place(const ProcessOptions& options) {
 int run_process(const ProcessOptions& options) {
   const sigset_t stop_signals = block_stop_signals();
   if (!console::outlast_crash(stop_signals)) return 0;
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
+  start_log(options.name, options.plant.json);
   Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);

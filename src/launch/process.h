@@ -18,6 +18,7 @@ struct PlantOptions {
   std::uint64_t seed = 0;
   std::int64_t started_ns = 0;  // true time from which oscillators drift; 0 means now
   bool test_signal = false;
+  bool json = false;                  // for all that is printed or logged
   std::filesystem::path credentials;  // needed to listen beyond loopback
 };
 

@@ -6,10 +6,10 @@
 
 #include <boost/json.hpp>
 #include <fstream>
-#include <iostream>
 
 #include "launch/access.h"
 #include "launch/children.h"
+#include "launch/logging.h"
 #include "launch/placement.h"
 #include "launch/readiness.h"
 #include "launch/signals.h"
@@ -55,6 +55,7 @@ std::vector<std::string> argv_of(const Process& process, const PlantOptions& opt
   add("--started", options.started_ns);
   if (!options.credentials.empty()) add("--credentials", options.credentials.string());
   if (options.test_signal) argv.emplace_back("--test-signal");
+  if (options.json) argv.emplace_back("--json");
   return argv;
 }
 
@@ -120,11 +121,11 @@ class Supervisor {
       if (readiness.stage == Readiness::playing) return true;
       if (readiness.stage == Readiness::running) deadline = std::min(deadline, true_now() + kTimeToPlay);
       if ((turn + 1 - here_.front()) % turns_to_tell == 0)
-        std::cerr << "Waiting: " << readiness.awaited << '\n';
+        herald_.trouble("waiting", "Waiting: " + readiness.awaited);
       if (true_now() < deadline) continue;
       if (readiness.stage == Readiness::starting)
         throw std::runtime_error("the plant did not start: " + readiness.awaited);
-      std::cerr << "Not every destination plays: " << readiness.awaited << '\n';
+      herald_.trouble("incomplete", "Not every destination plays: " + readiness.awaited);
       return true;
     }
     return false;
@@ -133,17 +134,19 @@ class Supervisor {
   void announce() const {
     write_whole(listing_path(options_),
                 json::object{{"processes", listing_}, {"spare_cpus", json::value_from(spare_cpus_)}});
-    std::cout << fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}/",
-                             plant_.name, here_.size(), (options_.dir / "logs").string(),
-                             url_of(plant_.replicas[0]))
-              << std::endl;
+    const std::string logs = options_.dir / "logs";
+    const std::string console = url_of(plant_.replicas[0]) + '/';
+    herald_.news("playing",
+                 fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}",
+                             plant_.name, here_.size(), logs, console),
+                 {{"name", plant_.name}, {"processes", here_.size()}, {"logs", logs}, {"console", console}});
   }
 
   void watch(double seconds) {
     const auto began = std::chrono::steady_clock::now();
     const std::chrono::duration<double> limit{seconds};
     while ((seconds == 0 || std::chrono::steady_clock::now() - began < limit) && pause(kLookInterval)) {
-      for (const Children::Ending& ending : children_.reap()) std::cerr << ending.account << '\n';
+      for (const Children::Ending& ending : children_.reap()) report(ending);
     }
   }
 
@@ -151,13 +154,17 @@ class Supervisor {
   bool stop() {
     bool clean = true;
     for (const Children::Ending& ending : children_.stop()) {
-      if (!ending.clean) std::cerr << ending.account << '\n';
+      if (!ending.clean) report(ending);
       clean &= ending.clean;
     }
     return clean;
   }
 
  private:
+  void report(const Children::Ending& ending) const {
+    herald_.trouble("ended", ending.account, {{"process", ending.name}, {"clean", ending.clean}});
+  }
+
   std::string url_of(ProcessId id) const { return layout_.url(plant_, id, credentials_.has_value()); }
 
   void start(ProcessId id) {
@@ -195,6 +202,7 @@ class Supervisor {
   const sigset_t stop_signals_ = block_stop_signals();
   const Plant& plant_;
   PlantOptions options_;
+  Herald herald_{options_.json};
   bool spans_hosts_;
   std::vector<ProcessId> here_;
   Credentials credentials_;

@@ -24,6 +24,10 @@ std::string describe_ms(Nanos time) {
                      static_cast<double>(std::chrono::round<std::chrono::microseconds>(time).count()) / 1000);
 }
 
+std::string describe_link(const Plant& plant, LinkId link) {
+  return plant.processes[plant.links[link].a].name + " - " + plant.processes[plant.links[link].b].name;
+}
+
 std::string describe_flow(const Plant& plant, FlowId flow) {
   return fmt::format("the {} of \"{}\"", plant.flows[flow].level,
                      plant.sources[plant.flows[flow].source].name);

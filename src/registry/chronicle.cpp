@@ -3,6 +3,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
+#include "registry/announce.h"
 
 namespace fabric::registry {
 namespace {
@@ -63,7 +64,9 @@ void Chronicle::add(Topic topic, Event event) {
 
 void Chronicle::set(Topic topic, PlantTime now, std::uint32_t id, std::int64_t value) {
   const std::int64_t before = std::exchange(annals_.present[static_cast<std::size_t>(topic)][id], value);
-  if (before != value) add(topic, {now, id, before, value});
+  if (before == value) return;
+  add(topic, {now, id, before, value});
+  if (now - kFirstContact > annals_.complete_from) announce(plant_, self_, topic, {now, id, before, value});
 }
 
 void Chronicle::on_report(PlantTime now, ProcessId from, const pb::Report& report, const Evidence& evidence) {

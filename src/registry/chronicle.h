@@ -21,6 +21,7 @@ enum class Topic : std::uint8_t {
   flow,     // sent or not
 };
 inline constexpr std::size_t kTopics = static_cast<std::size_t>(Topic::flow) + 1;
+inline constexpr Nanos kFirstContact = 2s;  // in which a replica that has just started hears from everyone
 inline constexpr std::size_t kMaxEventsPerTopic = 20'000;
 
 struct Event {

@@ -178,6 +178,7 @@ class Registry::Replica final : public log::Application {
   }
 
   void on_leading(LocalTime /*now*/, bool leading) override {
+    spdlog::info("this replica {}", leading ? "leads" : "no longer leads");
     if (leading) desk.on_leading();
     poll_again_ = true;
   }

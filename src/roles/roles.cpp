@@ -17,7 +17,10 @@ api::ProcessView view_of(const Plant& plant, ProcessId self, Io& io, const Stati
           .self = self,
           .io = io,
           .count =
-              [&station, &io](const CounterSink& sink) {
+              [&station, &io](LocalTime now, const CounterSink& sink) {
+                const ClockState clock = station.clock().state(now);
+                sink("clock_bound_ns", clock.bound.count());
+                sink("clock_holdover", clock.holdover ? 1 : 0);
                 station.count(sink);
                 io.count(sink);
               },

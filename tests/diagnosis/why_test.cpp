@@ -94,6 +94,17 @@ TEST_F(Why, NamesTheClockThatStepped) {
   EXPECT_EQ(then.findings.at(0).clock, "desk");
 }
 
+TEST_F(Why, LeavesOutHarmlessChangesOfAClocksBound) {
+  const auto snapshot = status(process("reg3"));
+  registry::Annals annals = registry(process("reg3")).annals();
+  auto& bounds = annals.events[static_cast<std::size_t>(registry::Topic::clock)] = {};
+  bounds.push_back({now(), process("in"), 2'000, 3'100});
+  bounds.push_back({now(), process("in"), 3'100, 12'000});
+  bounds.push_back({now(), process("in"), 12'000, 4'200});
+  const auto told = diagnosis::explain(plant, *snapshot, annals, plant.destination_ids.at("mon1"), {}).events;
+  EXPECT_THAT(told, testing::AllOf(testing::Not(tells("3.1 us")), tells("12.0 us"), tells("4.2 us")));
+}
+
 TEST_F(Why, NamesADeadNodeAndWhoLockedItThoughTheLeaderHasChanged) {
   submit(
       {.id = "l", .who = "ada at here", .routes = {{0}}, .intent = {.verb = Verb::lock, .note = "on air"}});

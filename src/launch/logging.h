@@ -1,0 +1,24 @@
+// What `up` and a process say about themselves, for people or as one JSON object a line.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <string>
+
+namespace fabric::launch {
+
+// Sends this process's log to standard error.
+void start_log(const std::string& process, bool json);
+
+// Events go to standard output as JSON. As text, trouble goes to standard error.
+class Herald {
+ public:
+  explicit Herald(bool json) : json_(json) {}
+
+  void news(std::string_view event, const std::string& message, boost::json::object details = {}) const;
+  void trouble(std::string_view event, const std::string& message, boost::json::object details = {}) const;
+
+ private:
+  bool json_;
+};
+
+}  // namespace fabric::launch
