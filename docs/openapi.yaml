@@ -703,6 +703,7 @@ components:
       required: [id, outcome, frame, time, count, renamed, results]
       properties:
         count: {type: integer}
+        destination: {type: string, description: "Its name, if there is just one"}
         renamed: {type: integer, description: How many routes missed and got a new frame}
         results:
           type: object

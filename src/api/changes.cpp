@@ -27,9 +27,9 @@ std::string advance_rows(std::string_view name, std::vector<std::string>& rows, 
   return list_event(name, changed);
 }
 
-std::string salvo_row(const StatusSnapshot& status, const registry::Record& salvo) {
+std::string salvo_row(const Names& names, const StatusSnapshot& status, const registry::Record& salvo) {
   JsonText json;
-  return write_summary(json.open('{'), status, salvo).close('}').take();
+  return write_summary(json.open('{'), names, status, salvo).close('}').take();
 }
 
 std::string library_event(const registry::Library& library) {
@@ -78,7 +78,7 @@ std::string Changes::advance_salvos(const StatusSnapshot& status) {
     const auto known = was_open.find(salvo.key);
     const bool news = before ? salvo.entry > *before : is_open(status, salvo);
     if (!news && known == was_open.end()) continue;
-    std::string row = salvo_row(status, salvo);
+    std::string row = salvo_row(*names_, status, salvo);
     if (news || row != known->second) changed.push_back(row);
     if (is_open(status, salvo)) open_[salvo.key] = std::move(row);
   }
@@ -90,7 +90,7 @@ std::string Changes::everything(const StatusSnapshot& status) const {
   std::vector<std::string> salvos;
   for (std::size_t at = records.first(); at < records.end(); ++at) {
     if (at + kSalvosAtFirst >= records.end() || open_.contains(records[at]->key))
-      salvos.push_back(salvo_row(status, *records[at]));
+      salvos.push_back(salvo_row(*names_, status, *records[at]));
   }
   return event_text("reset", "{}") + list_event("destinations", destinations_) +
          list_event("sources", sources_) + list_event("nodes", nodes_) + list_event("salvos", salvos) +

@@ -17,7 +17,7 @@ constexpr std::size_t kMaxListed = 1'000;
 constexpr std::string_view kUndoKeys[] = {"id", "salvo", "require", "force", "dry_run", "override"};
 
 struct Choice {
-  explicit Choice(const Call& call) : user(call.find("who")) {
+  Choice(const Call& call, const Names& all) : names(&all), user(call.find("who")) {
     const std::string given = call.find("limit").value_or("50");
     const auto [end, error] = std::from_chars(given.data(), given.data() + given.size(), limit);
     if (error != std::errc() || *end != '\0' || limit == 0 || limit > kMaxListed)
@@ -40,11 +40,13 @@ struct Choice {
     std::ranges::partial_sort(chosen, last, std::greater(), &Record::entry);
     JsonText json;
     json.open('[');
-    std::for_each(chosen.begin(), last,
-                  [&](const Record* salvo) { write_summary(json.open('{'), status, *salvo).close('}'); });
+    std::for_each(chosen.begin(), last, [&](const Record* salvo) {
+      write_summary(json.open('{'), *names, status, *salvo).close('}');
+    });
     return finish(json.close(']'), status);
   }
 
+  const Names* names;
   std::optional<std::string> user;
   std::size_t limit = 0;
   bool only_open = false;
@@ -56,7 +58,7 @@ web::Response write_one(const Names& names, SalvoKey key, const StatusSnapshot& 
     const Record& salvo = *records[at];
     if (salvo.key != key) continue;
     JsonText json;
-    write_summary(json.open('{'), status, salvo).key("routes").open('[');
+    write_summary(json.open('{'), names, status, salvo).key("routes").open('[');
     for (const RouteResult& route : salvo.result.routes)
       write_route(json.open('{'), route, names)
           .key("result")
@@ -89,10 +91,12 @@ bool is_open(const StatusSnapshot& status, const Record& salvo) {
   });
 }
 
-JsonText& write_summary(JsonText& json, const StatusSnapshot& status, const Record& salvo) {
+JsonText& write_summary(JsonText& json, const Names& names, const StatusSnapshot& status,
+                        const Record& salvo) {
   std::map<Progress, std::int64_t> counts;
   for (const RouteResult& route : salvo.result.routes) ++counts[status.progress(salvo, route)];
   write_heading(json, salvo.result).key("count").number(std::ssize(salvo.result.routes));
+  if (salvo.result.routes.size() == 1) write_destination_of(json, salvo.result.routes[0], names);
   json.key("renamed").number(std::ranges::count(salvo.result.routes, true, &RouteResult::renamed));
   json.key("results").open('{');
   for (const auto& [progress, count] : counts) json.key(word(progress)).number(count);
@@ -100,9 +104,10 @@ JsonText& write_summary(JsonText& json, const StatusSnapshot& status, const Reco
 }
 
 void add_history_routes(Router& router, const Front& front) {
-  front.add(
-      router, {"GET", "/api/v1/history", {"limit", "who", "waiting"}},
-      [](const Front& via, const Call& call, const web::Reply& reply) { via.show(Choice(call), reply); });
+  front.add(router, {"GET", "/api/v1/history", {"limit", "who", "waiting"}},
+            [](const Front& via, const Call& call, const web::Reply& reply) {
+              via.show(Choice(call, *via.names), reply);
+            });
   front.add(router, {"GET", "/api/v1/history/{id}"}, show_one);
   front.add(router, {"POST", "/api/v1/undo"}, undo);
 }

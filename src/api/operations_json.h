@@ -11,7 +11,8 @@ namespace fabric::api {
 // Each writes members into an object that is open.
 JsonText& write_lock(JsonText& json, const pb::Lock& lock);
 JsonText& write_saved(JsonText& json, const pb::Saved& saved);
-JsonText& write_summary(JsonText& json, const StatusSnapshot& status, const registry::Record& salvo);
+JsonText& write_summary(JsonText& json, const Names& names, const StatusSnapshot& status,
+                        const registry::Record& salvo);
 
 // Each writes a whole list.
 JsonText& write_locks(JsonText& json, const Names& names, const StatusSnapshot& status);

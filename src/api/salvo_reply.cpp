@@ -17,11 +17,14 @@ int http_status(const SalvoResult& result, SalvoVerb verb) {
 
 }  // namespace
 
-JsonText& write_route(JsonText& json, const RouteResult& route, const Names& names) {
+JsonText& write_destination_of(JsonText& json, const RouteResult& route, const Names& names) {
   json.key("destination");
-  route.destination == kNoDestination ? json.text(route.name)
-                                      : json.raw(names.quoted_destination(route.destination));
-  json.key("state").plain(word(route.state)).key("frame");
+  return route.destination == kNoDestination ? json.text(route.name)
+                                             : json.raw(names.quoted_destination(route.destination));
+}
+
+JsonText& write_route(JsonText& json, const RouteResult& route, const Names& names) {
+  write_destination_of(json, route, names).key("state").plain(word(route.state)).key("frame");
   route.state == RouteState::rejected || route.frame.value == 0 ? json.null()
                                                                 : json.number(route.frame.value);
   if (route.renamed) json.key("renamed").flag(true);

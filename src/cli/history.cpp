@@ -21,13 +21,18 @@ std::string describe_results(const json::value& salvo) {
   return fmt::format("{}{}{}", fmt::join(parts, ", "), reason.empty() ? "" : ": ", reason);
 }
 
+std::string describe_action(const json::value& salvo) {
+  const std::string action = text_of(salvo, "action");
+  const std::string subject = text_of(salvo, "subject");
+  return (action.empty() ? "take" : action) + ' ' +
+         (subject.empty() ? text_of(salvo, "destination") : subject);
+}
+
 void print_salvos(const json::array& salvos) {
   std::vector<Cells> table{{"ASKED", "ID", "WHO", "ACTION", "FRAME", "RESULT"}};
   for (const json::value& salvo : salvos) {
-    const std::string action = text_of(salvo, "action");
     table.push_back({clock_time(text_of(salvo, "asked")), text_of(salvo, "id"), text_of(salvo, "who"),
-                     action.empty() ? "take" : action + ' ' + text_of(salvo, "subject"),
-                     text_of(salvo, "frame"), describe_results(salvo)});
+                     describe_action(salvo), text_of(salvo, "frame"), describe_results(salvo)});
   }
   print_table(table);
 }

@@ -166,11 +166,15 @@ boost::json::value Replicas::read_confirmed(const std::string& target) {
 }
 
 std::string Replicas::follow(const std::string& target, const http::OnBody& on_body) {
-  const Replica& replica = replicas_[current_];
-  pass_on();
+  Replica& replica = replicas_[current_];
   bool listening = true;
-  const http::Result result = replica.client->send(
-      {"GET", target}, timeout_, [&](std::string_view bytes) { return listening = on_body(bytes); });
+  bool heard = false;
+  const http::Result result = replica.client->send({"GET", target}, timeout_, [&](std::string_view bytes) {
+    heard = true;
+    return listening = on_body(bytes);
+  });
+  if (!heard || !listening || replica.broke_off) pass_on();
+  replica.broke_off = heard && listening && !replica.broke_off;
   if (!listening) return {};
   if (!result.response) return replica.url + ": " + result.error;
   return replica.url + (result.response->status == 200 ? " ended its events" : ": " + result.response->body);

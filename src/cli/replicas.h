@@ -50,7 +50,8 @@ class Replicas {
   boost::json::value read_confirmed(const std::string& target);
 
   // Listens to one replica's stream until `on_body` says to stop, and turns to the next replica. Returns what
-  // went wrong, if it ended for any other reason.
+  // went wrong, if it ended for any other reason. A replica whose stream broke off is tried once more first,
+  // as it alone can resume it.
   std::string follow(const std::string& target, const http::OnBody& on_body);
 
  private:
@@ -58,6 +59,7 @@ class Replicas {
     std::string url;
     std::unique_ptr<http::BlockingClient> client;
     std::string problem;  // the last
+    bool broke_off = false;
   };
 
   http::Result attempt(web::Request request, std::chrono::milliseconds timeout);

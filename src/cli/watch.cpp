@@ -50,8 +50,10 @@ struct Watch {
     start = Steady::now();
     while (true) {
       unread.clear();
+      const std::string target =
+          "/api/v1/events" + (last_id.empty() ? "" : "?after=" + percent_encoded(last_id));
       const std::string problem =
-          replicas.follow("/api/v1/events", [this](std::string_view bytes) { return take(bytes); });
+          replicas.follow(target, [this](std::string_view bytes) { return take(bytes); });
       if (!problem.empty()) show_loss(problem);
       if (is_over()) return lost ? Exit::unreachable : Exit::ok;
       std::this_thread::sleep_for(kBetweenReplicas);
@@ -67,6 +69,7 @@ struct Watch {
     for (std::size_t end = 0; (end = unread.find('\n', searched)) != std::string::npos; searched = 0) {
       const std::string line = unread.substr(0, end);
       unread.erase(0, end + 1);
+      if (line.starts_with("id: ")) last_id = line.substr(4);
       if (line.starts_with("event: ")) event = line.substr(7);
       if (line.starts_with("data: ") && !on_event(line.substr(6))) return false;
     }
@@ -79,7 +82,9 @@ struct Watch {
       for (const json::value& row : rows.as_array()) show_change(row);
     }
     if (event != "tick") return true;
-    lost = false;
+    if (std::exchange(lost, false)) {
+      for (auto& [name, known] : shown) show_change(json::value(known.row));
+    }
     return api::parse_json(data).at("confirmed").as_bool() && !is_over();
   }
 
@@ -89,16 +94,18 @@ struct Watch {
   }
 
   void show_change(const json::value& row) {
-    const auto before = shown.find(text_of(row, "name"));
-    if (before == shown.end() || before->second == row) return;
-    if (is_selected(row) || is_selected(before->second)) show(row.as_object(), describe_change(row));
-    before->second = row;
+    const auto found = row.is_object() ? shown.find(text_of(row, "name")) : shown.end();
+    if (found == shown.end()) return;
+    Known& before = found->second;
+    if (before.holds && before.row == row) return;
+    if (is_selected(row) || is_selected(before.row)) show(row.as_object(), describe_change(row));
+    before = {row, true};
   }
 
   // Everything is shown again once a replica answers.
   void show_loss(const std::string& cause) {
     if (!std::exchange(lost, true)) show({{"error", cause}}, "nothing above is known to hold: " + cause);
-    for (auto& [name, row] : shown) row = nullptr;
+    for (auto& [name, known] : shown) known.holds = false;
   }
 
   void show(json::object change, const std::string& line) const {
@@ -108,12 +115,17 @@ struct Watch {
     std::cout << fmt::format("{:%T}  ", fmt::localtime(now)) << printable(line) << std::endl;
   }
 
+  struct Known {
+    json::value row;
+    bool holds = false;  // it has been shown since the last loss
+  };
+
   Selection selection;
   std::optional<double> duration_s;
   ClientOptions client;
   Steady::time_point start;
-  std::unordered_map<std::string, json::value> shown;  // has every destination that is chosen
-  std::string unread, event;
+  std::map<std::string, Known> shown;  // has every destination that is chosen
+  std::string unread, event, last_id;
   bool lost = false;
 };
 

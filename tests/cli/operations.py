@@ -2,15 +2,18 @@
 import http.client
 import json
 import os
+import select
 import signal
+import socket
 import subprocess
+import time
 import unittest
 from contextlib import closing
 from typing import Any, Callable
 from urllib.parse import urlsplit
 
 from end_to_end import WALL, WithPlant
-from running_plant import FABRIC, PATIENCE_S, wait_until
+from running_plant import FABRIC, PATIENCE_S, RunningPlant, wait_until
 
 
 class Operations(WithPlant):
@@ -26,6 +29,7 @@ class Operations(WithPlant):
         self.expect(4, "take", "mon1", "cam2", says="locked by ada: on <air>")
         self.assertEqual(self.plant.get("/api/v1/destinations/mon1")["lock"]["owner"], "ada")
         self.assertEqual([each["destination"] for each in self.plant.get("/api/v1/locks")], ["mon1", WALL])
+        self.expect(0, "history", "--limit", "1", says="take mon1")
         os.environ["USER"] = "bob"
         self.expect(4, "unlock", "mon1", says="locked by ada")
         self.expect(0, "take", "mon1", "cam2", "--override", says="overrode")
@@ -140,6 +144,58 @@ class Watch(WithPlant):
             seen = any("live  cam2" in line for line in watch.stdout)
             watch.terminate()
         self.assertTrue(seen)
+
+
+class Resuming(WithPlant):
+    def test_watch_prints_what_it_missed_while_its_connection_was_broken(self) -> None:
+        def relay(until: Callable[[], bool]) -> None:
+            with listener.accept()[0] as near, socket.create_connection((url.hostname, url.port or 0)) as far:
+                while not until():
+                    for end in select.select([near, far], [], [], 0.05)[0]:
+                        if not (data := end.recv(65536)):
+                            return
+                        (far if end is near else near).sendall(data)
+
+        def relay_until(text: str) -> None:
+            while text not in output.read_text():
+                relay(lambda: text in output.read_text())
+
+        def take(source: str) -> None:
+            self.expect(0, "take", "mon1", source)
+            self.plant.wait_for("mon1", video=source)
+            self.expect(0, "watch", "mon1", "--for", "0", "--timeout", "30", says=f"live  {source}")
+
+        url = urlsplit(self.plant.url)
+        output = self.plant.dir / "watch.txt"
+        with socket.create_server(("127.0.0.1", 0)) as listener, output.open("w") as file:
+            listener.settimeout(PATIENCE_S)
+            command = [FABRIC, "watch", "--url", f"127.0.0.1:{listener.getsockname()[1]}", "--for", "60"]
+            with subprocess.Popen([*command, "--timeout", "30"], stdout=file) as watch:
+                relay_until("mon4  live")
+                take("cam2")
+                take("cam3")
+                relay_until("mon1  live  cam3")
+                watch.terminate()
+        self.assertRegex(output.read_text(), "(?s)known to hold.*mon1  live  cam2.*mon1  live  cam3")
+
+
+class Logs(unittest.TestCase):
+    def test_json_tells_what_happened(self) -> None:
+        def lines(name: str) -> list[Any]:
+            return [json.loads(line) for line in (plant.dir / name).read_text().split("\n")[:-1]]
+
+        def logged() -> list[str]:
+            return [line["message"] for number in "123" for line in lines(f"logs/reg{number}.log")]
+
+        plant = RunningPlant(options=["--json"])
+        self.addCleanup(plant.stop)
+        time.sleep(2)  # a replica's first contacts are not logged
+        os.kill(plant.processes["in"]["pid"], signal.SIGKILL)
+        wanted = {"this replica leads", "the link in - hub is down", '"in" is silent'}
+        wait_until(lambda: wanted <= set(logged()), "the loss is logged")
+        playing, ended = lines("up.log")[-2:]
+        self.assertEqual((playing["event"], playing["console"]), ("playing", plant.url + "/"))
+        self.assertEqual((ended["event"], ended["process"], ended["clean"]), ("ended", "in", False))
 
 
 class Durability(WithPlant):

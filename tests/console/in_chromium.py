@@ -99,7 +99,7 @@ class Panel(WithConsole):
         self.page.type("v", "x")
         self.preset("mon3", "cam1")
         self.page.take()
-        self.page.see(named(".tile", "mon3"), "V cam3 · A cam1 · D cam3")
+        self.page.see(named(".tile", "mon3"), "VD cam3 · A cam1")
         self.assertEqual(self.plant.wanted()["mon3"], {"video": "cam3", "audio": "cam1", "data": "cam3"})
 
     def test_monitors_show_levels_timecode_and_ten_bit_pictures(self) -> None:

@@ -95,11 +95,14 @@ export function sourceOf(plant: Plant, flow: number): Source | undefined {
   return flow === NO_FLOW ? undefined : at(plant.sources, at(plant.flows, flow).source);
 }
 
-/** "cam1" if every level has the same source, and otherwise "V cam1 · A cam2 · D cam1". */
+/** "cam1" if every level has the same source, and otherwise "VD cam1 · A cam2". */
 export function routeText(plant: Plant, destination: Destination, flows: readonly number[]): string {
   const names = flows.map((flow) => sourceOf(plant, flow)?.name ?? "—");
-  if (new Set(names).size === 1) return at(names, 0);
-  return names.map((name, level) => `${levelLetter(at(destination.levels, level))} ${name}`).join(" · ");
+  const sources = [...new Set(names)];
+  if (sources.length === 1) return at(names, 0);
+  const letters = (source: string) =>
+    destination.levels.filter((_, level) => names[level] === source).map(levelLetter);
+  return sources.map((source) => `${letters(source).join("")} ${source}`).join(" · ");
 }
 
 const byName = new WeakMap<Plant, Map<string, Destination>>();

@@ -64,8 +64,8 @@ export class Records {
     return this.sent.find((each) => each.id === id);
   }
 
-  title({ id, action, subject, count }: Summary): string {
-    const destinations = `${count.toLocaleString("en")} destination${count === 1 ? "" : "s"}`;
+  title({ id, action, subject, count, destination }: Summary): string {
+    const destinations = destination ?? `${count.toLocaleString("en")} destination${count === 1 ? "" : "s"}`;
     if (!action) return this.find(id)?.title ?? `Take ${destinations}`;
     const verb = action.charAt(0).toUpperCase() + action.slice(1);
     return `${verb} ${subject && action !== "undo" ? subject : destinations}`;

@@ -31,6 +31,7 @@ export interface Verdict extends Entry {
 
 export interface Summary extends Entry {
   count: number;
+  destination?: string; // if there is just one
   renamed: number;
   results: Partial<Record<Result, number>>;
 }

@@ -36,10 +36,11 @@ export function Diagram({ lit, chosen, choose }: Props): React.JSX.Element {
     const beside = from.x === to.x;
     const [start, end] = [from.x + half.x, to.x + (beside ? half.x : -half.x)];
     const bend = beside ? start + 8 + Math.abs(to.y - from.y) / 12 : (start + end) / 2;
+    // A third of the way along, since links cross each other in the middle.
     return {
       path: `M${start} ${from.y}C${bend} ${from.y} ${bend} ${to.y} ${end} ${to.y}`,
-      x: bend,
-      y: (from.y + to.y) / 2,
+      x: (8 * start + 18 * bend + end) / 27,
+      y: (20 * from.y + 7 * to.y) / 27,
     };
   }
 

@@ -112,6 +112,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
 
 export function SalvoView(): React.JSX.Element {
   const { records, plant } = useSession();
+  const shown = records.shown ?? records.salvos.find((salvo) => salvo.count > 0)?.id;
   const show = ({ id }: Summary) => {
     records.shown = id;
     changed();
@@ -127,7 +128,7 @@ export function SalvoView(): React.JSX.Element {
           items={records.salvos}
           height={48}
           empty="Nothing has been taken yet."
-          selected={({ id }) => id === records.shown}
+          selected={({ id }) => id === shown}
           pick={show}
           draw={(salvo) => (
             <div className="salvo-row">
@@ -141,8 +142,8 @@ export function SalvoView(): React.JSX.Element {
           )}
         />
       </section>
-      {records.shown ? (
-        <Details key={records.shown} id={records.shown} />
+      {shown ? (
+        <Details key={shown} id={shown} />
       ) : (
         <section>
           <p className="empty">Pick a salvo to see its routes.</p>
