@@ -10,7 +10,8 @@ target_link_libraries(fabric-lab PRIVATE fabric_lab_main)
 
 # The same program, with the files that include faults/sabotage.h compiled again. The linker takes these
 # copies in preference to the libraries'. Run CMake again after adding that include to a file.
-if(FABRIC_TESTS)
+# A unity build has no single files to replace.
+if(FABRIC_TESTS AND NOT CMAKE_UNITY_BUILD)
   file(GLOB product_sources ${PROJECT_SOURCE_DIR}/src/*/*.cpp)
   add_executable(fabric-lab-sabotaged)
   foreach(source ${product_sources})
@@ -19,7 +20,6 @@ if(FABRIC_TESTS)
       target_sources(fabric-lab-sabotaged PRIVATE ${source})
     endif()
   endforeach()
-  set_target_properties(fabric-lab-sabotaged PROPERTIES UNITY_BUILD OFF)
   target_compile_definitions(fabric-lab-sabotaged PRIVATE FABRIC_SABOTAGE_BUILD)
   target_link_libraries(fabric-lab-sabotaged PRIVATE fabric_lab_main)
 endif()
