@@ -464,6 +464,16 @@ components:
                     destination: {type: string}
                     now: {oneOf: [{$ref: "#/components/schemas/Levels"}, {type: "null"}]}
                     after: {$ref: "#/components/schemas/Levels"}
+              settings:
+                description: Those that differ, if the backup has settings
+                type: array
+                items:
+                  type: object
+                  required: [node, key, change]
+                  properties:
+                    node: {type: string}
+                    key: {type: string}
+                    change: {enum: [added, changed, removed]}
     Error:
       description: Refused; nothing changed
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}

@@ -4,6 +4,7 @@
 
 #include "api/backup_json.h"
 #include "api/json_text.h"
+#include "api/settings_json.h"
 #include "control/timeline.h"
 #include "registry/registry.h"
 
@@ -25,6 +26,7 @@ struct Plan {
   log::Status before;
   Snapshot status;
   std::vector<Route> routes;
+  std::vector<SettingPtr> settings;  // before
 };
 
 class Recovery : public std::enable_shared_from_this<Recovery> {
@@ -109,6 +111,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return plan->reply(web::Ready{refusal(409, cause)});
     }
     plan->routes = registry_.held_routes(now);
+    plan->settings = all_settings();
     if (plan->backup) {
       for (const RouteRequest& route : plan->backup->routes)
         overlay(plan->routes[route.destination], route.flows);
@@ -140,6 +143,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (plan.backup)
       std::ranges::for_each(plan.backup->skipped, [&](const auto& cause) { json.text(cause); });
     write_differences(json.close(']').key("differences"), *names_, *plan.status, plan.routes);
+    if (plan.backup && plan.backup->rest.settings)
+      write_setting_differences(json.key("settings"), plan.status->time(), plan.settings,
+                                *plan.backup->rest.settings);
     json.close('}');
     return json;
   }

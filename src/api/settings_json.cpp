@@ -27,6 +27,15 @@ std::set<SalvoKey> scheduled_salvos(const Plant& plant, const StatusSnapshot& st
   return keys;
 }
 
+// Whether this is the value in force, and no other is scheduled.
+bool stays_at(const pb::Setting& setting, PlantTime now, const std::string& content) {
+  for (auto value = setting.values().rbegin(); value != setting.values().rend(); ++value) {
+    if (value->content() != content) return false;
+    if (decode_time(value->time()) <= now) return true;
+  }
+  return false;
+}
+
 std::string read_string(const boost::json::value& setting, std::string_view key) {
   const boost::json::value& value = member(setting, key);
   if (!value.is_string()) wrong_type(quote(key), "a string", value);
@@ -82,6 +91,24 @@ std::vector<pb::Setting> read_settings(const boost::json::value& list, const Pla
     }
   }
   return settings;
+}
+
+JsonText& write_setting_differences(JsonText& json, PlantTime now, const std::vector<SettingPtr>& before,
+                                    const std::vector<pb::Setting>& after) {
+  std::map<std::pair<std::string_view, std::string_view>, std::pair<const pb::Setting*, const pb::Setting*>>
+      all;
+  for (const SettingPtr& setting : before) {
+    if (setting->values_size() > 0) all[{setting->node(), setting->key()}].first = setting.get();
+  }
+  for (const pb::Setting& setting : after) all[{setting.node(), setting.key()}].second = &setting;
+  json.open('[');
+  for (const auto& [name, pair] : all) {
+    const auto [was, restored] = pair;
+    if (was != nullptr && restored != nullptr && stays_at(*was, now, restored->values(0).content())) continue;
+    json.open('{').key("node").text(name.first).key("key").text(name.second).key("change");
+    json.plain(was == nullptr ? "added" : restored == nullptr ? "removed" : "changed").close('}');
+  }
+  return json.close(']');
 }
 
 }  // namespace fabric::api

@@ -17,4 +17,8 @@ JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapsho
 std::vector<pb::Setting> read_settings(const boost::json::value& list, const Plant& plant,
                                        std::vector<std::string>& skipped);
 
+// Writes a list of the settings that a restore of `after` would add, change or remove.
+JsonText& write_setting_differences(JsonText& json, PlantTime now, const std::vector<SettingPtr>& before,
+                                    const std::vector<pb::Setting>& after);
+
 }  // namespace fabric::api

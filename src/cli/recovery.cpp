@@ -65,6 +65,14 @@ void print_plan(const json::value& plan) {
   }
   std::cout << '\n' << counted(rows.size() - 1, "destination") << " to change\n";
   if (rows.size() > 1) print_table(rows);
+  if (const auto* settings = plan.as_object().if_contains("settings");
+      settings && !settings->as_array().empty()) {
+    rows = {{"NODE", "SETTING", "CHANGE"}};
+    for (const json::value& row : settings->as_array())
+      rows.push_back({text_of(row, "node"), text_of(row, "key"), text_of(row, "change")});
+    std::cout << counted(rows.size() - 1, "setting") << " to change\n";
+    print_table(rows);
+  }
   for (const auto& [key, heading] : {std::pair{"skipped", "Left as it plays"}, {"may_lose", "May be lost"}}) {
     for (const json::value& line : plan.at(key).as_array()) {
       std::cout << heading << ": " << printable(line.as_string()) << '\n';

@@ -77,6 +77,15 @@ class Backups(Keeping):
             legs = [{"destination_ip": "127.0.0.1", "destination_port": free_port()} for _ in range(2)]
             self.patch(sender, {"master_enable": True, "transport_params": legs, "activation": NOW})
 
+            before = self.backup()["settings"]
+            preview = self.plant.call("POST", "/api/v1/admin/restore", backup)[1]["settings"]
+            changes = {each["key"].split()[0]: each["change"] for each in preview}
+            expected = {"delay": "changed", "input": "changed", "receiver": "changed", "sender": "removed"}
+            self.assertEqual(changes, expected)
+            self.assertEqual(self.backup()["settings"], before)
+            self.assertEqual(self.plant.get(DELAY)["samples"], 96)
+            self.hear(0x22)
+
             gone = {**backup["settings"][0], "node": "gone"}
             reply = self.restore({**backup, "settings": [*backup["settings"], gone]})
             self.assertIn('no node "gone"', reply["skipped"][0])
@@ -88,6 +97,7 @@ class Backups(Keeping):
 
         damaged = {**backup, "settings": [{**gone, "value": "0x"}]}
         self.assertIn("hexadecimal", self.plant.call("POST", "/api/v1/admin/restore", damaged)[1]["error"])
+        self.assertEqual(self.plant.call("POST", "/api/v1/admin/restore", backup)[1]["settings"], [])
         settings = backup.pop("settings")
         self.restore(backup)
         self.assertEqual(self.backup()["settings"], settings)
