@@ -38,11 +38,14 @@ bool Mender::is_current(ProcessId node) const {
 // A miss of the frame that is named now is final: without another entry, that take can never fire.
 std::map<SalvoKey, Mender::Misses> Mender::open_misses() const {
   std::map<SalvoKey, Misses> open;
+  const PlantTime soon = context_.time() + timing::kMissGather;
   for (const auto& [node, troubles] : context_.evidence.troubles()) {
     if (!is_current(node)) continue;
     for (const pb::Miss& miss : troubles.misses) {
       const Take* take = context_.state.timeline(miss.destination()).find(miss.entry());
       if (take == nullptr || take->named_by != miss.named_by() || amending_.contains(take->key)) continue;
+      // A node whose clock has jumped ahead passes frames that are still to come.
+      if (due_at(context_.plant.destinations[miss.destination()], take->frame) > soon) continue;
       open[take->key][miss.destination()] = Nanos{miss.starved()};
     }
   }
@@ -131,7 +134,11 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
   // Those that a later take has overtaken get the frame too. If that one is withdrawn, they cut with the
   // rest.
   if (!renamed.empty()) std::ranges::copy(overtaken(salvo), std::back_inserter(renamed));
-  const PlantTime time = planner_.earliest(renamed) + timing::kRenameLead * (1 << (2 * growths));
+  PlantTime time = planner_.earliest(renamed) + timing::kRenameLead * (1 << (2 * growths));
+  for (DestinationId destination : renamed) {
+    const FrameNumber missed = context_.state.timeline(destination).find(salvo.entry)->frame;
+    time = std::max(time, due_at(context_.plant.destinations[destination], missed) + 1ns);
+  }
   for (DestinationId destination : renamed) {
     amend.add_renamed(destination);
     amend.add_frames(first_due(context_.plant.destinations[destination], time).value);
