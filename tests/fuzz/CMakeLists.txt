@@ -1,5 +1,8 @@
-# Each NAME_fuzz.cpp is a libFuzzer program in the fuzz preset. Elsewhere it is only compiled, so that it keeps up.
+# Each NAME_fuzz.cpp is a libFuzzer program in the fuzz preset. The release preset only compiles it, so that it keeps up.
 # It is linked with the library of each folder that it includes a header from.
+if(FABRIC_SANITIZE AND NOT FABRIC_SANITIZE MATCHES fuzzer)
+  return()
+endif()
 file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
 foreach(source ${sources})
   cmake_path(GET source STEM name)
