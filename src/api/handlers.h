@@ -38,8 +38,4 @@ inline web::Handler process_handler(const ProcessView& process) {
   return make_handler(process_routes(process), process.plant);
 }
 
-inline web::Handler replica_handler(const ProcessView& process, Registry& registry) {
-  return make_handler(replica_routes(process, registry), process.plant);
-}
-
 }  // namespace fabric::api

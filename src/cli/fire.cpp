@@ -49,7 +49,7 @@ std::string headline(const json::value& salvo) {
   if (salvo.as_object().contains("dry_run")) line += "dry run, would be ";
   line += outcome;
   if (outcome == "accepted" && !text_of(salvo, "frame").empty())
-    line += " for frame " + text_of(salvo, "frame");
+    line += fmt::format(" for frame {}, at {}", text_of(salvo, "frame"), clock_time(text_of(salvo, "time")));
   if (salvo.as_object().contains("resent")) line += " (already on record; nothing new was done)";
   if (const std::string reason = text_of(salvo, "reason"); !reason.empty()) line += ": " + reason;
   return line;
@@ -68,14 +68,22 @@ void print_routes(const json::array& routes, const std::vector<std::size_t>& row
     ++states[state];
     if (routes.size() > kShort && note.empty()) continue;
     if (!note.empty() && i < rows.size()) note.insert(0, fmt::format("row {}: ", rows[i]));
-    table.push_back(
-        {"", text_of(routes[i], "destination"), state, frame.empty() ? "" : "frame " + frame, note});
+    table.push_back({"", text_of(routes[i], "destination"), state,
+                     frame.empty() ? "" : "from source frame " + frame, note});
   }
   print_table(table);
   if (routes.size() <= 1) return;
   std::cout << counted(routes.size(), "route");
   for (const auto& [state, count] : states) std::cout << ", " << count << ' ' << state;
   std::cout << '\n';
+}
+
+// The API names a route by its place in the request, which a sheet's author knows by its row.
+std::string with_row(const std::string& error, const std::vector<std::size_t>& rows) {
+  std::size_t index = 0;
+  int length = 0;
+  if (std::sscanf(error.c_str(), "routes[%zu]%n", &index, &length) != 1 || index >= rows.size()) return error;
+  return fmt::format("row {}{}", rows[index], error.substr(length));
 }
 
 Exit exit_for(const json::value& salvo) {
@@ -98,10 +106,12 @@ Exit fire(json::object salvo, const FireOptions& options, const std::vector<std:
 }
 
 Exit send_change(const std::string& method, std::string target, json::object salvo,
-                 const FireOptions& options, const std::vector<std::size_t>& rows) {
+                 const FireOptions& options, const std::vector<std::size_t>& rows) try {
   Replicas replicas(options.client);
   return report_salvo(ask_change(replicas, method, std::move(target), std::move(salvo), options),
                       options.client.json, rows);
+} catch (const Failure& failure) {
+  throw Failure(failure.exit, with_row(failure.what(), rows));
 }
 
 Answer ask_change(Replicas& replicas, const std::string& method, std::string target, json::object salvo,

@@ -42,7 +42,7 @@ void print_salvo(const json::value& salvo) {
   std::vector<Cells> table;
   for (const json::value& route : salvo.at("routes").as_array()) {
     const std::string frame = text_of(route, "frame");
-    const char* which = route.as_object().contains("renamed") ? "new frame " : "frame ";
+    const char* which = route.as_object().contains("renamed") ? "from new frame " : "from source frame ";
     table.push_back({"", text_of(route, "destination"), text_of(route, "result"),
                      frame.empty() ? "" : which + frame, text_of(route, "reason")});
   }

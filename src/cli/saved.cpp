@@ -38,10 +38,11 @@ struct Save : Named {
   Exit run() {
     if (file.empty() && current->count() == 0) throw Failure(Exit::usage, "name a file, or give --current");
     json::object request;
+    SalvoFile given;
     if (!file.empty()) {
-      const json::object given = read_salvo_file(file).salvo;
+      given = read_salvo_file(file);
       for (const char* key : {"routes", "require", "description"}) {
-        if (const json::value* value = given.if_contains(key)) request[key] = *value;
+        if (const json::value* value = given.salvo.if_contains(key)) request[key] = *value;
       }
     } else {
       std::erase(destinations, "");
@@ -50,7 +51,7 @@ struct Save : Named {
     }
     if (description) request["description"] = *description;
     if (revision) request["revision"] = *revision;
-    return send_change("PUT", path(), std::move(request), options);
+    return send_change("PUT", path(), std::move(request), options, given.rows);
   }
 
   std::string file;

@@ -43,6 +43,7 @@ class Operations(WithPlant):
     def test_saved_salvos(self) -> None:
         sheet = "destination,source,audio\r\nmon2,cam2,\r\nmon3,cam3,(none)\r\n"
         self.expect(1, "save", "a/b", "-", stdin=sheet.replace("cam3", "cma3"), says="cam3")
+        self.expect(1, "save", "a/b", "-", stdin="Title\n" + sheet.replace("mon3", "m"), says="row 4: unknown")
         self.expect(0, "save", "a/b", "-", "--description", "the break", stdin=sheet)
         self.assertEqual(self.expect(0, "saved", "a/b").replace('"', "").splitlines(), sheet.splitlines())
         self.expect(4, "save", "a/b", "--current", "--revision", "0", says="since you read it")
