@@ -25,8 +25,7 @@ The 2 s limit on renaming stays under `--strict`, since it limits only time.
 
 ## What the judge does not see
 
-- Any fault in the last second excuses a forced take's first frame, related or not.
-- The frame of a put-back is not checked, since no client is told of it.
+- Any fault, related or not, excuses a cancelled take that fires during it, and a missed take that is replaced just after it.
 - It does not object to `both` where two planes share a router. Only `tests/drills/planes-meet.toml` does.
 
 ## A refusal while the leader dies

@@ -74,7 +74,4 @@ before the request is made. `salvo-failover` could resend to the replica that it
 
 Found by reading: the limit of 256 takes on a destination ignored entries in flight, and a node would have refused the overlong timeline for good.
 
-## Known limits
-
-A replica that took a request is credited with its hints from the moment it woke. If it is then held up for between about 10 and 35 ms
-before they leave, a cold salvo's warm destinations can cut while the cold ones miss and are renamed. A longer stall makes the whole salvo late.
+[withdrawn-takes.md](withdrawn-takes.md) has the later faults: replaced takes, forced ones, and hints that leave late.

@@ -47,8 +47,8 @@ The next step is to reproduce it in simulation with uncorrected one-way queueing
 | 25376 | A cancelled audio take fired, and the judge credited its cut to a whole take that had missed, as torn. | The cancelled take is credited, if a fault excuses it and all of it shows. |
 | 35458 | A put-back changed nothing on two levels, and was held never to have come. | Such levels are skipped. |
 | 215213 | A put-back went to a take that the cancelled one had hidden on the same frame. | It is recognised. |
-| 68110, 96725 | Called split. Overlapping takes ask for the same flows, and the judge seems to credit the wrong one. | open |
-| 84128, 141480 | A cancel was acknowledged, but a slow disk or delayed messages let its take fire, and that replaced earlier takes which had missed. They ended on the wanted sources, by a put-back on a frame of its own. | open |
-| 113859, 124534, 137215 | Called split; not examined. | open |
+| 68110, 96725 | Called split. Overlapping takes ask for the same flows, and the judge seems to credit the wrong one. | [withdrawn-takes.md](withdrawn-takes.md) |
+| 84128, 141480 | A cancel was acknowledged, but a slow disk or delayed messages let its take fire, and that replaced earlier takes which had missed. They ended on the wanted sources, by a put-back on a frame of its own. | the same |
+| 113859, 124534, 137215 | Called split; not examined then. | the same |
 
 Each change makes the judge more lenient, so the search was run again against the six planted bugs, and still finds them all.

@@ -51,8 +51,7 @@ Each cause is kept in `tests/drills/found/`.
 | 42491 | search | A delay of 3.9 s on control messages outlasted its own end, and the run was over before the node could catch up. | Scenarios run on until the last delayed message has come, and the judge is told as much. |
 
 The three faults in the registry were found by the linearizability check alone: no frame was wrong.
-One weakness is left. After such a put-back, the missed salvo's record still gives its first frame, and the put-back's own
-record has an id that no client is told. The judge therefore cannot check the frame that a put-back named.
+Excusing those put-backs and that forced take was a mistake: both were [the product's faults](withdrawn-takes.md).
 
 ## Planted bugs
 

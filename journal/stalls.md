@@ -71,7 +71,7 @@ We checked 15 of those 49, and each was on record as `replaced`. In the four tha
 newer take for that destination was accepted just after it woke. So the take never played, but the registry had not lost it and said
 what became of it, as [the manual](../docs/salvos.md) describes. The judge allows that only within 2 s of the missed frame, or near a declared fault.
 We kept that limit, since excusing whatever the registry calls `replaced` would trust the accused. So the last row's zeros in that column are
-luck, and a stall of over 2 s can still give a `lost_change`. Its text now says whether the take is on record as replaced.
+luck, and a stall of over 2 s could still give a `lost_change`, until the judge [counted frames instead](withdrawn-takes.md#a-stalled-node).
 
 The other column came from two bugs in the judge. Each ended a salvo's lookups before its new frame was named, so a proper cut looked unnamed.
 

@@ -1,0 +1,76 @@
+# Takes that are replaced, withdrawn or forced
+
+All runs here are simulated unless they say otherwise.
+
+## Seven seeds
+
+Seven of 180,000 seeds failed, and the first guess was that the judge misread overlapping takes. Listing each destination's cuts
+beside the answers showed that five were the product's fault.
+
+| Seeds | What happened |
+|---|---|
+| 84128, 96725, 113859, 124534, 141480 | Take A missed. Take B had been cancelled, but a slow disk or a delayed message let it fire, and it replaced A. A went on record as never played and was folded into the base. The put-back of B then played A after all, on a frame of its own, apart from the rest of A's salvo. |
+| 68110, 137215 | A salvo was renamed, but not at a destination where a later take had overtaken it. Its record kept the first frame there, and another take cut to the same flows on that frame. No output was wrong. |
+
+The mistake was to treat "replaced" as final as soon as the later take fired. Three rules mend it, and all seven then passed with the judge unchanged.
+
+- A node wants a replaced take again if what replaced it leaves the timeline.
+- The leader settles a replaced take only together with those that replaced it, and not while a cancel or a lock is under way.
+  `models/replace.pml` fails without either half.
+- A new frame goes to a salvo's overtaken takes too, so that one which is wanted again cuts with the others.
+
+| Not chosen | Why |
+|---|---|
+| Excuse such a put-back in the judge, as earlier seeds had been | The record would still say that a take never played when it did. |
+| Check the settlement when it is applied | Stored logs would replay differently. |
+| Settle only when the node has the timeline's latest revision | A destination that switches five times a second would never settle. |
+
+## A stalled node
+
+A node that sleeps through a take's frame, and wakes to find a later take, goes straight to the later source. Playing the first
+for a frame would put an obsolete source on air, so the product was right, and the judge's 2 s of wall time was wrong. It now counts
+the frames that it saw the destination output. Frames that it could not read do not count either, since the take may have played in them.
+That may be the cause of the 27 `lost_change` in [stalls.md](stalls.md), but that run cannot be repeated.
+
+## Put-backs
+
+The judge now reads the registry's own salvos at the end, so no request during the run changes a seed. Its rule for a put-back had grown
+by one case for each failing seed. With the frames checked and the excuse for missed takes gone, 8 of 25,000 seeds were accused, all
+wrongly: several takes on one frame, a first route, or a take that the put-back resembled. One rule replaced the cases: a put-back goes to
+the last take that stands on that level, on a frame that is on record. All the earlier forgeries are still caught.
+
+## Forced takes
+
+A forced take cut on its frame whatever had arrived, so a backfill that was held up gave a black frame of a source that was present.
+A node cannot tell that from an absent source, but the leader often can. It now says which levels to wait for: all but those known to be
+absent or out of reach, and spare inputs, whose stream may begin with the take. The price is that a source which has only just vanished is
+cut to a second late. The judge's excuse for that frame is gone.
+
+## Hints that leave late
+
+The leader counted its hints as sent when it woke. Held up for 15 to 33 ms before they left, it split 10 of the 14 salvos of a sweep:
+the entry was still in time for the warm routes, and the cold ones had no media.
+
+| Option | Verdict |
+|---|---|
+| Read the clock again after hinting | Another thread writes to the sockets, so it proves nothing. |
+| Vouch only if the entry alone leaves time to fetch | Sound, but a sync that is a few milliseconds slow would rename a cold salvo that could have made its frame. |
+| Nodes refuse a take whose hint was late | Each node would draw the line elsewhere, which splits too. |
+| **A word to the followers, queued behind the hints** | They time it, and mark their pushes late if need be. It costs two small messages for each salvo of several routes that only the leader hints. |
+
+No salvo of the sweep splits now, and `models/hints.pml` checks the rule. A stall in the middle of one round of socket writes can still let
+the word pass a hint, if something else was already queued for that follower.
+
+## Found on the way
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 411787 | A cancel was sent again after the frame, and refused as too late, though its first sending had worked. Seen in the trace; the judge does not check it. | It is accepted if nothing of the salvo still stands. |
+| 400593, 402307, 412828 | A node's clock jumped seconds ahead, and it reported a scheduled take as missed. The leader named the next frame that it could, **before** the one asked for. | A miss counts only near its frame, and a new frame is always later than the old. |
+
+## Failing a real drill
+
+A real drill counted lost frames and split salvos but passed, since a stalled host causes both. The judge's own lateness could not tell
+the two apart, as it watches from one CPU. Probes at the plant's priority would blame the host for the plant's own work. So there are two
+witnesses: a probe above that priority on each CPU, and the kernel's count of each thread's wait for one. On a machine at load 20 to 50,
+real runs of `router-loss` and `salvo-failover` saw 32 stalls in 25 s and 11 in 45 s, and lost and split nothing. So even a busy host leaves most of a run open to blame.
