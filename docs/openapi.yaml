@@ -656,6 +656,7 @@ components:
       required: [owner, reason, since]
       properties:
         destination: {type: string}
+        receiver_id: {type: string, description: Of a third-party receiver}
         owner: {type: string}
         reason: {type: string}
         since: {$ref: "#/components/schemas/Time"}

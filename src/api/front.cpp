@@ -12,9 +12,11 @@ void Front::show(StatusView view, web::Reply reply) const {
   });
 }
 
-void Front::submit(SalvoRequest request, web::Reply reply) const {
-  SalvoCallback done = [names = names, reply = std::move(reply)](auto result) {
-    reply([names, result = std::move(result)] { return write_salvo(*result, SalvoVerb::submit, *names); });
+void Front::submit(SalvoRequest request, web::Reply reply, WriteResult write) const {
+  SalvoCallback done = [names = names, reply = std::move(reply), write](auto result) {
+    reply([names, result = std::move(result), write] {
+      return write != nullptr ? write(*result, *names) : write_salvo(*result, SalvoVerb::submit, *names);
+    });
   };
   io.post([&registry = registry, request = std::move(request), done = std::move(done)](
               LocalTime now) mutable { registry.submit(now, std::move(request), std::move(done)); });

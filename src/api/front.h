@@ -19,7 +19,8 @@ struct Front {
   void with_status(StatusCallback use) const;
 
   void show(StatusView view, web::Reply reply) const;
-  void submit(SalvoRequest request, web::Reply reply) const;
+  using WriteResult = web::Response (*)(const SalvoResult&, const Names&);
+  void submit(SalvoRequest request, web::Reply reply, WriteResult write = nullptr) const;
 
   // Adds an endpoint whose action is given this front.
   using Act = void (*)(const Front&, const Call&, const web::Reply&);

@@ -3,6 +3,7 @@
 #include "api/operations_json.h"
 #include "api/words.h"
 #include "control/codec.h"
+#include "http/error.h"
 
 namespace fabric::api {
 namespace {
@@ -10,26 +11,50 @@ namespace {
 constexpr std::string_view kLockKeys[] = {"id", "destinations", "reason", "override"};
 constexpr std::string_view kUnlockKeys[] = {"id", "destinations", "override"};
 
-std::vector<DestinationId> read_lockable(const boost::json::value& list, const Names& names) try {
-  return read_destinations("destinations", list, names);
-} catch (const BadRequest& error) {
-  throw BadRequest(
-      std::string(error.what()) +
-      " (only the plant file's destinations have locks; third-party receivers cannot be locked)");
+void check_list(std::string_view key, const boost::json::value& value) {
+  if (!value.is_array()) wrong_type(quote(key), "a list of destinations' names", value);
+  if (value.get_array().empty()) throw BadRequest(quote(key) + " is empty");
+}
+
+// Only the leader can tell whether a name that the plant file lacks is a third-party receiver's.
+std::vector<RouteRequest> read_lockable(const boost::json::value& list, const Names& names) {
+  check_list("destinations", list);
+  std::set<DestinationId> ids;
+  std::set<std::string> others;
+  for (const boost::json::value& each : list.get_array()) {
+    const std::string_view name = read_text("destinations", each);
+    if (const auto id = names.destinations().find(name)) {
+      ids.insert(*id);
+    } else {
+      others.emplace(name);
+    }
+  }
+  std::vector<RouteRequest> routes;
+  routes.reserve(ids.size() + others.size());
+  for (const DestinationId id : ids) routes.push_back({.destination = id});
+  for (const std::string& name : others)
+    routes.push_back(
+        {.refusal = names.destinations().unknown(name, routes.size() == ids.size()), .name = name});
+  return routes;
+}
+
+web::Response write_lock_reply(const SalvoResult& result, const Names& names) {
+  if (result.refusal == Refusal::invalid && result.routes.empty())
+    return http::error_response(400, result.reason);
+  return write_salvo(result, SalvoVerb::submit, names);
 }
 
 template <Verb verb>
 void change_locks(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, verb,
                         verb == Verb::lock ? std::span<const std::string_view>(kLockKeys) : kUnlockKeys);
-  for (DestinationId id : read_lockable(body.members["destinations"], *front.names))
-    body.request.routes.push_back({.destination = id});
+  body.request.routes = read_lockable(body.members["destinations"], *front.names);
   if (verb == Verb::lock) {
     const boost::json::value& reason = body.members["reason"];
     if (!reason.is_null()) body.request.intent.note = read_text("reason", reason);
     if (body.request.intent.note.empty()) throw BadRequest("a lock needs a \"reason\", for whoever meets it");
   }
-  front.submit(std::move(body.request), reply);
+  front.submit(std::move(body.request), reply, write_lock_reply);
 }
 
 void list_locks(const Front& front, const Call&, const web::Reply& reply) {
@@ -69,13 +94,16 @@ JsonText& write_locks(JsonText& json, const Names& names, const StatusSnapshot& 
     write_lock(json.open('{').key("destination").raw(names.quoted_destination(id)), *timelines[id]->lock)
         .close('}');
   }
+  for (const auto& [id, held] : *status.contents().third_party_locks) {
+    write_lock(json.open('{').key("destination").text(held->name()).key("receiver_id").text(id), held->lock())
+        .close('}');
+  }
   return json.close(']');
 }
 
 std::vector<DestinationId> read_destinations(std::string_view key, const boost::json::value& value,
                                              const Names& names) {
-  if (!value.is_array()) wrong_type(quote(key), "a list of destinations' names", value);
-  if (value.get_array().empty()) throw BadRequest(quote(key) + " is empty");
+  check_list(key, value);
   std::set<DestinationId> ids;
   for (const boost::json::value& each : value.get_array()) {
     const std::string_view name = read_text(key, each);
@@ -96,7 +124,10 @@ void read_locks(const boost::json::value& list, const Names& names, registry::Re
     lock.set_owner(text("owner"));
     lock.set_reason(text("reason"));
     lock.set_since(read_time_ns("since", text("since")));
-    if (const auto id = names.destinations().find(text("destination"))) {
+    if (each.as_object().contains("receiver_id")) {
+      into.third_party_locks[text("receiver_id")] =
+          registry::third_party_lock(text("receiver_id"), text("destination"), std::move(lock));
+    } else if (const auto id = names.destinations().find(text("destination"))) {
       (*into.locks)[*id] = std::make_shared<const pb::Lock>(std::move(lock));
     } else {
       skipped.push_back("a lock: " + names.destinations().unknown(text("destination"), false));

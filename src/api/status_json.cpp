@@ -94,6 +94,7 @@ void write_third_party(JsonText& json, const ThirdParty& row) {
   json.key("status").plain(word(Liveness::unverified)).key("reason").text(kUnverifiable);
   json.key("alignment").plain(word(Alignment::none)).key("protection").plain(word(Protection::none));
   if (!row.alarm.empty()) json.key("alarm").text(row.alarm);
+  if (row.lock != nullptr) write_lock(json.key("lock").open('{'), *row.lock).close('}');
   json.close('}');
 }
 

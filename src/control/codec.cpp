@@ -212,11 +212,14 @@ void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& o
   append_flows(*out.mutable_base(), timeline.base);
   for (const Take& take : timeline.takes) encode(take, *out.add_takes());
   out.set_failed(timeline.failed);
+  out.set_cut(epoch_ns(timeline.cut));
 }
 
 Timeline decode(const pb::Timeline& timeline) {
-  Timeline out{
-      .revision = timeline.revision(), .base = decode_flows(timeline.base()), .failed = timeline.failed()};
+  Timeline out{.revision = timeline.revision(),
+               .base = decode_flows(timeline.base()),
+               .failed = timeline.failed(),
+               .cut = decode_time(timeline.cut())};
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
   return out;
 }

@@ -51,6 +51,7 @@ struct Timeline {
   Flows base;                                     // after every take that is known to have fired
   boost::container::small_vector<Take, 1> takes;  // by place, then entry
   bool failed = false;                            // a take failed, and none has been asked for since
+  PlantTime cut;                                  // when the latest of the takes in `base` was due
 
   // Only the registry has these.
   std::shared_ptr<const pb::Lock> lock;

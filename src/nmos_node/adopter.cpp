@@ -34,6 +34,14 @@ std::string Adopter::group_of(const Source& source) {
   return "";
 }
 
+// Whoever routed it meant the device that it had, and must not be given the next one.
+bool Adopter::is_released_but_routed(const Source& source) {
+  const Mirror& mirror = service_.mirror();
+  return std::ranges::any_of(source.flows, [&](FlowId flow) {
+    return mirror.was_released(flow) && (mirror.plays(flow) || mirror.awaits(flow));
+  });
+}
+
 void Adopter::on_round(const SenderWatch::Senders& senders) {
   if (submitting_ || !service_.mirror().current()) return;
   std::erase_if(manifests_,
@@ -51,6 +59,7 @@ void Adopter::on_round(const SenderWatch::Senders& senders) {
     if (source.node == service_.mirror().self() && !source.sender.empty()) fill(source, senders, held, order);
   }
   if (order.request.settings.empty()) return;
+  if (!watch_.has_just_scanned()) return watch_.scan_now();  // the sender may have gone since it was seen
   submitting_ = true;
   service_.submit(std::move(order), [this](const auto& /*result*/) { submitting_ = false; });
 }
@@ -59,6 +68,7 @@ void Adopter::fill(const Source& source, const SenderWatch::Senders& senders, st
                    Order& order) {
   const bool any = source.sender == kAnySender;
   const std::string own = group_of(source);
+  if (any && own.empty() && is_released_but_routed(source)) return;
   std::map<std::string, Group> groups;
   for (const auto& [id, sender] : senders) {
     const bool open = own.empty() ? !held.contains(sender.group) : sender.group == own;

@@ -32,6 +32,7 @@ class Adopter {
   const std::string* sdp_of(const RegisteredSender& sender);
   void complain(const RegisteredSender& sender, const std::string& cause);
   std::string group_of(const Source& source);
+  bool is_released_but_routed(const Source& source);
 
   Service& service_;
   SenderWatch watch_;

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "plant/describe.h"
+
 namespace fabric::nmos_node {
 
 std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver) {
@@ -32,6 +34,20 @@ std::int64_t delay_of(const pb::Setting::Value& value) {
 pb::Connection latest_connection(const SettingPtr& setting) {
   return setting && setting->values_size() > 0 ? connection_of(*setting->values().rbegin())
                                                : pb::Connection{};
+}
+
+FlowId flow_of(const Plant& plant, const pb::Connection& connection) {
+  const auto source = plant.source_ids.find(connection.source());
+  return source == plant.source_ids.end() ? kNoFlow
+                                          : flow_on_level(plant, source->second, connection.level());
+}
+
+bool still_holds(const nmos::Resources& resources, const Process& node, const pb::Connection& connection,
+                 FlowId flow, const pb::Connection& input) {
+  if (flow_of(resources.plant(), connection) != flow) return false;
+  if (flow == kNoFlow || !resources.plant().flows[flow].spare) return true;
+  return connection.peer() == resources.sender_id(flow) ||
+         binding_of(connection, node) == binding_of(input, node);
 }
 
 edge::Binding binding_of(const pb::Connection& connection, const Process& node) {

@@ -21,6 +21,14 @@ std::int64_t delay_of(const pb::Setting::Value& value);
 // The newest value, which is the only one that counts for a spare input.
 pb::Connection latest_connection(const SettingPtr& setting);
 
+// The flow that a receiver's activation plays, or kNoFlow.
+FlowId flow_of(const Plant& plant, const pb::Connection& connection);
+
+// Whether a receiver of `node` that plays `flow` does so as `connection` asked. `input` is that flow's
+// stream.
+bool still_holds(const nmos::Resources& resources, const Process& node, const pb::Connection& connection,
+                 FlowId flow, const pb::Connection& input);
+
 // Where `node` listens for a receiver's stream.
 edge::Binding binding_of(const pb::Connection& connection, const Process& node);
 

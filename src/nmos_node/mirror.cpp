@@ -4,7 +4,6 @@
 
 #include "api/router.h"
 #include "control/codec.h"
-#include "plant/describe.h"
 #include "plant/networks.h"
 
 namespace fabric::nmos_node {
@@ -65,8 +64,10 @@ std::vector<const End*> Mirror::apply(const Update& update) {
 }
 
 void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched) {
-  if (const auto spare = input_keys_.find(key); spare != input_keys_.end())
-    inputs_[spare->second] = latest_connection(setting);
+  if (const auto spare = input_keys_.find(key); spare != input_keys_.end()) {
+    if (setting) inputs_[spare->second] = latest_connection(setting);
+    if (!setting) inputs_.erase(spare->second);
+  }
   const auto found = by_key_.find(key);
   if (found == by_key_.end()) return;
   End& end = *found->second;
@@ -101,28 +102,23 @@ bool Mirror::judge(End& end, PlantTime now) {
     const auto take = std::ranges::find(view.takes, record.salvo, &TakeView::key);
     if (end.is_sender() ? record.time > now : take != view.takes.end() && !take->fired) {
       end.pending = record;
-    } else {
+    } else if (end.is_sender() ||
+               still_holds(resources_, node(), record.connection, end.flow, input(end.flow))) {
       latest = &record;
     }
   }
-  if (latest != nullptr && !still_holds(end, latest->connection)) latest = nullptr;
-  if (end.flow == before && end.active.salvo == (latest != nullptr ? latest->salvo : 0)) return false;
+  // The version follows from the log alone, so that the replicas show the same one.
+  const PlantTime version = end.is_sender() && latest != nullptr ? latest->time : view.cut;
+  const bool renewed = std::exchange(end.version, version) != version;
+  if (end.flow == before && end.active.salvo == (latest != nullptr ? latest->salvo : 0)) return renewed;
 
   end.active = latest != nullptr ? *latest : made_up(end);
-  if (latest == nullptr) end.active.time = now;
+  if (latest == nullptr) end.active.time = version;
   for (const TakeView& take : view.takes) {
     if (take.fired && take.flows[end.receiver.level] != kKeepFlow) end.active.time = take.due;
   }
-  end.version = std::max(end.version + 1ns, end.active.time);
   if (end.staged_salvo != 0 && end.staged_salvo != end.active.salvo && !end.pending) end.staged.reset();
   return true;
-}
-
-bool Mirror::still_holds(const End& end, const pb::Connection& connection) {
-  if (end.is_sender()) return true;
-  if (flow_of(connection) != end.flow) return false;
-  const bool foreign = end.flow != kNoFlow && flow_of(connection.peer()) == kNoFlow;
-  return !foreign || binding_of(connection, node()) == binding_of(input(end.flow), node());
 }
 
 Record Mirror::made_up(const End& end) {
@@ -160,10 +156,9 @@ FlowId Mirror::flow_of(const std::string& sender_id) {
   return found == senders_.end() ? kNoFlow : found->second;
 }
 
-FlowId Mirror::flow_of(const pb::Connection& connection) const {
-  const auto source = plant().source_ids.find(connection.source());
-  return source == plant().source_ids.end() ? kNoFlow
-                                            : flow_on_level(plant(), source->second, connection.level());
+const pb::Connection& Mirror::input(FlowId spare) const {
+  const auto found = inputs_.find(spare);
+  return found == inputs_.end() ? pb::Connection::default_instance() : found->second;
 }
 
 bool Mirror::plays(FlowId flow) const {

@@ -60,10 +60,10 @@ class Mirror {
 
   // The flow behind any sender of the plant, or kNoFlow.
   FlowId flow_of(const std::string& sender_id);
-  FlowId flow_of(const pb::Connection& connection) const;
 
   // What a spare input is bound to, and what has a use for it.
-  const pb::Connection& input(FlowId spare) { return inputs_[spare]; }
+  const pb::Connection& input(FlowId spare) const;
+  bool was_released(FlowId spare) const { return inputs_.contains(spare) && !input(spare).enabled(); }
   bool plays(FlowId flow) const;
   bool awaits(FlowId flow) const;
 
@@ -78,7 +78,6 @@ class Mirror {
   void add(End end);
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
   bool judge(End& end, PlantTime now);
-  bool still_holds(const End& end, const pb::Connection& connection);
   Record made_up(const End& end);
 
   nmos::Resources resources_;

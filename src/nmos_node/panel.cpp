@@ -13,10 +13,11 @@ constexpr Nanos kBindAgain = 1s;
 constexpr Nanos kCatchUp = 1s;
 
 DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
-  DestinationView view{crosspoint.id(), *crosspoint.active()};
+  DestinationView view{crosspoint.id(), *crosspoint.active(), crosspoint.timeline().cut};
   for (const Take& take : crosspoint.timeline().takes) {
     view.takes.push_back(
         {take.key, take.flows, due_at(destination, take.frame), crosspoint.has_fired(view.takes.size())});
+    if (view.takes.back().fired) view.cut = std::max(view.cut, view.takes.back().due);
   }
   return view;
 }

@@ -21,6 +21,7 @@ struct TakeView {
 struct DestinationView {
   DestinationId id = 0;
   Route active;
+  PlantTime cut;  // of the last take that has fired
   std::vector<TakeView> takes;
 };
 

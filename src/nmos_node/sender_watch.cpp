@@ -11,7 +11,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr unsigned kRoundsPerScan = 30;  // only a scan shows which senders have gone
+constexpr unsigned kRoundsPerScan = 30;
 
 std::string text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -62,11 +62,12 @@ void SenderWatch::ask() {
     }
     if (read_page(*result.response)) return ask();
     on_round_(senders_);
-    if (++rounds_ % kRoundsPerScan == 0) {
+    if (++rounds_ == kRoundsPerScan || hurried_) {
+      rounds_ = 0;
       senders_.clear();
       cursor_.clear();
     }
-    rest();
+    std::exchange(hurried_, false) ? ask() : rest();
   });
 }
 

@@ -24,6 +24,10 @@ class SenderWatch {
 
   void start() { ask(); }
 
+  // For `on_round`. Only a scan shows which senders have gone.
+  bool has_just_scanned() const { return rounds_ == 0; }
+  void scan_now() { hurried_ = true; }
+
  private:
   void ask();
   bool read_page(const web::Response& page);
@@ -35,7 +39,8 @@ class SenderWatch {
   std::size_t current_ = 0;
   boost::asio::steady_timer timer_;
   std::string cursor_;
-  unsigned rounds_ = 0;
+  unsigned rounds_ = 0;  // since the last scan
+  bool hurried_ = false;
   Senders senders_;
 };
 

@@ -80,7 +80,7 @@ Choice choose_flow(Service& service, const End& receiver, pb::Connection& connec
 
 Choice choice_of(Service& service, const pb::Connection& connection) {
   Mirror& mirror = service.mirror();
-  const FlowId flow = mirror.flow_of(connection);
+  const FlowId flow = flow_of(mirror.plant(), connection);
   if (flow == kNoFlow || mirror.flow_of(connection.peer()) != kNoFlow) return {flow};
   const edge::Binding binding = binding_of(connection, mirror.node());
   return {flow, binding, fit_of(service, flow, binding, {}) == Fit::running};

@@ -167,9 +167,12 @@ void Ledger::add_order(const stored::Order& order) {
   });
 }
 
-void Ledger::cancel_orders(SalvoKey salvo) {
+void Ledger::drop_orders(const std::function<bool(const stored::Order&)>& unwanted) {
   for (const std::string& receiver : std::set(awaiting_orders_)) {
-    change_routing(receiver, [&](stored::Routing& routing) { take_order(routing, salvo); });
+    change_routing(receiver, [&](stored::Routing& routing) {
+      auto& waiting = *routing.mutable_waiting();
+      waiting.erase(std::remove_if(waiting.begin(), waiting.end(), unwanted), waiting.end());
+    });
   }
 }
 

@@ -53,7 +53,7 @@ class Ledger {
   std::vector<Verdict> apply(stored::Batch& batch, Stamp time);
 
   void add_order(const stored::Order& order);
-  void cancel_orders(SalvoKey salvo);
+  void drop_orders(const std::function<bool(const stored::Order&)>& unwanted);
 
   // Once the plant is described, a switch gives the destination's receivers new stamps. Returns the first.
   Stamp note_switch(DestinationId destination, Stamp time);

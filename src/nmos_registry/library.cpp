@@ -20,8 +20,8 @@ Library::Library(const Resources& resources, std::uint64_t seed)
   post(http::lower_priority_once);
 }
 
-void Library::replace(Ledger::Contents ledger, registry::Timelines timelines) {
-  post([this, ledger = std::move(ledger), timelines = std::move(timelines)] {
+void Library::replace(Ledger::Contents ledger, registry::Timelines timelines, registry::Settings settings) {
+  post([this, ledger = std::move(ledger), timelines = std::move(timelines), settings = std::move(settings)] {
     std::unordered_set<std::string> left_over;
     for (const Kind kind : kKinds) {
       for (const auto& [stamp, item] : index_.all(kind)) left_over.insert(item->record->id());
@@ -30,7 +30,7 @@ void Library::replace(Ledger::Contents ledger, registry::Timelines timelines) {
       left_over.erase(record->id());
       index_.put(std::move(record));
     };
-    own_.list(ledger, timelines, keep);
+    own_.list(ledger, timelines, settings, keep);
     for (std::size_t i = 0; i < ledger.records.size(); ++i) {
       if (ledger.records[i]) keep(ledger.records[i]);
     }

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "control/digest.h"
+#include "nmos_node/keys.h"
 
 namespace fabric::nmos {
 namespace {
@@ -20,7 +21,43 @@ Record make_record(Kind kind, const boost::json::object& json, Stamp created, St
 
 PlantTime version(Stamp stamp) { return PlantTime{Nanos{stamp}}; }
 
+// As its node shows it: by the last IS-05 activation that still holds, or else by the flow alone.
+Subscription subscription_of(const Resources& resources, const Switched& switched, std::size_t level) {
+  const Plant& plant = resources.plant();
+  const FlowId flow = switched.timeline.base[level];
+  Subscription shown{is_flow(flow), is_flow(flow) ? resources.sender_id(flow) : ""};
+  if (switched.settings.empty()) return shown;
+  const SettingPtr own =
+      find_setting(switched.settings, nmos_node::receiver_key(plant, {switched.destination, level}));
+  if (!own) return shown;
+  const Process& node = plant.processes[plant.destinations[switched.destination].node];
+  const pb::Connection input = nmos_node::latest_connection(
+      is_flow(flow) ? find_setting(switched.settings, input_key(plant, flow)) : nullptr);
+  for (const pb::Setting::Value& value : own->values()) {
+    if (std::ranges::count(switched.timeline.takes, value.salvo(), &Take::key) != 0) continue;
+    const pb::Connection connection = nmos_node::connection_of(value);
+    if (nmos_node::still_holds(resources, node, connection, flow, input))
+      shown = {connection.enabled(), connection.peer()};
+  }
+  return shown;
+}
+
 }  // namespace
+
+Switched switch_of(const Plant& plant, DestinationId destination, const Timeline& timeline,
+                   const registry::Settings& settings, Stamp stamp) {
+  Switched switched{destination, timeline, {}, stamp};
+  const SettingsByKey& all = settings.of(plant.processes[plant.destinations[destination].node].name).by_key;
+  const auto keep = [&](const std::string& key) {
+    if (const auto found = all.find(key); found != all.end()) switched.settings.insert(*found);
+  };
+  for (std::size_t level = 0; level < timeline.base.size() && !all.empty(); ++level) {
+    keep(nmos_node::receiver_key(plant, {destination, level}));
+    const FlowId flow = timeline.base[level];
+    if (is_flow(flow) && plant.flows[flow].spare) keep(input_key(plant, flow));
+  }
+  return switched;
+}
 
 std::uint64_t description_of(const Resources& resources) {
   const Plant& plant = resources.plant();
@@ -34,7 +71,7 @@ std::uint64_t description_of(const Resources& resources) {
 
 // Stamps need only be unique within a kind.
 void OwnResources::list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
-                        const RecordSink& sink) {
+                        const registry::Settings& settings, const RecordSink& sink) {
   const Plant& plant = resources_.plant();
   first_ = ledger.head.described() - kOwnStamps + 1;
   const auto add = [&](Kind kind, Stamp number, const boost::json::object& json) {
@@ -59,7 +96,7 @@ void OwnResources::list(const Ledger::Contents& ledger, const registry::Timeline
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
     first_receivers_.push_back(next);
     const Stamp switched = id < ledger.switched.size() ? ledger.switched[id] : 0;
-    list_receivers({id, timelines[id]->base, switched != 0 ? switched : next}, sink);
+    list_receivers(switch_of(plant, id, *timelines[id], settings, switched != 0 ? switched : next), sink);
     next += std::ssize(plant.destinations[id].levels);
   }
 }
@@ -73,14 +110,12 @@ void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink
 }
 
 void OwnResources::list_receivers(const Switched& switched, const RecordSink& sink) const {
-  for (std::size_t level = 0; level < switched.flows.size(); ++level) {
-    const FlowId flow = switched.flows[level];
-    const Subscription subscription{is_flow(flow), is_flow(flow) ? resources_.sender_id(flow) : ""};
+  for (std::size_t level = 0; level < switched.timeline.base.size(); ++level) {
     const Stamp created = first_receivers_[switched.destination] + static_cast<Stamp>(level);
     const Stamp updated = switched.stamp + static_cast<Stamp>(level);
     sink(make_record(Kind::receiver,
-                     resources_.receiver({switched.destination, level},
-                                         version(updated == created ? 0 : updated), subscription),
+                     resources_.receiver({switched.destination, level}, switched.timeline.cut,
+                                         subscription_of(resources_, switched, level)),
                      created, updated));
   }
 }

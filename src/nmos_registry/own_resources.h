@@ -9,12 +9,16 @@ namespace fabric::nmos {
 
 using RecordSink = std::function<void(Record)>;
 
-// A destination's receivers have changed senders. Its levels are stamped from `stamp` on.
+// A destination has cut. Its levels are stamped from `stamp` on.
 struct Switched {
   DestinationId destination = 0;
-  Flows flows;
+  Timeline timeline;
+  SettingsByKey settings;  // those of its node that bear on it
   Stamp stamp = 0;
 };
+
+Switched switch_of(const Plant& plant, DestinationId destination, const Timeline& timeline,
+                   const registry::Settings& settings, Stamp stamp);
 
 // A digest of what the resources show beyond the registry's catalog.
 std::uint64_t description_of(const Resources& resources);
@@ -23,7 +27,8 @@ class OwnResources {
  public:
   explicit OwnResources(const Resources& resources) : resources_(resources) {}
 
-  void list(const Ledger::Contents& ledger, const registry::Timelines& timelines, const RecordSink& sink);
+  void list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
+            const registry::Settings& settings, const RecordSink& sink);
   void list_receivers(const Switched& switched, const RecordSink& sink) const;
   void list_sender(const stored::OwnSender& sender, const RecordSink& sink) const;
 

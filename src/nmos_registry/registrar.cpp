@@ -102,7 +102,7 @@ void Registrar::brief_library() {
   if (library_->overwhelmed()) {
     briefed_ = 0;  // it is sent everything, once it has caught up
   } else if (briefed_ != described) {
-    library_->replace(ledger_.freeze(), context_.state.freeze_timelines());
+    library_->replace(ledger_.freeze(), context_.state.freeze_timelines(), context_.state.settings());
     briefed_ = described;
   } else if (!news_.empty()) {
     library_->update(std::move(news_), ledger_.head().clock());
@@ -119,7 +119,10 @@ void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> cha
   if (entry.has_annex()) apply_batch(entry);
   if (entry.salvo().orders_size() > 0) apply_orders(entry.salvo());
   if (entry.salvo().settings_size() > 0) senders_.look_again();
-  if (entry.has_cancel() && !entry.cancel().too_late()) ledger_.cancel_orders(entry.cancel().key());
+  if (entry.has_cancel() && !entry.cancel().too_late())
+    ledger_.drop_orders([&](const stored::Order& order) { return order.salvo() == entry.cancel().key(); });
+  if (entry.salvo().has_intent())
+    ledger_.drop_orders(std::bind_front(&Registrar::is_cancelled, this));  // by a lock
   if (entry.has_catalog()) {
     ledger_.forget_description();
     briefed_ = 0;
@@ -127,8 +130,9 @@ void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> cha
   if (!entry.has_settle() || ledger_.head().described() == 0) return;
   for (const DestinationId destination : changed) {
     const Stamp stamp = ledger_.note_switch(destination, entry.made());
-    if (briefed_ != 0)
-      news_.emplace_back(Switched{destination, context_.state.timeline(destination).base, stamp});
+    if (briefed_ == 0 || !context_.same_plant()) continue;
+    news_.emplace_back(switch_of(context_.plant, destination, context_.state.timeline(destination),
+                                 context_.state.settings(), stamp));
   }
 }
 
@@ -160,6 +164,13 @@ void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
     ledger_.add_order(order);
   }
   dispatcher_.look_again();
+}
+
+bool Registrar::is_cancelled(const stored::Order& order) const {
+  const auto record = context_.state.history().record(order.salvo());
+  return record && std::ranges::any_of(record->result.routes, [&](const RouteResult& route) {
+           return route.state == RouteState::cancelled && route.name == order.name();
+         });
 }
 
 void Registrar::restore(std::span<const std::string> pieces) {
@@ -240,6 +251,22 @@ void Registrar::count(const CounterSink& sink) const {
 
 std::optional<registry::Relay> Registrar::check(const RouteRequest& route) const {
   return check_order(ledger_, resources_, route, context_.time());
+}
+
+std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& name) const {
+  const Record receiver = ledger_.named(Kind::receiver, name);
+  if (!receiver) return std::nullopt;
+  pb::ThirdPartyTarget target;
+  target.set_id(receiver->id());
+  for (const stored::Order& order : receiver->routing().waiting()) {
+    target.add_salvos(order.salvo());
+    target.add_names(order.name());
+  }
+  if (const stored::Order& handed_over = receiver->routing().delivered(); handed_over.salvo() != 0) {
+    target.add_salvos(handed_over.salvo());
+    target.add_names(handed_over.name());
+  }
+  return target;
 }
 
 ListThirdParties Registrar::freeze_destinations() {

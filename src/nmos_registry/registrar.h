@@ -33,6 +33,7 @@ class Registrar final : public registry::Annex {
   SteadyTime poll() override;
   void count(const CounterSink& sink) const override;
   std::optional<registry::Relay> check(const RouteRequest& route) const override;
+  std::optional<pb::ThirdPartyTarget> find_target(const std::string& name) const override;
   ListThirdParties freeze_destinations() override;
 
  private:
@@ -40,6 +41,7 @@ class Registrar final : public registry::Annex {
   void look_up(Kind kind, Minor minor, std::string id, OnVerdict done);
   void apply_batch(const pb::Entry& entry);
   void apply_orders(const pb::SalvoEntry& salvo);
+  bool is_cancelled(const stored::Order& order) const;
   void on_change(const Record& record, bool gone);
   void hear(const std::string& node);
   void watch_quorum();

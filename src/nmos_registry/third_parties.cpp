@@ -90,7 +90,9 @@ registry::Relay make_order(const Ledger& ledger, const Resources& resources, con
   order.set_source(wanted_source(route.asked, receiver.essence()));
   if (!order.source().empty() && !choose_own_sender(resources, receiver.essence(), order))
     choose_registered_sender(resources.plant(), ledger, receiver.essence(), order);
-  return {.earliest = earliest_for(receiver.routing(), now), .order = order.SerializeAsString()};
+  return {.earliest = earliest_for(receiver.routing(), now),
+          .order = order.SerializeAsString(),
+          .id = receiver.id()};
 }
 
 }  // namespace

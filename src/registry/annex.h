@@ -14,6 +14,7 @@ struct Relay {
   std::string refusal;
   PlantTime earliest;
   std::string order;  // recorded in the salvo's entry
+  std::string id;     // of the receiver
 };
 
 // Everything is called on the machine's thread.
@@ -34,6 +35,7 @@ class Annex {
 
   // Nothing if the annex does not know the route's destination either.
   virtual std::optional<Relay> check(const RouteRequest& route) const = 0;
+  virtual std::optional<pb::ThirdPartyTarget> find_target(const std::string& name) const = 0;
   virtual ListThirdParties freeze_destinations() = 0;
 };
 

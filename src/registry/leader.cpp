@@ -68,6 +68,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
   salvo.set_immediate(!request.frame);
   salvo.set_put_back(put_back);
   for (const std::string& order : plan.orders) salvo.add_orders(order);
+  for (const pb::ThirdPartyTarget& target : plan.overridden) *salvo.add_third_parties() = target;
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != RouteState::accepted) continue;
     append_flows(*salvo.mutable_flows(), request.routes[i].flows);

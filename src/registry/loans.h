@@ -13,6 +13,9 @@ inline bool is_loan(const Plant& plant, DestinationId destination, FlowId flow) 
 // Now, or by a take that waits. The state's ids must be the plant's.
 std::set<FlowId> lent_spares(const Plant& plant, const State& state);
 
+// Why the request may not give a stream to a "*" source that was released and is still routed, or nothing.
+std::string check_adoptions(const Plant& plant, const State& state, const SalvoRequest& request);
+
 class Loans {
  public:
   void tell(const Context& context, ProcessId node, pb::Grant& grant);

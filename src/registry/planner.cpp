@@ -73,6 +73,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const PlantTime now = context_.time();
   if (!request.intent.refusal.empty()) {
     reject_all(request, plan, Refusal::invalid, request.intent.refusal);
+  } else if (const auto cause = check_adoptions(plant_, context_.state, request); !cause.empty()) {
+    reject_all(request, plan, Refusal::invalid, cause);
   } else if (accepted == 0 && !request.routes.empty()) {
     reject_all(request, plan, Refusal::invalid, "every route was rejected");
   } else if (request.require_all && std::cmp_less(accepted, request.routes.size())) {
@@ -107,9 +109,10 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
     } else {
       result.name = route.name;
     }
-    if (with_evidence && !route.asked.empty() && check_relay(route, plan, result)) continue;
+    if (with_evidence && !route.asked.empty() && check_relay(request, route, plan, result)) continue;
     std::string refusal = check_shape(route);
-    if (refusal.empty()) refusal = check_lock(request, plan, result);
+    if (refusal.empty())
+      refusal = check_lock(request, context_.state.timeline(route.destination).lock.get(), plan, result);
     if (refusal.empty() && with_evidence) refusal = check_spares(request, plan.result.routes.size() - 1);
     if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
     if (refusal.empty()) refusal = check_network(request, route, fetch, result.reason);
@@ -127,16 +130,26 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
   return plan;
 }
 
-bool Planner::check_relay(const RouteRequest& route, Plan& plan, RouteResult& result) const {
+bool Planner::check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
+                          RouteResult& result) const {
   auto relay = context_.annex != nullptr ? context_.annex->check(route) : std::nullopt;
   if (!relay) return false;
+  if (relay->refusal.empty())
+    relay->refusal =
+        check_lock(request, find_lock(*context_.state.third_party_locks(), relay->id), plan, result);
   if (!relay->refusal.empty()) {
     result.state = RouteState::rejected;
     result.reason = std::move(relay->refusal);
     return true;
   }
   result.state = RouteState::relayed;
-  result.reason = kUnverifiable;
+  if (result.locked) {
+    pb::ThirdPartyTarget& target = plan.overridden.emplace_back();
+    target.set_route(plan.result.routes.size() - 1);
+    target.set_id(relay->id);
+    result.reason += "; ";
+  }
+  result.reason += kUnverifiable;
   plan.orders.push_back(std::move(relay->order));
   plan.relayable = std::max(plan.relayable, relay->earliest);
   return true;
@@ -159,13 +172,13 @@ std::string Planner::check_shape(const RouteRequest& route) {
   return {};
 }
 
-std::string Planner::check_lock(const SalvoRequest& request, Plan& plan, RouteResult& route) const {
+std::string Planner::check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
+                                RouteResult& route) const {
   if (is_locking(route.destination)) {
     plan.undecided = true;
     return "its lock is being changed";
   }
-  const auto& lock = context_.state.timeline(route.destination).lock;
-  if (!lock) return {};
+  if (lock == nullptr) return {};
   route.locked = true;
   if (!request.intent.override_locks) return describe(*lock);
   route.reason = "overrode: it is " + describe(*lock);
@@ -293,6 +306,7 @@ void Planner::reject_all(const SalvoRequest& request, Plan& plan, Refusal refusa
                          const std::string& reason) {
   release(request, plan);
   plan.orders.clear();
+  plan.overridden.clear();
   plan.result.outcome = Outcome::rejected;
   plan.result.refusal = refusal;
   plan.result.reason = reason;

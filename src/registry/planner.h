@@ -18,8 +18,9 @@ struct Plan {
   bool needs_hint = false;   // from this replica, now
   bool undecided = false;    // this replica has not yet listened for long enough to judge a node silent
 
-  std::vector<std::string> orders;  // one for each relayed route
-  PlantTime relayable;              // the earliest that their devices can be told
+  std::vector<std::string> orders;               // one for each relayed route
+  PlantTime relayable;                           // the earliest that their devices can be told
+  std::vector<pb::ThirdPartyTarget> overridden;  // the receivers of those that override a lock
 };
 
 // Accepted, with no routes yet.
@@ -65,10 +66,11 @@ class Planner {
 
   Plan skim(const SalvoRequest& request);
   Plan check_routes(const SalvoRequest& request, bool with_evidence);
-  bool check_relay(const RouteRequest& route, Plan& plan,
+  bool check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                    RouteResult& result) const;  // false: not the annex's
   std::string check_shape(const RouteRequest& route);
-  std::string check_lock(const SalvoRequest& request, Plan& plan, RouteResult& route) const;
+  std::string check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
+                         RouteResult& route) const;
   std::string check_spares(const SalvoRequest& request, std::size_t route) const;
   std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
   std::string absence(FlowId flow) const;
@@ -90,8 +92,8 @@ class Planner {
   std::vector<std::uint32_t> unapplied_;   // by destination: takes accepted, and not yet released
   std::vector<PlantTime> last_at_once_;    // by destination
   std::multiset<FlowId> unapplied_loans_;  // the spare inputs that unreleased takes borrow
-  std::map<DestinationId, int> locking_;
-  std::array<Nanos, 5> overruns_{};  // of the last commits
+  std::map<DestinationId, int> locking_;   // kNoDestination stands for all third parties
+  std::array<Nanos, 5> overruns_{};        // of the last commits
   std::size_t commits_ = 0;
   SteadyTime last_commit_;
   Nanos overrun_{0};  // their median

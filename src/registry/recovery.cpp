@@ -104,6 +104,7 @@ void start_epoch(Context& context, const Restored* restored) {
   if (restored != nullptr) {
     replace_routes(context, state, restored->routes);
     if (restored->library) state.set_library(*restored->library);
+    if (restored->locks) state.set_locks(restored->third_party_locks);
     if (restored->settings) replace_settings(state, *restored->settings);
     for (DestinationId id = 0; restored->locks && id < restored->routes.size(); ++id)
       state.set_lock(id, restored->locks->contains(id) ? restored->locks->at(id) : nullptr);

@@ -129,6 +129,7 @@ class Registry::Replica final : public log::Application {
             .leader = leader ? std::optional(context.plant.replicas[*leader]) : std::nullopt,
             .confirmed = confirmed,
             .third_parties = context.annex != nullptr ? context.annex->freeze_destinations() : nullptr,
+            .third_party_locks = context.state.third_party_locks(),
             .records = context.same_plant() ? context.state.freeze_records() : History::Records{},
             .overrides = context.state.freeze_overrides(),
             .library = context.state.library(),

@@ -3,6 +3,7 @@
 
 #include "plant/plant.h"
 #include "registry/library.h"
+#include "registry/locks.h"
 
 namespace fabric::registry {
 
@@ -11,6 +12,7 @@ struct Restored {
 
   // A backup that does not mention these leaves them as they are.
   std::optional<std::map<DestinationId, std::shared_ptr<const pb::Lock>>> locks;
+  ThirdPartyLocks third_party_locks;  // go with `locks`
   std::optional<Library> library;
   std::optional<std::vector<pb::Setting>> settings;
 };

@@ -87,6 +87,9 @@ State::Changed State::apply_salvo(const pb::SalvoEntry& entry) {
   const PlantTime asked = record.result.asked;
   history_.put(std::move(record));
   history_.trim([&](const Record& old) {
+    if (old.result.time > asked &&
+        std::ranges::count(old.result.routes, RouteState::relayed, &RouteResult::state) > 0)
+      return true;
     if (old.result.routes.empty()) return old.result.time > asked;  // settings that can still be cancelled
     return std::ranges::any_of(old.result.routes,
                                [&](const RouteResult& route) { return holds(route.destination, old.entry); });
@@ -101,7 +104,7 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
     if (route.state != RouteState::accepted) continue;
     if (route.destination >= timelines_.size()) throw FormatError();
     Timeline timeline = this->timeline(route.destination);
-    if (route.locked && timeline.lock) note_override(record.result, route.destination);
+    if (route.locked && timeline.lock) note_override(record.result, route, *timeline.lock);
     const std::size_t levels = timeline.base.size();
     if (levels > flows.size()) throw FormatError();
     const int accepted = static_cast<int>(changed.size());
@@ -121,6 +124,11 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
     timeline.failed = timeline.failed && entry.put_back();
     store(route.destination, std::move(timeline));
     changed.push_back(route.destination);
+  }
+  for (const pb::ThirdPartyTarget& overridden : entry.third_parties()) {
+    if (overridden.route() >= record.result.routes.size()) throw FormatError();
+    if (const pb::Lock* lock = find_lock(*third_party_locks_, overridden.id()))
+      note_override(record.result, record.result.routes[overridden.route()], *lock);
   }
   for (const auto& change : entry.settings()) settings_.change(change, record.key, record.result, revision_);
   return changed;
@@ -142,10 +150,10 @@ State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
   return withdraw(*found, entry.who().empty() ? "cancelled" : "cancelled by " + entry.who(), nullptr);
 }
 
-State::Changed State::withdraw(Record record, const std::string& cause, const std::set<DestinationId>* only) {
+State::Changed State::withdraw(Record record, const std::string& cause, const std::set<std::size_t>* only) {
   Changed changed;
   for (RouteResult& route : record.result.routes) {
-    if (only != nullptr && !only->contains(route.destination)) continue;
+    if (only != nullptr && !only->contains(&route - record.result.routes.data())) continue;
     const auto remove = [](Timeline& timeline, auto take) { timeline.takes.erase(take); };
     if (route.state == RouteState::accepted && change_take(route.destination, record.entry, remove)) {
       changed.push_back(route.destination);
@@ -213,6 +221,7 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
       timeline.before_last = timeline.base;
     }
     overlay(timeline.base, timeline.takes.front().flows);
+    timeline.cut = std::max(timeline.cut, due(destination, timeline.takes.front().frame));
     timeline.takes.erase(timeline.takes.begin());
     store(destination, std::move(timeline));
     changed.push_back(destination);
@@ -236,11 +245,17 @@ void State::note_replaced(SalvoKey key, const std::set<DestinationId>& destinati
 void State::rebase(DestinationId destination, Flows flows, FrameNumber frame) {
   Timeline rebased{.revision = timeline(destination).revision,
                    .base = std::move(flows),
+                   .cut = due(destination, frame),
                    .lock = timeline(destination).lock};
   std::ranges::copy_if(timeline(destination).takes, std::back_inserter(rebased.takes), [&](const Take& take) {
     return !take.immediate && !take.put_back && take.place > frame;
   });
   store(destination, std::move(rebased));
+}
+
+PlantTime State::due(DestinationId destination, FrameNumber frame) const {
+  const pb::Catalog::Shape& shape = catalog_->shapes(catalog_->destinations(destination).shape());
+  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
 }
 
 bool State::holds(DestinationId destination, Revision entry) const {

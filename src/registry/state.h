@@ -41,6 +41,9 @@ class State {
   void rebase(DestinationId destination, Flows flows, FrameNumber frame);
 
   void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);
+  void set_locks(ThirdPartyLocks locks) {
+    third_party_locks_ = std::make_shared<const ThirdPartyLocks>(std::move(locks));
+  }
   void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
   void set_settings(Settings settings) { settings_ = std::move(settings); }
 
@@ -59,6 +62,7 @@ class State {
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
   const std::shared_ptr<const Drains>& drains() const { return drains_; }
+  const std::shared_ptr<const ThirdPartyLocks>& third_party_locks() const { return third_party_locks_; }
   History::Records freeze_records() { return history_.freeze_records(); }
   Overrides freeze_overrides() { return overrides_.freeze(); }
 
@@ -75,16 +79,20 @@ class State {
   Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
   void apply_drain(const pb::Intent& intent, SalvoResult& result);
-  Changed stop_takes(const pb::Lock& lock, PlantTime from, SalvoResult& result);
+  bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
+                 RouteResult& route);
+  Changed stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);
   void note_replaced(SalvoKey key, const std::set<DestinationId>& destinations);
-  void note_override(const SalvoResult& by, DestinationId destination);
+  void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
+  const std::string& name_of(const RouteResult& route) const;
 
-  // Cancels a salvo's takes: all of them, or `only` those.
-  Changed withdraw(Record record, const std::string& cause, const std::set<DestinationId>* only);
+  // Cancels a salvo's takes: all of them, or `only` those at these places among its routes.
+  Changed withdraw(Record record, const std::string& cause, const std::set<std::size_t>* only);
 
   void set_catalog(const std::string& bytes);
   void store(DestinationId destination, Timeline timeline);
   void append(Timeline timeline);
+  PlantTime due(DestinationId destination, FrameNumber frame) const;
   bool holds(DestinationId destination, Revision entry) const;
 
   // Calls `change(timeline, take)` on a copy of the timeline and stores it, if it has a take from `entry`.
@@ -102,6 +110,7 @@ class State {
   Settings settings_;
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();
   Overrides overrides_;
+  std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();
   std::shared_ptr<const Drains> drains_ = std::make_shared<Drains>();
 };
 

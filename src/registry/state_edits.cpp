@@ -1,6 +1,7 @@
 // Locks, saved salvos and drains. Their verdicts are reached here, in the log's order, so two that race
 // cannot both win.
 #include "control/codec.h"
+#include "registry/annex.h"
 #include "registry/state.h"
 
 namespace fabric::registry {
@@ -15,6 +16,7 @@ void reject(SalvoResult& result, std::string reason) {
 }  // namespace
 
 State::Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
+  if (result.outcome != Outcome::accepted) return {};
   if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, result);
   const pb::Intent& intent = entry.intent();
   if (result.verb >= Verb::drain) {
@@ -61,69 +63,100 @@ void State::apply_drain(const pb::Intent& intent, SalvoResult& result) {
   drains_ = std::make_shared<const Drains>(std::move(drains));
 }
 
+// Whether `route` may change a lock that is `held`. It is told why not, or what it overrides.
+bool State::pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
+                      RouteResult& route) {
+  if (held == nullptr || held->owner() == user_of(result.who)) return true;
+  route.locked = true;
+  if (!intent.override_locks()) {
+    route.state = RouteState::rejected;
+    route.reason = describe(*held);
+    return false;
+  }
+  route.reason = "overrode: it was " + describe(*held);
+  note_override(result, route, *held);
+  return true;
+}
+
 State::Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   const auto lock = std::make_shared<pb::Lock>();
   lock->set_owner(std::string(user_of(result.who)));
   lock->set_reason(entry.intent().note());
   lock->set_since(epoch_ns(result.asked));
 
-  bool any = false;
   for (RouteResult& route : result.routes) {
-    if (route.state != RouteState::accepted) continue;
+    if (route.state != RouteState::accepted || route.destination == kNoDestination) continue;
     if (route.destination >= timelines_.size()) throw FormatError();
-    const auto held = timeline(route.destination).lock;
-    if (held && held->owner() != lock->owner()) {
-      route.locked = true;
-      if (!entry.intent().override_locks()) {
-        route.state = RouteState::rejected;
-        route.reason = describe(*held);
-        continue;
-      }
-      route.reason = "overrode: it was " + describe(*held);
-      note_override(result, route.destination);
-    }
-    set_lock(route.destination, result.verb == Verb::lock ? lock : nullptr);
-    any = true;
+    if (pass_lock(timeline(route.destination).lock.get(), entry.intent(), result, route))
+      set_lock(route.destination, result.verb == Verb::lock ? lock : nullptr);
   }
-  if (!any) reject(result, "every destination was rejected");
-  return result.verb == Verb::lock ? stop_takes(*lock, decode_time(entry.binds_from()), result) : Changed{};
+  ThirdPartyLocks locks = *third_party_locks_;
+  for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
+    if (target.route() >= result.routes.size() || target.salvos_size() != target.names_size())
+      throw FormatError();
+    RouteResult& route = result.routes[target.route()];
+    if (!pass_lock(find_lock(locks, target.id()), entry.intent(), result, route)) continue;
+    locks.erase(target.id());
+    if (result.verb == Verb::lock) locks[target.id()] = third_party_lock(target.id(), route.name, *lock);
+  }
+  set_locks(std::move(locks));
+  if (std::ranges::count(result.routes, RouteState::accepted, &RouteResult::state) == 0)
+    reject(result, "every destination was rejected");
+  return result.verb == Verb::lock ? stop_takes(*lock, entry, result) : Changed{};
 }
 
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
-State::Changed State::stop_takes(const pb::Lock& lock, PlantTime from, SalvoResult& result) {
-  std::map<SalvoKey, std::set<DestinationId>> stopped;
-  for (RouteResult& route : result.routes) {
-    if (route.state != RouteState::accepted) continue;
-    for (const Take& take : timeline(route.destination).takes) {
-      const auto record = history_.record(take.key);
-      if (!record || take.put_back || record->result.time < result.asked) continue;
-      const SalvoResult& salvo = record->result;
-      if (take.immediate || salvo.time < from) {
-        route.reason = fmt::format("salvo \"{}\" was already under way, and still cuts", salvo.id);
-      } else {
-        stopped[take.key].insert(route.destination);
-        route.reason = fmt::format("cancelled {}salvo \"{}\"",
-                                   salvo.require_all ? "the whole of " : "its take in ", salvo.id);
-      }
+State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
+  const PlantTime from = decode_time(entry.binds_from());
+  const PlantTime relays_from = result.asked + 2 * kRelayLead;  // a device may hold a nearer one already
+  std::map<SalvoKey, std::set<std::size_t>> stopped;            // places among each salvo's routes
+  const auto stop = [&](RouteResult& route, SalvoKey key, bool too_near, const std::string& name) {
+    const auto record = history_.record(key);
+    if (!record || record->result.time < result.asked) return;
+    const SalvoResult& salvo = record->result;
+    if (too_near || salvo.time < (route.destination == kNoDestination ? relays_from : from)) {
+      route.reason = fmt::format("salvo \"{}\" was already under way, and still cuts", salvo.id);
+      return;
     }
+    for (std::size_t i = 0; i < salvo.routes.size(); ++i) {
+      if (salvo.routes[i].destination == route.destination && salvo.routes[i].name == name)
+        stopped[key].insert(i);
+    }
+    route.reason = fmt::format("cancelled {}salvo \"{}\"",
+                               salvo.require_all ? "the whole of " : "its take in ", salvo.id);
+  };
+  for (RouteResult& route : result.routes) {
+    if (route.state != RouteState::accepted || route.destination == kNoDestination) continue;
+    for (const Take& take : timeline(route.destination).takes) {
+      if (!take.put_back) stop(route, take.key, take.immediate, "");
+    }
+  }
+  for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
+    RouteResult& route = result.routes[target.route()];
+    for (int i = 0; i < target.salvos_size() && route.state == RouteState::accepted; ++i)
+      stop(route, target.salvos(i), false, target.names(i));
   }
 
   Changed changed;
-  for (auto& [key, destinations] : stopped) {
+  for (auto& [key, places] : stopped) {
     const auto record = history_.record(key);
-    const bool whole = record->result.require_all;
-    const std::string cause =
-        whole ? fmt::format("all routes were required, and \"{}\" was {}",
-                            catalog_->destinations(*destinations.begin()).name(), describe(lock))
-              : describe(lock);
-    for (const RouteResult& route : record->result.routes) {
-      if (whole && route.state == RouteState::accepted) destinations.insert(route.destination);
+    const SalvoResult& salvo = record->result;
+    const std::string cause = salvo.require_all
+                                  ? fmt::format("all routes were required, and \"{}\" was {}",
+                                                name_of(salvo.routes[*places.begin()]), describe(lock))
+                                  : describe(lock);
+    for (std::size_t i = 0; salvo.require_all && i < salvo.routes.size(); ++i) {
+      if (salvo.routes[i].state != RouteState::relayed || salvo.time >= relays_from) places.insert(i);
     }
-    std::ranges::copy(withdraw(*record, cause, &destinations), std::back_inserter(changed));
+    std::ranges::copy(withdraw(*record, cause, &places), std::back_inserter(changed));
   }
   std::ranges::sort(changed);
   changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
   return changed;
+}
+
+const std::string& State::name_of(const RouteResult& route) const {
+  return route.destination == kNoDestination ? route.name : catalog_->destinations(route.destination).name();
 }
 
 void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock) {
@@ -132,14 +165,14 @@ void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> 
   store(destination, std::move(locked));
 }
 
-void State::note_override(const SalvoResult& by, DestinationId destination) {
+void State::note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock) {
   pb::Override override;
   override.set_time(epoch_ns(by.asked));
   override.set_who(by.who);
   override.set_salvo(by.id);
   override.set_verb(static_cast<std::uint32_t>(by.verb));
-  override.set_destination(catalog_->destinations(destination).name());
-  *override.mutable_lock() = *timeline(destination).lock;
+  override.set_destination(name_of(route));
+  *override.mutable_lock() = lock;
   overrides_.push_back(std::make_shared<const pb::Override>(std::move(override)));
   if (overrides_.size() > kMaxOverrides) overrides_.pop_front();
 }

@@ -41,6 +41,7 @@ struct Writer {
   std::vector<SettingPtr> settings;
   Library::Salvos saved;
   Overrides overrides;
+  ThirdPartyLocks locks;
   std::string catalog_bytes;
   std::size_t catalog_written = 0;
   bool begun = false;
@@ -94,6 +95,10 @@ struct Writer {
       overrides.pop_front();
       return 1 + override.ByteSizeLong() / kBytesPerItem;
     }
+    if (!locks.empty()) {
+      const auto& lock = *piece.add_third_party_locks() = *locks.extract(locks.begin()).mapped();
+      return 1 + lock.ByteSizeLong() / kBytesPerItem;
+    }
     if (stubs.size() == 0) return 0;
     const Stub& stub = stubs[stubs.first()];
     piece.add_stub_keys(stub.key);
@@ -137,7 +142,8 @@ log::SnapshotPieces State::snapshot() {
                 .timelines = timelines_.freeze(),
                 .settings = settings_.all(),
                 .saved = library_->salvos(),
-                .overrides = overrides_.freeze()};
+                .overrides = overrides_.freeze(),
+                .locks = *third_party_locks_};
   std::tie(writer.records, writer.stubs) = history_.freeze();
   writer.head.set_format(kStoredFormat);
   writer.head.set_revision(revision_);
@@ -151,6 +157,7 @@ void State::restore(std::span<const std::string> pieces) {
   State state(limits_);
   std::string catalog;
   Library library;
+  ThirdPartyLocks locks;
   for (const std::string& bytes : pieces) {
     pb::Piece piece;
     if (!piece.ParseFromString(bytes)) throw FormatError();
@@ -166,11 +173,14 @@ void State::restore(std::span<const std::string> pieces) {
     for (const pb::Saved& saved : piece.saved()) library.put(saved);
     for (const pb::Override& each : piece.overrides())
       state.overrides_.push_back(std::make_shared<const pb::Override>(each));
+    for (const pb::ThirdPartyLock& each : piece.third_party_locks())
+      locks[each.id()] = std::make_shared<const pb::ThirdPartyLock>(each);
     read_history(piece, state.history_);
     for (const pb::Setting& setting : piece.settings()) state.settings_.put(setting);
   }
   state.set_catalog(catalog);
   state.set_library(std::move(library));
+  state.set_locks(std::move(locks));
 
   std::size_t flows = 0;
   for (const auto& source : state.catalog().sources()) flows += source.flows_size();

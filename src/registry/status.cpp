@@ -112,4 +112,11 @@ ProcessStatus StatusSnapshot::process(ProcessId process) const {
   return status;
 }
 
+std::vector<ThirdParty> StatusSnapshot::third_parties() const {
+  if (!contents_.third_parties) return {};
+  std::vector<ThirdParty> rows = contents_.third_parties();
+  for (ThirdParty& row : rows) row.lock = registry::find_lock(*contents_.third_party_locks, row.id);
+  return rows;
+}
+
 }  // namespace fabric

@@ -57,6 +57,7 @@ struct ThirdParty {
   std::string wanted;
   std::string active;
   std::string alarm;
+  const pb::Lock* lock = nullptr;
 };
 
 inline constexpr std::string_view kUnverifiable =
@@ -78,6 +79,8 @@ class StatusSnapshot {
     std::optional<ProcessId> leader;
     bool confirmed = false;
     ListThirdParties third_parties;  // may be unset
+    std::shared_ptr<const registry::ThirdPartyLocks> third_party_locks =
+        std::make_shared<registry::ThirdPartyLocks>();
     registry::History::Records records;
     registry::Overrides overrides;
     std::shared_ptr<const registry::Library> library;
@@ -93,9 +96,7 @@ class StatusSnapshot {
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
   Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }
-  std::vector<ThirdParty> third_parties() const {
-    return contents_.third_parties ? contents_.third_parties() : std::vector<ThirdParty>{};
-  }
+  std::vector<ThirdParty> third_parties() const;
 
   bool is_drained(ProcessId process) const {
     return contents_.drains && contents_.drains->names.contains(plant_.processes[process].name);

@@ -1,7 +1,9 @@
 """What must stay as it is: a spare that another node uses, and the settings in a backup."""
 import json
 import unittest
+import uuid
 from typing import Any
+from urllib.parse import quote
 
 from nmos_plant import NOW, PlantTest, audio_sdp, free_port, request, tone, with_file
 from running_plant import wait_until
@@ -55,6 +57,39 @@ class LentSpare(Keeping):
                 return bool(self.spares()["spare1"] == [f"127.0.0.1:{third[1]}"])
 
             wait_until(is_reused, "the spare is free again")
+
+
+class Versions(Keeping):
+    def agreed(self, kind: str, label: str) -> Any:
+        def at(replica: str) -> Any:
+            return request("GET", f"{self.url(replica)}/x-nmos/query/v1.3/{kind}?label={quote(label)}")[1]
+
+        wait_until(
+            lambda: all(at(f"reg{n}") == [self.resource(kind, label)] for n in (1, 2, 3)),
+            f"the node and the replicas show the same {label}",
+        )
+        return self.resource(kind, label)
+
+    def test_the_node_and_the_replicas_show_the_same_documents(self) -> None:
+        seen = [self.agreed("receivers", "speaker audio")]
+        self.take("speaker", "cam2")
+        seen.append(self.agreed("receivers", "speaker audio"))
+        self.patch(self.receiver("speaker audio"), self.to("cam2 audio"))
+        seen.append(self.agreed("receivers", "speaker audio"))
+        foreign = str(uuid.uuid4())
+        sdp = audio_sdp(("127.0.0.1", free_port()))
+        self.patch(self.receiver("speaker audio"), with_file(sdp, sender_id=foreign, activation=NOW))
+        seen.append(self.agreed("receivers", "speaker audio"))
+        self.assertEqual(seen[-1]["subscription"], {"sender_id": foreign, "active": True})
+        versions = [tuple(map(int, each["version"].split(":"))) for each in seen]
+        self.assertEqual(versions, sorted(set(versions)))
+
+        self.patch(self.receiver("mon1 video"), self.to("cam2 video"))
+        self.patch(self.sender("spare2 audio"), {"master_enable": False, "activation": NOW})
+        ends = [("receivers", "speaker audio"), ("receivers", "mon1 audio"), ("senders", "spare2 audio")]
+        before = [self.agreed(*end) for end in ends]
+        self.restart("out")
+        self.assertEqual([self.agreed(*end) for end in ends], before)
 
 
 class Backups(Keeping):

@@ -214,25 +214,29 @@ class RegisteredSenders(PlantTest):
         self.assertEqual(status, 201, reply)
         return str(data["id"])
 
-    def test_they_become_sources(self) -> None:
-        legs = {"/Booth": ("127.0.0.1", free_port()), "/Visitor": ("127.0.0.1", free_port())}
-        device = self.enterContext(Device(lambda _, path: (200, audio_sdp(legs[path]))))
+    def add_box(self, url: str, *labels: str) -> str:
         api = {"versions": ["v1.3"], "endpoints": []}
-        node = self.register("node", href=device.url, caps={}, api=api, services=[], clocks=[], interfaces=[])
+        node = self.register("node", href=url, caps={}, api=api, services=[], clocks=[], interfaces=[])
         owner = self.register(
             "device", type="urn:x-nmos:device:generic", node_id=node, senders=[], receivers=[], controls=[]
         )
-        for path in legs:
+        for label in labels:
             self.register(
                 "sender",
-                label=path[1:],
+                label=label,
                 device_id=owner,
                 flow_id=None,
-                manifest_href=device.url + path,
+                manifest_href=f"{url}/{label}",
                 transport="urn:x-nmos:transport:rtp",
                 interface_bindings=[],
                 subscription={"receiver_id": None, "active": True},
             )
+        return node
+
+    def test_they_become_sources_and_no_stranger_takes_one_that_is_routed(self) -> None:
+        legs = {path: ("127.0.0.1", free_port()) for path in ("/Booth", "/Visitor", "/Stranger")}
+        device = self.enterContext(Device(lambda _, path: (200, audio_sdp(legs[path]))))
+        node = self.add_box(device.url, "Booth", "Visitor")
 
         def labels() -> dict[str, str]:
             return {
@@ -251,6 +255,12 @@ class RegisteredSenders(PlantTest):
         )
         self.assertEqual(self.plant.call("DELETE", "/api/v1/inputs/guest")[0], 200)
         wait_until(lambda: labels() == {"booth": "Booth"}, "only one has let go")
+
+        self.add_box(device.url, "Stranger")
+        time.sleep(4)  # twice what it takes to be given a source
+        self.assertEqual(labels(), {"booth": "Booth"})
+        self.plant.post({"id": "away", "routes": [{"destination": "speaker", "source": "cam1"}]})
+        wait_until(lambda: labels().get("guest") == "Stranger", "the source is free to take it")
 
 
 class OwnNetwork(PlantTest):

@@ -234,13 +234,51 @@ class Receivers(WithRegistry):
         wait_until(lambda: self.box.patches(self.speaker), "the new leader hands it over")
         self.assertEqual(self.box.patches(self.speaker)[0]["activation"]["requested_time"], kept["time"])
 
-    def test_a_lock_is_refused_whole_and_says_why(self) -> None:
+    def lock(self, *names: str, action: str = "locks", who: str = "ada", **more: Any) -> tuple[int, Any]:
+        body = {"id": str(uuid.uuid4()), "destinations": names, **more}
+        if action == "locks":
+            body["reason"] = "on air"
+        return self.plant.call("POST", f"/api/v1/{action}", body, {"From": who})
+
+    def test_a_lock_stops_takes_by_either_name_and_outlasts_the_registration(self) -> None:
+        status, reply = self.lock("mon1", "speakr")
+        self.assertEqual((status, self.plant.get("/api/v1/locks")), (400, []))
+        self.assertIn("speakr", reply["error"])
+
+        self.assertEqual(self.lock("speaker")[0], 201)
+        self.assertEqual(self.plant.get("/api/v1/destinations/speaker")["lock"]["owner"], "ada")
+        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/receivers/{self.speaker['id']}")[0], 204)
+        self.add("receiver", self.speaker)
         for name in ("speaker", self.speaker["id"]):
-            lock = {"id": name, "destinations": ["mon1", name], "reason": "on air"}
-            status, reply = self.plant.call("POST", "/api/v1/locks", lock)
-            self.assertEqual(status, 400)
-            self.assertIn("third-party receivers cannot be locked", reply["error"])
+            route = self.take("mic", name)["routes"][0]
+            self.assertEqual((route["state"], route["reason"]), ("rejected", "locked by ada: on air"))
+        self.assertEqual(self.lock("speaker", action="unlock", who="bob")[1]["outcome"], "rejected")
+        self.assertEqual(self.box.patches(self.speaker), [])
+
+        self.assertEqual(self.take("mic", override=True)["routes"][0]["state"], "accepted")
+        wait_until(lambda: self.box.patches(self.speaker), "the override is handed over")
+        self.assertEqual([each["destination"] for each in self.plant.get("/api/v1/overrides")], ["speaker"])
+
+        locks, backup = self.plant.get("/api/v1/locks"), str(self.plant.dir / "backup.json")
+        self.assertEqual(self.plant.fabric("backup", backup).returncode, 0)
+        self.assertEqual(self.lock(self.speaker["id"], action="unlock")[0], 201)
         self.assertEqual(self.plant.get("/api/v1/locks"), [])
+        restore = f"/api/v1/admin/restore?confirm={self.plant.get('/api/v1/admin/log')['epoch']}"
+        self.assertEqual(self.plant.call("POST", restore, Path(backup).read_text())[0], 201)
+        wait_until(lambda: self.plant.get("/api/v1/locks") == locks, "the lock is back")
+        wait_until(lambda: self.lock("speaker", action="unlock")[0] == 201, "it is unlocked while unregistered")
+
+    def test_a_lock_on_either_destination_cancels_a_whole_salvo(self) -> None:
+        frame = self.plant.get("/api/v1/plant")["frame"]
+        for name in (self.speaker["id"], "mon1"):
+            salvo = self.take("mic", frame=frame + 150, require="all")
+            self.assertIn("cancelled the whole", self.lock(name)[1]["routes"][0]["reason"])
+            routes = self.plant.get(f"/api/v1/salvos/{salvo['id']}")["routes"]
+            self.assertEqual([route["state"] for route in routes], ["cancelled"] * 2)
+            self.lock(name, action="unlock")
+        kept = self.take("mic", frame=frame + 155)
+        wait_until(lambda: self.box.patches(self.speaker), "a later take is handed over")
+        self.assertEqual(self.box.patches(self.speaker)[0]["activation"]["requested_time"], kept["time"])
 
     def test_refusals_have_reasons_and_nothing_outside_the_allowed_networks_is_called(self) -> None:
         outside = self.serve("127.0.0.2")
