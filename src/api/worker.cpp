@@ -4,7 +4,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <mutex>
 
-#include "http/priority.h"
+#include "runtime/priority.h"
 
 namespace fabric::api {
 
@@ -32,7 +32,7 @@ void Worker::Post::operator()(std::function<void()> task, std::chrono::milliseco
   auto timer = std::make_shared<boost::asio::steady_timer>(*thread->pool, delay);
   boost::asio::steady_timer& waiting = *timer;
   waiting.async_wait([timer = std::move(timer), task = std::move(task)](boost::system::error_code) {
-    http::lower_priority_once();
+    runtime::run_in_background();
     task();
   });
 }

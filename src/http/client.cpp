@@ -26,7 +26,7 @@ using boost::system::error_code;
 using security::Socket;
 using Steady = std::chrono::steady_clock;
 
-constexpr std::size_t kMaxReplyBytes = 256 << 20;
+constexpr std::size_t kMaxHeaderBytes = 64 << 10;
 constexpr std::size_t kReplyBufferBytes = 64 << 10;
 constexpr std::size_t kMaxIdleConnections = 64;
 constexpr std::chrono::seconds kMaxIdleTime{20};  // well short of when a server would close it
@@ -49,6 +49,7 @@ struct Client::Origin {
       : context(context),
         tls(url.scheme() == "https" ? security::web_client_tls(access.authority_file) : nullptr),
         token(tls ? access.token : ""),
+        reply_bytes(access.reply_bytes),
         host(url.host_address()),
         port(url.has_port() ? url.port()
              : tls          ? "443"
@@ -74,6 +75,7 @@ struct Client::Origin {
   asio::io_context& context;
   const security::Tls tls;
   const std::string token;
+  const std::size_t reply_bytes;
   const std::string host;
   const std::string port;
   const std::string authority;
@@ -97,15 +99,12 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     set_headers(request_, request.headers);
     request_.body() = std::move(request.body);
     request_.prepare_payload();
-    parser_.body_limit(kMaxReplyBytes);
-    parser_.skip(request.method == "HEAD");
     buffer_.reserve(kReplyBufferBytes);
   }
 
   void start(std::chrono::milliseconds timeout, OnBody on_body) {
     timeout_ = timeout;
     on_body_ = std::move(on_body);
-    if (on_body_) parser_.body_limit(std::numeric_limits<std::uint64_t>::max());
     asio::post(socket_.get_executor(), [self = shared_from_this()] {
       self->set_timer();
       self->socket_.next_layer().is_open() ? self->write() : self->find_server();
@@ -153,27 +152,39 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void write() {
     sent_ = true;
-    beast::http::async_write(socket_, request_, then([this](std::size_t) { read(); }));
+    beast::http::async_write(socket_, request_, then([this](std::size_t) { read_header(); }));
+  }
+
+  // A parser serves one message, and any number of interim replies may come before the real one.
+  void read_header() {
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(on_body_ ? std::numeric_limits<std::uint64_t>::max() : origin_->reply_bytes);
+    parser_->skip(request_.method() == beast::http::verb::head);
+    beast::http::async_read_header(socket_, buffer_, *parser_, then([this](std::size_t) {
+                                     parser_->get().result_int() / 100 == 1 ? read_header() : read();
+                                   }));
   }
 
   void read() {
+    if (parser_->is_done()) return succeed();
     if (on_body_)
-      return beast::http::async_read_some(socket_, buffer_, parser_,
+      return beast::http::async_read_some(socket_, buffer_, *parser_,
                                           then([this](std::size_t) { pass_on(); }));
-    beast::http::async_read(socket_, buffer_, parser_, then([this](std::size_t) { succeed(); }));
+    beast::http::async_read(socket_, buffer_, *parser_, then([this](std::size_t) { succeed(); }));
   }
 
   void pass_on() {
-    if (parser_.is_header_done() && parser_.get().result_int() == 200) {
-      if (!on_body_(std::exchange(parser_.get().body(), {}))) return succeed();
+    if (parser_->get().result_int() == 200) {
+      if (!on_body_(std::exchange(parser_->get().body(), {}))) return succeed();
       set_timer();
     }
-    parser_.is_done() ? succeed() : read();
+    read();
   }
 
   void succeed() {
-    if (parser_.is_done() && parser_.keep_alive() && buffer_.size() == 0) origin_->keep(std::move(socket_));
-    BeastResponse reply = parser_.release();
+    if (parser_->is_done() && parser_->keep_alive() && buffer_.size() == 0) origin_->keep(std::move(socket_));
+    BeastResponse reply = parser_->release();
     finish({.response = web::Response{.status = static_cast<int>(reply.result_int()),
                                       .body = std::move(reply.body()),
                                       .content_type = reply[beast::http::field::content_type],
@@ -200,8 +211,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   tcp::resolver resolver_;
   std::function<void(Result)> done_;
   BeastRequest request_;
-  beast::flat_buffer buffer_;
-  beast::http::response_parser<beast::http::string_body> parser_;
+  beast::flat_buffer buffer_{kMaxHeaderBytes + kReplyBufferBytes};
+  std::optional<beast::http::response_parser<beast::http::string_body>> parser_;
   std::chrono::milliseconds timeout_{};
   OnBody on_body_;
   bool sent_ = false;

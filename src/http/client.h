@@ -27,7 +27,11 @@ struct Result {
 struct Access {
   std::filesystem::path authority_file;  // vouches for its certificate; empty: the system's authorities do
   std::string token;                     // sent only over TLS
+  std::size_t reply_bytes = 256 << 20;   // a longer body is an error
 };
+
+// For a server that is not the plant's own.
+inline const Access kStranger{.reply_bytes = 1 << 20};
 
 inline constexpr std::chrono::milliseconds kDefaultTimeout{5'000};
 

@@ -28,6 +28,11 @@ inline web::Headers headers_of(const beast::http::fields& fields) {
   return headers;
 }
 
+// Beast throws on a field of 64 KiB.
+inline bool fits_in_beast(const web::Headers& headers) {
+  return std::ranges::all_of(headers, [](const auto& field) { return field.second.size() < 65'000; });
+}
+
 // A line break would let a value start a header of its own, so each becomes a space.
 inline void set_headers(beast::http::fields& fields, const web::Headers& headers) {
   for (const auto& [name, given] : headers) {

@@ -17,8 +17,7 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
  public:
   Listener(asio::io_context& context, const ServerOptions& options, web::Handler handler)
       : context_(context),
-        tls_(options.tls),
-        service_(std::make_shared<Service>(options.limits, std::move(handler))),
+        service_(std::make_shared<Service>(options, std::move(handler))),
         acceptor_(context),
         pause_(context) {
     try {
@@ -39,7 +38,7 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
     acceptor_.async_accept(asio::make_strand(context_),
                            [self = shared_from_this()](error_code error, TcpSocket socket) {
                              if (error) return self->accept_later();
-                             serve(self->service_, Socket(std::move(socket), self->tls_));
+                             serve(self->service_, std::move(socket));
                              self->accept();
                            });
   }
@@ -65,7 +64,6 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
   }
 
   asio::io_context& context_;
-  const security::Tls tls_;
   const std::shared_ptr<Service> service_;
   std::mutex mutex_;
   tcp::acceptor acceptor_;

@@ -1,7 +1,7 @@
 #include "http/service.h"
 
 #include "http/error.h"
-#include "http/priority.h"
+#include "runtime/priority.h"
 
 namespace fabric::http {
 namespace {
@@ -17,8 +17,8 @@ web::Response too_busy() {
 
 }  // namespace
 
-Connection::Connection(std::shared_ptr<Service> service, Strand strand)
-    : service_(std::move(service)), strand_(std::move(strand)) {}
+Connection::Connection(std::shared_ptr<Service> service, Strand strand, Quota::Share place)
+    : service_(std::move(service)), place_(std::move(place)), strand_(std::move(strand)) {}
 
 Connection::~Connection() { service_->forget(this); }
 
@@ -31,11 +31,6 @@ bool Service::admit(const std::shared_ptr<Connection>& connection) {
 void Service::forget(const Connection* connection) {
   const std::lock_guard lock(mutex_);
   connections_.erase(connection);
-}
-
-std::size_t Service::connection_count() {
-  const std::lock_guard lock(mutex_);
-  return connections_.size();
 }
 
 void Service::unless_stopped(const std::function<void(const web::Handler&)>& call) {
@@ -52,7 +47,7 @@ void Service::build_query(std::function<web::Response()> build, std::function<vo
   if (!query_pool_) query_pool_.emplace(kQueryThreads);
   ++queued_queries_;
   boost::asio::post(*query_pool_, [this, deadline, build = std::move(build), done = std::move(done)] {
-    lower_priority_once();
+    runtime::run_in_background();
     --queued_queries_;
     done(std::chrono::steady_clock::now() > deadline ? too_busy() : build_safely(build));
   });
@@ -75,6 +70,7 @@ void Service::stop() {
     }
   }
   query_pool_.reset();
+  handshakes_.stop();
 }
 
 web::Response build_safely(const std::function<web::Response()>& build) {

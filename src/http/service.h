@@ -12,6 +12,8 @@
 #include <shared_mutex>
 #include <unordered_map>
 
+#include "http/handshakes.h"
+#include "http/quota.h"
 #include "http/rate_limit.h"
 #include "http/server.h"
 #include "security/socket.h"
@@ -28,7 +30,7 @@ class Service;
 // outlives its io_context.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(std::shared_ptr<Service> service, Strand strand);
+  Connection(std::shared_ptr<Service> service, Strand strand, Quota::Share place);
   virtual ~Connection();
 
   const Strand& strand() const { return strand_; }
@@ -43,6 +45,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   const std::shared_ptr<Service> service_;
+  const Quota::Share place_;  // among its client's connections
 
  private:
   Strand strand_;
@@ -50,16 +53,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 class Service {
  public:
-  Service(const Limits& limits, web::Handler handler) : limits_(limits), handler_(std::move(handler)) {}
+  Service(const ServerOptions& options, web::Handler handler)
+      : options_(options), limits_(options_.limits), handler_(std::move(handler)) {}
 
+  const ServerOptions& options() const { return options_; }
   const Limits& limits() const { return limits_; }
 
   RateLimit& rate_of(bool reads) { return reads ? reads_ : changes_; }
+  Quota& places() { return places_; }
+  Quota& refusals() { return refusals_; }  // which hold a descriptor too, for a moment
+  Quota& bodies() { return bodies_; }
+  Quota& replies() { return replies_; }
+  Handshakes& handshakes() { return handshakes_; }
 
   // False if the server has stopped.
   bool admit(const std::shared_ptr<Connection>& connection);
   void forget(const Connection* connection);
-  std::size_t connection_count();
 
   // Runs a call into the handler's side, unless the server has stopped.
   void unless_stopped(const std::function<void(const web::Handler&)>& call);
@@ -82,7 +91,15 @@ class Service {
   void stop();
 
  private:
-  const Limits limits_;
+  Quota quota_of(std::size_t each) const { return {each, each * limits_.full_clients}; }
+
+  const ServerOptions options_;
+  const Limits& limits_;
+  Quota places_ = quota_of(limits_.connections);
+  Quota refusals_ = quota_of(limits_.connections);
+  Quota bodies_ = quota_of(limits_.bytes_in_transit);
+  Quota replies_ = quota_of(limits_.bytes_in_transit);
+  Handshakes handshakes_;
   RateLimit reads_{limits_.requests_per_second, limits_.requests_per_second};
   RateLimit changes_{limits_.requests_per_second, limits_.requests_per_second};
 

@@ -1,6 +1,7 @@
 #include "http/session.h"
 
 #include <fmt/core.h>
+#include <sys/socket.h>
 
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
@@ -21,6 +22,8 @@ using boost::system::error_code;
 using beast::http::verb;
 
 constexpr std::size_t kReadBytes = 64 << 10;
+constexpr std::size_t kLargeBytes = 64 << 10;  // a smaller body or reply counts toward no quota
+constexpr char kTlsHandshake = 22;             // the type of a client's first record
 constexpr std::chrono::seconds kLinger{1};
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -32,35 +35,76 @@ web::Response too_many_requests(const Limits& limits) {
   return response;
 }
 
-class Session : public Connection {
- public:
-  Session(std::shared_ptr<Service> service, Socket socket)
-      : Connection(std::move(service), socket.get_executor()),
-        limits_(service_->limits()),
-        socket_(std::move(socket)),
-        timer_(strand()) {}
+web::Response too_much_in_transit(const Limits& limits) {
+  web::Response response = error_response(
+      503, fmt::format("the limit is reached: {} bytes on their way for one address, and {} in all",
+                       limits.bytes_in_transit, limits.bytes_in_transit * limits.full_clients));
+  response.headers["retry-after"] = "1";
+  return response;
+}
 
-  void start(bool over_limit) {
+class Session : public Connection {
+  auto then(void (Session::*step)(error_code, std::size_t)) {
+    return beast::bind_front_handler(step, shared_as<Session>());
+  }
+
+ public:
+  Session(std::shared_ptr<Service> service, TcpSocket socket, std::string peer, Quota::Share place,
+          bool over_limit)
+      : Connection(std::move(service), socket.get_executor(), std::move(place)),
+        limits_(service_->limits()),
+        descriptor_(socket.native_handle()),
+        socket_(std::move(socket), nullptr),
+        timer_(strand()),
+        peer_(std::move(peer)),
+        buffer_(limits_.header_bytes + kReadBytes),  // Beast sets no limit on a chunk's own header or trailer
+        over_limit_(over_limit) {}
+
+  void start() {
     error_code ignored;
     socket_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored);
-    peer_ = socket_.next_layer().remote_endpoint(ignored).address().to_string();
     set_deadline(limits_.transfer, &Session::disconnect);
-    socket_.handshake_as_server([self = shared_as<Session>(), over_limit](error_code error) {
-      if (error) return self->disconnect();
-      if (!over_limit) return self->await_request();
-      self->refuse(503, fmt::format("the limit of {} connections is reached", self->limits_.connections));
-    });
+    const ServerOptions& options = service_->options();
+    if (!options.tls) return on_secured({});
+    if (!options.plain.admits || !options.plain.admits(peer_)) return shake_hands();
+    socket_.next_layer().async_receive(asio::buffer(&first_byte_, 1), TcpSocket::message_peek,
+                                       then(&Session::on_peek));
   }
 
   void disconnect() override {
-    error_code ignored;
-    socket_.next_layer().close(ignored);
     clear_deadline();
+    error_code ignored;
+    if (shaking_hands_) {
+      ::shutdown(descriptor_, SHUT_RDWR);  // the socket is another thread's, which this makes give it back
+    } else {
+      socket_.next_layer().close(ignored);
+    }
   }
 
  private:
-  auto then(void (Session::*step)(error_code, std::size_t)) {
-    return beast::bind_front_handler(step, shared_as<Session>());
+  void on_peek(error_code error, std::size_t) {
+    in_clear_ = first_byte_ != kTlsHandshake;
+    error || in_clear_ ? on_secured(error) : shake_hands();
+  }
+
+  void shake_hands() {
+    socket_.start_tls(service_->options().tls);
+    shaking_hands_ = true;
+    socket_.handshake_as_server(
+        [self = shared_as<Session>()](error_code error) {
+          asio::post(self->strand(), [self, error] { self->on_secured(error); });
+        },
+        [service = service_, peer = peer_](Handshakes::Step step) {
+          service->handshakes().post(peer, std::move(step));
+        });
+  }
+
+  void on_secured(error_code error) {
+    shaking_hands_ = false;
+    if (error) return disconnect();
+    if (!over_limit_) return await_request();
+    refuse(503, fmt::format("the limit is reached: {} connections from one address, and {} in all",
+                            limits_.connections, limits_.connections * limits_.full_clients));
   }
 
   // The count tells a wait that was replaced from one that is current, even if both have expired.
@@ -103,12 +147,30 @@ class Session : public Connection {
   }
 
   void on_header(error_code error, std::size_t) {
-    if (!parser_->get().target().starts_with("/api/v1/admin/")) body_limit_ = limits_.body_bytes;
+    const BeastRequest& head = parser_->get();
+    if (!head.target().starts_with("/api/v1/admin/")) body_limit_ = limits_.body_bytes;
     parser_->body_limit(body_limit_);
     if (!error && parser_->content_length().value_or(0) > body_limit_) error = beast::http::error::body_limit;
-    if (error || parser_->is_done()) return on_request(error, 0);
-    if (!beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) return read_body({}, 0);
+    if (!error && head.count(beast::http::field::transfer_encoding) != 0 && !parser_->chunked())
+      error = beast::http::error::bad_transfer_encoding;
+    if (error) return refuse_request(error);
+    head_ = head.method() == verb::head;
+    if (const std::string& prefix = service_->options().plain.prefix;
+        in_clear_ && !head.target().starts_with(prefix))
+      return refuse(403, fmt::format("only {} is served without TLS", prefix));
+    headers_ = headers_of(head);  // now, since Beast would add a trailer's fields to them
+    if (parser_->is_done()) return on_request(error, 0);
+    if (!has_room(service_->bodies(), parser_->content_length().value_or(body_limit_))) {
+      keep_alive_ = false;
+      return respond(too_much_in_transit(limits_));
+    }
+    if (head.version() < 11 || !beast::iequals(head[beast::http::field::expect], "100-continue"))
+      return read_body({}, 0);
     asio::async_write(socket_, asio::buffer(kContinue), then(&Session::read_body));
+  }
+
+  bool has_room(Quota& quota, std::size_t bytes) {
+    return bytes <= kLargeBytes || (in_transit_ = quota.take(peer_, bytes)) != nullptr;
   }
 
   void read_body(error_code error, std::size_t) {
@@ -119,12 +181,11 @@ class Session : public Connection {
   void on_request(error_code error, std::size_t) {
     if (error || too_slow_) return refuse_request(error);
     request_ = parser_->release();
-    head_ = request_.method() == verb::head;
     keep_alive_ = request_.keep_alive();
     web::Request request{.method = head_ ? "GET" : std::string(request_.method_string()),
                          .target = std::string(request_.target()),
                          .body = std::move(request_.body()),
-                         .headers = headers_of(request_),
+                         .headers = std::move(headers_),
                          .peer = peer_};
     set_deadline(limits_.reply, &Session::give_up_on_handler);
     const web::Reply reply = make_reply(request.method == "GET");
@@ -143,7 +204,7 @@ class Session : public Connection {
     if (error == beast::http::error::body_limit) {
       return refuse(413, fmt::format("the body is larger than {} bytes", body_limit_));
     }
-    if (error == beast::http::error::header_limit) {
+    if (error == beast::http::error::header_limit || error == beast::http::error::buffer_overflow) {
       return refuse(431, fmt::format("the headers are larger than {} bytes", limits_.header_bytes));
     }
     refuse(400, "the request is not valid HTTP: " + error.message());
@@ -169,10 +230,14 @@ class Session : public Connection {
     std::optional<web::Response> response;
     service_->unless_stopped([&](const web::Handler&) { response = build_safely(build); });
     if (!response) return disconnect();
+    if (!fits_in_beast(response->headers)) return refuse(500, "a header of the reply would be too long");
+    if (request_.method() == verb::get && !response->on_stream &&
+        !has_room(service_->replies(), response->body.size()))
+      return respond(too_much_in_transit(limits_));
     if (!response->on_stream || head_) return respond(std::move(*response));
     ++turn_;
     clear_deadline();
-    start_stream(service_, std::move(socket_), request_, std::move(*response));
+    start_stream(service_, std::move(socket_), place_, request_, std::move(*response));
   }
 
   void refuse(int status, std::string_view cause) {
@@ -199,31 +264,43 @@ class Session : public Connection {
 
   void on_written(error_code error, std::size_t) {
     std::string().swap(response_.body());
+    parser_.reset();
+    in_transit_ = nullptr;
     if (error) return disconnect();
     if (keep_alive_) return await_request();
-    socket_.next_layer().shutdown(TcpSocket::shutdown_send, error);
     set_deadline(kLinger, &Session::disconnect);
-    drain(error, 0);
+    socket_.finish_sending([self = shared_as<Session>()](error_code) {
+      error_code ignored;
+      self->socket_.next_layer().shutdown(TcpSocket::shutdown_send, ignored);
+      self->drain({}, 0);
+    });
   }
 
   // Closing with input unread would reset the connection, and the client might never see why.
   void drain(error_code error, std::size_t) {
     if (error) return disconnect();
     buffer_.clear();
-    socket_.async_read_some(buffer_.prepare(kReadBytes), then(&Session::drain));
+    socket_.next_layer().async_read_some(buffer_.prepare(kReadBytes), then(&Session::drain));
   }
 
   const Limits& limits_;
+  const int descriptor_;
   Socket socket_;
   asio::steady_timer timer_;
-  std::string peer_;
+  const std::string peer_;
   beast::flat_buffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
+  web::Headers headers_;
+  Quota::Share in_transit_;
   BeastRequest request_;
   BeastResponse response_;
   std::uint64_t turn_ = 0;  // replies made so far: one that comes for an earlier request is dropped
   std::uint64_t deadlines_ = 0;
   std::size_t body_limit_ = 0;
+  const bool over_limit_;
+  char first_byte_ = 0;
+  bool in_clear_ = false;  // on a server with TLS
+  bool shaking_hands_ = false;
   bool head_ = false;
   bool keep_alive_ = false;
   bool too_slow_ = false;
@@ -231,13 +308,17 @@ class Session : public Connection {
 
 }  // namespace
 
-void serve(const std::shared_ptr<Service>& service, Socket socket) {
-  const std::size_t open = service->connection_count();
-  const std::size_t limit = service->limits().connections;
-  if (open >= 2 * limit) return;  // even refusals hold a descriptor for a moment
-  const auto session = std::make_shared<Session>(service, std::move(socket));
-  if (!service->admit(session)) return;
-  asio::post(session->strand(), [session, over_limit = open >= limit] { session->start(over_limit); });
+void serve(const std::shared_ptr<Service>& service, TcpSocket socket) {
+  error_code gone;
+  const std::string peer = socket.remote_endpoint(gone).address().to_string();
+  if (gone) return;
+  Quota::Share place = service->places().take(peer, 1);
+  const bool over_limit = !place;
+  if (over_limit) place = service->refusals().take(peer, 1);
+  if (!place) return;
+  const auto session =
+      std::make_shared<Session>(service, std::move(socket), peer, std::move(place), over_limit);
+  if (service->admit(session)) asio::post(session->strand(), [session] { session->start(); });
 }
 
 }  // namespace fabric::http

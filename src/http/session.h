@@ -5,6 +5,6 @@
 
 namespace fabric::http {
 
-void serve(const std::shared_ptr<Service>& service, Socket socket);
+void serve(const std::shared_ptr<Service>& service, TcpSocket socket);
 
 }  // namespace fabric::http

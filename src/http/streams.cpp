@@ -1,5 +1,6 @@
 #include "http/streams.h"
 
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/bind_handler.hpp>
 #include <boost/beast/core/buffers_to_string.hpp>
@@ -24,6 +25,8 @@ namespace {
 using beast::error_code;
 using Message = std::shared_ptr<const std::string>;
 
+constexpr std::size_t kMaxClientMessage = 64 << 10;
+
 // So that a flood of empty messages is bounded too.
 std::size_t cost_of(const Message& message) { return message->size() + 64; }
 
@@ -36,8 +39,8 @@ struct Backlog {
 // Writes queued messages one at a time. A pending read keeps it alive, and notices the client leaving.
 class Outlet : public Connection {
  public:
-  Outlet(std::shared_ptr<Service> service, Strand strand, web::Response response)
-      : Connection(std::move(service), std::move(strand)), response_(std::move(response)) {}
+  Outlet(std::shared_ptr<Service> service, Strand strand, Quota::Share place, web::Response response)
+      : Connection(std::move(service), std::move(strand), std::move(place)), response_(std::move(response)) {}
 
   // A null message ends the stream.
   void enqueue(Message message) {
@@ -68,7 +71,7 @@ class Outlet : public Connection {
     };
   }
 
-  const web::Response response_;
+  web::Response response_;
 
  private:
   void write_next() { queue_.front() ? write(*queue_.front()) : finish(); }
@@ -116,8 +119,9 @@ void Outlet::on_open(error_code error) {
 // A body with no length, which ends when the connection does.
 class BodyOutlet final : public Outlet {
  public:
-  BodyOutlet(std::shared_ptr<Service> service, Socket socket, web::Response response)
-      : Outlet(std::move(service), socket.get_executor(), std::move(response)), socket_(std::move(socket)) {}
+  BodyOutlet(std::shared_ptr<Service> service, Socket socket, Quota::Share place, web::Response response)
+      : Outlet(std::move(service), socket.get_executor(), std::move(place), std::move(response)),
+        socket_(std::move(socket)) {}
 
   void open(const BeastRequest&) {
     opening_.result(response_.status);
@@ -125,14 +129,25 @@ class BodyOutlet final : public Outlet {
     opening_.set(beast::http::field::content_type, response_.content_type);
     opening_.set(beast::http::field::cache_control, "no-store");
     set_headers(opening_, response_.headers);
-    opening_.body() = response_.body;
-    beast::http::async_write(
-        socket_, opening_,
-        [self = shared_as<BodyOutlet>()](error_code error, std::size_t) { self->on_open(error); });
+    opening_.body() = std::move(response_.body);
+    give_up_after(service_->limits().transfer);
+    beast::http::async_write(socket_, opening_,
+                             [self = shared_as<BodyOutlet>()](error_code error, std::size_t) {
+                               std::string().swap(self->opening_.body());
+                               self->timer_.cancel();
+                               self->on_open(error);
+                             });
   }
 
  private:
   Socket& socket() override { return socket_; }
+
+  void give_up_after(std::chrono::milliseconds time) {
+    timer_.expires_after(time);
+    timer_.async_wait([weak = std::weak_ptr(shared_as<BodyOutlet>())](error_code cancelled) {
+      if (const auto self = weak.lock(); self && !cancelled) self->disconnect();
+    });
+  }
 
   void read() override {
     socket_.async_read_some(
@@ -144,17 +159,22 @@ class BodyOutlet final : public Outlet {
     asio::async_write(socket_, asio::buffer(message), after_write());
   }
 
-  void finish() override { disconnect(); }
+  void finish() override {
+    give_up_after(service_->limits().transfer);
+    socket_.finish_sending([self = shared_as<BodyOutlet>()](error_code) { self->disconnect(); });
+  }
 
   Socket socket_;
+  asio::steady_timer timer_{strand()};
   BeastResponse opening_;
   char unwanted_ = 0;
 };
 
 class WebSocketOutlet final : public Outlet {
  public:
-  WebSocketOutlet(std::shared_ptr<Service> service, Socket socket, web::Response response)
-      : Outlet(std::move(service), socket.get_executor(), std::move(response)), stream_(std::move(socket)) {}
+  WebSocketOutlet(std::shared_ptr<Service> service, Socket socket, Quota::Share place, web::Response response)
+      : Outlet(std::move(service), socket.get_executor(), std::move(place), std::move(response)),
+        stream_(std::move(socket)) {}
 
   // Beast answers 400 itself to a request that is no WebSocket handshake.
   void open(const BeastRequest& request) {
@@ -164,7 +184,7 @@ class WebSocketOutlet final : public Outlet {
         [headers = response_.headers](beast::websocket::response_type& reply) {
           set_headers(reply, headers);
         }));
-    stream_.read_message_max(limits.body_bytes);
+    stream_.read_message_max(kMaxClientMessage);
     stream_.auto_fragment(false);
     stream_.async_accept(request,
                          [self = shared_as<WebSocketOutlet>()](error_code error) { self->on_open(error); });
@@ -202,18 +222,19 @@ class WebSocketOutlet final : public Outlet {
 };
 
 template <class Kind>
-void open_as(const std::shared_ptr<Service>& service, Socket socket, const BeastRequest& request,
-             web::Response response) {
-  const auto outlet = std::make_shared<Kind>(service, std::move(socket), std::move(response));
+void open_as(const std::shared_ptr<Service>& service, Socket socket, Quota::Share place,
+             const BeastRequest& request, web::Response response) {
+  const auto outlet =
+      std::make_shared<Kind>(service, std::move(socket), std::move(place), std::move(response));
   if (service->admit(outlet)) outlet->open(request);
 }
 
 }  // namespace
 
-void start_stream(const std::shared_ptr<Service>& service, Socket socket, const BeastRequest& request,
-                  web::Response response) {
+void start_stream(const std::shared_ptr<Service>& service, Socket socket, Quota::Share place,
+                  const BeastRequest& request, web::Response response) {
   const auto open = response.status == web::kWebSocket ? open_as<WebSocketOutlet> : open_as<BodyOutlet>;
-  open(service, std::move(socket), request, std::move(response));
+  open(service, std::move(socket), std::move(place), request, std::move(response));
 }
 
 }  // namespace fabric::http

@@ -7,7 +7,7 @@
 namespace fabric::http {
 
 // Takes over the socket, on its strand.
-void start_stream(const std::shared_ptr<Service>& service, Socket socket, const BeastRequest& request,
-                  web::Response response);
+void start_stream(const std::shared_ptr<Service>& service, Socket socket, Quota::Share place,
+                  const BeastRequest& request, web::Response response);
 
 }  // namespace fabric::http

@@ -15,6 +15,8 @@ namespace {
 
 using security::Rank;
 
+constexpr const char* kRegistration = "/x-nmos/registration/";
+
 void insist_on_loopback(const Process& process, const std::string& address) {
   if (runtime::Address(address, 0).loopback()) return;
   throw std::invalid_argument(
@@ -47,6 +49,7 @@ Rank rank_needed(const web::Request& request) {
   const std::string path = url ? url->path() + '/' : "";
   if (!url || path.starts_with("/api/v1/admin/")) return Rank::admin;
   if (request.method == "GET") return Rank::viewer;
+  if (request.method == "POST" && path.starts_with("/x-nmos/query/")) return Rank::viewer;  // a subscription
   if (path.ends_with("/audio-delay/")) return Rank::operator_;
   const auto operators = {"/api/v1/salvos/", "/api/v1/saved/", "/api/v1/locks/",
                           "/api/v1/unlock/", "/api/v1/undo/",  "/x-nmos/"};
@@ -55,9 +58,7 @@ Rank rank_needed(const web::Request& request) {
   return operates ? Rank::operator_ : Rank::admin;
 }
 
-bool is_registration(const web::Request& request) {
-  return request.target.starts_with("/x-nmos/registration/");
-}
+bool is_registration(const web::Request& request) { return request.target.starts_with(kRegistration); }
 
 web::Response ask_for_token() {
   web::Response response =
@@ -85,6 +86,10 @@ Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& pr
 http::Access access_as(Rank rank, const Credentials& credentials) {
   if (!credentials) return {};
   return {credentials->authority_file(), credentials->token(rank)};
+}
+
+http::PlainAccess plain_access(security::Credentials credentials) {
+  return {std::bind_front(&security::Credentials::lists_device, std::move(credentials)), kRegistration};
 }
 
 web::Handler with_tokens(security::Credentials credentials, web::Handler next) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "http/client.h"
+#include "http/server.h"
 #include "io/web.h"
 #include "security/credentials.h"
 
@@ -20,5 +21,8 @@ web::Handler with_tokens(security::Credentials credentials, web::Handler next);
 
 // For a client of the plant's own processes.
 http::Access access_as(security::Rank rank, const Credentials& credentials);
+
+// Much equipment has no TLS, or cannot be given an authority. A listed device may register without.
+http::PlainAccess plain_access(security::Credentials credentials);
 
 }  // namespace fabric::launch

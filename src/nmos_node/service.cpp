@@ -78,7 +78,7 @@ void Service::call_device(const std::string& url, web::Request request,
   const std::string origin =
       fmt::format("{}://{}", std::string(parts->scheme()), std::string(parts->encoded_host_and_port()));
   try {
-    http::Client(with_.context, origin).send(std::move(request), done, 2s);
+    http::Client(with_.context, origin, http::kStranger).send(std::move(request), done, 2s);
   } catch (const std::invalid_argument& error) {
     done({.error = error.what()});
   }

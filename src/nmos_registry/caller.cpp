@@ -113,7 +113,7 @@ void Caller::send(const std::string& href, web::Request request, bool own,
   try {
     const boost::urls::url_view url = boost::urls::parse_absolute_uri(href).value();
     request.target = url.encoded_path().empty() ? "/" : std::string(url.encoded_target());
-    client.emplace(worker_.context(), std::string(url.encoded_origin()), own ? own_access_ : http::Access{});
+    client.emplace(worker_.context(), std::string(url.encoded_origin()), own ? own_access_ : http::kStranger);
   } catch (const std::exception& error) {
     return done({.error = error.what()});
   }

@@ -3,7 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <unordered_set>
 
-#include "http/priority.h"
+#include "runtime/priority.h"
 
 namespace fabric::nmos {
 namespace {
@@ -17,7 +17,7 @@ Library::Library(const Resources& resources, std::uint64_t seed)
     : own_(resources),
       subscriptions_(seed),
       index_(std::bind_front(&Subscriptions::on_change, &subscriptions_)) {
-  post(http::lower_priority_once);
+  post(runtime::run_in_background);
 }
 
 void Library::replace(Ledger::Contents ledger, registry::Timelines timelines, registry::Settings settings) {

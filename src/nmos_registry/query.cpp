@@ -15,6 +15,7 @@ namespace {
 using api::BadRequest;
 
 constexpr std::size_t kMaxTerms = 64;
+constexpr std::size_t kMaxTargetBytes = 12 << 10;  // the Link header repeats it four times
 
 Stamp read_stamp(const std::string& key, const std::string& text) {
   if (const auto time = parse_tai(text)) return epoch_ns(*time);
@@ -99,6 +100,8 @@ class Reader {
 }  // namespace
 
 Query read_query(Kind kind, Minor minor, std::string_view target) {
+  if (target.size() > kMaxTargetBytes)
+    throw BadRequest(fmt::format("a query has {} bytes at most", kMaxTargetBytes), 414);
   Reader reader(kind, minor);
   std::vector<std::string> parameters;
   if (const std::size_t mark = target.find('?'); mark != std::string_view::npos)

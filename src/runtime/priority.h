@@ -2,6 +2,10 @@
 #pragma once
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <utility>
 
 namespace fabric::runtime {
 
@@ -17,6 +21,17 @@ inline bool run_in_real_time(Urgency urgency) {
 inline void run_in_turn() {
   const sched_param priority{};
   pthread_setschedparam(pthread_self(), SCHED_OTHER, &priority);
+}
+
+// For a thread that answers queries, which must never hold up a take. On Linux, niceness belongs to the
+// thread.
+inline void run_in_background() {
+  constexpr int kNiceness = 10;
+  thread_local bool lowered = false;
+  if (std::exchange(lowered, true)) return;
+  run_in_turn();
+  const auto thread = static_cast<id_t>(gettid());
+  setpriority(PRIO_PROCESS, thread, getpriority(PRIO_PROCESS, thread) + kNiceness);
 }
 
 }  // namespace fabric::runtime

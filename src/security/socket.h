@@ -19,6 +19,7 @@ class Socket {
  public:
   using executor_type = Strand;
   using Done = std::function<void(boost::system::error_code)>;
+  using Runner = std::function<void(std::function<void()>)>;
 
   Socket(TcpSocket tcp, const Tls& tls);
   Socket(Socket&&) noexcept;
@@ -28,9 +29,17 @@ class Socket {
   TcpSocket& next_layer();
   Strand get_executor() { return plain_.get_executor(); }
 
-  // One of these comes before any reading or writing. Without TLS, `done` is called at once.
-  void handshake_as_server(const Done& done);
+  // For a socket that was made without it, before anything is read or written.
+  void start_tls(const Tls& tls);
+
+  // One of these comes before any reading or writing. Without TLS, `done` is called at once. If `elsewhere`
+  // is given, it runs each step and then `done`, and nobody else may use the socket meanwhile.
+  void handshake_as_server(const Done& done, const Runner& elsewhere = {});
   void handshake_as_client(const std::string& host, const Done& done);
+
+  // Tells the peer that nothing more will come, so that it can tell an end from a cut. With TLS, `done` waits
+  // for the peer to do likewise.
+  void finish_sending(const Done& done);
 
   template <class Buffers, class Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {

@@ -32,7 +32,9 @@ auto message(std::string text) { return std::make_shared<const std::string>(std:
 
 // A client that sends exactly the bytes it is given.
 struct RawClient {
-  explicit RawClient(const Served& served, std::string_view bytes = "") {
+  explicit RawClient(const Served& served, std::string_view bytes = "", const char* from = "127.0.0.1") {
+    socket.open(asio::ip::tcp::v4());
+    socket.bind({asio::ip::make_address(from), 0});
     socket.connect({asio::ip::address_v4::loopback(), served.port()});
     send(bytes);
   }
@@ -96,6 +98,9 @@ TEST(Server, RefusesWhatPassesALimitAndSaysWhich) {
       {"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nb\r\n01234567890\r\n0\r\n\r\n", "413",
        "10 bytes"},
       {"GET / HTTP/1.1\r\nX: " + std::string(300, 'x') + "\r\n\r\n", "431", "200 bytes"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + std::string(100'000, 'x'), "431",
+       "200 bytes"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n", "400", "Transfer-Encoding"},
       {"hello there\r\n\r\n", "400", "not valid HTTP"}};
   for (const auto& [request, status, cause] : cases) {
     EXPECT_THAT(RawClient(served, request).read_all(),
@@ -117,6 +122,47 @@ TEST(Server, RefusesAConnectionTooManyAndKeepsServingTheOthers) {
   EXPECT_THAT(RawClient(served).read_all(), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("1 connections")));
   first.send("GET /x HTTP/1.1\r\n\r\n");
   EXPECT_THAT(first.read_until("GET /x"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST(Server, KeepsRoomForOtherAddressesUpToItsTotal) {
+  const Served served(echo, {.connections = 1, .full_clients = 2});
+  const RawClient hog(served);
+  RawClient other(served, "GET /x HTTP/1.1\r\n\r\n", "127.0.0.2");
+  EXPECT_THAT(other.read_until("GET /x"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(RawClient(served, "", "127.0.0.3").read_all(), HasSubstr("2 in all"));
+}
+
+TEST(Server, HoldsOnlySoManyBytesForASlowClient) {
+  const auto large = [](const web::Request&, const web::Reply& reply) {
+    reply(web::Ready{{.body = std::string(16 << 20, 'x')}});
+  };
+  const Served served(large, {.bytes_in_transit = 100'000, .full_clients = 1'000});
+  const std::string post = "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 100000\r\n\r\n";
+  for (const auto& [request, begun] :
+       {std::pair(post, "HTTP/1.1 100"), {"GET / HTTP/1.0\r\n\r\n", "HTTP/1.1 200"}}) {
+    RawClient slow(served, request);
+    EXPECT_THAT(slow.read_until("\r\n\r\n"), StartsWith(begun));
+    EXPECT_THAT(RawClient(served, request).read_all(),
+                AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("100000 bytes")));
+    EXPECT_THAT(RawClient(served, request, "127.0.0.2").read_until("\r\n\r\n"), StartsWith(begun));
+  }
+}
+
+TEST(Server, TakesNoHeaderFromATrailer) {
+  const Served served([](const web::Request& request, const web::Reply& reply) {
+    reply(web::Ready{{.body = request.headers.contains("from") ? "planted" : "clean"}});
+  });
+  RawClient client(
+      served,
+      "POST / HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nFrom: x\r\n\r\n");
+  EXPECT_THAT(client.read_all(), EndsWith("clean"));
+}
+
+TEST(Server, OutlivesAReplyWithAHeaderTooLongToSend) {
+  const Served served([](const web::Request&, const web::Reply& reply) {
+    reply(web::Ready{{.headers = {{"link", std::string(70'000, 'x')}}}});
+  });
+  EXPECT_THAT(RawClient(served, "GET / HTTP/1.0\r\n\r\n").read_all(), StartsWith("HTTP/1.1 500"));
 }
 
 TEST(Server, NamesAPortInUse) {
@@ -255,6 +301,13 @@ TEST(Client, ReconnectsToARestartedServer) {
   served.reset();
   const Served restarted(echo, {}, port);
   EXPECT_EQ(body_of(client.send({"GET", "/2"})), "GET /2 ");
+}
+
+TEST(Client, WaitsPastAnInterimReplyAndRefusesABodyBeyondItsLimit) {
+  const Served served(echo);
+  BlockingClient client(served.url(), {.reply_bytes = 100});
+  EXPECT_EQ(body_of(client.send({"POST", "/", "hi", {{"expect", "100-continue"}}})), "POST / hi");
+  EXPECT_THAT(client.send({"POST", "/", std::string(100, 'x')}).error, HasSubstr("body limit"));
 }
 
 TEST(Client, RefusesAnAddressThatIsNotHttp) {
