@@ -34,16 +34,10 @@ std::optional<Stamp> gather(Iterator at, Iterator end, const Fits& fits, std::si
 
 }  // namespace
 
-Item::Item(Record stored) : record(std::move(stored)) {
-  const Parsed parsed(*record);
-  signature = Signature(parsed.value);
-  const json::value* parents = parsed.value.as_object().if_contains("parents");
-  has_parents = parents != nullptr && parents->is_array() && !parents->get_array().empty();
-}
+Item::Item(Record stored) : record(std::move(stored)), leaves(Parsed(*record).value, record->json()) {}
 
 bool Item::fits(const Query& query) const {
-  if (!query.filter.may_match(signature) || record->minor() < query.oldest) return false;
-  return query.filter.is_trivial() || query.filter.matches(Parsed(*record).value);
+  return query.filter.matches(leaves) && record->minor() >= query.oldest;
 }
 
 void Item::append_to(std::string& text, Minor minor) const {
@@ -124,15 +118,14 @@ Page Index::page(const Query& query) const {
 
 std::set<std::string> Index::relatives(const Query& query) const {
   if (query.ancestry.id.empty()) return {};
+  const PathKey parents = path_key("parents");
   std::multimap<std::string, std::string> steps;
   for (const auto& [stamp, item] : all(query.kind)) {
-    if (!item->has_parents) continue;
-    const Parsed parsed(*item->record);
-    for (const json::value& parent : parsed.value.at("parents").as_array()) {
-      const std::string id(parent.as_string());
-      query.ancestry.type == "children" ? steps.emplace(id, item->record->id())
-                                        : steps.emplace(item->record->id(), id);
-    }
+    const std::string& child = item->record->id();
+    item->leaves.any_at(parents, [&](std::string_view parent, Leaves::Type) {
+      query.ancestry.type == "children" ? steps.emplace(parent, child) : steps.emplace(child, parent);
+      return false;
+    });
   }
   std::set<std::string> found;
   std::vector<std::string> generation{query.ancestry.id};

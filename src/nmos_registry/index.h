@@ -12,8 +12,7 @@ struct Item {
   explicit Item(Record stored);
 
   Record record;
-  Signature signature;
-  bool has_parents = false;
+  Leaves leaves;
 
   bool fits(const Query& query) const;
   void append_to(std::string& text, Minor minor) const;

@@ -105,6 +105,7 @@ class Box(ThreadingHTTPServer):
         self.url = f"http://{address}:{self.server_port}"
         self.requests: list[tuple[str, Any]] = []
         self.refusals: list[int] = []
+        self.authorizations: set[str] = set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def patches(self, of: Json) -> list[Json]:
@@ -115,6 +116,7 @@ class BoxHandler(BaseHTTPRequestHandler):
     server: Box
 
     def answer(self, status: int, text: str) -> None:
+        self.server.authorizations.update(self.headers.get_all("Authorization", []))
         self.send_response(status)
         self.send_header("Content-Length", str(len(text)))
         self.end_headers()

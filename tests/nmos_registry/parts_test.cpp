@@ -74,14 +74,21 @@ TEST(Leases, LapseAfterTwelveSecondsOfBeingAbleToHear) {
   EXPECT_EQ(leases.lapsed(start + 23s).size(), 1U);
 }
 
-TEST(Rql, AgreesWithItsSignature) {
-  const auto resource = boost::json::parse(
-      R"({"label":"a,b","n":10,"version":"5:10","tags":{"v1.0":["Wide"]},"list":[{"x":1},{"x":null}]})");
+TEST(Rql, MatchesValuesHoweverTheTextSpellsThem) {
+  constexpr std::string_view kText =
+      R"({"label":"a,b","n":10,"version":"5:10","tags":{"v1.0":["Wide"]},"list":[{"x":1},{"x":null}],)"
+      R"("quoted":"a\"b","half":0.5,"empty":""})";
+  const Leaves resource(boost::json::parse(kText), kText);
   const std::pair<const char*, bool> rows[] = {{"eq(label,a%2Cb)", true},
                                                {"eq(tags.v1.0,wIDE)", true},
                                                {"eq(list.x,null)", true},
                                                {"eq(label,A%2CB)", false},
                                                {"gt(n,9)", true},
+                                               {"eq(quoted,a%22b)", true},
+                                               {"lt(half,0.6)", true},
+                                               {"eq(empty,)", true},
+                                               {"lt(n,x)", false},
+                                               {"eq(list,1)", false},
                                                {"gt(version,5:9)", true},
                                                {"in(n,(1,10))", true},
                                                {"out(n,(1,10))", false},
@@ -90,7 +97,6 @@ TEST(Rql, AgreesWithItsSignature) {
   for (const auto& [text, matches] : rows) {
     const Filter filter = parse_rql(text);
     EXPECT_EQ(filter.matches(resource), matches) << text;
-    EXPECT_TRUE(!matches || filter.may_match(Signature(resource))) << text;
   }
   for (const char* text : {"eq(a", "eq(a,b))", "eq(a,%)", "select(id)", ""})
     EXPECT_THROW(parse_rql(text), api::BadRequest) << text;

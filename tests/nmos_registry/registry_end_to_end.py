@@ -94,6 +94,8 @@ class Api(WithRegistry):
         self.assertEqual(seen, ["n4", "n3", "n2", "n1", "n0"])
         self.assertEqual(self.labels("/nodes?query.rql=or(eq(label,n1),eq(label,in))"), ["n1", "in"])
         self.assertEqual(self.ask("GET", f"{QUERY}/nodes?query.rql=sort(label)")[0], 501)
+        for size, status in ((12_000, 200), (16_250, 414)):  # the Link header has it four times
+            self.assertEqual(self.ask("GET", f"{QUERY}/nodes?label={'x' * size}")[0], status)
         self.assertEqual(self.post("node", devices.node("old"), base="/x-nmos/registration/v1.2"), 201)
         self.assertEqual(self.labels("/nodes?label=old"), [])
         self.assertEqual(self.labels("/nodes?label=old&query.downgrade=v1.2"), ["old"])
