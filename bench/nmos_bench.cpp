@@ -124,7 +124,8 @@ void time_registration(const std::string& url, int connections) {
 }
 
 void time_heartbeats(const std::string& url, int connections) {
-  constexpr int kEach = 300;
+  constexpr int kEach = 200;
+  std::this_thread::sleep_for(1s);  // all come from one address, whose rate a registry may limit
   const double took = on_connections(url, connections, [](BlockingClient& client, int first) {
     for (int i = 0; i < kEach; ++i) beat(client, (first + i) % kNodes);
   });
@@ -136,7 +137,7 @@ void time_query(const std::string& url, std::string_view name, const std::string
   BlockingClient client(url);
   const json::value found = json::parse(call(client, "GET", "query/v1.3/receivers" + query));
   const std::size_t count = found.is_array() ? found.get_array().size() : 1;
-  std::vector<double> times(21);
+  std::vector<double> times(11);
   for (double& time : times) {
     const auto start = Clock::now();
     call(client, "GET", "query/v1.3/receivers" + query);
@@ -148,7 +149,9 @@ void time_query(const std::string& url, std::string_view name, const std::string
 }
 
 void time_updates(const std::string& url, int connections, const std::string& query) {
-  constexpr int kUpdates = 5 * kUpdateRate;
+  constexpr Nanos kTime = 3s;
+  constexpr int kUpdates = kTime * kUpdateRate / 1s;
+  std::atomic<int> updates = 0;
   std::atomic<bool> done = false;
   std::atomic<int> queries = 0;
   const std::jthread readers([&] {
@@ -158,7 +161,7 @@ void time_updates(const std::string& url, int connections, const std::string& qu
   });
   const auto start = Clock::now();
   const double took = on_connections(url, connections, [&](BlockingClient& client, int first) {
-    for (int n = first; n < kUpdates; n += connections) {
+    for (int n = first; n < kUpdates && Clock::now() - start < kTime; n += connections, ++updates) {
       std::this_thread::sleep_until(start + n * Nanos(1s) / kUpdateRate);
       post(client, receiver(n, 1));
     }
@@ -166,12 +169,13 @@ void time_updates(const std::string& url, int connections, const std::string& qu
   done = true;
   fmt::print(
       "600 updates a second beside four query clients: {:.0f} a second, with {:.0f} queries a second\n",
-      kUpdates / took, queries / took);
+      updates / took, queries / took);
 }
 
 void run(const std::string& url, int connections) {
   time_registration(url, connections);
   time_heartbeats(url, connections);
+  std::this_thread::sleep_for(1s);
   const std::jthread heart([&](const std::stop_token& stop) {
     BlockingClient client(url);
     for (int n = 0; !stop.stop_requested(); ++n, std::this_thread::sleep_for(50ms)) beat(client, n % kNodes);
@@ -181,6 +185,7 @@ void run(const std::string& url, int connections) {
   time_query(url, "by label", "?label=receiver%207", 1);
   time_query(url, "by device", of_device, kReceivers / kNodes);
   time_query(url, "by RQL range", "?query.rql=lt(label,receiver%201)", 1);
+  time_query(url, "by RQL negation", "?query.rql=ne(subscription.active,false)", 0);
   time_query(url, "of all receivers", "?paging.limit=10000", kReceivers);
   time_updates(url, connections, of_device);
 }

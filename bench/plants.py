@@ -63,7 +63,7 @@ class Plant:
 
 
 @contextlib.contextmanager
-def running(plant_text: str, prefix: Sequence[str] = ()) -> Iterator[Plant]:
+def running(plant_text: str, prefix: Sequence[str] = (), options: Sequence[object] = ()) -> Iterator[Plant]:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         (folder / "plant.toml").write_text(plant_text)
@@ -76,6 +76,7 @@ def running(plant_text: str, prefix: Sequence[str] = ()) -> Iterator[Plant]:
             folder,
             "--base-port",
             BASE_PORT,
+            *options,
         ]
         with started(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as launcher:
             yield Plant(folder, launcher)

@@ -23,7 +23,8 @@ ForeignStream::ForeignStream(const Flow& flow, Counts& counts)
       buffer_(make_buffer(flow.format,
                           flow.lag + flow.input_buffer + headroom_ + 2 * frame_period(flow.format.rate))) {}
 
-void ForeignStream::reset(std::uint8_t payload_type) {
+void ForeignStream::reset(std::uint8_t payload_type, std::uint32_t epoch_timestamp) {
+  epoch_timestamp_ = epoch_timestamp;
   payload_type_ = payload_type;
   buffer_->clear();
   read_by_ = {};
@@ -141,7 +142,7 @@ void ForeignStream::on_rtcp(PlantTime arrived, Bytes bytes) {
 ForeignStream::WallClock ForeignStream::wall_clock() const {
   if (!report_ || last_arrival_ - report_->arrived > kReportLife) {
     const RtpTicks near{scale_floor(epoch_ns(arrival_origin_), clock_rate(), kNanosPerSecond)};
-    const Nanos origin = time_of(unwrap(first_timestamp_, near).value);
+    const Nanos origin = time_of(unwrap(first_timestamp_ - epoch_timestamp_, near).value);
     return {origin, origin - arrival_origin_.time_since_epoch()};
   }
   return WallClock{.origin = report_->said.wall - time_of(ticks_of(report_->said.timestamp)),

@@ -17,7 +17,7 @@ class ForeignStream final : public Input {
   ForeignStream(const Flow& flow, Counts& counts);
 
   // Forgets the stream, to take another.
-  void reset(std::uint8_t payload_type);
+  void reset(std::uint8_t payload_type, std::uint32_t epoch_timestamp = 0);
 
   // Returns whether the stream has started, or started again, with this packet.
   bool on_rtp(PlantTime arrived, Bytes bytes);
@@ -67,6 +67,7 @@ class ForeignStream final : public Input {
   const Flow& flow_;
   Counts& counts_;
   std::uint8_t payload_type_ = 0;
+  std::uint32_t epoch_timestamp_ = 0;
   Nanos headroom_;  // how early content may come
   std::unique_ptr<Buffer> buffer_;
 

@@ -18,7 +18,10 @@ Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_
     if (!flow.input && !flow.spare) continue;
     ForeignSource& source = sources_.try_emplace(flow.source, counts).first->second;
     flows_[id] = {&source, &source.add(flow)};
-    if (flow.input) bind(id, {{{flow.input->address, flow.input->port}}, flow.input->payload_type});
+    if (flow.input)
+      bind(
+          id,
+          {{{flow.input->address, flow.input->port}}, flow.input->payload_type, flow.input->epoch_timestamp});
   }
 }
 
@@ -34,7 +37,7 @@ void Inputs::bind(FlowId flow, const Binding& binding) {
   rebound_ = true;
   unbind(foreign);
   probe(binding);
-  foreign.stream->reset(binding.payload_type);
+  foreign.stream->reset(binding.payload_type, binding.epoch_timestamp);
   for (const EdgePort& leg : binding.legs) foreign.sockets.push_back(listen(leg, {&foreign, false}));
   for (EdgePort leg : binding.legs) {
     try {

@@ -13,6 +13,7 @@ namespace fabric::edge {
 struct Binding {
   std::vector<EdgePort> legs;
   std::uint8_t payload_type = 96;
+  std::uint32_t epoch_timestamp = 0;
 
   bool operator==(const Binding&) const = default;
 };

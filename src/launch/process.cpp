@@ -16,6 +16,7 @@
 #include "launch/fault_endpoint.h"
 #include "launch/logging.h"
 #include "launch/signals.h"
+#include "nmos/discovery.h"
 #include "plant/load.h"
 #include "plant/names.h"
 #include "plant/prune.h"
@@ -127,10 +128,15 @@ int run_process(const ProcessOptions& options) {
       std::move(handler));
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);
+    where.plain = plain_access(*credentials);
     handler = with_tokens(*credentials, std::move(handler));
   }
   if (replica) handler = console::with_files(consoles, std::move(handler));
   const http::Server server(worker.context(), where, std::move(handler));
+  std::jthread advertiser;
+  if (replica && plant.dns_sd.advertise)
+    advertiser = dns_sd::advertise(
+        nmos::registry_services(plant, self, url_of(self), credentials && credentials->lists_devices()));
   boost::asio::posix::stream_descriptor signals(
       worker.context(),
       runtime::checked(signalfd(-1, &stop_signals, SFD_CLOEXEC), "cannot watch for signals"));

@@ -1,1 +1,1 @@
-fabric_library(nmos fabric_api)
+fabric_library(nmos fabric_api fabric_dns_sd)

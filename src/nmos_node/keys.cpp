@@ -51,7 +51,8 @@ bool still_holds(const nmos::Resources& resources, const Process& node, const pb
 }
 
 edge::Binding binding_of(const pb::Connection& connection, const Process& node) {
-  edge::Binding binding{.payload_type = static_cast<std::uint8_t>(connection.payload_type())};
+  edge::Binding binding{.payload_type = static_cast<std::uint8_t>(connection.payload_type()),
+                        .epoch_timestamp = connection.epoch_timestamp()};
   for (const pb::Connection::Leg& leg : connection.legs()) {
     if (!connection.enabled() || !leg.enabled()) continue;
     const auto port = static_cast<std::uint16_t>(leg.port());

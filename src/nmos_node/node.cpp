@@ -29,7 +29,7 @@ void start(Service& service, Task& task) {
 web::Handler serve(Surroundings surroundings, web::Handler rest) {
   const auto parts = std::make_shared<Parts>(std::move(surroundings));
   Service& service = parts->service;
-  if (!service.plant().nmos_registries.empty())
+  if (!service.plant().nmos_registries.empty() || service.plant().dns_sd.browse)
     start(service, *(parts->registrar = std::make_unique<Registrar>(service)));
   if (Adopter::has_work(service.plant(), service.surroundings().self))
     start(service, *(parts->adopter = std::make_unique<Adopter>(service)));

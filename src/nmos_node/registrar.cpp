@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/json.hpp>
+
+#include "nmos/discovery.h"
 
 namespace fabric::nmos_node {
 namespace {
@@ -16,17 +20,32 @@ constexpr std::string_view kRoot = "/x-nmos/registration/v1.3";
 
 }  // namespace
 
-Registrar::Registrar(Service& service) : service_(service), timer_(service.surroundings().context) {
-  for (const std::string& url : service.plant().nmos_registries)
-    registries_.emplace_back(service.surroundings().context, url);
-}
+Registrar::Registrar(Service& service) : service_(service), timer_(service.surroundings().context) {}
 
 void Registrar::start() {
-  service_.on_change([this](const End& end) {
-    changed_.insert(&end);
-    if (registered_ && !sending_) send_next(200);
+  service_.on_change(std::bind_front(&Registrar::on_change, this));
+  on_found({});
+  if (!service_.plant().dns_sd.browse) return;
+  browser_ = dns_sd::browse(nmos::kRegistrationService, [this](std::vector<dns_sd::Service> found) {
+    boost::asio::post(service_.surroundings().context, [this, found = std::move(found)] {
+      on_found(nmos::usable_registries(service_.mirror().resources(), service_.mirror().self(), found));
+    });
   });
-  register_node();
+}
+
+void Registrar::on_change(const End& end) {
+  changed_.insert(&end);
+  if (!registered_) return;
+  // A restore can turn a version back, which a registry takes only from a node that starts again.
+  if (end.version < versions_[&end]) return register_node();
+  if (!sending_ && client_) send_next(200);
+}
+
+// A registry that works is kept, even when a better one turns up.
+void Registrar::on_found(const std::vector<std::string>& urls) {
+  registries_ = service_.plant().nmos_registries;
+  registries_.insert(registries_.end(), urls.begin(), urls.end());
+  if (url_.empty()) move_on(0ns);
 }
 
 void Registrar::call(web::Request request, Step next) {
@@ -37,7 +56,7 @@ void Registrar::call(web::Request request, Step next) {
     failures_ = 0;
     (this->*next)(result.response->status);
   };
-  registries_[current_].send(std::move(request), on_result, kTimeout);
+  if (client_) client_->send(std::move(request), on_result, kTimeout);
 }
 
 void Registrar::post(Kind kind, boost::json::object resource, Step next) {
@@ -58,14 +77,13 @@ void Registrar::on_node(int status) {
     return call({"DELETE", "/resource/nodes/" + mirror.resources().node_id(mirror.self())},
                 &Registrar::on_deleted);
   if (status / 100 != 2) {
-    spdlog::warn("the NMOS registry {} refuses this node with {}", service_.plant().nmos_registries[current_],
-                 status);
-    current_ = (current_ + 1) % registries_.size();
-    return after(kHeartbeat, &Registrar::register_node);
+    spdlog::warn("the NMOS registry {} refuses this node with {}", url_, status);
+    return move_on(kHeartbeat);
   }
   registered_ = true;
   deleted_ = false;
   fixed_.clear();
+  versions_.clear();
   for (const Kind kind : {Kind::device, Kind::source, Kind::flow})
     mirror.each_resource(kind, [&](auto resource) { fixed_.emplace_back(kind, std::move(resource)); });
   for (const End& end : service_.mirror().ends()) changed_.insert(&end);
@@ -84,6 +102,7 @@ void Registrar::send_next(int status) {
   if (!fixed_.empty()) return post(fixed_.front().first, fixed_.front().second, &Registrar::send_next);
   if (changed_.empty()) return;
   on_its_way_ = changed_.extract(changed_.begin()).value();
+  versions_[on_its_way_] = on_its_way_->version;
   post(on_its_way_->kind, service_.mirror().resource(*on_its_way_), &Registrar::send_next);
 }
 
@@ -98,14 +117,24 @@ void Registrar::on_beat(int status) {
   if (!sending_) send_next(status);
 }
 
-// The next registry may share this one's store, so a heartbeat goes first.
 void Registrar::fail_over() {
+  move_on(++failures_ % std::max<std::size_t>(registries_.size(), 1) == 0 ? kBackOff : 0ns);
+}
+
+// The next registry may share this one's store, so a heartbeat goes first.
+void Registrar::move_on(Nanos pause) {
   ++round_;
   sending_ = false;
   if (on_its_way_ != nullptr) changed_.insert(std::exchange(on_its_way_, nullptr));
-  current_ = (current_ + 1) % registries_.size();
-  after(++failures_ % registries_.size() == 0 ? kBackOff : 0ns,
-        registered_ ? &Registrar::beat : &Registrar::register_node);
+  url_.clear();
+  client_.reset();
+  if (registries_.empty()) return;
+  const auto is_tried = [this](const std::string& url) { return tried_.contains(url); };
+  if (std::ranges::all_of(registries_, is_tried)) tried_.clear();
+  url_ = *std::ranges::find_if_not(registries_, is_tried);
+  tried_.insert(url_);
+  client_.emplace(service_.surroundings().context, url_, http::kStranger);
+  after(pause, registered_ ? &Registrar::beat : &Registrar::register_node);
 }
 
 void Registrar::after(Nanos time, void (Registrar::*step)()) {

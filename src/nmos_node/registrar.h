@@ -1,5 +1,8 @@
-// Keeps the node registered with one of the plant file's outside registries (IS-04 v1.3).
+// Keeps the node registered with an outside registry (IS-04 v1.3): one that the plant file lists, or DNS-SD
+// finds.
 #pragma once
+
+#include <thread>
 
 #include "nmos_node/service.h"
 
@@ -23,12 +26,17 @@ class Registrar {
   void send_next(int status);
   void beat();
   void on_beat(int status);
+  void on_change(const End& end);
+  void on_found(const std::vector<std::string>& urls);
   void fail_over();
+  void move_on(Nanos pause);
   void after(Nanos time, void (Registrar::*step)());
 
   Service& service_;
-  std::vector<http::Client> registries_;
-  std::size_t current_ = 0;
+  std::vector<std::string> registries_;  // best first
+  std::set<std::string> tried_;          // each has its turn before any has a second
+  std::string url_;                      // empty while there is none
+  std::optional<http::Client> client_;
   std::size_t failures_ = 0;  // in a row
   std::uint64_t round_ = 0;   // replies to an earlier one are ignored
   boost::asio::steady_timer timer_;
@@ -38,6 +46,8 @@ class Registrar {
   std::deque<std::pair<nmos::Kind, boost::json::object>> fixed_;  // still to be sent, parents first
   std::set<const End*> changed_;
   const End* on_its_way_ = nullptr;
+  std::map<const End*, PlantTime> versions_;  // as last sent
+  std::jthread browser_;
 };
 
 }  // namespace fabric::nmos_node

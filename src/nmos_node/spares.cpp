@@ -37,9 +37,12 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   const Plant& plant = service.plant();
   const Format& format = *receiver.format;
   check_networks(plant, connection);
-  connection.set_payload_type(connection.sdp().empty()
-                                  ? usual_payload_type(format.essence)
-                                  : read_transport_file(connection.sdp(), format).payload_type());
+  connection.set_payload_type(usual_payload_type(format.essence));
+  if (!connection.sdp().empty()) {
+    const pb::Connection offered = read_transport_file(connection.sdp(), format);
+    connection.set_payload_type(offered.payload_type());
+    connection.set_epoch_timestamp(offered.epoch_timestamp());
+  }
   Choice choice{.binding = binding_of(connection, service.mirror().node())};
   Fit best = Fit::none;
   for (const FlowId flow : service.mirror().node().flows) {

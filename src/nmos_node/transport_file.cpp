@@ -49,6 +49,7 @@ pb::Connection read(std::string_view text, const Format& format) {
 
   pb::Connection connection;
   connection.set_payload_type(first->address.payload_type);
+  connection.set_epoch_timestamp(first->address.epoch_timestamp);
   add_legs(*first, connection);
   const std::vector<std::string_view> group = words_of(*first, "group");
   const auto in_group = [&](const SdpMedia& media) {

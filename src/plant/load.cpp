@@ -37,8 +37,8 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
   const toml::table table = parse_toml(toml, file_name);
   const Fields root(table);
   root.allow_only({"name", "house_rate", "tick", "allow_faults", "allowed_origins", "nmos_registries",
-                   "allowed_networks", "lists", "formats", "defaults", "registry", "router", "node", "link",
-                   "source", "destination", "audience"});
+                   "dns_sd", "allowed_networks", "lists", "formats", "defaults", "registry", "router", "node",
+                   "link", "source", "destination", "audience"});
   root.table("defaults").allow_only({"process", "link", "source", "destination"});
 
   const std::filesystem::path file(file_name);
@@ -49,6 +49,10 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
   if (root.has("allowed_origins")) plant.allowed_origins = root.names("allowed_origins");
   if (root.has("nmos_registries")) plant.nmos_registries = root.names("nmos_registries");
   if (root.has("allowed_networks")) plant.allowed_networks = read_networks(root, "allowed_networks");
+  const Fields dns_sd = root.table("dns_sd");
+  dns_sd.allow_only({"advertise", "browse", "priority"});
+  plant.dns_sd = {dns_sd.flag("advertise", false), dns_sd.flag("browse", false),
+                  dns_sd.integer("priority", 0, 65'535, DnsSd{}.priority)};
   for (const std::string& url : plant.nmos_registries) {
     if (!url.starts_with("http://") && !url.starts_with("https://"))
       root.fail("nmos_registries",

@@ -74,6 +74,7 @@ struct EdgeAddress {
   std::uint16_t port = 0;
   std::uint8_t payload_type = 96;
   std::optional<std::uint8_t> burst_ms;  // of an output: the most media that may leave at once
+  std::uint32_t epoch_timestamp = 0;  // what its SDP's mediaclk adds to every timestamp
 };
 
 inline constexpr int kMulticastHops = 32;
@@ -131,12 +132,19 @@ struct Network {
   std::uint32_t mask = 0xFF00'0000;
 };
 
+struct DnsSd {
+  bool advertise = false;  // the replicas, as NMOS registries
+  bool browse = false;     // nodes look for outside ones
+  std::uint32_t priority = 10;
+};
+
 struct Plant {
   std::string name;
   Rate house_rate;
   bool allow_faults = false;
-  std::vector<std::string> allowed_origins;          // web pages that may call the API from elsewhere
-  std::vector<std::string> nmos_registries;          // outside ones, which nodes register with
+  std::vector<std::string> allowed_origins;  // web pages that may call the API from elsewhere
+  std::vector<std::string> nmos_registries;  // outside ones, which nodes register with
+  DnsSd dns_sd;
   std::vector<Network> allowed_networks{Network{}};  // where devices may have it call or stream; loopback
   Nanos tick = 1ms;                                  // routers and nodes move live media once a tick
 

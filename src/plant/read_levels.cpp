@@ -85,7 +85,11 @@ void read_sdp_file(const std::filesystem::path& file, LevelSpec& level) {
 void read_edge(std::string_view key, LevelSpec& level) {
   const std::uint32_t usual_type =
       level.edge ? level.edge->payload_type : usual_payload_type(level.format.essence);
-  if (level.fields.has(key)) level.edge = level.fields.parsed(key, parse_edge_address);
+  if (level.fields.has(key)) {
+    EdgeAddress given = level.fields.parsed(key, parse_edge_address);
+    if (level.edge) given.epoch_timestamp = level.edge->epoch_timestamp;
+    level.edge = std::move(given);
+  }
   if (level.edge) level.edge->payload_type = level.fields.integer("payload_type", 96, 127, usual_type);
   if (level.edge && level.fields.has("burst"))
     level.edge->burst_ms = level.fields.duration("burst", 0ms, 16ms, 0ms) / 1ms;

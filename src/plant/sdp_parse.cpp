@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <charconv>
 
 #include "plant/sdp.h"
 #include "plant/units.h"
@@ -70,6 +71,16 @@ void read_attribute(std::string_view line, SdpMedia& media) {
   }
 }
 
+// Such as "direct=963214424 rate=48000" (RFC 7273). Any other kind of clock has no offset.
+void read_media_clock(SdpMedia& media) {
+  const auto clock = media.attributes.find("mediaclk");
+  if (clock == media.attributes.end()) return;
+  const auto [kind, offset] = cut(cut(clock->second, " ").first, "=");
+  std::int64_t ticks = 0;
+  if (kind == "direct") std::from_chars(offset.begin(), offset.end(), ticks);
+  media.address.epoch_timestamp = static_cast<std::uint32_t>(ticks);
+}
+
 }  // namespace
 
 std::vector<SdpMedia> parse_sdp(std::string_view text) {
@@ -96,6 +107,7 @@ std::vector<SdpMedia> parse_sdp(std::string_view text) {
   for (SdpMedia& media : sections) {
     if (media.address.address.empty()) throw SdpError(fmt::format("the SDP's {} has no c= line", media.type));
     media.attributes.insert(session.attributes.begin(), session.attributes.end());
+    read_media_clock(media);
   }
   return sections;
 }

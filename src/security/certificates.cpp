@@ -3,6 +3,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "security/openssl.h"
@@ -56,6 +57,11 @@ std::string as_pem(Write write) {
 
 }  // namespace
 
+std::string local_name(std::string address) {
+  std::ranges::replace(address, '.', '-');
+  return "fabric-" + address + ".local";
+}
+
 Certificates issue_certificates(const std::set<std::string>& addresses) {
   const Identity authority;
   describe(authority, "fabric plant authority");
@@ -65,7 +71,7 @@ Certificates issue_certificates(const std::set<std::string>& addresses) {
         {NID_subject_key_identifier, "hash"}});
 
   std::string names = "DNS:localhost";
-  for (const std::string& address : addresses) names += ",IP:" + address;
+  for (const std::string& address : addresses) names += ",IP:" + address + ",DNS:" + local_name(address);
   const Identity plant;
   describe(plant, "fabric plant");
   sign(plant, authority,

@@ -37,6 +37,7 @@ class Credentials {
   std::optional<Rank> rank_of(std::string_view token) const;
 
   // Whether a device there may register without a token.
+  bool lists_devices() const { return !devices_.empty(); }
   bool lists_device(const std::string& address) const { return devices_.contains(address); }
 
  private:

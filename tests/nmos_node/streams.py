@@ -170,11 +170,11 @@ class Streams(PlantTest):
         self.assertEqual(set(decoded(heard, "rtp.version", "_ws.malformed")), {"2\t"})
 
     def test_an_audio_delay_moves_the_sound_by_whole_samples(self) -> None:
-        leg = ("127.0.0.1", free_port())
+        leg, offset = ("127.0.0.1", free_port()), 3_000_000_000  # as an AES67 device may add
 
         def counting(n: int) -> list[tuple[bytes, tuple[str, int]]]:
             samples = b"".join((192 * n + i).to_bytes(6, "big") for i in range(192))
-            return [(rtp(101, n, 192 * n, samples), leg)]
+            return [(rtp(101, n, 192 * n + offset, samples), leg)]
 
         def wait_for_delay(samples: int) -> None:
             next(
@@ -188,8 +188,9 @@ class Streams(PlantTest):
             self.patch(end, with_file(audio_sdp(("127.0.0.1", free_port())), activation=NOW))
             self.addCleanup(self.patch, end, self.to(None))
         path = "/api/v1/sources/locked/audio-delay"
+        sdp = audio_sdp(leg) + f"a=mediaclk:direct={offset}\n"
         with sending(250, counting):
-            self.patch(self.receiver("speaker audio"), with_file(audio_sdp(leg), activation=NOW))
+            self.patch(self.receiver("speaker audio"), with_file(sdp, activation=NOW))
             wait_for_delay(0)
             for delay, samples in (("12.5ms", 600), ("500ms", 24_000), ("21us", 1), ("0ms", 0)):
                 self.assertEqual(self.plant.call("PUT", path, {"delay": delay})[1]["samples"], samples)

@@ -60,6 +60,7 @@ TEST(Sdp, SectionsInheritFromTheSession) {
   EXPECT_EQ(media[1].address.address, "239.0.0.1");
   EXPECT_EQ(media[0].attributes.at("mediaclk"), "direct=7");
   EXPECT_EQ(media[1].attributes.at("mediaclk"), "direct=0");
+  EXPECT_EQ(media[0].address.epoch_timestamp, 7);
   EXPECT_EQ(format_of(media[0], {}).samples_per_packet, 6);
   EXPECT_EQ(format_of(media[1], {}).essence, Essence::data);
 }
