@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "io/web.h"
 
@@ -25,59 +26,76 @@ class JsonText {
  public:
   JsonText& key(std::string_view name) {
     plain(name);
-    text_ += ':';
+    *extend(1) = ':';
     first_ = true;
     return *this;
   }
 
   JsonText& open(char bracket) {
-    separate();
-    text_ += bracket;
+    *begin_item(1) = bracket;
     first_ = true;
     return *this;
   }
 
   JsonText& close(char bracket) {
-    text_ += bracket;
+    *extend(1) = bracket;
     first_ = false;
     return *this;
   }
 
   // Something that is JSON already, such as a name quoted in advance.
   JsonText& raw(std::string_view json) {
-    separate();
-    text_ += json;
+    json.copy(begin_item(json.size()), json.size());
     return *this;
   }
 
   // A string that needs no escaping.
   JsonText& plain(std::string_view value) {
-    separate();
-    text_ += '"';
-    text_ += value;
-    text_ += '"';
+    char* out = begin_item(value.size() + 2);
+    out[0] = out[value.size() + 1] = '"';
+    value.copy(out + 1, value.size());
     return *this;
   }
+
+  // The item that was written between these two sizes.
+  JsonText& repeat(std::size_t from, std::size_t to) {
+    char* out = begin_item(to - from);
+    text_.copy(out, to - from, from);
+    return *this;
+  }
+
+  std::size_t size() const { return size_; }
+  void reserve(std::size_t size) { text_.reserve(size); }
 
   JsonText& text(std::string_view value) { return raw(quote(value)); }
   JsonText& number(std::int64_t value) { return raw(std::to_string(value)); }
   JsonText& flag(bool value) { return raw(value ? "true" : "false"); }
   JsonText& null() { return raw("null"); }
 
-  std::string take() { return std::move(text_); }
+  std::string take() {
+    text_.resize(std::exchange(size_, 0));
+    return std::move(text_);
+  }
 
   web::Response finish(int status = 200) {
-    text_ += '\n';
-    return {.status = status, .body = std::move(text_), .headers = {{"cache-control", "no-store"}}};
+    *extend(1) = '\n';
+    return {.status = status, .body = take(), .headers = {{"cache-control", "no-store"}}};
   }
 
  private:
-  void separate() {
-    if (!first_) text_ += ',';
-    first_ = false;
+  // The string is lengthened in steps, since each append to it would be a call into the library.
+  char* extend(std::size_t size) {
+    if (size_ + size > text_.size()) text_.resize(size_ + size + std::min<std::size_t>(size_ + 64, 4096));
+    return &text_[std::exchange(size_, size_ + size)];
+  }
+
+  char* begin_item(std::size_t size) {
+    if (!std::exchange(first_, false)) *extend(1) = ',';
+    return extend(size);
   }
 
   std::string text_;
+  std::size_t size_ = 0;
   bool first_ = true;
 };
 

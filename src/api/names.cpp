@@ -74,12 +74,11 @@ std::vector<std::string_view> NameIndex::shortlist(std::string_view name) const 
 
 Names::Names(const Plant& plant, const NameIndex::Ids& destinations, std::string_view kind)
     : plant_(plant), sources_("source", plant.source_ids), destinations_(kind, destinations) {
-  for (const Source& source : plant.sources) {
-    quoted_sources_.push_back(quote(source.name));
-    source_fields_.push_back(fixed_fields(source, plant));
-  }
-  for (const Flow& flow : plant.flows)
+  for (const Source& source : plant.sources) source_fields_.push_back(fixed_fields(source, plant));
+  for (const Flow& flow : plant.flows) {
+    own_levels_.push_back({flow.level, quote(plant.sources[flow.source].name)});
     quoted_flows_.push_back(quote(plant.sources[flow.source].name + ':' + flow.level));
+  }
   for (const Destination& destination : plant.destinations) {
     quoted_destinations_.push_back(quote(destination.name));
     destination_fields_.push_back(fixed_fields(destination, plant));
@@ -95,9 +94,9 @@ FlowId Names::flow_for(SourceId source, std::string_view level) const {
 }
 
 std::string_view Names::quoted_flow(FlowId flow, std::string_view level) const {
-  const Flow& named = plant_.flows[flow];
-  const bool plain = named.level == level || flow_for(named.source, level) == flow;
-  return plain ? quoted_sources_[named.source] : quoted_flows_[flow];
+  const QuotedFlow& own = own_levels_[flow];
+  const bool plain = own.level == level || flow_for(plant_.flows[flow].source, level) == flow;
+  return plain ? own.source : quoted_flows_[flow];
 }
 
 }  // namespace fabric::api

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
+#include "io/bytes.h"
 #include "plant/plant.h"
 
 namespace fabric::api {
@@ -52,6 +53,10 @@ class Names {
   // "SOURCE", or "SOURCE:LEVEL" where the name alone would stand for another flow on this level.
   std::string_view quoted_flow(FlowId flow, std::string_view level) const;
 
+  void expect(FlowId flow) const {
+    if (flow != kNoFlow) prefetch(&own_levels_[flow], sizeof(QuotedFlow));
+  }
+
   // The JSON members that never change: name, label, node and site.
   std::string_view source_fields(SourceId id) const { return source_fields_[id]; }
   std::string_view destination_fields(DestinationId id) const { return destination_fields_[id]; }
@@ -61,7 +66,11 @@ class Names {
   NameIndex sources_;
   NameIndex destinations_;
   std::vector<std::string> quoted_destinations_;
-  std::vector<std::string> quoted_sources_;
+  struct QuotedFlow {  // one cache line, so that a long list need not visit the plant's flows
+    std::string level;
+    std::string source;
+  };
+  std::vector<QuotedFlow> own_levels_;
   std::vector<std::string> quoted_flows_;
   std::vector<std::string> source_fields_;
   std::vector<std::string> destination_fields_;

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::string_view kProcessWords[] = {"alive", "stale"};
 constexpr std::size_t kMaxPatterns = 64;
+constexpr std::size_t kUsualRowBytes = 320;
 
 // Keeps the rows that match every parameter given. A parameter is a list of shell patterns, any of which will
 // do.
@@ -58,14 +59,31 @@ class Filter {
   Patterns name_, site_, node_, status_;
 };
 
+// A row's parts lie all over memory, and waiting for each in turn was most of a long list's time.
+void expect_rows(const Names& names, const StatusSnapshot& status, DestinationId id) {
+  constexpr DestinationId kLead = 4;
+  const std::vector<Destination>& destinations = names.plant().destinations;
+  if (id + 2 * kLead >= destinations.size()) return;
+  status.expect(id + 2 * kLead);
+  prefetch(&destinations[id + 2 * kLead], sizeof(Destination));
+  for (const Level& level : destinations[id + kLead].levels) prefetch(&level.name, sizeof level.name);
+  const std::string_view fields = names.destination_fields(id + kLead);
+  prefetch(fields.data(), fields.size());
+  for (const FlowId flow : status.destination(id + kLead).wanted) names.expect(flow);
+}
+
 }  // namespace
 
 void write_destination(JsonText& json, const Names& names, DestinationId id,
                        const DestinationStatus& status) {
   const Destination& destination = names.plant().destinations[id];
   json.open('{').raw(names.destination_fields(id));
-  write_levels(json.key("wanted").open('{'), names, destination, status.wanted).close('}');
-  write_levels(json.key("active").open('{'), names, destination, status.active).close('}');
+  const std::size_t from = json.key("wanted").size();
+  const std::size_t to = write_levels(json.open('{'), names, destination, status.wanted).close('}').size();
+  json.key("active");
+  std::ranges::equal(status.active, status.wanted)
+      ? json.repeat(from, to)
+      : write_levels(json.open('{'), names, destination, status.active).close('}');
   json.key("status").plain(word(status.status));
   json.key("alignment").plain(word(status.alignment));
   json.key("protection").plain(word(status.protection));
@@ -155,8 +173,10 @@ StatusView destinations_view(const Call& call, const Names& names) {
   return [&names, filter = Filter(call, kLivenessWords)](const StatusSnapshot& status) {
     const Plant& plant = names.plant();
     JsonText json;
+    json.reserve(kUsualRowBytes * plant.destinations.size());
     json.open('[');
     for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
+      expect_rows(names, status, id);
       const Destination& destination = plant.destinations[id];
       const DestinationStatus row = status.destination(id);
       if (filter.keeps(destination.name, plant.processes[destination.node], word(row.status))) {

@@ -33,6 +33,7 @@ const StatusSnapshot::Wanted& StatusSnapshot::wanted(DestinationId destination) 
   std::call_once(once_, [&] {
     wanted_.resize(plant_.destinations.size());
     for (std::size_t id = 0; id < contents_.timelines.size(); ++id) {
+      expect(id + 8);
       const Timeline& timeline = *contents_.timelines[id];
       const FrameNumber last_due =
           timeline.takes.empty() ? FrameNumber{} : first_due(plant_.destinations[id], contents_.time) - 1;
@@ -44,6 +45,12 @@ const StatusSnapshot::Wanted& StatusSnapshot::wanted(DestinationId destination) 
     }
   });
   return wanted_[destination];
+}
+
+void StatusSnapshot::expect(DestinationId destination) const {
+  if (destination >= contents_.timelines.size()) return;
+  prefetch(&*contents_.observations[destination], sizeof(Observation));
+  prefetch(&*contents_.timelines[destination], sizeof(Timeline));
 }
 
 DestinationStatus StatusSnapshot::destination(DestinationId destination) const {

@@ -92,6 +92,7 @@ class StatusSnapshot {
   StatusSnapshot(const Plant& plant, Contents contents) : plant_(plant), contents_(std::move(contents)) {}
 
   DestinationStatus destination(DestinationId destination) const;
+  void expect(DestinationId destination) const;  // fetches what that will read, for a long list
   Presence flow(FlowId flow) const;
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
