@@ -11,7 +11,7 @@ from typing import Any, Callable, Iterable, Iterator, Sequence
 
 ROOT = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("FABRIC_BUILD", ROOT / "build"))
-BASE_PORT = "30000"
+BASE_PORT = os.environ.get("FABRIC_BASE_PORT", "30000")
 
 
 @contextlib.contextmanager
