@@ -1,5 +1,8 @@
 #include "control/digest.h"
 
+// The newer calls load all of OpenSSL's providers, which takes 2 MiB in every process that has no other use
+// for them.
+#define OPENSSL_API_COMPAT 10101
 #include <openssl/sha.h>
 
 #include <array>
@@ -9,7 +12,10 @@ namespace fabric {
 
 std::uint64_t digest(std::string_view bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> sum{};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), sum.data());
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, bytes.data(), bytes.size());
+  SHA256_Final(sum.data(), &context);
   return boost::endian::load_big_u64(sum.data());
 }
 

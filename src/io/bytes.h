@@ -13,7 +13,7 @@ using MutableBytes = std::span<std::uint8_t>;
 
 inline constexpr std::size_t kCacheLine = 64;
 
-// A long-lived array of the media path. A runtime may put these on huge pages, and not reuse their memory.
+// A long-lived array of the media path. A runtime may put these on huge pages.
 template <class T>
 using Table = std::pmr::vector<T>;
 

@@ -93,7 +93,7 @@ int run_process(const ProcessOptions& options) {
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   raise_file_limit();
-  const runtime::HugePages media_memory(options.reserve_mib << 20);
+  runtime::HugePages media_memory;
   runtime::adopt_time_anchor(options.plant.dir);
 
   if (!runtime::run_in_real_time(runtime::Urgency::control)) {
@@ -118,6 +118,7 @@ int run_process(const ProcessOptions& options) {
 
   if (options.role != Role::registry) forget_other_destinations(plant, self);
   malloc_trim(0);
+  media_memory.expect(options.reserve_mib << 20);  // only now, so as not to add to the peak of loading
 
   http::ServerOptions where{options.name, plant.processes[self].address, layout.http_port(self)};
   web::Handler handler = with_fault_endpoint(plant, loop, role.web);

@@ -1,6 +1,12 @@
 #include "roles/router_role.h"
 
 namespace fabric {
+namespace {
+
+// More than this between two ticks is a stall's burst, or a torrent that no cache would hold.
+constexpr std::size_t kMostQueuedBytes = 1 << 20;
+
+}  // namespace
 
 RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : Station(plant, self, io, now),
@@ -26,6 +32,10 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
     }
     packets_received_ += packets.size();
   });
+  queued_bytes_ += datagrams.bytes.size();
+  if (queued_bytes_ < kMostQueuedBytes) return;
+  queued_bytes_ = 0;
+  flush_early(now);
 }
 
 void RouterRole::on_control(LocalTime now, ProcessId from, std::string_view message) {
@@ -34,6 +44,7 @@ void RouterRole::on_control(LocalTime now, ProcessId from, std::string_view mess
 
 LocalTime RouterRole::work(LocalTime now, bool tick) {
   if (!tick) return LocalTime::max();
+  queued_bytes_ = 0;
   if (const auto drained = heartbeat_.drained()) follow_drain(now, *drained);
   heartbeat_.poll(now);
   return LocalTime::max();

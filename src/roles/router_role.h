@@ -21,6 +21,7 @@ class RouterRole final : public Station {
   Heartbeat heartbeat_;
   std::uint8_t priority_;  // of its clock, unless it is drained
   bool drained_ = false;
+  std::size_t queued_bytes_ = 0;
   std::uint64_t packets_received_ = 0;
   std::uint64_t packets_unwanted_ = 0;
 };

@@ -9,8 +9,9 @@ void Backlog::keep(LocalTime now, const BufferHold& hold) {
     kept_.push_back({hold, now, next_});
 }
 
-void Backlog::expire(LocalTime now) {
+void Backlog::expire(LocalTime now, std::uint64_t most) {
   while (!kept_.empty() && abs(now - kept_.front().time) > retention_) kept_.pop_front();
+  while (kept_.size() > 1 && next_ - kept_[1].first >= most) kept_.pop_front();
   oldest_ = kept_.empty() ? next_ : kept_.front().first;
 }
 

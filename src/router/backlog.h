@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 
 #include "router/streams.h"
 
@@ -34,7 +35,9 @@ class Backlog {
     chain.newest = next_++;
   }
 
-  void expire(LocalTime now);
+  // Forgets what is too old. Past `most` packets it forgets the oldest too: after a stall, media that came
+  // lately is not all recent.
+  void expire(LocalTime now, std::uint64_t most = std::numeric_limits<std::uint64_t>::max());
 
   struct Found {
     std::span<const Bytes> packets;      // in sequence, each once; valid until the next call

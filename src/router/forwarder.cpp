@@ -128,6 +128,11 @@ void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
 }
 
 void Forwarder::subscribe(PortId port, StreamId stream) {
+  if (relays_ && fanouts_[stream].ports == 0) {
+    const Format& format = plant_->flows[streams_.flow(stream)].format;
+    set_quota(stream,
+              scale_ceil(packets_per_frame(format), retention_.count(), frame_period(format.rate).count()));
+  }
   fanouts_[stream].ports |= port_bit(port);
   downstreams_[port].joined.add(stream);
 }
@@ -138,7 +143,20 @@ void Forwarder::unsubscribe(PortId port, StreamId stream) {
   downstreams_[port].deferred.remove(stream);
   if (!relays_ || fanouts_[stream].ports != 0) return;
   joins_.leave(stream);
+  set_quota(stream, 0);
   fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
+}
+
+void Forwarder::set_quota(StreamId stream, std::uint16_t packets) {
+  quotas_.resize(streams_.count());
+  quota_ += packets - std::exchange(quotas_[stream], packets);
+  largest_quota_ = std::max(largest_quota_, quota_);
+}
+
+// The backlog time is longer than a packet is kept, which leaves room for backfill and short stalls.
+void Forwarder::expire(LocalTime now) {
+  constexpr std::uint64_t kSparePackets = 4096;
+  relays_ ? backlog_.expire(now, largest_quota_ + kSparePackets) : backlog_.expire(now);
 }
 
 void Forwarder::drop_subscriptions(PortId port) {

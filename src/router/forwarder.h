@@ -41,7 +41,9 @@ class Forwarder {
 
   // Answers requests as far as each link's spare capacity allows. True if some still wait.
   bool serve(LocalTime now);
-  void expire(LocalTime now) { backlog_.expire(now); }
+
+  // Only while the trunks' queues are empty, since they point into what is kept.
+  void expire(LocalTime now);
 
   void count(const CounterSink& sink) const;
 
@@ -81,6 +83,7 @@ class Forwarder {
   void on_restatement(PortId port, const wire::Hello& hello);
   void subscribe(PortId port, StreamId stream);
   void unsubscribe(PortId port, StreamId stream);
+  void set_quota(StreamId stream, std::uint16_t packets);
   void answer(LocalTime now, PortId port, const Request& request);
   void defer(Downstream& downstream, StreamId stream, std::uint16_t sequence);
   bool has_room(PortId port) const;
@@ -98,6 +101,9 @@ class Forwarder {
   Nanos retention_;
   std::vector<Asked> asked_;
   std::vector<Downstream> downstreams_;
+  std::vector<std::uint16_t> quotas_;  // the packets in each joined stream's backlog time
+  std::uint64_t quota_ = 0;            // their sum
+  std::uint64_t largest_quota_ = 0;    // ever, since memory is not given back
   std::uint64_t requests_answered_ = 0;
   std::uint64_t requests_expired_ = 0;
   std::uint64_t wants_refused_ = 0;

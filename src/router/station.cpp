@@ -63,6 +63,12 @@ LocalTime Station::poll(LocalTime now) {
   return wake;
 }
 
+void Station::flush_early(LocalTime now) {
+  trunks_.flush_live();
+  trunks_.flush_backlog();
+  forwarder_.expire(now);
+}
+
 void Station::watch_links(LocalTime now) {
   forwarder_.expire(now);
   for (PortMask silent = link_states_.poll(now); silent != 0; silent &= silent - 1) {

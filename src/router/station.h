@@ -60,6 +60,9 @@ class Station : public Machine {
     hand_over();
   }
 
+  // Sends what is queued without waiting for the tick, so that what it points to can be let go.
+  void flush_early(LocalTime now);
+
   LinkStates& link_states() { return link_states_; }
   Joins& joins() { return joins_; }
   Forwarder& forwarder() { return forwarder_; }

@@ -16,6 +16,10 @@ constexpr std::size_t kMaxDepartures = 256;
 // A flood on one socket must leave the machine time to poll.
 constexpr int kMaxReceivesAtOnce = 512;
 
+// What is received is handed over in parts of about this size. They are then still in the cache, and a node,
+// which keeps none of them, needs no more memory after a stall.
+constexpr std::size_t kPartBytes = 128 << 10;
+
 // At this rate a few milliseconds fill the largest socket buffer that a host usually permits.
 constexpr std::int64_t kTorrentBytesPerSecond = 600'000'000;
 constexpr Nanos kRateWindow = 40ms;
@@ -120,6 +124,7 @@ std::vector<int> Links::urgent_descriptors() const {
 void Links::receive(bool urgent) {
   realtime_to_true_ = realtime_to_true();
   backlogged_ = false;
+  for (Socket& socket : sockets_) socket.receives = 0;
   for (std::size_t set = 0; set * kChannels < sockets_.size(); ++set) {
     if (urgent) receive_trunks(socket(set, Traffic::urgent), Traffic::urgent);
     receive_clocks(socket(set, Traffic::clock));
@@ -141,7 +146,10 @@ void Links::plan_drain(TrueTime now) {
 
 // One call a batch, and not recvmmsg, because each batch must land right after the last to keep chunks dense.
 void Links::receive_trunks(Socket& socket, Traffic traffic) {
-  for (int i = 0; i < kMaxReceivesAtOnce; ++i) {
+  const std::uint64_t before = counts_.bytes_received;
+  for (socket.more = false; socket.receives < kMaxReceivesAtOnce; ++socket.receives) {
+    socket.more = counts_.bytes_received - before >= kPartBytes;
+    if (socket.more) return;
     const MutableBytes space = pool_.space();
     const std::optional<Received> received = socket.udp.receive(space);
     if (!received) return;
@@ -152,6 +160,16 @@ void Links::receive_trunks(Socket& socket, Traffic traffic) {
     }
   }
   backlogged_ = true;
+}
+
+bool Links::receive_more() {
+  bool any = false;
+  for (std::size_t i = 0; i < sockets_.size(); ++i) {
+    if (!sockets_[i].more) continue;
+    receive_trunks(sockets_[i], kTraffic[i % kChannels]);
+    any = true;
+  }
+  return any;
 }
 
 void Links::receive_clocks(Socket& socket) {
@@ -243,16 +261,21 @@ void Links::hold_back(const Entry& entry, MutableBytes bytes, std::size_t segmen
 }
 
 void Links::deliver(TrueTime now, const Oscillator& oscillator, Machine& machine) {
+  hand_over(now, oscillator, machine);
+  while (receive_more()) hand_over(true_now(), oscillator, machine);
+}
+
+void Links::hand_over(TrueTime now, const Oscillator& oscillator, Machine& machine) {
   const LocalTime local = oscillator.read(now);
-  const auto hand_over = [&](TrueTime due, const Arrival& arrival) {
+  const auto give = [&](TrueTime due, const Arrival& arrival) {
     if (arrival.traffic == Traffic::clock) {
       machine.on_clock(local, arrival.port, arrival.datagrams.bytes, oscillator.read(due));
     } else {
       machine.on_trunk(local, arrival.port, arrival.datagrams, arrival.hold);
     }
   };
-  patient_.release(now, hand_over);
-  urgent_.release(now, hand_over);
+  patient_.release(now, give);
+  urgent_.release(now, give);
 }
 
 void Links::count(const CounterSink& sink) const {

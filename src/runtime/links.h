@@ -28,7 +28,7 @@ class Links {
   // The sockets whose traffic must wake this process.
   std::vector<int> urgent_descriptors() const;
 
-  // Empties the sockets. `urgent` says whether any of those above is readable.
+  // Between them these empty the sockets. `urgent` says whether any of those above is readable.
   void receive(bool urgent);
   void deliver(TrueTime now, const Oscillator& oscillator, Machine& machine);
   void report_departures(const Oscillator& oscillator, Machine& machine);
@@ -62,6 +62,8 @@ class Links {
   struct Socket {
     UdpSocket udp;
     std::unordered_map<std::uint64_t, PortId> ports;  // by the sender's Address::key
+    int receives = 0;                                 // at this wake-up
+    bool more = false;                                // it was not emptied
   };
 
   Socket& socket(std::size_t set, Traffic traffic) { return sockets_[set * kChannels + index(traffic)]; }
@@ -69,6 +71,8 @@ class Links {
 
   void plan_drain(TrueTime now);
   void receive_trunks(Socket& socket, Traffic traffic);
+  bool receive_more();
+  void hand_over(TrueTime now, const Oscillator& oscillator, Machine& machine);
   void receive_clocks(Socket& socket);
   void admit(const Socket& socket, Traffic traffic, const Received& received);
   void unseal(const Entry& entry, MutableBytes bytes, std::size_t segment);

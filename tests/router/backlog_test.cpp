@@ -68,5 +68,12 @@ TEST_F(BacklogTest, ForgetsByAgeAndGrowsWithoutLoss) {
   EXPECT_THAT(found({1}), IsEmpty());
 }
 
+TEST_F(BacklogTest, KeepsOnlyTheEndOfABurst) {
+  add(stream, {1, 2, 3, 4, 5});
+  backlog.expire(now, 3);
+  EXPECT_THAT(found({1}), ElementsAre(3, 4, 5));
+  EXPECT_THAT(missing({1}), ElementsAre(1, 2));
+}
+
 }  // namespace
 }  // namespace fabric

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/chunk_pool.h"
+#include "runtime/huge_pages.h"
 #include "runtime/layout.h"
 #include "runtime/ring_file.h"
 
@@ -28,6 +29,19 @@ TEST(ChunkPool, IsBoundedAndReusesTheLastFreedFirst) {
   chunks[0].reset();
   chunks[1].reset();
   EXPECT_EQ(pool.space().data(), middle);
+}
+
+TEST(HugePages, WhatATableHasOutgrownIsUsedAgain) {
+  const HugePages memory;
+  Table<std::uint8_t> growing(1 << 20);
+  const std::uint8_t* const first = growing.data();
+  growing.resize(2 << 20);
+  const Table<std::uint8_t> one(1 << 19);
+  const Table<std::uint8_t> two(1 << 19);
+  const Table<std::uint8_t> three(1 << 19);
+  EXPECT_EQ(one.data(), first);
+  EXPECT_EQ(two.data(), first + (1 << 19));
+  EXPECT_EQ(three.data(), growing.data() + growing.size());
 }
 
 TEST(RingFile, IsKeptAtTheSameSizeAndReplacedAtAnother) {
