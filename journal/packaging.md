@@ -13,3 +13,9 @@ it was built in, which works on the build machine and nowhere else. The check th
 **Alerts were run, not only parsed.** Prometheus 2.42 scraped the demo while a router and a node were killed, then two replicas,
 then the third, then everything. `FabricNoQuorum` has a second clause because, with every replica dead, the series that it
 compares with 0 no longer exists. Comparing names with what is served also found one in the manual with a `_total` that it never had.
+
+**Under systemd.** We booted systemd 252 in a `systemd-nspawn` container of a minimal Debian 12, and installed the package there. It had been built in a
+second such container from a `file://` clone, which also checked the list of build packages. `fabric.service` started, took a salvo from a user in the
+group `fabric`, kept its routes through a restart, and stopped with nothing left in `/dev/shm`. With thirteen units of one process, a node, a router and
+a replica were killed together, and every output was live again when we looked 5 s later. A purge stopped and disabled them all, and kept the routes.
+**`LimitRTPRIO` is still untested:** the processes got no real-time priority there, and the host lacked the capability to raise that limit.

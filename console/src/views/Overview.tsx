@@ -7,7 +7,7 @@ import { useSession, useSize } from "../parts/hooks";
 import { OUTLINES } from "../parts/Shape";
 
 const HEADING = 20;
-const TALLEST = 380;
+const HEIGHT_SHARE = 0.36; // of the window, so that the table below stays of use
 
 interface Layout {
   size: number;
@@ -16,10 +16,10 @@ interface Layout {
   places: { destination: Destination; x: number; y: number }[];
 }
 
-function lay(destinations: Destination[], width: number): Layout {
+function lay(destinations: Destination[], width: number, tallest: number): Layout {
   const size = Math.max(
     6,
-    Math.min(26, Math.floor(Math.sqrt((width * (TALLEST - 4 * HEADING)) / destinations.length))),
+    Math.min(26, Math.floor(Math.sqrt((width * Math.max(0, tallest - 4 * HEADING)) / destinations.length))),
   );
   const columns = Math.max(1, Math.floor(width / size));
   const layout: Layout = { size, height: 0, headings: [], places: [] };
@@ -72,9 +72,10 @@ export function Overview({ pick }: { pick: (destination: Destination) => void })
   const { plant, rows } = useSession();
   const [box, width] = useSize();
   const canvas = useRef<HTMLCanvasElement>(null);
+  const tallest = Math.round(innerHeight * HEIGHT_SHARE);
   const layout = useMemo(
-    () => ({ ...lay(plant.destinations, width || 1000), drawn: [] as string[] }),
-    [plant, width],
+    () => ({ ...lay(plant.destinations, width || 1000, tallest), drawn: [] as string[] }),
+    [plant, width, tallest],
   );
   useLayoutEffect(() => {
     if (!canvas.current) return;
@@ -90,7 +91,7 @@ export function Overview({ pick }: { pick: (destination: Destination) => void })
       ({ x, y }) => offsetX >= x && offsetX < x + layout.size && offsetY >= y && offsetY < y + layout.size,
     )?.destination;
   return (
-    <div className="overview" style={{ maxHeight: TALLEST + HEADING }}>
+    <div className="overview" style={{ maxHeight: tallest + 3 * HEADING }}>
       <div ref={box}>
         {layout.headings.map(({ text, y }) => (
           <small key={y} style={{ top: y - 12 }}>
