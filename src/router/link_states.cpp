@@ -73,8 +73,11 @@ void LinkStates::set_drained(bool drained) {
 PortMask LinkStates::poll(LocalTime now) {
   // A leap of this process's own oscillator says nothing of its neighbours.
   if (const Nanos gap = now - std::exchange(polled_, now); gap > kHelloInterval || gap < 0ns) {
-    for (Neighbour& neighbour : neighbours_)
-      neighbour.silent_at = std::min(neighbour.silent_at + gap, now + kLinkTimeout);
+    for (PortId port = 0; port < neighbours_.size(); ++port) {
+      // One that was heard since a leap back is timed by the new reading already.
+      const Nanos shift = (silent_ & port_bit(port)) != 0 ? gap : std::max(gap, 0ns);
+      neighbours_[port].silent_at = std::min(neighbours_[port].silent_at + shift, now + kLinkTimeout);
+    }
   }
   PortMask silent = 0;
   PortMask down = 0;
