@@ -13,6 +13,7 @@ using Kind = FaultNote::Kind;
 constexpr Nanos kOnset = 20ms;        // a fault's noted start may trail the real one
 constexpr Nanos kNodeRecovery = 10s;  // to lock its clock, and get its routes and flows
 constexpr Nanos kClockRecovery = 10s;
+constexpr Nanos kLocking = 1s;
 constexpr Nanos kPathRecovery = 3s;
 constexpr Nanos kSignalRecovery = 1s;
 constexpr Nanos kSafeSlack = 3ms;  // a route with this much more slack than a delay must stay clean
@@ -74,7 +75,24 @@ bool Excuses::clock_jumped(ProcessId node, TrueTime due) const {
 
 bool Excuses::source_jumped(TrueTime due) const {
   return std::ranges::any_of(route_, [&](FlowId flow) {
-    return flow < hearing_.plant.flows.size() && clock_jumped(hearing_.plant.flows[flow].node, due);
+    if (flow >= hearing_.plant.flows.size()) return false;
+    const ProcessId node = hearing_.plant.flows[flow].node;
+    return clock_jumped(node, due) || started_behind_queue(node, due);
+  });
+}
+
+// A clock that first locks over delayed links starts out by half that delay, as if it had stepped.
+bool Excuses::started_behind_queue(ProcessId node, TrueTime due) const {
+  return std::ranges::any_of(faults_.all(), [&](const FaultNote& queue) {
+    const auto is_delayed = [&](const Port& port) { return faults_.touches(queue, port.link); };
+    const auto starts_in_it = [&](const FaultNote& down) {
+      return down.kind == Kind::down && aims_at(down, node) && down.until <= due &&
+             overlaps(queue, {down.until, down.until + kLocking});
+    };
+    return queue.kind == Kind::delay && queue.amount >= 2 * kLateAfter &&
+           overlaps(queue, lately(due, kClockRecovery)) &&
+           std::ranges::any_of(hearing_.plant.processes[node].ports, is_delayed) &&
+           std::ranges::any_of(faults_.all(), starts_in_it);
   });
 }
 

@@ -14,6 +14,7 @@ class Excuses {
   bool cover(TrueTime due) const;
 
   // Whether a clock that captures part of the route has lately stepped by a millisecond or more.
+  bool started_behind_queue(ProcessId node, TrueTime due) const;
   bool source_jumped(TrueTime due) const;
 
  private:
