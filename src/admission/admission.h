@@ -44,6 +44,9 @@ class Admission {
   void reserve(DestinationId destination, FlowId flow, Use use);
   void release(DestinationId destination, FlowId flow, Use use);
 
+  // Says that the flow will soon be checked, reserved or released.
+  void expect(FlowId flow) const { trees_.prefetch(flow); }
+
   // None if no plane has a path.
   std::optional<Fetch> fetch_time(DestinationId destination, FlowId flow);
 

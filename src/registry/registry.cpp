@@ -98,7 +98,7 @@ class Registry::Replica final : public log::Application {
         std::min({desk.poll(), mender_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});
     next = std::min({next, context.evidence.clock().local(soonest), context.log->poll(context.now)});
     follow_service();
-    if (in_service_) context.reservations.current(context.time());
+    if (in_service_ && context.reservations.catch_up(context.time())) poll_again_ = true;
     if (context.clock.locked()) {
       const bool informed = in_service_ && context.log->has_quorum(context.now, timing::kEvidenceAge);
       chronicle.poll(context.time(), context.evidence, context.state, informed);

@@ -21,14 +21,29 @@ void Reservations::touch_all() {
 }
 
 Admission& Reservations::current(PlantTime now) {
+  while (catch_up(now)) continue;
+  return admission_;
+}
+
+bool Reservations::catch_up(PlantTime now) {
+  constexpr int kAtOnce = 24;
   if (std::exchange(all_touched_, false)) {
     touched_.resize(claims_.size());
     std::iota(touched_.begin(), touched_.end(), 0);
   }
-  for (DestinationId destination : touched_) recount(destination, now);
-  touched_.clear();
-  while (!cuts_.empty() && cuts_.begin()->first <= now) recount(cuts_.begin()->second, now);
-  return admission_;
+  const auto cut_due = [&] { return !cuts_.empty() && cuts_.begin()->first <= now; };
+  for (int count = 0; count < kAtOnce && (!touched_.empty() || cut_due()); ++count) {
+    if (touched_.empty()) touched_.push_back(cuts_.begin()->second);
+    recount(touched_.front(), now);
+    touched_.pop_front();
+  }
+  for (const Change& change : changes_) admission_.expect(change.claim.first);
+  for (const auto& [destination, claim, added] : changes_) {
+    added ? admission_.reserve(destination, claim.first, claim.second)
+          : admission_.release(destination, claim.first, claim.second);
+  }
+  changes_.clear();
+  return !touched_.empty() || cut_due();
 }
 
 void Reservations::recount(DestinationId destination, PlantTime now) {
@@ -60,10 +75,10 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
 
   const Claims old = std::exchange(claims_[destination], claims);
   for (const Claim& added : claims) {
-    if (!std::ranges::binary_search(old, added)) admission_.reserve(destination, added.first, added.second);
+    if (!std::ranges::binary_search(old, added)) changes_.push_back({destination, added, true});
   }
   for (const Claim& gone : old) {
-    if (!std::ranges::binary_search(claims, gone)) admission_.release(destination, gone.first, gone.second);
+    if (!std::ranges::binary_search(claims, gone)) changes_.push_back({destination, gone, false});
   }
 }
 

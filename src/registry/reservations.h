@@ -1,6 +1,7 @@
 // Keeps admission's accounts in step with the timelines.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "admission/admission.h"
@@ -17,13 +18,23 @@ class Reservations {
   void touch(const std::vector<DestinationId>& destinations);
   void touch_all();
 
-  // Does the accounting that was put off so that pushes could leave first.
+  // Does a little of the accounting that was put off so that pushes could leave first. A big salvo's takes
+  // milliseconds, for which no other take's entry should wait. Returns whether more is left.
+  bool catch_up(PlantTime now);
+
+  // Does all of it.
   Admission& current(PlantTime now);
   Admission& admission() { return admission_; }
 
  private:
   using Claim = std::pair<FlowId, Use>;
   using Claims = boost::container::small_vector<Claim, 6>;
+
+  struct Change {
+    DestinationId destination = 0;
+    Claim claim;
+    bool added = false;
+  };
 
   void recount(DestinationId destination, PlantTime now);
 
@@ -33,7 +44,8 @@ class Reservations {
   std::vector<Claims> claims_;  // by destination, sorted
   std::vector<PlantTime> next_cut_;
   std::set<std::pair<PlantTime, DestinationId>> cuts_;
-  std::vector<DestinationId> touched_;
+  std::deque<DestinationId> touched_;
+  std::vector<Change> changes_;  // from recount, for admission
   bool all_touched_ = false;
 };
 
