@@ -74,7 +74,13 @@ std::vector<std::string_view> NameIndex::shortlist(std::string_view name) const 
 
 Names::Names(const Plant& plant, const NameIndex::Ids& destinations, std::string_view kind)
     : plant_(plant), sources_("source", plant.source_ids), destinations_(kind, destinations) {
-  for (const Source& source : plant.sources) source_fields_.push_back(fixed_fields(source, plant));
+  for (const Source& source : plant.sources) {
+    source_fields_.push_back(fixed_fields(source, plant));
+    std::vector<std::string> levels;
+    for (const FlowId flow : source.flows) levels.push_back(plant.flows[flow].level);
+    sent_.push_back({list_of(levels), static_cast<std::uint32_t>(sent_flows_.size())});
+    sent_flows_.insert(sent_flows_.end(), source.flows.begin(), source.flows.end());
+  }
   for (const Flow& flow : plant.flows) {
     own_levels_.push_back({flow.level, quote(plant.sources[flow.source].name)});
     quoted_flows_.push_back(quote(plant.sources[flow.source].name + ':' + flow.level));
@@ -82,11 +88,26 @@ Names::Names(const Plant& plant, const NameIndex::Ids& destinations, std::string
   for (const Destination& destination : plant.destinations) {
     quoted_destinations_.push_back(quote(destination.name));
     destination_fields_.push_back(fixed_fields(destination, plant));
+    std::vector<std::string> levels;
+    for (const Level& level : destination.levels) levels.push_back(level.name);
+    destination_levels_.push_back(list_of(levels));
   }
 }
 
+std::uint32_t Names::list_of(const std::vector<std::string>& levels) {
+  const std::size_t at = std::ranges::find(level_lists_, levels) - level_lists_.begin();
+  if (at == level_lists_.size()) level_lists_.push_back(levels);
+  return at;
+}
+
+FlowId Names::flow_on_level(SourceId source, std::string_view level) const {
+  const std::vector<std::string>& levels = level_lists_[sent_[source].levels];
+  const std::size_t at = std::ranges::find(levels, level) - levels.begin();
+  return at == levels.size() ? kNoFlow : sent_flows_[sent_[source].first_flow + at];
+}
+
 FlowId Names::flow_for(SourceId source, std::string_view level) const {
-  const FlowId same = flow_on_level(plant_, source, level);
+  const FlowId same = flow_on_level(source, level);
   if (same != kNoFlow || !level.starts_with("audio")) return same;
   const auto& flows = plant_.sources[source].flows;
   const auto is_audio = [&](FlowId flow) { return plant_.flows[flow].format.essence == Essence::audio; };

@@ -68,7 +68,7 @@ const json::object& checked_route(const json::value& value) {
 // Each step returns why the route is refused, or nothing.
 class Resolver {
  public:
-  explicit Resolver(const Names& names) : names_(names), plant_(names.plant()) {}
+  explicit Resolver(const Names& names) : names_(names) {}
 
   RouteRequest resolve(const json::object& route) {
     const std::string_view name = route.at("destination").get_string();
@@ -78,42 +78,43 @@ class Resolver {
               .name = std::string(name),
               .asked = json::serialize(route)};
 
-    const Destination& destination = plant_.destinations[*id];
-    RouteRequest request{.destination = *id, .flows = Route(destination.levels.size(), kKeepFlow)};
-    request.refusal = set_flows(route, destination, request.flows);
+    RouteRequest request{.destination = *id, .flows = Route(names_.levels_of(*id).size(), kKeepFlow)};
+    request.refusal = set_flows(route, *id, request.flows);
     if (!request.refusal.empty()) std::ranges::fill(request.flows, kKeepFlow);
     return request;
   }
 
  private:
-  std::string set_flows(const json::object& route, const Destination& destination, Route& flows) {
+  std::string set_flows(const json::object& route, DestinationId destination, Route& flows) {
     if (route.size() == 1) return "the route names no source, video, audio or data";
     std::string refusal;
     if (const json::value* source = route.if_contains("source"))
       refusal = set_all(*source, destination, flows);
     for (const auto& [key, name] : route) {
       if (!refusal.empty() || key == "destination" || key == "source") continue;
-      const auto level = std::ranges::find(destination.levels, std::string_view(key), &Level::name);
-      if (level == destination.levels.end()) {
+      const auto levels = names_.levels_of(destination);
+      const auto level = std::ranges::find(levels, std::string_view(key));
+      if (level == levels.end()) {
         if (!name.is_null())
-          refusal = fmt::format("\"{}\" has no {} level", destination.name, std::string_view(key));
+          refusal = fmt::format("\"{}\" has no {} level", name_of(destination), std::string_view(key));
       } else {
-        refusal = set_one(name, key, flows[level - destination.levels.begin()]);
+        refusal = set_one(name, key, flows[level - levels.begin()]);
       }
     }
     return refusal;
   }
 
   // A level that the source lacks is cleared: nothing of the old source is left playing beside the new.
-  std::string set_all(const json::value& name, const Destination& destination, Route& flows) {
+  std::string set_all(const json::value& name, DestinationId destination, Route& flows) {
     std::ranges::fill(flows, kNoFlow);
     if (name.is_null()) return {};
     const auto source = names_.sources().find(name.get_string());
     if (!source) return unknown(names_.sources(), name.get_string());
     for (std::size_t i = 0; i < flows.size(); ++i)
-      flows[i] = flow_on_level(plant_, *source, destination.levels[i].name);
+      flows[i] = names_.flow_on_level(*source, names_.levels_of(destination)[i]);
     if (std::ranges::count(flows, kNoFlow) < std::ssize(flows)) return {};
-    return fmt::format(R"("{}" and "{}" share no level)", plant_.sources[*source].name, destination.name);
+    return fmt::format(R"("{}" and "{}" share no level)", names_.plant().sources[*source].name,
+                       name_of(destination));
   }
 
   std::string set_one(const json::value& given, std::string_view level, FlowId& flow) {
@@ -129,9 +130,11 @@ class Resolver {
       source = names_.sources().find(name);
     }
     if (!source) return unknown(names_.sources(), name);
-    flow = names_level ? flow_on_level(plant_, *source, level) : names_.flow_for(*source, level);
+    flow = names_level ? names_.flow_on_level(*source, level) : names_.flow_for(*source, level);
     return flow == kNoFlow ? fmt::format("\"{}\" sends no {}", name, level) : "";
   }
+
+  const std::string& name_of(DestinationId id) const { return names_.plant().destinations[id].name; }
 
   // One misspelt source is often on many routes, and costs one search.
   std::string unknown(const NameIndex& index, std::string_view name) {
@@ -142,7 +145,6 @@ class Resolver {
   }
 
   const Names& names_;
-  const Plant& plant_;
   std::map<std::string, std::string> suggested_;
 };
 
