@@ -8,7 +8,7 @@ namespace fabric::launch {
 namespace {
 
 constexpr double kLightest = 2;      // cores, for the whole host
-constexpr double kFullest = 0.55;    // of one CPU
+constexpr int kFullestPercent = 55;  // of one CPU
 constexpr double kSpareShare = 0.2;  // of the CPUs, left for replicas, web servers and readers of the rings
 
 struct Group {
@@ -17,7 +17,8 @@ struct Group {
 };
 
 // Joins the ends of the busiest links first. A delayed link gains nothing, since its bytes go cold anyway.
-std::vector<Group> group(const Plant& plant, std::span<const ProcessId> here, const Estimate& estimate) {
+std::vector<Group> group(const Plant& plant, std::span<const ProcessId> here, const Estimate& estimate,
+                         double fullest) {
   std::vector<Group> groups(plant.processes.size());
   std::vector<std::size_t> group_of(plant.processes.size());
   std::iota(group_of.begin(), group_of.end(), 0);
@@ -32,7 +33,7 @@ std::vector<Group> group(const Plant& plant, std::span<const ProcessId> here, co
     Group& a = groups[group_of[link.a]];
     Group& b = groups[group_of[link.b]];
     const bool gains = estimate.link_bits[id] > 0 && link.a_to_b.delay < plant.tick / 4;
-    if (!gains || &a == &b || a.members.empty() || b.members.empty() || a.load + b.load > kFullest) continue;
+    if (!gains || &a == &b || a.members.empty() || b.members.empty() || a.load + b.load > fullest) continue;
     for (const ProcessId member : b.members) group_of[member] = group_of[link.a];
     a.members.insert(a.members.end(), b.members.begin(), b.members.end());
     a.load += std::exchange(b, {}).load;
@@ -42,22 +43,34 @@ std::vector<Group> group(const Plant& plant, std::span<const ProcessId> here, co
   return groups;
 }
 
-}  // namespace
-
-std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
-                               std::span<const int> cpus) {
-  const std::vector<Group> groups = group(plant, here, estimate);
-  std::vector<double> loads(static_cast<std::size_t>(cpus.size() * (1 - kSpareShare)));
-  if (loads.empty()) return {};
+// Empty if some CPU would be shared and fuller than `fullest`.
+std::map<ProcessId, int> pack(const std::vector<Group>& groups, std::span<const int> cpus, double fullest) {
+  std::vector<double> loads(cpus.size());
   std::map<ProcessId, int> placed;
   for (const Group& one : groups) {
     const auto idlest = std::ranges::min_element(loads);
-    if (*idlest > 0 && *idlest + one.load > kFullest) return {};
+    if (*idlest > 0 && *idlest + one.load > fullest) return {};
     *idlest += one.load;
     for (const ProcessId member : one.members) placed[member] = cpus[idlest - loads.begin()];
   }
-  if (std::accumulate(loads.begin(), loads.end(), 0.0) < kLightest) return {};
   return placed;
+}
+
+}  // namespace
+
+// A salvo adds to every CPU's load for a moment, so the fullest is kept as empty as it can be.
+std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
+                               std::span<const int> cpus) {
+  cpus = cpus.first(static_cast<std::size_t>(cpus.size() * (1 - kSpareShare)));
+  double load = 0;
+  for (const ProcessId id : here) load += plant.processes[id].role == Role::registry ? 0 : estimate.load[id];
+  if (cpus.empty() || load < kLightest) return {};
+  for (int percent = static_cast<int>(100 * load / cpus.size()); percent <= kFullestPercent; ++percent) {
+    const double fullest = percent / 100.0;
+    auto placed = pack(group(plant, here, estimate, fullest), cpus, fullest);
+    if (!placed.empty()) return placed;
+  }
+  return {};
 }
 
 std::vector<int> left_over(const std::map<ProcessId, int>& placed, std::vector<int> cpus) {
