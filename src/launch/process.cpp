@@ -78,8 +78,7 @@ std::optional<runtime::Pin> take_place(const ProcessOptions& options) {
   std::optional<runtime::Pin> pin;
   if (options.cpu) pin.emplace(*options.cpu);
   runtime::keep_to(options.spare_cpus);
-  // A node that shares a CPU gives way to routers: it has milliseconds in hand, and many nodes wait on them.
-  if (!pin || options.role == Role::router) runtime::run_in_real_time(runtime::Urgency::media);
+  runtime::run_in_real_time(runtime::Urgency::media);
   return pin;
 }
 

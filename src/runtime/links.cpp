@@ -241,6 +241,7 @@ void Links::unseal(const Entry& entry, MutableBytes bytes, std::size_t segment) 
 
 void Links::hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment) {
   DueQueue<Arrival>& queue = entry.traffic == Traffic::urgent ? urgent_ : patient_;
+  urgent_events_ += entry.traffic == Traffic::urgent ? 1 : 0;
   if (queue.size() >= kMaxHeldBack) {
     ++counts_.no_memory;
     return;
@@ -275,6 +276,7 @@ void Links::hand_over(TrueTime now, const Oscillator& oscillator, Machine& machi
     }
   };
   patient_.release(now, give);
+  urgent_events_ += urgent_.next_due() <= now ? 1 : 0;
   urgent_.release(now, give);
 }
 

@@ -33,7 +33,9 @@ class Links {
   void deliver(TrueTime now, const Oscillator& oscillator, Machine& machine);
   void report_departures(const Oscillator& oscillator, Machine& machine);
 
-  TrueTime wake_by() const { return backlogged_ ? TrueTime::min() : std::min(urgent_.next_due(), drain_by_); }
+  TrueTime wake_by() const { return backlogged_ ? TrueTime::min() : drain_by_; }
+  TrueTime urgent_due() const { return urgent_.next_due(); }
+  std::uint64_t urgent_events() const { return urgent_events_; }  // arrivals and deliveries
 
   void count(const CounterSink& sink) const;
 
@@ -88,6 +90,7 @@ class Links {
   DueQueue<Arrival> patient_;
   std::deque<Departure> departures_;
   Nanos realtime_to_true_{0};
+  std::uint64_t urgent_events_ = 0;
   bool backlogged_ = false;
   TrueTime drain_by_ = TrueTime::max();
   TrueTime window_start_;

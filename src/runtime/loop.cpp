@@ -13,6 +13,11 @@ namespace {
 
 constexpr Nanos kLongestSleep = 1s;
 
+// A node that only receives needs backfill when it next plays out, and wakes for that anyway.
+Nanos lull_of(const Process& process) {
+  return process.role == Role::node && process.flows.empty() ? 2ms : 600us;
+}
+
 // Not from the plant's seed: a restarted process must not repeat its nonces.
 std::uint64_t fresh_seed() {
   std::random_device device;
@@ -34,6 +39,7 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
                options.credentials ? security::control_tls(*options.credentials) : nullptr,
                std::bind_front(&ControlInbox::accept, &inbox_)),
       watched_{{mailbox_.bell(), POLLIN, 0}},
+      lull_(lull_of(plant.processes[self])),
       dice_(fresh_seed()) {
   for (const int descriptor : links_.urgent_descriptors()) watched_.push_back({descriptor, POLLIN, 0});
 }
@@ -54,6 +60,7 @@ void Loop::stop() {
 
 // Returns when to wake next.
 TrueTime Loop::step(Machine& machine, bool urgent) {
+  const std::uint64_t urgent_before = links_.urgent_events();
   links_.receive(urgent);
   const TrueTime woke = true_now();
   faults_.act_out(woke, oscillator_, machine);
@@ -69,21 +76,25 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   const LocalTime wanted = std::clamp(machine.poll(polled), polled, polled + kLongestSleep);
   links_.report_departures(oscillator_, machine);
   if (!running_) return later;
-  return std::min({oscillator_.when(wanted), links_.wake_by(), inbox_.wake_by(), faults_.next_change()});
+  if (links_.urgent_events() != urgent_before) lull_.note(woke, true_now());
+  return std::min({oscillator_.when(wanted), links_.wake_by(), std::max(links_.urgent_due(), lull_.until()),
+                   inbox_.wake_by(), faults_.next_change()});
 }
 
-// Returns whether an urgent socket is readable.
+// Returns whether an urgent socket may be readable.
 bool Loop::sleep(TrueTime until) {
   const TrueTime from = true_now();
+  const bool lulled = from < lull_.until();
+  if (lulled) until = std::min(until, lull_.until());
   const timespec timeout = to_timespec(std::max(mailbox_.plan_sleep(until), from) - from);
-  const int ready = ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
-  if (pin_ && ready == 0) {
+  const int ready = ppoll(watched_.data(), lulled ? 1 : watched_.size(), &timeout, nullptr);
+  if (pin_) {
     const TrueTime woke = true_now();
-    pin_->woke(woke, woke - until);
+    pin_->woke(woke, woke - std::max(until, from - kLongestSleep));
   }
   const bool rung = ready > 0 && watched_.front().revents != 0;
   if (rung) mailbox_.silence_bell();
-  return ready > (rung ? 1 : 0);
+  return lulled || ready > (rung ? 1 : 0);
 }
 
 void Loop::send_trunk(PortId port, Lane lane, Datagrams datagrams) {

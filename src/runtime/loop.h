@@ -10,6 +10,7 @@
 #include "runtime/control_network.h"
 #include "runtime/edges.h"
 #include "runtime/links.h"
+#include "runtime/lull.h"
 #include "runtime/mapping.h"
 #include "runtime/pin.h"
 #include "runtime/worker.h"
@@ -76,6 +77,7 @@ class Loop final : public Io {
   std::optional<Worker> disk_;
   std::atomic<bool> disk_full_ = false;
   std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
+  Lull lull_;
   Dice dice_;
   Machine* machine_ = nullptr;  // while it runs
   bool running_ = true;

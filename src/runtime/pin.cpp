@@ -1,14 +1,12 @@
 #include "runtime/pin.h"
 
-#include <algorithm>
 #include <filesystem>
 
 namespace fabric::runtime {
 namespace {
 
-constexpr Nanos kLate = 1ms;
-constexpr int kPatience = 8;  // how far late wake-ups may outnumber punctual ones
-constexpr Nanos kFreeTime = 2s;
+constexpr Nanos kLate = 3ms;
+constexpr Nanos kFreeTime = 60ms;  // outlasts the work of a salvo
 
 }  // namespace
 
@@ -36,8 +34,7 @@ Pin::Pin(int cpu) {
 }
 
 void Pin::woke(TrueTime now, Nanos late) {
-  lateness_ = std::clamp(lateness_ + (late > kLate ? 1 : -1), 0, kPatience);
-  if (lateness_ == kPatience) free_until_ = now + kFreeTime;
+  if (late > kLate) free_until_ = now + kFreeTime;
   if (pinned_ == (now >= free_until_)) return;
   pinned_ = !pinned_;
   releases_ += pinned_ ? 0 : 1;

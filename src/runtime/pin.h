@@ -22,7 +22,7 @@ class Pin {
   // For the calling thread, from its first wake-up.
   explicit Pin(int cpu);
 
-  // Tells how late one wake-up was. While most are late, the thread may run anywhere for a time.
+  // Tells how late one wake-up was. After a late one, the thread may run anywhere for a moment.
   void woke(TrueTime now, Nanos late);
 
   std::uint64_t releases() const { return releases_; }
@@ -30,7 +30,6 @@ class Pin {
  private:
   cpu_set_t anywhere_{};
   cpu_set_t here_{};
-  int lateness_ = 0;
   TrueTime free_until_ = TrueTime::min();
   bool pinned_ = false;
   std::uint64_t releases_ = 0;

@@ -22,9 +22,11 @@ TEST(Pin, OtherThreadsKeepToTheSpareCpusWhileOneHasItsOwn) {
   EXPECT_EQ(other.get(), spare);
   EXPECT_EQ(allowed_cpus(), std::vector{all.front()});
 
-  for (int i = 0; i < 20; ++i) pin.woke(TrueTime{}, 5ms);
+  pin.woke(TrueTime{}, 5ms);
   EXPECT_EQ(allowed_cpus(), all);
   EXPECT_EQ(pin.releases(), 1);
+  pin.woke(TrueTime{} + 1s, 0ns);
+  EXPECT_EQ(allowed_cpus(), std::vector{all.front()});
   keep_to(all);
 }
 
