@@ -18,17 +18,30 @@ std::map<ProcessId, int> place_all(const Plant& plant, int cpu_count) {
   return place(plant, estimate(plant), here, cpus);
 }
 
-TEST(Placement, KeepsAVenueTogetherAndLeavesReplicasAndSomeCpusFree) {
+TEST(Placement, KeepsNeighboursTogetherAndLeavesReplicasAndSomeCpusFree) {
   const Plant plant = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");
   const std::map<ProcessId, int> cpus = place_all(plant, 32);
   ASSERT_EQ(cpus.size(), plant.processes.size() - plant.replicas.size());
   const auto cpu_of = [&](const char* name) { return cpus.at(plant.process_ids.at(name)); };
-  EXPECT_EQ(cpu_of("venue1-node1"), cpu_of("venue1-red-access"));
-  EXPECT_NE(cpu_of("venue1-node1"), cpu_of("venue2-node1"));
+  EXPECT_EQ(cpu_of("venue1-red-border"), cpu_of("venue1-red-access"));
+  EXPECT_NE(cpu_of("venue1-red-access"), cpu_of("venue2-red-access"));
   std::set<int> used;
   for (const auto& [process, cpu] : cpus) used.insert(cpu);
   EXPECT_GE(*used.begin(), 100);
   EXPECT_LE(used.size(), 26);
+}
+
+TEST(Placement, SpreadsTheLoadEvenly) {
+  const Plant plant = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");
+  const Estimate estimated = estimate(plant);
+  std::map<int, double> loads;
+  double total = 0;
+  for (const auto& [process, cpu] : place_all(plant, 32)) {
+    loads[cpu] += estimated.load[process];
+    total += estimated.load[process];
+  }
+  ASSERT_EQ(loads.size(), 25);
+  for (const auto& [cpu, load] : loads) EXPECT_LT(load, 1.15 * total / 25) << cpu;
 }
 
 TEST(Placement, LeavesOverTheCpusThatMoveNoMedia) {
