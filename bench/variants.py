@@ -40,14 +40,11 @@ def far_venues() -> str:
 
 
 def short_offsets() -> str:
-    """10 ms needs a campus: no delay between sites, and each source on one clock.
-
-    The default tick would be 0.5 ms, and one host cannot wake all these processes that often.
-    """
+    """10 ms needs a campus: no delay between sites, and each source on one clock."""
     text = changed(
         ('link_offset = "40ms"', 'link_offset = "10ms"'), ("split_audio = 0.1", ""), ('jitter = "0.5ms"', "")
     )
-    return 'tick = "1ms"\n' + re.sub(r'(delay|extra) = "[\d.]+ms"', r'\1 = "0.1ms"', text)
+    return re.sub(r'(delay|extra) = "[\d.]+ms"', r'\1 = "0.1ms"', text)
 
 
 def mixed_rates() -> str:

@@ -1,7 +1,7 @@
 #include "plant/timing.h"
 
 #include <algorithm>
-#include <map>
+#include <set>
 
 #include "plant/paths.h"
 
@@ -13,6 +13,9 @@ constexpr std::size_t kTrunkOverhead = 1500 - kMaxRtpBytes;  // IP, UDP, trunk h
 constexpr std::size_t kExtendedSequenceBytes = 2;
 constexpr std::size_t kRowHeaderBytes = 6;
 constexpr std::size_t kTimecodePayloadBytes = 8 + 32;
+
+constexpr Nanos kShortestTick = 500us;
+constexpr Nanos kLateWakeUps = 2ms;
 
 constexpr std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
 
@@ -44,32 +47,38 @@ std::vector<Nanos> worst_delays(const Plant& plant, const Paths& paths, ProcessI
   return delays;
 }
 
+// The longest tick for a path with this much time to spare. Where no tick would admit a route on two clocks,
+// a short one would only cost wake-ups.
+Nanos tick_for(Nanos spare, std::int64_t ticks) {
+  const Nanos on_two_clocks = (spare - kTwoClockAllowance) / ticks;
+  return on_two_clocks >= kShortestTick ? on_two_clocks : (spare - kLateWakeUps) / ticks;
+}
+
 // The longest tick that the routes in one plane leave room for.
 Nanos tick_room(const Plant& plant, const Paths& paths, Plane plane) {
-  std::map<ProcessId, Nanos> offsets;
+  std::set<std::pair<ProcessId, Nanos>> offsets;
   for (const Destination& destination : plant.destinations) {
-    if (!destination.planes.has(plane)) continue;
-    Nanos& offset = offsets.try_emplace(destination.node, Nanos::max()).first->second;
-    offset = std::min(offset, destination.link_offset - kTwoClockAllowance);
+    if (destination.planes.has(plane)) offsets.emplace(destination.node, destination.link_offset);
   }
   Nanos room = Nanos::max();
   for (ProcessId node = 0; node < plant.processes.size(); ++node) {
     if (plant.processes[node].flows.empty()) continue;
-    Nanos lag{0};
+    std::set<Nanos> lags;
     for (const FlowId flow : plant.processes[node].flows) {
-      lag = std::max(lag, plant.flows[flow].lag);
+      lags.insert(plant.flows[flow].lag);
       if (plant.flows[flow].via.empty()) continue;
       for (const auto& [receiver, offset] : offsets) {
         const std::vector<Port> path = paths.path(receiver, flow, plane);
         const std::int64_t ticks = std::ssize(path) + 1;
-        room = std::min(room, (offset - live_transit(plant, flow, path)) / ticks + plant.tick);
+        room = std::min(room, tick_for(offset - live_transit(plant, flow, path) + ticks * plant.tick, ticks));
       }
     }
     const Paths::Hops& hops = paths.hops_to(node, plane);
     const std::vector<Nanos> delays = worst_delays(plant, paths, node, plane);
     for (const auto& [receiver, offset] : offsets) {
       if (hops[receiver] == Paths::kUnreachable) continue;
-      room = std::min(room, (offset - lag - delays[receiver]) / (hops[receiver] + 1));
+      for (const Nanos lag : lags)
+        room = std::min(room, tick_for(offset - lag - delays[receiver], hops[receiver] + 1));
     }
   }
   return room;
@@ -138,7 +147,7 @@ Nanos choose_tick(const Plant& plant) {
   for (const Nanos tick : {4ms, 2ms, 1ms}) {
     if (tick <= room) return tick;
   }
-  return 500us;
+  return kShortestTick;
 }
 
 }  // namespace fabric

@@ -115,6 +115,8 @@ TEST(PlantFile, TheTickLeavesRoomInTheTightestLinkOffset) {
   EXPECT_EQ(tick("22ms"), 4ms);  // 2 ms of delay, 8 for two clocks, and three ticks
   EXPECT_EQ(tick("21ms"), 2ms);
   EXPECT_EQ(tick("15ms"), 1ms);
+  EXPECT_EQ(tick("12ms"), 500us);
+  EXPECT_EQ(tick("11ms"), 2ms);  // too short for two clocks at any tick
   EXPECT_EQ(tick("5ms"), 500us);
   EXPECT_EQ(small_plant("tick = '250us'").tick, 250us);
 }
