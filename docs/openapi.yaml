@@ -76,6 +76,28 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Plant"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/plant/edition:
+    get:
+      operationId: getEdition
+      summary: Which edition the plant runs, who has yet to take it up, and the ids that rings use
+      responses:
+        "200":
+          description: The edition
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [edition, made, behind, sources, destinations]
+                properties:
+                  edition: {type: integer}
+                  made: {$ref: "#/components/schemas/Time"}
+                  behind:
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, alive: {type: boolean}}}
+                  sources: &byId {type: array, items: {type: [string, "null"]}, description: "Names by id, null if removed"}
+                  destinations: *byId
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/destinations:
     get:
       operationId: listDestinations
@@ -370,6 +392,36 @@ paths:
       summary: Put a drained process back to work
       requestBody: *onlyId
       responses: *change
+  /api/v1/admin/plant:
+    get:
+      operationId: getPlantFile
+      summary: The plant file that this replica runs
+      responses:
+        "200":
+          description: With or without a quorum
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PlantFile"
+                properties:
+                  edition: {type: integer}
+                  record: {type: string, description: "In hex, what a starting process needs to join"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: applyPlantFile
+      summary: Make the running plant follow an edited plant file
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/PlantFile"
+              required: [id]
+              properties:
+                id: {type: string}
+                dry_run: {type: boolean}
+                force: {type: boolean, description: "Remove destinations that are routed, and sources that IS-05 sends"}
+      responses: *change
   /api/v1/admin/log:
     get:
       operationId: showLog
@@ -578,9 +630,23 @@ components:
       additionalProperties: false
       required: [id, outcome, frame, time, time_ns, rejected, routes]
       properties:
+        edition: {type: integer, description: "This and the next four answer a change to the plant"}
+        changes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [change, kind, name]
+            properties:
+              change: {enum: [add, remove, replace, relabel]}
+              kind: {enum: [registry, router, node, link, source, destination]}
+              name: {type: string}
+        objections: {type: array, items: {type: string}}
+        unprotected: {type: integer, description: Destinations that would lose their second plane}
+        settling: {const: true, description: The only objection is a cut that has yet to be reported}
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
-        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain]}
+        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply]}
         subject: {type: string, description: "A saved salvo's name, or the id undone"}
         refusal: {enum: [invalid, id_reused, too_late, unavailable]}
         reason: {type: string}
@@ -739,6 +805,14 @@ components:
         revision: {type: integer}
         sources: {type: integer}
         destinations: {type: integer}
+        edition: {type: integer, description: How many times the running plant has been changed}
+    PlantFile:
+      type: object
+      required: [toml]
+      properties:
+        toml: {type: string}
+        file_name: {type: string, description: For messages}
+        files: {type: object, additionalProperties: {type: string}, description: The SDP files that it names}
     Destination:
       type: object
       additionalProperties: false

@@ -28,10 +28,20 @@ void keep_faster(std::optional<Fetch>& best, const FlowTrees::Survey& survey) {
 
 double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
 
+std::int64_t heaviest_flow(const Plant& plant) {
+  std::int64_t heaviest = 0;
+  for (const Flow& flow : plant.flows) heaviest = std::max(heaviest, trunk_bit_rate(flow.format));
+  return heaviest;
+}
+
 }  // namespace
 
-Admission::Admission(const Plant& plant, const Paths& paths) : plant_(plant), trees_(plant, paths) {
-  for (const Flow& flow : plant.flows) heaviest_ = std::max(heaviest_, trunk_bit_rate(flow.format));
+Admission::Admission(const Plant& plant, const Paths& paths)
+    : plant_(plant), trees_(plant, paths), heaviest_(heaviest_flow(plant)) {}
+
+void Admission::replant() {
+  trees_.replant();
+  heaviest_ = heaviest_flow(plant_);
 }
 
 std::string Admission::check_formats(const Destination& destination, const Route& route) const {

@@ -25,6 +25,8 @@ class Admission {
  public:
   Admission(const Plant& plant, const Paths& paths);
 
+  void replant();  // the plant has become its next edition, and the paths have followed
+
   // `route` is the whole route as it would be after the change, with kNoFlow on empty levels. Checks formats,
   // the link offset in each plane, and that the flows fit beside all that is reserved. Reserves nothing, so
   // reserve each admitted route of a salvo before checking the next.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <span>
 #include <utility>
 
 #include "plant/timing.h"
@@ -29,18 +30,30 @@ std::size_t FlowTrees::Tree::position(std::uint32_t place) const {
   return first + (branches[first].place < place ? 1 : 0);
 }
 
-FlowTrees::FlowTrees(const Plant& plant, const Paths& paths)
-    : plant_(plant),
-      paths_(paths),
-      intact_(plant),
-      up_(plant.links.size(), true),
-      loads_(plant.links.size() * 2) {
-  for (const Link& link : plant.links) {
+FlowTrees::FlowTrees(const Plant& plant, const Paths& paths) : plant_(plant), paths_(paths), intact_(plant) {
+  grow();
+}
+
+// Any tree may be a detour from the one that added links will give it.
+void FlowTrees::replant() {
+  const bool adds_links = plant_.links.size() > up_.size();
+  for (Tree& tree : trees_) tree.detoured = tree.detoured || adds_links;
+  intact_ = Paths(plant_);
+  const std::size_t known = up_.size();
+  grow();
+  std::fill(up_.begin() + static_cast<std::ptrdiff_t>(known), up_.end(), false);
+}
+
+void FlowTrees::grow() {
+  const Plant& plant = plant_;
+  up_.resize(plant.links.size(), true);
+  loads_.resize(plant.links.size() * 2);
+  for (const Link& link : std::span(plant.links).subspan(ways_.size() / 2)) {
     const Nanos round_trip = worst_delay(link.a_to_b) + worst_delay(link.b_to_a);
     ways_.push_back({link.a, micros(worst_delay(link.a_to_b) + plant.tick), round_trip});
     ways_.push_back({link.b, micros(worst_delay(link.b_to_a) + plant.tick), round_trip});
   }
-  for (FlowId id = 0; id < plant.flows.size(); ++id) {
+  for (FlowId id = trees_.size(); id < plant.flows.size(); ++id) {
     const Flow& flow = plant.flows[id];
     trees_.push_back({.bit_rate = trunk_bit_rate(flow.format),
                       .node = flow.node,
@@ -61,7 +74,7 @@ void FlowTrees::refresh() {
     const bool up = paths_.carries_media(link);
     returned = returned || (up && !up_[link]);
     lost = lost || (!up && loads_[2 * link] + loads_[2 * link + 1] > 0);
-    all_up_ = all_up_ && up;
+    all_up_ = all_up_ && (up || plant_.links[link].removed);
     up_[link] = up;
   }
   const auto broken = [&](const Branch& branch) { return branch.way != kNoWay && !up_[branch.way / 2]; };

@@ -27,6 +27,8 @@ class FlowTrees {
 
   FlowTrees(const Plant& plant, const Paths& paths);
 
+  void replant();  // the plant has become its next edition, and the paths have followed
+
   // Counts again the flows that a change of links may have moved. Call it before add() and survey().
   void refresh();
 
@@ -71,13 +73,14 @@ class FlowTrees {
     Nanos round_trip{0};
   };
 
+  void grow();
   Way way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const;
   std::int32_t attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count);
   void recount(FlowId flow);
 
   const Plant& plant_;
   const Paths& paths_;
-  const Paths intact_;
+  Paths intact_;
   std::uint64_t version_ = 0;
   std::vector<bool> up_;  // by link, as last counted
   bool all_up_ = true;

@@ -1,6 +1,5 @@
 #include "agent/agent.h"
 
-#include "control/catalog.h"
 #include "control/codec.h"
 #include "control/timing.h"
 
@@ -12,17 +11,45 @@ Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Med
       self_(self),
       clock_(clock),
       media_(media),
-      channel_(io, catalog_digest(make_catalog(plant))),
+      channel_(io, plant),
       contacts_(plant, self, io.random(), timing::kReportPeriod, now),
-      activations_(channel_, contacts_, io.random() / 2),
-      slots_(plant.destinations.size()) {
-  const auto& destinations = plant.processes[self].destinations;
-  lines_.resize(destinations.size());
-  reported_.resize(destinations.size());
+      activations_(channel_, contacts_, io.random() / 2) {
+  set_destinations();
+}
+
+void Agent::replant(const Plant& plant) {
+  for (std::uint32_t slot : std::exchange(to_refresh_, {})) refresh(slot);
+  for (std::size_t slot = 0; slot < crosspoints_.size(); ++slot) {
+    if (!plant.destinations[crosspoints_[slot].id()].removed) continue;
+    crosspoints_[slot].release_all();
+    needing_new_frame_ -= lines_[slot].needs_new_frame ? 1 : 0;
+  }
+  plant_ = &plant;
+  channel_.replant(plant);
+  contacts_.replant(plant);
+  blemishes_.replant(plant);
+  set_destinations();
+}
+
+// Those that it had already move to their new slots.
+void Agent::set_destinations() {
+  const std::vector<DestinationId>& destinations = plant_->processes[self_].destinations;
+  const std::vector<Line> lines = std::exchange(lines_, std::vector<Line>(destinations.size()));
+  std::vector<Reported> reported = std::exchange(reported_, std::vector<Reported>(destinations.size()));
+  std::vector<Crosspoint> crosspoints = std::exchange(crosspoints_, {});
+  const std::size_t known = slots_.size();
+  slots_.resize(plant_->destinations.size());
   crosspoints_.reserve(destinations.size());
   for (DestinationId id : destinations) {
-    slots_[id] = crosspoints_.size();
-    crosspoints_.emplace_back(id, plant.destinations[id], media, takes_);
+    const std::size_t slot = crosspoints_.size();
+    const std::size_t was = std::exchange(slots_[id], slot);
+    if (id >= known) {
+      crosspoints_.emplace_back(id, plant_->destinations[id], media_, takes_);
+      continue;
+    }
+    lines_[slot] = lines[was];
+    lines_[slot].route = crosspoints_.emplace_back(std::move(crosspoints[was])).active();
+    reported_[slot] = std::move(reported[was]);
   }
 }
 
@@ -59,6 +86,8 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
   Pooled<pb::Control> control;
   if (!control.parse(message) || std::ranges::count(plant_->replicas, from) == 0) {
     ++malformed_;
+  } else if (control->has_edition()) {
+    if (on_edition) on_edition(control->edition());
   } else if (!channel_.same_plant(*control)) {
     ++other_plant_;
   } else if (control->has_grant()) {
@@ -80,11 +109,12 @@ bool Agent::is_mine(DestinationId destination) const {
 
 // Formats are left to playout, which marks a level that its flow does not fit, as a first route may not.
 bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
-  return std::ranges::equal(
-      flows, plant_->destinations[destination].levels, [&](FlowId flow, const Level& level) {
-        if (!is_flow(flow)) return true;
-        return flow < plant_->flows.size() && plant_->flows[flow].format.essence == level.format.essence;
-      });
+  return std::ranges::equal(flows, plant_->destinations[destination].levels,
+                            [&](FlowId flow, const Level& level) {
+                              if (!is_flow(flow)) return true;
+                              return flow < plant_->flows.size() && !plant_->flows[flow].removed &&
+                                     plant_->flows[flow].format.essence == level.format.essence;
+                            });
 }
 
 void Agent::on_hint(PlantTime now, const pb::Hint& hint) {

@@ -26,6 +26,10 @@ class Agent final : public Switcher {
   Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, MediaAccess& media, LocalTime now);
   Agent(const Agent&) = delete;
 
+  // Call it while the node's media still knows the destinations that are removed.
+  void replant(const Plant& plant);
+  std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
+
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
   void count(const CounterSink& sink) const;
@@ -64,6 +68,7 @@ class Agent final : public Switcher {
     std::uint64_t changed = 0;  // the number of the first report to say so
   };
 
+  void set_destinations();
   bool is_mine(DestinationId destination) const;
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);

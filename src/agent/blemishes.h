@@ -12,6 +12,8 @@ class Blemishes {
  public:
   explicit Blemishes(const Plant& plant) : plant_(&plant) {}
 
+  void replant(const Plant& plant) { plant_ = &plant; }
+
   void note(DestinationId destination, FrameNumber frame, const Route& route, Mark mark, std::uint8_t level);
 
   // Adds the runs that have just ended. Each is repeated for a second, in case a report is lost.

@@ -6,7 +6,7 @@
 namespace fabric {
 
 Contacts::Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now)
-    : clock_(run, now), period_(period) {
+    : clock_(run, now), period_(period), edition_(plant.edition.number()) {
   for (ProcessId replica : plant.replicas) {
     if (replica != self) replicas_.push_back({.id = replica});
   }

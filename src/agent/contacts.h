@@ -22,6 +22,11 @@ class Contacts {
 
   Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now);
 
+  void replant(const Plant& plant) {
+    edition_ = plant.edition.number();
+    report_by({});
+  }
+
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
   void report_by(SteadyTime time);
 
@@ -36,6 +41,7 @@ class Contacts {
         pb::Control message;
         clock_.issue(*message.mutable_report()->mutable_sent());
         *message.mutable_report()->mutable_echo() = replica.ticket;
+        message.mutable_report()->set_edition(edition_);
         send(replica, message);
       }
       next = std::min(next, replica.next_report);
@@ -50,6 +56,7 @@ class Contacts {
  private:
   SteadyClock clock_;
   Nanos period_;
+  std::uint32_t edition_;
   std::vector<Replica> replicas_;
 };
 

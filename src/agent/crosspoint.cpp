@@ -216,6 +216,10 @@ void Crosspoint::adjust_holds() {
   });
 }
 
+void Crosspoint::release_all() {
+  for (const Hold& held : std::exchange(holds_, {})) media_.release(id_, held.flow);
+}
+
 void Crosspoint::hold(FlowId flow, FrameNumber from) {
   if (!is_flow(flow)) return;
   const auto held = std::ranges::find(holds_, flow, &Hold::flow);

@@ -30,6 +30,7 @@ class Crosspoint {
 
   // Holds what is played, about to be played or hinted, and releases the rest.
   void adjust_holds();
+  void release_all();  // for a destination that is removed
 
   // Before this frame, choose() would give active() at once and played() would do nothing.
   FrameNumber attention() const;

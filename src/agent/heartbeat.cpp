@@ -12,6 +12,7 @@ void Heartbeat::on_control(LocalTime now, ProcessId from, std::string_view messa
   Pooled<pb::Control> control;
   if (!control.parse(message)) return;
   if (control->has_probe()) contacts_.report_by({});
+  if (control->has_edition() && on_edition) on_edition(control->edition());
   if (!control->has_grant()) return;
   const pb::Grant& grant = control->grant();
   contacts_.on_grant(now, from, grant);

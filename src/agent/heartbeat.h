@@ -11,6 +11,9 @@ class Heartbeat {
  public:
   Heartbeat(const Plant& plant, ProcessId self, Io& io, LocalTime now);
 
+  void replant(const Plant& plant) { contacts_.replant(plant); }
+  std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
+
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
 

@@ -58,7 +58,7 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
   json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
   json.key("time").plain(fmt::format("{:%F %T} TAI", fmt::gmtime(epoch_ns(status.time()) / kNanosPerSecond)));
   json.key("routes").open('[');
-  for (DestinationId id = 0; id < plant.destinations.size(); ++id)
+  for (const DestinationId id : present(plant.destinations))
     write_route(json, names, id, status.destination(id).wanted);
   write_locks(json.close(']').key("locks"), names, status);
   write_settings(json.key("settings"), plant, status, settings);

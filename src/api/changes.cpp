@@ -10,7 +10,9 @@ namespace {
 constexpr std::size_t kSalvosAtFirst = 50;
 
 template <class Rows>
-std::string list_event(std::string_view name, const Rows& rows) {
+std::string list_event(std::string_view name, const Rows& all) {
+  std::vector<std::string_view> rows(all.begin(), all.end());
+  std::erase(rows, "");  // of what has been removed from the plant
   return rows.empty() ? "" : event_text(name, fmt::format("[{}]", fmt::join(rows, ",")));
 }
 
@@ -50,13 +52,16 @@ std::string Changes::advance(const StatusSnapshot& status) {
   const std::size_t own = plant.destinations.size();
   std::string text =
       advance_rows("destinations", destinations_, own + guests.size(), [&](JsonText& json, DestinationId id) {
-        id < own ? write_destination(json, names, id, status.destination(id))
-                 : write_third_party(json, guests[id - own]);
+        if (id >= own) write_third_party(json, guests[id - own]);
+        if (id < own && !plant.destinations[id].removed)
+          write_destination(json, names, id, status.destination(id));
       });
-  text += advance_rows("sources", sources_, plant.sources.size(),
-                       [&](JsonText& json, SourceId id) { write_source(json, names, id, status); });
-  text += advance_rows("nodes", nodes_, plant.processes.size(),
-                       [&](JsonText& json, ProcessId id) { write_process(json, plant, id, status); });
+  text += advance_rows("sources", sources_, plant.sources.size(), [&](JsonText& json, SourceId id) {
+    if (!plant.sources[id].removed) write_source(json, names, id, status);
+  });
+  text += advance_rows("nodes", nodes_, plant.processes.size(), [&](JsonText& json, ProcessId id) {
+    if (!plant.processes[id].removed) write_process(json, plant, id, status);
+  });
   text += advance_salvos(status);
   if (std::exchange(library_, status.contents().library) != status.contents().library)
     text += library_event(*library_);

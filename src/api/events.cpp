@@ -54,6 +54,12 @@ class Feed : public std::enable_shared_from_this<Feed> {
   }
 
   void publish(const StatusSnapshot& status) {
+    // Subscribers come back, and the next edition's feed sends them everything.
+    if (status.contents().overtaken) {
+      subscribers_.clear();
+      changes_.reset();
+      return;
+    }
     const auto changes = std::make_shared<const std::string>(changes_->advance(status));
     keep({id(), changes});
     ++ticks_;

@@ -1,9 +1,34 @@
 #include "api/front.h"
 
 namespace fabric::api {
+namespace {
+
+// For a reader with the names of an earlier edition: it confirms nothing, and holds no id that is new to
+// them.
+std::shared_ptr<const StatusSnapshot> overtaken(const Plant& plant, const StatusSnapshot& status) {
+  StatusSnapshot::Contents contents = status.contents();
+  contents.confirmed = false;
+  contents.overtaken = true;
+  contents.timelines = {};
+  contents.records = {};
+  contents.observations = {};
+  const auto nothing = std::make_shared<const Observation>();
+  while (contents.observations.size() < plant.destinations.size()) contents.observations.push_back(nothing);
+  return std::make_shared<const StatusSnapshot>(plant, std::move(contents));
+}
+
+}  // namespace
 
 void Front::with_status(StatusCallback use) const {
-  io.post([&registry = registry, use = std::move(use)](LocalTime now) { registry.read_status(now, use); });
+  StatusCallback checked = [names = names,
+                            use = std::move(use)](std::shared_ptr<const StatusSnapshot> status) {
+    use(status->plant().edition.number() == names->plant().edition.number()
+            ? std::move(status)
+            : overtaken(names->plant(), *status));
+  };
+  io.post([&registry = registry, checked = std::move(checked)](LocalTime now) {
+    registry.read_status(now, checked);
+  });
 }
 
 void Front::show(StatusView view, web::Reply reply) const {

@@ -179,7 +179,8 @@ Router process_routes(const ProcessView& process) {
   return router;
 }
 
-Router replica_routes(const ProcessView& process, Registry& registry) {
+Router replica_routes(const ProcessView& process, Registry& registry,
+                      const std::function<void(Router&, const Front&)>& add_more) {
   Router router = process_routes(process);
   const auto replica = std::make_shared<Replica>(process, registry);
   const auto add = [&](Endpoint endpoint, void (Replica::*action)(const Call&, web::Reply)) {
@@ -203,10 +204,11 @@ Router replica_routes(const ProcessView& process, Registry& registry) {
   const Front front{process.io,
                     registry,
                     {replica, &replica->names()},
-                    process.threads ? worker->poster() : Worker::Post{}};
+                    process.threads ? process.in_background.value_or(worker->poster()) : Worker::Post{}};
   for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_why_route,
                                 add_events_route, add_drain_routes})
     add_routes(router, front);
+  if (add_more) add_more(router, front);
   add_recovery_routes(router, process.io, registry, {replica, &replica->names()});
   return router;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/router.h"
+#include "api/worker.h"
 #include "io/counters.h"
 #include "io/io.h"
 
@@ -12,6 +13,8 @@ class Registry;
 
 namespace fabric::api {
 
+struct Front;
+
 // Everything named here must outlive the handler. The two functions run on the machine's thread.
 struct ProcessView {
   const Plant& plant;
@@ -20,13 +23,15 @@ struct ProcessView {
   std::function<void(LocalTime now, const CounterSink&)> count;
   std::function<std::string(LocalTime now)> not_ready;  // the cause, or nothing; may be unset
   bool threads = false;                                 // may be started; a simulation allows none
+  std::optional<Worker::Post> in_background;  // to a worker that outlasts these routes, in place of their own
 };
 
 // /metrics, /healthz and /readyz.
 Router process_routes(const ProcessView& process);
 
 // Those, and salvos and status under /api/v1.
-Router replica_routes(const ProcessView& process, Registry& registry);
+Router replica_routes(const ProcessView& process, Registry& registry,
+                      const std::function<void(Router&, const Front&)>& add_more = {});
 
 // Those of any process, and salvos for its own destinations, which it passes on while it has a lease.
 Router node_routes(const ProcessView& process, Agent& agent);

@@ -49,14 +49,14 @@ class Exposition {
 void write_status(Exposition& out, const Plant& plant, ProcessId self, const StatusSnapshot& status) {
   std::array<std::uint64_t, std::size(kLivenessWords)> by_status{};
   std::array<std::uint64_t, std::size(kProtectionWords)> by_protection{};
-  for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
+  for (const DestinationId id : present(plant.destinations)) {
     const DestinationStatus destination = status.destination(id);
     ++by_status[static_cast<std::size_t>(destination.status)];
     if (destination.status == Liveness::live)
       ++by_protection[static_cast<std::size_t>(destination.protection)];
   }
   std::uint64_t stale = 0;
-  for (ProcessId id = 0; id < plant.processes.size(); ++id) stale += status.process(id).alive ? 0 : 1;
+  for (const ProcessId id : present(plant.processes)) stale += status.process(id).alive ? 0 : 1;
 
   out.tally("status_destinations", "status", kLivenessWords, by_status);
   out.tally("status_live_destinations", "protection", kProtectionWords, by_protection);

@@ -56,7 +56,11 @@ class Names {
   // The flow that a source's name stands for on one level: that of the same level, or else its only audio.
   FlowId flow_for(SourceId source, std::string_view level) const;
 
-  std::string_view quoted_destination(DestinationId id) const { return quoted_destinations_[id]; }
+  // A reply to a request made just as the plant changed may concern a destination that these names lack.
+  std::string_view quoted_destination(DestinationId id) const {
+    return id < quoted_destinations_.size() ? std::string_view(quoted_destinations_[id])
+                                            : R"json("(added)")json";
+  }
 
   // "SOURCE", or "SOURCE:LEVEL" where the name alone would stand for another flow on this level.
   std::string_view quoted_flow(FlowId flow, std::string_view level) const;
@@ -78,6 +82,7 @@ class Names {
   std::uint32_t list_of(const std::vector<std::string>& levels);
 
   const Plant& plant_;
+  std::shared_ptr<const Plant> edition_ = keep_alive(plant_);
   NameIndex sources_;
   NameIndex destinations_;
   std::vector<std::vector<std::string>> level_lists_;  // each different

@@ -1,6 +1,5 @@
 // Saved salvos.
 #include <boost/json/serialize.hpp>
-#include <numeric>
 
 #include "api/backup_json.h"
 #include "api/fields.h"
@@ -34,9 +33,7 @@ void keep_given_routes(const boost::json::value& given, SalvoRequest& request) {
 
 std::vector<DestinationId> chosen_destinations(const boost::json::value& current, const Names& names) {
   if (current != true) return read_destinations("current", current, names);
-  std::vector<DestinationId> all(names.plant().destinations.size());
-  std::iota(all.begin(), all.end(), 0);
-  return all;
+  return present(names.plant().destinations);
 }
 
 void save_current(const Front& front, SalvoRequest request, std::vector<DestinationId> destinations,

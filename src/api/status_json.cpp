@@ -164,7 +164,11 @@ StatusView plant_view(const Call&, const Names& names) {
     json.key("rate").open('{').key("numerator").number(plant.house_rate.num);
     json.key("denominator").number(plant.house_rate.den).close('}');
     write_moment(json, plant, status);
-    json.key("sources").number(plant.sources.size()).key("destinations").number(plant.destinations.size());
+    json.key("sources")
+        .number(plant.source_ids.size())
+        .key("destinations")
+        .number(plant.destination_ids.size());
+    json.key("edition").number(plant.edition.number());
     return finish(json.close('}'), status);
   };
 }
@@ -175,7 +179,7 @@ StatusView destinations_view(const Call& call, const Names& names) {
     JsonText json;
     json.reserve(kUsualRowBytes * plant.destinations.size());
     json.open('[');
-    for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
+    for (const DestinationId id : present(plant.destinations)) {
       expect_rows(names, status, id);
       const Destination& destination = plant.destinations[id];
       const DestinationStatus row = status.destination(id);
@@ -214,7 +218,7 @@ StatusView sources_view(const Call& call, const Names& names) {
     const Plant& plant = names.plant();
     JsonText json;
     json.open('[');
-    for (SourceId id = 0; id < plant.sources.size(); ++id) {
+    for (const SourceId id : present(plant.sources)) {
       const Source& source = plant.sources[id];
       const std::string_view presence = word(status.source(id));
       if (!filter.keeps(source.name, plant.processes[source.node], presence)) continue;
@@ -228,7 +232,7 @@ StatusView nodes_view(const Call& call, const Names& names) {
   return [&plant = names.plant(), filter = Filter(call, kProcessWords)](const StatusSnapshot& status) {
     JsonText json;
     json.open('[');
-    for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    for (const ProcessId id : present(plant.processes)) {
       const Process& process = plant.processes[id];
       const ProcessStatus row = status.process(id);
       const std::string_view state = kProcessWords[row.alive ? 0 : 1];

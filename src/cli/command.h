@@ -37,6 +37,7 @@ void add_saved(Commands& commands);
 void add_locks(Commands& commands);
 void add_history(Commands& commands);
 void add_why(Commands& commands);
+void add_apply(Commands& commands);
 void add_drain(Commands& commands);
 void add_status(Commands& commands);
 void add_watch(Commands& commands);

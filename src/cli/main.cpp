@@ -49,8 +49,9 @@ int main(int argc, char** argv) {
   int exit_code = 0;
   fabric::launch::add_commands(app, exit_code);
   Commands commands(app, exit_code);
-  for (const auto add : {add_take, add_salvo, add_lookup_and_cancel, add_saved, add_locks, add_history,
-                         add_status, add_watch, add_why, add_drain, add_export, add_recovery, add_check})
+  for (const auto add :
+       {add_take, add_salvo, add_lookup_and_cancel, add_saved, add_locks, add_history, add_status, add_watch,
+        add_why, add_drain, add_apply, add_export, add_recovery, add_check})
     add(commands);
   app.footer(kFooter);  // last, or every command would inherit it
 

@@ -24,6 +24,7 @@ constexpr Nanos kLeapPatience = 2s;
 
 Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : self_(self),
+      io_(io),
       tick_(plant.tick),
       assumed_(plant),
       asker_(plant, self),
@@ -35,6 +36,19 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
   for (PortId port = 0; port < plant.processes[self].ports.size(); ++port) {
     neighbours_.emplace_back(plant, assumed_, self, port, io);
   }
+}
+
+// No later edition may have worse oscillators, which the links' measurements so far would not allow for.
+void Clock::replant(const Plant& plant) {
+  const Assumptions next(plant);
+  assumed_.longest_link = std::max(assumed_.longest_link, next.longest_link);
+  assumed_.longest_lag = std::max(assumed_.longest_lag, next.longest_lag);
+  recent_bounds_.set_span(assumed_.longest_lag + 2 * kUpdatePeriod);
+  asker_ = Asker(plant, self_);
+  follower_.replant(plant);
+  while (neighbours_.size() < plant.processes[self_].ports.size())
+    neighbours_.emplace_back(plant, assumed_, self_, neighbours_.size(), io_);
+  for (Neighbour& neighbour : neighbours_) neighbour.replant(plant);
 }
 
 void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived) {

@@ -32,6 +32,8 @@ class Clock {
   Clock(const Clock&) = delete;
   Clock& operator=(const Clock&) = delete;
 
+  void replant(const Plant& plant);
+
   void on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived);
   void on_sent(PortId port, std::uint32_t token, LocalTime left);
 
@@ -72,6 +74,7 @@ class Clock {
   bool confirmed(LocalTime now) const;
 
   ProcessId self_;
+  Io& io_;
   Nanos tick_;
   clock::Assumptions assumed_;
   std::vector<clock::Neighbour> neighbours_;  // by port

@@ -20,6 +20,11 @@ Election::Election(const Plant& plant, ProcessId self, const Ranking& ranking, c
       priority_(plant.processes[self].clock.priority),
       leader_{.process = self, .priority = priority_} {}
 
+void Election::replant(const Plant& plant, const Assumptions& assumed) {
+  processes_ = plant.processes.size();
+  timeout_ = 1s + assumed.root_timeout();
+}
+
 void Election::set_rank(std::uint8_t priority, bool insist) {
   if (insist_ && !insist) own_time_.reset();
   priority_ = priority;

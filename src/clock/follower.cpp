@@ -33,6 +33,12 @@ Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assume
       ranking_(plant),
       election_(plant, self, ranking_, assumed) {}
 
+void Follower::replant(const Plant& plant) {
+  processes_ = plant.processes.size();
+  ranking_ = Ranking(plant);
+  election_.replant(plant, assumed_);
+}
+
 void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed) {
   if (is_root()) beat(now, confirmed);
   gather(now, neighbours);

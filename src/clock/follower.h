@@ -15,6 +15,8 @@ class Follower {
  public:
   Follower(const Plant& plant, ProcessId self, const Assumptions& assumed, Io& io);
 
+  void replant(const Plant& plant);
+
   // `confirmed` is the latest time through which some link shows that this oscillator has not stepped.
   void update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed);
 

@@ -27,10 +27,19 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant.links[plant.processes[self].ports[port].link], assumed.wander),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
-      sync_sequence_(static_cast<std::uint16_t>(io.random())) {}
+      sync_sequence_(static_cast<std::uint16_t>(io.random())) {
+  replant(plant);
+}
+
+void Neighbour::replant(const Plant& plant) {
+  removed_ = plant.links[plant.processes[self_].ports[port_].link].removed;
+  if (removed_) return restart();
+  peer_duty_ = duty_of(plant.processes[peer_]);
+}
 
 std::optional<LinkFilter::Verdict> Neighbour::on_message(LocalTime now, const ptp::Message& message,
                                                          LocalTime arrived) {
+  if (removed_) return std::nullopt;
   heard_ = now;
   if (const auto* follow_up = std::get_if<ptp::FollowUp>(&message.body)) {
     return on_departure({message.sequence, follow_up->sent});
@@ -84,6 +93,7 @@ void Neighbour::send_sync(LocalTime now) {
 void Neighbour::announce(const Advert& advert) { send(++announce_sequence_, advert, 0); }
 
 void Neighbour::send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token) {
+  if (removed_) return;
   ptp::Buffer buffer;
   const ptp::Message message{.sender = self_, .port = port_ + 1, .sequence = sequence, .body = body};
   io_.send_clock(port_, ptp::write(message, buffer), token);

@@ -18,6 +18,9 @@ class Neighbour {
  public:
   Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId self, PortId port, Io& io);
 
+  // On a link that is removed, it says and hears no more.
+  void replant(const Plant& plant);
+
   // Returns what the link's filter made of the exchange that this message completes, if any.
   std::optional<LinkFilter::Verdict> on_message(LocalTime now, const ptp::Message& message,
                                                 LocalTime arrived);
@@ -76,6 +79,7 @@ class Neighbour {
   Nanos patience_;
   LinkFilter link_;
   Nanos answer_time_;
+  bool removed_ = false;
 
   std::uint16_t sync_sequence_;
   std::uint16_t announce_sequence_ = 0;

@@ -12,6 +12,8 @@ class PeakHold {
  public:
   explicit PeakHold(Nanos span) : span_(span) {}
 
+  void set_span(Nanos span) { span_ = span; }
+
   void add(LocalTime now, double value) {
     if (abs(now - began_) >= span_) {
       before_ = std::exchange(current_, 0);

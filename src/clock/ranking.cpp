@@ -15,7 +15,7 @@ std::vector<std::uint32_t> hops_from(const Plant& plant, ProcessId start) {
   hops[start] = 0;
   for (std::size_t next = 0; next < queue.size(); ++next) {
     for (const Port& port : plant.processes[queue[next]].ports) {
-      if (hops[port.peer] != kUnreached) continue;
+      if (hops[port.peer] != kUnreached || plant.links[port.link].removed) continue;
       hops[port.peer] = hops[queue[next]] + 1;
       queue.push_back(port.peer);
     }

@@ -55,6 +55,10 @@ void write_all(JsonText& json, std::string_view key, const std::vector<Item>& it
                void (*write)(JsonText&, const Item&)) {
   json.key(key).open('[');
   for (const Item& item : items) write(json, item);
+  json.close(']').key("removed_" + std::string(key)).open('[');
+  for (std::uint32_t id = 0; id < items.size(); ++id) {
+    if (items[id].removed) json.number(id);
+  }
   json.close(']');
 }
 
@@ -65,7 +69,7 @@ std::string write_catalog(const Site& site) {
   JsonText json;
   write_rate(json.open('{').key("name").text(plant.name), plant.house_rate);
   json.key("allow_faults").flag(plant.allow_faults);
-  json.key("simulated_clocks").number(static_cast<std::int64_t>(plant.processes.size()));
+  json.key("simulated_clocks").number(static_cast<std::int64_t>(plant.process_ids.size()));
   json.key("replicas").open('[');
   for (const ProcessId id : plant.replicas) {
     json.open('{').key("process").number(id).key("url").text(site.url_of(id)).close('}');

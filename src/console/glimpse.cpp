@@ -104,9 +104,12 @@ std::string read_slot(JsonText& json, const Destination& destination, Bytes slot
 std::string glimpse(const Plant& plant, DestinationId destination, Bytes ring) {
   if (word_at(ring, 0) != kRingMagic) return {};
   const auto header = record_at<RingHeader>(ring, 0);
-  const auto& neighbours = plant.processes[plant.destinations[destination].node].destinations;
-  const std::size_t index = std::ranges::find(neighbours, destination) - neighbours.begin();
-  const auto entry = record_at<RingEntry>(ring, header.entries_offset + index * sizeof(RingEntry));
+  const auto entry_at = [&](std::size_t at) {
+    return record_at<RingEntry>(ring, header.entries_offset + at * sizeof(RingEntry));
+  };
+  std::size_t index = 0;
+  while (index + 1 < header.destination_count && entry_at(index).destination != destination) ++index;
+  const RingEntry entry = entry_at(index);
   const std::uint64_t head = word_at(ring, header.heads_offset + index * sizeof head);
   if (entry.destination != destination || entry.slot_count == 0 || head == 0) return {};
   const Bytes slot =

@@ -27,9 +27,13 @@ web::Ready records(std::string body) {
 }
 
 // Mapped when it is first watched.
-Bytes mapped(const Site& site, shared::mapped_region& region) try {
+Bytes mapped(const Site& site, DestinationId id, std::map<std::string, shared::mapped_region>& regions) try {
+  const std::string& node = site.plant.processes[site.self].name;
+  const std::string name =
+      id < site.plant.edition.first.destinations ? node : runtime::added_ring_name(node, id);
+  shared::mapped_region& region = regions[name];
   if (region.get_size() == 0) {
-    const auto path = runtime::ring_path(site.dir, site.plant.processes[site.self].name);
+    const auto path = runtime::ring_path(site.dir, name);
     region = shared::mapped_region(shared::file_mapping(path.c_str(), shared::read_only), shared::read_only);
   }
   return {static_cast<const std::uint8_t*>(region.get_address()), region.get_size()};
@@ -40,13 +44,13 @@ Bytes mapped(const Site& site, shared::mapped_region& region) try {
 }  // namespace
 
 void add_ring(api::Router& router, const Site& site) {
-  const auto region = std::make_shared<shared::mapped_region>();
+  const auto regions = std::make_shared<std::map<std::string, shared::mapped_region>>();
   router.add({"GET", "/console/outputs", {"destinations"}},
-             [&site, region](const api::Call& call, const web::Reply& reply) {
+             [&site, regions](const api::Call& call, const web::Reply& reply) {
                std::string body;
                for (const DestinationId id : chosen(call, site.plant)) {
                  if (site.plant.destinations[id].node != site.self) continue;
-                 body += glimpse(site.plant, id, mapped(site, *region));
+                 body += glimpse(site.plant, id, mapped(site, id, *regions));
                }
                reply(records(std::move(body)));
              });

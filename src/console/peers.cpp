@@ -17,19 +17,23 @@ struct Gathering {
 
 }  // namespace
 
-Peers::Peer& Peers::peer(ProcessId process) {
+const std::shared_ptr<Peers::Peer>& Peers::peer(ProcessId process) {
   if (const auto found = peers_.find(process); found != peers_.end()) return found->second;
-  return peers_.emplace(process, Peer{{site_.context, site_.url_of(process), site_.access}}).first->second;
+  return peers_
+      .emplace(process, std::make_shared<Peer>(Peer{{site_.context, site_.url_of(process), site_.access}}))
+      .first->second;
 }
 
 void Peers::ask(Questions questions, std::chrono::milliseconds timeout, std::function<void(Answers)> done) {
   const auto gathering = std::make_shared<Gathering>(Gathering{Answers(questions.size()), std::move(done)});
   for (std::size_t i = 0; i < questions.size(); ++i) {
-    Peer& asked = peer(questions[i].first);
+    if (site_.plant.processes[questions[i].first].removed) continue;
+    const std::shared_ptr<Peer>& kept = peer(questions[i].first);
+    Peer& asked = *kept;
     const bool waits = !asked.silent;
     if (!waits && std::exchange(asked.trying, true)) continue;
     if (waits) ++gathering->awaited;
-    const auto hear = [gathering, i, waits, &asked](http::Result result) {
+    const auto hear = [gathering, i, waits, kept, &asked](http::Result result) {
       asked.silent = !result.response;
       asked.trying = false;
       if (!waits) return;

@@ -23,10 +23,11 @@ class Peers {
     bool trying = false;
   };
 
-  Peer& peer(ProcessId process);
+  const std::shared_ptr<Peer>& peer(ProcessId process);
 
   const Site& site_;
-  std::map<ProcessId, Peer> peers_;
+  std::map<ProcessId, std::shared_ptr<Peer>>
+      peers_;  // an answer may come after the next edition has replaced this
 };
 
 }  // namespace fabric::console

@@ -41,7 +41,7 @@ class Builder {
             const std::vector<FlowId>& flows) {
     const auto [known, is_new] = shapes_.try_emplace(shape.SerializeAsString(), catalog_.shapes_size());
     if (is_new) *catalog_.add_shapes() = shape;
-    item.set_name(named.name);
+    if (!named.removed) item.set_name(named.name);
     item.set_node(named.node);
     item.set_shape(known->second);
     append_flows(*item.mutable_flows(), flows);
@@ -58,7 +58,7 @@ class Builder {
 pb::Catalog make_catalog(const Plant& plant) {
   pb::Catalog catalog;
   Builder builder(catalog);
-  for (const Process& process : plant.processes) catalog.add_processes(process.name);
+  for (const Process& process : plant.processes) catalog.add_processes(process.removed ? "" : process.name);
 
   pb::Catalog::Shape shape;
   for (const Source& source : plant.sources) {
@@ -78,9 +78,14 @@ pb::Catalog make_catalog(const Plant& plant) {
     first.resize(destination.levels.size(), kNoFlow);
     builder.fill(*catalog.add_destinations(), destination, shape, first);
   }
+  catalog.set_edition(plant.edition.record);
   return catalog;
 }
 
 std::uint64_t catalog_digest(const pb::Catalog& catalog) { return digest(catalog.SerializeAsString()); }
+
+std::uint64_t first_catalog_digest(const Plant& plant) {
+  return plant.edition.number() > 0 ? plant.edition.first_catalog : catalog_digest(make_catalog(plant));
+}
 
 }  // namespace fabric

@@ -3,6 +3,8 @@
 
 #include <google/protobuf/arena.h>
 
+#include <algorithm>
+
 #include "control/control.pb.h"
 #include "io/io.h"
 
@@ -28,19 +30,26 @@ class Pooled {
 
 class Channel {
  public:
-  Channel(Io& io, std::uint64_t catalog) : io_(io), catalog_(catalog) {}
+  Channel(Io& io, const Plant& plant);
+
+  void replant(const Plant& plant);
 
   void send(ProcessId to, pb::Control& message) {
-    message.set_plant(catalog_);
+    message.set_plant(marks_.back());
+    if (marks_.size() > 1) message.set_plant_before(marks_[marks_.size() - 2]);
     io_.send_control(to, message.SerializeAsString());
   }
 
-  bool same_plant(const pb::Control& message) const { return message.plant() == catalog_; }
-  std::uint64_t catalog() const { return catalog_; }
+  // Ids mean the same in every edition of a plant, so takes go on while one spreads. A message from the next
+  // edition may hold ids past the ends of the tables.
+  bool same_plant(const pb::Control& message) const {
+    return message.plant() == marks_.back() || message.plant_before() == marks_.back() ||
+           std::ranges::count(marks_, message.plant()) != 0;
+  }
 
  private:
   Io& io_;
-  std::uint64_t catalog_;
+  std::vector<std::uint64_t> marks_;  // one for each edition so far
 };
 
 }  // namespace fabric

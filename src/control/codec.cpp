@@ -44,6 +44,7 @@ Intent decode(const pb::Intent& intent) {
           .revision = intent.has_revision() ? std::optional(intent.revision()) : std::nullopt,
           .routes = intent.routes(),
           .count = intent.count(),
+          .judged_at = intent.judged_at(),
           .timecode = intent.has_timecode() ? std::optional(intent.timecode()) : std::nullopt,
           .fingerprint = intent.fingerprint()};
 }
@@ -79,6 +80,7 @@ void encode(const Intent& intent, pb::Intent& out) {
   out.set_routes(intent.routes);
   out.set_count(intent.count);
   if (intent.timecode) out.set_timecode(*intent.timecode);
+  out.set_judged_at(intent.judged_at);
   out.set_fingerprint(intent.fingerprint);
 }
 

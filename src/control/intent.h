@@ -9,8 +9,8 @@
 
 namespace fabric {
 
-enum class Verb : std::uint8_t { take, fire, undo, lock, unlock, save, erase, drain, undrain };
-inline constexpr Verb kLastVerb = Verb::undrain;
+enum class Verb : std::uint8_t { take, fire, undo, lock, unlock, save, erase, drain, undrain, replant };
+inline constexpr Verb kLastVerb = Verb::replant;
 
 // These name no frame, and their verdict is reached when the entry is applied.
 constexpr bool is_edit(Verb verb) { return verb >= Verb::lock; }
@@ -26,6 +26,10 @@ struct Intent {
 
   std::string routes;  // to save: JSON with names, so that they outlast an edit of the plant file
   std::uint32_t count = 0;
+
+  // To change the plant, `routes` holds the next catalog, `revision` the digest of the one before, `note` any
+  // objection, and this the revision that it was judged at.
+  std::uint64_t judged_at = 0;
 
   std::optional<std::int64_t> timecode;  // frames since midnight, in place of the request's frame
 

@@ -1,129 +1,17 @@
 #include "diagnosis/drain.h"
 
-#include <fmt/format.h>
-
-#include "admission/admission.h"
+#include "diagnosis/remainder.h"
 
 namespace fabric::diagnosis {
-namespace {
-
-// The plant as it is now, less the processes that are drained or stale, and perhaps one more.
-class Remainder {
- public:
-  Remainder(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
-            std::optional<ProcessId> without)
-      : plant_(plant), paths_(plant), admission_(plant, paths_) {
-    for (ProcessId id = 0; id < plant.processes.size(); ++id)
-      off_.push_back(id == without || status.is_drained(id) || !status.process(id).alive);
-    for (LinkId id = 0; id < plant.links.size(); ++id)
-      paths_.set_link_up(id, links_up[id] != 0 && !off_[plant.links[id].a] && !off_[plant.links[id].b]);
-    find_quorum();
-  }
-
-  bool has_quorum() const { return !in_touch_.empty(); }
-
-  // Why the route could not play, or nothing. One that can keeps its capacity from those checked later.
-  std::string admit(DestinationId destination, const Route& route) {
-    const auto lost = [&](ProcessId node) { return !has_quorum() || !in_touch_[node]; };
-    const auto name = [&](ProcessId node) { return plant_.processes[node].name; };
-    if (const ProcessId node = plant_.destinations[destination].node; lost(node))
-      return off_[node] ? "it is an output of that node"
-                        : fmt::format("its node, \"{}\", would be cut off", name(node));
-    for (FlowId flow : route) {
-      if (!is_flow(flow) || !lost(plant_.flows[flow].node)) continue;
-      return fmt::format(R"(its source "{}" comes from "{}")", plant_.sources[plant_.flows[flow].source].name,
-                         name(plant_.flows[flow].node));
-    }
-    std::string refusal = admission_.check(destination, route).refusal;
-    for (FlowId flow : route) {
-      if (refusal.empty()) admission_.reserve(destination, flow, Use::playing);
-    }
-    return refusal;
-  }
-
-  bool has_both_planes(DestinationId destination, const Route& route) const {
-    const auto reaches = [&](FlowId flow, Plane plane) {
-      return paths_.hops_to(plant_.flows[flow].node, plane)[plant_.destinations[destination].node] !=
-             Paths::kUnreachable;
-    };
-    return std::ranges::all_of(route, [&](FlowId flow) {
-      return !is_flow(flow) || (reaches(flow, Plane::red) && reaches(flow, Plane::blue));
-    });
-  }
-
- private:
-  void find_quorum() {
-    for (ProcessId replica : plant_.replicas) {
-      if (off_[replica]) continue;
-      std::vector<bool> reached = reach(replica);
-      if (2 * std::ranges::count_if(plant_.replicas, [&](ProcessId id) { return bool(reached[id]); }) >
-          std::ssize(plant_.replicas))
-        in_touch_ = std::move(reached);
-    }
-  }
-
-  std::vector<bool> reach(ProcessId from) const {
-    std::vector<bool> reached(plant_.processes.size());
-    reached[from] = true;
-    for (std::vector<ProcessId> queue{from}; !queue.empty();) {
-      const ProcessId at = queue.back();
-      queue.pop_back();
-      for (const Port& port : plant_.processes[at].ports) {
-        if (!paths_.link_up(port.link) || reached[port.peer]) continue;
-        reached[port.peer] = true;
-        if (plant_.processes[port.peer].role == Role::router) queue.push_back(port.peer);
-      }
-    }
-    return reached;
-  }
-
-  const Plant& plant_;
-  Paths paths_;
-  Admission admission_;
-  std::vector<bool> off_;
-  std::vector<bool> in_touch_;  // with a majority of replicas; empty if there is none
-};
-
-// What the destination plays now, and after each take that is waiting.
-std::vector<Route> routes_of(const Timeline& timeline) {
-  std::vector<Route> routes{Route(timeline.base.begin(), timeline.base.end())};
-  for (const Take& take : timeline.takes) {
-    routes.push_back(routes.back());
-    overlay(routes.back(), take.flows);
-  }
-  std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
-  return routes;
-}
-
-}  // namespace
 
 DrainVerdict judge_drain(const Plant& plant, const StatusSnapshot& status,
                          std::span<const std::int64_t> links_up, ProcessId process) {
-  Remainder after(plant, status, links_up, process);
+  std::vector<bool> off = out_of_service(plant, status);
+  Remainder before(plant, off, links_up);
+  off[process] = true;
+  Remainder after(plant, off, links_up);
   if (!after.has_quorum()) return {"the registry would lose its quorum"};
-
-  // What cannot play even with the process is no reason to keep it.
-  Remainder before(plant, status, links_up, std::nullopt);
-  DrainVerdict verdict;
-  std::size_t lost = 0;
-  const registry::Timelines& timelines = status.contents().timelines;
-  for (DestinationId id = 0; id < timelines.size(); ++id) {
-    bool loses = false;
-    bool weakens = false;
-    for (const Route& route : routes_of(*timelines[id])) {
-      if (!before.admit(id, route).empty()) continue;
-      const std::string cause = after.admit(id, route);
-      if (!cause.empty() && verdict.objection.empty())
-        verdict.objection =
-            fmt::format("\"{}\" would lose its output: {}", plant.destinations[id].name, cause);
-      loses = loses || !cause.empty();
-      weakens = weakens || (before.has_both_planes(id, route) && !after.has_both_planes(id, route));
-    }
-    lost += loses ? 1 : 0;
-    verdict.unprotected += weakens && !loses ? 1 : 0;
-  }
-  if (lost > 1) verdict.objection += fmt::format("; so would {} more", lost - 1);
-  return verdict;
+  return judge_routes(plant, status, before, after, std::bind_front(&Remainder::admit, &after));
 }
 
 }  // namespace fabric::diagnosis

@@ -1,1 +1,1 @@
-fabric_library(edge fabric_media fabric_wire)
+fabric_library(edge fabric_media fabric_wire spdlog::spdlog)

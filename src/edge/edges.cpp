@@ -3,15 +3,35 @@
 namespace fabric {
 
 Edges::Edges(const Plant& plant, ProcessId self, Io& io)
-    : io_(io), node_(plant.processes[self]), inputs_(plant, self, io, counts_) {
-  for (const DestinationId id : node_.destinations) {
+    : io_(io), address_(plant.processes[self].address), inputs_(plant, self, io, counts_) {
+  set_outputs(plant, self);
+}
+
+void Edges::replant(const Plant& plant, ProcessId self) {
+  inputs_.replant(plant, self);
+  set_outputs(plant, self);
+}
+
+void Edges::set_outputs(const Plant& plant, ProcessId self) {
+  const Process& node = plant.processes[self];
+  std::erase_if(levels_, [&](const auto& each) { return plant.destinations[each.first].removed; });
+  std::vector<edge::RtpOutput> before = std::exchange(outputs_, {});
+  const std::vector<PlantTime> due = std::exchange(due_, {});
+  for (auto& [id, levels] : levels_) {
+    for (SentLevel& sent : levels) {
+      due_.push_back(due[sent.output]);
+      outputs_.push_back(std::move(before[std::exchange(sent.output, outputs_.size())]));
+    }
+  }
+  for (const DestinationId id : node.destinations) {
+    if (levels_.contains(id)) continue;
     const Destination& destination = plant.destinations[id];
     for (std::size_t level = 0; level < destination.levels.size(); ++level) {
       if (!destination.levels[level].output) continue;
       scratch_.resize(edge::RtpOutput::kScratchBytes);
       levels_[id].push_back({level, outputs_.size()});
-      outputs_.emplace_back(destination, destination.levels[level], destination.name + "@" + node_.name,
-                            sending_socket(), io, counts_, scratch_);
+      outputs_.emplace_back(destination, destination.levels[level], destination.name + "@" + node.name,
+                            sending_socket(), io_, counts_, scratch_);
     }
   }
   for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].take_turns(i, outputs_.size());
@@ -19,7 +39,7 @@ Edges::Edges(const Plant& plant, ProcessId self, Io& io)
 }
 
 EdgeSocket Edges::sending_socket() {
-  if (!socket_) socket_ = io_.open_edge(node_.address, 0);
+  if (!socket_) socket_ = io_.open_edge(address_, 0);
   return *socket_;
 }
 

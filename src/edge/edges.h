@@ -17,6 +17,8 @@ class Edges {
   Edges(const Edges&) = delete;
   Edges& operator=(const Edges&) = delete;
 
+  void replant(const Plant& plant, ProcessId self);
+
   // Null unless the flow is a foreign stream on this node. Valid while this lives.
   Input* input(FlowId flow) { return inputs_.find(flow); }
   edge::Inputs& inputs() { return inputs_; }
@@ -43,9 +45,11 @@ class Edges {
     std::size_t output = 0;
   };
 
+  void set_outputs(const Plant& plant, ProcessId self);
+
   edge::Counts counts_;
   Io& io_;
-  const Process& node_;
+  std::string address_;
   edge::Inputs inputs_;
   std::optional<EdgeSocket> socket_;
   std::map<DestinationId, std::vector<SentLevel>> levels_;

@@ -1,8 +1,12 @@
 #include "edge/inputs.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <system_error>
 #include <utility>
+
+#include "plant/describe.h"
 
 namespace fabric::edge {
 namespace {
@@ -12,17 +16,32 @@ constexpr Nanos kLongestUnread = 15ms;
 
 }  // namespace
 
-Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io) {
-  for (const FlowId id : plant.processes[self].flows) {
-    const Flow& flow = plant.flows[id];
-    if (!flow.input && !flow.spare) continue;
-    ForeignSource& source = sources_.try_emplace(flow.source, counts).first->second;
-    flows_[id] = {&source, &source.add(flow)};
-    if (flow.input)
-      bind(
-          id,
-          {{{flow.input->address, flow.input->port}}, flow.input->payload_type, flow.input->epoch_timestamp});
+Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io), counts_(counts) {
+  for (const FlowId id : plant.processes[self].flows) add(id, plant.flows[id]);
+}
+
+void Inputs::replant(const Plant& plant, ProcessId self) {
+  for (auto& [id, foreign] : flows_) {
+    if (plant.flows[id].removed) unbind(foreign);
   }
+  std::erase_if(flows_, [&](const auto& each) { return plant.flows[each.first].removed; });
+  std::erase_if(sources_, [&](const auto& each) { return plant.sources[each.first].removed; });
+  for (const FlowId id : plant.processes[self].flows) {
+    try {
+      add(id, plant.flows[id]);
+    } catch (const std::system_error& error) {
+      spdlog::error("{} has no input: {}", describe_flow(plant, id), error.what());
+    }
+  }
+}
+
+void Inputs::add(FlowId id, const Flow& flow) {
+  if ((!flow.input && !flow.spare) || flows_.contains(id)) return;
+  ForeignSource& source = sources_.try_emplace(flow.source, counts_).first->second;
+  flows_[id] = {&source, &source.add(flow)};
+  if (flow.input)
+    bind(id,
+         {{{flow.input->address, flow.input->port}}, flow.input->payload_type, flow.input->epoch_timestamp});
 }
 
 Input* Inputs::find(FlowId flow) {
@@ -33,8 +52,6 @@ Input* Inputs::find(FlowId flow) {
 void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
   if (foreign.binding == binding) return;
-  for (Foreign* other : std::exchange(patient_, {})) leave(*other, false);  // it may be about to share
-  rebound_ = true;
   unbind(foreign);
   probe(binding);
   foreign.stream->reset(binding.payload_type, binding.epoch_timestamp);
@@ -66,6 +83,8 @@ EdgeSocket Inputs::listen(const EdgePort& port, Listener listener) {
 }
 
 void Inputs::unbind(Foreign& foreign) {
+  for (Foreign* other : std::exchange(patient_, {})) leave(*other, false);  // it may be about to share
+  rebound_ = true;
   foreign.binding = {};
   foreign.sockets.clear();
   for (auto each = listeners_.begin(); each != listeners_.end();)

@@ -23,6 +23,9 @@ class Inputs {
   // Opens the ports that the plant file names, and throws if one cannot be had.
   Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts);
 
+  // An added flow whose port cannot be had is absent, since the node has others to go on with.
+  void replant(const Plant& plant, ProcessId self);
+
   // Null unless the flow is a foreign stream on this node.
   Input* find(FlowId flow);
 
@@ -51,12 +54,14 @@ class Inputs {
     bool rtcp = false;
   };
 
+  void add(FlowId id, const Flow& flow);
   EdgeSocket listen(const EdgePort& port, Listener listener);
   void unbind(Foreign& foreign);
   void leave(Foreign& foreign, bool left);
   void find_patient();
 
   Io& io_;
+  Counts& counts_;
   std::map<SourceId, ForeignSource> sources_;
   std::map<FlowId, Foreign> flows_;
   std::map<EdgePort, EdgeSocket> sockets_;  // streams with different payload types may share one

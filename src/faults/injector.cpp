@@ -33,12 +33,17 @@ bool acted_out(FaultKind kind) {
 }  // namespace
 
 FaultInjector::FaultInjector(const Plant& plant, ProcessId self, std::uint64_t seed)
-    : plant_(&plant),
-      self_(self),
-      dice_(seed, self),
-      last_on_port_(plant.processes[self].ports.size()),
-      busy_until_(last_on_port_.size()),
-      last_control_(plant.processes.size()) {}
+    : self_(self), dice_(seed, self) {
+  replant(plant);
+}
+
+void FaultInjector::replant(const Plant& plant) {
+  plant_ = &plant;
+  last_on_port_.resize(plant.processes[self_].ports.size());
+  busy_until_.resize(last_on_port_.size());
+  last_control_.resize(plant.processes.size());
+  ways_until_ = TrueTime::min();
+}
 
 void FaultInjector::add(const Fault& fault) {
   const bool local = fault.kind > FaultKind::down;
@@ -143,6 +148,7 @@ void FaultInjector::find_control_paths(TrueTime now) {
       const std::size_t way = way_from(port.peer, port.link);
       const auto& [impairment, cut, queue] = ways_[way];
       const Nanos total = delay + impairment.delay + (impairment.jitter + impairment.clump) / 2 + 1ns;
+      if (plant_->links[port.link].removed) continue;
       if (cut || impairment.loss >= 1 || total >= best[port.peer]) continue;
       hops_[port.peer] = Hop{way, at};
       frontier.emplace(best[port.peer] = total, port.peer);
@@ -152,6 +158,8 @@ void FaultInjector::find_control_paths(TrueTime now) {
 
 std::optional<ControlPassage> FaultInjector::pass_control(ProcessId from, TrueTime sent) {
   if (sent >= ways_until_) refresh(sent);
+  if (from >= plant_->processes.size()) return {};
+  if (plant_->processes[from].removed) return ControlPassage{sent};  // so that it can be told
   if (hops_.empty()) find_control_paths(sent);
 
   TrueTime at = sent;

@@ -34,6 +34,8 @@ class FaultInjector {
  public:
   FaultInjector(const Plant& plant, ProcessId self, std::uint64_t seed);
 
+  void replant(const Plant& plant);
+
   // Every process is given every fault. Throws std::invalid_argument if too many are held.
   void add(const Fault& fault);
 
@@ -71,7 +73,7 @@ class FaultInjector {
   TrueTime cross(const Impairment& impairment, TrueTime sent);
   void act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator, Machine& machine) const;
 
-  const Plant* plant_;
+  const Plant* plant_ = nullptr;
   ProcessId self_;
   Dice dice_;
   std::vector<Held> faults_;

@@ -93,7 +93,7 @@ std::vector<ProcessId> JsonFields::processes(std::string_view key, const Plant& 
   std::vector<ProcessId> ids;
   for (const auto& name : names(key)) {
     const std::size_t before = ids.size();
-    for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    for (const ProcessId id : present(plant.processes)) {
       if (matches(plant.processes[id], name)) ids.push_back(id);
     }
     if (ids.size() == before) throw std::invalid_argument(unknown_name("process", name, plant.process_ids));

@@ -65,8 +65,22 @@ class Io {
   // This node's output ring: zeros at first, and as it was left after a restart with the same size.
   virtual MutableBytes map_ring(std::size_t size) = 0;
 
+  // Likewise the ring of one destination that a later edition added. Any thread may call these, and the first
+  // call for a destination is the slow one.
+  virtual MutableBytes map_added_ring(DestinationId /*destination*/, std::size_t /*size*/) { return {}; }
+  virtual void drop_added_ring(DestinationId /*destination*/) {}
+
+  // Moves on to a later edition, which lives until the next. Throws, with nothing changed, if a port cannot
+  // be had.
+  virtual void replant(const Plant& /*plant*/) {}
+
   // Runs `work` off the machine's thread, in order, and then `done` on it. For disk writes.
   virtual void offload(std::function<void()> work, std::function<void(LocalTime now)> done) = 0;
+
+  // The same for long work of low priority, which keeps no order with that.
+  virtual void aside(std::function<void()> work, std::function<void(LocalTime now)> done) {
+    offload(std::move(work), std::move(done));
+  }
 
   // Runs `task` on the machine's thread, soon. The only call that other threads may make.
   virtual void post(std::function<void(LocalTime now)> task) = 0;

@@ -58,11 +58,21 @@ pid_t Children::start(const std::string& name, const std::vector<std::string>& a
   return pid;
 }
 
+void Children::dismiss(const std::string& name, std::chrono::seconds grace) {
+  for (Child& child : running_) {
+    if (child.name == name && !child.dismissed_by)
+      child.dismissed_by = std::chrono::steady_clock::now() + grace;
+  }
+}
+
 std::vector<Children::Ending> Children::reap() {
   std::vector<Ending> endings;
   std::erase_if(running_, [&](const Child& child) {
     int status = 0;
+    if (child.dismissed_by && std::chrono::steady_clock::now() > *child.dismissed_by)
+      kill(child.pid, SIGKILL);
     if (waitpid(child.pid, &status, WNOHANG) == 0) return false;
+    if (child.dismissed_by) return true;
     const std::string how =
         WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : fmt::format("exit code {}", WEXITSTATUS(status));
     endings.push_back({fmt::format("{} ended ({}); {} ends: {}", child.name, how, child.log.string(),

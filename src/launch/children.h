@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,9 @@ class Children {
   // The child's output is appended to `log`.
   pid_t start(const std::string& name, const std::vector<std::string>& argv,
               const std::filesystem::path& log);
+
+  // It is expected to end by itself, and is killed if it has not after `grace`. Neither is reported.
+  void dismiss(const std::string& name, std::chrono::seconds grace);
 
   struct Ending {
     std::string account;  // who ended, how, and its last words
@@ -41,6 +45,7 @@ class Children {
     pid_t pid = 0;
     std::filesystem::path log;
     std::uintmax_t log_start = 0;
+    std::optional<std::chrono::steady_clock::time_point> dismissed_by;
   };
 
   std::vector<Child> running_;

@@ -28,6 +28,8 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
                  " PLANT.toml --name NAME --dir run --base-port 7000");
   add_plant_options(command, options->plant);
   command.add_option("--name", options->name, "Its name in the plant file")->required();
+  command.add_flag("--as-kept", options->plant.as_kept,
+                   "Run the plant as --dir last had it, even if its file is edited");
   command.add_option("--reserve-mib", options->reserve_mib, "Memory for media, to make ready at the start");
   command.add_option("--cpu", options->cpu, "Move media on this CPU while it has time to spare")
       ->check(CLI::Range(0, 1023));

@@ -7,17 +7,18 @@
 #include <sys/signalfd.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
 
 #include "console/console.h"
 #include "console/crash.h"
 #include "console/files.h"
 #include "http/server.h"
 #include "launch/access.h"
+#include "launch/edition.h"
 #include "launch/fault_endpoint.h"
 #include "launch/logging.h"
 #include "launch/signals.h"
 #include "nmos/discovery.h"
-#include "plant/load.h"
 #include "plant/names.h"
 #include "plant/prune.h"
 #include "roles/replica_role.h"
@@ -30,6 +31,9 @@
 
 namespace fabric::launch {
 namespace {
+
+// A process that is removed goes on serving its neighbours, until they have moved their flows.
+constexpr auto kTimeToEmpty = 2s;
 
 // A replica's disk, which an injected fault can fill.
 class Disk final : public log::Storage {
@@ -88,7 +92,8 @@ int run_process(const ProcessOptions& options) {
   const sigset_t stop_signals = block_stop_signals();
   if (!console::outlast_crash(stop_signals)) return 0;
   start_log(options.name, options.plant.json);
-  Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
+  const std::shared_ptr<Plant> first = starting_edition(options.plant, true);
+  Plant& plant = *first;
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   raise_file_limit();
@@ -102,10 +107,31 @@ int run_process(const ProcessOptions& options) {
   runtime::Loop loop(plant, self, loop_options(options.plant, credentials));
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
-  const runtime::PortLayout layout(plant, options.plant.base_port);
-  const auto url_of = [&](ProcessId id) { return layout.url(plant, id, credentials.has_value()); };
+  if (plant.edition.number() > 0) keep_edition(options.plant.dir, plant);
+  Urls urls(plant, options.plant.base_port, credentials.has_value());
+  const auto url_of = [&](ProcessId id) { return urls.of(id); };
   const std::vector<std::string> consoles = console::page_origins(plant, url_of);
   plant.allowed_origins.insert(plant.allowed_origins.end(), consoles.begin(), consoles.end());
+  boost::asio::steady_timer leaving(worker.context());
+  const RunningRole* running = nullptr;
+  const replant::Hooks hooks{
+      .finish =
+          [&](Plant& edition) {
+            urls.add(edition);
+            edition.allowed_origins = plant.allowed_origins;
+            if (options.role != Role::registry) forget_other_destinations(edition, self);
+          },
+      .keep = [&](const Plant& edition) { keep_edition(options.plant.dir, edition); },
+      .on_removed =
+          [&] {
+            leaving.expires_after(kTimeToEmpty);
+            leaving.async_wait([&](boost::system::error_code) {
+              remove_rings(options.plant.dir, *running->editions->latest(), self);
+              loop.stop();
+            });
+          },
+      .vet = [&](const Plant& now,
+                 const Plant& next) { return vet_edition(now, next, self, options.plant); }};
   const RunningRole role =
       start_role(plant, self, loop, loop.now(),
                  {.storage = disk ? &*disk : nullptr,
@@ -113,19 +139,23 @@ int run_process(const ProcessOptions& options) {
                   .url_of = url_of,
                   .authority_file = credentials ? credentials->authority_file() : "",
                   .operator_token = credentials ? credentials->token(security::Rank::operator_) : "",
-                  .web_context = &worker.context()});
+                  .web_context = &worker.context(),
+                  .hooks = hooks});
+  running = &role;
 
   if (options.role != Role::registry) forget_other_destinations(plant, self);
   malloc_trim(0);
   media_memory.expect(options.reserve_mib << 20);  // only now, so as not to add to the peak of loading
 
-  http::ServerOptions where{options.name, plant.processes[self].address, layout.http_port(self)};
-  web::Handler handler = with_fault_endpoint(plant, loop, role.web);
+  http::ServerOptions where{options.name, plant.processes[self].address,
+                            runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
   auto* replica = dynamic_cast<ReplicaRole*>(role.machine.get());
-  handler = console::with_endpoints(
-      {plant, self, loop, dynamic_cast<Station&>(*role.machine), replica ? &replica->registry() : nullptr,
-       worker.context(), options.plant.dir, url_of, access_as(security::Rank::admin, credentials)},
-      std::move(handler));
+  web::Handler handler = replant::per_edition(*role.editions, &worker.context(), [&](const Plant& edition) {
+    return console::with_endpoints(
+        {edition, self, loop, dynamic_cast<Station&>(*role.machine), replica ? &replica->registry() : nullptr,
+         worker.context(), options.plant.dir, url_of, access_as(security::Rank::admin, credentials)},
+        with_fault_endpoint(edition, loop, role.web));
+  });
   if (credentials) {
     where.tls = security::web_server_tls(*credentials);
     where.plain = plain_access(*credentials);

@@ -19,6 +19,7 @@ struct PlantOptions {
   std::int64_t started_ns = 0;  // true time from which oscillators drift; 0 means now
   bool test_signal = false;
   bool json = false;                  // for all that is printed or logged
+  bool as_kept = false;               // run the edition that `dir` holds, whatever the file says by now
   std::filesystem::path credentials;  // needed to listen beyond loopback
 };
 

@@ -9,11 +9,12 @@
 
 #include "launch/access.h"
 #include "launch/children.h"
+#include "launch/edition.h"
 #include "launch/logging.h"
 #include "launch/placement.h"
 #include "launch/readiness.h"
 #include "launch/signals.h"
-#include "plant/load.h"
+#include "plant/change.h"
 #include "runtime/layout.h"
 #include "runtime/pin.h"
 #include "runtime/ring_file.h"
@@ -28,6 +29,7 @@ using runtime::true_now;
 
 constexpr auto kLookInterval = 100ms;
 constexpr auto kTimeToTell = 10s;
+constexpr auto kTimeToLeave = 5s;  // for a process that is removed
 constexpr auto kTimeToRun = 120s;
 constexpr auto kTimeToPlay = 15s;  // after which a destination that does not play is a matter for the status
 
@@ -54,6 +56,7 @@ std::vector<std::string> argv_of(const Process& process, const PlantOptions& opt
   add("--seed", options.seed);
   add("--started", options.started_ns);
   if (!options.credentials.empty()) add("--credentials", options.credentials.string());
+  argv.emplace_back("--as-kept");
   if (options.test_signal) argv.emplace_back("--test-signal");
   if (options.json) argv.emplace_back("--json");
   return argv;
@@ -61,7 +64,7 @@ std::vector<std::string> argv_of(const Process& process, const PlantOptions& opt
 
 std::vector<ProcessId> processes_on(const Plant& plant, const std::string& host) {
   std::vector<ProcessId> ids;
-  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+  for (const ProcessId id : present(plant.processes)) {
     if (host.empty() || plant.processes[id].host == host) ids.push_back(id);
   }
   if (ids.empty())
@@ -88,35 +91,38 @@ void write_whole(const fs::path& file, const json::value& contents) {
 
 class Supervisor {
  public:
-  Supervisor(const Plant& plant, const UpOptions& options)
-      : plant_(plant),
+  Supervisor(std::shared_ptr<const Plant> plant, const UpOptions& options)
+      : plant_(std::move(plant)),
         options_(pinned(options.plant)),
-        spans_hosts_(!options.host.empty()),
-        here_(processes_on(plant, options.host)),
-        credentials_(credentials_for(plant, here_, options_.credentials)),
-        layout_(plant, options_.base_port),
+        host_(options.host),
+        here_(processes_on(*plant_, options.host)),
+        credentials_(credentials_for(*plant_, here_, options_.credentials)),
+        layout_(*plant_, options_.base_port),
         lock_(lock_folder(options_.dir)),
         janitor_([this] { tidy(); }) {}
 
   void start() {
     tidy();
-    for (const ProcessId id : here_) runtime::check_ports_free(plant_, layout_, id);
+    for (const ProcessId id : here_) runtime::check_ports_free(*plant_, layout_, id);
     runtime::save_time_anchor(options_.dir);
-    estimate_ = estimate(plant_);
-    cpus_ = place(plant_, estimate_, here_, runtime::allowed_cpus());
+    keep_edition(options_.dir, *plant_, true);
+    estimate_ = estimate(*plant_);
+    cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
     spare_cpus_ = left_over(cpus_, runtime::allowed_cpus());
     for (const ProcessId id : here_) start(id);
+    if (plant_->edition.number() > 0) tell_edition();
   }
 
   // False if asked to stop first.
   bool await_playing() {
     TrueTime deadline = spans_hosts_ ? TrueTime::max() : true_now() + kTimeToRun;
-    const Nanos interval = spans_hosts_ ? readiness_interval(plant_) : kLookInterval;
+    const Nanos interval = spans_hosts_ ? readiness_interval(*plant_) : kLookInterval;
     const std::size_t turns_to_tell = kTimeToTell / interval + 1;
     for (std::size_t turn = here_.front(); pause(interval); ++turn) {
-      const ProcessId replica = plant_.replicas[turn % plant_.replicas.size()];
+      follow_edition();
+      const ProcessId replica = plant_->replicas[turn % plant_->replicas.size()];
       const Readiness readiness =
-          ask_readiness(plant_, url_of(replica), access_as(security::Rank::viewer, credentials_));
+          ask_readiness(*plant_, url_of(replica), access_as(security::Rank::viewer, credentials_));
       for (const Children::Ending& ending : children_.reap()) throw std::runtime_error(ending.account);
       if (readiness.stage == Readiness::playing) return true;
       if (readiness.stage == Readiness::running) deadline = std::min(deadline, true_now() + kTimeToPlay);
@@ -131,21 +137,23 @@ class Supervisor {
     return false;
   }
 
-  void announce() const {
-    write_whole(listing_path(options_),
-                json::object{{"processes", listing_}, {"spare_cpus", json::value_from(spare_cpus_)}});
+  void announce() {
+    announced_ = true;
+    write_listing();
     const std::string logs = options_.dir / "logs";
-    const std::string console = url_of(plant_.replicas[0]) + '/';
-    herald_.news("playing",
-                 fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}",
-                             plant_.name, here_.size(), logs, console),
-                 {{"name", plant_.name}, {"processes", here_.size()}, {"logs", logs}, {"console", console}});
+    const std::string console = url_of(plant_->replicas[0]) + '/';
+    herald_.news(
+        "playing",
+        fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}", plant_->name,
+                    listing_.size(), logs, console),
+        {{"name", plant_->name}, {"processes", listing_.size()}, {"logs", logs}, {"console", console}});
   }
 
   void watch(double seconds) {
     const auto began = std::chrono::steady_clock::now();
     const std::chrono::duration<double> limit{seconds};
     while ((seconds == 0 || std::chrono::steady_clock::now() - began < limit) && pause(kLookInterval)) {
+      follow_edition();
       for (const Children::Ending& ending : children_.reap()) report(ending);
     }
   }
@@ -165,10 +173,54 @@ class Supervisor {
     herald_.trouble("ended", ending.account, {{"process", ending.name}, {"clean", ending.clean}});
   }
 
-  std::string url_of(ProcessId id) const { return layout_.url(plant_, id, credentials_.has_value()); }
+  std::string url_of(ProcessId id) const { return layout_.url(*plant_, id, credentials_.has_value()); }
+
+  void write_listing() const {
+    write_whole(listing_path(options_),
+                json::object{{"processes", listing_}, {"spare_cpus", json::value_from(spare_cpus_)}});
+  }
+
+  // Its processes keep each edition in the folder. No failure here may end the plant.
+  void follow_edition() try {
+    const fs::file_time_type written = fs::last_write_time(edition_path(options_.dir));
+    if (std::exchange(edition_seen_, written) == written) return;
+    const std::string record = read_kept_edition(options_.dir);
+    if (follows(digests_in(record), plant_->edition)) take_up(read_record(record, options_.seed));
+  } catch (const std::exception& error) {
+    if (std::exchange(last_failure_, error.what()) != error.what())
+      herald_.trouble("behind", fmt::format("Cannot follow the plant's changes: {}", error.what()), {});
+  }
+
+  void take_up(std::shared_ptr<const Plant> next) {
+    const auto before = std::exchange(plant_, std::move(next));
+    const Delta processes = delta(before->processes, plant_->processes);
+    layout_ = runtime::PortLayout(*plant_, options_.base_port);
+    estimate_ = estimate(*plant_);
+    for (const ProcessId id : processes.removed) {
+      const std::string& name = before->processes[id].name;
+      children_.dismiss(name, kTimeToLeave);
+      listing_.erase(
+          std::remove_if(listing_.begin(), listing_.end(),
+                         [&](const json::value& each) { return each.at("name").as_string() == name; }),
+          listing_.end());
+    }
+    for (const ProcessId id : processes.added) {
+      if (host_.empty() || plant_->processes[id].host == host_) start(id);
+    }
+    if (announced_) write_listing();
+    tell_edition();
+  }
+
+  void tell_edition() const {
+    const std::uint32_t edition = plant_->edition.number();
+    herald_.news("edition",
+                 fmt::format("{} has been changed, and runs edition {} with {} processes here.", plant_->name,
+                             edition, listing_.size()),
+                 {{"edition", edition}, {"processes", listing_.size()}});
+  }
 
   void start(ProcessId id) {
-    const Process& process = plant_.processes[id];
+    const Process& process = plant_->processes[id];
     std::vector<std::string> argv = argv_of(process, options_);
     if (const auto mib = static_cast<int>(estimate_.memory[id] / (1 << 20)); mib > 0) {
       argv.insert(argv.end(), {"--reserve-mib", std::to_string(mib)});
@@ -194,16 +246,24 @@ class Supervisor {
   }
 
   void tidy() const {
-    for (const ProcessId id : here_) runtime::remove_ring(options_.dir, plant_.processes[id].name);
+    for (const ProcessId id : here_) runtime::remove_ring(options_.dir, plant_->processes[id].name);
     std::error_code already_gone;
+    std::vector<std::string> added;  // by later editions
+    for (const auto& ring : fs::directory_iterator(runtime::ring_path(options_.dir, ""), already_gone))
+      added.push_back(ring.path().filename());
+    for (const std::string& name : added) runtime::remove_ring(options_.dir, name);
     fs::remove(listing_path(options_), already_gone);
   }
 
   const sigset_t stop_signals_ = block_stop_signals();
-  const Plant& plant_;
+  std::shared_ptr<const Plant> plant_;
   PlantOptions options_;
   Herald herald_{options_.json};
-  bool spans_hosts_;
+  std::string host_;
+  bool spans_hosts_ = !host_.empty();
+  fs::file_time_type edition_seen_;
+  std::string last_failure_;
+  bool announced_ = false;
   std::vector<ProcessId> here_;
   Credentials credentials_;
   runtime::PortLayout layout_;
@@ -219,7 +279,7 @@ class Supervisor {
 }  // namespace
 
 int run_up(const UpOptions& options) {
-  const Plant plant = load_plant(options.plant.plant_file, options.plant.seed);
+  const std::shared_ptr<const Plant> plant = starting_edition(options.plant, !options.host.empty());
   Supervisor supervisor(plant, options);
   supervisor.start();
   if (supervisor.await_playing()) {

@@ -13,7 +13,8 @@ struct UpOptions {
 
 // Writes DIR/plant.json once the plant plays, and removes it on stopping. Throws, with the cause, if the
 // plant cannot start. Each process is this program run as:
-//   fabric ROLE PLANT.toml --name NAME --dir DIR --base-port N --seed N --started NS [--test-signal]
+//   fabric ROLE PLANT.toml --name NAME --dir DIR --base-port N --seed N --started NS --as-kept
+//   [--test-signal]
 int run_up(const UpOptions& options);
 
 }  // namespace fabric::launch

@@ -114,51 +114,53 @@ std::string_view media_type(const Format& format) {
 }
 
 std::string Resources::id_of(Kind kind, std::string_view name, std::string_view level) const {
-  std::string id = name_uuid(fmt::format("fabric\n{}\n{}\n{}\n{}", plant_.name, singular(kind), name, level));
+  std::string id =
+      name_uuid(fmt::format("fabric\n{}\n{}\n{}\n{}", plant_->name, singular(kind), name, level));
   return id.replace(id.size() - mark_.size(), mark_.size(), mark_);
 }
 
 std::string Resources::id_of(Kind kind, FlowId flow) const {
-  return id_of(kind, plant_.sources[plant_.flows[flow].source].name, plant_.flows[flow].level);
+  return id_of(kind, plant_->sources[plant_->flows[flow].source].name, plant_->flows[flow].level);
 }
 
 std::string Resources::node_id(ProcessId node) const {
-  return id_of(Kind::node, plant_.processes[node].name, "");
+  return id_of(Kind::node, plant_->processes[node].name, "");
 }
 
 std::string Resources::device_id(ProcessId node) const {
-  return id_of(Kind::device, plant_.processes[node].name, "");
+  return id_of(Kind::device, plant_->processes[node].name, "");
 }
 
 std::string Resources::receiver_id(ReceiverRef receiver) const {
-  const Destination& destination = plant_.destinations[receiver.destination];
+  const Destination& destination = plant_->destinations[receiver.destination];
   return id_of(Kind::receiver, destination.name, destination.levels[receiver.level].name);
 }
 
 std::string Resources::manifest_href(FlowId flow) const {
   return fmt::format("{}/x-nmos/connection/v1.1/single/senders/{}/transportfile",
-                     url_of_(plant_.flows[flow].node), sender_id(flow));
+                     url_of_(plant_->flows[flow].node), sender_id(flow));
 }
 
 std::vector<std::string_view> Resources::sender_legs(FlowId flow) const {
   PlaneSet planes{false, false};
-  for (const Port& port : plant_.processes[plant_.flows[flow].node].ports) {
-    const Link& link = plant_.links[port.link];
+  for (const Port& port : plant_->processes[plant_->flows[flow].node].ports) {
+    const Link& link = plant_->links[port.link];
     if (link.media) planes = {planes.red || link.planes.red, planes.blue || link.planes.blue};
   }
   return legs_of({planes.red || !planes.blue, planes.blue});
 }
 
 std::vector<std::string_view> Resources::receiver_legs(DestinationId destination) const {
-  return legs_of(plant_.destinations[destination].planes);
+  return legs_of(plant_->destinations[destination].planes);
 }
 
 json::object Resources::node(ProcessId node, PlantTime version) const {
-  const Process& process = plant_.processes[node];
+  const Process& process = plant_->processes[node];
   const std::string href = url_of_(node) + '/';
   const boost::urls::url_view url = boost::urls::parse_uri(href).value();
-  json::object resource = core(node_id(node), version, process.name, process.site);
-  add_asset_tags(resource, plant_, process);
+  json::object resource =
+      core(node_id(node), std::max(version, plant_->edition.made), process.name, process.site);
+  add_asset_tags(resource, *plant_, process);
   resource["href"] = href;
   resource["caps"].emplace_object();
   resource["services"].emplace_array();
@@ -178,9 +180,10 @@ json::object Resources::node(ProcessId node, PlantTime version) const {
 }
 
 json::object Resources::device(ProcessId node, PlantTime version) const {
-  const Process& process = plant_.processes[node];
-  json::object resource = core(device_id(node), version, process.name, process.site);
-  add_asset_tags(resource, plant_, process);
+  const Process& process = plant_->processes[node];
+  json::object resource =
+      core(device_id(node), std::max(version, plant_->edition.made), process.name, process.site);
+  add_asset_tags(resource, *plant_, process);
   add_asset_tag(resource, "function", "Router");
   resource["type"] = "urn:x-nmos:device:generic";
   resource["node_id"] = node_id(node);
@@ -193,9 +196,10 @@ json::object Resources::device(ProcessId node, PlantTime version) const {
 }
 
 json::object Resources::flow_core(Kind kind, FlowId id, PlantTime version) const {
-  const Flow& flow = plant_.flows[id];
-  const Source& source = plant_.sources[flow.source];
-  json::object resource = core(id_of(kind, id), version, source.name + ' ' + flow.level, source.label);
+  const Flow& flow = plant_->flows[id];
+  const Source& source = plant_->sources[flow.source];
+  json::object resource = core(id_of(kind, id), std::max(version, plant_->edition.made),
+                               source.name + ' ' + flow.level, source.label);
   resource["device_id"] = device_id(flow.node);
   if (kind == Kind::sender) return resource;
   resource["parents"].emplace_array();
@@ -205,7 +209,7 @@ json::object Resources::flow_core(Kind kind, FlowId id, PlantTime version) const
 }
 
 json::object Resources::source(FlowId flow, PlantTime version) const {
-  const Format& format = plant_.flows[flow].format;
+  const Format& format = plant_->flows[flow].format;
   json::object resource = flow_core(Kind::source, flow, version);
   resource["caps"].emplace_object();
   resource["clock_name"] = "clk0";
@@ -220,7 +224,7 @@ json::object Resources::source(FlowId flow, PlantTime version) const {
 }
 
 json::object Resources::flow(FlowId flow, PlantTime version) const {
-  const Format& format = plant_.flows[flow].format;
+  const Format& format = plant_->flows[flow].format;
   json::object resource = flow_core(Kind::flow, flow, version);
   resource["source_id"] = source_id(flow);
   resource["media_type"] = media_type(format);
@@ -233,9 +237,9 @@ json::object Resources::flow(FlowId flow, PlantTime version) const {
 }
 
 json::object Resources::sender(FlowId id, PlantTime version, const Subscription& subscription) const {
-  const Flow& flow = plant_.flows[id];
+  const Flow& flow = plant_->flows[id];
   json::object resource = flow_core(Kind::sender, id, version);
-  add_group_hint(resource, plant_.sources[flow.source].name, flow.level);
+  add_group_hint(resource, plant_->sources[flow.source].name, flow.level);
   resource["flow_id"] = flow_id(id);
   resource["transport"] = kTransport;
   resource["manifest_href"] = manifest_href(id);
@@ -246,7 +250,7 @@ json::object Resources::sender(FlowId id, PlantTime version, const Subscription&
 
 json::object Resources::receiver(ReceiverRef receiver, PlantTime version,
                                  const Subscription& subscription) const {
-  const Destination& destination = plant_.destinations[receiver.destination];
+  const Destination& destination = plant_->destinations[receiver.destination];
   const Level& level = destination.levels[receiver.level];
   json::object resource =
       core(receiver_id(receiver), version, destination.name + ' ' + level.name, destination.label);

@@ -40,7 +40,9 @@ std::string_view media_type(const Format& format);
 class Resources {
  public:
   Resources(const Plant& plant, UrlOf url_of)
-      : plant_(plant), url_of_(std::move(url_of)), mark_(name_uuid(plant.name).substr(0, 8)) {}
+      : plant_(&plant), url_of_(std::move(url_of)), mark_(name_uuid(plant.name).substr(0, 8)) {}
+
+  Resources of_edition(const Plant& plant) const { return {plant, url_of_}; }
 
   // All the plant's ids end alike, so that this needs no table of them.
   bool owns(std::string_view id) const { return id.ends_with(mark_); }
@@ -66,7 +68,7 @@ class Resources {
   boost::json::object receiver(ReceiverRef receiver, PlantTime version,
                                const Subscription& subscription) const;
 
-  const Plant& plant() const { return plant_; }
+  const Plant& plant() const { return *plant_; }
   std::string url_of(ProcessId process) const { return url_of_(process); }
 
  private:
@@ -74,7 +76,8 @@ class Resources {
   std::string id_of(Kind kind, FlowId flow) const;
   boost::json::object flow_core(Kind kind, FlowId flow, PlantTime version) const;
 
-  const Plant& plant_;
+  const Plant* plant_;
+  std::shared_ptr<const Plant> edition_ = keep_alive(*plant_);
   UrlOf url_of_;
   std::string mark_;
 };

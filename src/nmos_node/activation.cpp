@@ -161,6 +161,7 @@ class Job : public std::enable_shared_from_this<Job> {
     SalvoBuilder rest(service_, who_);
     rest.order.at = withdrawn.time;
     for (End& end : service_.mirror().ends()) {
+      if (end.removed) continue;
       if (!end.pending || end.pending->salvo != withdrawn.salvo ||
           std::ranges::count(items, &end, &Item::end) != 0)
         continue;

@@ -22,6 +22,7 @@ constexpr std::size_t kMaxBulk = 10'000;
 void list_ends(Kind kind, Service& service, const Call& /*call*/, const web::Reply& reply) {
   json::array ids;
   for (const End& end : service.mirror().ends()) {
+    if (end.removed) continue;
     if (end.kind == kind) ids.emplace_back(end.id + '/');
   }
   reply(web::Ready{nmos::json_response(ids)});

@@ -16,7 +16,36 @@ constexpr std::uint32_t kUsualPort = 5004;
 }  // namespace
 
 Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move(resources)), self_(self) {
+  add_ends(0, 0);
+}
+
+std::vector<std::pair<Kind, std::string>> Mirror::replant(nmos::Resources resources) {
+  const nmos::Resources before = std::exchange(resources_, std::move(resources));
+  std::vector<std::pair<Kind, std::string>> gone;
+  for (End& end : ends_) {
+    const bool removed = end.is_sender() ? plant().flows[end.flow].removed
+                                         : plant().destinations[end.receiver.destination].removed;
+    if (std::exchange(end.removed, removed) || !removed) continue;
+    by_id_.erase(end.id);
+    by_key_.erase(end.key);
+    gone.emplace_back(end.kind, end.id);
+    if (end.is_sender()) {
+      gone.insert(gone.end(),
+                  {{Kind::flow, before.flow_id(end.flow)}, {Kind::source, before.source_id(end.flow)}});
+    } else {
+      by_destination_.erase(end.receiver.destination);
+      views_.erase(end.receiver.destination);
+    }
+  }
+  std::erase_if(input_keys_, [&](const auto& each) { return plant().flows[each.second].removed; });
+  senders_.clear();
+  add_ends(before.plant().flows.size(), before.plant().destinations.size());
+  return gone;
+}
+
+void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
   for (const FlowId flow : node().flows) {
+    if (flow < known_flows) continue;
     add({.id = resources_.sender_id(flow),
          .key = sender_key(plant(), flow),
          .flow = flow,
@@ -25,6 +54,7 @@ Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move
     if (plant().flows[flow].spare) input_keys_[input_key(plant(), flow)] = flow;
   }
   for (const DestinationId id : node().destinations) {
+    if (id < known_destinations) continue;
     const Destination& destination = plant().destinations[id];
     for (std::size_t level = 0; level < destination.levels.size(); ++level) {
       add({.kind = Kind::receiver,
@@ -41,6 +71,7 @@ Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move
 
 void Mirror::add(End end) {
   End& kept = ends_.emplace_back(std::move(end));
+  kept.edition = keep_alive(plant());
   kept.active = made_up(kept);
   by_id_[kept.id] = by_key_[kept.key] = &kept;
 }
@@ -150,7 +181,7 @@ End& Mirror::find(Kind kind, const std::string& id) {
 
 FlowId Mirror::flow_of(const std::string& sender_id) {
   if (senders_.empty()) {
-    for (FlowId flow = 0; flow < plant().flows.size(); ++flow) senders_[resources_.sender_id(flow)] = flow;
+    for (const FlowId flow : present(plant().flows)) senders_[resources_.sender_id(flow)] = flow;
   }
   const auto found = senders_.find(sender_id);
   return found == senders_.end() ? kNoFlow : found->second;
@@ -185,6 +216,7 @@ void Mirror::each_resource(Kind kind, const std::function<void(boost::json::obje
   if (kind == Kind::node) return use(resources_.node(self_, {}));
   if (kind == Kind::device) return use(resources_.device(self_, {}));
   for (const End& end : ends_) {
+    if (end.removed) continue;
     if (end.kind == kind) use(resource(end));
     if (end.is_sender() && kind == Kind::source) use(resources_.source(end.flow, {}));
     if (end.is_sender() && kind == Kind::flow) use(resources_.flow(end.flow, {}));

@@ -26,6 +26,8 @@ struct End {
   FlowId flow = kNoFlow;  // a sender's own, or the one that a receiver plays
   const Format* format = nullptr;
   std::size_t legs = 1;
+  std::shared_ptr<const Plant> edition;  // that holds its format
+  bool removed = false;                  // it stays, for whatever is still on its way
 
   std::vector<Record> records;
   Record active;  // made up, with no salvo, for a state that IS-05 did not ask for
@@ -44,6 +46,9 @@ class Mirror {
  public:
   Mirror(nmos::Resources resources, ProcessId self);
   Mirror(const Mirror&) = delete;
+
+  // Returns the resources that are gone, children first.
+  std::vector<std::pair<nmos::Kind, std::string>> replant(nmos::Resources resources);
 
   // Returns the ends whose active state has changed.
   std::vector<const End*> apply(const Update& update);
@@ -75,6 +80,7 @@ class Mirror {
   void each_resource(nmos::Kind kind, const std::function<void(boost::json::object)>& use) const;
 
  private:
+  void add_ends(std::size_t known_flows, std::size_t known_destinations);
   void add(End end);
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
   bool judge(End& end, PlantTime now);

@@ -31,8 +31,15 @@ web::Handler serve(Surroundings surroundings, web::Handler rest) {
   Service& service = parts->service;
   if (!service.plant().nmos_registries.empty() || service.plant().dns_sd.browse)
     start(service, *(parts->registrar = std::make_unique<Registrar>(service)));
-  if (Adopter::has_work(service.plant(), service.surroundings().self))
-    start(service, *(parts->adopter = std::make_unique<Adopter>(service)));
+  const auto adopt = [&service, &adopter = parts->adopter] {
+    if (!adopter && Adopter::has_work(service.plant(), service.surroundings().self))
+      start(service, *(adopter = std::make_unique<Adopter>(service)));
+  };
+  adopt();
+  service.on_edition([adopt](const auto& /*gone*/) { adopt(); });
+  service.surroundings().panel.on_sender_added = [&service] {
+    boost::asio::post(service.surroundings().context, [&service] { service.when_ready([] {}); });
+  };
   const auto make_routes = [parts] {
     api::Router router;
     nmos::add_listing(router, "/x-nmos", {"connection", "node"});

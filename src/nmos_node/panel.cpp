@@ -36,6 +36,21 @@ Panel::Panel(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Age
   agent.watch(*this);
 }
 
+void Panel::replant(const Plant& plant, ProcessId self) {
+  plant_ = &plant;
+  node_ = &plant.processes[self];
+  const auto removed = [&](const auto& each) { return plant.flows[each.first].removed; };
+  std::erase_if(outputs_, removed);
+  std::erase_if(delays_, removed);
+  std::erase_if(spares_, removed);
+  std::erase_if(changed_destinations_, [&](DestinationId id) { return plant.destinations[id].removed; });
+  uses_.clear();
+  for (const auto& [key, value] : agent_.settings()) changed_settings_.insert(key);
+  publish_due_ = true;
+  const auto adopts = [&](FlowId flow) { return !plant.sources[plant.flows[flow].source].sender.empty(); };
+  if (on_sender_added && std::ranges::any_of(node_->flows, adopts)) on_sender_added();
+}
+
 void Panel::on_takes(DestinationId destination) {
   if (publish_) changed_destinations_.insert(destination);
   if (!spares_.empty()) next_binding_ = {};
@@ -161,6 +176,7 @@ void Panel::publish(PlantTime now) {
   }
   for (const std::string& key : changed_settings_) update.settings.emplace(key, setting(key));
   update.lent = agent_.lent();
+  update.plant = keep_alive(*plant_);
   publish_(std::move(update));
 }
 

@@ -31,8 +31,9 @@ struct Update {
   std::uint16_t source_port = 0;
   bool current = false;  // the node has had a lease for long enough to have been sent its settings
   std::vector<DestinationView> destinations;
-  SettingsByKey settings;    // null where one is gone
-  std::vector<FlowId> lent;  // always all of them
+  SettingsByKey settings;              // null where one is gone
+  std::vector<FlowId> lent;            // always all of them
+  std::shared_ptr<const Plant> plant;  // as keep_alive gives it
 };
 
 // A salvo as the web side asks for it, which knows no time.
@@ -54,9 +55,12 @@ class Panel final : private AgentWatcher {
   Panel(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Agent& agent, Edges& edges,
         Capture& capture);
 
+  void replant(const Plant& plant, ProcessId self);  // after the agent, the capture and the edges
+
   void poll(LocalTime now);
   void count(const CounterSink& sink) const { sink("edge_binds_failed", binds_failed_); }
 
+  std::function<void()> on_sender_added;  // a source that takes a registered sender, which needs a subscriber
   void subscribe(std::function<void(Update)> publish);
 
   void submit(LocalTime now, Order order, const SalvoCallback& done);

@@ -24,6 +24,12 @@ Registrar::Registrar(Service& service) : service_(service), timer_(service.surro
 
 void Registrar::start() {
   service_.on_change(std::bind_front(&Registrar::on_change, this));
+  service_.on_edition([this](const auto& gone) {
+    if (!registered_) return;
+    gone_.insert(gone_.end(), gone.begin(), gone.end());
+    list_all();
+    if (!sending_ && client_) send_next(200);
+  });
   on_found({});
   if (!service_.plant().dns_sd.browse) return;
   browser_ = dns_sd::browse(nmos::kRegistrationService, [this](std::vector<dns_sd::Service> found) {
@@ -84,11 +90,23 @@ void Registrar::on_node(int status) {
   deleted_ = false;
   fixed_.clear();
   versions_.clear();
-  for (const Kind kind : {Kind::device, Kind::source, Kind::flow})
-    mirror.each_resource(kind, [&](auto resource) { fixed_.emplace_back(kind, std::move(resource)); });
-  for (const End& end : service_.mirror().ends()) changed_.insert(&end);
+  gone_.clear();
+  list_all();
   beat();
   send_next(status);
+}
+
+void Registrar::list_all() {
+  for (const Kind kind : {Kind::device, Kind::source, Kind::flow})
+    service_.mirror().each_resource(kind,
+                                    [&](auto resource) { fixed_.emplace_back(kind, std::move(resource)); });
+  for (const End& end : service_.mirror().ends()) changed_.insert(&end);
+}
+
+void Registrar::on_gone(int /*status*/) {
+  gone_.pop_front();
+  sending_ = false;
+  send_next(200);
 }
 
 void Registrar::on_deleted(int /*status*/) { register_node(); }
@@ -98,7 +116,12 @@ void Registrar::send_next(int status) {
   if (status / 100 != 2) spdlog::warn("the NMOS registry refuses a resource with {}", status);
   if (sending_ && on_its_way_ == nullptr) fixed_.pop_front();
   on_its_way_ = nullptr;
-  sending_ = !fixed_.empty() || !changed_.empty();
+  std::erase_if(changed_, [](const End* end) { return end->removed; });
+  sending_ = !gone_.empty() || !fixed_.empty() || !changed_.empty();
+  if (!gone_.empty()) {
+    const auto& [kind, id] = gone_.front();
+    return call({"DELETE", fmt::format("/resource/{}/{}", nmos::plural(kind), id)}, &Registrar::on_gone);
+  }
   if (!fixed_.empty()) return post(fixed_.front().first, fixed_.front().second, &Registrar::send_next);
   if (changed_.empty()) return;
   on_its_way_ = changed_.extract(changed_.begin()).value();

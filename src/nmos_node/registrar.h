@@ -22,7 +22,9 @@ class Registrar {
   void post(nmos::Kind kind, boost::json::object resource, Step next);
   void register_node();
   void on_node(int status);
+  void list_all();
   void on_deleted(int status);
+  void on_gone(int status);
   void send_next(int status);
   void beat();
   void on_beat(int status);
@@ -44,6 +46,7 @@ class Registrar {
   bool sending_ = false;
   bool deleted_ = false;                                          // its record from an earlier run
   std::deque<std::pair<nmos::Kind, boost::json::object>> fixed_;  // still to be sent, parents first
+  std::deque<std::pair<nmos::Kind, std::string>> gone_;           // still to be deleted
   std::set<const End*> changed_;
   const End* on_its_way_ = nullptr;
   std::map<const End*, PlantTime> versions_;  // as last sent

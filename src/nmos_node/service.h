@@ -32,6 +32,10 @@ class Service {
   Mirror& mirror() { return *mirror_; }
   void on_change(std::function<void(const End&)> listener) { listener_ = std::move(listener); }
 
+  // After each later edition of the plant, with the resources that it removed.
+  using OnEdition = std::function<void(const std::vector<std::pair<nmos::Kind, std::string>>& gone)>;
+  void on_edition(OnEdition listener) { edition_listeners_.push_back(std::move(listener)); }
+
   // Calls `done` once the mirror makes `condition` true, or patience has run out.
   void await(std::function<bool()> condition, Nanos patience, std::function<void()> done);
 
@@ -53,12 +57,14 @@ class Service {
   };
 
   void on_update(const Update& update);
+  void replant(const Plant& edition);
   SalvoCallback back_here(SalvoCallback done);
 
   Surroundings with_;
   std::unique_ptr<Mirror> mirror_;
   std::vector<std::function<void()>> early_;
   std::function<void(const End&)> listener_;
+  std::vector<OnEdition> edition_listeners_;
   std::list<Waiter> waiters_;
 };
 

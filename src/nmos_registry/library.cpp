@@ -20,8 +20,11 @@ Library::Library(const Resources& resources, std::uint64_t seed)
   post(runtime::run_in_background);
 }
 
-void Library::replace(Ledger::Contents ledger, registry::Timelines timelines, registry::Settings settings) {
-  post([this, ledger = std::move(ledger), timelines = std::move(timelines), settings = std::move(settings)] {
+void Library::replace(const Resources& resources, Ledger::Contents ledger, registry::Timelines timelines,
+                      registry::Settings settings) {
+  post([this, resources, ledger = std::move(ledger), timelines = std::move(timelines),
+        settings = std::move(settings)] {
+    own_ = OwnResources(resources);
     std::unordered_set<std::string> left_over;
     for (const Kind kind : kKinds) {
       for (const auto& [stamp, item] : index_.all(kind)) left_over.insert(item->record->id());

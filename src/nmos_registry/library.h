@@ -27,7 +27,8 @@ class Library {
   Library(const Resources& resources, std::uint64_t seed);
   ~Library() { worker_.stop(); }
 
-  void replace(Ledger::Contents ledger, registry::Timelines timelines, registry::Settings settings);
+  void replace(const Resources& resources, Ledger::Contents ledger, registry::Timelines timelines,
+               registry::Settings settings);
   void update(News news, Stamp clock);
 
   // So much news waits that no more should be sent.

@@ -82,7 +82,7 @@ void OwnResources::list(const Ledger::Contents& ledger, const registry::Timeline
     add(Kind::node, id, resources_.node(id, {}));
     add(Kind::device, id, resources_.device(id, {}));
   }
-  for (FlowId id = 0; id < plant.flows.size(); ++id) {
+  for (const FlowId id : present(plant.flows)) {
     add(Kind::source, id, resources_.source(id, {}));
     add(Kind::flow, id, resources_.flow(id, {}));
     if (id < ledger.senders.size() && ledger.senders[id]) {
@@ -102,7 +102,8 @@ void OwnResources::list(const Ledger::Contents& ledger, const registry::Timeline
 }
 
 void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink& sink) const {
-  if (sender.flow() >= resources_.plant().flows.size()) return;
+  if (sender.flow() >= resources_.plant().flows.size() || resources_.plant().flows[sender.flow()].removed)
+    return;
   sink(make_record(
       Kind::sender,
       resources_.sender(sender.flow(), version(sender.version()), {sender.active(), sender.peer()}),

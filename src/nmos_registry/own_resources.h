@@ -25,7 +25,7 @@ std::uint64_t description_of(const Resources& resources);
 
 class OwnResources {
  public:
-  explicit OwnResources(const Resources& resources) : resources_(resources) {}
+  explicit OwnResources(Resources resources) : resources_(std::move(resources)) {}
 
   void list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
             const registry::Settings& settings, const RecordSink& sink);
@@ -33,7 +33,7 @@ class OwnResources {
   void list_sender(const stored::OwnSender& sender, const RecordSink& sink) const;
 
  private:
-  const Resources& resources_;
+  Resources resources_;
   Stamp first_ = 0;
   std::vector<Stamp> first_receivers_;  // by destination
 };

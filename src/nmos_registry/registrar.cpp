@@ -15,13 +15,20 @@ constexpr Nanos kDeaf = 1s;      // longer than an election
 Registrar::Registrar(Registry& registry, LocalTime now, UrlOf url_of, http::Access own_access)
     : registry_(registry),
       context_(registry.wake(now)),
-      resources_(context_.plant, std::move(url_of)),
+      first_resources_(*context_.shared_plant, std::move(url_of)),
       url_(resources_.url_of(context_.self)),
       ledger_(std::bind_front(&Registrar::on_change, this)),
       outbox_(context_),
       dispatcher_(context_, ledger_, outbox_, std::move(own_access),
                   std::bind_front(&Registrar::on_machine, this)) {
   context_.annex = this;
+}
+
+// Subscribers must hear of it, so the next description does not wait for a query.
+void Registrar::replant() {
+  resources_ = resources_.of_edition(*context_.shared_plant);
+  described_ = false;
+  briefed_ = 0;
 }
 
 void Registrar::on_machine(std::function<void()> task) {
@@ -89,7 +96,7 @@ void Registrar::consult(Library::Work work, OnVerdict refuse) {
 void Registrar::describe(const OnVerdict& done) {
   if (described_ && ledger_.head().described() != 0) return done({});
   stored::Change change;
-  change.set_describe(description_of(resources_) ^ context_.channel.catalog());
+  change.set_describe(description_of(resources_) ^ context_.catalog);
   outbox_.submit(std::move(change), [this, done](const Verdict& verdict) {
     described_ = described_ || verdict.status == 200;
     done(verdict);
@@ -98,11 +105,12 @@ void Registrar::describe(const OnVerdict& done) {
 
 void Registrar::brief_library() {
   const Stamp described = ledger_.head().described();
-  if (!library_ || described == 0 || !context_.same_plant()) return;
+  if (!library_ || !described_ || described == 0 || !context_.same_plant()) return;
   if (library_->overwhelmed()) {
     briefed_ = 0;  // it is sent everything, once it has caught up
   } else if (briefed_ != described) {
-    library_->replace(ledger_.freeze(), context_.state.freeze_timelines(), context_.state.settings());
+    library_->replace(resources_, ledger_.freeze(), context_.state.freeze_timelines(),
+                      context_.state.settings());
     briefed_ = described;
   } else if (!news_.empty()) {
     library_->update(std::move(news_), ledger_.head().clock());
@@ -202,6 +210,8 @@ SteadyTime Registrar::poll() {
   if (context_.steady() >= next_round_ && (described || library_ || !leases_.empty())) {
     next_round_ = context_.steady() + kRound;
     watch_quorum();
+    if (library_ && !described_ && context_.in_service() && !std::exchange(describing_, true))
+      describe([this](const Verdict&) { describing_ = false; });
     tell_others();
     if (context_.log->leading()) collect();
     if (context_.log->leading() && described) senders_.poll();
@@ -271,9 +281,9 @@ std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& na
 
 ListThirdParties Registrar::freeze_destinations() {
   if (ledger_.size() == 0) return nullptr;
-  return [&plant = context_.plant, records = ledger_.freeze().records, now = context_.time()] {
-    return list_receivers(plant, records, now);
-  };
+  return [&plant = *context_.shared_plant, edition = keep_alive(context_.plant),
+          records = ledger_.freeze().records,
+          now = context_.time()] { return list_receivers(plant, records, now); };
 }
 
 }  // namespace fabric::nmos

@@ -16,7 +16,9 @@ class Registrar final : public registry::Annex {
   Registrar(Registry& registry, LocalTime now, UrlOf url_of, http::Access own_access);
   ~Registrar() override { context_.annex = nullptr; }
 
-  const Resources& resources() const { return resources_; }
+  void replant();  // after the registry
+
+  bool owns(std::string_view id) const { return first_resources_.owns(id); }
   const std::string& url() const { return url_; }
 
   // Any thread may call these four. `done` runs on the machine's thread, and `work` on the library's.
@@ -52,7 +54,8 @@ class Registrar final : public registry::Annex {
 
   Registry& registry_;
   registry::Context& context_;
-  const Resources resources_;
+  const Resources first_resources_;  // for other threads
+  Resources resources_ = first_resources_;
   const std::string url_;
   Ledger ledger_;
   Outbox outbox_;
@@ -70,6 +73,7 @@ class Registrar final : public registry::Annex {
   News news_;
   Stamp briefed_ = 0;  // the description that the library has, or 0 if it needs everything again
   bool described_ = false;
+  bool describing_ = false;
 };
 
 }  // namespace fabric::nmos

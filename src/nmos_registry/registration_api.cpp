@@ -51,7 +51,7 @@ void add_resources(api::Router& router, Registrar& registrar, Minor minor) {
       {"POST", root_of(minor) + "/resource"}, [&registrar, minor](const api::Call& call, web::Reply reply) {
         stored::Change change;
         *change.mutable_put() = read_registration(call.request.body, minor);
-        if (registrar.resources().owns(change.put().id()))
+        if (registrar.owns(change.put().id()))
           throw api::BadRequest("the id belongs to the plant, whose own resources need no registering");
         registrar.change(std::move(change), answer(std::move(reply)));
       });

@@ -23,9 +23,17 @@ Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
       streams_(plant),
       retention_(backlog_time(plant)),
       shutter_(io, clock, 2 * retention_) {
+  replant(plant, self, input_of);
+}
+
+// Added flows have higher ids than any before, so the order holds.
+void Capture::replant(const Plant& plant, ProcessId self, const InputOf& input_of) {
+  streams_ = Streams(plant);
+  std::erase_if(senders_, [&](const Sender& sender) { return plant.flows[sender.flow].removed; });
   std::vector<FlowId> flows = plant.processes[self].flows;
   std::ranges::sort(flows);
   for (const FlowId flow : flows) {
+    if (index_of(flow) < senders_.size()) continue;
     const Format& format = plant.flows[flow].format;
     auto shape =
         std::ranges::find(shapes_, format, [](const Shape& known) { return known.packing.format(); });

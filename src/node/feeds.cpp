@@ -17,6 +17,13 @@ Feeds::Feeds(const Plant& plant, ProcessId self, const Clock& clock, const Paths
       forwarder_(forwarder),
       retention_(backlog_time(plant)) {}
 
+void Feeds::replant(const Plant& plant) {
+  plant_ = &plant;
+  index_.resize(plant.flows.size(), kNotHeld);
+  streams_ = Streams(plant);
+  ledger_.replant(plant);
+}
+
 // Each packet's line is fetched well ahead of it, and then, once the line can say where, its place in the
 // feed.
 void Feeds::receive(std::span<const TrunkPacket> packets, bool live) {

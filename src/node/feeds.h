@@ -17,6 +17,8 @@ class Feeds {
   Feeds(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Joins& joins,
         Forwarder& forwarder);
 
+  void replant(const Plant& plant);
+
   void hold(LocalTime now, const Destination& destination, FlowId flow, FrameNumber from);
   void release(const Destination& destination, FlowId flow);
 

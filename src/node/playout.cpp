@@ -32,12 +32,22 @@ std::size_t write_blank(Rate rate, const Format& format, FrameNumber frame, Muta
 
 Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds,
                  FrameSink sent_out)
-    : clock_(clock),
-      feeds_(feeds),
-      sent_out_(std::move(sent_out)),
-      ring_(plant, self, io),
-      index_of_(plant.destinations.size()) {
+    : clock_(clock), feeds_(feeds), sent_out_(std::move(sent_out)), ring_(plant, self, io) {
+  replant(plant, self);
+}
+
+// An output's position is that of its place in the rings, so one that is removed only leaves its group.
+void Playout::replant(const Plant& plant, ProcessId self) {
+  const auto removed = [&](std::size_t index) { return plant.destinations[outputs_[index].id].removed; };
+  for (Group& group : groups_) {
+    std::erase_if(group.members, removed);
+    std::erase_if(group.waiting, removed);
+  }
+  ring_.replant(plant, self);
+  const std::size_t known = index_of_.size();
+  index_of_.resize(plant.destinations.size());
   for (const DestinationId id : plant.processes[self].destinations) {
+    if (id < known) continue;
     const Destination& destination = plant.destinations[id];
     std::vector<Format> formats;
     for (const Level& level : destination.levels) formats.push_back(level.format);
@@ -48,6 +58,7 @@ Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     const std::uint32_t group = std::ranges::find_if(groups_, alike) - groups_.begin();
     if (group == groups_.size()) groups_.push_back({destination.rate, destination.link_offset, formats});
     groups_[group].members.push_back(outputs_.size());
+    groups_[group].waiting.push_back(outputs_.size());
     index_of_[id] = outputs_.size();
     const auto has_output = [](const Level& level) { return level.output.has_value(); };
     outputs_.push_back({id, group, std::ranges::any_of(destination.levels, has_output)});

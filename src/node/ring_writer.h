@@ -7,10 +7,15 @@
 
 namespace fabric {
 
-// Destinations are named by their position among the node's own.
+// Destinations are named by their position among those that the node has had since it started. Each that a
+// later edition adds has a ring of its own, so that no reader of the others sees anything move.
 class RingWriter {
  public:
   RingWriter(const Plant& plant, ProcessId self, Io& io);
+
+  // For any thread: maps the rings that an edition needs, which is too slow for the machine's.
+  static void prepare(const Plant& plant, ProcessId self, Io& io);
+  void replant(const Plant& plant, ProcessId self);
 
   // Takes the destination's next slot from its readers, and returns the room for the levels' bytes.
   MutableBytes begin(std::size_t index);
@@ -27,17 +32,21 @@ class RingWriter {
 
  private:
   struct Place {
-    std::size_t slots_offset;
+    std::uint8_t* slots;
+    std::uint64_t* published_head;
     std::uint32_t slot_bytes;
-    std::uint32_t slot_count;
     std::uint32_t content_offset;
     std::uint64_t head;
   };
 
-  std::uint8_t* slot(const Place& place) const;
+  struct Layout;
 
-  MutableBytes ring_;
-  std::uint64_t* heads_ = nullptr;
+  void open(const Plant& plant, const Layout& layout, MutableBytes ring);
+  static std::uint8_t* slot(const Place& place);
+
+  Io& io_;
+  std::span<RingEntry> first_entries_;
+  DestinationId next_added_;  // the lowest id that may yet need a ring
   std::vector<Place> places_;
   std::vector<SourceId> source_of_;  // by flow
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <fstream>
 
 #include "plant/networks.h"
@@ -13,6 +14,8 @@ namespace fabric {
 namespace {
 
 constexpr std::uintmax_t kMaxFileBytes = 64 << 20;
+constexpr std::string_view kSections[] = {"lists", "formats", "defaults", "registry",    "router",
+                                          "node",  "link",    "source",   "destination", "audience"};
 
 toml::table parse_toml(std::string_view text, std::string_view file_name) {
   try {
@@ -30,19 +33,39 @@ std::vector<Network> read_networks(const plant_file::Fields& root, std::string_v
   root.fail(key, error.what());
 }
 
-}  // namespace
+std::uint64_t add_to_digest(std::uint64_t digest, std::string_view text) {
+  for (const unsigned char byte : text) digest = mix(digest, byte);
+  return mix(digest, text.size());
+}
 
-Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64_t seed) {
+// Of what the file says, whatever its comments, spacing and line ends. It is stored, so it leaves nothing to
+// the library's way of printing.
+std::uint64_t add_to_digest(std::uint64_t digest, const toml::node& node) {
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, value] : *table) digest = add_to_digest(add_to_digest(digest, key.str()), value);
+  } else if (const toml::array* array = node.as_array()) {
+    for (const toml::node& item : *array) digest = add_to_digest(digest, item);
+  } else if (const auto* text = node.as_string()) {
+    digest = add_to_digest(digest, text->get());
+  } else {
+    digest = mix(digest, node.is_boolean() ? std::uint64_t{node.value_or(false)}
+                                           : std::bit_cast<std::uint64_t>(node.value_or(0.0)));
+  }
+  return mix(digest, 0);
+}
+
+Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, std::uint64_t seed,
+            const Inheritance& inherited) {
   using namespace plant_file;
-  const toml::table table = parse_toml(toml, file_name);
+  const toml::table table = parse_toml(text.toml, text.file_name);
   const Fields root(table);
   root.allow_only({"name", "house_rate", "tick", "allow_faults", "allowed_origins", "nmos_registries",
                    "dns_sd", "allowed_networks", "lists", "formats", "defaults", "registry", "router", "node",
                    "link", "source", "destination", "audience"});
   root.table("defaults").allow_only({"process", "link", "source", "destination"});
 
-  const std::filesystem::path file(file_name);
-  Plant plant{.name = root.text("name", file.stem().string()),
+  const std::string stem = std::filesystem::path(text.file_name).stem();
+  Plant plant{.name = root.text("name", inherited.name.empty() ? stem : inherited.name),
               .allow_faults = root.flag("allow_faults", false)};
   if (plant.name.empty()) root.fail("name", "it is empty");
   if (root.has("house_rate")) plant.house_rate = root.parsed("house_rate", parse_rate);
@@ -58,12 +81,39 @@ Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64
       root.fail("nmos_registries",
                 fmt::format(R"("{}" is not an address such as "http://10.1.0.5:8010")", url));
   }
-  read_processes(root, seed, plant);
-  read_links(root, seed, plant);
-  read_endpoints(root, file.parent_path(), plant);
+  read_processes(root, {seed, inherited.processes}, plant);
+  read_links(root, {~seed, inherited.links}, plant);
+  read_endpoints(root, {folder, text.files}, plant);
   read_first_routes(root, seed, plant);
-  plant.tick = root.has("tick") ? root.duration("tick", 100us, 4ms, 0s) : choose_tick(plant);
+  const bool chosen = !root.has("tick") && inherited.tick == 0ns;
+  plant.tick = chosen ? choose_tick(plant) : root.duration("tick", 100us, 4ms, inherited.tick);
+
+  std::uint64_t digest = add_to_digest(0, table);
+  for (const auto& [name, content] : text.files) digest = add_to_digest(digest, content);
+  plant.edition = {.text = std::move(text), .seed = seed, .digests = {digest}};
+  for (const auto& [key, value] : table) {
+    if (std::ranges::count(kSections, key.str()) == 0)
+      plant.edition.settings[std::string(key.str())] = add_to_digest(0, value);
+  }
   return plant;
+}
+
+}  // namespace
+
+const std::string& plant_file::Attachments::read(const std::string& name) const {
+  if (const auto found = files.find(name); found != files.end()) return found->second;
+  if (!folder) throw PlantError(fmt::format("{}: it did not come with the plant file", name));
+  std::string content = read_text_file(*folder / name);
+  return files[name] = std::move(content);
+}
+
+Plant parse_plant(std::string_view toml, std::string_view file_name, std::uint64_t seed) {
+  return parse({std::string(file_name), std::string(toml)}, std::filesystem::path(file_name).parent_path(),
+               seed, {});
+}
+
+Plant parse_plant(const PlantText& text, std::uint64_t seed, const Inheritance& inherited) {
+  return parse(text, std::nullopt, seed, inherited);
 }
 
 Plant load_plant(const std::filesystem::path& file, std::uint64_t seed) {

@@ -18,6 +18,17 @@ struct PlantError : std::runtime_error {
 Plant parse_plant(std::string_view toml, std::string_view file_name = "plant", std::uint64_t seed = 0);
 Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0);
 
+// What a later edition takes over from the running plant.
+struct Inheritance {
+  std::string name;  // these two stand unless the file says otherwise
+  Nanos tick{0};
+  std::vector<ProcessId> processes;  // by position in the file: the ids that values are drawn by
+  std::vector<LinkId> links;
+};
+
+// Reads nothing from disk.
+Plant parse_plant(const PlantText& text, std::uint64_t seed, const Inheritance& inherited = {});
+
 // A whole plant file, or a file that it names. Throws PlantError.
 std::string read_text_file(const std::filesystem::path& file);
 

@@ -1,6 +1,7 @@
 #include "plant/paths.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 #include "plant/seeded.h"
@@ -18,21 +19,36 @@ std::size_t slot(std::size_t id, Plane plane) { return id * 2 + static_cast<std:
 
 }  // namespace
 
-Paths::Paths(const Plant& plant)
-    : plant_(&plant), up_(plant.links.size(), true), toward_(plant.processes.size() * 2) {
-  for (const Flow& flow : plant.flows) origins_.push_back({flow.node, !flow.via.empty()});
-  for (const Link& link : plant.links) usable_.push_back(media_planes(link));
-  for (const Process& process : plant.processes) forwards_.push_back(process.role == Role::router);
+Paths::Paths(const Plant& plant) {
+  replant(plant);
+  for (LinkId link = 0; link < plant.links.size(); ++link) {
+    up_[link] = !plant.links[link].removed;
+    usable_[link] = media_planes(plant.links[link]);
+  }
+  version_ = 0;
+}
+
+void Paths::replant(const Plant& plant) {
+  plant_ = &plant;
+  up_.resize(plant.links.size(), false);
+  usable_.resize(plant.links.size(), kNeither);
+  for (const Flow& flow : std::span(plant.flows).subspan(origins_.size()))
+    origins_.push_back({flow.node, !flow.via.empty()});
+  for (const Process& process : std::span(plant.processes).subspan(forwards_.size()))
+    forwards_.push_back(process.role == Role::router);
+  toward_.assign(plant.processes.size() * 2, {});
+  via_hops_.clear();
+  ++version_;
 }
 
 void Paths::set_link_up(LinkId link, bool up) {
-  if (up_[link] == up) return;
+  if (up_[link] == up || (up && plant_->links[link].removed)) return;
   up_[link] = up;
-  usable_[link] = up ? media_planes(plant_->links[link]) : kNeither;
+  const PlaneSet was = std::exchange(usable_[link], up ? media_planes(plant_->links[link]) : kNeither);
   ++version_;
   for (ProcessId node = 0; node < plant_->processes.size(); ++node) {
     for (const Plane plane : kPlanes) {
-      if (media_planes(plant_->links[link]).has(plane)) toward_[slot(node, plane)].hops.clear();
+      if (was.has(plane) || usable(link, plane)) toward_[slot(node, plane)].hops.clear();
     }
   }
   via_hops_.clear();

@@ -18,7 +18,11 @@ class Paths {
   static constexpr std::uint16_t kUnreachable = 0xFFFF;
   using Hops = std::vector<std::uint16_t>;  // by process
 
-  explicit Paths(const Plant& plant);  // every link starts up
+  explicit Paths(const Plant& plant);  // every link starts up, unless it is removed
+
+  // Moves on to a later edition, and changes no path: an added link starts down, and a removed one stays as
+  // it was until it is set down.
+  void replant(const Plant& plant);
 
   bool link_up(LinkId link) const { return up_[link]; }
   void set_link_up(LinkId link, bool up);
@@ -60,7 +64,7 @@ class Paths {
   std::optional<PortId> descend(ProcessId at, FlowId flow, Plane plane, const Hops& hops) const;
   const Hops& hops_to_via(FlowId flow, Plane plane) const;
 
-  const Plant* plant_;
+  const Plant* plant_ = nullptr;
   std::vector<bool> up_;
   std::vector<PlaneSet> usable_;        // by link
   std::vector<std::uint8_t> forwards_;  // by process

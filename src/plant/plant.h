@@ -7,8 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "plant/format.h"
-#include "plant/ids.h"
+#include "plant/edition.h"
 
 namespace fabric {
 
@@ -22,6 +21,8 @@ struct ClockSpec {
   double drift_ppm = 0;
   double wander_ppb_per_s = 0;
   std::uint8_t priority = 128;  // lowest wins
+
+  bool operator==(const ClockSpec&) const = default;
 };
 
 // What the runtime does to traffic going one way over a link.
@@ -34,19 +35,23 @@ struct Impairment {
   Nanos latency{0};    // the most that a real link adds by itself: planned for, and not injected
 
   Nanos steady_delay() const { return latency + delay; }
+  bool operator==(const Impairment&) const = default;
 };
 
 struct Link {
   ProcessId a = 0;
   ProcessId b = 0;
   PlaneSet planes;
-  bool media = true;          // false: clocks and control only
+  bool media = true;  // false: clocks and control only
+  bool removed = false;
   std::int64_t capacity = 0;  // bits a second, each way
   std::uint32_t mtu = 1500;
   Nanos max_asymmetry{0};  // declared; the real difference is in the two delays
   bool ptp_aware = true;   // injected jitter and queueing are reported in correctionField
   Impairment a_to_b;
   Impairment b_to_a;
+
+  bool operator==(const Link&) const = default;
 };
 
 // One end of a link. Two processes may share several links.
@@ -66,6 +71,7 @@ struct Process {
   std::vector<Port> ports;
   std::vector<FlowId> flows;                // captured here
   std::vector<DestinationId> destinations;  // output here
+  bool removed = false;
 };
 
 // A UDP address at the fabric's edge, where plain RTP comes in or goes out.
@@ -74,7 +80,9 @@ struct EdgeAddress {
   std::uint16_t port = 0;
   std::uint8_t payload_type = 96;
   std::optional<std::uint8_t> burst_ms;  // of an output: the most media that may leave at once
-  std::uint32_t epoch_timestamp = 0;  // what its SDP's mediaclk adds to every timestamp
+  std::uint32_t epoch_timestamp = 0;     // what its SDP's mediaclk adds to every timestamp
+
+  bool operator==(const EdgeAddress&) const = default;
 };
 
 inline constexpr int kMulticastHops = 32;
@@ -88,8 +96,11 @@ struct Flow {
   std::optional<EdgeAddress> input;  // a foreign stream, in place of a generated signal
   Nanos input_buffer{0};  // whole frames: a foreign stream counts as captured this long after it comes
   bool spare = false;     // a foreign stream whose address comes later, through the log
+  bool removed = false;
   std::optional<Nanos> locked_within;  // of plant time: a foreign stream that keeps its timestamps
   std::vector<ProcessId> via;          // routers to pass through: in each plane, the first that it can reach
+
+  bool operator==(const Flow&) const = default;
 };
 
 // `test` is for the judge to decode; `bars` is for people to watch and hear.
@@ -102,6 +113,9 @@ struct Source {
   Signal signal = Signal::test;
   std::vector<FlowId> flows;
   std::string sender;  // the registered NMOS senders that feed it: a group, a label, an id or kAnySender
+  bool removed = false;
+
+  bool operator==(const Source&) const = default;
 };
 
 inline constexpr std::string_view kAnySender = "*";
@@ -110,6 +124,8 @@ struct Level {
   std::string name;  // as Flow::level
   Format format;
   std::optional<EdgeAddress> output;  // also sent out as plain RTP
+
+  bool operator==(const Level&) const = default;
 };
 
 // The flow on each level of a destination, or kNoFlow.
@@ -122,8 +138,11 @@ struct Destination {
   Rate rate;
   Nanos link_offset{0};
   PlaneSet planes;
+  bool removed = false;
   std::vector<Level> levels;  // video first, then audio, then data
   Route first_route;          // used when the registry has nothing stored
+
+  bool operator==(const Destination&) const = default;
 };
 
 // An IPv4 network, in host byte order.
@@ -158,6 +177,30 @@ struct Plant {
   std::unordered_map<std::string, ProcessId> process_ids;
   std::unordered_map<std::string, SourceId> source_ids;
   std::unordered_map<std::string, DestinationId> destination_ids;
+
+  Edition edition;
 };
+
+// For whatever may outlast the plant's edition. Null for a plant that outlives its process.
+inline std::shared_ptr<const Plant> keep_alive(const Plant& plant) { return plant.edition.owner.lock(); }
+
+// The ids of a table's rows that are not removed.
+template <class Row>
+std::vector<std::uint32_t> present(const std::vector<Row>& table) {
+  std::vector<std::uint32_t> ids;
+  for (std::uint32_t id = 0; id < table.size(); ++id) {
+    if (!table[id].removed) ids.push_back(id);
+  }
+  return ids;
+}
+
+// Gives each end of a link its next port.
+inline void add_ports(Plant& plant, LinkId id) {
+  const Link& link = plant.links[id];
+  std::vector<Port>& a = plant.processes[link.a].ports;
+  std::vector<Port>& b = plant.processes[link.b].ports;
+  a.push_back({id, link.b, static_cast<PortId>(b.size())});
+  b.push_back({id, link.a, static_cast<PortId>(a.size() - 1)});
+}
 
 }  // namespace fabric

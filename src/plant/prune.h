@@ -11,7 +11,7 @@ namespace fabric {
 // Leaves those destinations with only their node, rate and link offset.
 inline void forget_other_destinations(Plant& plant, ProcessId self) {
   for (Destination& destination : plant.destinations) {
-    if (destination.node == self) continue;
+    if (destination.node == self || destination.removed) continue;
     plant.destination_ids.erase(destination.name);
     // Moved out first, since a string that is assigned to keeps its memory.
     const Destination whole = std::exchange(destination, {});

@@ -30,14 +30,14 @@ bool in_share(std::size_t index, double share) {
 
 class EndpointReader {
  public:
-  EndpointReader(const std::filesystem::path& folder, Plant& plant) : folder_(folder), plant_(plant) {}
+  EndpointReader(const Attachments& attached, Plant& plant) : attached_(attached), plant_(plant) {}
 
   void add_destinations(const Fields& entry) {
     allow_with_levels(entry, {"each", "name", "label", "node", "rate", "link_offset", "plane", "route"});
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
-        read_levels(entry, {"output", "payload_type", "burst"}, "output", folder_, plant_);
+        read_levels(entry, {"output", "payload_type", "burst"}, "output", attached_, plant_);
     Destination model{.label = entry.text("label", ""),
                       .rate = levels.front().format.rate,
                       .link_offset = entry.duration("link_offset", 1ms, 2s, 40ms),
@@ -60,8 +60,8 @@ class EndpointReader {
                               "split_audio", "spare", "sender", "locked_within"});
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
-    const std::vector<LevelSpec> levels =
-        read_levels(entry, {"node", "lag", "via", "input", "sdp", "payload_type"}, "input", folder_, plant_);
+    const std::vector<LevelSpec> levels = read_levels(
+        entry, {"node", "lag", "via", "input", "sdp", "payload_type"}, "input", attached_, plant_);
     const double split = entry.number("split_audio", 0, 1, 0);
     if (split > 0 && nodes.size() < 2) entry.fail("split_audio", "it needs two or more nodes in `node`");
     const std::string label = entry.text("label", "");
@@ -154,7 +154,7 @@ class EndpointReader {
     }
   }
 
-  const std::filesystem::path& folder_;
+  const Attachments& attached_;
   Plant& plant_;
   std::set<std::string> ports_;
 };
@@ -162,8 +162,8 @@ class EndpointReader {
 }  // namespace
 
 // Destinations come first: their link offsets set the backlog that each source must fit.
-void read_endpoints(const Fields& root, const std::filesystem::path& folder, Plant& plant) {
-  EndpointReader reader(folder, plant);
+void read_endpoints(const Fields& root, const Attachments& attached, Plant& plant) {
+  EndpointReader reader(attached, plant);
   for (const Fields& entry : root.entries("destination", "destination")) reader.add_destinations(entry);
   const Nanos backlog = backlog_time(plant);
   for (const Fields& entry : root.entries("source", "source")) reader.add_sources(entry, backlog);

@@ -61,9 +61,10 @@ void read_format(LevelSpec& level) {
 }
 
 // Takes the first section of the level's essence, since a sender may describe all its streams in one file.
-void read_sdp_file(const std::filesystem::path& file, LevelSpec& level) {
+void read_sdp_file(const Attachments& attached, LevelSpec& level) {
+  const std::string file = level.fields.text("sdp");
   try {
-    const std::vector<SdpMedia> sections = parse_sdp(read_text_file(file));
+    const std::vector<SdpMedia> sections = parse_sdp(attached.read(file));
     const auto media = std::ranges::find(sections, level.format.essence, essence_of);
     if (media == sections.end()) throw SdpError(fmt::format("it describes no {}", level.name));
     const Format format = format_of(*media, level.format.rate);
@@ -76,7 +77,7 @@ void read_sdp_file(const std::filesystem::path& file, LevelSpec& level) {
     if (!level.fields.has("input"))
       parse_edge_address(fmt::format("{}:{}", media->address.address, media->address.port));
   } catch (const std::invalid_argument& error) {
-    level.fields.fail("sdp", fmt::format("{}: {}", file.string(), error.what()));
+    level.fields.fail("sdp", fmt::format("{}: {}", attached.path(file), error.what()));
   } catch (const PlantError& error) {
     level.fields.fail("sdp", error.what());
   }
@@ -122,7 +123,7 @@ const Keys& level_names() {
 }
 
 std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::string_view edge_key,
-                                   const std::filesystem::path& folder, const Plant& plant) {
+                                   const Attachments& attached, const Plant& plant) {
   const Rate rate = entry.has("rate") ? entry.parsed("rate", parse_rate) : plant.house_rate;
   const std::size_t room = plant_packet_room(plant);
   std::vector<LevelSpec> levels;
@@ -137,7 +138,7 @@ std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::
     keys.insert(keys.end(), extra.begin(), extra.end());
     fields.allow_only(keys);
     if (fields.has("sdp")) {
-      read_sdp_file(folder / fields.text("sdp"), level);
+      read_sdp_file(attached, level);
     } else {
       read_format(level);
     }

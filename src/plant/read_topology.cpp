@@ -12,7 +12,6 @@ namespace fabric::plant_file {
 namespace {
 
 constexpr std::size_t kMaxNameBytes = 100;
-constexpr std::size_t kMaxProcesses = 4096;
 
 Nanos draw_within(SeededDraws& draws, Nanos limit) {
   return Nanos{std::llround(draws.within(static_cast<double>(limit.count())))};
@@ -30,7 +29,7 @@ ClockSpec read_clock(const Fields& clock, SeededDraws draws) {
           .priority = static_cast<std::uint8_t>(clock.integer("priority", 0, 255, 128))};
 }
 
-void add_processes(const Fields& entry, Role role, std::uint64_t seed, Plant& plant) {
+void add_processes(const Fields& entry, Role role, const Draws& draws, Plant& plant) {
   entry.allow_only({"each", "name", "site", "host", "address", "clock"});
   for (const std::string& name : entry.names("name")) {
     const auto id = static_cast<ProcessId>(plant.processes.size());
@@ -45,7 +44,7 @@ void add_processes(const Fields& entry, Role role, std::uint64_t seed, Plant& pl
         .name = name, .role = role, .site = entry.text("site", ""), .host = entry.text("host", "")};
     if (entry.has("address")) process.address = entry.parsed("address", checked_address);
     if (is_multicast(process.address)) entry.fail("address", "a process cannot have a multicast address");
-    process.clock = read_clock(entry.table("clock"), SeededDraws(mix(seed, id)));
+    process.clock = read_clock(entry.table("clock"), draws.of(id));
     plant.processes.push_back(std::move(process));
     if (role == Role::registry) plant.replicas.push_back(id);
   }
@@ -87,21 +86,19 @@ Link read_link(const Fields& entry, const Plant& plant, SeededDraws draws) {
 }
 
 void connect(const Fields& entry, Link link, Plant& plant) {
-  Process& a = plant.processes[link.a];
-  Process& b = plant.processes[link.b];
+  const Process& a = plant.processes[link.a];
+  const Process& b = plant.processes[link.b];
   for (const Process* end : {&a, &b}) {
     if (end->ports.size() == kMaxPorts) {
       entry.fail("link", fmt::format("\"{}\" would have more than {} links", end->name, kMaxPorts));
     }
     if (end->role == Role::registry) link.media = false;
   }
-  const auto id = static_cast<LinkId>(plant.links.size());
-  a.ports.push_back({id, link.b, static_cast<PortId>(b.ports.size())});
-  b.ports.push_back({id, link.a, static_cast<PortId>(a.ports.size() - 1)});
   plant.links.push_back(link);
+  add_ports(plant, plant.links.size() - 1);
 }
 
-void add_links(const Fields& entry, std::uint64_t seed, Plant& plant) {
+void add_links(const Fields& entry, const Draws& draws, Plant& plant) {
   entry.allow_only({"each",      "a",         "b",        "mesh",   "count",
                     "plane",     "media",     "capacity", "mtu",    "max_asymmetry",
                     "asymmetry", "ptp_aware", "delay",    "jitter", "loss",
@@ -115,7 +112,7 @@ void add_links(const Fields& entry, std::uint64_t seed, Plant& plant) {
       if (as[i] == bs[j])
         entry.fail("link", fmt::format("it joins \"{}\" to itself", plant.processes[as[i]].name));
       for (std::uint32_t count = entry.integer("count", 1, kMaxPorts, 1); count > 0; --count) {
-        Link link = read_link(entry, plant, SeededDraws(mix(~seed, plant.links.size())));
+        Link link = read_link(entry, plant, draws.of(plant.links.size()));
         link.a = as[i];
         link.b = bs[j];
         connect(entry, link, plant);
@@ -158,10 +155,10 @@ std::string checked_address(const std::string& address) {
   return address;
 }
 
-void read_processes(const Fields& root, std::uint64_t seed, Plant& plant) {
+void read_processes(const Fields& root, const Draws& draws, Plant& plant) {
   for (const Role role : {Role::registry, Role::router, Role::node}) {
     for (const Fields& entry : root.entries(kRoleNames[static_cast<std::size_t>(role)], "process")) {
-      add_processes(entry, role, seed, plant);
+      add_processes(entry, role, draws, plant);
     }
   }
   if (plant.replicas.size() != 1 && plant.replicas.size() != 3) {
@@ -169,8 +166,8 @@ void read_processes(const Fields& root, std::uint64_t seed, Plant& plant) {
   }
 }
 
-void read_links(const Fields& root, std::uint64_t seed, Plant& plant) {
-  for (const Fields& entry : root.entries("link", "link")) add_links(entry, seed, plant);
+void read_links(const Fields& root, const Draws& draws, Plant& plant) {
+  for (const Fields& entry : root.entries("link", "link")) add_links(entry, draws, plant);
 }
 
 }  // namespace fabric::plant_file

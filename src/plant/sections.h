@@ -2,15 +2,36 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 
 #include "plant/fields.h"
-#include "plant/plant.h"
+#include "plant/load.h"
+#include "plant/seeded.h"
 
 namespace fabric::plant_file {
 
-void read_processes(const Fields& root, std::uint64_t seed, Plant& plant);
-void read_links(const Fields& root, std::uint64_t seed, Plant& plant);
-void read_endpoints(const Fields& root, const std::filesystem::path& folder, Plant& plant);
+// The files that a plant file names: from its folder, or else from among those that came with it.
+struct Attachments {
+  const std::string& read(const std::string& name) const;  // throws PlantError
+  std::string path(const std::string& name) const { return folder ? (*folder / name).string() : name; }
+
+  std::optional<std::filesystem::path> folder;
+  std::map<std::string, std::string>& files;
+};
+
+// Each thing's values are drawn by its id, so that they stay when the file around it is edited.
+struct Draws {
+  std::uint64_t seed = 0;
+  std::span<const std::uint32_t> ids;  // by position in the file; by default the position itself
+
+  SeededDraws of(std::size_t position) const {
+    return SeededDraws(mix(seed, position < ids.size() ? ids[position] : position));
+  }
+};
+
+void read_processes(const Fields& root, const Draws& draws, Plant& plant);
+void read_links(const Fields& root, const Draws& draws, Plant& plant);
+void read_endpoints(const Fields& root, const Attachments& attached, Plant& plant);
 void read_first_routes(const Fields& root, std::uint64_t seed, Plant& plant);
 
 // Shared by the sections.
@@ -30,7 +51,7 @@ struct LevelSpec {
 
 // A source's or destination's levels. `extra` are the keys that a level may have beside its format's.
 std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::string_view edge_key,
-                                   const std::filesystem::path& folder, const Plant& plant);
+                                   const Attachments& attached, const Plant& plant);
 const Keys& level_names();
 
 }  // namespace fabric::plant_file

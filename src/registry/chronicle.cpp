@@ -42,13 +42,16 @@ const Observation* Annals::observation_at(Topic topic, DestinationId destination
 }
 
 Chronicle::Chronicle(const Plant& plant, ProcessId self, const Paths& paths)
-    : plant_(plant),
-      self_(self),
-      paths_(paths),
-      observed_(plant.destinations.size(), std::make_shared<const Observation>()),
-      blemished_(plant.destinations.size()) {
+    : plant_(plant), self_(self), paths_(paths) {
+  replant();
+}
+
+void Chronicle::replant() {
+  const Plant& plant = plant_;
+  observed_.resize(plant.destinations.size(), std::make_shared<const Observation>());
+  blemished_.resize(plant.destinations.size());
   const auto begin = [&](Topic topic, std::size_t count, std::int64_t value) {
-    annals_.present[static_cast<std::size_t>(topic)].assign(count, value);
+    annals_.present[static_cast<std::size_t>(topic)].resize(count, value);
   };
   begin(Topic::link, plant.links.size(), 1);
   begin(Topic::flow, plant.flows.size(), 1);
@@ -153,9 +156,9 @@ void Chronicle::poll(PlantTime now, const Evidence& evidence, const State& state
     annals_.complete_from = now;
     for (DestinationId id = 0; id < observed_.size(); ++id) observed_[id] = evidence.observation(id);
   }
-  for (LinkId link = 0; link < plant_.links.size(); ++link)
+  for (const LinkId link : fabric::present(plant_.links))
     set(Topic::link, now, link, paths_.link_up(link) ? 1 : 0);
-  for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
+  for (const ProcessId id : fabric::present(plant_.processes)) {
     const Process& process = plant_.processes[id];
     const Nanos patience = process.role == Role::node ? timing::kEvidenceAge : timing::kProcessAge;
     set(Topic::process, now, id, (id == self_ ? has_quorum : evidence.age(id) <= patience) ? 1 : 0);

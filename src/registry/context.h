@@ -25,7 +25,9 @@ struct Counts {
 };
 
 struct Context {
-  const Plant& plant;
+  const Plant& plant;         // the replica's own copy, which changes in place with each edition
+  const Plant* shared_plant;  // the same, for other threads: it never changes, and keep_alive holds it
+  std::uint64_t catalog;      // its digest
   ProcessId self;
   Io& io;
   const Clock& clock;
@@ -49,7 +51,7 @@ struct Context {
   Era era() const { return {state.lineage(), log->epoch()}; }
 
   // Whether the stored ids are those of this replica's plant file.
-  bool same_plant() const { return state.catalog_digest() == channel.catalog(); }
+  bool same_plant() const { return state.catalog_digest() == catalog; }
   bool is_drained(ProcessId process) const {
     return state.drains()->names.contains(plant.processes[process].name);
   }

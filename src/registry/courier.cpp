@@ -154,6 +154,13 @@ bool Courier::is_late(DestinationId destination, const Take& take) const {
   return due_at(context_.plant.destinations[destination], take.frame) < unseen_safe_from_;
 }
 
+void Courier::offer_edition(ProcessId to) {
+  if (context_.plant.processes[to].role == Role::registry) return;  // it has the log
+  pb::Control message;
+  message.set_edition(context_.plant.edition.record);
+  context_.channel.send(to, message);
+}
+
 void Courier::probe(ProcessId node) {
   pb::Control message;
   message.set_probe(true);

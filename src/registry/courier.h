@@ -11,6 +11,11 @@ class Courier {
  public:
   explicit Courier(Context& context);
 
+  void replant() { revisions_.resize(context_.plant.processes.size()); }
+
+  // Sends the edition that this replica runs, to a process that runs an earlier one.
+  void offer_edition(ProcessId to);
+
   void hint(const SalvoRequest& request, const Plan& plan);
 
   // The leader's word that its hints for this salvo have left.

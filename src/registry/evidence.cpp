@@ -12,13 +12,25 @@ bool fits(const Plant& plant, const Destination& destination, const Observation&
 }
 
 Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
-    : plant_(plant),
-      clock_(run, now),
-      listening_since_(clock_.now()),
-      threads_(plant.processes.size()),
-      testimony_(plant.processes.size()) {
+    : plant_(plant), clock_(run, now), listening_since_(clock_.now()) {
+  replant();
+}
+
+// A node that was first to take up the edition has reported things unknown here, so it must say all again.
+void Evidence::replant() {
+  threads_.resize(plant_.processes.size());
+  testimony_.resize(plant_.processes.size());
+  for (ProcessId id = 0; id < threads_.size(); ++id) {
+    if (testimony_[id].edition > edition_) threads_[id].number = 0;
+    if (plant_.processes[id].removed) testimony_[id] = {};
+  }
+  edition_ = plant_.edition.number();
+  std::erase_if(troubles_, [&](const auto& each) { return plant_.processes[each.first].removed; });
   const auto nothing = std::make_shared<const Observation>();
-  for (std::size_t i = 0; i < plant.destinations.size(); ++i) observations_.push_back(nothing);
+  while (observations_.size() < plant_.destinations.size()) observations_.push_back(nothing);
+  for (DestinationId id = 0; id < observations_.size(); ++id) {
+    if (plant_.destinations[id].removed) observations_.set(id, nothing);
+  }
 }
 
 bool Evidence::hear(ProcessId from, const pb::Report& report, pb::Grant& grant) {
@@ -47,6 +59,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   testimony = {.proved = proved,
                .locked = report.locked(),
                .emptied = report.emptied(),
+               .edition = report.edition(),
                .era = decode(report.era()),
                .revision = report.revision(),
                .fired_through = decode_time(report.fired_through()),

@@ -21,6 +21,7 @@ struct Testimony {
   SteadyTime proved;
   bool locked = false;
   bool emptied = false;
+  std::uint32_t edition = 0;
   Era era;
   Revision revision = 0;
   PlantTime fired_through;
@@ -44,6 +45,7 @@ class Evidence {
 
   Evidence(const Plant& plant, std::uint64_t run, LocalTime now);
 
+  void replant();
   void advance(LocalTime now) { clock_.advance(now); }
   const SteadyClock& clock() const { return clock_; }
 
@@ -78,6 +80,7 @@ class Evidence {
   void observe(ProcessId from, const pb::Observation& observation);
 
   const Plant& plant_;
+  std::uint32_t edition_ = 0;
   SteadyClock clock_;
   SteadyTime listening_since_;
   std::vector<Thread> threads_;

@@ -12,6 +12,7 @@ namespace fabric::registry {
 namespace {
 
 constexpr std::size_t kRecentCancels = 4096;
+constexpr std::size_t kMostDeferred = 4096;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
 }
 
 void Leader::consider(const Errand& errand) {
+  if (replanting_ && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
   if (!active()) return;
   // Its client has been told `unknown`, and would not expect it to start now.
   if (errand.asked && context_.time() - *errand.asked > timing::kRequestLife) return;

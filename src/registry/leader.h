@@ -25,7 +25,7 @@ class Leader {
   Leader(Context& context, Planner& planner, Courier& courier)
       : context_(context), planner_(planner), courier_(courier) {}
 
-  bool active() const { return context_.log->leading() && context_.in_service(); }
+  bool active() const { return context_.log->leading() && context_.in_service() && !replanting_; }
 
   void consider(const Errand& errand);
 
@@ -54,6 +54,10 @@ class Leader {
   std::set<std::uint64_t> proposed_cancels_;
   std::deque<std::uint64_t> recent_cancels_;
   bool catalog_proposed_ = false;
+
+  // Nothing is planned behind an entry that changes the plant, since it might use what that removes.
+  bool replanting_ = false;
+  std::vector<Errand> deferred_;
 };
 
 }  // namespace fabric::registry

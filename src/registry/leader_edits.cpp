@@ -29,7 +29,8 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   pb::SalvoEntry& salvo = *entry.mutable_salvo();
   std::vector<DestinationId> destinations;
   for (const RouteRequest& route : request.routes) {
-    if (route.refusal.empty() && route.destination < context_.plant.destinations.size()) {
+    if (route.refusal.empty() && route.destination < context_.plant.destinations.size() &&
+        !context_.plant.destinations[route.destination].removed) {
       plan.result.routes.push_back({.destination = route.destination});
       destinations.push_back(route.destination);
     } else if (auto target = find_target(context_, route.name)) {
@@ -58,6 +59,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   encode(request.intent, *salvo.mutable_intent());
   salvo.set_content(content_digest(context_.plant, request));
   salvo.set_call(errand.call);
+  salvo.set_force(request.force);
   // A lock may cancel a whole salvo, which can concern any node.
   salvo.set_binds_from(
       epoch_ns(planner_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));
@@ -65,9 +67,13 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
 
   planner_.note_locking(destinations, 1);
   proposed_[key] = std::make_shared<const Plan>(std::move(plan));
-  const auto finish = [this, key, destinations] {
+  replanting_ = request.intent.verb == Verb::replant && !request.intent.routes.empty();
+  const auto finish = [this, key, destinations, replants = replanting_] {
     proposed_.erase(key);
     planner_.note_locking(destinations, -1);
+    if (!replants) return;
+    replanting_ = false;
+    for (const Errand& deferred : std::exchange(deferred_, {})) consider(deferred);
   };
   if (!propose(entry, finish)) finish();
 }

@@ -32,12 +32,13 @@ SalvoResult blank_result(const SalvoRequest& request, PlantTime asked) {
           .require_all = request.require_all};
 }
 
-Planner::Planner(Context& context)
-    : context_(context),
-      plant_(context.plant),
-      listed_(plant_.destinations.size()),
-      unapplied_(plant_.destinations.size()),
-      last_at_once_(plant_.destinations.size()) {}
+Planner::Planner(Context& context) : context_(context), plant_(context.plant) { replant(); }
+
+void Planner::replant() {
+  listed_.resize(plant_.destinations.size());
+  unapplied_.resize(plant_.destinations.size());
+  last_at_once_.resize(plant_.destinations.size());
+}
 
 Plan Planner::worth_hinting(const SalvoRequest& request) {
   std::size_t flows = 0;
@@ -158,11 +159,16 @@ bool Planner::check_relay(const SalvoRequest& request, const RouteRequest& route
 std::string Planner::check_shape(const RouteRequest& route) {
   if (!route.refusal.empty()) return route.refusal;
   if (route.destination >= plant_.destinations.size()) return "there is no such destination";
+  if (plant_.destinations[route.destination].removed)
+    return "the destination has been removed from the plant";
   const auto exists = [&](FlowId flow) { return !is_flow(flow) || flow < plant_.flows.size(); };
   if (route.flows.size() != plant_.destinations[route.destination].levels.size() ||
       !std::ranges::all_of(route.flows, exists)) {
     return "the route does not fit the destination's levels";
   }
+  if (std::ranges::any_of(route.flows,
+                          [&](FlowId flow) { return is_flow(flow) && plant_.flows[flow].removed; }))
+    return "the source has been removed from the plant";
   if (keeps_all(route.flows)) {
     return "the route changes no essence";
   }

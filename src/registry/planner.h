@@ -30,6 +30,8 @@ class Planner {
  public:
   explicit Planner(Context& context);
 
+  void replant();
+
   // Accepts the routes that fit in the network's spare capacity, names no frame and reserves nothing.
   Plan worth_hinting(const SalvoRequest& request);
 

@@ -43,7 +43,7 @@ State salvage(Context& context) {
     if (!entry.ParseFromString(*bytes)) throw FormatError();
     state.apply(entry);
   }
-  if (state.catalog_digest() != context.channel.catalog()) {
+  if (state.catalog_digest() != context.catalog) {
     pb::Entry entry = new_entry();
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
     entry.mutable_catalog()->set_lineage(context.io.random() | 1U);

@@ -6,6 +6,7 @@
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/timing.h"
+#include "plant/record.h"
 #include "registry/desk.h"
 #include "registry/loans.h"
 #include "registry/mender.h"
@@ -34,17 +35,20 @@ class Registry::Replica final : public log::Application {
  public:
   Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
           log::Storage& storage, LocalTime now)
-      : context{.plant = plant,
+      : own_plant(plant),
+        context{.plant = own_plant,
+                .shared_plant = &plant,
+                .catalog = catalog_digest(make_catalog(plant)),
                 .self = self,
                 .io = io,
                 .clock = clock,
-                .channel{io, catalog_digest(make_catalog(plant))},
-                .transit{plant, paths},
-                .evidence{plant, io.random(), now},
+                .channel{io, plant},
+                .transit{own_plant, paths},
+                .evidence{own_plant, io.random(), now},
                 .state = State(),
-                .reservations{plant, paths, context.state},
+                .reservations{own_plant, paths, context.state},
                 .now = now},
-        chronicle(plant, self, paths),
+        chronicle(own_plant, self, paths),
         heartbeat_(plant, self, io, now) {
     log::Options options{.self = replica_number(plant, self).value_or(0),
                          .replicas = static_cast<log::Replica>(plant.replicas.size())};
@@ -54,6 +58,22 @@ class Registry::Replica final : public log::Application {
       message.set_log(std::move(bytes));
       context.channel.send(context.plant.replicas[to], message);
     });
+  }
+
+  void replant(const Plant& plant) {
+    context.reservations.release_removed(plant);
+    own_plant = plant;
+    context.shared_plant = &plant;
+    context.catalog = catalog_digest(make_catalog(plant));
+    context.channel.replant(plant);
+    context.evidence.replant();
+    context.reservations.replant();
+    chronicle.replant();
+    heartbeat_.replant(plant);
+    planner_.replant();
+    courier_.replant();
+    status_.reset();
+    for (ProcessId id = 0; id < plant.processes.size(); ++id) courier_.offer_edition(id);
   }
 
   // Every way in starts here.
@@ -69,6 +89,8 @@ class Registry::Replica final : public log::Application {
     const auto replica = replica_number(context.plant, from);
     if (from >= context.plant.processes.size() || !message.parse(bytes)) {
       ++context.counts.malformed;
+    } else if (context.plant.processes[from].removed) {
+      courier_.offer_edition(from);
     } else if (message->has_log() && replica) {
       context.log->on_message(context.now, *replica, message->log());
     } else if (message->has_annex() && replica) {
@@ -90,7 +112,8 @@ class Registry::Replica final : public log::Application {
   }
 
   LocalTime poll() {
-    leader_.store_catalog();
+    follow_edition();
+    if (!behind_) leader_.store_catalog();
     hand_over_if_unfit();
     heartbeat_.set_locked(context.clock.locked());
     LocalTime next = heartbeat_.poll(context.now);
@@ -116,7 +139,7 @@ class Registry::Replica final : public log::Application {
     const auto leader =
         context.log->has_quorum(context.now, timing::kLease) ? context.log->leader() : std::nullopt;
     status_ = std::make_shared<const StatusSnapshot>(
-        context.plant,
+        *context.shared_plant,
         StatusSnapshot::Contents{
             .timelines = context.same_plant() ? context.state.freeze_timelines() : Timelines{},
             .observations = context.evidence.freeze_observations(),
@@ -143,6 +166,7 @@ class Registry::Replica final : public log::Application {
     Pooled<pb::Entry> entry;
     if (!entry.parse(committed.data)) throw FormatError();
     const std::vector<DestinationId> changed = context.state.apply(*entry);
+    if (in_service_ && !context.same_plant()) follow_edition();
     if (context.annex != nullptr) context.annex->apply(*entry, changed);
     if (entry->has_annex()) {
       poll_again_ = true;
@@ -150,7 +174,7 @@ class Registry::Replica final : public log::Application {
       return;
     }
     if (entry->salvo().has_intent()) publish_library();
-    if (entry->has_catalog()) leave_service();
+    if (entry->has_catalog() || !context.same_plant()) leave_service();
     if (in_service_) {
       if (!entry->has_settle()) courier_.push(*entry, changed);
       context.reservations.touch(changed);
@@ -189,12 +213,28 @@ class Registry::Replica final : public log::Application {
     poll_again_ = true;
   }
 
+  Plant own_plant;
+  std::function<void(LocalTime now, const std::string& record)> adopt;
   Context context;
   Chronicle chronicle;
   std::mutex library_mutex;
   std::shared_ptr<const Library> library = context.state.library();
 
  private:
+  // Not while it catches up, since an old entry may hold an edition that a restart has since done away with.
+  void follow_edition() {
+    if (context.same_plant()) behind_ = false;
+    if (context.same_plant() || !adopt || !context.log->serving()) return;
+    const std::uint64_t stored = context.state.catalog_digest();
+    if (std::exchange(catalog_tried_, stored) == stored && context.steady() < next_try_) return;
+    next_try_ = context.steady() + timing::kHeartbeatPeriod;
+    const auto is_behind = [&] {
+      return follows(digests_in(context.state.catalog().edition()), own_plant.edition);
+    };
+    if (is_behind()) adopt(context.now, context.state.catalog().edition());
+    behind_ = is_behind();
+  }
+
   void publish_library() {
     const std::lock_guard lock(library_mutex);
     library = context.state.library();
@@ -230,7 +270,7 @@ class Registry::Replica final : public log::Application {
 
   // Only a replica that knows plant time can name a frame, and one that is drained is about to stop.
   void hand_over_if_unfit() {
-    const bool fit = context.clock.locked() && !context.is_drained(context.self);
+    const bool fit = context.clock.locked() && !behind_ && !context.is_drained(context.self);
     if (!context.log->leading() || fit || context.steady() < next_hand_over_) return;
     for (log::Replica other = 0; other < context.plant.replicas.size(); ++other) {
       const ProcessId process = context.plant.replicas[other];
@@ -244,6 +284,7 @@ class Registry::Replica final : public log::Application {
   }
 
   void on_report(ProcessId from, const pb::Report& report) {
+    if (report.edition() < context.plant.edition.number()) courier_.offer_edition(from);
     pb::Control answer;
     if (context.evidence.hear(from, report, *answer.mutable_grant())) {
       mender_.on_report();
@@ -317,6 +358,9 @@ class Registry::Replica final : public log::Application {
   Loans loans_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
+  bool behind_ = false;  // the log holds a later edition, which it has failed to take up
+  std::uint64_t catalog_tried_ = 0;
+  SteadyTime next_try_;
   bool in_service_ = false;
   bool poll_again_ = false;
 
@@ -329,6 +373,12 @@ Registry::Registry(const Plant& plant, ProcessId self, Io& io, const Clock& cloc
     : replica_(std::make_unique<Replica>(plant, self, io, clock, paths, storage, now)) {}
 
 Registry::~Registry() = default;
+
+void Registry::on_edition(std::function<void(LocalTime now, const std::string& record)> adopt) {
+  replica_->adopt = std::move(adopt);
+}
+
+void Registry::replant(const Plant& plant) { replica_->replant(plant); }
 
 void Registry::on_control(LocalTime now, ProcessId from, std::string_view message) {
   replica_->wake(now);

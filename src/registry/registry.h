@@ -25,6 +25,11 @@ class Registry {
            log::Storage& storage, LocalTime now);
   ~Registry();
 
+  // Called, inside any other call, when the log holds a later edition than this replica runs. It should lead
+  // to `replant`, after the paths have taken the edition up.
+  void on_edition(std::function<void(LocalTime now, const std::string& record)> adopt);
+  void replant(const Plant& plant);
+
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
   void count(const CounterSink& sink) const;

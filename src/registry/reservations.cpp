@@ -11,6 +11,19 @@ Reservations::Reservations(const Plant& plant, const Paths& paths, const State& 
       claims_(plant.destinations.size()),
       next_cut_(plant.destinations.size(), PlantTime::max()) {}
 
+void Reservations::release_removed(const Plant& next) {
+  for (DestinationId id = 0; id < claims_.size(); ++id) {
+    if (!next.destinations[id].removed) continue;
+    for (const auto& [flow, use] : std::exchange(claims_[id], {})) admission_.release(id, flow, use);
+  }
+}
+
+void Reservations::replant() {
+  admission_.replant();
+  claims_.resize(plant_.destinations.size());
+  next_cut_.resize(plant_.destinations.size(), PlantTime::max());
+}
+
 void Reservations::touch(const std::vector<DestinationId>& destinations) {
   if (!all_touched_) touched_.insert(touched_.end(), destinations.begin(), destinations.end());
 }

@@ -15,6 +15,10 @@ class Reservations {
  public:
   Reservations(const Plant& plant, const Paths& paths, const State& state);
 
+  // Before the plant becomes `next`, and then after.
+  void release_removed(const Plant& next);
+  void replant();
+
   void touch(const std::vector<DestinationId>& destinations);
   void touch_all();
 

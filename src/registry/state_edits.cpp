@@ -19,6 +19,12 @@ State::Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& resul
   if (result.outcome != Outcome::accepted) return {};
   if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, result);
   const pb::Intent& intent = entry.intent();
+  if (result.verb == Verb::replant) {
+    Changed changed;
+    if (std::string refusal = apply_replant(entry, changed); !refusal.empty())
+      reject(result, std::move(refusal));
+    return changed;
+  }
   if (result.verb >= Verb::drain) {
     apply_drain(intent, result);
     return {};
@@ -56,7 +62,9 @@ void State::apply_drain(const pb::Intent& intent, SalvoResult& result) {
   } else if (!intent.note().empty()) {
     return reject(result, intent.note());
   } else if (intent.revision() < drains_->revision) {
-    return reject(result, "another process was drained or undrained at the same moment; ask again");
+    return reject(
+        result,
+        "another process was drained or undrained, or the plant changed, at the same moment; ask again");
   } else {
     drains.names.insert(result.subject);
   }

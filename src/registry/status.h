@@ -86,11 +86,13 @@ class StatusSnapshot {
     std::shared_ptr<const registry::Library> library;
     std::shared_ptr<const registry::Drains> drains;
     std::set<std::pair<DestinationId, Revision>>
-        misses;  // takes, by their entry, that have missed their frame
+        misses;              // takes, by their entry, that have missed their frame
+    bool overtaken = false;  // by a later edition of the plant
   };
 
   StatusSnapshot(const Plant& plant, Contents contents) : plant_(plant), contents_(std::move(contents)) {}
 
+  const Plant& plant() const { return plant_; }
   DestinationStatus destination(DestinationId destination) const;
   void expect(DestinationId destination) const;  // fetches what that will read, for a long list
   Presence flow(FlowId flow) const;
@@ -119,6 +121,7 @@ class StatusSnapshot {
   const Wanted& wanted(DestinationId destination) const;
 
   const Plant& plant_;
+  std::shared_ptr<const Plant> edition_ = keep_alive(plant_);
   Contents contents_;
 
   // Worked out by the first reader, so not on the replica's thread.

@@ -7,19 +7,43 @@ namespace fabric {
 NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal, LocalTime now)
     : Station(plant, self, io, now),
       plant_(&plant),
+      self_(self),
+      test_signal_(test_signal),
       now_(now),
       edges_(plant, self, io),
       feeds_(plant, self, clock(), paths(), joins(), forwarder()),
-      capture_(plant, self, io, clock(), forwarder(), feeds_,
-               [&](FlowId flow) { return open_input(flow, test_signal); }),
+      capture_(plant, self, io, clock(), forwarder(), feeds_, std::bind_front(&NodeRole::open_input, this)),
       playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
       agent_(plant, self, io, clock(), *this, now),
       panel_(plant, self, io, clock(), agent_, edges_, capture_) {}
 
-Input* NodeRole::open_input(FlowId flow, bool test_signal) {
+void NodeRole::replant(LocalTime now, const Plant& plant) {
+  now_ = now;
+  agent_.replant(plant);
+  const Plant& before = *std::exchange(plant_, &plant);
+  Station::replant(now, plant);
+  feeds_.replant(plant);
+  edges_.replant(plant, self_);
+  capture_.replant(plant, self_, std::bind_front(&NodeRole::open_input, this));
+  playout_.replant(plant, self_);
+  panel_.replant(plant, self_);
+
+  std::erase_if(generators_, [&](const auto& each) { return plant.flows[each.first].removed; });
+  const auto keep = [&](auto& editions, const auto& own, const auto& rows, std::size_t known) {
+    std::erase_if(editions, [&](const auto& each) { return rows[each.first].removed; });
+    for (const std::uint32_t id : own) {
+      if (id >= known) editions[id] = keep_alive(plant);
+    }
+  };
+  keep(flow_editions_, plant.processes[self_].flows, plant.flows, before.flows.size());
+  keep(destination_editions_, plant.processes[self_].destinations, plant.destinations,
+       before.destinations.size());
+}
+
+Input* NodeRole::open_input(FlowId flow) {
   if (Input* foreign = edges_.input(flow)) return foreign;
-  const Signal signal = test_signal ? Signal::test : plant_->sources[plant_->flows[flow].source].signal;
-  return generators_.emplace_back(make_generator(*plant_, flow, signal)).get();
+  const Signal signal = test_signal_ ? Signal::test : plant_->sources[plant_->flows[flow].source].signal;
+  return (generators_[flow] = make_generator(*plant_, flow, signal)).get();
 }
 
 void NodeRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) {

@@ -17,6 +17,7 @@ class NodeRole final : public Station, private MediaAccess {
   Agent& agent() { return agent_; }
   nmos_node::Panel& panel() { return panel_; }
 
+  void replant(LocalTime now, const Plant& plant) override;
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override;
   void on_control(LocalTime now, ProcessId from, std::string_view message) override;
   void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) override;
@@ -25,7 +26,7 @@ class NodeRole final : public Station, private MediaAccess {
 
  private:
   LocalTime work(LocalTime now, bool tick) override;
-  Input* open_input(FlowId flow, bool test_signal);
+  Input* open_input(FlowId flow);
 
   void hold(DestinationId destination, FlowId flow, FrameNumber from) override;
   void release(DestinationId destination, FlowId flow) override;
@@ -35,8 +36,13 @@ class NodeRole final : public Station, private MediaAccess {
   bool capturing(FlowId flow) const override { return capture_.capturing(flow); }
 
   const Plant* plant_;
+  ProcessId self_;
+  bool test_signal_;
   LocalTime now_;
-  std::vector<std::unique_ptr<Input>> generators_;
+  // A source's or destination's parts refer to its rows in the edition that added it.
+  std::map<FlowId, std::shared_ptr<const Plant>> flow_editions_;
+  std::map<DestinationId, std::shared_ptr<const Plant>> destination_editions_;
+  std::map<FlowId, std::unique_ptr<Input>> generators_;
   Edges edges_;
   Feeds feeds_;
   Capture capture_;

@@ -17,6 +17,12 @@ class ReplicaRole final : public Station {
   Registry& registry() { return registry_; }
   nmos::Registrar& registrar() { return registrar_; }
 
+  void replant(LocalTime now, const Plant& plant) override {
+    Station::replant(now, plant);
+    registry_.replant(plant);
+    registrar_.replant();
+  }
+
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) override {
     receive(
         now, port, datagrams, [](StreamId) {}, [](std::span<const TrunkPacket>, bool) {});

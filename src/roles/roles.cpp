@@ -5,6 +5,7 @@
 #include "nmos_node/node.h"
 #include "nmos_node/settings_api.h"
 #include "nmos_registry/apis.h"
+#include "replant/routes.h"
 #include "roles/node_role.h"
 #include "roles/replica_role.h"
 #include "roles/router_role.h"
@@ -28,39 +29,70 @@ api::ProcessView view_of(const Plant& plant, ProcessId self, Io& io, const Stati
               [&station](LocalTime) { return station.clock().locked() ? "" : "the clock is not locked"; }};
 }
 
+using replant::Editions;
+
+void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
+                   RunningRole& role) {
+  auto machine = std::make_unique<ReplicaRole>(plant, self, io, options, now);
+  ReplicaRole& replica = *machine;
+  role.machine = std::move(machine);
+  role.editions->follow_with({.take_up = std::bind_front(&Station::replant, &replica)});
+  replica.registry().on_edition(std::bind_front(&Editions::adopt, role.editions.get()));
+  const auto worker = std::make_shared<api::Worker>();
+  role.worker = worker;
+  const auto make = [self, &io, &replica, threads = options.web_context != nullptr, hooks = options.hooks,
+                     in_background = worker->poster()](const Plant& edition) {
+    api::ProcessView view = view_of(edition, self, io, replica);
+    view.threads = threads;
+    view.in_background = in_background;
+    api::Router routes = api::replica_routes(
+        view, replica.registry(),
+        [&](api::Router& router, const api::Front& front) { replant::add_routes(router, front, hooks); });
+    nmos_node::add_settings_api(routes, edition, io, replica.registry());
+    return api::make_handler(std::move(routes), edition);
+  };
+  role.web = nmos::mount([&registrar = replica.registrar()] { return nmos::registry_routes(registrar); },
+                         plant, per_edition(*role.editions, options.web_context, make));
+}
+
+void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
+                RunningRole& role) {
+  auto machine = std::make_unique<NodeRole>(plant, self, io, options.test_signal, now);
+  NodeRole& node = *machine;
+  role.machine = std::move(machine);
+  role.editions->follow_with({[self, &io](const Plant& edition) { RingWriter::prepare(edition, self, io); },
+                              std::bind_front(&Station::replant, &node)});
+  node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
+  role.web = per_edition(*role.editions, options.web_context, [self, &io, &node](const Plant& edition) {
+    return api::make_handler(api::node_routes(view_of(edition, self, io, node), node.agent()), edition);
+  });
+  if (options.web_context == nullptr) return;
+  role.web = nmos_node::serve({{plant, options.url_of},
+                               self,
+                               io,
+                               node.panel(),
+                               *options.web_context,
+                               {options.authority_file, options.operator_token}},
+                              std::move(role.web));
+}
+
+void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, RunningRole& role) {
+  auto router = std::make_unique<RouterRole>(plant, self, io, now);
+  role.editions->follow_with({.take_up = std::bind_front(&Station::replant, router.get())});
+  router->heartbeat().on_edition = std::bind_front(&Editions::offer, role.editions.get());
+  role.web = api::process_handler(view_of(plant, self, io, *router));
+  role.machine = std::move(router);
+}
+
 }  // namespace
 
 RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now,
                        const RoleOptions& options) {
-  if (plant.processes[self].role == Role::registry) {
-    auto replica = std::make_unique<ReplicaRole>(plant, self, io, options, now);
-    api::ProcessView view = view_of(plant, self, io, *replica);
-    view.threads = options.web_context != nullptr;
-    api::Router routes = api::replica_routes(view, replica->registry());
-    nmos_node::add_settings_api(routes, plant, io, replica->registry());
-    web::Handler web = api::make_handler(std::move(routes), plant);
-    web = nmos::mount([&registrar = replica->registrar()] { return nmos::registry_routes(registrar); }, plant,
-                      std::move(web));
-    return {std::move(replica), std::move(web)};
-  }
-  if (plant.processes[self].role == Role::node) {
-    auto node = std::make_unique<NodeRole>(plant, self, io, options.test_signal, now);
-    web::Handler web =
-        api::make_handler(api::node_routes(view_of(plant, self, io, *node), node->agent()), plant);
-    if (options.web_context != nullptr) {
-      web = nmos_node::serve({{plant, options.url_of},
-                              self,
-                              io,
-                              node->panel(),
-                              *options.web_context,
-                              {options.authority_file, options.operator_token}},
-                             std::move(web));
-    }
-    return {std::move(node), std::move(web)};
-  }
-  auto router = std::make_unique<RouterRole>(plant, self, io, now);
-  web::Handler web = api::process_handler(view_of(plant, self, io, *router));
-  return {std::move(router), std::move(web)};
+  RunningRole role{std::make_unique<Editions>(plant, self, io, options.hooks)};
+  if (plant.processes[self].role == Role::registry) start_replica(plant, self, io, now, options, role);
+  if (plant.processes[self].role == Role::node) start_node(plant, self, io, now, options, role);
+  if (plant.processes[self].role == Role::router) start_router(plant, self, io, now, role);
+  return role;
 }
 
 }  // namespace fabric

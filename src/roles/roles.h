@@ -5,10 +5,7 @@
 
 #include "io/io.h"
 #include "io/web.h"
-
-namespace boost::asio {
-class io_context;
-}
+#include "replant/editions.h"
 
 namespace fabric {
 
@@ -29,11 +26,15 @@ struct RoleOptions {
 
   // Of the one thread that calls `web`. A node without it, as in a simulation, serves no NMOS.
   boost::asio::io_context* web_context = nullptr;
+
+  replant::Hooks hooks;
 };
 
 struct RunningRole {
+  std::unique_ptr<replant::Editions> editions;  // first, since the machine refers to the plants that it holds
   std::unique_ptr<Machine> machine;
-  web::Handler web;  // valid while the machine lives
+  web::Handler web;              // valid while the machine lives
+  std::shared_ptr<void> worker;  // of the web API, which must stop before either goes
 };
 
 RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options);

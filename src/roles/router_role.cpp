@@ -13,6 +13,11 @@ RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now
       heartbeat_(plant, self, io, now),
       priority_(plant.processes[self].clock.priority) {}
 
+void RouterRole::replant(LocalTime now, const Plant& plant) {
+  Station::replant(now, plant);
+  heartbeat_.replant(plant);
+}
+
 // A stream is taken only from the neighbour that it was asked of, so no packet can circle.
 void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
   forwarder().keep(now, hold);

@@ -30,7 +30,19 @@ Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& 
       streams_(plant),
       retention_(backlog_time(plant)),
       asked_(relays_ ? streams_.count() : 0) {
-  for (const Port& port : plant.processes[self].ports) {
+  replant(now, plant);
+}
+
+void Forwarder::replant(LocalTime now, const Plant& plant) {
+  plant_ = &plant;
+  streams_ = Streams(plant);
+  fanouts_.resize(streams_.count());
+  asked_.resize(relays_ ? streams_.count() : 0);
+  for (Downstream& downstream : downstreams_) {
+    downstream.joined.grow(streams_);
+    downstream.deferred.grow(streams_);
+  }
+  for (const Port& port : std::span(plant.processes[self_].ports).subspan(downstreams_.size())) {
     downstreams_.push_back({.joined = StreamSet(streams_),
                             .deferred = StreamSet(streams_),
                             .capacity = plant.links[port.link].capacity,

@@ -12,6 +12,8 @@ class Forwarder {
  public:
   Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now);
 
+  void replant(LocalTime now, const Plant& plant);
+
   // Names the buffer that the next packets lie in.
   void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }
 

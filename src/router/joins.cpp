@@ -11,6 +11,13 @@ Joins::Joins(const Plant& plant, ProcessId self, const Paths& paths, Trunks& tru
       port_of_(streams_.count(), kNotJoined),
       upstreams_(trunks.port_count(), Upstream{StreamSet(streams_)}) {}
 
+void Joins::replant(const Plant& plant) {
+  streams_ = Streams(plant);
+  port_of_.resize(streams_.count(), kNotJoined);
+  for (Upstream& upstream : upstreams_) upstream.joined.grow(streams_);
+  upstreams_.resize(trunks_.port_count(), Upstream{StreamSet(streams_)});
+}
+
 std::uint8_t Joins::port_toward(StreamId stream) const {
   return paths_.upstream(self_, streams_.flow(stream), streams_.plane(stream)).value_or(kNoPath);
 }

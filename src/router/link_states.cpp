@@ -7,6 +7,7 @@ namespace {
 
 // Processes start one after another, and a plant that starts whole should flood nothing.
 constexpr Nanos kStartGrace = 1s;
+constexpr Nanos kEditionSpread = 1s;  // until every process has taken it up, as a rule
 constexpr PortMask kAllPorts = ~PortMask{0};
 constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change still on its way
 
@@ -23,7 +24,36 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
       trunks_(trunks),
       neighbours_(trunks.port_count(), Neighbour{now + kStartGrace}),
       states_(plant.processes.size()),
-      polled_(now) {}
+      polled_(now) {
+  note_ports();
+  closed_ = removed_;
+  for (LinkId link = plant.edition.first.links; link < plant.links.size(); ++link)
+    paths.set_link_up(link, false);
+}
+
+void LinkStates::note_ports() {
+  const std::vector<Port>& ports = plant_->processes[self_].ports;
+  for (PortId id = 0; id < ports.size(); ++id) {
+    if (ports[id].link >= plant_->edition.first.links) added_ |= port_bit(id);
+    if (plant_->links[ports[id].link].removed) removed_ |= port_bit(id);
+  }
+}
+
+void LinkStates::replant(LocalTime now, const Plant& plant) {
+  const std::size_t known = std::exchange(plant_, &plant)->links.size();
+  states_.resize(std::max(states_.size(), plant.processes.size()));
+  while (neighbours_.size() < trunks_.port_count()) {
+    held_ |= port_bit(neighbours_.size());
+    neighbours_.push_back({now});
+  }
+  note_ports();
+  settled_at_ = now + kEditionSpread;
+  const bool routes_media = plant.processes[self_].role != Role::registry;
+  for (LinkId link = 0; link < plant.links.size(); ++link) {
+    if (link >= known) judge_links(plant.links[link].a);
+    if (plant.links[link].removed && !routes_media) paths_.set_link_up(link, false);
+  }
+}
 
 void LinkStates::fill(LocalTime now, PortId port, wire::Hello& hello) const {
   hello.set_hears_you(now < neighbours_[port].silent_at);
@@ -45,9 +75,9 @@ void LinkStates::on_hello(PortId port, const wire::Hello& hello) {
 // News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
 void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
   const State news{state.version(), state.down(), state.drained()};
-  if (state.origin() < states_.size() && news > states_[state.origin()]) {
-    adopt(state.origin(), news, ~port_bit(port));
-  }
+  if (state.origin() >= kMaxProcesses) return;
+  states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
+  if (news > states_[state.origin()]) adopt(state.origin(), news, ~port_bit(port));
 }
 
 void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
@@ -55,13 +85,21 @@ void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
   digest_ ^= digest_of(origin, old.version, old.down, old.drained) ^
              digest_of(origin, state.version, state.down, state.drained);
   untold_[origin] = tell;
+  if (origin >= plant_->processes.size()) return;
   paths_.set_drained(origin, state.drained);
+  judge_links(origin);
+}
+
+bool LinkStates::says_down(ProcessId origin, PortId port) const {
+  const bool added = plant_->processes[origin].ports[port].link >= plant_->edition.first.links;
+  return ((states_[origin].down & port_bit(port)) != 0) != added;
+}
+
+void LinkStates::judge_links(ProcessId origin) {
   const std::vector<Port>& ports = plant_->processes[origin].ports;
   for (PortId id = 0; id < ports.size(); ++id) {
     const Port& port = ports[id];
-    const bool up =
-        (state.down & port_bit(id)) == 0 && (states_[port.peer].down & port_bit(port.peer_port)) == 0;
-    if (up != paths_.link_up(port.link)) paths_.set_link_up(port.link, up);
+    paths_.set_link_up(port.link, !says_down(origin, id) && !says_down(port.peer, port.peer_port));
   }
 }
 
@@ -79,8 +117,13 @@ PortMask LinkStates::poll(LocalTime now) {
       neighbours_[port].silent_at = std::min(neighbours_[port].silent_at + shift, now + kLinkTimeout);
     }
   }
-  PortMask silent = 0;
-  PortMask down = 0;
+  if (now >= settled_at_) {
+    settled_at_ = LocalTime::max();
+    closed_ = removed_;
+    held_ = 0;
+  }
+  PortMask silent = closed_;
+  PortMask down = removed_ | held_;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     Neighbour& neighbour = neighbours_[port];
     if (now >= neighbour.silent_at) {
@@ -90,6 +133,7 @@ PortMask LinkStates::poll(LocalTime now) {
     // Flows that moved to a router with an old map would be lost there until it had caught up.
     if (neighbour.returning || !neighbour.hears_us) down |= port_bit(port);
   }
+  down ^= added_;
   if (down != states_[self_].down)
     adopt(self_, {states_[self_].version + 1, down, states_[self_].drained}, kAllPorts);
   if (!untold_.empty()) flood();
@@ -100,7 +144,7 @@ void LinkStates::flood() {
   constexpr std::size_t kStateBytes = 32;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     for (const auto& [origin, ports] : untold_) {
-      if ((ports & port_bit(port)) == 0) continue;
+      if ((ports & ~closed_ & port_bit(port)) == 0) continue;
       wire::LinkState& state = *message_.add_link_states();
       state.set_origin(origin);
       state.set_version(states_[origin].version);

@@ -15,6 +15,13 @@ class LinkStates {
  public:
   LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks& trunks, LocalTime now);
 
+  // After the paths and the trunks. An added or removed link moves flows as one that comes up or goes down
+  // does, by flooding, since processes take up an edition at different moments.
+  void replant(LocalTime now, const Plant& plant);
+
+  // Its link was removed, and has had time to empty. Nothing may be sent on it.
+  bool closed(PortId port) const { return (closed_ & port_bit(port)) != 0; }
+
   // Anything at all has arrived on the port.
   void heard(LocalTime now, PortId port) { neighbours_[port].silent_at = now + kLinkTimeout; }
   void on_hello(PortId port, const wire::Hello& hello);
@@ -30,7 +37,7 @@ class LinkStates {
  private:
   struct State {
     std::uint64_t version = 0;
-    PortMask down = 0;
+    PortMask down = 0;  // the other way round for added links, so that they are down until both ends speak
     bool drained = false;
 
     auto operator<=>(const State&) const = default;
@@ -43,6 +50,9 @@ class LinkStates {
   };
 
   void adopt(ProcessId origin, State state, PortMask tell);
+  void judge_links(ProcessId origin);
+  bool says_down(ProcessId origin, PortId port) const;
+  void note_ports();
   void flood();
 
   const Plant* plant_;
@@ -55,6 +65,11 @@ class LinkStates {
   std::map<ProcessId, PortMask> untold_;
   std::uint64_t digest_ = 0;
   PortMask silent_ = 0;
+  PortMask added_ = 0;  // by later editions
+  PortMask removed_ = 0;
+  PortMask closed_ = 0;
+  PortMask held_ = 0;  // just added, and down until every process knows of them
+  LocalTime settled_at_ = LocalTime::max();
   wire::TrunkMessage message_;
 };
 

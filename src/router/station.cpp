@@ -15,7 +15,8 @@ Nanos tick_of(const Plant& plant, ProcessId self) {
 }  // namespace
 
 Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
-    : streams_(plant),
+    : self_(self),
+      streams_(plant),
       clock_(plant, self, io, now),
       paths_(plant),
       trunks_(plant, self, io, now),
@@ -25,6 +26,17 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       tick_(tick_of(plant, self)),
       next_tick_(now + Nanos(io.random() % tick_.count())),
       next_hello_(now) {}
+
+void Station::replant(LocalTime now, const Plant& plant) {
+  streams_ = Streams(plant);
+  clock_.replant(plant);
+  paths_.replant(plant);
+  trunks_.replant(plant, self_);
+  link_states_.replant(now, plant);
+  joins_.replant(plant);
+  forwarder_.replant(now, plant);
+  tick_ = tick_of(plant, self_);
+}
 
 void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) {
   clock_.on_message(now, port, message, arrived);
@@ -39,6 +51,7 @@ void Station::on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool ins
 }
 
 bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
+  if (link_states_.closed(port)) return true;
   if (!message_.ParseFromArray(body.data(), static_cast<int>(body.size()))) return false;
   if (message_.has_hello()) link_states_.on_hello(port, message_.hello());
   for (const wire::LinkState& state : message_.link_states()) link_states_.on_link_state(port, state);
@@ -79,6 +92,7 @@ void Station::watch_links(LocalTime now) {
   if (now < next_hello_) return;
   next_hello_ = now + kHelloInterval;
   for (PortId port = 0; port < trunks_.port_count(); ++port) {
+    if (link_states_.closed(port)) continue;
     message_.Clear();
     link_states_.fill(now, port, *message_.mutable_hello());
     joins_.restate(port, *message_.mutable_hello());

@@ -15,6 +15,9 @@ class Station : public Machine {
   void on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool insist) final;
   LocalTime poll(LocalTime now) final;
 
+  // Moves on to a later edition, which lives until the next.
+  virtual void replant(LocalTime now, const Plant& plant);
+
   virtual void count(const CounterSink& sink) const;
 
   const Clock& clock() const { return clock_; }
@@ -71,6 +74,7 @@ class Station : public Machine {
   bool on_trunk_control(LocalTime now, PortId port, Bytes body);
   void watch_links(LocalTime now);
 
+  ProcessId self_;
   Streams streams_;
   Clock clock_;
   Paths paths_;

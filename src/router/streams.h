@@ -14,18 +14,32 @@ using PortMask = std::uint64_t;
 
 constexpr PortMask port_bit(PortId port) { return PortMask{1} << port; }
 
-// Red streams come first, so that a router of one plane touches half of its tables.
+// Red streams come first, so that a router of one plane touches half of its tables. Those of flows that a
+// later edition added follow in pairs, so that no label changes.
 class Streams {
  public:
-  explicit Streams(const Plant& plant) : flows_(plant.flows.size()) {}
+  explicit Streams(const Plant& plant)
+      : flows_(plant.flows.size()), first_(std::min(flows_, plant.edition.first.flows)) {}
 
   std::size_t count() const { return 2 * std::size_t{flows_}; }
-  StreamId of(FlowId flow, Plane plane) const { return plane == Plane::red ? flow : flows_ + flow; }
-  FlowId flow(StreamId stream) const { return stream < flows_ ? stream : stream - flows_; }
-  Plane plane(StreamId stream) const { return stream < flows_ ? Plane::red : Plane::blue; }
+  StreamId of(FlowId flow, Plane plane) const {
+    return plane == Plane::red ? (flow < first_ ? flow : 2 * flow)
+                               : flow + (flow < first_ ? first_ : flow + 1);
+  }
+  FlowId flow(StreamId stream) const {
+    if (stream >= 2 * first_) [[unlikely]]
+      return stream / 2;
+    return stream < first_ ? stream : stream - first_;
+  }
+  Plane plane(StreamId stream) const {
+    if (stream >= 2 * first_) [[unlikely]]
+      return static_cast<Plane>(stream % 2);
+    return stream < first_ ? Plane::red : Plane::blue;
+  }
 
  private:
   std::uint32_t flows_;
+  std::uint32_t first_;
 };
 
 struct TrunkPacket {
@@ -40,6 +54,8 @@ struct TrunkPacket {
 class StreamSet {
  public:
   explicit StreamSet(const Streams& streams) : bits_((streams.count() + 7) / 8) {}
+
+  void grow(const Streams& streams) { bits_.resize((streams.count() + 7) / 8); }
 
   bool has(StreamId stream) const { return (bits_[stream / 8] >> stream % 8 & 1) != 0; }
   void add(StreamId stream) { bits_[stream / 8] |= 1 << stream % 8; }

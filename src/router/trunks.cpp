@@ -24,7 +24,11 @@ std::size_t fullest_datagram(std::span<const TrunkPacket> packets, std::size_t r
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : io_(io), sequence_(epoch_ns(now)) {
-  for (const Port& port : plant.processes[self].ports) {
+  replant(plant, self);
+}
+
+void Trunks::replant(const Plant& plant, ProcessId self) {
+  for (const Port& port : std::span(plant.processes[self].ports).subspan(port_count())) {
     datagram_bytes_.push_back(std::min(plant.links[port.link].mtu - wire::kIpAndUdpBytes, kMaxBatchBytes));
   }
   live_.resize(datagram_bytes_.size());

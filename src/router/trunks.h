@@ -29,6 +29,8 @@ class Trunks {
  public:
   Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now);
 
+  void replant(const Plant& plant, ProcessId self);
+
   std::size_t port_count() const { return live_.size(); }
   TrunkQueue& live(PortId port) { return live_[port]; }
   TrunkQueue& backlog(PortId port) { return backlog_[port]; }

@@ -10,8 +10,19 @@ constexpr std::size_t kMaxWeight = 128 << 20;
 }  // namespace
 
 ControlInbox::ControlInbox(const Plant& plant, ProcessId self, FaultInjector& faults, Mailbox& mailbox)
-    : plant_(plant), self_(self), faults_(faults), mailbox_(mailbox), least_delay_(plant.processes.size()) {
-  for (std::atomic<Nanos>& delay : least_delay_) delay = Nanos::max();
+    : self_(self),
+      faults_(faults),
+      mailbox_(mailbox),
+      senders_(plant.processes[self].role == Role::registry ? kMaxProcesses : plant.processes.size()) {
+  replant(plant);
+}
+
+void ControlInbox::replant(const Plant& plant) {
+  for (ProcessId id = 0; id < std::min(senders_.size(), plant.processes.size()); ++id) {
+    const Process& sender = plant.processes[id];
+    senders_[id].same_host = !sender.removed && sender.host == plant.processes[self_].host;
+    senders_[id].least_delay = Nanos::max();
+  }
 }
 
 void ControlInbox::accept(ProcessId from, TrueTime sent, std::string message) {
@@ -22,11 +33,10 @@ void ControlInbox::accept(ProcessId from, TrueTime sent, std::string message) {
   // Counting from the sending hides the hops between threads inside the injected delay. Another host's true
   // time cannot be compared with ours.
   const TrueTime now = true_now();
-  const bool same_host = plant_.processes[from].host == plant_.processes[self_].host;
-  sent = same_host ? std::clamp(sent, TrueTime{}, now) : now;
+  sent = senders_[from].same_host ? std::clamp(sent, TrueTime{}, now) : now;
 
   // Usually the machine's next tick comes before the message can be due, and it need not be woken.
-  const Nanos least = least_delay_[from];
+  const Nanos least = senders_[from].least_delay;
   Message arrived{from, std::move(message)};
   weight_ += arrived.weight();
   mailbox_.post(
@@ -41,7 +51,7 @@ void ControlInbox::hold(TrueTime sent, Message message) {
     ++cut_off_;
     return;
   }
-  std::atomic<Nanos>& least = least_delay_[message.from];
+  std::atomic<Nanos>& least = senders_[message.from].least_delay;
   least = std::min(least.load(), passage->at - sent);
   if (passage->again_at) {
     weight_ += message.weight();

@@ -16,6 +16,8 @@ class ControlInbox {
  public:
   ControlInbox(const Plant& plant, ProcessId self, FaultInjector& faults, Mailbox& mailbox);
 
+  void replant(const Plant& plant);
+
   // For the network's thread.
   void accept(ProcessId from, TrueTime sent, std::string message);
 
@@ -31,14 +33,18 @@ class ControlInbox {
     std::size_t weight() const { return sizeof(Message) + bytes.size(); }
   };
 
+  struct Sender {
+    std::atomic<bool> same_host;
+    std::atomic<Nanos> least_delay;  // Nanos::max() before its first message
+  };
+
   void hold(TrueTime sent, Message message);
 
-  const Plant& plant_;
   ProcessId self_;
   FaultInjector& faults_;
   Mailbox& mailbox_;
   DueQueue<Message> held_;
-  std::vector<std::atomic<Nanos>> least_delay_;  // by sender; Nanos::max() before its first message
+  std::vector<Sender> senders_;  // by process, with room on a replica for any that are added
   std::atomic<std::size_t> weight_ = 0;
   std::atomic<std::uint64_t> overflowed_ = 0;
   std::uint64_t cut_off_ = 0;

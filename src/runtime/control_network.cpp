@@ -5,9 +5,9 @@
 
 #include <atomic>
 #include <boost/asio/post.hpp>
-#include <boost/crc.hpp>
 #include <mutex>
 
+#include "plant/record.h"
 #include "runtime/control_connection.h"
 #include "runtime/true_clock.h"
 #include "runtime/worker.h"
@@ -23,19 +23,6 @@ using security::TcpSocket;
 constexpr auto kRedialTime = 40ms;
 constexpr std::size_t kMaxUngreeted = 1024;
 
-// Messages name things by their positions in the plant's tables, so both ends must have the same tables.
-std::uint32_t fingerprint(const Plant& plant) {
-  boost::crc_32_type crc;
-  const auto add = [&](const std::string& name) { crc.process_bytes(name.c_str(), name.size() + 1); };
-  for (const Process& process : plant.processes) add(process.name);
-  for (const Link& link : plant.links) add(fmt::format("{} {}", link.a, link.b));
-  for (const Flow& flow : plant.flows) add(plant.sources[flow.source].name + ' ' + flow.level);
-  for (const Destination& destination : plant.destinations) {
-    for (const Level& level : destination.levels) add(destination.name + ' ' + level.name);
-  }
-  return crc.checksum();
-}
-
 // Everyone dials the replicas. Of two replicas, the later dials the earlier.
 bool dials(const Plant& plant, ProcessId from, ProcessId to) {
   return plant.processes[to].role == Role::registry &&
@@ -47,24 +34,29 @@ bool dials(const Plant& plant, ProcessId from, ProcessId to) {
 class ControlNetwork::Exchange {
  public:
   Exchange(const Plant& plant, ProcessId self, PortLayout layout, security::Tls tls, Receiver receiver)
-      : plant_(plant),
+      : plant_(&plant),
         self_(self),
         layout_(std::move(layout)),
         tls_(std::move(tls)),
         receiver_(std::move(receiver)) {
-    connections_.resize(plant.processes.size());
-    for (ProcessId peer = 0; peer < plant.processes.size(); ++peer) {
-      if (dials(plant, self, peer) || dials(plant, peer, self)) peers_[greeting(peer, self)] = peer;
-    }
+    expect_peers();
     if (plant.processes[self].role == Role::registry) listen();
     asio::post(worker_.context(), [this] {
-      for (const ProcessId replica : plant_.replicas) {
-        if (dials(plant_, self_, replica)) dial(replica);
+      for (const ProcessId replica : plant_->replicas) {
+        if (dials(*plant_, self_, replica)) dial(replica);
       }
     });
   }
 
   ~Exchange() { worker_.stop(); }
+
+  void replant(const Plant& plant) {
+    asio::post(worker_.context(), [this, &plant, edition = keep_alive(plant)] {
+      plant_ = &plant;
+      edition_ = edition;
+      expect_peers();
+    });
+  }
 
   void send(ProcessId to, std::string message) {
     std::unique_lock lock(outbox_mutex_);
@@ -89,13 +81,22 @@ class ControlNetwork::Exchange {
     std::string message;
   };
 
-  // Each end sends this first.
+  // Those that are removed too, since one that was away has yet to be told.
+  void expect_peers() {
+    for (ProcessId peer = connections_.size(); peer < plant_->processes.size(); ++peer) {
+      if (dials(*plant_, self_, peer) || dials(*plant_, peer, self_)) peers_[greeting(peer, self_)] = peer;
+    }
+    connections_.resize(plant_->processes.size());
+  }
+
+  // Each end sends this first. Messages name things by their positions in the plant's tables, so both ends
+  // must have the same first edition.
   std::string greeting(ProcessId from, ProcessId to) const {
     return fmt::format("fabric-control 1 {:08x} {} {}", fingerprint_, from, to);
   }
 
   tcp::endpoint endpoint(ProcessId process) const {
-    return {asio::ip::make_address_v4(plant_.processes[process].address), layout_.control_port(process)};
+    return {asio::ip::make_address_v4(plant_->processes[process].address), layout_.control_port(process)};
   }
 
   void listen() try {
@@ -103,7 +104,7 @@ class ControlNetwork::Exchange {
     accept();
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot listen on TCP port {}:{}: {}",
-                                         plant_.processes[self_].address, layout_.control_port(self_),
+                                         plant_->processes[self_].address, layout_.control_port(self_),
                                          error.code().message()));
   }
 
@@ -142,7 +143,7 @@ class ControlNetwork::Exchange {
         --ungreeted_;
         refused_ += !dialled;
       } else if (connections_[**peer].get() == &connection) {
-        spdlog::info("lost the control connection to {}", plant_.processes[**peer].name);
+        spdlog::info("lost the control connection to {}", plant_->processes[**peer].name);
         connections_[**peer].reset();
       }
       if (dialled) after(kRedialTime, [this, to = *dialled] { dial(to); });
@@ -155,7 +156,7 @@ class ControlNetwork::Exchange {
                                  std::optional<ProcessId> dialled) {
     const auto found = peers_.find(message);
     if (found == peers_.end() ||
-        (dialled ? found->second != *dialled : !dials(plant_, found->second, self_))) {
+        (dialled ? found->second != *dialled : !dials(*plant_, found->second, self_))) {
       if (!std::exchange(warned_, true))
         spdlog::warn("refused a control connection: it is not from this plant file");
       connection.close();
@@ -178,6 +179,8 @@ class ControlNetwork::Exchange {
       const std::lock_guard lock(outbox_mutex_);
       batch.swap(outbox_);
     }
+    unconnected_ +=
+        std::erase_if(batch, [&](const Outgoing& each) { return each.to >= connections_.size(); });
     for (const auto& [to, sent, message] : batch) {
       ++(!connections_[to] ? unconnected_ : connections_[to]->queue(sent, message) ? sent_ : overflowed_);
     }
@@ -186,8 +189,9 @@ class ControlNetwork::Exchange {
     }
   }
 
-  const Plant& plant_;
-  std::uint32_t fingerprint_ = fingerprint(plant_);
+  const Plant* plant_;
+  std::shared_ptr<const Plant> edition_ = keep_alive(*plant_);
+  std::uint32_t fingerprint_ = fingerprint(*plant_);
   ProcessId self_;
   PortLayout layout_;
   security::Tls tls_;
@@ -210,6 +214,8 @@ ControlNetwork::ControlNetwork(const Plant& plant, ProcessId self, const PortLay
     : exchange_(std::make_unique<Exchange>(plant, self, layout, std::move(tls), std::move(receiver))) {}
 
 ControlNetwork::~ControlNetwork() = default;
+
+void ControlNetwork::replant(const Plant& plant) { exchange_->replant(plant); }
 
 void ControlNetwork::send(ProcessId to, std::string message) { exchange_->send(to, std::move(message)); }
 

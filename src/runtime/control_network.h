@@ -21,6 +21,8 @@ class ControlNetwork {
                  Receiver receiver);
   ~ControlNetwork();
 
+  void replant(const Plant& plant);
+
   // For any thread. The message is dropped if there is no connection, or the peer is too far behind.
   void send(ProcessId to, std::string message);
 

@@ -50,16 +50,26 @@ std::vector<Descriptor> claim_ports(int base, int count) {
 
 }  // namespace
 
-PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : first_{base_port} {
+PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : sets_(plant.processes.size()) {
+  const auto give = [&](ProcessId process, std::size_t sets) {
+    for (; sets_[process].size() < sets; port_count_ += kChannels)
+      sets_[process].push_back(base_port + port_count_);
+  };
   std::map<std::pair<ProcessId, ProcessId>, std::size_t> links_between;
-  std::vector<std::size_t> sets(plant.processes.size(), 1);
-  for (const Link& link : plant.links) {
-    const std::size_t set = links_between[std::minmax(link.a, link.b)]++;
-    link_sets_.push_back(set);
-    for (const ProcessId end : {link.a, link.b}) sets[end] = std::max(sets[end], set + 1);
+  for (const Link& link : plant.links) link_sets_.push_back(links_between[std::minmax(link.a, link.b)]++);
+
+  const Edition::Sizes& first = plant.edition.first;
+  for (ProcessId id = 0; id < std::min<std::size_t>(first.processes, sets_.size()); ++id) {
+    give(id, 1);
+    for (const Port& port : plant.processes[id].ports) {
+      if (port.link < first.links) give(id, link_sets_[port.link] + 1);
+    }
   }
-  for (const std::size_t count : sets) first_.push_back(first_.back() + count * kChannels);
-  if (base_port == 0 || first_.back() > 65'536) {
+  for (LinkId id = first.links; id < plant.links.size(); ++id) {
+    for (const ProcessId end : {plant.links[id].a, plant.links[id].b}) give(end, link_sets_[id] + 1);
+  }
+  for (ProcessId id = 0; id < sets_.size(); ++id) give(id, 1);
+  if (base_port == 0 || base_port + port_count_ > 65'536) {
     throw std::invalid_argument(fmt::format("the plant needs {} ports, so its base port must be from 1 to {}",
                                             port_count(), 65'536 - static_cast<int>(port_count())));
   }
@@ -70,13 +80,17 @@ std::string PortLayout::url(const Plant& plant, ProcessId process, bool tls) con
                      http_port(process));
 }
 
-void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process) {
+void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process,
+                      std::size_t sets_held) {
   const Process& user = plant.processes[process];
   for (const std::uint16_t port : {layout.http_port(process), layout.control_port(process)}) {
-    try_port(SOCK_STREAM, {user.address, port}, user.name);
+    if (sets_held == 0) try_port(SOCK_STREAM, {user.address, port}, user.name);
   }
-  for (std::size_t i = 0; i < layout.set_count(process) * kChannels; ++i) {
-    try_port(SOCK_DGRAM, Address(user.address, layout.udp_port(process, 0, Traffic::live) + i), user.name);
+  for (std::size_t i = sets_held * kChannels; i < layout.set_count(process) * kChannels; ++i) {
+    try_port(
+        SOCK_DGRAM,
+        Address(user.address, layout.udp_port(process, i / kChannels, static_cast<Traffic>(i % kChannels))),
+        user.name);
   }
 }
 

@@ -45,16 +45,21 @@ bool ends_with(Bytes whole, Bytes end) {
 }  // namespace
 
 Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults,
-             const std::string& key)
-    : faults_(faults), pool_(kPoolBytes), clock_batch_(kMaxClockBytes) {
-  for (std::size_t set = 0; set < layout.set_count(self); ++set) {
+             std::string key)
+    : faults_(faults), key_(std::move(key)), pool_(kPoolBytes), clock_batch_(kMaxClockBytes) {
+  replant(plant, self, layout);
+}
+
+void Links::replant(const Plant& plant, ProcessId self, const PortLayout& layout) {
+  std::vector<Socket> opened;
+  for (std::size_t set = sockets_.size() / kChannels; set < layout.set_count(self); ++set) {
     for (const Traffic traffic : kTraffic) {
-      sockets_.push_back({UdpSocket(address_of(plant, layout, self, set, traffic))});
+      opened.push_back({UdpSocket(address_of(plant, layout, self, set, traffic))});
+      if (traffic != Traffic::clock) opened.back().udp.receive_batches();
     }
-    socket(set, Traffic::live).udp.receive_batches();
-    socket(set, Traffic::urgent).udp.receive_batches();
   }
-  for (const Port& port : plant.processes[self].ports) {
+  std::ranges::move(opened, std::back_inserter(sockets_));
+  for (const Port& port : std::span(plant.processes[self].ports).subspan(neighbours_.size())) {
     Neighbour neighbour{layout.set_of(port.link)};
     for (const Traffic traffic : kTraffic) {
       const Address address = address_of(plant, layout, port.peer, neighbour.set, traffic);
@@ -62,7 +67,7 @@ Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, Fault
       socket(neighbour.set, traffic).ports[address.key()] = neighbours_.size();
     }
     neighbours_.push_back(neighbour);
-    if (!key.empty()) seals_.emplace_back(key, port.link, self, port.peer);
+    if (!key_.empty()) seals_.emplace_back(key_, port.link, self, port.peer);
   }
 }
 

@@ -19,8 +19,10 @@ namespace fabric::runtime {
 class Links {
  public:
   // With a `key`, clock messages and trunk control datagrams are sealed.
-  Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults,
-        const std::string& key);
+  Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults, std::string key);
+
+  // Throws, with nothing changed, if a port cannot be had.
+  void replant(const Plant& plant, ProcessId self, const PortLayout& layout);
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams);
   void send_clock(PortId port, Bytes message, std::uint32_t token);
@@ -81,6 +83,7 @@ class Links {
   void hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment);
 
   FaultInjector& faults_;
+  std::string key_;
   std::vector<Neighbour> neighbours_;
   std::vector<security::Seal> seals_;  // by port, or none
   std::vector<Socket> sockets_;

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
+#include "runtime/priority.h"
 #include "runtime/ring_file.h"
 #include "runtime/true_clock.h"
 
@@ -27,7 +28,9 @@ std::uint64_t fresh_seed() {
 }  // namespace
 
 Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
-    : process_(plant.processes[self]),
+    : self_(self),
+      process_(plant.processes[self]),
+      base_port_(options.base_port),
       dir_(options.dir),
       layout_(plant, options.base_port),
       oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
@@ -41,6 +44,19 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       watched_{{mailbox_.bell(), POLLIN, 0}},
       lull_(lull_of(plant.processes[self])),
       dice_(fresh_seed()) {
+  watch_sockets();
+}
+
+void Loop::replant(const Plant& plant) {
+  links_.replant(plant, self_, PortLayout(plant, base_port_));
+  faults_.replant(plant);
+  inbox_.replant(plant);
+  network_.replant(plant);
+  watch_sockets();
+}
+
+void Loop::watch_sockets() {
+  watched_.resize(1);
   for (const int descriptor : links_.urgent_descriptors()) watched_.push_back({descriptor, POLLIN, 0});
 }
 
@@ -52,6 +68,7 @@ void Loop::run(Machine& machine, std::optional<Pin> pin) {
   prctl(PR_SET_TIMERSLACK, 1);
   for (bool urgent = true; running_; ++wake_ups_) urgent = sleep(step(machine, urgent));
   if (disk_) disk_->stop();
+  if (aside_) aside_->stop();
 }
 
 void Loop::stop() {
@@ -118,6 +135,28 @@ void Loop::send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagra
 MutableBytes Loop::map_ring(std::size_t size) {
   ring_ = open_ring(dir_, process_.name, size);
   return ring_->bytes();
+}
+
+MutableBytes Loop::map_added_ring(DestinationId destination, std::size_t size) {
+  const std::lock_guard lock(added_rings_mutex_);
+  std::unique_ptr<Mapping>& ring = added_rings_[destination];
+  if (!ring) ring = open_ring(dir_, added_ring_name(process_.name, destination), size);
+  return ring->bytes();
+}
+
+void Loop::drop_added_ring(DestinationId destination) {
+  const std::lock_guard lock(added_rings_mutex_);
+  added_rings_.erase(destination);
+  remove_ring(dir_, added_ring_name(process_.name, destination));
+}
+
+void Loop::aside(std::function<void()> work, std::function<void(LocalTime now)> done) {
+  if (!aside_) aside_.emplace("aside");
+  boost::asio::post(aside_->context(), [this, work = std::move(work), done = std::move(done)]() mutable {
+    run_in_turn();
+    std::exchange(work, nullptr)();
+    if (done) post(std::move(done));
+  });
 }
 
 void Loop::offload(std::function<void()> work, std::function<void(LocalTime now)> done) {

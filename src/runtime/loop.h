@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 
 #include "runtime/control_inbox.h"
@@ -53,6 +54,10 @@ class Loop final : public Io {
   void leave_edge(EdgeSocket socket, bool left) override { edges_.leave(socket, left); }
   void read_edge(EdgeSocket socket) override { edges_.drain(socket, oscillator_, *machine_); }
   MutableBytes map_ring(std::size_t size) override;
+  MutableBytes map_added_ring(DestinationId destination, std::size_t size) override;
+  void drop_added_ring(DestinationId destination) override;
+  void replant(const Plant& plant) override;
+  void aside(std::function<void()> work, std::function<void(LocalTime now)> done) override;
   void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;
   void post(std::function<void(LocalTime now)> task) override;
   std::uint64_t random() override;
@@ -62,8 +67,11 @@ class Loop final : public Io {
  private:
   TrueTime step(Machine& machine, bool urgent);
   bool sleep(TrueTime until);
+  void watch_sockets();
 
-  const Process& process_;
+  ProcessId self_;
+  const Process process_;  // as it started
+  std::uint16_t base_port_;
   std::filesystem::path dir_;
   PortLayout layout_;
   Oscillator oscillator_;
@@ -74,7 +82,10 @@ class Loop final : public Io {
   ControlInbox inbox_;
   ControlNetwork network_;
   std::unique_ptr<Mapping> ring_;
+  std::mutex added_rings_mutex_;
+  std::map<DestinationId, std::unique_ptr<Mapping>> added_rings_;
   std::optional<Worker> disk_;
+  std::optional<Worker> aside_;
   std::atomic<bool> disk_full_ = false;
   std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
   Lull lull_;

@@ -88,4 +88,13 @@ Certificates issue_certificates(const std::set<std::string>& addresses) {
           })};
 }
 
+bool covers(const std::string& file, const std::string& address) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new_file(file.c_str(), "r"), BIO_free);
+  must(text != nullptr);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  must(certificate != nullptr);
+  return X509_check_ip_asc(certificate.get(), address.c_str(), 0) == 1;
+}
+
 }  // namespace fabric::security

@@ -19,4 +19,7 @@ std::string local_name(std::string address);
 // thrown away, so it can never vouch for anything else.
 Certificates issue_certificates(const std::set<std::string>& addresses);
 
+// Whether the certificate in that file is for an IPv4 address.
+bool covers(const std::string& file, const std::string& address);
+
 }  // namespace fabric::security

@@ -32,7 +32,7 @@ struct World : Simulation {
   explicit World(std::uint64_t seed = 1)
       : Simulation(two_ways(), seed, kStart,
                    [this](const Plant&, ProcessId, Io&, LocalTime, const RoleOptions&) {
-                     return RunningRole{std::make_unique<Probe>(log),
+                     return RunningRole{nullptr, std::make_unique<Probe>(log),
                                         [](const web::Request&, const web::Reply& reply) {
                                           reply([] { return web::Response{}; });
                                         }};

@@ -1,0 +1,34 @@
+// What an edited plant file would change in a running plant.
+#pragma once
+
+#include "plant/record.h"
+
+namespace fabric {
+
+// The rows of one table that differ between an edition and a later one.
+struct Delta {
+  std::vector<std::uint32_t> added;
+  std::vector<std::uint32_t> removed;
+
+  bool empty() const { return added.empty() && removed.empty(); }
+};
+
+template <class Row>
+Delta delta(const std::vector<Row>& before, const std::vector<Row>& after) {
+  Delta delta;
+  for (std::uint32_t id = 0; id < after.size(); ++id) {
+    const bool was = id < before.size() && !before[id].removed;
+    if (was == after[id].removed) (was ? delta.removed : delta.added).push_back(id);
+  }
+  return delta;
+}
+
+// The edition that the file makes of `running`. A source, destination or link keeps its id if no more than
+// its label and first route differ, and is otherwise replaced. Throws PlantError for a mistake in the file.
+std::shared_ptr<const Plant> next_edition(const Plant& running, std::uint64_t first_catalog,
+                                          const PlantText& text, PlantTime now);
+
+// The differences that running processes cannot take up, whatever is routed.
+std::vector<std::string> needs_restart(const Plant& running, const Plant& next);
+
+}  // namespace fabric

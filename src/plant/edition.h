@@ -1,0 +1,63 @@
+// Which version of its file a plant runs. Each change to a running plant makes a new edition.
+//
+// From one edition to the next, whatever survives keeps its id, and tables only grow. A row that is taken
+// out stays, blank and marked `removed`, and its id is never used again.
+#pragma once
+
+#include <limits>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "plant/format.h"
+#include "plant/ids.h"
+#include "time/instant.h"
+
+namespace fabric {
+
+struct Plant;
+
+// A plant file, with the files that it names.
+struct PlantText {
+  std::string file_name;
+  std::string toml;
+  std::map<std::string, std::string> files;
+};
+
+// The place that a removed destination of the first edition still takes up in its node's ring.
+struct Vacancy {
+  ProcessId node = 0;
+  std::vector<std::uint32_t> frame_bytes;  // by level
+};
+
+struct Edition {
+  // The sizes of the first edition's tables, by which ports, labels and rings stay laid out.
+  struct Sizes {
+    static constexpr std::uint32_t kAll = std::numeric_limits<std::uint32_t>::max();
+
+    std::uint32_t processes = kAll;
+    std::uint32_t links = kAll;
+    std::uint32_t flows = kAll;
+    std::uint32_t destinations = kAll;
+  };
+
+  // Counted from 0, for the file that the plant was started with.
+  std::uint32_t number() const { return digests.empty() ? 0 : digests.size() - 1; }
+
+  PlantText text;
+  std::uint64_t seed = 0;
+  std::vector<std::uint64_t> digests;             // of what each edition's file says, up to this one
+  std::map<std::string, std::uint64_t> settings;  // a digest of each top-level key that holds a plain value
+
+  // The rest is set only in later editions.
+  Sizes first;
+  std::uint64_t first_catalog = 0;
+  std::uint32_t first_fingerprint = 0;
+  std::map<DestinationId, Vacancy> vacancies;
+  PlantTime made;
+  std::string record;  // from which any process can build the same plant
+  std::weak_ptr<const Plant> owner;
+};
+
+}  // namespace fabric

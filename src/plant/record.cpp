@@ -1,0 +1,190 @@
+#include "plant/record.h"
+
+#include <fmt/format.h>
+
+#include <boost/crc.hpp>
+
+#include "plant/edition.pb.h"
+#include "plant/renumber.h"
+
+namespace fabric {
+namespace {
+
+using Record = pb::EditionRecord;
+
+void require(bool sound) {
+  if (!sound) throw PlantError("the record of the plant's edition is damaged");
+}
+
+void write_ids(const Numbering::Ids& ids, Record::Ids& out) {
+  out.set_rows(ids.rows);
+  for (std::size_t at = 0, end = 0; at < ids.of.size(); at = end) {
+    for (end = at + 1; end < ids.of.size() && ids.of[end] == ids.of[end - 1] + 1;) ++end;
+    out.add_firsts(ids.of[at]);
+    out.add_lengths(end - at);
+  }
+}
+
+Numbering::Ids read_ids(const Record::Ids& runs, std::size_t most) {
+  require(runs.rows() <= most && runs.firsts_size() == runs.lengths_size());
+  Numbering::Ids ids{.rows = runs.rows()};
+  std::vector<bool> used(ids.rows);
+  for (int run = 0; run < runs.firsts_size(); ++run) {
+    for (std::uint32_t id = runs.firsts(run), left = runs.lengths(run); left > 0; ++id, --left) {
+      require(id < ids.rows && !used[id]);
+      used[id] = true;
+      ids.of.push_back(id);
+    }
+  }
+  return ids;
+}
+
+Record with_text(const PlantText& text) {
+  Record record;
+  record.set_file_name(text.file_name);
+  record.set_toml(text.toml);
+  for (const auto& [name, content] : text.files) {
+    Record::File& file = *record.add_files();
+    file.set_name(name);
+    file.set_content(content);
+  }
+  return record;
+}
+
+std::vector<bool> kept(const Numbering::Ids& ids) {
+  std::vector<bool> kept(ids.rows);
+  for (const std::uint32_t id : ids.of) kept[id] = true;
+  return kept;
+}
+
+void write_remains(const Plant& running, const Numbering& numbering, Record& record) {
+  const std::vector<bool> links = kept(numbering.links);
+  for (LinkId id = 0; id < running.links.size(); ++id) {
+    if (links[id]) continue;
+    Record::RemovedLink& link = *record.add_removed_links();
+    link.set_id(id);
+    link.set_a(running.links[id].a);
+    link.set_b(running.links[id].b);
+  }
+  std::map<DestinationId, Vacancy> vacancies = running.edition.vacancies;
+  const std::vector<bool> destinations = kept(numbering.destinations);
+  for (DestinationId id = 0; id < record.first_destinations(); ++id) {
+    const Destination& destination = running.destinations[id];
+    if (destinations[id] || destination.removed) continue;
+    Vacancy& vacancy = vacancies[id] = {destination.node};
+    for (const Level& level : destination.levels)
+      vacancy.frame_bytes.push_back(level.format.max_frame_bytes());
+  }
+  for (const auto& [id, vacancy] : vacancies) {
+    Record::Vacancy& out = *record.add_vacancies();
+    out.set_destination(id);
+    out.set_node(vacancy.node);
+    out.mutable_frame_bytes()->Assign(vacancy.frame_bytes.begin(), vacancy.frame_bytes.end());
+  }
+}
+
+Plant later_edition(const Record& record, const PlantText& text, std::uint64_t seed) {
+  const Numbering ids{read_ids(record.processes(), kMaxProcesses),
+                      read_ids(record.links(), kMaxProcesses * kMaxPorts / 2),
+                      read_ids(record.sources(), kMaxFlows), read_ids(record.flows(), kMaxFlows),
+                      read_ids(record.destinations(), kMaxFlows)};
+  Plant file = parse_plant(text, seed, {record.name(), Nanos{record.tick()}, ids.processes.of, ids.links.of});
+  require(file.processes.size() == ids.processes.of.size() && file.links.size() == ids.links.of.size() &&
+          file.sources.size() == ids.sources.of.size() && file.flows.size() == ids.flows.of.size() &&
+          file.destinations.size() == ids.destinations.of.size() &&
+          (ids.flows.rows > file.flows.size()) == (ids.sources.rows > file.sources.size()));
+  RemovedLinks removed;
+  for (const Record::RemovedLink& link : record.removed_links()) {
+    require(link.id() < ids.links.rows && std::max(link.a(), link.b()) < ids.processes.rows);
+    removed[link.id()] = {link.a(), link.b()};
+  }
+  require(removed.size() + file.links.size() == ids.links.rows);
+
+  Plant plant = renumber(std::move(file), ids, removed);
+  Edition& edition = plant.edition;
+  edition.digests.assign(record.digests().begin(), record.digests().end());
+  edition.first = {record.first_processes(), record.first_links(), record.first_flows(),
+                   record.first_destinations()};
+  edition.first_catalog = record.first_catalog();
+  edition.first_fingerprint = record.first_fingerprint();
+  edition.made = PlantTime{Nanos{record.made()}};
+  for (const Record::Vacancy& vacancy : record.vacancies()) {
+    edition.vacancies[vacancy.destination()] = {vacancy.node(),
+                                                {vacancy.frame_bytes().begin(), vacancy.frame_bytes().end()}};
+  }
+  return plant;
+}
+
+}  // namespace
+
+std::string write_record(const Plant& running, std::uint64_t first_catalog, const Plant& file,
+                         const Numbering& numbering, PlantTime made) {
+  const Edition& edition = running.edition;
+  Record record = with_text(file.edition.text);
+  record.mutable_digests()->Assign(edition.digests.begin(), edition.digests.end());
+  record.add_digests(file.edition.digests.back());
+  record.set_name(running.name);
+  record.set_tick(running.tick.count());
+  record.set_made(epoch_ns(made));
+  write_ids(numbering.processes, *record.mutable_processes());
+  write_ids(numbering.links, *record.mutable_links());
+  write_ids(numbering.sources, *record.mutable_sources());
+  write_ids(numbering.flows, *record.mutable_flows());
+  write_ids(numbering.destinations, *record.mutable_destinations());
+
+  record.set_first_catalog(first_catalog);
+  record.set_first_fingerprint(fingerprint(running));
+  record.set_first_processes(std::min<std::size_t>(edition.first.processes, running.processes.size()));
+  record.set_first_links(std::min<std::size_t>(edition.first.links, running.links.size()));
+  record.set_first_flows(std::min<std::size_t>(edition.first.flows, running.flows.size()));
+  record.set_first_destinations(
+      std::min<std::size_t>(edition.first.destinations, running.destinations.size()));
+  write_remains(running, numbering, record);
+  return record.SerializeAsString();
+}
+
+std::string record_of(const Plant& plant) {
+  if (plant.edition.number() > 0) return plant.edition.record;
+  Record record = with_text(plant.edition.text);
+  record.add_digests(plant.edition.digests.at(0));
+  return record.SerializeAsString();
+}
+
+std::shared_ptr<Plant> read_record(std::string_view bytes, std::uint64_t seed) {
+  Record record;
+  require(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && record.digests_size() > 0);
+  PlantText text{record.file_name(), record.toml()};
+  for (const Record::File& file : record.files()) text.files[file.name()] = file.content();
+
+  const bool later = record.digests_size() > 1;
+  auto plant = std::make_shared<Plant>(later ? later_edition(record, text, seed) : parse_plant(text, seed));
+  if (later) plant->edition.record = bytes;
+  plant->edition.owner = plant;
+  return plant;
+}
+
+std::vector<std::uint64_t> digests_in(std::string_view bytes) {
+  Record record;
+  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};
+  return {record.digests().begin(), record.digests().end()};
+}
+
+bool follows(std::span<const std::uint64_t> digests, const Edition& edition) {
+  return digests.size() > edition.digests.size() &&
+         std::ranges::equal(digests.first(edition.digests.size()), edition.digests);
+}
+
+std::uint32_t fingerprint(const Plant& plant) {
+  if (plant.edition.number() > 0) return plant.edition.first_fingerprint;
+  boost::crc_32_type crc;
+  const auto add = [&](const std::string& name) { crc.process_bytes(name.c_str(), name.size() + 1); };
+  for (const Process& process : plant.processes) add(process.name);
+  for (const Link& link : plant.links) add(fmt::format("{} {}", link.a, link.b));
+  for (const Flow& flow : plant.flows) add(plant.sources[flow.source].name + ' ' + flow.level);
+  for (const Destination& destination : plant.destinations) {
+    for (const Level& level : destination.levels) add(destination.name + ' ' + level.name);
+  }
+  return crc.checksum();
+}
+
+}  // namespace fabric

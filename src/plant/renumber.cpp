@@ -1,0 +1,99 @@
+#include "plant/renumber.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace fabric {
+namespace {
+
+constexpr const char* kRemoved = "(removed)";
+
+template <class Row>
+void spread(std::vector<Row>& table, const Numbering::Ids& ids, const Row& blank) {
+  std::vector<Row> rows(ids.rows, blank);
+  for (std::size_t at = 0; at < table.size(); ++at) rows[ids.of[at]] = std::move(table[at]);
+  table = std::move(rows);
+}
+
+void translate(std::uint32_t& id, const Numbering::Ids& ids) { id = ids.of[id]; }
+
+void translate(std::vector<std::uint32_t>& list, const Numbering::Ids& ids) {
+  for (std::uint32_t& id : list) {
+    if (id != kNoFlow) translate(id, ids);
+  }
+}
+
+void translate(std::unordered_map<std::string, std::uint32_t>& by_name, const Numbering::Ids& ids) {
+  for (auto& [name, id] : by_name) translate(id, ids);
+}
+
+void translate_references(Plant& plant, const Numbering& ids) {
+  for (Process& process : plant.processes) {
+    process.ports.clear();
+    translate(process.flows, ids.flows);
+    translate(process.destinations, ids.destinations);
+    std::ranges::sort(process.flows);
+    std::ranges::sort(process.destinations);
+  }
+  for (Link& link : plant.links) {
+    translate(link.a, ids.processes);
+    translate(link.b, ids.processes);
+  }
+  for (Source& source : plant.sources) {
+    translate(source.node, ids.processes);
+    translate(source.flows, ids.flows);
+  }
+  for (Flow& flow : plant.flows) {
+    translate(flow.source, ids.sources);
+    translate(flow.node, ids.processes);
+    translate(flow.via, ids.processes);
+  }
+  for (Destination& destination : plant.destinations) {
+    translate(destination.node, ids.processes);
+    translate(destination.first_route, ids.flows);
+  }
+  translate(plant.replicas, ids.processes);
+  std::ranges::sort(plant.replicas);
+  translate(plant.process_ids, ids.processes);
+  translate(plant.source_ids, ids.sources);
+  translate(plant.destination_ids, ids.destinations);
+}
+
+// Every flow needs a source, and a source is only ever removed with its flows.
+void gather_removed_flows(Plant& plant) {
+  const auto source = std::ranges::find(plant.sources, true, &Source::removed);
+  for (FlowId id = 0; id < plant.flows.size(); ++id) {
+    if (!plant.flows[id].removed) continue;
+    plant.flows[id].source = source - plant.sources.begin();
+    source->flows.push_back(id);
+  }
+}
+
+}  // namespace
+
+Plant renumber(Plant file, const Numbering& ids, const RemovedLinks& removed) {
+  Plant plant = std::move(file);
+  translate_references(plant, ids);
+  const Rate rate = plant.house_rate;
+  spread(plant.processes, ids.processes, {.name = kRemoved, .removed = true});
+  spread(plant.links, ids.links, {.media = false, .removed = true, .capacity = 1});
+  spread(plant.sources, ids.sources, {.name = kRemoved, .removed = true});
+  spread(plant.flows, ids.flows, {.level = "flow", .format = {Essence::data, rate}, .removed = true});
+  spread(plant.destinations, ids.destinations, {.name = kRemoved, .rate = rate, .removed = true});
+  gather_removed_flows(plant);
+
+  for (const auto& [id, ends] : removed) std::tie(plant.links[id].a, plant.links[id].b) = ends;
+  for (LinkId id = 0; id < plant.links.size(); ++id) {
+    for (const ProcessId end : {plant.links[id].a, plant.links[id].b}) {
+      if (plant.processes[end].ports.size() < kMaxPorts) continue;
+      throw PlantError(
+          fmt::format("\"{}\" would have had more than {} links, counting those that were removed",
+                      plant.processes[end].name, kMaxPorts));
+    }
+    add_ports(plant, id);
+  }
+  return plant;
+}
+
+}  // namespace fabric

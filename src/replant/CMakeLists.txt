@@ -1,0 +1,1 @@
+fabric_library(replant fabric_nmos_node)

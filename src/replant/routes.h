@@ -1,0 +1,13 @@
+// The API for changing a running plant.
+#pragma once
+
+#include "api/front.h"
+#include "replant/editions.h"
+
+namespace fabric::replant {
+
+inline constexpr const char* kPlantFilePath = "/api/v1/admin/plant";
+
+void add_routes(api::Router& router, const api::Front& front, const Hooks& hooks);
+
+}  // namespace fabric::replant

@@ -1,0 +1,19 @@
+// What differs between two editions, by name.
+#pragma once
+
+#include "plant/plant.h"
+
+namespace fabric::replant {
+
+struct Difference {
+  std::string_view change;  // "add", "remove", "replace" or "relabel"
+  std::string_view kind;    // "router", "node", "link", "source" or "destination"
+  std::string name;
+};
+
+std::vector<Difference> differences(const Plant& before, const Plant& after);
+
+// For the history: "add 2 sources, remove 1 link".
+std::string summarise(const std::vector<Difference>& differences);
+
+}  // namespace fabric::replant
