@@ -18,8 +18,8 @@
 namespace fabric::http {
 namespace {
 
-using boost::system::error_code;
 using beast::http::verb;
+using boost::system::error_code;
 
 constexpr std::size_t kReadBytes = 64 << 10;
 constexpr std::size_t kLargeBytes = 64 << 10;  // a smaller body or reply counts toward no quota
@@ -107,16 +107,27 @@ class Session : public Connection {
                             limits_.connections, limits_.connections * limits_.full_clients));
   }
 
-  // The count tells a wait that was replaced from one that is current, even if both have expired.
+  // Setting the timer is a system call, and each request moves the deadline several times. So a timer that is
+  // early is left alone, and set again when it runs out.
   void set_deadline(std::chrono::milliseconds after, void (Session::*expired)()) {
-    timer_.expires_after(after);
-    timer_.async_wait([self = shared_as<Session>(), expired, deadline = ++deadlines_](error_code) {
-      if (deadline == self->deadlines_) (*self.*expired)();
+    const bool waiting = std::exchange(expired_, expired) != nullptr;
+    deadline_ = std::chrono::steady_clock::now() + after;
+    if (!waiting || deadline_ < timer_.expiry()) await_deadline();
+  }
+
+  // The count tells a wait that was replaced from one that is current, even if both have expired.
+  void await_deadline() {
+    timer_.expires_at(deadline_);
+    timer_.async_wait([self = shared_as<Session>(), wait = ++waits_](error_code) {
+      if (wait != self->waits_) return;
+      if (self->timer_.expiry() < self->deadline_) return self->await_deadline();
+      (*self.*std::exchange(self->expired_, nullptr))();
     });
   }
 
   void clear_deadline() {
-    ++deadlines_;
+    ++waits_;
+    expired_ = nullptr;
     timer_.cancel();
   }
 
@@ -295,7 +306,9 @@ class Session : public Connection {
   BeastRequest request_;
   BeastResponse response_;
   std::uint64_t turn_ = 0;  // replies made so far: one that comes for an earlier request is dropped
-  std::uint64_t deadlines_ = 0;
+  std::chrono::steady_clock::time_point deadline_;
+  void (Session::*expired_)() = nullptr;
+  std::uint64_t waits_ = 0;
   std::size_t body_limit_ = 0;
   const bool over_limit_;
   char first_byte_ = 0;

@@ -3,7 +3,7 @@
 namespace fabric::nmos {
 namespace {
 
-constexpr std::size_t kBatchBytes = 128 << 10;
+constexpr std::size_t kBatchBytes = 32 << 10;
 constexpr std::size_t kMaxQueuedBytes = 16 << 20;
 constexpr Nanos kPatience = 2s;  // a node gives a registry about 5 s before it tries the next
 constexpr Nanos kRepeat = 250ms;
@@ -25,53 +25,60 @@ void Outbox::submit(stored::Change change, OnVerdict done) {
 }
 
 void Outbox::on_applied(const stored::Batch& batch, const std::vector<Verdict>& verdicts) {
-  if (batch.run() != run_ || batch.number() != number_ || verdicts.size() != sent_.size()) return;
-  const std::vector<OnVerdict> answered = std::exchange(sent_, {});
-  for (std::size_t i = 0; i < answered.size(); ++i) answered[i](verdicts[i]);
+  for (Lane& lane : lanes_) {
+    if (batch.run() != lane.run || batch.number() != lane.number || verdicts.size() != lane.sent.size())
+      continue;
+    const std::vector<OnVerdict> answered = std::exchange(lane.sent, {});
+    for (std::size_t i = 0; i < answered.size(); ++i) answered[i](verdicts[i]);
+  }
 }
 
 SteadyTime Outbox::poll() {
   const SteadyTime now = context_.steady();
-  if (now >= deadline_) {
-    for (const OnVerdict& done : std::exchange(sent_, {}))
-      done({503, "no quorum answered in time; the change may still be made"});
-  }
   while (!queued_.empty() && now >= queued_.front().deadline) {
     const Waiting late = std::move(queued_.front());
     queued_.pop_front();
     queued_bytes_ -= late.bytes;
     late.done(no_quorum());
   }
-  if (const auto leader = context_.log->leader(); leader && context_.log->serving()) {
-    if (sent_.empty() && !queued_.empty()) gather();
-    if (!sent_.empty() && (sent_to_ != leader || now >= repeat_at_)) send(*leader);
+  const auto leader = context_.log->serving() ? context_.log->leader() : std::nullopt;
+  bool busy = false;
+  for (Lane& lane : lanes_) {
+    if (now >= lane.deadline) {
+      for (const OnVerdict& done : std::exchange(lane.sent, {}))
+        done({503, "no quorum answered in time; the change may still be made"});
+    }
+    if (leader && lane.sent.empty() && !queued_.empty()) gather(lane);
+    if (leader && !lane.sent.empty() && (lane.sent_to != leader || now >= lane.repeat_at))
+      send(lane, *leader);
+    busy = busy || !lane.sent.empty();
   }
-  return sent_.empty() && queued_.empty() ? SteadyTime::max() : now + kOutboxPoll;
+  return busy || !queued_.empty() ? now + kOutboxPoll : SteadyTime::max();
 }
 
-void Outbox::gather() {
-  if (number_ == 0) run_ = context_.io.random();
+void Outbox::gather(Lane& lane) {
+  if (lane.number == 0) lane.run = context_.io.random();
   stored::Batch batch;
-  batch.set_run(run_);
-  batch.set_number(++number_);
+  batch.set_run(lane.run);
+  batch.set_number(++lane.number);
   for (std::size_t bytes = 0; !queued_.empty() && bytes < kBatchBytes; queued_.pop_front()) {
     Waiting& next = queued_.front();
     bytes += next.bytes;
     queued_bytes_ -= next.bytes;
     *batch.add_changes() = std::move(next.change);
-    sent_.push_back(std::move(next.done));
+    lane.sent.push_back(std::move(next.done));
   }
-  batch_ = batch.SerializeAsString();
-  sent_to_.reset();
-  deadline_ = context_.steady() + kPatience;
+  lane.batch = batch.SerializeAsString();
+  lane.sent_to.reset();
+  lane.deadline = context_.steady() + kPatience;
 }
 
-void Outbox::send(log::Replica leader) {
-  sent_to_ = leader;
-  repeat_at_ = context_.steady() + kRepeat;
-  if (context_.plant.replicas[leader] == context_.self) return propose(batch_);
+void Outbox::send(Lane& lane, log::Replica leader) {
+  lane.sent_to = leader;
+  lane.repeat_at = context_.steady() + kRepeat;
+  if (context_.plant.replicas[leader] == context_.self) return propose(lane.batch);
   stored::Gossip gossip;
-  gossip.set_batch(batch_);
+  gossip.set_batch(lane.batch);
   send_gossip(context_, context_.plant.replicas[leader], gossip);
 }
 

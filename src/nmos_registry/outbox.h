@@ -1,5 +1,5 @@
-// Carries one replica's changes to the log. One batch is under way at a time, so a storm of registrations
-// puts one small entry ahead of a salvo, never a queue of them.
+// Carries one replica's changes to the log. Few batches are under way at a time, so a storm of registrations
+// puts little ahead of a salvo.
 #pragma once
 
 #include <deque>
@@ -34,20 +34,24 @@ class Outbox {
     SteadyTime deadline;
   };
 
-  void gather();
-  void send(log::Replica leader);
+  // Has one batch under way, and repeats it until it is applied.
+  struct Lane {
+    std::uint64_t run = 0;
+    std::uint64_t number = 0;
+    std::string batch;
+    std::vector<OnVerdict> sent;
+    std::optional<log::Replica> sent_to;
+    SteadyTime repeat_at;
+    SteadyTime deadline;
+  };
+
+  void gather(Lane& lane);
+  void send(Lane& lane, log::Replica leader);
 
   registry::Context& context_;
   std::deque<Waiting> queued_;
   std::size_t queued_bytes_ = 0;
-
-  std::uint64_t run_ = 0;
-  std::uint64_t number_ = 0;
-  std::string batch_;
-  std::vector<OnVerdict> sent_;
-  std::optional<log::Replica> sent_to_;
-  SteadyTime repeat_at_;
-  SteadyTime deadline_;
+  std::array<Lane, 4> lanes_;  // a round is mostly waiting for threads to wake, so rounds overlap well
 };
 
 void send_gossip(registry::Context& context, ProcessId to, const stored::Gossip& gossip);
