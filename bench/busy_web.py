@@ -11,25 +11,21 @@ import multiprocessing
 import random
 import ssl
 import statistics
-import subprocess
-import tempfile
 import time
 from pathlib import Path
 from typing import Any, Callable, Iterator
 from urllib.parse import urlsplit
 
+from credentials import secrets_for
 from nmos_peers import CORE
-from plants import BUILD, running
+from plants import running
 
-PLANT = (
-    CORE.replace('"{in,out}" }', '"{in,out,idle}" }').replace("in,out}\", b", "in,out,idle}\", b")
-    + """
-source = [{ name = "cam{1..2}" }]
-destination = [{ name = "mon", route = "cam1" },
-               { name = "idle{1..1125}", node = "idle", video = false, %s }]
+LEVELS = ", ".join(f'audio{n} = "mono"' for n in range(2, 9))
+PLANT = f"""{CORE.replace("in,out", "in,out,idle")}
+source = [{{ name = "cam{{1..2}}" }}]
+destination = [{{ name = "mon", route = "cam1" }},
+               {{ name = "idle{{1..1125}}", node = "idle", video = false, {LEVELS} }}]
 """
-    % ", ".join(f'audio{n} = "mono"' for n in range(2, 9))
-)
 QUERIES = ("paging.limit=10000", "query.rql=lt(label,idle1000)")
 OTHER_ADDRESS = ("127.0.0.2", 0)
 
@@ -105,18 +101,14 @@ def time_takes(name: str, replica: Replica, seconds: float = 4) -> None:
 
 
 def main() -> None:
-    with tempfile.TemporaryDirectory() as name:
-        file, secrets = Path(name, "plant.toml"), Path(name, "secrets")
-        file.write_text(PLANT)
-        subprocess.run([BUILD / "fabric", "credentials", file, secrets], check=True, capture_output=True)
-        with running(PLANT, options=["--credentials", secrets]) as plant:
-            replica = Replica(plant.each("url", "registry")[0], secrets)
-            replica.ask(replica.connect(), "/x-nmos/query/v1.3/receivers")
-            time_takes("alone", replica)
-            with load(query, replica, 8):
-                time_takes("8 query clients", replica)
-            with load(reconnect, replica, 8):
-                time_takes("400 TLS handshakes at once", replica)
+    with secrets_for(PLANT) as secrets, running(PLANT, options=["--credentials", secrets]) as plant:
+        replica = Replica(plant.each("url", "registry")[0], secrets)
+        replica.ask(replica.connect(), "/x-nmos/query/v1.3/receivers")
+        time_takes("alone", replica)
+        with load(query, replica, 8):
+            time_takes("8 query clients", replica)
+        with load(reconnect, replica, 8):
+            time_takes("400 TLS handshakes at once", replica)
 
 
 if __name__ == "__main__":

@@ -152,21 +152,19 @@ void time_updates(const std::string& url, int connections, const std::string& qu
   constexpr Nanos kTime = 3s;
   constexpr int kUpdates = kTime * kUpdateRate / 1s;
   std::atomic<int> updates = 0;
-  std::atomic<bool> done = false;
+  const auto start = Clock::now();
   std::atomic<int> queries = 0;
   const std::jthread readers([&] {
     on_connections(url, 4, [&](BlockingClient& client, int) {
-      for (; !done; ++queries) call(client, "GET", "query/v1.3/receivers" + query);
+      for (; Clock::now() - start < kTime; ++queries) call(client, "GET", "query/v1.3/receivers" + query);
     });
   });
-  const auto start = Clock::now();
   const double took = on_connections(url, connections, [&](BlockingClient& client, int first) {
     for (int n = first; n < kUpdates && Clock::now() - start < kTime; n += connections, ++updates) {
       std::this_thread::sleep_until(start + n * Nanos(1s) / kUpdateRate);
       post(client, receiver(n, 1));
     }
   });
-  done = true;
   fmt::print(
       "600 updates a second beside four query clients: {:.0f} a second, with {:.0f} queries a second\n",
       updates / took, queries / took);

@@ -63,6 +63,12 @@ void read_connections(Kind kind, const Field& data, stored::Resource& resource) 
     const std::string_view format = data["format"].text();
     resource.set_essence(std::string(format.substr(format.rfind(':') + 1)));
   }
+  const auto add_type = [&](const Field& type) { resource.add_media_types(std::string(type.text())); };
+  if (kind == Kind::flow) add_type(data["media_type"]);
+  if (kind == Kind::receiver) {
+    const Field caps = data["caps"];
+    if (const auto types = caps.find("media_types")) types->each(add_type);
+  }
   if (kind == Kind::sender || kind == Kind::receiver)
     resource.set_rtp(data["transport"].text().starts_with("urn:x-nmos:transport:rtp"));
   if (kind == Kind::sender) {

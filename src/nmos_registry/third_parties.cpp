@@ -1,7 +1,8 @@
 #include "nmos_registry/third_parties.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/json.hpp>
 #include <boost/url/parse.hpp>
 
@@ -34,8 +35,19 @@ std::string wanted_source(const std::string& asked, const std::string& level) {
   return source->is_string() ? std::string(source->get_string()) : "";
 }
 
+// A device would refuse it only when it is handed over, and seldom says why.
+void check_media_type(const stored::Resource& receiver, std::string_view offered, const std::string& source) {
+  const auto& taken = receiver.media_types();
+  if (taken.empty() ||
+      std::ranges::any_of(taken, [&](const auto& type) { return boost::iequals(type, offered); }))
+    return;
+  throw Refused(
+      fmt::format("\"{}\" sends {}, but the receiver takes {}", source, offered, fmt::join(taken, ", ")));
+}
+
 // "cam1" stands for its first flow of that essence, and "cam1:audio2" for that level.
-bool choose_own_sender(const Resources& resources, const std::string& essence, stored::Order& order) {
+bool choose_own_sender(const Resources& resources, const stored::Resource& receiver, stored::Order& order) {
+  const std::string& essence = receiver.essence();
   const Plant& plant = resources.plant();
   const std::string& name = order.source();
   const std::size_t colon = plant.source_ids.contains(name) ? std::string::npos : name.rfind(':');
@@ -45,6 +57,7 @@ bool choose_own_sender(const Resources& resources, const std::string& essence, s
     const std::string& level = plant.flows[flow].level;
     if (!level.starts_with(essence) || (colon != std::string::npos && level != name.substr(colon + 1)))
       continue;
+    check_media_type(receiver, media_type(plant.flows[flow].format), name);
     order.set_sender(resources.sender_id(flow));
     order.set_manifest(resources.manifest_href(flow));
     order.set_own_sender(true);
@@ -53,8 +66,9 @@ bool choose_own_sender(const Resources& resources, const std::string& essence, s
   throw Refused(fmt::format("\"{}\" sends no {}", name, essence));
 }
 
-void choose_registered_sender(const Plant& plant, const Ledger& ledger, const std::string& essence,
+void choose_registered_sender(const Plant& plant, const Ledger& ledger, const stored::Resource& receiver,
                               stored::Order& order) {
+  const std::string& essence = receiver.essence();
   const Record sender = ledger.named(Kind::sender, order.source());
   if (!sender)
     throw Refused(fmt::format("no source, and no one registered sender, is called \"{}\"", order.source()));
@@ -63,6 +77,7 @@ void choose_registered_sender(const Plant& plant, const Ledger& ledger, const st
     throw Refused(fmt::format("\"{}\" sends no {} over RTP", order.source(), essence));
   if (sender->hrefs_size() == 0 || !may_call(plant, sender->hrefs(0)))
     throw Refused(fmt::format("\"{}\" has no manifest_href within allowed_networks", order.source()));
+  for (const std::string& offered : flow->media_types()) check_media_type(receiver, offered, order.source());
   order.set_sender(sender->id());
   order.set_manifest(sender->hrefs(0));
 }
@@ -88,8 +103,8 @@ registry::Relay make_order(const Ledger& ledger, const Resources& resources, con
   order.set_receiver(receiver.id());
   order.set_name(route.name);
   order.set_source(wanted_source(route.asked, receiver.essence()));
-  if (!order.source().empty() && !choose_own_sender(resources, receiver.essence(), order))
-    choose_registered_sender(resources.plant(), ledger, receiver.essence(), order);
+  if (!order.source().empty() && !choose_own_sender(resources, receiver, order))
+    choose_registered_sender(resources.plant(), ledger, receiver, order);
   return {.earliest = earliest_for(receiver.routing(), now),
           .order = order.SerializeAsString(),
           .id = receiver.id()};

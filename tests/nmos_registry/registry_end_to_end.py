@@ -292,6 +292,9 @@ class Receivers(WithRegistry):
         for salvo in (self.take("mic", "far"), self.take("remote")):
             self.assertIn("allowed_networks", salvo["routes"][0]["reason"])
             self.assertEqual(salvo["rejected"], 1)
+        self.add("receiver", {**devices.receiver("fussy", self.device), "caps": {"media_types": ["audio/L20"]}})
+        for source, kind in (("cam1", "L16"), ("mic", "L24")):
+            self.assertIn(f"{kind}, but the receiver takes", self.take(source, "fussy")["routes"][0]["reason"])
         self.assertIn("not SDP", self.failure_of(self.take("nosy")))
         self.assertEqual((outside.requests, self.box.patches(self.speaker)), ([], []))
         self.box.refusals = [400]

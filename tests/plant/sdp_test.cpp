@@ -102,8 +102,9 @@ TEST(Sdp, WhatIsWrittenReadsBack) {
 
 // Other vendors' files cannot be kept here, so the folder is named from outside.
 TEST(Sdp, SamplesParseAndOnlyCompressedVideoIsRefused) {
-  const char* folder = std::getenv("FABRIC_SDP_SAMPLES");
-  if (!folder) GTEST_SKIP() << "FABRIC_SDP_SAMPLES names no folder";
+  const char* named = std::getenv("FABRIC_SDP_SAMPLES");
+  const char* folder = named != nullptr ? named : FABRIC_SOURCE_DIR "/../shared/data/sdp";
+  if (!std::filesystem::exists(folder)) GTEST_SKIP() << "FABRIC_SDP_SAMPLES names no folder";
   for (const auto& file : std::filesystem::directory_iterator(folder)) {
     if (file.path().extension() != ".sdp") continue;
     EXPECT_THAT(meaning(read_text_file(file)),
