@@ -88,7 +88,7 @@ void link(const Field& field) {
   optional(field, "authorization", flag);
 }
 
-void media_type(const Field& field, std::string_view format) {
+void media_type_of_format(const Field& field, std::string_view format) {
   const std::string_view type = field.text();
   const std::size_t slash = type.find('/');
   field.require(slash != 0 && slash < type.size() - 1 && !type.empty() && slash == type.rfind('/') &&
@@ -206,7 +206,7 @@ void check_flow(const Field& flow) {
   check_content(flow);
   uuid(flow["source_id"]);
   const std::string_view format = format_of(flow);
-  media_type(flow["media_type"], format);
+  media_type_of_format(flow["media_type"], format);
   if (format == kVideo) check_video_flow(flow);
   if (format == kAudio) rational(flow["sample_rate"]);
   if (is_linear_audio(flow["media_type"].text())) flow["bit_depth"].integer();
@@ -239,7 +239,7 @@ void check_receiver(const Field& receiver, Minor minor) {
   const std::string_view format = format_of(receiver);
   optional(receiver["caps"], "event_types", [](const Field& types) { types.each(text, 1); });
   optional(receiver["caps"], "media_types", [format](const Field& types) {
-    types.each([format](const Field& type) { media_type(type, format); }, 1);
+    types.each([format](const Field& type) { media_type_of_format(type, format); }, 1);
   });
 }
 
