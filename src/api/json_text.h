@@ -57,14 +57,6 @@ class JsonText {
     return *this;
   }
 
-  // The item that was written between these two sizes.
-  JsonText& repeat(std::size_t from, std::size_t to) {
-    char* out = begin_item(to - from);
-    text_.copy(out, to - from, from);
-    return *this;
-  }
-
-  std::size_t size() const { return size_; }
   void reserve(std::size_t size) { text_.reserve(size); }
 
   JsonText& text(std::string_view value) { return raw(quote(value)); }

@@ -76,13 +76,18 @@ Names::Names(const Plant& plant, const NameIndex::Ids& destinations, std::string
     : plant_(plant), sources_("source", plant.source_ids), destinations_(kind, destinations) {
   for (const Source& source : plant.sources) {
     source_fields_.push_back(fixed_fields(source, plant));
+    quoted_sources_.push_back(quote(source.name));
     std::vector<std::string> levels;
     for (const FlowId flow : source.flows) levels.push_back(plant.flows[flow].level);
+    JsonText whole;
+    whole.open('{');
+    for (const std::string& level : levels) whole.key(level).raw(quoted_sources_.back());
+    whole_routes_.emplace_back(whole.close('}').take()).shrink_to_fit();
     sent_.push_back({list_of(levels), static_cast<std::uint32_t>(sent_flows_.size())});
     sent_flows_.insert(sent_flows_.end(), source.flows.begin(), source.flows.end());
   }
   for (const Flow& flow : plant.flows) {
-    own_levels_.push_back({flow.level, quote(plant.sources[flow.source].name)});
+    source_of_.push_back(flow.source);
     quoted_flows_.push_back(quote(plant.sources[flow.source].name + ':' + flow.level));
   }
   for (const Destination& destination : plant.destinations) {
@@ -115,9 +120,18 @@ FlowId Names::flow_for(SourceId source, std::string_view level) const {
 }
 
 std::string_view Names::quoted_flow(FlowId flow, std::string_view level) const {
-  const QuotedFlow& own = own_levels_[flow];
-  const bool plain = own.level == level || flow_for(plant_.flows[flow].source, level) == flow;
-  return plain ? own.source : quoted_flows_[flow];
+  const SourceId source = source_of_[flow];
+  return flow_for(source, level) == flow ? quoted_sources_[source] : quoted_flows_[flow];
+}
+
+std::string_view Names::whole_route(DestinationId destination, std::span<const FlowId> flows) const {
+  if (flows.empty() || flows.front() == kNoFlow) return {};
+  const SourceId source = source_of_[flows.front()];
+  const auto [levels, first] = sent_[source];
+  const bool whole =
+      levels == destination_levels_[destination] &&
+      std::ranges::equal(flows, std::span(sent_flows_).subspan(first, level_lists_[levels].size()));
+  return whole ? std::string_view(whole_routes_[source]) : std::string_view();
 }
 
 }  // namespace fabric::api

@@ -6,7 +6,6 @@
 #include <optional>
 #include <span>
 
-#include "io/bytes.h"
 #include "plant/plant.h"
 
 namespace fabric::api {
@@ -65,9 +64,8 @@ class Names {
   // "SOURCE", or "SOURCE:LEVEL" where the name alone would stand for another flow on this level.
   std::string_view quoted_flow(FlowId flow, std::string_view level) const;
 
-  void expect(FlowId flow) const {
-    if (flow != kNoFlow) prefetch(&own_levels_[flow], sizeof(QuotedFlow));
-  }
+  // The JSON object of levels for a destination that takes one whole source, level for level. Else empty.
+  std::string_view whole_route(DestinationId destination, std::span<const FlowId> flows) const;
 
   // The JSON members that never change: name, label, node and site.
   std::string_view source_fields(SourceId id) const { return source_fields_[id]; }
@@ -90,11 +88,9 @@ class Names {
   std::vector<Sent> sent_;  // by source
   std::vector<FlowId> sent_flows_;
   std::vector<std::string> quoted_destinations_;
-  struct QuotedFlow {  // one cache line, so that a long list need not visit the plant's flows
-    std::string level;
-    std::string source;
-  };
-  std::vector<QuotedFlow> own_levels_;
+  std::vector<SourceId> source_of_;        // by flow
+  std::vector<std::string> whole_routes_;  // by source
+  std::vector<std::string> quoted_sources_;
   std::vector<std::string> quoted_flows_;
   std::vector<std::string> source_fields_;
   std::vector<std::string> destination_fields_;

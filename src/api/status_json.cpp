@@ -61,15 +61,12 @@ class Filter {
 
 // A row's parts lie all over memory, and waiting for each in turn was most of a long list's time.
 void expect_rows(const Names& names, const StatusSnapshot& status, DestinationId id) {
-  constexpr DestinationId kLead = 4;
-  const std::vector<Destination>& destinations = names.plant().destinations;
-  if (id + 2 * kLead >= destinations.size()) return;
-  status.expect(id + 2 * kLead);
-  prefetch(&destinations[id + 2 * kLead], sizeof(Destination));
-  for (const Level& level : destinations[id + kLead].levels) prefetch(&level.name, sizeof level.name);
-  const std::string_view fields = names.destination_fields(id + kLead);
+  const DestinationId ahead = id + 8;
+  if (ahead >= names.plant().destinations.size()) return;
+  status.expect(ahead);
+  prefetch(&names.plant().destinations[ahead], sizeof(Destination));
+  const std::string_view fields = names.destination_fields(ahead);
   prefetch(fields.data(), fields.size());
-  for (const FlowId flow : status.destination(id + kLead).wanted) names.expect(flow);
 }
 
 }  // namespace
@@ -78,12 +75,11 @@ void write_destination(JsonText& json, const Names& names, DestinationId id,
                        const DestinationStatus& status) {
   const Destination& destination = names.plant().destinations[id];
   json.open('{').raw(names.destination_fields(id));
-  const std::size_t from = json.key("wanted").size();
-  const std::size_t to = write_levels(json.open('{'), names, destination, status.wanted).close('}').size();
-  json.key("active");
-  std::ranges::equal(status.active, status.wanted)
-      ? json.repeat(from, to)
-      : write_levels(json.open('{'), names, destination, status.active).close('}');
+  for (const auto& [key, flows] : {std::pair{"wanted", status.wanted}, {"active", status.active}}) {
+    const std::string_view whole = names.whole_route(id, flows);
+    json.key(key);
+    whole.empty() ? write_levels(json.open('{'), names, destination, flows).close('}') : json.raw(whole);
+  }
   json.key("status").plain(word(status.status));
   json.key("alignment").plain(word(status.alignment));
   json.key("protection").plain(word(status.protection));
