@@ -66,6 +66,8 @@ class Agent final : public Switcher {
   struct Reported {
     Observation observation;
     std::uint64_t changed = 0;  // the number of the first report to say so
+    FrameNumber last_frame;
+    SteadyTime advanced;  // when a report first found that frame to be the last
   };
 
   void set_destinations();

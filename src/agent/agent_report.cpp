@@ -20,9 +20,13 @@ pb::Report Agent::survey(LocalTime now) {
   report.set_decided_through(epoch_ns(time));
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     crosspoints_[slot].report(report);
+    Reported& reported = reported_[slot];
+    if (std::exchange(reported.last_frame, lines_[slot].last_frame) != lines_[slot].last_frame)
+      reported.advanced = contacts_.clock().now();
     Observation observation = observe(slot, time);
-    if (observation != reported_[slot].observation)
-      reported_[slot] = {std::move(observation), report_number_};
+    if (observation == reported.observation) continue;
+    reported.observation = std::move(observation);
+    reported.changed = report_number_;
   }
   blemishes_.report(time, report);
   for (FlowId flow : plant_->processes[self_].flows) {
@@ -39,7 +43,9 @@ Observation Agent::observe(std::size_t slot, PlantTime now) const {
                    .mark = line.mark,
                    .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
                    .alignment = line.alignment};
-  if (due_at(plant_->destinations[destination], line.last_frame) < now - timing::kFrameAge) {
+  // A clock that has gone back holds up the output, and makes its last frame look new.
+  if (due_at(plant_->destinations[destination], line.last_frame) < now - timing::kFrameAge ||
+      contacts_.clock().now() - reported_[slot].advanced > timing::kFrameAge) {
     seen.mark = Mark::missing;
   }
   std::optional<Protection> weakest;

@@ -43,7 +43,7 @@ inline constexpr Nanos kLease = 600ms;
 inline constexpr Nanos kQuorumAge = 350ms;
 inline constexpr Nanos kContact = 1s;  // routes to a node that has been silent for longer are rejected
 
-// Status. A frame is at most kFrameAge old when reported, so `live` rests on one from the last 2.5 s.
+// Status. A frame is at most kFrameAge + kReportPeriod old when reported, so `live` rests on the last 2.7 s.
 inline constexpr Nanos kFrameAge = 500ms;
 inline constexpr Nanos kEvidenceAge = 2s;
 inline constexpr Nanos kProcessAge = 4s;
