@@ -12,7 +12,7 @@ PLANES_MS = {"red": 0, "blue": 3}
 VENUES_MS = (1, 2, 3, 5, 7, 9)
 CORES_MS = (1, 1.5, 2)
 ROOMS = 3
-HOSTS_IN_REGION = ROOMS + len(PLANES_MS) * len(CORES_MS) + len(VENUES_MS)
+OTHER_HOSTS_IN_REGION = len(PLANES_MS) * len(CORES_MS) + len(VENUES_MS)
 
 HEAD = """name = "larkspurs-on-hosts"
 house_rate = 50
@@ -36,6 +36,7 @@ class Writer:
     def __init__(self, options: argparse.Namespace, addresses: Iterator[str]) -> None:
         self.addresses = addresses
         self.share: float = min(options.larkspurs, 1)
+        self.room_machines: int = options.room_machines
         self.split_audio: float = options.split_audio
         self.wan: dict[str, object] = {
             "capacity": options.capacity,
@@ -57,18 +58,27 @@ class Writer:
                 entry("link", a=f"{room}-registry", b=border, plane=plane, media=False, **self.wan)
 
     def room(self, region: str, room: str) -> None:
-        place = self.machine(room)
+        """A room on two machines has border routers on each."""
         nodes = [f"{room}-node{n}" for n in range(1, max(round(12 * self.share), 2) + 1)]
-        entry("router", name=f"{room}-{{red,blue}}-{{border,access1,access2}}", **place)
-        entry("node", name=nodes, **place)
+        bays = {1: nodes[::2], 2: nodes[1::2]}
+        if self.room_machines == 1:
+            self.room_machine(region, room, "border", bays)
+        else:
+            self.room_machine(region, room, "border", {1: bays[1]})
+            self.room_machine(region, room, "border2", {2: bays[2]})
         entry("destination", name=f"{room}-mon{{1..{round(3000 * self.share)}}}", node=nodes)
+
+    def room_machine(self, region: str, room: str, name: str, bays: dict[int, list[str]]) -> None:
+        place = self.machine(room)
         for plane in PLANES_MS:
-            border = f"{room}-{plane}-border"
+            border = f"{room}-{plane}-{name}"
+            entry("router", name=[border, *(f"{room}-{plane}-access{bay}" for bay in bays)], **place)
             for core, delay in enumerate(CORES_MS, 1):
                 router = f"{region}-core-{plane}{core}"
                 entry("link", a=router, b=border, plane=plane, delay=f"{delay}ms", **self.wan)
-            for bay in (1, 2):
-                entry("link", a=f"{room}-{plane}-access{bay}", b=[border, *nodes[bay - 1::2]], plane=plane)
+            for bay, nodes in bays.items():
+                entry("link", a=f"{room}-{plane}-access{bay}", b=[border, *nodes], plane=plane)
+        entry("node", name=[node for nodes in bays.values() for node in nodes], **place)
 
     def core(self, region: str) -> None:
         for plane in PLANES_MS:
@@ -118,8 +128,9 @@ def main() -> None:
     parser.add_argument(
         "addresses",
         type=Path,
-        help="a file of one a line: 3 replicas, then each region's 3 rooms, 6 core routers and 6 venues",
+        help="a file of them: 3 replicas, then each region's room machines, 6 core routers and 6 venues",
     )
+    parser.add_argument("--room-machines", type=int, choices=[1, 2], default=1)
     parser.add_argument("--capacity", default="2Gbit/s", help="of a link between machines")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--latency", default="2ms", help="one way, at worst")
@@ -127,7 +138,7 @@ def main() -> None:
     options = parser.parse_args()
     regions = math.ceil(options.larkspurs)
     addresses = options.addresses.read_text().split()
-    if len(addresses) < (needed := ROOMS + regions * HOSTS_IN_REGION):
+    if len(addresses) < (needed := ROOMS + regions * (ROOMS * options.room_machines + OTHER_HOSTS_IN_REGION)):
         sys.exit(f"{options.addresses}: {needed} addresses are needed; repeat one to share its machine")
 
     print(HEAD)
