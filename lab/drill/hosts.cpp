@@ -16,8 +16,17 @@ namespace {
 // Status is checked against the outputs of the moment, so witnesses watch on through the last questions.
 constexpr Nanos kLastQuestions = kRequestTimeout;
 
+constexpr int kOpenConnections = 96;  // to each replica
+
 TrueTime end_of_watch(const Drill& drill, const Script& script, TrueTime begin) {
   return begin + script.length() + drill.settle + kLastQuestions;
+}
+
+// This one thread stands for many operators, and in a surge it could not shake hands for them all at once.
+void open_connections(const Plant& plant, Harness& harness) {
+  for (const ProcessId replica : plant.replicas) {
+    for (int i = 0; i < kOpenConnections; ++i) harness.request(replica, {"GET", "/healthz"}, [](const auto&) {});
+  }
 }
 
 Usage attend(const Plant& plant, const Drill& drill, Script& script, const WitnessOptions& options,
@@ -26,7 +35,11 @@ Usage attend(const Plant& plant, const Drill& drill, Script& script, const Witne
   if (harness.now() + drill.warm_up > begin) throw std::invalid_argument("--begin leaves no time to warm up");
   Clients clients(plant, drill.seed, harness, judge, nullptr);
   Injuries injuries(plant, harness, clients, judge);
-  if (options.operate) clients.poll_nodes();
+  harness.run_until(begin - drill.warm_up);
+  if (options.operate) {
+    open_connections(plant, harness);
+    clients.poll_nodes();
+  }
   harness.run_until(begin);
 
   const Usage before = harness.usage();

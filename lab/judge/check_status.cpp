@@ -182,6 +182,7 @@ void check_destinations(Hearing& hearing, const StatusAnswer& answer, bool must_
 void check_status(Hearing& hearing) {
   const auto& answers = hearing.ledger.destination_answers;
   for (const StatusAnswer& answer : answers) {
+    if (answer.answered > hearing.finished) continue;  // the witnesses had stopped watching
     check_destinations(hearing, answer, hearing.options.strict || &answer == &answers.back());
   }
   for (const StatusAnswer& answer : hearing.ledger.process_answers) {

@@ -184,11 +184,13 @@ void Judge::note_host_stalls(std::vector<Window> stalls) {
 std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
   const std::lock_guard held(state_->mutex);
   std::vector<std::string> ids;
+  // A witness asks after every salvo, and no earlier answer would settle one.
+  const Nanos first = state_->options.witness ? kRenamedBy : kFirstLookup;
   std::size_t later = state_->ledger.salvos.size();
   for (Salvo& salvo : state_->ledger.salvos) {
     const bool recent = later-- <= kLastLookups;
     if (salvo.takes.empty()) continue;
-    if (!last && (salvo.settled || now < std::max(salvo.due + kFirstLookup, salvo.next_lookup))) continue;
+    if (!last && (salvo.settled || now < std::max(salvo.due + first, salvo.next_lookup))) continue;
     salvo.settled = salvo.settled || state_->settled(salvo, now);
     salvo.next_lookup = now + std::min((now - salvo.due) / 2, kLongestLookupGap);
     if (!salvo.settled || (last && recent)) ids.push_back(salvo.id);

@@ -28,7 +28,7 @@ using Steady = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxHeaderBytes = 64 << 10;
 constexpr std::size_t kReplyBufferBytes = 64 << 10;
-constexpr std::size_t kMaxIdleConnections = 64;
+constexpr std::size_t kMaxIdleConnections = 256;  // or every burst past it would shake hands afresh
 constexpr std::chrono::seconds kMaxIdleTime{20};  // well short of when a server would close it
 
 // An idle connection has nothing to read, unless the server has closed it.
