@@ -25,7 +25,8 @@ TrueTime end_of_watch(const Drill& drill, const Script& script, TrueTime begin) 
 // This one thread stands for many operators, and in a surge it could not shake hands for them all at once.
 void open_connections(const Plant& plant, Harness& harness) {
   for (const ProcessId replica : plant.replicas) {
-    for (int i = 0; i < kOpenConnections; ++i) harness.request(replica, {"GET", "/healthz"}, [](const auto&) {});
+    for (int i = 0; i < kOpenConnections; ++i)
+      harness.request(replica, {"GET", "/healthz"}, [](const auto&) {});
   }
 }
 

@@ -4,6 +4,13 @@
 #include "faults/sabotage.h"
 
 namespace fabric {
+namespace {
+
+// A report repeats all that its replica has not acknowledged, so hurrying more of them to one that takes
+// longer than this only buries it.
+constexpr Nanos kPromptAnswer = 50ms;
+
+}  // namespace
 
 Contacts::Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now)
     : clock_(run, now), period_(period), edition_(plant.edition.number()) {
@@ -32,7 +39,11 @@ void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
 }
 
 void Contacts::report_by(SteadyTime time) {
-  for (Replica& replica : replicas_) replica.next_report = std::min(replica.next_report, time);
+  for (Replica& replica : replicas_) {
+    const Nanos silence = replica.awaited_since > replica.heard ? clock_.now() - replica.awaited_since : 0ns;
+    const Nanos behind = std::max(std::max(replica.round_trip, silence) - kPromptAnswer, 0ns);
+    replica.next_report = std::min(replica.next_report, std::max(time, replica.reported + behind));
+  }
 }
 
 const Contacts::Replica* Contacts::lessor(LocalTime now) const {

@@ -18,6 +18,8 @@ class Contacts {
     SteadyTime lease_ends;
     Nanos round_trip{0};
     SteadyTime next_report;
+    SteadyTime reported;
+    SteadyTime awaited_since;  // when the first report since `heard` was sent
   };
 
   Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now);
@@ -28,6 +30,8 @@ class Contacts {
   }
 
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
+
+  // A replica that has fallen behind gets it later, though within the period.
   void report_by(SteadyTime time);
 
   // Calls `send(replica, report)` for each replica that is due a report, and returns when the next is.
@@ -38,6 +42,8 @@ class Contacts {
     for (Replica& replica : replicas_) {
       if (steady >= replica.next_report) {
         replica.next_report = steady + period_;
+        if (replica.awaited_since <= replica.heard) replica.awaited_since = steady;
+        replica.reported = steady;
         pb::Control message;
         clock_.issue(*message.mutable_report()->mutable_sent());
         *message.mutable_report()->mutable_echo() = replica.ticket;
