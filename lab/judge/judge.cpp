@@ -18,6 +18,7 @@ constexpr Nanos kReadInterval = 2ms;
 constexpr Nanos kFirstLookup = 500ms;
 constexpr Nanos kLongestLookupGap = 4s;
 constexpr Nanos kRenamedBy = 2s;
+constexpr Nanos kTakeFiresWithin = 200ms;
 constexpr std::size_t kLastLookups = 100;
 
 }  // namespace
@@ -34,6 +35,7 @@ struct Judge::State {
   void look_until_stopped(const std::stop_token& stop, const std::function<TrueTime()>& clock);
   void read_until_stopped(const std::stop_token& stop, std::size_t first);
   bool settled(const Salvo& salvo, TrueTime now) const;
+  bool was_live_before_lookup(const Salvo& salvo, DestinationId destination) const;
   void stop_reading();
 
   const Plant& plant;
@@ -85,7 +87,8 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
   return std::ranges::all_of(salvo.takes, [&](const Take& take) {
     if (take.state != Take::State::accepted || !take.destination) return true;
     const auto& ring = rings[plant.destinations[*take.destination].node];
-    if (!ring) return salvo.found > salvo.due + kRenamedBy;  // another host has it
+    if (!ring)
+      return salvo.found > salvo.due + kRenamedBy && was_live_before_lookup(salvo, *take.destination);
     const auto held = ring->lock();
     const Tape& tape = tapes[*take.destination];
     const Standing standing = standing_of(take, tape, ledger.takes_for(*take.destination));
@@ -97,6 +100,18 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
     return salvo.found > tape.due(played) + kRenamedBy &&
            !faults.any({salvo.found - kRenamedBy, salvo.found});
   });
+}
+
+// For a destination on another host. While that is cut off, its take may still be renamed.
+bool Judge::State::was_live_before_lookup(const Salvo& salvo, DestinationId destination) const {
+  for (std::size_t left = ledger.destination_answers.size(); left > 0; --left) {
+    const StatusAnswer& answer = ledger.destination_answers[left - 1];
+    if (answer.answered < salvo.acknowledged) break;
+    if (answer.asked > salvo.acknowledged + kTakeFiresWithin && answer.answered < salvo.found &&
+        answer.rows[destination].word == StatusAnswer::Word::live)
+      return true;
+  }
+  return false;
 }
 
 void Judge::State::stop_reading() {
