@@ -62,7 +62,8 @@ Received ReceiveHeader::read(msghdr& message, std::size_t size) const {
     if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO) {
       received.segment = control_value<int>(item);
     } else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SO_TIMESTAMPING) {
-      received.stamp = to_nanos(control_value<timespec>(item));  // the software stamp is first of three
+      // The software stamp is the first of three, and is zero if the kernel took none.
+      if (const Nanos stamp = to_nanos(control_value<timespec>(item)); stamp != 0ns) received.stamp = stamp;
     }
   }
   return received;
