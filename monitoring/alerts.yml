@@ -87,6 +87,13 @@ groups:
         annotations:
           summary: "The oscillator of {{ $labels.process }} has stepped."
           description: "Look at the console's clock tree."
+      - alert: FabricHostClockUnused
+        expr: fabric_clock_host_unused > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} cannot use its host's clock."
+          description: "It is not disciplined, has stepped, or disagrees with another host's. Check ptp4l and phc2sys, or chrony."
       - alert: FabricForgedDatagrams
         expr: increase(fabric_datagrams_forged[5m]) > 0
         labels: {severity: warning}

@@ -63,6 +63,8 @@ std::vector<FaultNote> notes_on(const Plant& plant, const Fault& fault) {
     case FaultKind::clock_step:
     case FaultKind::clock_rate:
     case FaultKind::clock_rank:
+    case FaultKind::host_step:
+    case FaultKind::host_unsync:
       return note(Kind::clock, fault.targets);
     case FaultKind::disk_slow:
     case FaultKind::disk_full:

@@ -169,6 +169,8 @@ void SimulatedProcess::send_control(ProcessId to, std::string message) {
     peer->receive({*passage->again_at, Arrival::Kind::control, self_, 0, bytes, text}, true);
 }
 
+HostTime SimulatedProcess::host_time() { return faults_.host_time(world_.now(), {.disciplined = true}); }
+
 MutableBytes SimulatedProcess::map_ring(std::size_t size) { return world_.map_ring(self_, size); }
 
 void SimulatedProcess::offload(std::function<void()> work, std::function<void(LocalTime)> done) {

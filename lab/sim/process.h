@@ -34,6 +34,7 @@ class SimulatedProcess final : public Io {
   void offload(std::function<void()> work, std::function<void(LocalTime)> done) override;
   void post(std::function<void(LocalTime)> task) override;
   std::uint64_t random() override { return dice_.next(); }
+  HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override { return oscillator_.when(reading); }
 
  private:

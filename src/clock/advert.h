@@ -9,6 +9,10 @@ namespace fabric::clock {
 
 inline constexpr unsigned kEraBits = 14;
 
+// The era of TAI itself. Every believed host clock is a root of it, and the one followed is named as its
+// root.
+inline constexpr std::uint16_t kHostEra = (1U << kEraBits) - 1;
+
 // An error too large to matter, in nanoseconds. Larger ones are held at this.
 inline constexpr double kUnknown = 4e9;
 
@@ -21,10 +25,12 @@ struct Era {
   std::int32_t generation = 0;  // low for the part of a plant that has been disturbed least
   BaseTime began;
 
-  bool same(const Era& other) const { return id == other.id && root == other.root; }
+  bool of_hosts() const { return id == kHostEra; }
+  bool same(const Era& other) const { return id == other.id && (root == other.root || of_hosts()); }
 
   // Where two live eras meet, the plant keeps the one that comes first.
   bool precedes(const Era& other) const {
+    if (of_hosts() || other.of_hosts()) return !other.of_hosts();
     return std::tie(founded, generation, root, id) <
            std::tie(other.founded, other.generation, other.root, other.id);
   }
@@ -45,6 +51,7 @@ struct Timescale {
 struct Bid {
   ProcessId process = 0;
   std::uint8_t priority = 255;
+  bool on_host = false;  // it keeps its host's disciplined time, which outranks any priority
   BaseTime at;
   bool steers = false;  // it has led for long enough to be sure, and the rest is set
   Nanos offset{0};      // of the leader's time from base time, at `at`

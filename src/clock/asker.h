@@ -12,6 +12,7 @@ class Asker {
   Asker(const Plant& plant, ProcessId self) : duty_(duty_of(plant.processes[self])), tick_(plant.tick) {}
 
   void ask(LocalTime now, std::span<Neighbour> neighbours);
+  Duty duty() const { return duty_; }
 
  private:
   bool due(LocalTime now, LocalTime last, Nanos period) const;

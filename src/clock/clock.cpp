@@ -1,5 +1,7 @@
 #include "clock/clock.h"
 
+#include <utility>
+
 #include "faults/sabotage.h"
 
 namespace fabric {
@@ -83,22 +85,24 @@ void Clock::set_rank(LocalTime /*now*/, std::uint8_t priority, bool insist) {
 
 void Clock::poll(LocalTime now) {
   watch(now);
+  if (follower_.watch_host(now)) news_ = true;
   asker_.ask(now, neighbours_);
   const bool due = abs(now - updated_) >= kUpdatePeriod;
   if (!due && !news_) return;
   news_ = false;
   if (due) check_links(now);
   follower_.update(now, neighbours_, neighbours_.empty() ? now : custody_.through());
+  unchecked_ = follower_.awaits_check(now, neighbours_);
   if (due) turn_dial(now);
   announce(now);
 }
 
 // An oscillator that goes back has stepped, and no exchange is needed to show it.
 void Clock::watch(LocalTime now) {
-  if (now < latest_ - tick_) on_own_step();
-  if (now < latest_ - kPlainStep) ++pass_;
-  if (now > latest_ + kLeap) leapt_ = now;
-  latest_ = now;
+  const LocalTime before = std::exchange(latest_, now);
+  if (now < before - tick_) on_own_step();
+  if (now < before - kPlainStep) ++pass_;
+  if (now > before + kLeap) leapt_ = now;
 }
 
 void Clock::on_own_step() {
@@ -110,7 +114,7 @@ void Clock::on_own_step() {
 
 void Clock::end_run() {
   custody_.end_run();
-  follower_.distrust();
+  follower_.distrust(latest_);
   news_ = true;
 }
 
@@ -160,10 +164,16 @@ bool Clock::confirmed(LocalTime now) const {
   return custody_.running() && abs(now - custody_.through()) < kLinkTimeout;
 }
 
+// A host's stated bound covers the small steps that noisy links would hide.
+Nanos Clock::stamped_bound(LocalTime now) const {
+  if (!confirmed(now) || !follower_.trusted() || unchecked_) return to_nanos(kUnknown);
+  const double blindness = follower_.on_host() ? 0 : custody_.extra_blindness();
+  return to_nanos(std::max(to_double(bound(now)), recent_bounds_.peak()) + blindness);
+}
+
 ClockStamp Clock::stamp(LocalTime now) const {
   const Timescale& timescale = follower_.timescale();
   const bool proving = confirmed(now) && follower_.trusted();
-  const double widest = std::max(to_double(bound(now)), recent_bounds_.peak()) + custody_.extra_blindness();
   const double bridge = follower_.fresh(now) ? std::min(timescale.bridge, kUnknown) : kUnknown;
   const LocalTime through = SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.through();
   return ClockStamp::of({.clock = self_,
@@ -171,7 +181,7 @@ ClockStamp Clock::stamp(LocalTime now) const {
                          .run = custody_.run(),
                          .era = timescale.era.id,
                          .previous_era = timescale.era.previous,
-                         .bound = to_nanos(proving ? widest : kUnknown),
+                         .bound = stamped_bound(now),
                          .bridge = to_nanos(bridge),
                          .confirmed = plant_time(proving ? through : now)});
 }
@@ -186,6 +196,7 @@ ClockState Clock::state(LocalTime now) const {
                    .bound = bound(now),
                    .holdover = !follower_.fresh(now),
                    .confirmed = confirmed(now),
+                   .host_unused = follower_.host().in_use() && !follower_.on_host(),
                    .slew_ppm = (slew.rate_after - slew.rate_at(timescale.base.value_at(now))) * 1e6};
   for (const std::optional<PortId> port : {follower_.parent(), follower_.checker()}) {
     if (port) state.parents.push_back(neighbours_[*port].peer());
@@ -200,6 +211,14 @@ void Clock::count(const CounterSink& sink) const {
   sink("clock_link_jumps", jumps_);
   sink("clock_oscillator_steps", own_steps_);
   sink("clock_time_steps", dial_.steps());
+  if (asker_.duty() == Duty::source)
+    sink("clock_margin_ns", std::max(ClockStamp::budget() - stamped_bound(latest_), 0ns).count());
+  const HostWatch& host = follower_.host();
+  sink("clock_host_unused", host.in_use() && !follower_.on_host() ? 1 : 0);
+  if (!host.in_use()) return;
+  sink("clock_host_disciplined", host.disciplined() ? 1 : 0);
+  sink("clock_host_steps", host.steps());
+  sink("clock_host_refusals", follower_.host_refusals());
 }
 
 }  // namespace fabric

@@ -21,9 +21,10 @@ struct ClockState {
   ProcessId root = 0;              // from which the bounds count
   std::vector<ProcessId> parents;  // the one that is followed, then the one that checks it
   Nanos bound{0};
-  bool holdover = false;   // the root is not heard
-  bool confirmed = false;  // recent exchanges show that the oscillator has not stepped
-  double slew_ppm = 0;     // the change of rate that is announced and has not begun
+  bool holdover = false;     // the root is not heard
+  bool confirmed = false;    // recent exchanges show that the oscillator has not stepped
+  bool host_unused = false;  // it should keep its host's time, and cannot
+  double slew_ppm = 0;       // the change of rate that is announced and has not begun
 };
 
 class Clock {
@@ -72,6 +73,7 @@ class Clock {
   void turn_dial(LocalTime now);
   void announce(LocalTime now);
   bool confirmed(LocalTime now) const;
+  Nanos stamped_bound(LocalTime now) const;
 
   ProcessId self_;
   Io& io_;
@@ -89,6 +91,7 @@ class Clock {
   std::optional<LocalTime> leapt_;
   unsigned pass_ = 0;     // changes whenever plant time is seen to go back, or is made to jump
   bool stepped_ = false;  // and the time has not been measured since
+  bool unchecked_ = false;
   bool news_ = false;
   clock::Advert announced_;
   LocalTime announced_at_;

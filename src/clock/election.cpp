@@ -34,8 +34,8 @@ void Election::set_rank(std::uint8_t priority, bool insist) {
 void Election::on_founded(LocalTime now) { own_time_ = raw_oscillator(now); }
 
 bool Election::beats(const Bid& a, const Bid& b) const {
-  return std::pair(a.priority, ranking_.as_root(a.process)) <
-         std::pair(b.priority, ranking_.as_root(b.process));
+  return std::tuple(!a.on_host, a.priority, ranking_.as_root(a.process)) <
+         std::tuple(!b.on_host, b.priority, ranking_.as_root(b.process));
 }
 
 void Election::hear(const Bid& bid, BaseTime now) {
@@ -45,18 +45,18 @@ void Election::hear(const Bid& bid, BaseTime now) {
   }
 }
 
-void Election::update(LocalTime now, const Timescale& timescale) {
-  const Bid own{.process = self_, .priority = priority_, .at = timescale.base.value_at(now)};
+void Election::update(LocalTime now, const Timescale& timescale, bool on_host) {
+  const Bid own{
+      .process = self_, .priority = priority_, .on_host = on_host, .at = timescale.base.value_at(now)};
   const bool leading = leader_.process == self_ || !fresh(leader_, own.at) || beats(own, leader_);
   if (leading && !leading_) leading_since_ = now;
   leading_ = leading;
-  if (!leading) {
-    own_time_.reset();
-    return;
-  }
+  // No slew moves the hosts' era, and whoever leads when it ends continues it.
+  if (!leading || timescale.era.of_hosts()) own_time_.reset();
+  if (!leading) return;
   leader_ = own;
   // Every clock leads for a moment when a leader is lost, until it hears of a better one.
-  if (abs(now - leading_since_) > timeout_) steer(now, timescale);
+  if (!timescale.era.of_hosts() && abs(now - leading_since_) > timeout_) steer(now, timescale);
 }
 
 void Election::steer(LocalTime now, const Timescale& timescale) {

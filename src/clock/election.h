@@ -22,7 +22,7 @@ class Election {
   void forget_own_time() { own_time_.reset(); }
 
   void hear(const Bid& bid, BaseTime now);
-  void update(LocalTime now, const Timescale& timescale);
+  void update(LocalTime now, const Timescale& timescale, bool on_host);
   const Bid& leader() const { return leader_; }
 
   // For the root: the next step toward the leader's time, if one is due.

@@ -1,5 +1,7 @@
 #include "clock/follower.h"
 
+#include <utility>
+
 #include "faults/sabotage.h"
 
 namespace fabric::clock {
@@ -13,6 +15,7 @@ constexpr double kDetourCost = 20'000;
 constexpr Nanos kTurn = 100ms;
 constexpr std::uint32_t kLastTurn = 12;
 
+constexpr Nanos kCheckWait = 500ms;
 constexpr double kGuess = 4e6;
 
 constexpr std::int32_t kUnbridgedGenerations = 10'000;
@@ -31,7 +34,8 @@ Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assume
       assumed_(assumed),
       io_(io),
       ranking_(plant),
-      election_(plant, self, ranking_, assumed) {}
+      election_(plant, self, ranking_, assumed),
+      host_(plant.processes[self].clock.host, io) {}
 
 void Follower::replant(const Plant& plant) {
   processes_ = plant.processes.size();
@@ -42,7 +46,8 @@ void Follower::replant(const Plant& plant) {
 void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed) {
   if (is_root()) beat(now, confirmed);
   gather(now, neighbours);
-  const std::optional<Era> era = best_era(now);
+  if (trusted_) consider_host(now, confirmed);
+  const std::optional<Era> era = on_host_ ? timescale_.era : best_era(now);
   if (era) {
     follow(now, *era);
   } else if (trusted_) {
@@ -50,14 +55,15 @@ void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, Loca
   }
   if (trusted_) turn_flywheel(now);
   // A clock that may just have stepped must not define the time.
-  if (abs(now - confirmed) < assumed_.root_timeout() / 4) consider_rooting(now, neighbours, era.has_value());
+  if (!on_host_ && abs(now - confirmed) < assumed_.root_timeout() / 4)
+    consider_rooting(now, neighbours, era.has_value());
   if (!trusted_) return;
 
   const BaseTime base = timescale_.base.value_at(now);
   for (const Offer& offer : offers_) election_.hear(neighbours[offer.port].advert(now)->leader, base);
   Timescale steady = timescale_;
   steady.base = flywheel_.line();
-  election_.update(now, steady);
+  election_.update(now, steady, on_host_);
 }
 
 void Follower::turn_flywheel(LocalTime now) {
@@ -66,7 +72,8 @@ void Follower::turn_flywheel(LocalTime now) {
   flywheel_.update(measured);
 }
 
-void Follower::distrust() {
+void Follower::distrust(LocalTime now) {
+  if (std::exchange(on_host_, false)) host_.suspect(now);
   trusted_ = false;
   rooted_ = false;
   parent_.reset();
@@ -93,8 +100,9 @@ void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const Advert* advert = neighbours[port].advert(now);
     if (advert == nullptr || advert->timescale.era.root >= processes_) continue;
-    Offer& offer =
-        offers_.emplace_back(Offer{port, advert->timescale, neighbours[port].is_router(), advert->hops});
+    const bool direct =
+        neighbours[port].is_router() || (advert->timescale.era.of_hosts() && advert->hops == 0);
+    Offer& offer = offers_.emplace_back(Offer{port, advert->timescale, direct, advert->hops});
     offer.timescale.base =
         through(neighbours[port].link().estimate(now), advert->timescale.base, assumed_.wander);
     offer.timescale.detours += offer.from_router ? 0 : 1;
@@ -115,7 +123,7 @@ std::optional<Era> Follower::best_era(LocalTime now) const {
 // An echo of this clock's own interval is wider and no newer, so it never replaces it, and loops die out.
 void Follower::follow(LocalTime now, const Era& era) {
   const bool member = trusted_ && timescale_.era.same(era);
-  if (member && rooted_) return;
+  if (member && (rooted_ || on_host_)) return;
   std::erase_if(offers_, [&](const Offer& offer) { return !offer.timescale.era.same(era); });
   BaseTime newest = member ? timescale_.beat : BaseTime{};
   for (const Offer& offer : offers_) newest = std::max(newest, offer.timescale.beat);
@@ -134,6 +142,7 @@ void Follower::follow(LocalTime now, const Era& era) {
     return;
   }
   if (!member) joined_ = now;
+  if (!trusted_) trusted_since_ = now;
   timescale_ = best->timescale;
   has_time_ = trusted_ = true;
   rooted_ = false;
@@ -166,7 +175,8 @@ void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighb
     waiting_.reset();
     // Stamps bridge one change of era at a time, so each era but the first is left to spread.
     const Nanos settle = timescale_.era.began == timescale_.era.founded ? 0s : 2s;
-    const bool more_central = ranking_.reach(self_) < ranking_.reach(timescale_.era.root);
+    const bool more_central =
+        !timescale_.era.of_hosts() && ranking_.reach(self_) < ranking_.reach(timescale_.era.root);
     if (more_central && !guessing && now - joined_ >= settle + own_turn) begin_era(now, -1);
     return;
   }
@@ -177,6 +187,7 @@ void Follower::consider_rooting(LocalTime now, std::span<const Neighbour> neighb
                      : has_time_ ? 1s + own_turn
                                  : founding_wait(ranking_.as_founder(self_));
   if (now - *waiting_ < wait) return;
+  if (const auto host = host_.time(now)) return keep_host_time(*host, now);
   begin_era(now, trusted_ ? 1 + static_cast<std::int32_t>(ranking_.as_root(self_)) : kUnbridgedGenerations);
 }
 
@@ -197,7 +208,7 @@ void Follower::begin_era(LocalTime now, std::int32_t generations) {
     previous_->base.rate_error += std::abs(flywheel_.line().rate - previous_->base.rate);
   }
   timescale_.base = {now, shown, flywheel_.line().rate};
-  constexpr std::uint32_t kEras = 1U << kEraBits;
+  constexpr std::uint32_t kEras = kHostEra;
   era.previous = era.id;
   era.id = static_cast<std::uint16_t>((era.id + 1 + io_.random() % (kEras - 1)) % kEras);
   era.root = self_;
@@ -247,6 +258,14 @@ Estimate<PlantTime> Follower::aim(LocalTime now) const {
           .value = value,
           .rate = flywheel_.line().rate + timescale_.slew.rate_at(base),
           .error = middle.error + to_double(abs(value - middle.value))};
+}
+
+// A neighbour that is being measured, and has not yet been compared, may show that the parent is wrong.
+bool Follower::awaits_check(LocalTime now, std::span<const Neighbour> neighbours) const {
+  if (!parent_ || checker_ || abs(now - trusted_since_) > kCheckWait) return false;
+  return std::ranges::any_of(neighbours, [&](const Neighbour& neighbour) {
+    return neighbour.is_router() && neighbour.link().measuring() && !neighbour.link().ready();
+  });
 }
 
 Advert Follower::advert(LocalTime now) const {

@@ -6,6 +6,7 @@
 
 #include "clock/election.h"
 #include "clock/flywheel.h"
+#include "clock/host_watch.h"
 #include "clock/neighbour.h"
 
 namespace fabric::clock {
@@ -21,11 +22,17 @@ class Follower {
   void update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed);
 
   // This oscillator has stepped, or has lost every link that could show it. The timescale is only held over.
-  void distrust();
+  void distrust(LocalTime now);
+
+  // At each wake-up. Returns whether this clock has just stopped keeping its host's time.
+  bool watch_host(LocalTime now);
 
   bool has_time() const { return has_time_; }
   bool trusted() const { return trusted_; }
   bool is_root() const { return trusted_ && timescale_.era.root == self_ && rooted_; }
+  bool on_host() const { return on_host_; }
+  const HostWatch& host() const { return host_; }
+  std::uint64_t host_refusals() const { return host_refusals_; }
   bool fresh(LocalTime now) const { return trusted_ && live(timescale_, now); }
   const Timescale& timescale() const { return timescale_; }
   std::optional<PortId> parent() const { return parent_; }
@@ -38,13 +45,14 @@ class Follower {
 
   // The same interval, widened about the time that the clock had best show.
   Estimate<PlantTime> aim(LocalTime now) const;
+  bool awaits_check(LocalTime now, std::span<const Neighbour> neighbours) const;
   Advert advert(LocalTime now) const;
 
  private:
   struct Offer {
     PortId port = 0;
     Timescale timescale;
-    bool from_router = false;
+    bool from_router = false;  // or straight from a host clock
     std::uint16_t hops = 0;
     double cost = 0;
   };
@@ -52,6 +60,9 @@ class Follower {
   bool live(const Timescale& timescale, LocalTime now) const;
   double base_error(const Timescale& timescale, LocalTime now) const;
   double cost(const Timescale& timescale, LocalTime now) const;
+  bool host_is_refuted(const Estimate<BaseTime>& host, LocalTime now) const;
+  void consider_host(LocalTime now, LocalTime confirmed);
+  void keep_host_time(const Estimate<BaseTime>& host, LocalTime confirmed);
   void turn_flywheel(LocalTime now);
   void gather(LocalTime now, std::span<const Neighbour> neighbours);
   std::optional<Era> best_era(LocalTime now) const;
@@ -67,16 +78,20 @@ class Follower {
   Io& io_;
   Ranking ranking_;
   Election election_;
+  HostWatch host_;
 
   bool has_time_ = false;
   bool trusted_ = false;
   bool rooted_ = false;  // this era began here, since this process started
+  bool on_host_ = false;
+  std::uint64_t host_refusals_ = 0;
   Timescale timescale_;
   Flywheel flywheel_;
   std::optional<Timescale> previous_;  // at the root: the era before, held over
   std::optional<PortId> parent_;
   std::optional<PortId> checker_;
   std::uint16_t hops_ = 0;
+  LocalTime trusted_since_;
   LocalTime joined_;                  // this era
   std::optional<LocalTime> waiting_;  // since when no era has been live
   std::vector<Offer> offers_;

@@ -21,6 +21,13 @@ constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 218, 5, -4}
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
 constexpr std::uint16_t kTwoStep = 0x0200;
+constexpr std::uint16_t kPtpTimescale = 0x0008;
+constexpr std::uint8_t kLockedClass = 6;
+constexpr std::uint8_t kDefaultClass = 248;
+constexpr std::uint8_t kOtherSource = 0x90;
+constexpr std::uint8_t kInternalOscillator = 0xA0;
+constexpr Nanos kCorrectionOverflow{(std::int64_t{1} << 47) -
+                                    1};  // the field's largest value means "too big"
 constexpr std::uint16_t kOrganizationExtension = 3;
 constexpr std::uint32_t kOrganization = 0x02FAB0;  // locally administered
 constexpr std::uint64_t kIdentityPrefix = std::uint64_t{kOrganization} << 40;
@@ -58,6 +65,7 @@ class Writer {
     fixed<2>(stamped.value_or(Stamped{}).sequence);
     time(stamped.value_or(Stamped{}).time);
   }
+  void clock_class(bool on_host) { fixed<1>(on_host ? kLockedClass : kDefaultClass); }
   void offset(Nanos offset) { number<8>(offset.count()); }
   void rate(double rate) { fixed<8>(std::bit_cast<std::uint64_t>(rate)); }
   void error(double error) { number<4>(std::ceil(std::min(error, kUnknown))); }
@@ -101,6 +109,7 @@ class Reader {
     time(value.time);
     if (present) stamped = value;
   }
+  void clock_class(bool& on_host) { on_host = take<1>() == kLockedClass; }
   void offset(Nanos& offset) {
     offset = Nanos{static_cast<std::int64_t>(take<8>())};
     require(offset >= -kMaxOffset && offset <= kMaxOffset);
@@ -112,7 +121,7 @@ class Reader {
   void error(double& error) { number<4>(error); }
   void correction(Nanos& correction) {
     correction = Nanos{static_cast<std::int64_t>(take<8>()) >> 16};
-    require(correction >= 0ns);
+    require(correction >= 0ns && correction < kCorrectionOverflow);
   }
 
   std::size_t offset() const { return at_ - begin_; }
@@ -190,12 +199,13 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
   codec.template informative<2>(37);  // currentUtcOffset
   codec.template informative<1>(0);
   codec.template number<1>(advert.leader.priority);
-  codec.template informative<4>(0xF8FE'FFFF);  // grandmasterClockQuality: default class, unknown accuracy
-  codec.template informative<1>(128);          // grandmasterPriority2
+  codec.clock_class(advert.leader.on_host);
+  codec.template informative<3>(0xFE'FFFF);  // unknown accuracy and variance
+  codec.template informative<1>(128);        // grandmasterPriority2
   codec.template fixed<4>(kIdentityPrefix >> 32);
   codec.template number<4>(advert.leader.process);
   codec.template number<2>(advert.hops);
-  codec.template informative<1>(0xA0);  // timeSource: an internal oscillator
+  codec.template informative<1>(advert.leader.on_host ? kOtherSource : kInternalOscillator);
   tlv_header(codec, kind);
   codec.template number<1>(advert.has_time);
   codec.template number<1>(advert.leader.steers);
@@ -203,6 +213,12 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
   codec.offset(advert.leader.offset);
   codec.rate(advert.leader.rate);
   timescale_layout(codec, advert.timescale);
+}
+
+std::uint16_t flags_of(const Message& message) {
+  if (std::holds_alternative<Sync>(message.body)) return kTwoStep;
+  const auto* advert = std::get_if<Advert>(&message.body);
+  return advert != nullptr && advert->timescale.era.of_hosts() ? kPtpTimescale : 0;
 }
 
 template <class Codec>
@@ -213,7 +229,7 @@ void layout(Codec& codec, Is<Message> auto& message) {
   codec.template fixed<2>(kind.length);
   codec.template fixed<1>(kDomain);
   codec.template informative<1>(0);
-  codec.template informative<2>(std::holds_alternative<Sync>(message.body) ? kTwoStep : 0);
+  codec.template informative<2>(flags_of(message));
   codec.correction(message.correction);
   codec.template informative<4>(0);
   codec.template fixed<4>(kIdentityPrefix >> 32);

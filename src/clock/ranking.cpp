@@ -47,7 +47,9 @@ Ranking::Ranking(const Plant& plant) : reach_(plant.processes.size()) {
   }
   const auto priority = [&](ProcessId id) { return processes[id].clock.priority; };
   as_root_ = places(processes.size(), [&](ProcessId id) { return std::tuple(reach_[id], priority(id)); });
-  as_founder_ = places(processes.size(), [&](ProcessId id) { return std::tuple(priority(id), reach_[id]); });
+  as_founder_ = places(processes.size(), [&](ProcessId id) {
+    return std::tuple(!processes[id].clock.host, priority(id), reach_[id]);
+  });
 }
 
 }  // namespace fabric::clock

@@ -17,7 +17,7 @@ class Ranking {
   // From 0, for the most central router.
   std::uint32_t as_root(ProcessId process) const { return as_root_[process]; }
 
-  // By the priorities in the plant file, and then as for the root.
+  // Host clocks first, then by the priorities in the plant file, and then as for the root.
   std::uint32_t as_founder(ProcessId process) const { return as_founder_[process]; }
 
  private:

@@ -68,6 +68,8 @@ ClockStamp ClockStamp::of(const Fields& fields) {
   return stamp;
 }
 
+Nanos ClockStamp::budget() { return kBudget * kBoundUnit; }
+
 // Essences that name one clock are not judged by their bounds, so the worst such pair is judged here.
 ClockStamp ClockStamp::widened(Nanos bound) const {
   ClockStamp stamp = *this;

@@ -35,6 +35,9 @@ struct ClockStamp {
   };
   static ClockStamp of(const Fields& fields);
 
+  // What two clocks' bounds may sum to.
+  static Nanos budget();
+
   std::array<std::uint8_t, kBytes> bytes{};
 
   bool operator==(const ClockStamp&) const = default;

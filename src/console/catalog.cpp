@@ -69,7 +69,8 @@ std::string write_catalog(const Site& site) {
   JsonText json;
   write_rate(json.open('{').key("name").text(plant.name), plant.house_rate);
   json.key("allow_faults").flag(plant.allow_faults);
-  json.key("simulated_clocks").number(static_cast<std::int64_t>(plant.process_ids.size()));
+  const auto simulated = [](const Process& process) { return !process.removed && !process.clock.host; };
+  json.key("simulated_clocks").number(std::ranges::count_if(plant.processes, simulated));
   json.key("replicas").open('[');
   for (const ProcessId id : plant.replicas) {
     json.open('{').key("process").number(id).key("url").text(site.url_of(id)).close('}');

@@ -38,6 +38,7 @@ web::Response write_vitals(const Vitals& vitals) {
   json.key("leader").number(clock.leader).key("root").number(clock.root).key("parents").open('[');
   for (const ProcessId parent : clock.parents) json.number(parent);
   json.close(']').key("bound_ns").number(clock.bound.count()).key("holdover").flag(clock.holdover);
+  json.key("host_unused").flag(clock.host_unused);
   json.key("confirmed").flag(clock.confirmed).key("steps").number(vitals.steps).key("ports").open('[');
   for (const auto& [up, bytes] : vitals.ports) json.open('[').flag(up).number(bytes).close(']');
   return json.close(']').close('}').finish();

@@ -12,17 +12,19 @@
 namespace fabric {
 namespace {
 
-constexpr std::string_view kKindNames[] = {"link_cut",       "link_impair", "partition",  "control_delay",
-                                           "control_replay", "down",        "clock_step", "clock_rate",
-                                           "clock_rank",     "disk_slow",   "disk_full",  "essence_loss"};
+constexpr std::string_view kKindNames[] = {
+    "link_cut",   "link_impair", "partition", "control_delay", "control_replay", "down",      "clock_step",
+    "clock_rate", "clock_rank",  "host_step", "host_unsync",   "disk_slow",      "disk_full", "essence_loss"};
 constexpr std::int64_t kLargest = std::numeric_limits<std::int64_t>::max();
 constexpr double kLargestPpm = 1000;
 
 bool on_traffic(FaultKind kind) { return kind < FaultKind::down; }
 
+bool is_step(FaultKind kind) { return kind == FaultKind::clock_step || kind == FaultKind::host_step; }
+
 bool has_amount(FaultKind kind) {
-  return kind == FaultKind::control_delay || kind == FaultKind::control_replay ||
-         kind == FaultKind::clock_step || kind == FaultKind::disk_slow;
+  return kind == FaultKind::control_delay || kind == FaultKind::control_replay || is_step(kind) ||
+         kind == FaultKind::disk_slow;
 }
 
 FaultKind kind_named(const std::string& name) {
@@ -113,7 +115,7 @@ Fault fault_from_json(const Plant& plant, const boost::json::value& json, TrueTi
   read_subjects(plant, fields, fault);
 
   if (has_amount(fault.kind)) {
-    fault.amount = required(fields.time("amount", fault.kind == FaultKind::clock_step), "amount_ms");
+    fault.amount = required(fields.time("amount", is_step(fault.kind)), "amount_ms");
   } else if (fault.kind == FaultKind::link_impair) {
     fault.impairment = read_impairment(fields);
     fault.queue = fields.flag("queue");

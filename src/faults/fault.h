@@ -22,6 +22,8 @@ enum class FaultKind : std::uint8_t {
   clock_step,    // by `amount`, and back at the end
   clock_rate,    // by `ppm`, and back at the end
   clock_rank,    // to `priority` and `insist`
+  host_step,     // of the host's date by `amount`, and back at the end
+  host_unsync,   // the host's clock is not disciplined
   disk_slow,     // each write takes `amount` longer
   disk_full,     // writes fail
   essence_loss,  // of `flows`

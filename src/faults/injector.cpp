@@ -218,6 +218,15 @@ void FaultInjector::act_out(TrueTime now, Oscillator& oscillator, Machine& machi
   }
 }
 
+HostTime FaultInjector::host_time(TrueTime now, HostTime unharmed) const {
+  HostTime host = unharmed;
+  for (const auto& [fault, acted] : faults_) {
+    if (fault.kind == FaultKind::host_step && fault.active(now)) host.offset += fault.amount;
+    if (fault.kind == FaultKind::host_unsync && fault.active(now)) host.disciplined = false;
+  }
+  return host;
+}
+
 Nanos FaultInjector::disk_delay(TrueTime now) const {
   Nanos delay{0};
   for (const auto& [fault, acted] : faults_) {

@@ -48,6 +48,7 @@ class FaultInjector {
   void act_out(TrueTime now, Oscillator& oscillator, Machine& machine);
   TrueTime next_change() const { return next_change_; }
 
+  HostTime host_time(TrueTime now, HostTime unharmed) const;
   Nanos disk_delay(TrueTime now) const;
   bool disk_full(TrueTime now) const;
 

@@ -38,6 +38,12 @@ struct EdgePort {
   auto operator<=>(const EdgePort&) const = default;
 };
 
+// The host's own clock, for a process whose plant file says to use it.
+struct HostTime {
+  bool disciplined = false;
+  Nanos offset{0};  // TAI by the host, less this process's oscillator. It changes only when the host steps
+};
+
 // What a state machine may ask of its runtime. No call blocks, and every send may be lost.
 class Io {
  public:
@@ -86,6 +92,8 @@ class Io {
   virtual void post(std::function<void(LocalTime now)> task) = 0;
 
   virtual std::uint64_t random() = 0;
+
+  virtual HostTime host_time() { return {}; }
 
   // For the test signal generator alone: the true time of a recent reading of the oscillator.
   virtual TrueTime true_time(LocalTime reading) const = 0;

@@ -15,12 +15,21 @@ enum class Role : std::uint8_t { registry, router, node };
 inline constexpr std::string_view kRoleNames[] = {"registry", "router", "node"};
 constexpr std::string_view name_of(Role role) { return kRoleNames[static_cast<std::size_t>(role)]; }
 
+// A host's own clock, which ptp4l or chrony keeps on TAI.
+struct HostClockSpec {
+  Nanos within{0};            // of TAI, as stated
+  Nanos updated_every = 10s;  // at the longest, by the daemon
+
+  bool operator==(const HostClockSpec&) const = default;
+};
+
 // A simulated oscillator's errors, and its rank in the election of the clock leader.
 struct ClockSpec {
   Nanos offset{0};  // from true time, when the plant starts
   double drift_ppm = 0;
   double wander_ppb_per_s = 0;
-  std::uint8_t priority = 128;  // lowest wins
+  std::uint8_t priority = 128;        // lowest wins
+  std::optional<HostClockSpec> host;  // in place of the errors
 
   bool operator==(const ClockSpec&) const = default;
 };

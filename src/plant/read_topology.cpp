@@ -19,14 +19,22 @@ Nanos draw_within(SeededDraws& draws, Nanos limit) {
 
 ClockSpec read_clock(const Fields& clock, SeededDraws draws) {
   clock.allow_only({"offset", "drift_ppm", "wander_ppb_per_s", "priority", "max_offset", "max_drift_ppm",
-                    "max_wander_ppb_per_s"});
+                    "max_wander_ppb_per_s", "host_within", "host_updated_every"});
+  const auto priority = static_cast<std::uint8_t>(clock.integer("priority", 0, 255, 128));
+  if (clock.has("host_within")) {
+    return {.priority = priority,
+            .host = HostClockSpec{
+                clock.duration("host_within", 1ns, 100ms, 0s),
+                clock.duration("host_updated_every", 2s, 3600s, HostClockSpec{}.updated_every)}};
+  }
+  if (clock.has("host_updated_every")) clock.fail("host_updated_every", "it needs clock.host_within");
   const Nanos offset = draw_within(draws, clock.duration("max_offset", 0s, 3600s, 0s));
   const double drift = draws.within(clock.number("max_drift_ppm", 0, 1000, 0));
   const double wander = std::abs(draws.within(clock.number("max_wander_ppb_per_s", 0, 1000, 0)));
   return {.offset = clock.duration("offset", -3600s, 3600s, offset),
           .drift_ppm = clock.number("drift_ppm", -1000, 1000, drift),
           .wander_ppb_per_s = clock.number("wander_ppb_per_s", 0, 1000, wander),
-          .priority = static_cast<std::uint8_t>(clock.integer("priority", 0, 255, 128))};
+          .priority = priority};
 }
 
 void add_processes(const Fields& entry, Role role, const Draws& draws, Plant& plant) {

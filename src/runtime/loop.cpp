@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
+#include "runtime/polite_tls.h"
 #include "runtime/priority.h"
 #include "runtime/ring_file.h"
 #include "runtime/true_clock.h"
@@ -39,7 +40,7 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       edges_(process_.address),
       inbox_(plant, self, faults_, mailbox_),
       network_(plant, self, layout_,
-               options.credentials ? security::control_tls(*options.credentials) : nullptr,
+               options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
                std::bind_front(&ControlInbox::accept, &inbox_)),
       watched_{{mailbox_.bell(), POLLIN, 0}},
       lull_(lull_of(plant.processes[self])),
@@ -175,6 +176,10 @@ void Loop::offload(std::function<void()> work, std::function<void(LocalTime now)
 void Loop::post(std::function<void(LocalTime now)> task) { mailbox_.post(std::move(task)); }
 
 std::uint64_t Loop::random() { return dice_.next(); }
+
+HostTime Loop::host_time() {
+  return faults_.host_time(true_now(), host_clock_.read(process_.clock.host.value_or(HostClockSpec{})));
+}
 
 TrueTime Loop::true_time(LocalTime reading) const { return oscillator_.when(reading); }
 

@@ -10,6 +10,7 @@
 #include "runtime/control_inbox.h"
 #include "runtime/control_network.h"
 #include "runtime/edges.h"
+#include "runtime/host_clock.h"
 #include "runtime/links.h"
 #include "runtime/lull.h"
 #include "runtime/mapping.h"
@@ -61,6 +62,7 @@ class Loop final : public Io {
   void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;
   void post(std::function<void(LocalTime now)> task) override;
   std::uint64_t random() override;
+  HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override;
   void count(const CounterSink& sink) const override;
 
@@ -75,6 +77,7 @@ class Loop final : public Io {
   std::filesystem::path dir_;
   PortLayout layout_;
   Oscillator oscillator_;
+  HostClock host_clock_;
   FaultInjector faults_;
   Mailbox mailbox_;
   Links links_;

@@ -10,7 +10,6 @@
 namespace fabric::runtime {
 namespace {
 
-constexpr Nanos kTaiMinusUtc = 37s;
 constexpr const char* kAnchorFile = "time-anchor";
 
 Nanos read_clock(clockid_t clock) {

@@ -7,6 +7,8 @@
 
 namespace fabric::runtime {
 
+inline constexpr Nanos kTaiMinusUtc = 37s;
+
 // Equal to the nanosecond in all processes of a host, unless the date was set between their starts.
 TrueTime true_now();
 TrueTime true_time_of(Nanos unix_time);

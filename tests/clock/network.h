@@ -37,9 +37,11 @@ class Host : public SilentIo {
   std::uint64_t counter(std::string_view name) const;
 
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
+  HostTime host_time() override { return host; }
   std::uint64_t random() override { return dice_.next(); }
 
   Oscillator oscillator;
+  HostTime host{.disciplined = true};
   std::optional<Clock> clock;  // none: dead
   TrueTime paused_until;
   std::vector<Way> ways;

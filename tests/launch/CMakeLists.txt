@@ -4,3 +4,7 @@ add_dependencies(launch_test fabric fabric-lab)
 
 add_test(NAME launch.two_hosts COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/two_hosts.sh $<TARGET_FILE:fabric> $<TARGET_FILE:fabric-lab>)
 set_tests_properties(launch.two_hosts PROPERTIES SKIP_RETURN_CODE 77)
+
+add_library(mock_kernel MODULE mock_kernel/adjtimex.cpp)
+target_compile_definitions(launch_test PRIVATE FABRIC_MOCK_KERNEL_LIBRARY="$<TARGET_FILE:mock_kernel>")
+add_dependencies(launch_test mock_kernel)

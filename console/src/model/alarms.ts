@@ -49,6 +49,7 @@ export function networkAlarms(plant: Plant, network: Network): Alarm[] {
     const margin = network.margin(id);
     if (margin === "unknown") alarms.raise("fault", "Process not answering", name);
     if (network.steppedLately(id)) alarms.raise("warning", "Oscillator stepped", name);
+    if (network.vitals(id)?.host_unused) alarms.raise("warning", "Host clock not in use", name);
     if (margin === "gone") alarms.raise("fault", "Clock margin gone", name);
     if (margin === "shrinking") alarms.raise("warning", "Clock margin shrinking", name);
   });

@@ -13,6 +13,7 @@ export interface Vitals {
   parents: number[];
   bound_ns: number;
   holdover: boolean;
+  host_unused: boolean;
   confirmed: boolean;
   steps: number;
   ports: [up: boolean, bytes: number][];

@@ -60,7 +60,7 @@ export function Registry(): React.JSX.Element {
 }
 
 export function Banners(): React.JSX.Element {
-  const { plant, feed, mayBreak } = useSession();
+  const { plant, feed, network, mayBreak } = useSession();
   const troubles = {
     confirmed: "",
     lost: "No replica answers. Nothing here is current, and the console keeps trying each in turn.",
@@ -68,14 +68,20 @@ export function Banners(): React.JSX.Element {
   };
   const trouble = feed.snapshot && troubles[feed.state];
   const simulated = plant.simulated_clocks;
+  const adrift = plant.processes.filter((_, id) => network.vitals(id)?.host_unused).length;
   return (
     <>
-      {(simulated > 0 || mayBreak) && (
+      {(simulated > 0 || adrift > 0 || mayBreak) && (
         <div className="banner">
           {simulated > 0 && (
             <span>
               <b>Simulated clocks.</b> {simulated < plant.processes.length ? simulated : "All"} of this
               plant's oscillators are simulated, so its time is not for use on air.
+            </span>
+          )}
+          {adrift > 0 && (
+            <span>
+              <b>Host clocks not in use.</b> {adrift} of them cannot be believed, so the plant may be off TAI.
             </span>
           )}
           <Faults />
