@@ -120,7 +120,8 @@ class FrameCheck {
 
   void check_clock_mark(const Run& run) {
     if (!is_clock_mark(run.mark)) return;
-    const bool jumped = Excuses(hearing_, destination_, run, tape_.route(run)).source_jumped(run.last_due);
+    const Excuses excuses(hearing_, destination_, run, tape_.route(run));
+    const bool jumped = excuses.source_jumped(run.due) && excuses.source_jumped(run.last_due);
     if (on_one_clock(hearing_.plant, tape_.route(run)) && !jumped) {
       accuse("P3", "muted_one_clock", run.due,
              frames_of(run) + ", were marked for their clock, and have only one");
