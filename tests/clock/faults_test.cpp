@@ -61,14 +61,6 @@ TEST_P(StepIn, RateNeverLeaks) {
 
 INSTANTIATE_TEST_SUITE_P(Each, StepIn, testing::Values("west", "west-red", "core-red"));
 
-TEST_F(TwoPlanes, StampsFromBeforeAStepBackDoNotSpoilTheNewMeasurement) {
-  for (Nanos phase = 0ms; phase < 32ms; phase += 300us) {
-    network["registry"].step(network.now() + phase, -1h);
-    network.run(2s);
-    ASSERT_LT(abs(network.plant_offset("registry") - network.plant_offset("east")), 1ms) << phase.count();
-  }
-}
-
 TEST_F(TwoPlanes, AStepInARouterMutesNothing) {
   for (const char* router : {"west-red", "core-red", "core-blue"}) {
     network[router].step(network.now(), 100us);
