@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times single takes in a plant with credentials, while other clients keep the same replica busy.
 
-The Query API has 9,000 receivers. Each line gives the time until the reply, and how far ahead the cut was named.
+The Query API has 9,000 receivers. Each line gives the times from a request to its reply, and to its cut.
 """
 import asyncio
 import contextlib
@@ -40,7 +40,9 @@ class Replica:
         return http.client.HTTPSConnection(self.url.netloc, context=self.tls, **options)
 
     def ask(self, connection: http.client.HTTPSConnection, target: str, body: Any = None) -> bytes:
-        connection.request("POST" if body else "GET", target, body and json.dumps(body).encode(), self.headers)
+        connection.request(
+            "POST" if body else "GET", target, body and json.dumps(body).encode(), self.headers
+        )
         reply = connection.getresponse()
         content = reply.read()
         assert reply.status < 300, content
@@ -82,7 +84,7 @@ def load(work: Callable[[Replica, int], None], replica: Replica, count: int) -> 
             client.join()
 
 
-def time_takes(name: str, replica: Replica, seconds: float = 4) -> None:
+def time_takes(name: str, replica: Replica, seconds: float = 3) -> None:
     kept = replica.connect()
     replica.ask(kept, "/api/v1/nodes")
     rows: dict[str, list[float]] = {"reply": [], "reply on a new connection": [], "cut": []}
@@ -96,7 +98,9 @@ def time_takes(name: str, replica: Replica, seconds: float = 4) -> None:
             rows["reply" if connection is kept else "reply on a new connection"].append(time.time() - start)
             if connection is kept:
                 rows["cut"].append(reply["time_ns"] / 1e9 - 37 - start)
-    figures = (f"{key} {1e3 * statistics.median(row):.1f} / {1e3 * max(row):.1f}" for key, row in rows.items())
+    figures = (
+        f"{key} {1e3 * statistics.median(row):.1f} / {1e3 * max(row):.1f}" for key, row in rows.items()
+    )
     print(f"{name}, {len(rows['cut'])} takes, median / worst ms: {'; '.join(figures)}", flush=True)
 
 

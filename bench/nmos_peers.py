@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Gives the fabric and nmos-cpp the same NMOS load, one after the other.
 
-`registry` runs nmos_bench, on the fabric through a follower. `bulk` times IS-05 activations on one node of 500
-receivers. The fabric has three replicas and media playing, and answers only once a change is durable and plays.
+`registry` runs nmos_bench, on the fabric through a follower. `bulk` times IS-05 activations on one node of
+500 receivers. The fabric has three replicas, carries media, and answers once a change is durable and plays.
 It all runs in a network namespace of its own, so it needs root.
 """
 import argparse
@@ -133,7 +133,9 @@ def time_bulks(name: str, senders_at: str, receivers_at: str, rounds: int = 15) 
         times["bulk of 500"].append(milliseconds)
         time.sleep(0.1 + random.random() * 0.02)
         path = f"{CONNECTION}/single/receivers/{bulk[0]['id']}/staged"
-        times["single"].append(call(node, "PATCH", path, patches[receivers[0]["format"]][49 - turn % 2 * 25])[1])
+        times["single"].append(
+            call(node, "PATCH", path, patches[receivers[0]["format"]][49 - turn % 2 * 25])[1]
+        )
     for kind, each in times.items():
         print(f"{name}, {kind}: median {statistics.median(each):.1f} ms, {min(each):.1f} to {max(each):.1f}")
 

@@ -48,7 +48,34 @@ example node's two-leg data sender and refused its other senders by format. That
 
 ## Cost
 
-`bench/nmos_bulk.py 30`, on a shared machine at a load average of about 400: a bulk of 500 with an SDP in every item took 47 ms at the median
+Thirty bulks, as `bench/nmos_peers.py bulk` makes them, on a shared machine at a load average of about 400: a bulk of 500 with an SDP in every item took 47 ms at the median
 (37 to 76), and a single PATCH 14 ms (5 to 24). Both include the wait for the frame. An earlier run, at a like load, lost its quorum and gave no figure.
 Two later runs, at loads of 43 and 72, gave medians of 62 and 49 ms, and at worst 120. The web threads use about 30 ms of CPU a round, with no
 hot spot but the allocator: every item's staged document is a JSON tree, and the mirror copies its records.
+
+Beside nmos-cpp on an idle machine the median was 60 ms against 334. A profile of the web thread is flat: reading the request, the SDP and
+the patches is half of it, and copying records in the mirror the other half. The rest of the time is the log and the wait for a frame.
+
+## One version in two APIs
+
+The node counted versions itself, and the replicas used their paging stamps, so one receiver had two versions, and after a foreign SDP
+two senders.
+
+| Option | Why not, or why |
+|---|---|
+| Nodes report each document | A mirror in every node, and log writes for every route change. |
+| The node asks a replica | A node that is cut off could not answer. |
+| **Both work it out from the log** | The timeline keeps the instant of its last cut: 8 bytes a destination, and a restarted node is sent it. |
+
+All levels of a destination share the version, so a breakaway renews receivers that it left alone. An instant for each level would
+make every timeline longer. A restore can turn a sender's version back; the node then registers afresh with an outside registry.
+
+## A freed source
+
+`"*"` guarded only against a sender that left. Once an operator freed the source, it took the next sender while destinations still played it.
+Refusing to free a routed source would break scripts, and races with a take. Instead the source stays empty while routed: the node checks, and so does
+the leader, because a node hears of other nodes' routes only every 200 ms. A source that never had a sender is exempt, or first routes to it
+would keep it empty for ever.
+
+The node's list of senders also lost departed ones only every 30 s, so a freed source could go straight back to the device that had just left.
+It now scans before every change.

@@ -11,16 +11,43 @@ All timings here were taken on a shared 32-core machine with a load average of 5
 | Question | Chosen | Considered, not built |
 |---|---|---|
 | Which log | The registry's, through an *annex*: its entries skip the route state and take no revision. | A second Raft group isolates storms better, but elects and heartbeats in plants that never use NMOS, and shares the disk anyway. |
-| Batching | One batch of at most 128 KiB under way a replica, numbered so that a repeat after a failover applies once. | An entry a resource would put a storm's whole queue ahead of a salvo. |
+| Batching | Four batches of at most 32 KiB under way a replica, numbered so that a repeat after a failover applies once. | An entry a resource would put a storm's whole queue ahead of a salvo. |
 | Heartbeats | Gossiped every 100 ms. Only the removal is an entry. | In the log, each would cost an fsync. |
 | Queries | A copy on one low-priority thread, fed in order from the machine's thread, after a quorum read. | A read-write lock would let a query hold up the thread that names frames. |
-| Filters | Text and a 1,024-bit Bloom signature a resource. Only candidates are parsed. | Parsed trees take several times the memory. Indexes on fields cover only those fields. |
+| Filters | Text, a 1,024-bit Bloom signature and a table of values for each resource. No query parses. | Parsed trees take several times the memory. Indexes on fields cover only those fields. |
 | Slow subscribers | One grain in flight, and changes merge by id. | A bounded queue that disconnects cannot even carry the first sync of 27,000 receivers. |
 | The plant's own resources | Stamps come from one entry, made at the first query, and from the entries that settle takes. | Nodes registering themselves would add three log writes to every route change. |
 | Third-party receivers | A route state of their own, `relayed`, in the salvo's one entry. The leader delivers and records the result. | Splitting the salvo at the API makes two entries, and a failover could land one. |
 
-The signature cannot help a range or a negation. `lt(label, ...)` over 9,000 receivers parses them all and takes 20 ms,
-against 0.6 to 1.4 ms for an equal label.
+At first candidates were parsed. The signature cannot help a range or a negation, so `lt(label, ...)` over 9,000 receivers parsed them all, in 20 ms.
+The table has 16 bytes a value: a hash of its path, and where the same bytes lie in the resource's text. That query then took 1.1 and 5.1 ms in two runs on an idle
+machine. Building the table at the first such query would save memory, but that query would be as slow as before.
+
+## Batches in flight
+
+The guess was that registration follows the disk. On an idle machine a sync took 0.11 to 0.20 ms, and a round to the log about 2 ms: a dozen
+thread wake-ups, since even a quorum read with no disk takes 0.7 ms. So rounds now overlap. Each lane counts as a run of its own, which left the ledger as it was.
+
+| Batches under way | Seconds for 16,296, two runs | Log writes |
+|---|---|---|
+| 1 | 1.76, 2.35 | 827, 809 |
+| 1, with the timer set four times a request, as it was | 1.39, 1.89 | 734, 811 |
+| 2 | 1.25, 1.69 | 1,233, 1,238 |
+| **4** | 1.38, 1.34 | 1,375, 1,333 |
+
+Sparing the timer gained nothing that shows through the noise. What is left is the one web thread, at about 65 us a request with a flat profile.
+
+## Locks
+
+A third party's lock is in the registry's own state, by receiver id, and not in its registration: a device that restarts must come back
+locked, and backups and forced recovery keep locks but drop registrations. The leader lists the receiver's waiting salvos in the lock's entry, so that the
+state can cancel them without asking the annex. Writing this showed a fault: a lock that cancelled a whole `"require": "all"` salvo left its third-party routes to fire.
+
+## DNS-SD
+
+Avahi's library is opened with `dlopen`. Linked in the usual way, it would bring D-Bus into every process of every plant. Each replica publishes a
+host record of its own, because the machine's name can stand for addresses that the replica does not listen on. Both halves are off by default: a test plant
+should not attract a studio's devices. nmos-cpp at first found nothing, because on Linux it needs `libnss-mdns` to resolve any `.local` name.
 
 ## Lingering lost
 
@@ -37,9 +64,9 @@ Half a round is less than the one web thread needs to turn 48 requests round, so
 
 ## What the outside found
 
-- IS-04-02 passed 72 at its first complete run. `ENABLE_DNS_SD = False` does not stop its two mDNS tests, which fail: nothing is advertised.
+- IS-04-02 passed 72 at its first complete run. `ENABLE_DNS_SD = False` does not stop its two mDNS tests, which failed until the replicas were advertised.
 - nmos-cpp's node refused a salvo to an L16 source with a bare 500, because its receivers take L24 alone. The route
-  showed `failed`, as it should. Checking `caps` when the salvo is planned would give a better reason, and is not done.
+  showed `failed`, as it should. Its `media_types` are now checked when the salvo is planned.
   With L24 it switched. In three runs its activations came 0.2 to 0.7 ms after the named instant, by its own account.
 - Twice a plant lost its quorum for seconds with no fault injected, and two runs of the suite on a sanitizer build failed
   11 and 3 tests by timing out. The first guess was a bug after failover, but six repeats showed none. Then four separate plants
@@ -48,7 +75,7 @@ Half a round is less than the one web thread needs to turn 48 requests round, so
 
 ## Beside nmos-cpp
 
-One run of `nmos_bench` on each in turn, at a load average of 100 to 125, neither with real-time priority. Ours had three replicas
+Current figures are in [nmos.md](../docs/nmos.md#speed). The first version, in one run of `nmos_bench` on each in turn, at a load average of 100 to 125, neither with real-time priority. Ours had three replicas
 with real syncs, and was asked through a follower.
 
 | | Ours | nmos-cpp | Ratio |
@@ -62,6 +89,6 @@ with real syncs, and was asked through a follower.
 | all receivers | 7.6 ms | 119 ms | 16 |
 | updates a second of 600, beside four query clients | 600 | 43 | |
 
-The goal of five times is met for filters on equality, and missed for registration and ranges. Registration follows the disk: other
+The goal of five times was met for filters on equality, and missed for registration and ranges. Other
 runs took 4.4, 5.0 and 8.4 s (the last with lingering), 11.1 s on 24 connections, and 1.05 to 1.25 s with real-time priority. Four more
 runs of nmos-cpp did not finish under that load.

@@ -78,4 +78,4 @@ The demo plant on two cores of a busy shared machine, three alternate runs of 5 
 | with | 0.53, 0.45, 0.46 | 0.08, 0.06, 0.06 | 251 MiB |
 
 The later pairs differ by 5%, nearly all of it TLS on the replicas. The first differs by 40%, spread over every process, while other work
-on the machine was starting. Larkspur has not been measured with credentials.
+on the machine was starting. Larkspur's figures are in [security.md](../docs/security.md#what-it-costs).

@@ -252,8 +252,8 @@ json::object Resources::receiver(ReceiverRef receiver, PlantTime version,
                                  const Subscription& subscription) const {
   const Destination& destination = plant_->destinations[receiver.destination];
   const Level& level = destination.levels[receiver.level];
-  json::object resource =
-      core(receiver_id(receiver), version, destination.name + ' ' + level.name, destination.label);
+  json::object resource = core(receiver_id(receiver), std::max(version, plant_->edition.made),
+                               destination.name + ' ' + level.name, destination.label);
   add_group_hint(resource, destination.name, level.name);
   resource["device_id"] = device_id(destination.node);
   resource["transport"] = kTransport;
@@ -263,7 +263,7 @@ json::object Resources::receiver(ReceiverRef receiver, PlantTime version,
   json::object& caps = resource["caps"].emplace_object();
   caps["media_types"] = json::array{media_type(level.format)};
   caps["constraint_sets"].emplace_array().push_back(constraint_set(level.format));
-  caps["version"] = tai_text({});
+  caps["version"] = tai_text(plant_->edition.made);
   return resource;
 }
 

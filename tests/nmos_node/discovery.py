@@ -36,7 +36,9 @@ class Discovery(unittest.TestCase):
 
     def offer(self, priority: int, statuses: list[int], **text: Any) -> Device:
         """A registry that answers a heartbeat with the last of `statuses`."""
-        registry = self.enterContext(Device(lambda _, path: (statuses[-1] if "/health/" in path else 201, "{}")))
+        registry = self.enterContext(
+            Device(lambda _, path: (statuses[-1] if "/health/" in path else 201, "{}"))
+        )
         text = {"api_proto": "http", "api_ver": "v1.2,v1.3", "api_auth": "false", "pri": priority, **text}
         pairs = [f"{key}={value}" for key, value in text.items()]
         port = str(registry.server_port)

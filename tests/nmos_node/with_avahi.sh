@@ -5,8 +5,7 @@ set -euo pipefail
 PATH=$PATH:/usr/sbin
 
 if [ -z "${AVAHI:-}" ]; then
-  command -v avahi-daemon avahi-publish dbus-daemon >/dev/null && [ -e /usr/include/avahi-client ] ||
-    { echo "skipped: run scripts/install-packages dns-sd" && exit 77; }
+  hash avahi-daemon avahi-publish dbus-daemon || { echo "skipped: run scripts/install-packages dns-sd" && exit 77; }
   unshare --net --mount true || { echo "skipped: the Avahi daemon needs root" && exit 77; }
   AVAHI="avahi-daemon --file /run/avahi.conf --no-drop-root --no-chroot --no-rlimits" exec unshare --net --mount "$0" "$@"
 fi

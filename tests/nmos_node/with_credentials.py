@@ -86,7 +86,9 @@ class WithCredentials(unittest.TestCase):
         self.assertEqual(self.call("GET", self.replica + QUERY + "/nodes", source=LISTED)[0], 401)
         self.assertEqual(self.call("GET", plain + QUERY + "/nodes", rank="admin", source=LISTED)[0], 403)
         for url in (plain, self.replica):
-            self.assertEqual(self.call("GET", url + REGISTRATION + "/../../query/v1.3/", source=LISTED)[0], 404)
+            self.assertEqual(
+                self.call("GET", url + REGISTRATION + "/../../query/v1.3/", source=LISTED)[0], 404
+            )
 
         salvo = {"id": str(uuid.uuid4()), "routes": [{"destination": "speaker", "source": "cam1"}]}
         self.assertEqual(self.call("POST", self.replica + "/api/v1/salvos", salvo, "operator")[0], 201)
@@ -103,7 +105,9 @@ class WithCredentials(unittest.TestCase):
         status, made = self.call("POST", self.replica + QUERY + "/subscriptions", terms, "viewer")
         self.assertEqual((status, made["secure"]), (201, True))
         options = {"sslopt": {"context": self.tls}, "timeout": PATIENCE_S}
-        self.assertRaises(websocket.WebSocketException, websocket.create_connection, made["ws_href"], **options)
+        self.assertRaises(
+            websocket.WebSocketException, websocket.create_connection, made["ws_href"], **options
+        )
         grains = websocket.create_connection(made["ws_href"], header=self.token("viewer"), **options)
         self.addCleanup(grains.close)
         (sync,) = json.loads(grains.recv())["grain"]["data"]

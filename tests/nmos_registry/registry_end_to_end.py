@@ -236,7 +236,7 @@ class Receivers(WithRegistry):
         wait_until(lambda: self.box.patches(self.speaker), "the new leader hands it over")
         self.assertEqual(self.box.patches(self.speaker)[0]["activation"]["requested_time"], kept["time"])
 
-    def lock(self, *names: str, action: str = "locks", who: str = "ada", **more: Any) -> tuple[int, Any]:
+    def lock(self, *names: str, action: str = "locks", who: str = "ada", **more: Any) -> Any:
         body = {"id": str(uuid.uuid4()), "destinations": names, **more}
         if action == "locks":
             body["reason"] = "on air"
@@ -249,7 +249,9 @@ class Receivers(WithRegistry):
 
         self.assertEqual(self.lock("speaker")[0], 201)
         self.assertEqual(self.plant.get("/api/v1/destinations/speaker")["lock"]["owner"], "ada")
-        self.assertEqual(self.ask("DELETE", f"{REGISTRATION}/resource/receivers/{self.speaker['id']}")[0], 204)
+        self.assertEqual(
+            self.ask("DELETE", f"{REGISTRATION}/resource/receivers/{self.speaker['id']}")[0], 204
+        )
         self.add("receiver", self.speaker)
         for name in ("speaker", self.speaker["id"]):
             route = self.take("mic", name)["routes"][0]
@@ -268,7 +270,9 @@ class Receivers(WithRegistry):
         restore = f"/api/v1/admin/restore?confirm={self.plant.get('/api/v1/admin/log')['epoch']}"
         self.assertEqual(self.plant.call("POST", restore, Path(backup).read_text())[0], 201)
         wait_until(lambda: self.plant.get("/api/v1/locks") == locks, "the lock is back")
-        wait_until(lambda: self.lock("speaker", action="unlock")[0] == 201, "it is unlocked while unregistered")
+        wait_until(
+            lambda: self.lock("speaker", action="unlock")[0] == 201, "it is unlocked while unregistered"
+        )
 
     def test_a_lock_on_either_destination_cancels_a_whole_salvo(self) -> None:
         frame = self.plant.get("/api/v1/plant")["frame"]
@@ -292,9 +296,13 @@ class Receivers(WithRegistry):
         for salvo in (self.take("mic", "far"), self.take("remote")):
             self.assertIn("allowed_networks", salvo["routes"][0]["reason"])
             self.assertEqual(salvo["rejected"], 1)
-        self.add("receiver", {**devices.receiver("fussy", self.device), "caps": {"media_types": ["audio/L20"]}})
+        self.add(
+            "receiver", {**devices.receiver("fussy", self.device), "caps": {"media_types": ["audio/L20"]}}
+        )
         for source, kind in (("cam1", "L16"), ("mic", "L24")):
-            self.assertIn(f"{kind}, but the receiver takes", self.take(source, "fussy")["routes"][0]["reason"])
+            self.assertIn(
+                f"{kind}, but the receiver takes", self.take(source, "fussy")["routes"][0]["reason"]
+            )
         self.assertIn("not SDP", self.failure_of(self.take("nosy")))
         self.assertEqual((outside.requests, self.box.patches(self.speaker)), ([], []))
         self.box.refusals = [400]
