@@ -47,9 +47,8 @@ void RtpOutput::take_turns(std::size_t place, std::size_t outputs) {
   const Nanos usual = needed == 1 ? kShortestTurn : std::min(needed, kUsualTurn) * 1ms;
   const Nanos period = to_.burst_ms ? std::min<Nanos>(*to_.burst_ms * 1ms, kMostInATurn * spacing)
                                     : std::min(usual, kUsualTurn * spacing);
-  if (period <= spacing) return;
-  turn_period_ = period;
-  turn_phase_ = Nanos{std::chrono::milliseconds(place / kCallsEachMillisecond)} % period;
+  turn_period_ = period > spacing ? period : 0ns;
+  turn_phase_ = std::chrono::milliseconds(place / kCallsEachMillisecond) % std::max(period, spacing);
 }
 
 PlantTime RtpOutput::next_turn() const {
