@@ -17,6 +17,9 @@ target_link_libraries(clock_bench PRIVATE fabric_clock benchmark::benchmark_main
 add_executable(agent_bench agent_bench.cpp)
 target_link_libraries(agent_bench PRIVATE fabric_roles fabric_sim benchmark::benchmark_main)
 
+add_executable(history_bench history_bench.cpp)
+target_link_libraries(history_bench PRIVATE fabric_roles fabric_sim)
+
 add_executable(nmos_bench nmos_bench.cpp)
 target_link_libraries(nmos_bench PRIVATE fabric_nmos)
 

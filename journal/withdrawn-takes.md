@@ -74,3 +74,18 @@ A real drill counted lost frames and split salvos but passed, since a stalled ho
 the two apart, as it watches from one CPU. Probes at the plant's priority would blame the host for the plant's own work. So there are two
 witnesses: a probe above that priority on each CPU, and the kernel's count of each thread's wait for one. On a machine at load 20 to 50,
 real runs of `router-loss` and `salvo-failover` saw 32 stalls in 25 s and 11 in 45 s, and lost and split nothing. So even a busy host leaves most of a run open to blame.
+
+## What a wider search found outside salvos
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 407440, 502887, 554550 | A router's oscillator stepped back by seconds. Neighbours heard since had the step taken off their deadlines again, so every link went down. | Only silent neighbours are shifted back. |
+| 535218 | A node's clock stayed 8.8 s behind, so it output nothing, yet its last frame looked new and status said `live`. | A frame's age is also taken from the steady clock. `tests/drills/clock-goes-back.toml` fails without that. |
+| 401353, 424845, 544072, 557178 | A source started behind a one-way queue, so its clock was out by half the delay. The judge called its frames late. | Excused as a step is. |
+
+## Is the replicas' growth a leak?
+
+The demo's replicas grew steadily for the four minutes that they were watched. `history_bench` ran 4.4 million salvos. The heap levelled at
+269 MiB when the history was full, but then crept by 1 MiB every 400,000, which looked like a second, slow leak. Counting live bytes by
+caller put it in the log's entries: readings 100,000 salvos apart were drifting through the 20,000-entry cycle of snapshots. The least
+reading of each interval stays between 269.4 and 269.9 MiB from 1.1 to 2 million. SQLite's own memory is not in that figure.
