@@ -44,5 +44,6 @@ So a step that nobody can see in time, forward or under a millisecond, moves all
 | seed 305416 | A restarted node vouched by its first parent, whose link was 173 us asymmetric, a frame before its second could object. | It waits for a link that is still being measured. |
 | seeds 1509, 1723 | A router that stepped forward found all its links silent. | A gap in its own polling is not silence. |
 | seeds 202, 2148 | The judge took its due times from a source that was far out. | Such a source sets only its own deadlines. |
+| seed 3285 | A leader that had started behind a queue had a slow clock, and accepted a cancel too late. | A cancel must be in time by the leader's clock bound too. |
 | a step back in a replica | A stamp from before the step opened the new measurement, whose first block then lasted as long as the step. | Stamps from the future are dropped. |
 | steps of an hour | Senders, outputs and repairs waited an hour for the clock to come back. | They start again. Outputs wait for the links after a leap of 3 s, which costs a stall that long about 0.5 s more. |

@@ -118,14 +118,15 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   }
   const bool handed_over = salvo != nullptr && context_.time() + 2 * kRelayLead > salvo->time &&
                            std::ranges::count(salvo->routes, RouteState::relayed, &RouteResult::state) > 0;
+  const Nanos behind = context_.clock.bound(context_.now);  // as when this replica started behind a queue
   pb::Entry entry;
   entry.mutable_cancel()->set_key(key);
   entry.mutable_cancel()->set_call(errand.call);
   entry.mutable_cancel()->set_who(errand.request->who);
   entry.mutable_cancel()->set_too_late(
-      handed_over || (!destinations.empty() && planner_.earliest(destinations) > salvo->time));
+      handed_over || (!destinations.empty() && planner_.earliest(destinations) + behind > salvo->time));
   if (salvo != nullptr && salvo->routes.empty())
-    entry.mutable_cancel()->set_too_late(planner_.earliest_setting() > salvo->time);
+    entry.mutable_cancel()->set_too_late(planner_.earliest_setting() + behind > salvo->time);
   if (propose(entry, [this, call = errand.call] { proposed_cancels_.erase(call); })) {
     proposed_cancels_.insert(errand.call);
   }

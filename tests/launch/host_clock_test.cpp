@@ -1,4 +1,4 @@
-#include "plant_fixture.h"
+#include "tests/launch/plant_fixture.h"
 
 namespace fabric {
 namespace {
