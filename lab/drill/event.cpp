@@ -12,7 +12,7 @@
 namespace fabric::lab {
 namespace {
 
-constexpr std::string_view kCalls[] = {"salvo", "resend", "cancel", "request"};
+constexpr std::string_view kCalls[] = {"salvo", "resend", "cancel", "request", "apply"};
 constexpr std::string_view kChanges[] = {"kill",  "power_loss", "restart",  "start",
                                          "pause", "resume",     "save_disk"};
 constexpr std::string_view kDisks[] = {"old", "empty", "corrupt"};
@@ -60,6 +60,11 @@ Call read_call(const Plant& plant, JsonFields& fields, Call::Kind kind) {
   Call call{.kind = kind, .via = read_via(plant, fields), .expect = fields.text("expect")};
   call.id = kind == Call::Kind::other ? fields.text("id").value_or("") : required(fields.text("id"), "id");
   if (kind == Call::Kind::salvo) read_salvo(fields, call);
+  if (kind == Call::Kind::apply) {  // Editions reads these
+    fields.text("plant");
+    fields.flag("force");
+    call.expect = call.expect.value_or("accepted");
+  }
   if (kind == Call::Kind::other) {
     call.request.method = fields.text("method").value_or("GET");
     call.request.target = required(fields.text("path"), "path");

@@ -11,7 +11,7 @@ namespace fabric::lab {
 
 // A request to the API.
 struct Call {
-  enum class Kind : std::uint8_t { salvo, resend, cancel, other };
+  enum class Kind : std::uint8_t { salvo, resend, cancel, other, apply };
 
   Kind kind = Kind::other;
   std::string id;

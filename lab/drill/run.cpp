@@ -168,15 +168,17 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
                               const std::optional<RealOptions>& real) {
   if (plant.replicas.empty()) throw std::invalid_argument("a drill needs a plant with a registry");
   Script script(plant, drill);
-  JudgeOptions options = judge_options(plant, drill, real.has_value());
+  const Plant& whole = script.editions().whole();
+  JudgeOptions options = judge_options(script.editions().lasting(), drill, real.has_value());
+  script.editions().note_stays(options);
   options.hitless = real && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();
-  Judge judge(plant, options);
-  const auto harness = real ? launch_plant(plant, drill.seed, *real, judge)
+  Judge judge(whole, options);
+  const auto harness = real ? launch_plant(whole, drill.seed, *real, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
   boost::json::object report = report_head(plant, drill, !real);
   try {
     const auto findings =
-        conduct(plant, drill, script, *harness, judge, options.hitless && real->timing == Timing::judge);
+        conduct(whole, drill, script, *harness, judge, options.hitless && real->timing == Timing::judge);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();

@@ -9,6 +9,7 @@
 #include "faults/json_fields.h"
 #include "lab/drill/errors.h"
 #include "lab/judge/grid.h"
+#include "replant/routes.h"
 
 namespace fabric::lab {
 namespace {
@@ -27,17 +28,20 @@ bool allowed(const boost::json::value& wanted, const boost::json::value& shown) 
 
 }  // namespace
 
-Script::Script(const Plant& plant, const Drill& drill) : plant_(plant), drill_(drill), dice_(drill.seed, 1) {
+Script::Script(const Plant& plant, const Drill& drill)
+    : editions_(plant, drill), drill_(drill), dice_(drill.seed, 1) {
   std::vector<Cue> cues;
   std::map<std::string, Nanos> salvo_times;
   for (const EventLine& line : drill.events) {
-    Event& event = cues.emplace_back(Cue{&line, parse_event(plant, line, plant.replicas.at(0))}).event;
+    Event& event = cues.emplace_back(Cue{&line, parse_event(plant_, line, plant.replicas.at(0))}).event;
     event.at += dice_.between(0ns, event.spread);
     if (auto* call = std::get_if<Call>(&event.action); call != nullptr && call->kind == Call::Kind::salvo) {
       if (call->drawn_routes > 0) placed(line.where, [&] { draw_routes(*call); });
       salvo_times[call->id] =
           salvo_times.contains(event.anchor_id) ? salvo_times[event.anchor_id] + event.at : event.at;
       event.duration = call->scheduled_in.value_or(0ns);
+    } else if (call != nullptr && call->kind == Call::Kind::apply) {
+      salvo_times[call->id] = event.at;
     }
   }
   for (const Cue& cue : cues) {
@@ -53,7 +57,7 @@ Script::Script(const Plant& plant, const Drill& drill) : plant_(plant), drill_(d
     cues_.emplace(std::pair{event.anchor, event.anchor_id}, cue);
   }
   length_ = drill.length.value_or(length_ + kAfterLastEvent);
-  if (drill.traffic) traffic_ = make_workload(plant, *drill.traffic, length_, drill.seed);
+  if (drill.traffic) traffic_ = make_workload(editions_.lasting(), *drill.traffic, length_, drill.seed);
 }
 
 // The drill's own seed keeps the destinations that never switch the same as in its traffic.
@@ -63,7 +67,7 @@ void Script::draw_routes(Call& call) {
   spec.salvo_interval = 1s;
   spec.changes_per_s = static_cast<double>(call.drawn_routes);
   spec.cold_share = call.cold ? 1 : 0;
-  auto salvos = make_workload(plant_, spec, 10s + 2s * draws_, drill_.seed);
+  auto salvos = make_workload(editions_.lasting(), spec, 10s + 2s * draws_, drill_.seed);
   std::erase_if(salvos, [](const TimedSalvo& salvo) { return !salvo.big; });
   if (salvos.empty()) throw std::invalid_argument("no such salvo can be drawn for this plant");
   drawn_[call.id] = parse_json(salvos[draws_++ % salvos.size()].body).at("routes");
@@ -127,13 +131,17 @@ void Script::send(const Cue& cue, Call call, TrueTime due) {
   if (posts && !bodies_.contains(call.id)) return;  // a resend before its salvo has nothing to repeat
   if (posts) call.request = post_salvo(bodies_[call.id]);
   if (call.kind == Call::Kind::cancel) call.request = salvo_request("DELETE", call.id);
+  const bool applies = call.kind == Call::Kind::apply;
+  if (applies) call.request = {"POST", replant::kPlantFilePath, editions_.body_of(call.id)};
   if (call.body_from) call.request.body = replies_[*call.body_from];
 
-  const auto done = [this, cue, call, posts](const std::optional<web::Response>& response) {
+  const auto done = [this, cue, call, posts, applies](const std::optional<web::Response>& response) {
     const std::string outcome = outcome_of(response);
     const std::string status = response ? std::to_string(response->status) : "no reply";
     if (response && call.kind == Call::Kind::other) replies_[call.id] = response->body;
-    if (posts && outcome == "accepted") trigger(Anchor::acknowledged, call.id);
+    if (applies && outcome == "accepted" && editions_.made_by(call.id) != nullptr)
+      harness_->replant(*editions_.made_by(call.id));
+    if ((posts || applies) && outcome == "accepted") trigger(Anchor::acknowledged, call.id);
     if (call.expect && *call.expect != outcome && *call.expect != status) {
       report(cue, fmt::format("expected {}, got {}: {:.300}", *call.expect, status,
                               response ? response->body : ""));
@@ -144,7 +152,7 @@ void Script::send(const Cue& cue, Call call, TrueTime due) {
   } else {
     clients_->operate(dice_.pick(plant_.replicas), call.request, due, done);
   }
-  if (posts) trigger(Anchor::sent, call.id);
+  if (posts || applies) trigger(Anchor::sent, call.id);
 }
 
 void Script::check(const Cue& cue, const Expectation& expectation) {

@@ -1,6 +1,7 @@
 // Plays a drill's traffic and events on schedule, without waiting for replies.
 #pragma once
 
+#include "lab/drill/editions.h"
 #include "lab/drill/injuries.h"
 
 namespace fabric::lab {
@@ -9,6 +10,8 @@ class Script {
  public:
   // Checks every event, and throws with the line and the cause.
   Script(const Plant& plant, const Drill& drill);
+
+  const Editions& editions() const { return editions_; }
 
   Nanos length() const { return length_; }
   void play(Harness& harness, Clients& clients, Injuries& injuries);
@@ -30,7 +33,8 @@ class Script {
   void check(const Cue& cue, const Expectation& expectation);
   void report(const Cue& cue, std::string what);
 
-  const Plant& plant_;
+  Editions editions_;
+  const Plant& plant_ = editions_.whole();
   const Drill& drill_;
   Dice dice_;
   Nanos length_{0};

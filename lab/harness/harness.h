@@ -52,6 +52,12 @@ class Harness {
   virtual void set_paused(ProcessId process, bool paused) = 0;
   virtual void change_disk(ProcessId replica, DiskChange change) = 0;  // but for `save`, while it is dead
 
+  // The registry has accepted this edition, so processes start and stop as `fabric up` has them. It must
+  // outlive the harness.
+  virtual void replant(const Plant& /*edition*/) {
+    throw std::invalid_argument("this plant cannot be changed");
+  }
+
   // Those that have died without being killed. In a simulation such a death ends the simulator.
   virtual std::vector<ProcessId> crashed() const { return {}; }
 

@@ -73,10 +73,11 @@ bool PlantProcesses::found() {
   if (!fs::exists(dir_ / "plant.json")) return false;
   const auto listing = parse_json(read_file(dir_ / "plant.json"));
   for (const auto& entry : listing.at("processes").as_array()) {
-    processes_[plant_.process_ids.at(value_to<std::string>(entry.at("name")))] = {
-        .pid = value_to<pid_t>(entry.at("pid")),
-        .argv = value_to<std::vector<std::string>>(entry.at("argv")),
-        .url = value_to<std::string>(entry.at("url"))};
+    Child& child = processes_[plant_.process_ids.at(value_to<std::string>(entry.at("name")))];
+    if (!child.argv.empty()) continue;
+    child = {.pid = value_to<pid_t>(entry.at("pid")),
+             .argv = value_to<std::vector<std::string>>(entry.at("argv")),
+             .url = value_to<std::string>(entry.at("url"))};
   }
   runtime::keep_to(value_to<std::vector<int>>(listing.at("spare_cpus")));
   return true;

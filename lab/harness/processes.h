@@ -23,6 +23,7 @@ class PlantProcesses {
   pid_t pid(ProcessId process) const { return processes_[process].pid; }
   bool alive(ProcessId process) const { return processes_[process].pid != 0; }
 
+  void forget(ProcessId process) { processes_[process].pid = 0; }  // it is removed, and ends by itself
   void start(ProcessId process);
   void kill(ProcessId process);
   void set_paused(ProcessId process, bool paused);

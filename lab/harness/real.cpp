@@ -1,4 +1,5 @@
 #include <boost/json/serialize.hpp>
+#include <set>
 
 #include "lab/harness/host_watch.h"
 #include "lab/harness/processes.h"
@@ -14,19 +15,19 @@ constexpr Nanos kRetryAfter = 5ms;
 class RealPlant final : public RealTime {
  public:
   RealPlant(const Plant& plant, std::uint64_t seed, const RealOptions& options, Judge& judge)
-      : plant_(plant), processes_(plant, options.keep), told_(plant.processes.size()) {
+      : plant_(plant), processes_(plant, options.keep), told_(plant.processes.size()), judge_(judge) {
     processes_.launch(options, seed);
     while (!processes_.found()) {
       if (now() > launched() + kLongestLaunch) throw std::runtime_error("the plant did not start in time");
       run_until(now() + 10ms);
     }
     runtime::adopt_time_anchor(processes_.dir());
-    for (ProcessId id = 0; id < plant.processes.size(); ++id) connect(processes_.url(id), {});
+    connect_found();
     watch(plant, processes_.dir(), options.readers, judge);
   }
 
   void inject(const Fault& fault) override {
-    faults_.push_back(to_json(plant_, fault));
+    faults_.push_back(fault);
     for (ProcessId id = 0; id < plant_.processes.size(); ++id) tell(id);
   }
 
@@ -44,6 +45,13 @@ class RealPlant final : public RealTime {
 
   void set_paused(ProcessId process, bool paused) override { processes_.set_paused(process, paused); }
   void change_disk(ProcessId replica, DiskChange change) override { processes_.change_disk(replica, change); }
+  void replant(const Plant& edition) override {
+    for (ProcessId id = 0; id < edition.processes.size(); ++id) {
+      if (edition.processes[id].removed && removed_.insert(id).second) processes_.forget(id);
+    }
+    find_added(edition);
+  }
+
   std::vector<ProcessId> crashed() const override { return processes_.crashed(); }
   Usage usage() override { return processes_.usage(); }
 
@@ -62,12 +70,31 @@ class RealPlant final : public RealTime {
     bool busy = false;
   };
 
+  void connect_found() {
+    for (; connected_ < plant_.processes.size() && !processes_.url(connected_).empty(); tell(connected_++))
+      connect(processes_.url(connected_), {});
+  }
+
+  void find_added(const Plant& edition) {
+    processes_.found();
+    connect_found();
+    while (watched_ < edition.destinations.size() && watch_added(plant_, processes_.dir(), watched_, judge_))
+      ++watched_;
+    if (connected_ < edition.processes.size() || watched_ < edition.destinations.size())
+      at(now() + kRetryAfter, [this, &edition] { find_added(edition); });
+  }
+
   // One request at a time keeps the faults in order. A process that is starting or paused is asked again.
   void tell(ProcessId process) {
     Told& told = told_[process];
     if (told.busy || told.count == faults_.size() || !processes_.alive(process)) return;
     told.busy = true;
-    const boost::json::array news(faults_.begin() + static_cast<std::ptrdiff_t>(told.count), faults_.end());
+    boost::json::array news;
+    for (const Fault& fault : std::span(faults_).subspan(told.count)) {
+      const auto removed = [&](ProcessId id) { return removed_.contains(id); };
+      if (std::ranges::none_of(fault.targets, removed) && std::ranges::none_of(fault.peers, removed))
+        news.push_back(to_json(plant_, fault));
+    }
     web::Request post{"POST", "/debug/faults", serialize(news), {{"content-type", "application/json"}}};
     request(process, std::move(post),
             [this, process, life = told.life, count = faults_.size()](auto response) {
@@ -81,8 +108,12 @@ class RealPlant final : public RealTime {
 
   const Plant& plant_;
   PlantProcesses processes_;
-  boost::json::array faults_;
+  std::vector<Fault> faults_;
+  std::set<ProcessId> removed_;
   std::vector<Told> told_;
+  Judge& judge_;
+  ProcessId connected_ = 0;
+  DestinationId watched_ = plant_.edition.first.destinations;
   std::optional<HostWatch> host_;
 };
 

@@ -41,14 +41,27 @@ void RealTime::request(ProcessId to, web::Request request, OnResponse done) {
       kRequestTimeout);
 }
 
+Bytes RealTime::map_ring(const std::filesystem::path& path) {
+  const runtime::Descriptor file{
+      runtime::checked(open(path.c_str(), O_RDWR), "cannot open " + path.string())};
+  return rings_.emplace_back(std::filesystem::file_size(path), MAP_SHARED, file.get()).bytes();
+}
+
+bool RealTime::watch_added(const Plant& plant, const std::filesystem::path& dir, DestinationId id,
+                           Judge& judge) {
+  const auto path = runtime::ring_path(
+      dir, runtime::added_ring_name(plant.processes[plant.destinations[id].node].name, id));
+  if (!std::filesystem::exists(path)) return false;
+  judge.attach_added(id, map_ring(path));
+  return true;
+}
+
 void RealTime::watch(const Plant& plant, const std::filesystem::path& dir, unsigned readers, Judge& judge) {
   std::size_t destinations = 0;
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
     const auto path = runtime::ring_path(dir, plant.processes[id].name);
     if (plant.processes[id].destinations.empty() || !std::filesystem::exists(path)) continue;
-    const runtime::Descriptor file{
-        runtime::checked(open(path.c_str(), O_RDWR), "cannot open " + path.string())};
-    judge.attach(id, rings_.emplace_back(std::filesystem::file_size(path), MAP_SHARED, file.get()).bytes());
+    judge.attach(id, map_ring(path));
     destinations += plant.processes[id].destinations.size();
   }
   const auto needed = static_cast<unsigned>(1 + destinations / kDestinationsPerReader);

@@ -33,7 +33,12 @@ class RealTime : public Harness {
   // Starts the judge on every ring in the plant's folder. With no `readers`, the rings' size decides.
   void watch(const Plant& plant, const std::filesystem::path& dir, unsigned readers, Judge& judge);
 
+  // False if the destination's ring is not there yet.
+  bool watch_added(const Plant& plant, const std::filesystem::path& dir, DestinationId id, Judge& judge);
+
  private:
+  Bytes map_ring(const std::filesystem::path& path);
+
   boost::asio::io_context context_{1};
   boost::asio::signal_set signals_{context_, SIGINT, SIGTERM};
   TrueTime launched_;

@@ -2,11 +2,14 @@
 
 #include "lab/harness/harness.h"
 #include "lab/harness/usage.h"
+#include "plant/change.h"
 
 namespace fabric::lab {
 namespace {
 
 constexpr Nanos kLaunchSpread = 20ms;
+constexpr Nanos kTimeToStart = 100ms;
+constexpr Nanos kTimeToStop = 2s;
 
 class SimulatedPlant final : public Harness {
  public:
@@ -14,6 +17,7 @@ class SimulatedPlant final : public Harness {
       : world_(plant, seed, start, start_role) {
     world_.on_ring = [&judge](ProcessId node, Bytes ring) { judge.attach(node, ring); };
     world_.on_output = [this, &judge](ProcessId node) { judge.scan(world_.now(), node); };
+    world_.on_added_ring = [&judge](DestinationId id, Bytes ring) { judge.attach_added(id, ring); };
     Dice dice(seed);
     for (ProcessId id = 0; id < plant.processes.size(); ++id) {
       world_.at(start + dice.between(0ns, kLaunchSpread), [this, id] { world_.start(id); });
@@ -48,10 +52,18 @@ class SimulatedPlant final : public Harness {
     if (change == DiskChange::corrupt) disk.corrupt();
   }
 
+  void replant(const Plant& edition) override {
+    const Delta processes = delta(std::exchange(edition_, &edition)->processes, edition.processes);
+    world_.add_processes(edition);
+    for (const ProcessId id : processes.added) at(now() + kTimeToStart, [this, id] { start(id); });
+    for (const ProcessId id : processes.removed) at(now() + kTimeToStop, [this, id] { kill(id, false); });
+  }
+
   Usage usage() override { return usage_of(getpid()); }
 
  private:
   Simulation world_;
+  const Plant* edition_ = &world_.plant();
   std::map<ProcessId, log::MemoryStorage> saved_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "lab/judge/excuses.h"
 #include "lab/judge/inspector.h"
+#include "lab/judge/stays.h"
 
 namespace fabric::lab {
 namespace {
@@ -28,9 +29,11 @@ class FrameCheck {
         verdict_(hearing.verdict),
         wrong_frames_(hearing.wrong_frames[id]),
         destination_(hearing.plant.destinations[id]),
-        tape_(hearing.tapes[id]) {}
+        tape_(hearing.tapes[id]),
+        stay_(stay_of(hearing, hearing.options.destination_stays, id)) {}
 
   void run() {
+    if (measured_.from > measured_.until) return;
     if (tape_.runs().empty()) return never_played();
     count();
     for (const Run& run : tape_.from(hearing_.measured.from)) check(run);
@@ -56,8 +59,8 @@ class FrameCheck {
   }
 
   void count() {
-    const std::int64_t first = tape_.first_due_at(hearing_.measured.from);
-    const std::int64_t end = tape_.first_due_at(hearing_.measured.until);
+    const std::int64_t first = tape_.first_due_at(measured_.from);
+    const std::int64_t end = tape_.first_due_at(measured_.until);
     std::int64_t total = end - first;
     std::int64_t clean = 0;
     std::int64_t absent = total;
@@ -139,7 +142,7 @@ class FrameCheck {
     TrueTime first;
     for (std::int64_t frame = run.frame; frame < run.end; ++frame) {
       const TrueTime due = run.due + (frame - run.frame) * tape_.grid().period();
-      if (due < hearing_.measured.from || excuses.cover(due)) continue;
+      if (due < measured_.from || due >= stay_.until || excuses.cover(due)) continue;
       if (frames++ == 0) first = due;
       if (!hearing_.options.hitless || !hearing_.faults.any({due - kAftermath, due})) continue;
       ++faulted;
@@ -168,6 +171,9 @@ class FrameCheck {
   std::int64_t wrong_frames_;
   const Destination& destination_;
   const Tape& tape_;
+  Window stay_;
+  Window measured_{std::max(hearing_.measured.from, stay_.from),
+                   std::min(hearing_.measured.until, stay_.until)};
   Nanos muted_{0};
 };
 

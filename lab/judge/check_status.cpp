@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "lab/judge/hearing.h"
+#include "lab/judge/stays.h"
 #include "plant/timing.h"
 
 namespace fabric::lab {
@@ -148,6 +149,12 @@ class RowCheck {
   const Tape& tape_;
 };
 
+bool is_there(const Hearing& hearing, const std::map<std::uint32_t, Stay>& stays, std::uint32_t id,
+              const StatusAnswer& answer) {
+  const Window stay = stay_of(hearing, stays, id);
+  return answer.asked >= stay.from && answer.answered < stay.until;
+}
+
 void check_listed(Hearing& hearing, const StatusAnswer& answer, Word word, const std::string& name,
                   ProcessId node) {
   if (word == Word::unlisted) {
@@ -166,6 +173,7 @@ void check_destinations(Hearing& hearing, const StatusAnswer& answer, bool must_
   for (DestinationId id = 0; id < answer.rows.size(); ++id) {
     const Destination& destination = hearing.plant.destinations[id];
     const Word word = answer.rows[id].word;
+    if (word == Word::unlisted && !is_there(hearing, hearing.options.destination_stays, id, answer)) continue;
     check_listed(hearing, answer, word, destination.name, destination.node);
     if (word == Word::live && unconfirmed) {
       hearing.accuse("P4", "live_without_quorum", destination.name, answer.asked,
@@ -187,6 +195,7 @@ void check_status(Hearing& hearing) {
   }
   for (const StatusAnswer& answer : hearing.ledger.process_answers) {
     for (ProcessId id = 0; id < answer.rows.size(); ++id) {
+      if (!is_there(hearing, hearing.options.process_stays, id, answer)) continue;
       check_listed(hearing, answer, answer.rows[id].word, hearing.plant.processes[id].name, id);
     }
   }

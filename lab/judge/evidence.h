@@ -1,6 +1,7 @@
 // What a drill tells the judge: its limits, what clients sent and got back, and the faults injected.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,12 @@ namespace fabric::lab {
 struct Window {
   TrueTime from;
   TrueTime until;
+};
+
+// When a drill changes the plant to add or remove something, from the start of the measured time.
+struct Stay {
+  std::optional<Nanos> added;
+  std::optional<Nanos> removed;
 };
 
 struct JudgeOptions {
@@ -37,6 +44,10 @@ struct JudgeOptions {
 
   // Whether it sees one host of several, and ends with Judge::testify.
   bool witness = false;
+
+  // Of those that are not there throughout.
+  std::map<ProcessId, Stay> process_stays;
+  std::map<DestinationId, Stay> destination_stays;
 };
 
 // The registry's own salvos. Ask at the end, and then look up each.

@@ -30,7 +30,16 @@ struct Judge::State {
         tapes(plant.destinations.begin(), plant.destinations.end()),
         rings(plant.processes.size()),
         ledger(plant),
-        faults(plant) {}
+        faults(plant) {
+    for (DestinationId id = plant.edition.first.destinations; id < plant.destinations.size(); ++id) {
+      added[id] = std::make_unique<RingReader>(plant, plant.destinations[id].node, 1, tapes, true_lead);
+      attached.push_back(added[id].get());
+    }
+  }
+
+  const std::unique_ptr<RingReader>& ring_of(DestinationId id) const {
+    return added.contains(id) ? added.at(id) : rings[plant.destinations[id].node];
+  }
 
   void look_until_stopped(const std::stop_token& stop, const std::function<TrueTime()>& clock);
   void read_until_stopped(const std::stop_token& stop, std::size_t first);
@@ -43,6 +52,7 @@ struct Judge::State {
   std::atomic<Nanos> true_lead{0ns};
   std::vector<Tape> tapes;
   std::vector<std::unique_ptr<RingReader>> rings;  // by process
+  std::map<DestinationId, std::unique_ptr<RingReader>> added;
   std::vector<RingReader*> attached;
 
   std::vector<ProcessId> malformed;  // nodes whose ring contradicts the plant
@@ -86,7 +96,7 @@ bool Judge::State::settled(const Salvo& salvo, TrueTime now) const {
            (salvo.forgotten > salvo.due + 10s && now > salvo.due + 30s);
   return std::ranges::all_of(salvo.takes, [&](const Take& take) {
     if (take.state != Take::State::accepted || !take.destination) return true;
-    const auto& ring = rings[plant.destinations[*take.destination].node];
+    const auto& ring = ring_of(*take.destination);
     if (!ring)
       return salvo.found > salvo.due + kRenamedBy && was_live_before_lookup(salvo, *take.destination);
     const auto held = ring->lock();
@@ -116,6 +126,10 @@ bool Judge::State::was_live_before_lookup(const Salvo& salvo, DestinationId dest
 
 void Judge::State::stop_reading() {
   threads.clear();
+  for (const auto& [id, ring] : added) {
+    ring->read();
+    if (ring->malformed()) malformed.push_back(plant.destinations[id].node);
+  }
   for (ProcessId node = 0; node < rings.size(); ++node) {
     if (!rings[node]) continue;
     rings[node]->read();
@@ -129,10 +143,18 @@ Judge::Judge(const Plant& plant, const JudgeOptions& options)
 Judge::~Judge() = default;
 
 void Judge::attach(ProcessId node, Bytes ring) {
-  if (state_->rings[node] || state_->plant.processes[node].destinations.empty()) return;
+  const std::size_t count =
+      std::ranges::count_if(state_->plant.processes[node].destinations,
+                            [&](DestinationId id) { return !state_->added.contains(id); });
+  if (state_->rings[node] || count == 0) return;
   state_->rings[node] =
-      std::make_unique<RingReader>(state_->plant, node, ring, state_->tapes, state_->true_lead);
+      std::make_unique<RingReader>(state_->plant, node, count, state_->tapes, state_->true_lead);
+  state_->rings[node]->attach(ring);
   state_->attached.push_back(state_->rings[node].get());
+}
+
+void Judge::attach_added(DestinationId destination, Bytes ring) {
+  state_->added.at(destination)->attach(ring);
 }
 
 void Judge::scan(TrueTime now) {
@@ -140,9 +162,14 @@ void Judge::scan(TrueTime now) {
 }
 
 void Judge::scan(TrueTime now, ProcessId node) {
-  if (!state_->rings[node]) return;
-  state_->rings[node]->look([now] { return now; });
-  state_->rings[node]->read();
+  const auto scan_ring = [now](RingReader& ring) {
+    ring.look([now] { return now; });
+    ring.read();
+  };
+  if (state_->rings[node]) scan_ring(*state_->rings[node]);
+  for (const auto& [id, ring] : state_->added) {
+    if (state_->plant.destinations[id].node == node) scan_ring(*ring);
+  }
 }
 
 void Judge::watch(std::function<TrueTime()> clock, unsigned readers) {
@@ -159,7 +186,8 @@ void Judge::watch(std::function<TrueTime()> clock, unsigned readers) {
 
 bool Judge::all_playing() const {
   for (DestinationId id = 0; id < state_->tapes.size(); ++id) {
-    const auto& ring = state_->rings[state_->plant.destinations[id].node];
+    if (state_->added.contains(id)) continue;
+    const auto& ring = state_->ring_of(id);
     if (!ring) return false;
     const auto held = ring->lock();
     const auto& runs = state_->tapes[id].runs();

@@ -21,6 +21,9 @@ class Judge {
   // The ring may still be all zeros. It must stay mapped until finish, through the node's restarts too.
   void attach(ProcessId node, Bytes ring);
 
+  // The same for a destination that a change to the plant adds, at any time.
+  void attach_added(DestinationId destination, Bytes ring);
+
   // In virtual time: reads what the nodes have written. Call it at least every 2 ms, or for one node after
   // each of its wake-ups.
   void scan(TrueTime now);

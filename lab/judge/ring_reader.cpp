@@ -13,14 +13,13 @@ std::uint64_t load_word(Bytes ring, std::size_t offset) {
 
 }  // namespace
 
-RingReader::RingReader(const Plant& plant, ProcessId node, Bytes ring, std::span<Tape> tapes,
+RingReader::RingReader(const Plant& plant, ProcessId node, std::size_t count, std::span<Tape> tapes,
                        std::atomic<Nanos>& true_lead)
     : plant_(plant),
       node_(node),
-      ring_(ring),
       tapes_(tapes),
       true_lead_(true_lead),
-      heads_(plant.processes[node].destinations.size()),
+      heads_(count),
       noted_heads_(heads_.size()),
       sightings_(heads_.size()) {}
 
@@ -35,7 +34,8 @@ bool RingReader::fits(const RingEntry& entry) const {
 }
 
 bool RingReader::open() {
-  if (malformed_ || ring_.size() < sizeof(RingHeader) || load_word(ring_, 0) != kRingMagic) return false;
+  if (!attached_ || malformed_ || ring_.size() < sizeof(RingHeader) || load_word(ring_, 0) != kRingMagic)
+    return false;
   RingHeader header{};
   std::memcpy(&header, ring_.data(), sizeof header);
   const auto inside = [&](std::uint64_t offset, std::size_t each) {

@@ -12,9 +12,16 @@ namespace fabric::lab {
 // reader is behind.
 class RingReader {
  public:
-  // `tapes` has one for each destination of the plant.
-  RingReader(const Plant& plant, ProcessId node, Bytes ring, std::span<Tape> tapes,
+  // `tapes` has one for each destination of the plant. The ring must hold `count` of them.
+  RingReader(const Plant& plant, ProcessId node, std::size_t count, std::span<Tape> tapes,
              std::atomic<Nanos>& true_lead);
+
+  // Until this is called there is nothing to see. Later calls do nothing.
+  void attach(Bytes ring) {
+    if (attached_) return;
+    ring_ = ring;
+    attached_ = true;
+  }
 
   // Notes which frames have appeared. The clock is read after the heads.
   void look(const std::function<TrueTime()>& clock);
@@ -53,6 +60,7 @@ class RingReader {
   std::span<Tape> tapes_;
   std::atomic<Nanos>& true_lead_;
 
+  std::atomic<bool> attached_ = false;
   std::atomic<bool> open_ = false;
   std::atomic<bool> malformed_ = false;
   std::size_t heads_offset_ = 0;

@@ -29,15 +29,16 @@ std::shared_ptr<std::uint8_t[]> copy_of(Bytes bytes) {
 SimulatedProcess::SimulatedProcess(Simulation& world, ProcessId self, std::uint64_t seed)
     : world_(world),
       self_(self),
-      ports_(world.plant().processes[self].ports),
+      ports_(world.plant_of(self).processes[self].ports),
       dice_(seed),
-      oscillator_(world.plant().processes[self].clock, world.started(), Dice(world.seed(), self).next()),
-      faults_(world.plant(), self, seed + 1),
+      oscillator_(world.plant_of(self).processes[self].clock, world.started(),
+                  Dice(world.seed(), self).next()),
+      faults_(world.plant_of(self), self, seed + 1),
       timer_(world.now()) {}
 
 void SimulatedProcess::boot() {
   const RoleOptions options{.storage = &world_.disk(self_), .test_signal = true};
-  role_ = world_.start_role()(world_.plant(), self_, *this, oscillator_.read(world_.now()), options);
+  role_ = world_.start_role()(world_.plant_of(self_), self_, *this, oscillator_.read(world_.now()), options);
   schedule();
 }
 
@@ -117,7 +118,7 @@ void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   assert(datagrams.bytes.size() <= kMaxBatchBytes && count_of(datagrams) <= kMaxBatchDatagrams);
   const Port& end = ports_[port];
   SimulatedProcess* peer = world_.process(end.peer);
-  if (peer == nullptr) return;
+  if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
   const bool urgent = lane == Lane::urgent;
   const Passage passage = peer->faults_.pass(end.peer_port, urgent ? Traffic::urgent : Traffic::live,
                                              world_.now(), count_of(datagrams), datagrams.bytes.size());
@@ -145,7 +146,7 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
   if (token != 0) departures_.emplace_back(port, token);
   const Port& end = ports_[port];
   SimulatedProcess* peer = world_.process(end.peer);
-  if (peer == nullptr) return;
+  if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
   const Passage passage = peer->faults_.pass(end.peer_port, Traffic::clock, world_.now(), 1);
   if (passage.delivered == 0) return;
 
@@ -172,6 +173,15 @@ void SimulatedProcess::send_control(ProcessId to, std::string message) {
 HostTime SimulatedProcess::host_time() { return faults_.host_time(world_.now(), {.disciplined = true}); }
 
 MutableBytes SimulatedProcess::map_ring(std::size_t size) { return world_.map_ring(self_, size); }
+
+MutableBytes SimulatedProcess::map_added_ring(DestinationId destination, std::size_t size) {
+  return world_.map_added_ring(self_, destination, size);
+}
+
+void SimulatedProcess::replant(const Plant& plant) {
+  ports_ = plant.processes[self_].ports;
+  faults_.replant(plant);
+}
 
 void SimulatedProcess::offload(std::function<void()> work, std::function<void(LocalTime)> done) {
   const TrueTime start = jobs_.empty() ? world_.now() : std::max(world_.now(), jobs_.back().due);

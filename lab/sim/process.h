@@ -31,6 +31,8 @@ class SimulatedProcess final : public Io {
   EdgeSocket open_edge(const std::string& /*address*/, std::uint16_t /*port*/) override { return edges_++; }
   void send_edge(EdgeSocket /*socket*/, const EdgeAddress& /*to*/, Datagrams /*datagrams*/) override {}
   MutableBytes map_ring(std::size_t size) override;
+  MutableBytes map_added_ring(DestinationId destination, std::size_t size) override;
+  void replant(const Plant& plant) override;
   void offload(std::function<void()> work, std::function<void(LocalTime)> done) override;
   void post(std::function<void(LocalTime)> task) override;
   std::uint64_t random() override { return dice_.next(); }
@@ -52,7 +54,7 @@ class SimulatedProcess final : public Io {
 
   Simulation& world_;
   ProcessId self_;
-  const std::vector<Port>& ports_;
+  std::vector<Port> ports_;
   Dice dice_;
   Oscillator oscillator_;
   FaultInjector faults_;

@@ -10,9 +10,14 @@ Simulation::Simulation(const Plant& plant, std::uint64_t seed, TrueTime start, S
       started_(start),
       now_(start),
       start_role_(std::move(start_role)),
-      dice_(seed, plant.processes.size()),
-      wake_ups_(plant.processes.size(), TrueTime::max()),
-      hosts_(plant.processes.size()) {}
+      dice_(seed, plant.processes.size()) {
+  add_processes(plant);
+}
+
+void Simulation::add_processes(const Plant& edition) {
+  while (hosts_.size() < edition.processes.size()) hosts_.emplace_back().plant = &edition;
+  wake_ups_.resize(hosts_.size(), TrueTime::max());
+}
 
 void Simulation::at(TrueTime time, std::function<void()> task) {
   tasks_.emplace(std::max(time, now_), std::move(task));
@@ -31,7 +36,7 @@ void Simulation::run_until(TrueTime time) {
     }
     const auto id = static_cast<ProcessId>(first - wake_ups_.begin());
     hosts_[id].process->wake();
-    if (on_output && !hosts_[id].ring.empty()) on_output(id);
+    if (on_output && !(hosts_[id].ring.empty() && hosts_[id].added_rings.empty())) on_output(id);
   }
   now_ = std::max(now_, time);
 }
@@ -86,6 +91,12 @@ void Simulation::respond(ProcessId process, std::uint64_t request, std::optional
   at(now_, [done = std::move(waiting.mapped()), response = std::move(response)]() mutable {
     done(std::move(response));
   });
+}
+
+MutableBytes Simulation::map_added_ring(ProcessId node, DestinationId destination, std::size_t size) {
+  const auto [ring, fresh] = hosts_[node].added_rings.try_emplace(destination, size);
+  if (fresh && on_added_ring) on_added_ring(destination, ring->second);
+  return ring->second;
 }
 
 MutableBytes Simulation::map_ring(ProcessId node, std::size_t size) {

@@ -22,6 +22,11 @@ class Simulation {
   void at(TrueTime time, std::function<void()> task);
   void run_until(TrueTime time);
 
+  // Makes room for the processes that a later edition adds, which start with it. The others go on starting
+  // with the edition that they first had, like hosts that keep nothing but their old file. It must outlive
+  // this.
+  void add_processes(const Plant& edition);
+
   void start(ProcessId process);
   void kill(ProcessId process, bool power_loss);
   void set_paused(ProcessId process, bool paused);
@@ -30,21 +35,28 @@ class Simulation {
   log::MemoryStorage& disk(ProcessId process) { return hosts_[process].disk; }
 
   std::function<void(ProcessId node, Bytes ring)> on_ring;  // when it is first mapped
-  std::function<void(ProcessId node)> on_output;            // after each wake-up of a process with a ring
+  std::function<void(DestinationId, Bytes ring)> on_added_ring;
+  std::function<void(ProcessId node)> on_output;  // after each wake-up of a process with a ring
 
   // For the processes.
   const Plant& plant() const { return plant_; }
+  const Plant& plant_of(ProcessId process) const { return *hosts_[process].plant; }
   std::uint64_t seed() const { return seed_; }
   TrueTime started() const { return started_; }
   const StartRole& start_role() const { return start_role_; }
-  SimulatedProcess* process(ProcessId process) { return hosts_[process].process.get(); }  // null if dead
+  SimulatedProcess* process(ProcessId process) {  // null if dead
+    return process < hosts_.size() ? hosts_[process].process.get() : nullptr;
+  }
   void wake_at(ProcessId process, TrueTime time) { wake_ups_[process] = time; }
   MutableBytes map_ring(ProcessId node, std::size_t size);
+  MutableBytes map_added_ring(ProcessId node, DestinationId destination, std::size_t size);
 
  private:
   // What outlives a process.
   struct Host {
+    const Plant* plant = nullptr;
     log::MemoryStorage disk;
+    std::map<DestinationId, std::vector<std::uint8_t>> added_rings;
     std::vector<std::uint8_t> ring;
     std::map<std::uint64_t, OnResponse> requests;
     std::unique_ptr<SimulatedProcess> process;
@@ -62,7 +74,7 @@ class Simulation {
   std::vector<Fault> faults_;
   std::vector<TrueTime> wake_ups_;
   std::multimap<TrueTime, std::function<void()>> tasks_;
-  std::vector<Host> hosts_;
+  std::deque<Host> hosts_;
 };
 
 }  // namespace fabric::lab

@@ -1,0 +1,104 @@
+#include "lab/drill/editions.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "control/catalog.h"
+#include "faults/json_fields.h"
+#include "lab/drill/errors.h"
+#include "plant/change.h"
+
+namespace fabric::lab {
+namespace {
+
+template <class Row>
+void revive(std::vector<Row>& whole, const std::vector<Row>& earlier) {
+  for (const std::uint32_t id : present(earlier)) {
+    if (whole[id].removed) whole[id] = earlier[id];
+  }
+}
+
+template <class Row>
+void note(std::map<std::uint32_t, Stay>& stays, const std::vector<Row>& before, const std::vector<Row>& after,
+          Nanos at) {
+  const Delta rows = delta(before, after);
+  for (const std::uint32_t id : rows.added) stays[id].added = at;
+  for (const std::uint32_t id : rows.removed) stays[id].removed = at;
+}
+
+}  // namespace
+
+Editions::Editions(const Plant& first, const Drill& drill) : first_(first) {
+  for (const EventLine& line : drill.events) placed(line.where, [&] { read(drill, line.json); });
+  if (!steps_.empty()) gather();
+}
+
+void Editions::read(const Drill& drill, const boost::json::value& event) {
+  JsonFields fields(event);
+  if (fields.text("kind") != "apply") return;
+  const std::string id = required(fields.text("id"), "id");
+  const PlantText text =
+      load_plant(drill.plant_file.parent_path() / required(fields.text("plant"), "plant")).edition.text;
+  boost::json::object files;
+  for (const auto& [name, content] : text.files) files[name] = content;
+  bodies_[id] = serialize(boost::json::object{
+      {"id", id}, {"toml", text.toml}, {"files", files}, {"force", fields.flag("force")}});
+  if (fields.text("expect").value_or("accepted") != "accepted") return;
+
+  const Nanos at = fields.time("at").value_or(0ns);
+  if (fields.text("after_sent") || fields.text("after_ack") || (!steps_.empty() && at <= steps_.back().at))
+    throw std::invalid_argument("changes to the plant are timed from the start, and listed in order");
+  const Plant& running = steps_.empty() ? first_ : *steps_.back().plant;
+  steps_.push_back({id, at, next_edition(running, first_catalog_digest(first_), text, {})});
+}
+
+void Editions::gather() {
+  const Plant& last = *steps_.back().plant;
+  Plant& whole = whole_.emplace(last);
+  const auto add = [&](const Plant& earlier) {
+    revive(whole.processes, earlier.processes);
+    revive(whole.links, earlier.links);
+    revive(whole.sources, earlier.sources);
+    revive(whole.flows, earlier.flows);
+    revive(whole.destinations, earlier.destinations);
+    whole.process_ids.insert(earlier.process_ids.begin(), earlier.process_ids.end());
+    whole.source_ids.insert(earlier.source_ids.begin(), earlier.source_ids.end());
+    whole.destination_ids.insert(earlier.destination_ids.begin(), earlier.destination_ids.end());
+  };
+  add(first_);
+  for (const Step& step : steps_) add(*step.plant);
+  if (whole.destination_ids.size() != whole.destinations.size() ||
+      whole.source_ids.size() != whole.sources.size())
+    throw std::invalid_argument("a drill cannot replace a source or destination with another of its name");
+  for (ProcessId id = 0; id < whole.processes.size(); ++id) {
+    whole.processes[id].ports = last.processes[id].ports;
+    whole.processes[id].flows.clear();
+    whole.processes[id].destinations.clear();
+  }
+  for (const FlowId id : present(whole.flows)) whole.processes[whole.flows[id].node].flows.push_back(id);
+  for (const DestinationId id : present(whole.destinations))
+    whole.processes[whole.destinations[id].node].destinations.push_back(id);
+  for (const DestinationId id : present(first_.destinations))
+    whole.destinations[id].first_route = first_.destinations[id].first_route;
+
+  Plant& lasting = lasting_.emplace(first_);
+  std::erase_if(lasting.destinations,
+                [&](const Destination& each) { return !last.destination_ids.contains(each.name); });
+  for (const FlowId id : delta(first_.flows, last.flows).removed)
+    lasting.flows[id].input.emplace();  // traffic takes no foreign flow
+}
+
+const Plant* Editions::made_by(const std::string& id) const {
+  const auto step = std::ranges::find(steps_, id, &Step::id);
+  return step == steps_.end() ? nullptr : step->plant.get();
+}
+
+void Editions::note_stays(JudgeOptions& options) const {
+  const Plant* before = &first_;
+  for (const Step& step : steps_) {
+    note(options.process_stays, before->processes, step.plant->processes, step.at);
+    note(options.destination_stays, before->destinations, step.plant->destinations, step.at);
+    before = step.plant.get();
+  }
+}
+
+}  // namespace fabric::lab
