@@ -54,11 +54,7 @@ template <class Item>
 void write_all(JsonText& json, std::string_view key, const std::vector<Item>& items,
                void (*write)(JsonText&, const Item&)) {
   json.key(key).open('[');
-  for (const Item& item : items) write(json, item);
-  json.close(']').key("removed_" + std::string(key)).open('[');
-  for (std::uint32_t id = 0; id < items.size(); ++id) {
-    if (items[id].removed) json.number(id);
-  }
+  for (const Item& item : items) item.removed ? void(json.null()) : write(json, item);
   json.close(']');
 }
 

@@ -28,6 +28,8 @@ InUse use_of_destination(const std::string& name, const Timeline& timeline, bool
     return {fmt::format("\"{}\" has a scheduled take: cancel it first", name)};
   if (std::ranges::any_of(wanted_at(timeline, {}), is_flow))
     return {fmt::format("\"{}\" is in use: route it to (none) first", name)};
+  if (!timeline.takes.empty())
+    return {fmt::format("\"{}\" has a take that has not yet been seen to cut", name), true};
   return {};
 }
 

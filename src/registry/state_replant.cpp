@@ -42,8 +42,10 @@ void State::forget_removed(const pb::Catalog& before) {
     return id != kNoDestination && catalog_->destinations(id).name().empty();
   };
   bool any = false;
+  std::set<std::pair<DestinationId, Revision>> unfinished;
   for (int id = 0; id < before.destinations_size(); ++id) {
     if (!removed(id) || before.destinations(id).name().empty()) continue;
+    for (const Take& take : timeline(id).takes) unfinished.emplace(id, take.entry);
     store(id, {});
     any = true;
   }
@@ -52,8 +54,12 @@ void State::forget_removed(const pb::Catalog& before) {
       continue;
     Record record = *history_.records()[at];
     for (RouteResult& route : record.result.routes) {
-      if (removed(route.destination))
-        route.name = before.destinations(std::exchange(route.destination, kNoDestination)).name();
+      if (!removed(route.destination)) continue;
+      if (unfinished.contains({route.destination, record.entry})) {
+        route.state = RouteState::cancelled;
+        route.reason = "its destination was removed from the plant before it was seen to cut";
+      }
+      route.name = before.destinations(std::exchange(route.destination, kNoDestination)).name();
     }
     history_.put(std::move(record));
   }

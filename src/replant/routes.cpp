@@ -98,6 +98,8 @@ Situation situation(const Front& front, std::shared_ptr<const StatusSnapshot> st
 
 void change(const Front& front, const Hooks& hooks, const Call& call, const web::Reply& reply) {
   front.with_status([front, hooks, order = read_order(call, *front.names), reply](auto status) {
+    if (status->contents().overtaken)
+      return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
     if (!status->confirmed())
       return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
     front.in_background([front, hooks, order, reply, now = situation(front, status)] {

@@ -1,5 +1,5 @@
 // Where the map puts each process: sources on the left, and each hop one column further right.
-import { at, type Plant } from "./plant";
+import { at, present, type Plant } from "./plant";
 
 export interface Place {
   column: number;
@@ -16,10 +16,10 @@ const SITE_GAP = 0.5;
 
 function depths(plant: Plant): number[] {
   const depth = plant.processes.map(() => Infinity);
-  const queue = [...new Set(plant.flows.map((flow) => flow.node))];
+  const queue = [...new Set(present(plant.flows).map((flow) => flow.node))];
   for (const id of queue) depth[id] = 0;
   for (const id of queue) {
-    for (const { a, b, media } of at(plant.processes, id).links.map((link) => at(plant.links, link))) {
+    for (const { a, b, media } of at(plant.processes, id).links.flatMap((link) => plant.links[link] ?? [])) {
       const peer = a === id ? b : a;
       if (!media || depth[peer] !== Infinity || at(plant.processes, peer).role !== "router") continue;
       depth[peer] = at(depth, id) + 1;
@@ -34,7 +34,7 @@ export function layOut(plant: Plant): Layout {
   const depth = depths(plant);
   const sites = [...new Set(plant.processes.map((process) => process.site))];
   const site = (id: number) => sites.indexOf(at(plant.processes, id).site);
-  const layout: Layout = { places: [], columns: Math.max(...depth) + 1, tallest: 1 };
+  const layout: Layout = { places: [], columns: Math.max(...present(depth)) + 1, tallest: 1 };
   for (let column = 0; column < layout.columns; column++) {
     const members = depth
       .flatMap((each, id) => (each === column ? [id] : []))

@@ -118,7 +118,8 @@ export class Network {
   }
 
   private hear(process: number, vitals: Vitals | null, asked: number): void {
-    const bounds = at(this.bounds, process);
+    const bounds = this.bounds[process];
+    if (!bounds) return;
     if (bounds.push(vitals?.locked ? vitals.bound_ns : NaN) > HISTORY) bounds.shift();
     const before = this.accounts[process];
     if (!vitals || vitals.local_ms === before?.vitals.local_ms) return;

@@ -1,4 +1,5 @@
 // The plant as the catalog describes it. Everything is named by its place in these lists.
+// What has been removed from a running plant leaves a hole, which `map` keeps and `filter` and `forEach` skip.
 import type { Rate } from "./time";
 
 export interface Process {
@@ -64,8 +65,14 @@ export function at<T>(list: readonly T[], index: number): T {
   return item;
 }
 
-/** Adds the fields that the catalog leaves to the page. */
+/** Without the holes, for spreading and counting. */
+export const present = <T>(list: readonly T[]): T[] => list.filter(() => true);
+
+/** Adds the fields that the catalog leaves to the page, and makes holes of its nulls. */
 export function complete(plant: Plant): Plant {
+  for (const list of [plant.processes, plant.links, plant.flows, plant.sources, plant.destinations]) {
+    list.forEach((item: object | null, id) => item ?? Reflect.deleteProperty(list, id));
+  }
   for (const list of [plant.sources, plant.destinations]) {
     list.forEach((endpoint: Endpoint, id) => {
       const node = at(plant.processes, endpoint.node);
@@ -92,7 +99,8 @@ export const levelLetter = (level: string): string =>
   level.charAt(0).toUpperCase() + level.replace(/^\D+/, "");
 
 export function sourceOf(plant: Plant, flow: number): Source | undefined {
-  return flow === NO_FLOW ? undefined : at(plant.sources, at(plant.flows, flow).source);
+  const known = plant.flows[flow];
+  return known && at(plant.sources, known.source);
 }
 
 /** "cam1" if every level has the same source, and otherwise "VD cam1 · A cam2". */
@@ -108,6 +116,7 @@ export function routeText(plant: Plant, destination: Destination, flows: readonl
 const byName = new WeakMap<Plant, Map<string, Destination>>();
 
 export function destinationNamed(plant: Plant, name: string): Destination | undefined {
-  if (!byName.has(plant)) byName.set(plant, new Map(plant.destinations.map((each) => [each.name, each])));
+  if (!byName.has(plant))
+    byName.set(plant, new Map(present(plant.destinations).map((each) => [each.name, each])));
   return byName.get(plant)?.get(name);
 }

@@ -2,7 +2,7 @@
 import { changed } from "./changes";
 import { Feed } from "./feed";
 import { Network } from "./network";
-import { destinationNamed, type Catalog, type Destination, type Plant } from "./plant";
+import { destinationNamed, present, type Catalog, type Destination, type Plant } from "./plant";
 import { Preset } from "./preset";
 import { Records } from "./records";
 import type { Replicas } from "./replicas";
@@ -35,7 +35,7 @@ export class Session {
     this.records = new Records(replicas);
     const saved = (localStorage.getItem(this.monitorsKey) ?? "").split("\n");
     const kept = saved.flatMap((name) => destinationNamed(this.plant, name) ?? []);
-    this.monitored = kept.length > 0 ? kept : this.plant.destinations.slice(0, 8);
+    this.monitored = kept.length > 0 ? kept : present(this.plant.destinations).slice(0, 8);
     replicas.learn(this.plant.replicas.map((replica) => replica.url));
   }
 

@@ -55,6 +55,7 @@ export class Snapshot {
       wanted,
       active: active ?? wanted,
     }));
+    this.said.forEach((_, id) => id in plant.destinations || Reflect.deleteProperty(this.said, id));
   }
 
   /** Takes back whatever has outlived its evidence. `rows` is a new array only if something has. */

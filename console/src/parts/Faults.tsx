@@ -1,6 +1,6 @@
 // Buttons that break a plant which allows it. Every fault ends by itself.
 import { useState } from "react";
-import { linkName, processName } from "../model/plant";
+import { linkName, processName, present } from "../model/plant";
 import type { Session } from "../model/session";
 import { steady } from "../model/time";
 import { useSession } from "./hooks";
@@ -42,7 +42,7 @@ function killLeader({ plant, feed }: Session): Fault | undefined {
 
 function busiestLink({ plant, network }: Session): number {
   const rates = plant.links.map((_, id) => network.link(id).rate);
-  return rates.indexOf(Math.max(...rates));
+  return rates.indexOf(Math.max(...present(rates)));
 }
 
 export function FaultButton({

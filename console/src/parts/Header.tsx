@@ -1,6 +1,6 @@
 // What is in sight in every view: the time, the counts, the registry, and what is wrong with the feed.
 import { useEffect, useMemo, useState } from "react";
-import { processName } from "../model/plant";
+import { processName, present } from "../model/plant";
 import { STATUSES } from "../model/status";
 import { frameAt, timecode } from "../model/time";
 import { Faults } from "./Faults";
@@ -75,7 +75,7 @@ export function Banners(): React.JSX.Element {
         <div className="banner">
           {simulated > 0 && (
             <span>
-              <b>Simulated clocks.</b> {simulated < plant.processes.length ? simulated : "All"} of this
+              <b>Simulated clocks.</b> {simulated < present(plant.processes).length ? simulated : "All"} of this
               plant's oscillators are simulated, so its time is not for use on air.
             </span>
           )}

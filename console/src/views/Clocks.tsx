@@ -29,7 +29,7 @@ function tree(plant: Plant, network: Network): Branch[] {
       if (parent === id) visit(child, depth + 1);
     });
   };
-  const ids = [...parents.keys()];
+  const ids = parents.flatMap((_, id) => id);
   for (const id of [...ids.filter((each) => network.vitals(each)?.root === each), ...ids]) visit(id, 0);
   return [...branches.values()];
 }

@@ -2,7 +2,7 @@
 import { useMemo } from "react";
 import { layOut } from "../model/layout";
 import { rateText } from "../model/network";
-import { at, linkName, type Link } from "../model/plant";
+import { at, linkName, present, type Link } from "../model/plant";
 import { classes, useSession, useSize } from "../parts/hooks";
 import { OUTLINES } from "../parts/Shape";
 
@@ -21,7 +21,7 @@ export function Diagram({ lit, chosen, choose }: Props): React.JSX.Element {
   const { places, columns, tallest } = useMemo(() => layOut(plant), [plant]);
   const width = Math.max(boxWidth, columns * LEAST_COLUMN);
   const height = Math.max(boxHeight, tallest * LEAST_ROW);
-  const longest = Math.max(...plant.processes.map(({ name }) => name.length));
+  const longest = Math.max(...present(plant.processes).map(({ name }) => name.length));
   const half = {
     x: Math.min(width / columns - 28, longest * 6.6 + 34) / 2,
     y: Math.min(height / tallest - 2, 32) / 2,
@@ -45,7 +45,7 @@ export function Diagram({ lit, chosen, choose }: Props): React.JSX.Element {
   }
 
   const states = plant.links.map((_, id) => network.link(id));
-  const busiest = Math.max(1, ...states.map(({ rate }) => rate));
+  const busiest = Math.max(1, ...present(states).map(({ rate }) => rate));
   const onPath = new Set([...lit].flatMap((id) => [at(plant.links, id).a, at(plant.links, id).b]));
   return (
     <div ref={box} className="diagram">

@@ -1,7 +1,7 @@
 // Routers, links and load, and the path of each essence of one destination.
 import { useState } from "react";
 import { rateText } from "../model/network";
-import { at, linkName, NO_FLOW, processName, sourceOf, type Destination, type Plant } from "../model/plant";
+import { at, linkName, NO_FLOW, processName, sourceOf, present, type Destination, type Plant } from "../model/plant";
 import { cutLink, FaultButton } from "../parts/Faults";
 import { useFinder } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
@@ -80,7 +80,7 @@ export function MapView(): React.JSX.Element {
     <main className="map">
       <section>
         <Diagram lit={lit} chosen={link} choose={setLink} />
-        {plant.links.length > 0 && <LinkFacts id={link ?? loads.indexOf(Math.max(...loads))} />}
+        {plant.links.length > 0 && <LinkFacts id={link ?? loads.indexOf(Math.max(...present(loads)))} />}
       </section>
       <section>
         <header>{finder.controls}</header>

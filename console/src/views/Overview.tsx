@@ -1,7 +1,7 @@
 // Every destination at once, as one small shape each, grouped by site.
 import { useLayoutEffect, useMemo, useRef, type MouseEvent } from "react";
 import { lostProtection } from "../model/alarms";
-import type { Destination } from "../model/plant";
+import { present, type Destination } from "../model/plant";
 import { STATUSES, type Row } from "../model/status";
 import { useSession, useSize } from "../parts/hooks";
 import { OUTLINES } from "../parts/Shape";
@@ -74,7 +74,7 @@ export function Overview({ pick }: { pick: (destination: Destination) => void })
   const canvas = useRef<HTMLCanvasElement>(null);
   const tallest = Math.round(innerHeight * HEIGHT_SHARE);
   const layout = useMemo(
-    () => ({ ...lay(plant.destinations, width || 1000, tallest), drawn: [] as string[] }),
+    () => ({ ...lay(present(plant.destinations), width || 1000, tallest), drawn: [] as string[] }),
     [plant, width, tallest],
   );
   useLayoutEffect(() => {
