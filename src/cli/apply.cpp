@@ -16,7 +16,7 @@ namespace json = boost::json;
 using Steady = std::chrono::steady_clock;
 
 constexpr const char* kPath = "/api/v1/admin/plant";
-constexpr std::chrono::milliseconds kPause{100};
+constexpr std::chrono::milliseconds kAskAgainAfter{100};
 constexpr std::chrono::seconds kTimeToSettle{2};
 constexpr std::size_t kMostShown = 40;
 
@@ -73,7 +73,7 @@ struct Apply {
   Answer rehearse(Replicas& replicas, const json::object& order) const {
     FireOptions trial = options;
     trial.dry_run = true;
-    for (const auto deadline = Steady::now() + kTimeToSettle;; std::this_thread::sleep_for(kPause)) {
+    for (const auto deadline = Steady::now() + kTimeToSettle;; std::this_thread::sleep_for(kAskAgainAfter)) {
       Answer answer = ask_change(replicas, "POST", kPath, order, trial);
       if (!answer.body.as_object().contains("settling") || Steady::now() > deadline) return answer;
     }
@@ -88,7 +88,7 @@ struct Apply {
       if ((behind.empty() && now.at("edition").as_int64() >= edition) || Steady::now() > deadline)
         return behind;
       if (first && !options.client.json) std::cerr << "Waiting for every process to take it up...\n";
-      std::this_thread::sleep_for(kPause);
+      std::this_thread::sleep_for(kAskAgainAfter);
     }
   }
 

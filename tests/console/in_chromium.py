@@ -356,5 +356,30 @@ class Credentials(WithConsole):
         self.page.see(".latest", "1 cut")
 
 
+class Editions(WithConsole):
+    def test_an_open_page_follows_a_change_to_the_plant(self) -> None:
+        self.open()
+        self.plant.post({"id": "off", "routes": [{"destination": "wall", "source": None}]})
+        lines = PLANT_FILE.read_text().splitlines(keepends=True)
+        text = "".join(line for line in lines if "wide" not in line).replace('"far"', '"van"')
+        edited = self.plant.dir / "edited.toml"
+        edited.write_text(text.replace("far,", "van,").replace("mon{1..3}", "mon{1..5}"))
+        self.assertEqual(self.plant.fabric("apply", str(edited), "--timeout", "30").returncode, 0)
+
+        self.page.see(".counts", "6 live")
+        self.page.see(named(".tile", "mon5"), "cam2")
+        self.assertEqual(self.page.texts(".counts"), ["6 live"])
+        self.page.see_none(named(".tile", "wall"))
+        for view, part, text in [
+            ("status", "main", "mon5"),
+            ("map", ".diagram", "van"),
+            ("clocks", "main", "van"),
+            ("multiviewer", named(".monitor", "mon5") + ' [role=meter]:not([aria-valuenow="-60"])', ""),
+        ]:
+            self.page.run(f"location.hash = '{view}'")
+            self.page.see(part, text)
+            self.assertNotRegex(self.page.texts("body")[0], r"removed|\bfar\b|NaN|undefined")
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -71,7 +71,8 @@ export const present = <T>(list: readonly T[]): T[] => list.filter(() => true);
 /** Adds the fields that the catalog leaves to the page, and makes holes of its nulls. */
 export function complete(plant: Plant): Plant {
   for (const list of [plant.processes, plant.links, plant.flows, plant.sources, plant.destinations]) {
-    list.forEach((item: object | null, id) => item ?? Reflect.deleteProperty(list, id));
+    for (const [id, item] of (list as unknown[]).entries())
+      if (item === null) Reflect.deleteProperty(list, id);
   }
   for (const list of [plant.sources, plant.destinations]) {
     list.forEach((endpoint: Endpoint, id) => {

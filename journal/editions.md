@@ -1,0 +1,61 @@
+# Changing a running plant
+
+Every id was a position in the plant file: in trunk labels, log entries, ports, rings and clock stamps. One camera inserted at the top
+renumbered all that followed, so any edit meant a restart. The options were weighed by argument, and only the chosen ones were built.
+
+## Ids
+
+| Option | Why not |
+|---|---|
+| spare rows declared in advance | no help with a link or router, and the file must foresee every format |
+| restart processes one at a time, under two planes | a node's outputs stop, and it has no second plane |
+| renumber everything on a named frame | every label, join, backlog and timeline must turn over at once, even on a node that is cut off |
+| **keep ids; tables only grow; removed rows stay blank** | chosen. Processes at different editions still agree on all that both know, so there is no instant to meet |
+
+Reusing a removed id was rejected: a process that skips an edition would take the new thing for the old. The price is that limits count
+removed rows until a restart, of which 64 links a process is the one that could be met.
+
+Three things hid a dependence on the tables' sizes. Blue labels began at the count of flows, so later flows are labelled in pairs after the first
+edition's, which costs a node one predictable comparison a packet. Ports were dealt in blocks, so later sets follow the last block. Clock errors
+and link asymmetries were drawn by position, so a router inserted above a node "changed" its clock; they are now drawn by id.
+
+## What travels
+
+| Option | Why not |
+|---|---|
+| the whole plant, serialised | about 1 MB for Larkspur, to each of 111 processes, and a second description of every field to keep in step |
+| every file so far, folded in turn | a start grows slower with each edit. Folding from the running plant fails because nodes discard most of it |
+| **the file's text, and runs of ids** | chosen: its size does not grow with the edits, but for 8 bytes each, and the loader stays the only reader |
+
+The record is a field of the catalog, so snapshots, forced recovery and the stored format needed no change. It is committed as an intent, like a
+drain, for the same reasons: an id, a safe resend, and a record of who asked.
+
+## Threads
+
+Web threads read the plant without a lock, so an edition is immutable and counted. A router or node builds it on a thread of low priority, and
+its own thread only grows tables. A replica builds it inside the log's `apply`, since the next entry may use it; it also keeps one copy that
+changes in place, which spared the registry's many references at the cost of one more plant in memory on three processes. Web handlers are
+built again for each edition, and a read that the next one overtakes is begun again.
+
+## Links come and go by flooding
+
+The first idea was to change paths when a process takes up the edition. But processes do that tens of milliseconds apart, and two routers with
+different maps can join each other in a loop meanwhile. So an edition changes no path. A removed link is flooded as down by its ends, and
+goes on carrying for a second. An added link must start down everywhere, though silence means up: its bit in a link state is inverted.
+
+## Rings
+
+Growing a node's ring would move its heads, under readers that have it mapped. Reserving room would cost plants that never change. So an added
+destination has a file of its own, in the same format, and a removed one leaves its place empty, even through a restart.
+
+## Races
+
+What is in use is judged again when the entry is applied, in the log's order. A take planned *behind* that entry could still name what it
+removes, so the leader holds requests for that one commit. A test sweeps a take across a removal, and never do both succeed.
+
+## Found on the way
+
+- A destination removed 20 ms after its last take left that take `unconfirmed` in the history for good. Removal now waits for the cut to be
+  reported, and `--force` records such takes as cancelled.
+- A follower answers before the leader has applied the entry, so a second change sent to the leader at once was read with the old names, and was
+  told that there was no quorum. It is now told to ask again, which the command does.
