@@ -59,3 +59,22 @@ removes, so the leader holds requests for that one commit. A test sweeps a take 
   reported, and `--force` records such takes as cancelled.
 - A follower answers before the leader has applied the entry, so a second change sent to the leader at once was read with the old names, and was
   told that there was no quorum. It is now told to ask again, which the command does.
+- The replica's record began an added link as up, so a second change sent at once could have removed the only link that worked. It begins as down.
+
+## What was measured
+
+The machine was busy with other work throughout, so the times are CPU time, from one run each.
+
+| | |
+|---|---|
+| `replant`, simulated, seeds 1 to 60 | all passed: every frame clean, no take failed, no salvo split |
+| `replant`, real processes, 8 runs | 32,890 of 32,890 frames clean in each |
+| Larkspur simulated for 8 s at 600 changes/s: two core routers, 18 links, 24 sources and 36 destinations added, then the routers removed | 3,604,500 of 3,604,500 frames clean, no take failed |
+| that change: its record, and its log entry | 3.6 kB, 332 kB |
+| on a router's or node's media thread | 0.16 to 0.25 ms, after 15 ms on another thread; these processes were not yet carrying flows |
+| on a replica's thread, during which takes wait | 15 ms to build it, and 13 ms to take it up |
+
+In three of the four real runs with the log on the shared disk, 1 to 6 takes were counted as failed. In the two that were traced, commits stalled
+for up to 85 ms at the same instant in both plants, over a second after the change, so takes missed their frames and later ones overtook some.
+With the log in memory none failed in four runs. One of those four failed the drill itself, which asked for a destination's status at the very
+instant that it took another source to it; that take now comes half a second later.

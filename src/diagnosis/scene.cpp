@@ -168,7 +168,9 @@ std::vector<Finding> Scene::weaknesses(FlowId flow) const {
 
 std::set<LinkId> Scene::links_of(std::span<const FlowId> route) const {
   std::set<LinkId> links;
-  for (const Port& port : plant_.processes[destination_.node].ports) links.insert(port.link);
+  for (const Port& port : plant_.processes[destination_.node].ports) {
+    if (!plant_.links[port.link].removed) links.insert(port.link);
+  }
   for (FlowId flow : route) {
     if (!is_flow(flow)) continue;
     for (const Plane plane : kPlanes) {

@@ -51,9 +51,14 @@ void Chronicle::replant() {
   observed_.resize(plant.destinations.size(), std::make_shared<const Observation>());
   blemished_.resize(plant.destinations.size());
   const auto begin = [&](Topic topic, std::size_t count, std::int64_t value) {
-    annals_.present[static_cast<std::size_t>(topic)].resize(count, value);
+    std::vector<std::int64_t>& values = annals_.present[static_cast<std::size_t>(topic)];
+    values.resize(std::max(count, values.size()), value);
   };
-  begin(Topic::link, plant.links.size(), 1);
+  begin(Topic::link, std::min<std::size_t>(plant.links.size(), plant.edition.first.links), 1);
+  begin(Topic::link, plant.links.size(), 0);  // an added link starts down
+  for (LinkId link = 0; link < plant.links.size(); ++link) {
+    if (plant.links[link].removed) annals_.present[static_cast<std::size_t>(Topic::link)][link] = 0;
+  }
   begin(Topic::flow, plant.flows.size(), 1);
   for (const Topic topic : {Topic::process, Topic::drain, Topic::clock})
     begin(topic, plant.processes.size(), 0);

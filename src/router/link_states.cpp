@@ -48,6 +48,7 @@ void LinkStates::replant(LocalTime now, const Plant& plant) {
   }
   note_ports();
   settled_at_ = now + kEditionSpread;
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) paths_.set_drained(id, states_[id].drained);
   const bool routes_media = plant.processes[self_].role != Role::registry;
   for (LinkId link = 0; link < plant.links.size(); ++link) {
     if (link >= known) judge_links(plant.links[link].a);

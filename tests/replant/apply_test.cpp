@@ -95,6 +95,21 @@ TEST_F(Apply, RefusesWhatWouldLoseAnOutput) {
   EXPECT_EQ(get("/api/v1/plant").at("edition"), 0);
 }
 
+TEST_F(Apply, AnAddedLinkIsReliedOnOnlyOnceItIsUp) {
+  const std::pair<std::string_view, std::string_view> added{"link = [",
+                                                            R"(link = [{ a = "hub", b = "out1" },)"};
+  const Edits swapped{added, {"in,out1}", "in}"}};
+  EXPECT_THAT(apply(swapped), HasSubstr("would be cut off"));
+  EXPECT_EQ(apply({added}), "\"accepted\"");
+  EXPECT_THAT(apply(swapped), HasSubstr("would be cut off"));
+  run(2s);
+  const std::uint64_t marked = counter(process("out1"), "frames_marked");
+  EXPECT_EQ(apply(swapped), "\"accepted\"");
+  run(3s);
+  EXPECT_EQ(shown("mon1"), "live \"cam1\"");
+  EXPECT_EQ(counter(process("out1"), "frames_marked"), marked);
+}
+
 TEST_F(Apply, ADryRunChangesNothingAndAResendChangesOnce) {
   EXPECT_EQ(apply({kMoreMonitors}, {{"dry_run", true}}), "\"accepted\"");
   EXPECT_EQ(shown("mon0"), "unknown");

@@ -102,6 +102,13 @@ class Changes(WithFile):
         self.assertNotIn("mon1 video", self.receivers())
         self.assertNotIn("(removed)", json.dumps([plant.get(f"/api/v1/{each}") for each in ("admin/backup", "sources")]))
 
+        backup = str(self.folder / "backup.json")
+        self.fabric(0, "backup", backup)
+        self.fabric(0, "take", "mon0", "cam4")
+        self.fabric(0, "restore", backup, "--confirm", "--url", plant.url)
+        plant.wait_for("mon0", video="cam3")
+        self.assertNotIn("removed", self.fabric(0, "why", "mon0"))
+
         # A node that starts again, from a file with a mistake in it by now, goes on in the ring that is mapped.
         self.file.write_text("not a plant")
         subprocess.run(["kill", str(before["out"]["pid"])], check=True)
