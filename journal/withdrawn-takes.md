@@ -75,13 +75,14 @@ the two apart, as it watches from one CPU. Probes at the plant's priority would 
 witnesses: a probe above that priority on each CPU, and the kernel's count of each thread's wait for one. On a machine at load 20 to 50,
 real runs of `router-loss` and `salvo-failover` saw 32 stalls in 25 s and 11 in 45 s, and lost and split nothing. So even a busy host leaves most of a run open to blame.
 
-## What a wider search found outside salvos
+## What else a wider search found
 
 | Seeds | Fault | Fix |
 |---|---|---|
 | 407440, 502887, 554550 | A router's oscillator stepped back by seconds. Neighbours heard since had the step taken off their deadlines again, so every link went down. | Only silent neighbours are shifted back. |
 | 535218 | A node's clock stayed 8.8 s behind, so it output nothing, yet its last frame looked new and status said `live`. | A frame's age is also taken from the steady clock. `tests/drills/clock-goes-back.toml` fails without that. |
 | 401353, 424845, 544072, 557178 | A source started behind a one-way queue, so its clock was out by half the delay. The judge called its frames late. | Excused as a step is. |
+| 567244 | A request waited 2.3 s at a replica that was cut off, and was split by three more faults. The judge looked only 1 s past its sending. | It looks as far as the frame first named. |
 
 ## Is the replicas' growth a leak?
 

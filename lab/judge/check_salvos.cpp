@@ -105,7 +105,8 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
   if (last_start < first_end && (never == 0 || on_time == 0)) return;
   ++hearing.verdict.split_salvos;
   const TrueTime named{salvo.asked_frame ? first_end : salvo.due.time_since_epoch()};
-  const Window around{salvo.due - 3s, named + 1s};
+  // A request may wait for seconds at a replica that is cut off, and meet other faults then.
+  const Window around{salvo.due - 3s, std::max(named + 1s, first_cut)};
   if (!hearing.faults.at_most_one_replica_fails(around)) return;
   if (!hearing.options.strict) {
     if (!hearing.options.hitless || !hearing.faults.any(around)) return;
