@@ -116,7 +116,9 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
 
 std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sender,
                                                      const Format& format) try {
-  pb::Connection connection = read_transport_file(manifests_[sender.id].sdp.value_or(""), format);
+  // On the port of a stream that goes elsewhere, this node could only hear some other sender.
+  pb::Connection connection =
+      read_transport_file(manifests_[sender.id].sdp.value_or(""), format, service_.mirror().node().address);
   connection.set_enabled(true);
   connection.set_peer(sender.id);
   connection.set_label(sender.label.size() > kMaxLabelBytes ? sender.id : sender.label);

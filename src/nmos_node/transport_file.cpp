@@ -23,10 +23,11 @@ std::vector<std::string_view> words_of(const SdpMedia& media, const std::string&
 }
 
 // A filter reads: incl IN IP4 GROUP SOURCE... Two sources under ssrc-group:DUP are two legs.
-void add_legs(const SdpMedia& media, pb::Connection& connection) {
+void add_legs(const SdpMedia& media, std::string_view listener, pb::Connection& connection) {
   if (!is_ipv4(media.address.address))
     throw SdpError(fmt::format("\"{}\" is not an IPv4 address", media.address.address));
   if (media.address.port == 0) throw SdpError("its port is 0");
+  if (!listener.empty() && !is_multicast(media.address.address) && media.address.address != listener) return;
   const std::vector<std::string_view> filter = words_of(media, "source-filter");
   const std::size_t sources = filter.size() > 4 && filter[0] == "incl" ? filter.size() - 4 : 0;
   const bool two = sources > 1 && std::ranges::count(words_of(media, "ssrc-group"), "DUP") != 0;
@@ -39,7 +40,7 @@ void add_legs(const SdpMedia& media, pb::Connection& connection) {
   }
 }
 
-pb::Connection read(std::string_view text, const Format& format) {
+pb::Connection read(std::string_view text, const Format& format, std::string_view listener) {
   if (text.size() > kMaxSdpBytes) throw SdpError(fmt::format("it is longer than {} bytes", kMaxSdpBytes));
   const std::vector<SdpMedia> sections = parse_sdp(text);
   auto first = std::ranges::find(sections, format.essence, essence_of);
@@ -50,14 +51,16 @@ pb::Connection read(std::string_view text, const Format& format) {
   pb::Connection connection;
   connection.set_payload_type(first->address.payload_type);
   connection.set_epoch_timestamp(first->address.epoch_timestamp);
-  add_legs(*first, connection);
+  add_legs(*first, listener, connection);
   const std::vector<std::string_view> group = words_of(*first, "group");
   const auto in_group = [&](const SdpMedia& media) {
     const std::vector<std::string_view> mid = words_of(media, "mid");
     return !mid.empty() && !group.empty() && group[0] == "DUP" && std::ranges::count(group, mid[0]) != 0;
   };
   const auto second = std::find_if(first + 1, sections.end(), in_group);
-  if (in_group(*first) && second != sections.end()) add_legs(*second, connection);
+  if (in_group(*first) && second != sections.end()) add_legs(*second, listener, connection);
+  if (connection.legs().empty())
+    throw SdpError(fmt::format("it is sent to {}, not to {}", first->address.address, listener));
   return connection;
 }
 
@@ -87,9 +90,9 @@ std::string write_transport_file(const Mirror& mirror, const End& sender) {
                    streams);
 }
 
-pb::Connection read_transport_file(std::string_view text, const Format& format) {
+pb::Connection read_transport_file(std::string_view text, const Format& format, std::string_view listener) {
   try {
-    return read(text, format);
+    return read(text, format, listener);
   } catch (const SdpError& error) {
     throw api::BadRequest(fmt::format("the transport file cannot be used: {}", error.what()));
   }

@@ -9,6 +9,8 @@ namespace fabric::nmos_node {
 std::string write_transport_file(const Mirror& mirror, const End& sender);
 
 // The legs and payload type of the first stream of that essence. Throws BadRequest unless it has that format.
-pb::Connection read_transport_file(std::string_view text, const Format& format);
+// With `listener`, unicast legs to any other address are left out, and it throws if none remains.
+pb::Connection read_transport_file(std::string_view text, const Format& format,
+                                   std::string_view listener = {});
 
 }  // namespace fabric::nmos_node

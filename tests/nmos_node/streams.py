@@ -236,7 +236,12 @@ class RegisteredSenders(PlantTest):
 
     def test_they_become_sources_and_no_stranger_takes_one_that_is_routed(self) -> None:
         legs = {path: ("127.0.0.1", free_port()) for path in ("/Booth", "/Visitor", "/Stranger")}
+        legs["/Elsewhere"] = ("127.0.0.9", legs["/Booth"][1])  # which is not sent to the node
         device = self.enterContext(Device(lambda _, path: (200, audio_sdp(legs[path]))))
+        self.add_box(device.url, "Elsewhere")
+        wait_until(
+            lambda: "not to 127.0.0.1" in (self.plant.dir / "logs/out.log").read_text(), "it is refused"
+        )
         node = self.add_box(device.url, "Booth", "Visitor")
 
         def labels() -> dict[str, str]:

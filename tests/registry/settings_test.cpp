@@ -59,7 +59,8 @@ class Spares : public testing::Test, protected Rig {
  protected:
   Spares()
       : Rig(R"(
-    source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true }]
+    source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true },
+              { name = "guest", node = "out1", sender = "*" }]
     destination = [{ name = "mon1", node = "out1", route = "cam1" }, { name = "far1", node = "out2", route = "cam1" }]
   )") {
     start();
@@ -80,6 +81,24 @@ class Spares : public testing::Test, protected Rig {
 
   const std::string key = input_key(plant, route("mon1", "spare").flows[0]);
 };
+
+TEST_F(Spares, ThatWereReleasedTakeNoOtherSenderWhileRouted) {
+  const auto give = [&](const std::string& id, const std::string& sender) {
+    SalvoRequest request{.id = id};
+    for (const FlowId flow : plant.sources[plant.source_ids.at("guest")].flows)
+      request.settings.push_back({"out1", input_key(plant, flow), sender});
+    const Outcome outcome = submit(request)->outcome;
+    run(500ms);
+    return outcome;
+  };
+  submit({.id = "early", .force = true, .routes = {route("far1", "guest")}});
+  EXPECT_EQ(give("first", "one"), Outcome::accepted);
+  EXPECT_EQ(give("release", ""), Outcome::accepted);
+  EXPECT_EQ(give("stranger", "two"), Outcome::rejected);
+  submit({.id = "away", .routes = {route("far1", "cam1")}});
+  run(2s);
+  EXPECT_EQ(give("next", "two"), Outcome::accepted);
+}
 
 TEST_F(Spares, AreNotReboundWhileAnotherNodeHasATakeWaiting) {
   bind("one");
