@@ -86,6 +86,12 @@ void Injuries::spread(const Fault& fault) {
 void Injuries::inject(Fault fault) {
   fault.id = ++fault_ids_;
   spread(fault);
+  if (fault.kind == FaultKind::control_delay) {
+    // Delays that overlap add up, so the last message comes that much later.
+    const Fault alone = fault;
+    for (const Fault& other : control_delays_) fault.amount += other.end > fault.start ? other.amount : 0ns;
+    control_delays_.push_back(alone);
+  }
   for (const FaultNote& note : notes_on(plant_, fault)) judge_.note(note);
 }
 

@@ -27,6 +27,7 @@ class Injuries {
   std::uint64_t fault_ids_ = 0;
   std::map<ProcessId, Fault> down_;
   std::vector<bool> dead_;
+  std::vector<Fault> control_delays_;
 };
 
 // What the judge should know of a fault.

@@ -35,6 +35,9 @@ enum class Fit : std::uint8_t {
   none
 };
 
+// A node whose clock has jumped ahead writes frames long before they are due.
+TrueTime last_written(const Run& run) { return run.last_due - std::max<Nanos>(run.due - run.seen, 0ns); }
+
 class CutCheck {
  public:
   CutCheck(Hearing& hearing, DestinationId id)
@@ -59,7 +62,7 @@ class CutCheck {
                  tape_.route(run)[level],
                  previous ? previous->end : 0,
                  run.frame,
-                 {previous ? previous->last_due : run.due, run.due},
+                 {previous ? last_written(*previous) : run.due, run.due},
                  tape_.route(run)});
       }
       if (std::ranges::any_of(levels_, &LevelState::wrong)) discount(run);
