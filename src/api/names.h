@@ -25,12 +25,17 @@ class NameIndex {
  private:
   using Letters = std::array<std::uint8_t, 64>;  // how often each occurs
 
+  struct Hash : std::hash<std::string_view> {
+    using is_transparent = void;
+  };
+
   static Letters letters_of(std::string_view name);
   std::vector<std::string_view> shortlist(std::string_view name) const;
 
   std::string_view kind_;
   std::vector<std::pair<std::string_view, Letters>> names_;
-  boost::unordered_flat_map<std::string_view, std::uint32_t> exact_;
+  boost::unordered_flat_map<std::string, std::uint32_t, Hash, std::equal_to<>>
+      exact_;  // short names lie in place
   std::unordered_map<std::string, std::optional<std::uint32_t>> folded_;
 };
 
