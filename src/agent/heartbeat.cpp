@@ -13,6 +13,7 @@ void Heartbeat::on_control(LocalTime now, ProcessId from, std::string_view messa
   if (!control.parse(message)) return;
   if (control->has_probe()) contacts_.report_by({});
   if (control->has_edition() && on_edition) on_edition(control->edition());
+  if (control->has_head_start() && on_head_start) on_head_start(now, control->head_start());
   if (!control->has_grant()) return;
   const pb::Grant& grant = control->grant();
   contacts_.on_grant(now, from, grant);

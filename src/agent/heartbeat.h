@@ -13,6 +13,7 @@ class Heartbeat {
 
   void replant(const Plant& plant) { contacts_.replant(plant); }
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
+  std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);

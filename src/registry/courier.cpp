@@ -4,6 +4,7 @@
 #include "control/digest.h"
 #include "control/timing.h"
 #include "faults/sabotage.h"
+#include "registry/head_start.h"
 
 namespace fabric::registry {
 namespace {
@@ -38,7 +39,8 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan) {
   pb::Control message;
   pb::Hint& hint = *message.mutable_hint();
   hint.set_key(digest(request.id));
-  hint.set_not_before(epoch_ns(std::max(plan.result.time, context_.time() + longest_fetch)));
+  const PlantTime not_before = std::max(plan.result.time, context_.time() + longest_fetch);
+  hint.set_not_before(epoch_ns(not_before));
   const bool several = routes.size() > 1;
   for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
     hint.clear_destinations();
@@ -51,12 +53,13 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan) {
   });
 
   // A leader cannot tell how long it was held up before they left, so its followers time this.
-  if (!several || !context_.log->leading()) return;
   hint.clear_destinations();
   hint.clear_flows();
   for (ProcessId replica : context_.plant.replicas) {
-    if (replica != context_.self) context_.channel.send(replica, message);
+    if (several && context_.log->leading() && replica != context_.self)
+      context_.channel.send(replica, message);
   }
+  if (plan.roomy) send_head_starts(context_, request, plan, not_before);
 }
 
 void Courier::on_hinted(ProcessId leader, SalvoKey key) {

@@ -40,11 +40,15 @@ void Planner::replant() {
   last_at_once_.resize(plant_.destinations.size());
 }
 
-Plan Planner::worth_hinting(const SalvoRequest& request) {
+bool Planner::is_roomy(const SalvoRequest& request) {
   std::size_t flows = 0;
   for (const RouteRequest& route : request.routes) flows += route.flows.size();
   Admission& admission = context_.reservations.current(context_.time());
-  if (request.routes.size() > kSampledRoutes && admission.has_room_anywhere(flows)) return skim(request);
+  return request.routes.size() > kSampledRoutes && admission.has_room_anywhere(flows);
+}
+
+Plan Planner::worth_hinting(const SalvoRequest& request) {
+  if (is_roomy(request)) return skim(request);
   Plan plan = check_routes(request, false);
   release(request, plan);
   return plan;
@@ -54,7 +58,7 @@ Plan Planner::worth_hinting(const SalvoRequest& request) {
 Plan Planner::skim(const SalvoRequest& request) {
   Admission& admission = context_.reservations.admission();
   ++checks_;
-  Plan plan{.fetch = std::vector<Nanos>(request.routes.size())};
+  Plan plan{.fetch = std::vector<Nanos>(request.routes.size()), .roomy = true};
   plan.result.routes.resize(request.routes.size());
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     const RouteRequest& route = request.routes[i];
@@ -69,7 +73,9 @@ Plan Planner::skim(const SalvoRequest& request) {
 }
 
 Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
+  const bool roomy = is_roomy(request);
   Plan plan = check_routes(request, true);
+  plan.roomy = roomy;
   const auto accepted = std::ranges::count_if(plan.result.routes, is_accepted) + std::ssize(plan.orders);
   const PlantTime now = context_.time();
   if (!request.intent.refusal.empty()) {

@@ -16,7 +16,8 @@ struct Plan {
   PlantTime reach_by;        // for the entry
   PlantTime hints_by;        // for this replica's hints to leave, if the frame rests on them alone
   bool needs_hint = false;   // from this replica, now
-  bool undecided = false;    // this replica has not yet listened for long enough to judge a node silent
+  bool roomy = false;      // it is big, and every link has room for all of it, so its joins get a head start
+  bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent
 
   std::vector<std::string> orders;               // one for each relayed route
   PlantTime relayable;                           // the earliest that their devices can be told
@@ -66,6 +67,7 @@ class Planner {
     Nanos hint_lead{0};  // for a salvo of several routes: from the hints' leaving until every node is ready
   };
 
+  bool is_roomy(const SalvoRequest& request);
   Plan skim(const SalvoRequest& request);
   Plan check_routes(const SalvoRequest& request, bool with_evidence);
   bool check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,

@@ -63,11 +63,13 @@ Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
 
   Deadlines soonest;
   const Nanos noise = timing::noise(routes);
+  const Nanos media_noise =
+      timing::noise(plan.roomy ? routes / 2 : routes);  // routers have fewer joins to pass on
   for (const auto& [node, fetch] : fetches) {
     const PlantTime entry = entry_arrival(node);
     const PlantTime hint = hinted.at + context_.transit.between(hinted.by, node).value_or(0ns);
     soonest.hinted =
-        std::max({soonest.hinted, entry + timing::kLastChance + noise, hint + notice(fetch) + noise});
+        std::max({soonest.hinted, entry + timing::kLastChance + noise, hint + notice(fetch) + media_noise});
     if (routes > 1) soonest.hint_lead = std::max(soonest.hint_lead, hint - hinted.at + notice(fetch));
     // A replica that fails may get its hints to only some nodes. The margin for noise pays for that too.
     // A follower's may also come late, and then a node has only its warm routes in time.

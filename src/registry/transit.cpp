@@ -64,6 +64,20 @@ Nanos Transit::commit(ProcessId leader) {
   return timing::kDiskSync + (shortest == kNoPath ? 0ns : shortest);
 }
 
+std::optional<ProcessId> Transit::ahead_of_join(ProcessId replica, ProcessId node, FlowId flow, Plane plane) {
+  constexpr Nanos kWorthwhile = 1ms;
+  const std::vector<Times>& times = from(replica);
+  Nanos joined = times[node].most.value_or(0ns);
+  for (ProcessId at = node; const auto upstream = paths_.upstream(at, flow, plane);) {
+    const Port& port = plant_.processes[at].ports[*upstream];
+    at = port.peer;
+    joined += worst_delay(outbound(plant_, port));
+    if (plant_.processes[at].role != Role::router) break;
+    if (times[at].most && *times[at].most + kWorthwhile <= joined) return at;
+  }
+  return std::nullopt;
+}
+
 Nanos Transit::longest_round_trip() {
   Nanos longest{0};
   for (ProcessId a : plant_.replicas) {

@@ -20,6 +20,10 @@ class Transit {
   // From a leader's append until it hears from the nearest follower.
   Nanos commit(ProcessId leader);
 
+  // The first router on the way of a node's join that the replica can reach well before its hint and that
+  // join would.
+  std::optional<ProcessId> ahead_of_join(ProcessId replica, ProcessId node, FlowId flow, Plane plane);
+
   Nanos longest_round_trip();  // between two replicas
 
  private:

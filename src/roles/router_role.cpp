@@ -1,5 +1,9 @@
 #include "roles/router_role.h"
 
+#include "control/codec.h"
+#include "control/timing.h"
+#include "node/cadence.h"
+
 namespace fabric {
 namespace {
 
@@ -10,11 +14,15 @@ constexpr std::size_t kMostQueuedBytes = 1 << 20;
 
 RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : Station(plant, self, io, now),
+      plant_(&plant),
       heartbeat_(plant, self, io, now),
-      priority_(plant.processes[self].clock.priority) {}
+      priority_(plant.processes[self].clock.priority) {
+  heartbeat_.on_head_start = std::bind_front(&RouterRole::on_head_start, this);
+}
 
 void RouterRole::replant(LocalTime now, const Plant& plant) {
   Station::replant(now, plant);
+  plant_ = &plant;
   heartbeat_.replant(plant);
 }
 
@@ -45,6 +53,22 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
 
 void RouterRole::on_control(LocalTime now, ProcessId from, std::string_view message) {
   heartbeat_.on_control(now, from, message);
+}
+
+void RouterRole::on_head_start(LocalTime now, const pb::HeadStart& start) {
+  const PlantTime captured = decode_time(start.captured_from());
+  if (!clock().locked() ||
+      abs(captured - clock().plant_time(now)) > timing::kHintLife + backlog_time(*plant_))
+    return;
+  const Streams streams(*plant_);
+  for (const Plane plane : kPlanes) {
+    for (const FlowId flow : plane == Plane::red ? start.red() : start.blue()) {
+      if (flow >= plant_->flows.size() || joins().joined(streams.of(flow, plane))) continue;
+      const Packing packing(plant_->flows[flow].format);
+      const std::int64_t first = frame_at(captured, packing.unit_rate()).value * packing.packets_per_unit();
+      forwarder().join_early(now, streams.of(flow, plane), static_cast<std::uint16_t>(first));
+    }
+  }
 }
 
 LocalTime RouterRole::work(LocalTime now, bool tick) {

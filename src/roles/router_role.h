@@ -19,8 +19,10 @@ class RouterRole final : public Station {
 
  private:
   LocalTime work(LocalTime now, bool tick) override;
+  void on_head_start(LocalTime now, const pb::HeadStart& start);
   void follow_drain(LocalTime now, bool drained);
 
+  const Plant* plant_;
   Heartbeat heartbeat_;
   std::uint8_t priority_;  // of its clock, unless it is drained
   bool drained_ = false;

@@ -112,12 +112,23 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
   subscribe(port, stream);
   const PacketRange range{static_cast<std::uint16_t>(want.first()), static_cast<std::uint16_t>(want.count())};
   if (relays_ && !joins_.joined(stream)) {
-    joins_.join(stream, want.has_first() ? std::optional(range.first) : std::nullopt);
-    await(now, stream, port_bit(port));
-    if (want.has_first()) asked_[stream].range = PacketRange{range.first};
+    join_upstream(now, stream, want.has_first() ? std::optional(range.first) : std::nullopt, port_bit(port));
   } else if (want.has_first() && !downstream.deferred.has(stream)) {
     downstream.requests.push_back({stream, range, now});
   }
+}
+
+void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<std::uint16_t> first,
+                              PortMask waiting) {
+  joins_.join(stream, first);
+  await(now, stream, waiting);
+  if (first) asked_[stream].range = PacketRange{*first};
+}
+
+void Forwarder::join_early(LocalTime now, StreamId stream, std::uint16_t first) {
+  join_upstream(now, stream, first, 0);
+  joined_early_.emplace_back(now, stream);
+  ++early_joins_;
 }
 
 void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
@@ -153,6 +164,10 @@ void Forwarder::unsubscribe(PortId port, StreamId stream) {
   fanouts_[stream].ports &= ~port_bit(port);
   downstreams_[port].joined.remove(stream);
   downstreams_[port].deferred.remove(stream);
+  leave_if_unwanted(stream);
+}
+
+void Forwarder::leave_if_unwanted(StreamId stream) {
   if (!relays_ || fanouts_[stream].ports != 0) return;
   joins_.leave(stream);
   set_quota(stream, 0);
@@ -169,6 +184,9 @@ void Forwarder::set_quota(StreamId stream, std::uint16_t packets) {
 void Forwarder::expire(LocalTime now) {
   constexpr std::uint64_t kSparePackets = 4096;
   relays_ ? backlog_.expire(now, largest_quota_ + kSparePackets) : backlog_.expire(now);
+  for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > retention_;
+       joined_early_.pop_front())
+    leave_if_unwanted(joined_early_.front().second);
 }
 
 void Forwarder::drop_subscriptions(PortId port) {
@@ -241,6 +259,7 @@ void Forwarder::await(LocalTime now, StreamId stream, PortMask ports) {
 void Forwarder::count(const CounterSink& sink) const {
   sink("backlog_requests_answered", requests_answered_);
   sink("backlog_requests_expired", requests_expired_);
+  sink("joins_ahead", early_joins_);
   sink("joins_refused", wants_refused_);
 }
 

@@ -38,6 +38,9 @@ class Forwarder {
   void on_message(LocalTime now, PortId port, const wire::TrunkMessage& message);
   void drop_subscriptions(PortId port);
 
+  // A router joins a stream that it lacks ahead of its neighbours, and leaves it if none soon follows.
+  void join_early(LocalTime now, StreamId stream, std::uint16_t first);
+
   // Where a stream that has moved to another path should take up again.
   std::optional<std::uint16_t> resume(LocalTime now, StreamId stream);
 
@@ -85,6 +88,8 @@ class Forwarder {
   void on_restatement(PortId port, const wire::Hello& hello);
   void subscribe(PortId port, StreamId stream);
   void unsubscribe(PortId port, StreamId stream);
+  void join_upstream(LocalTime now, StreamId stream, std::optional<std::uint16_t> first, PortMask waiting);
+  void leave_if_unwanted(StreamId stream);
   void set_quota(StreamId stream, std::uint16_t packets);
   void answer(LocalTime now, PortId port, const Request& request);
   void defer(Downstream& downstream, StreamId stream, std::uint16_t sequence);
@@ -103,12 +108,14 @@ class Forwarder {
   Nanos retention_;
   std::vector<Asked> asked_;
   std::vector<Downstream> downstreams_;
+  std::deque<std::pair<LocalTime, StreamId>> joined_early_;
   std::vector<std::uint16_t> quotas_;  // the packets in each joined stream's backlog time
   std::uint64_t quota_ = 0;            // their sum
   std::uint64_t largest_quota_ = 0;    // ever, since memory is not given back
   std::uint64_t requests_answered_ = 0;
   std::uint64_t requests_expired_ = 0;
   std::uint64_t wants_refused_ = 0;
+  std::uint64_t early_joins_ = 0;
 };
 
 }  // namespace fabric

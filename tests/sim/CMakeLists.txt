@@ -1,1 +1,1 @@
-fabric_test(sim fabric_sim)
+fabric_test(sim fabric_sim fabric_roles)
