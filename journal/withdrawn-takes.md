@@ -80,11 +80,12 @@ real runs of `router-loss` and `salvo-failover` saw 32 stalls in 25 s and 11 in 
 | Seeds | Fault | Fix |
 |---|---|---|
 | 407440, 502887, 554550 | A router's oscillator stepped back by seconds. Neighbours heard since had the step taken off their deadlines again, so every link went down. | Only silent neighbours are shifted back. |
-| 535218 | A node's clock stayed 8.8 s behind, so it output nothing, yet its last frame looked new and status said `live`. | A frame's age is also taken from the steady clock. `tests/drills/clock-goes-back.toml` fails without that. |
+| 535218, 583250 | A node's clock stayed 8.8 s behind, so it output nothing, yet its last frame looked new and status said `live`. | A frame's age is also taken from the steady clock. `tests/drills/clock-goes-back.toml` fails without that. |
 | 401353, 424845, 544072, 557178 | A source started behind a one-way queue, so its clock was out by half the delay. The judge called its frames late. | Excused as a step is. |
 | 567244 | A request waited 2.3 s at a replica that was cut off, and was split by three more faults. The judge looked only 1 s past its sending. | It looks as far as the frame first named. |
 | 578892 | A node wrote frames 2 s ahead and was then restarted. By their due times the judge saw no restart before its next route. | It goes by when they were written. |
 | 581704 | Two control delays overlapped and added up, and the judge was told of each alone. | It is told the sum. |
+| 591057 | One replica had a full disk and another restarted, so the registry rightly waited. The judge required two restarts. | The full disk counts as one. |
 
 ## Is the replicas' growth a leak?
 

@@ -56,10 +56,10 @@ bool Excuses::recovering(ProcessId node, TrueTime due) const {
   });
 }
 
-// Once most replicas have been down, the registry waits for all of them, so one full disk holds it up.
+// A replica that restarts needs both the others before it votes, so then one full disk holds the registry up.
 bool Excuses::stops_registry(const FaultNote& fault) const {
   const auto went_down = [&](ProcessId replica) {
-    return faults_.any({fault.from, fault.until}, Kind::down, replica);
+    return aims_at(fault, replica) || faults_.any({fault.from, fault.until}, Kind::down, replica);
   };
   return fault.kind == Kind::disk && fault.amount == 0ns &&  // a slow one does not
          2 * std::ranges::count_if(hearing_.plant.replicas, went_down) > std::ssize(hearing_.plant.replicas);
