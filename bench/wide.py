@@ -299,7 +299,7 @@ CASES: dict[str, Callable[[float], str]] = {
     "far-venues": variant(variants.far_venues),
     "10ms-offsets": variant(variants.short_offsets),
     "hd-node": lambda seconds: most_pictures(seconds, (3, 4, 5, 6, 8), one_node=True),
-    "hd-router": lambda seconds: most_pictures(seconds, (3, 4, 5, 6, 8), one_node=False),
+    "hd-router": lambda seconds: most_pictures(seconds, (4, 6, 8, 10, 12), one_node=False),
     "sizes": sizes,
     "idle-demo": idle_demo,
 }

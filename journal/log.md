@@ -43,19 +43,12 @@ in take times, look here first.
 
 `experiments/etcd-log/run`: one gRPC client, puts on schedule for 8 s, three processes, real syncs, no added delay. Ours runs on the
 product's runtime and store. etcd 3.4.23 has 10 ms heartbeats, an 80 ms election timeout and pre-vote.
-**The machine was overloaded in both runs** (load average 35, then 65), so the latencies mostly measure its scheduler: earlier, on a quiet
-machine, etcd's median was 1.5 ms. Run it again on a quiet one before quoting any.
+The [quiet figures](../docs/performance.md#the-log-beside-etcd) miss the aim of being twice as good. Our p99 is 1.4 to 1.7 times etcd's, and our cores
+are half of its at 600 a second but four fifths at 6,000. We expect that the delay is our two syncs in a row, where etcd's overlap, but did not
+trace it. At 600 a second, 36% of our samples were on the disk thread and 23% on gRPC's, which the product does not use.
 
-| | ours, run 1 | etcd, run 1 | ours, run 2 | etcd, run 2 |
-|---|---|---|---|---|
-| 600 a second, p50 / p99 ms | 5.3 / 18 | 8.4 / 26 | 7.6 / 24 | 7.5 / 27 |
-| 6,000 a second | 18 / 65 | 25 / 125 | over half failed | 61 / 244 |
-| cores at 600, at 6,000 | 0.67, 1.18 | 0.78, 1.14 | 0.72, 1.00 | 0.97, 1.24 |
-| kill to next commit, median / worst of 20, ms | 87 / 104 | 109 / 147 | 91 / 356 | 104 / 144 |
-| old disk: puts kept, of 300 | **300** | **0** | **300** | **0** |
-
-The failed cell is probably a change of leader in a starved process: the driver keeps to the first leader, and ours, unlike etcd and unlike the
-registry above it, does not forward. We did not confirm that. The result that does not depend on load is the last row.
+Two earlier runs at load averages of 35 and 65 had shown ours ahead (p99 18 and 24 ms, against 26 and 27). They measured the scheduler. In one,
+over half of our puts at 6,000 a second failed, probably at a change of leader: the driver keeps to the first, and our log does not forward.
 
 ## What the checks found
 

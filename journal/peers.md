@@ -3,7 +3,8 @@
 ## Problem
 
 The goals are twice the best peer's packets a core with plain RTP at both ends, and 20 times from router to router.
-**The first is met only for small packets from one input to 1,000 outputs. The second is not met.**
+**The first is met only from one input to 1,000 outputs, and the second only for small packets from 100 to 100.** The current
+figures are in [the manual](../docs/performance.md#beside-other-relays). The next three sections are the first version's.
 
 ## Method
 
@@ -62,3 +63,53 @@ again, and over loopback the sender pays for that and for delivery too. The kern
 73% in the other shapes, with no single large cost in ours. One call cannot reach two addresses, so only longer bursts would save
 more, and AES67 allows a sender 17 ms of jitter. With one output for each input, the fabric also pays for two sockets' work as
 a peer does, and for three trunks besides.
+
+## The floor that the kernel sets
+
+`experiments/send-calls/run` times the sender alone, with 250 receivers to each thread. Its first form gave these nanoseconds for each
+108-byte packet on an idle machine. Packets of 1,164 bytes were within 15%.
+
+| Packets in a burst | `sendmsg` | `sendmmsg` | No fragments | Both | Connected sockets |
+|---|---|---|---|---|---|
+| 1 | 4,673 | 4,635 | 4,743 | 4,598 | 4,967 |
+| 3 | 2,801 | 2,684 | 2,738 | 2,732 | 2,910 |
+| 4 | 2,234 | 2,238 | 2,295 | 2,204 | 2,240 |
+| 12 | 1,281 | 1,287 | 1,288 | 1,290 | 1,297 |
+
+We had expected connected sockets to save the route lookup, and forbidding fragments to save a counter that all senders share. Neither
+shows. A call costs over 3 us and a packet in it 1 us, so only the burst matters. With 4 ms packets AES67 allows four in a burst: 2.2 us,
+of the 3.5 that twice GStreamer's rate would leave for everything, the input and three trunks included.
+
+## The second round
+
+| Change | Why | Kept |
+|---|---|---|
+| packets are made as they leave, from the frame in the ring | each byte was copied three times, through a queue of 177 KB for each output | yes |
+| audio stays in its socket until capture needs it, for 15 ms at most | a call read only one to four packets, and each found its stream's state cold | yes |
+| an input's newest run of samples is kept outside the interval set | a packet in order allocated a tree node | yes |
+| a batch's datagrams are padded only to the fullest | a fifth of the bytes were zeros with 1,200-byte packets | yes |
+| `burst`, up to 16 ms | 6 to 23% more | as a setting: a longer default would break receivers that the manual had promised less |
+| reading inputs on a fixed, slower beat | | no: it would take its period out of the input buffer. Reading on demand takes nothing |
+| outputs of one flow sharing one slot of the ring | reasoned at 6% in one case | no: a slot could be reused while another output still pointed to it |
+
+Run alternately five times on a busy machine, 300 inputs to 1,125 outputs went from 124-139 to 134-195 thousand with small packets, and from
+104-134 to 126-139 with large ones. Every pair gained. Single runs minutes apart told us nothing: in one, the new code looked 40% slower.
+
+What is left in an output node is 80% kernel, and 9 to 14% one copy of cold bytes. A router that carries only 100,000 packets a second
+spends about half of its time on ticks and clocks, so its multiple is a measure of its load as much as of its forwarding.
+
+## Read against the standards and the kernel
+
+| Source | Mismatch | Now |
+|---|---|---|
+| RFC 8331 | A marked data level sent whatever its buffer last held as length and count. The test counted those packets and did not read them. | zeros |
+| RFC 8331 | A frame of data that had lost its first packet, or the end of its second field, was played as whole. | its start is checked against the frame before, and its last packet must have the marker |
+| RFC 8331 | The invalid field value 01 was taken. | malformed |
+| RFC 8331 | An interlaced frame's two fields leave in one packet. | **not fixed**: a data level does not know its picture's raster |
+| RFC 3550 | All of a node's sender reports left at one moment, each second. | at random intervals |
+| RFC 3550 | No BYE is sent when a node stops. | **not fixed** |
+| GSO | It needs equal sizes, and 1080-line packets differed by a row header, so they left one or two to a call. | four equal packets to a row, twelve to a call |
+| GRO | Inputs did not ask for it. | they do |
+| epoll | A wake-up read at most 256 inputs. | all |
+
+The limits of 64 datagrams and 65,507 bytes to a batch, and the fallback where a route cannot segment, were right.

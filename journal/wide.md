@@ -7,6 +7,8 @@ Everything was tuned on one plant and one load. `bench/wide.py` runs others by n
 All figures are from single runs of 4 s or less on a shared 32-core virtual machine, so a case has only one to four large salvos.
 Takes are median and worst in milliseconds. A take that missed its frame counts as failed, even if it was then given another.
 
+The current figures are in [the manual](../docs/performance.md#other-plants-and-loads). These are the first version's.
+
 ## Results
 
 | Case | Load | Salvo | Single | Cores | Frames and other figures |
@@ -52,10 +54,28 @@ thread is 82% busy at eight flows.
 The two cases that collapse both ask for too many wake-ups, not too many bytes. With a 0.5 ms tick, 31% of samples were in the
 kernel's task switch; with 300 nodes, 17%, and the nodes took over 16 cores. Each has its own tick and its own clock exchanges.
 Real-time processes that fill a host starve the replicas and `fabric up` too, which then took over a minute to stop. Both plants play
-with twice the tick. We left the default alone, since a longer tick refuses routes that a plant spread over several hosts could carry.
+with twice the tick. A longer default would refuse routes that a plant spread over several hosts could carry.
+
+That was no reason in the 10 ms case, though we first thought so. The tick had been shortened to leave 8 ms for two clocks, and even at
+0.5 ms those routes did not fit. A path that no tick can admit on two clocks now counts as one clock with 2 ms to spare. The campus
+gets 1 ms and plays on 12.6 cores, and no route that was admitted is refused.
+
+For 300 nodes we tried pinning processes until CPUs were 80% full by the estimate, not 55%. The plant went live, but took all 32 cores and
+lost frames, so that was not kept. It made 170,000 task switches a second, and by our count needs about 600,000 sends: every node has
+its own two trunks at each tick, and every source node its own clock exchanges.
+
+## Listing 9,000 destinations
+
+| Change | Median, ms |
+|---|---|
+| start, on an idle machine | 17 |
+| text written without a library call for each character; prefetching; `active` copied from `wanted` | 14 |
+| prepared text for a route that is one whole source, in place of that copy | 12 |
+
+The time was mostly cache misses. Keeping the last list and patching it would be faster still, but then a second piece of code
+would decide when a row may say `live`.
 
 ## Not done
 
 At 6,000 changes a second a replica's thread is about 40% busy. Its largest cost of our own is cache misses in the reservation trees
-(7% of the replicas' samples), and SHA-256 was not among the 25 largest. Applying a large salvo was not made faster, and routers
-still keep the memory of their first burst.
+(7% of the replicas' samples), and SHA-256 was not among the 25 largest. Applying a large salvo was not made faster.

@@ -216,7 +216,7 @@ TEST_F(Ingest, AFramesDataPacketsAreJoined) {
 }
 
 TEST_F(Ingest, AFrameOfDataThatLacksItsFirstOrLastPacketIsNotPlayed) {
-  const Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
+  Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
   const auto send = [&](std::uint32_t frame, std::uint16_t sequence, bool marker) {
     edges.on_packet(kStart + frame * 40ms, kData, rtp({marker, 98, sequence, frame * 3600}, payload));
     Packet out(kMaxDataBytes);
@@ -228,6 +228,8 @@ TEST_F(Ingest, AFrameOfDataThatLacksItsFirstOrLastPacketIsNotPlayed) {
   EXPECT_EQ(send(2, 2, true), 20);
   EXPECT_EQ(send(2, 3, false), 0) << "the second field has begun";
   EXPECT_EQ(send(2, 4, true), 44);
+  payload[5] = 0x40;
+  EXPECT_EQ(send(3, 5, true), 0) << "no field is numbered 01";
 }
 
 // Single packets, and once a hundred, come with only just enough of the 120 ms buffer to spare.

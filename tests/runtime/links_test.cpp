@@ -107,6 +107,21 @@ TEST_F(TwoRouters, AnEdgeThatIsLeftIsReadOnlyWhenAsked) {
   EXPECT_EQ(b.next().bytes, "first");
 }
 
+TEST(EdgeSockets, OneDeliveryReadsThemAll) {
+  constexpr int kSockets = 300;
+  Edges edges("127.0.0.1");
+  for (int i = 0; i < kSockets; ++i) {
+    const EdgeSocket socket = edges.listen({"127.0.0.1", 0});
+    edges.send(socket, {.port = edges.port(socket)}, {bytes_of("packet")});
+  }
+  std::this_thread::sleep_for(100ms);  // in case the kernel has put off delivering them
+  Recorder recorder;
+  edges.deliver(Oscillator({}, true_now(), 0), recorder);
+  int heard = 0;
+  while (recorder.next(0ns)) ++heard;
+  EXPECT_EQ(heard, kSockets);
+}
+
 TEST_F(TwoRouters, APortInUseIsNamed) {
   const std::string port = std::to_string(layout.udp_port(a.id, 0, Traffic::live));
   EXPECT_THAT(
