@@ -189,6 +189,10 @@ int main(int argc, char** argv) {
   fabric::lab::add_witness_command(app);
   fabric::lab::add_verdict_command(app, exit_code);
   fabric::lab::add_search_command(app, exit_code);
+  app.footer(
+      "Examples:\n"
+      "  fabric-lab drill cut-off --simulate --report report.json\n"
+      "  fabric-lab search --seeds 200 --jobs 4");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

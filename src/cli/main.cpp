@@ -55,6 +55,10 @@ int main(int argc, char** argv) {
     add(commands);
   app.footer(kFooter);  // last, or every command would inherit it
 
+  if (argc == 1) {
+    std::cerr << app.help();
+    return static_cast<int>(Exit::usage);
+  }
   try {
     app.parse(argc, argv);
     return exit_code;
