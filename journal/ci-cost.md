@@ -1,0 +1,35 @@
+# What CI costs
+
+A cold `.ci/run` must fit in 90 minutes on two cores, and was thought to take over 80. All figures are CPU seconds on a shared 32-thread
+machine at load averages of 10 to 60. The same work costs up to twice as much when the machine is full, so compare only within a table.
+
+**Where it went.** We compiled every sixteenth source in several ways, and scaled up to all 391.
+
+| Way | Seconds | |
+|---|---|---|
+| release, `-O2 -g1` | 1,260 | |
+| only parsing | 827 | two thirds of it, nearly all in library headers |
+| no debug information | 1,280 | we had expected a gain; `-g1` is already free |
+| `-O0` | 1,070 | |
+| ASan and UBSan, `-O1` | 1,982 | |
+| the same with `-Og` | 1,505 | not taken: it would slow simulations that are already ten times slower there |
+| clang-tidy | 2,566 | the largest part. No check takes over 13%: each walks every library header again |
+
+The tests are small beside that. In a release build those without real processes take about 400 s of one core, and the others 270 s on two.
+
+**One unit for each folder.** Parsing the folders that have several files, each as one unit, took 188 s. Only seven names clashed.
+
+| Side by side, with the sanitizers | File by file | As one unit |
+|---|---|---|
+| `src/api`, 23 files | 163 | 60 |
+| `src/clock`, 13 files | 23 | 9 |
+| `tests/judge`, 4 files | 43 | 32 |
+
+The whole sanitizer build then took 1,570 s on a full machine, without the benchmarks and fuzz targets that it never ran. All of clang-tidy took 900 s.
+
+- clang-tidy gets a folder's files copied together, not included, because its checks for unused things look only at the main file.
+  A `using` that one file leaves unused is now missed if a later file of its folder uses the name.
+- The release build stays file by file. It shows that each file includes what it needs, and keeps an edit's rebuild small.
+- We did not try precompiled headers: they do nothing for clang-tidy's walk, and ccache needs loosened settings to work with them.
+
+Adding up the parts gives about an hour on two cores. We have not timed a whole cold run there.
