@@ -1,12 +1,10 @@
 #include "api/status_json.h"
 
 #include <fmt/format.h>
-#include <fnmatch.h>
-
-#include <boost/algorithm/string/split.hpp>
 
 #include "api/json_text.h"
 #include "api/operations_json.h"
+#include "api/patterns.h"
 #include "api/words.h"
 #include "http/error.h"
 
@@ -39,21 +37,13 @@ class Filter {
   }
 
  private:
-  using Patterns = std::vector<std::string>;
-
   static Patterns patterns(const Call& call, std::string_view parameter) {
     Patterns list;
-    if (const auto value = call.find(parameter)) boost::split(list, *value, [](char c) { return c == ','; });
+    if (const auto value = call.find(parameter)) list = split_patterns(*value);
     if (list.size() > kMaxPatterns) {
       throw BadRequest(fmt::format("\"{}\" has more than {} values", parameter, kMaxPatterns));
     }
     return list;
-  }
-
-  static bool matches(const Patterns& patterns, const std::string& text) {
-    return patterns.empty() || std::ranges::any_of(patterns, [&](const std::string& pattern) {
-             return fnmatch(pattern.c_str(), text.c_str(), FNM_CASEFOLD) == 0;
-           });
   }
 
   Patterns name_, site_, node_, status_;

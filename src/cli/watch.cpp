@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "api/json_text.h"
+#include "api/patterns.h"
 #include "cli/options.h"
 #include "cli/print.h"
 
@@ -43,10 +44,8 @@ struct Watch {
   Exit run() {
     Replicas replicas(client);
     replicas.read("/api/v1/destinations" + selection.query());  // a mistake in the arguments ends it here
-    // Statuses are chosen row by row, so that a destination is seen to leave one as well as to enter it.
-    const json::value chosen =
-        replicas.read("/api/v1/destinations" + Selection{selection.names, selection.sites}.query()).body;
-    for (const json::value& row : chosen.as_array()) shown[text_of(row, "name")];
+    if (!selection.names.empty())
+      names = api::split_patterns(fmt::to_string(fmt::join(selection.names, ",")));
     start = Steady::now();
     while (true) {
       unread.clear();
@@ -57,6 +56,15 @@ struct Watch {
       if (!problem.empty()) show_loss(problem);
       if (is_over()) return lost ? Exit::unreachable : Exit::ok;
       std::this_thread::sleep_for(kBetweenReplicas);
+    }
+  }
+
+  // After a reset comes the whole state, perhaps of a plant that has been changed.
+  void drop_unlisted() {
+    for (auto& [name, known] : shown) {
+      if (known.listed || known.row.is_null()) continue;
+      if (is_selected(known.row)) show({{"name", name}, {"removed", true}}, name + "  removed");
+      known = {};
     }
   }
 
@@ -77,29 +85,36 @@ struct Watch {
   }
 
   bool on_event(const std::string& data) {
+    if (event == "reset") {
+      for (auto& [name, known] : shown) known.listed = false;
+    }
     if (event == "destinations") {
       const json::value rows = api::parse_json(data);
       for (const json::value& row : rows.as_array()) show_change(row);
     }
     if (event != "tick") return true;
+    drop_unlisted();
     if (std::exchange(lost, false)) {
       for (auto& [name, known] : shown) show_change(json::value(known.row));
     }
     return api::parse_json(data).at("confirmed").as_bool() && !is_over();
   }
 
+  // A destination is shown as it leaves a status as well as when it enters it.
   bool is_selected(const json::value& row) const {
     return row.is_object() &&
            (selection.statuses.empty() || std::ranges::count(selection.statuses, text_of(row, "status")) > 0);
   }
 
   void show_change(const json::value& row) {
-    const auto found = row.is_object() ? shown.find(text_of(row, "name")) : shown.end();
-    if (found == shown.end()) return;
-    Known& before = found->second;
+    if (row.is_null() || !api::matches(names, text_of(row, "name")) ||
+        !api::matches(selection.sites, text_of(row, "site")))
+      return;
+    Known& before = shown[text_of(row, "name")];
+    before.listed = true;
     if (before.holds && before.row == row) return;
     if (is_selected(row) || is_selected(before.row)) show(row.as_object(), describe_change(row));
-    before = {row, true};
+    before = {row, true, true};
   }
 
   // Everything is shown again once a replica answers.
@@ -117,14 +132,16 @@ struct Watch {
 
   struct Known {
     json::value row;
-    bool holds = false;  // it has been shown since the last loss
+    bool holds = false;   // it has been shown since the last loss
+    bool listed = false;  // the replica has sent it since the last reset
   };
 
   Selection selection;
+  api::Patterns names;
   std::optional<double> duration_s;
   ClientOptions client;
   Steady::time_point start;
-  std::map<std::string, Known> shown;  // has every destination that is chosen
+  std::map<std::string, Known> shown;
   std::string unread, event, last_id;
   bool lost = false;
 };

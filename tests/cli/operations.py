@@ -13,7 +13,7 @@ from typing import Any, Callable
 from urllib.parse import urlsplit
 
 from end_to_end import WALL, WithPlant
-from running_plant import FABRIC, PATIENCE_S, RunningPlant, wait_until
+from running_plant import FABRIC, PATIENCE_S, PLANT_FILE, RunningPlant, wait_until
 
 
 class Operations(WithPlant):
@@ -145,6 +145,24 @@ class Watch(WithPlant):
             seen = any("live  cam2" in line for line in watch.stdout)
             watch.terminate()
         self.assertTrue(seen)
+
+
+class WatchAcrossEdits(WithPlant):
+    def test_it_follows_a_changed_plant(self) -> None:
+        edited = self.plant.dir / "edited.toml"
+        edited.write_text(PLANT_FILE.read_text().replace("mon{1..4}", "mon{1,2,3,9}"))
+        command = [FABRIC, "watch", "mon4,MON9", "--dir", str(self.plant.dir), "--timeout", "30", "--for", "60"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
+            assert watch.stdout is not None
+            seen = watch.stdout.readline()
+            self.expect(0, "apply", str(edited), "--force")
+            for line in watch.stdout:
+                seen += line
+                if "mon4  removed" in seen and "  mon9  " in seen:
+                    break
+            watch.terminate()
+        self.assertRegex(seen, "(?s)(?=.*  mon9  ).*mon4  removed")
+        self.assertNotIn("mon1", seen)
 
 
 class Resuming(WithPlant):
