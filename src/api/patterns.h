@@ -18,7 +18,7 @@ inline Patterns split_patterns(const std::string& list) {
 }
 
 // Any one will do, in any letter case. With none, everything matches.
-inline bool matches(const Patterns& patterns, const std::string& text) {
+inline bool matches_any(const Patterns& patterns, const std::string& text) {
   return patterns.empty() || std::ranges::any_of(patterns, [&](const std::string& pattern) {
            return fnmatch(pattern.c_str(), text.c_str(), FNM_CASEFOLD) == 0;
          });

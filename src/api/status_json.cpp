@@ -32,7 +32,7 @@ class Filter {
   }
 
   bool keeps(const std::string& name, const Process& node, std::string_view status) const {
-    return matches(name_, name) && matches(site_, node.site) && matches(node_, node.name) &&
+    return matches_any(name_, name) && matches_any(site_, node.site) && matches_any(node_, node.name) &&
            (status_.empty() || std::ranges::count(status_, status) > 0);
   }
 

@@ -107,8 +107,8 @@ struct Watch {
   }
 
   void show_change(const json::value& row) {
-    if (row.is_null() || !api::matches(names, text_of(row, "name")) ||
-        !api::matches(selection.sites, text_of(row, "site")))
+    if (row.is_null() || !api::matches_any(names, text_of(row, "name")) ||
+        !api::matches_any(selection.sites, text_of(row, "site")))
       return;
     Known& before = shown[text_of(row, "name")];
     before.listed = true;

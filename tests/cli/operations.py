@@ -43,7 +43,7 @@ class Operations(WithPlant):
     def test_saved_salvos(self) -> None:
         sheet = "destination,source,audio\r\nmon2,cam2,\r\nmon3,cam3,(none)\r\n"
         self.expect(1, "save", "a/b", "-", stdin=sheet.replace("cam3", "cma3"), says="cam3")
-        self.expect(1, "save", "a/b", "-", stdin="Title\n" + sheet.replace("mon3", "m"), says="row 4: unknown")
+        self.expect(1, "save", "a/b", "-", stdin="Go\n" + sheet.replace("mon3", "m"), says="row 4: unknown")
         self.expect(0, "save", "a/b", "-", "--description", "the break", stdin=sheet)
         self.assertEqual(self.expect(0, "saved", "a/b").replace('"', "").splitlines(), sheet.splitlines())
         self.expect(4, "save", "a/b", "--current", "--revision", "0", says="since you read it")
@@ -151,7 +151,7 @@ class WatchAcrossEdits(WithPlant):
     def test_it_follows_a_changed_plant(self) -> None:
         edited = self.plant.dir / "edited.toml"
         edited.write_text(PLANT_FILE.read_text().replace("mon{1..4}", "mon{1,2,3,9}"))
-        command = [FABRIC, "watch", "mon4,MON9", "--dir", str(self.plant.dir), "--timeout", "30", "--for", "60"]
+        command = [FABRIC, "watch", "mon4,MON9", "--url", self.plant.url, "--timeout", "30", "--for", "60"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
             assert watch.stdout is not None
             seen = watch.stdout.readline()
