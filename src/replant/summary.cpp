@@ -79,6 +79,7 @@ std::string summarise(const std::vector<Difference>& differences) {
   std::map<std::pair<std::string_view, std::string_view>, std::vector<std::string_view>> groups;
   for (const Difference& each : differences) groups[{each.change, each.kind}].push_back(each.name);
   std::vector<std::string> parts;
+  parts.reserve(groups.size());
   for (const auto& [group, names] : groups) {
     parts.push_back(names.size() == 1 ? fmt::format("{} {} {}", group.first, group.second, names.front())
                                       : fmt::format("{} {} {}s", group.first, names.size(), group.second));
