@@ -25,7 +25,7 @@ machine. Building the table at the first such query would save memory, but that 
 
 ## Batches in flight
 
-The guess was that registration follows the disk. On an idle machine a sync took 0.11 to 0.20 ms, and a round to the log about 2 ms: a dozen
+On an idle machine, one batch at a time took 1.92 s against nmos-cpp's 8.55. The guess was that registration follows the disk. But a sync took 0.11 to 0.20 ms, and a round to the log about 2 ms: a dozen
 thread wake-ups, since even a quorum read with no disk takes 0.7 ms. So rounds now overlap. Each lane counts as a run of its own, which left the ledger as it was.
 
 | Batches under way | Seconds for 16,296, two runs | Log writes |

@@ -21,6 +21,10 @@ cat >/run/dbus/bus.conf <<'END'
 </busconfig>
 END
 export DBUS_SYSTEM_BUS_ADDRESS=unix:path=/run/dbus/system_bus_socket
-bus=$(dbus-daemon --config-file /run/dbus/bus.conf --fork --print-pid)
-trap 'kill "$bus"' EXIT
+dbus-daemon --config-file /run/dbus/bus.conf &
+trap 'kill $!' EXIT
+until [ -S /run/dbus/system_bus_socket ]; do
+  kill -0 $!
+  sleep 0.05
+done
 "$@"
