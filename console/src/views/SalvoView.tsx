@@ -112,7 +112,8 @@ function Details({ id }: { id: string }): React.JSX.Element {
 
 export function SalvoView(): React.JSX.Element {
   const { records, plant } = useSession();
-  const shown = records.shown ?? records.salvos.find((salvo) => salvo.count > 0)?.id;
+  // It does not follow later salvos, or Cancel could change its meaning under the pointer.
+  const shown = (records.shown ??= records.salvos.find((salvo) => salvo.count > 0)?.id);
   const show = ({ id }: Summary) => {
     records.shown = id;
     changed();
