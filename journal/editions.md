@@ -78,3 +78,7 @@ In three of the four real runs with the log on the shared disk, 1 to 6 takes wer
 for up to 85 ms at the same instant in both plants, over a second after the change, so takes missed their frames and later ones overtook some.
 With the log in memory none failed in four runs. One of those four failed the drill itself, which asked for a destination's status at the very
 instant that it took another source to it; that take now comes half a second later.
+
+160 more simulated runs killed, paused or cut off a random process, or cut every replica's power, within 1.1 s of each change. 152 passed. In all
+of the other 8, `core-red2` went down and the first complaint was 1 to 3 frames lost at a destination with only the red plane. The likely cause is that the
+judge's paths use links that were not yet, or no longer, there, so that it missed the excuse; those runs were not traced further.

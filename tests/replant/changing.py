@@ -47,7 +47,7 @@ class WithFile(unittest.TestCase):
     def fabric(self, code: int, *arguments: str) -> str:
         run = self.plant.fabric(*arguments)
         self.assertEqual(run.returncode, code, run.stdout + run.stderr)
-        return run.stdout + run.stderr
+        return str(run.stdout + run.stderr)
 
     def apply(self, code: int, text: str, *options: str) -> str:
         self.file.write_text(text)
@@ -100,7 +100,8 @@ class Changes(WithFile):
         self.assertEqual(self.listed(), before)
         self.assertEqual(self.receivers(), self.receivers("out"))
         self.assertNotIn("mon1 video", self.receivers())
-        self.assertNotIn("(removed)", json.dumps([plant.get(f"/api/v1/{each}") for each in ("admin/backup", "sources")]))
+        for listing in ("admin/backup", "sources", "destinations", "nodes"):
+            self.assertNotIn("(removed)", json.dumps(plant.get(f"/api/v1/{listing}")))
 
         backup = str(self.folder / "backup.json")
         self.fabric(0, "backup", backup)
@@ -109,7 +110,7 @@ class Changes(WithFile):
         plant.wait_for("mon0", video="cam3")
         self.assertNotIn("removed", self.fabric(0, "why", "mon0"))
 
-        # A node that starts again, from a file with a mistake in it by now, goes on in the ring that is mapped.
+        # A node that starts again, though its file is now spoilt, goes on in the ring that is mapped.
         self.file.write_text("not a plant")
         subprocess.run(["kill", str(before["out"]["pid"])], check=True)
         wait_until(lambda: not running(before["out"]["pid"]), "the node has stopped")
@@ -142,8 +143,8 @@ class Changes(WithFile):
         self.start("--host", "a")
         self.apply(0, hosted + GROWN.replace('{ name = "van" }', '{ name = "van", host = "b" }'), "--no-wait")
         base_port = str(urlsplit(self.plant.url).port)
-        other = [FABRIC, "up", str(self.file), "--dir", str(self.folder / "b"), "--base-port", base_port, "--host", "b"]
-        with subprocess.Popen(other) as up:
+        where = ["--dir", str(self.folder / "b"), "--base-port", base_port, "--host", "b"]
+        with subprocess.Popen([FABRIC, "up", str(self.file), *where]) as up:
             try:
                 self.plant.wait_for("van-mon", video="cam0")
             finally:
@@ -163,9 +164,7 @@ class Credentials(WithFile):
         elsewhere = GROWN.replace('{ name = "van" }', '{ name = "van", address = "127.0.0.9" }')
         self.assertIn("certificate is not for 127.0.0.9", self.apply(4, elsewhere, *proof("admin")))
         self.apply(0, GROWN, *proof("admin"))
-        wait_until(
-            lambda: "7 live" in self.plant.fabric("status", *proof("viewer")).stdout, "every destination plays"
-        )
+        wait_until(lambda: "7 live" in self.plant.fabric("status", *proof("viewer")).stdout, "all play")
         self.assertIn("(admin)", self.fabric(0, "history", *proof("viewer")))
 
 

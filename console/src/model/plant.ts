@@ -66,7 +66,7 @@ export function at<T>(list: readonly T[], index: number): T {
 }
 
 /** Without the holes, for spreading and counting. */
-export const present = <T>(list: readonly T[]): T[] => list.filter(() => true);
+export const present = <T>(list: readonly T[]): T[] => Object.values(list);
 
 /** Adds the fields that the catalog leaves to the page, and makes holes of its nulls. */
 export function complete(plant: Plant): Plant {

@@ -75,8 +75,8 @@ export function Banners(): React.JSX.Element {
         <div className="banner">
           {simulated > 0 && (
             <span>
-              <b>Simulated clocks.</b> {simulated < present(plant.processes).length ? simulated : "All"} of this
-              plant's oscillators are simulated, so its time is not for use on air.
+              <b>Simulated clocks.</b> {simulated < present(plant.processes).length ? simulated : "All"} of
+              this plant's oscillators are simulated, so its time is not for use on air.
             </span>
           )}
           {adrift > 0 && (

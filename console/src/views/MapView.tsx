@@ -1,7 +1,16 @@
 // Routers, links and load, and the path of each essence of one destination.
 import { useState } from "react";
 import { rateText } from "../model/network";
-import { at, linkName, NO_FLOW, processName, sourceOf, present, type Destination, type Plant } from "../model/plant";
+import {
+  at,
+  linkName,
+  NO_FLOW,
+  processName,
+  sourceOf,
+  present,
+  type Destination,
+  type Plant,
+} from "../model/plant";
 import { cutLink, FaultButton } from "../parts/Faults";
 import { useFinder } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
