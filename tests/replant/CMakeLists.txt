@@ -6,5 +6,9 @@ foreach(suite Changes Credentials)
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cli")
 endforeach()
 
+add_test(NAME replant.EndToEnd.Nmos COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/changing_nmos.py)
+set_tests_properties(replant.EndToEnd.Nmos PROPERTIES TIMEOUT 300 ENVIRONMENT
+  "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cli:${PROJECT_SOURCE_DIR}/tests/nmos_node")
+
 add_test(NAME replant.real COMMAND fabric-lab drill replant --timing ignore)
 set_tests_properties(replant.real PROPERTIES PROCESSORS 2 LABELS long)
