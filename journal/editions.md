@@ -80,5 +80,6 @@ With the log in memory none failed in four runs. One of those four failed the dr
 instant that it took another source to it; that take now comes half a second later.
 
 160 more simulated runs killed, paused or cut off a random process, or cut every replica's power, within 1.1 s of each change. 152 passed. In all
-of the other 8, `core-red2` went down and the first complaint was 1 to 3 frames lost at a destination with only the red plane. The likely cause is that the
-judge's paths use links that were not yet, or no longer, there, so that it missed the excuse; those runs were not traced further.
+of the other 8, `core-red2` went down, and the only complaints were frames lost within 250 ms of that, at destinations with only the red plane.
+Such a route does lose frames with its router. The likely cause is that the judge's paths use links that were not yet, or no longer, there, so that
+it missed the excuse. Giving it each edition's links would settle that, and has not been done.
