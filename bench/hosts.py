@@ -17,11 +17,13 @@ OTHER_HOSTS_IN_REGION = len(PLANES_MS) * len(CORES_MS) + len(VENUES_MS)
 HEAD = """name = "larkspurs-on-hosts"
 house_rate = 50
 tick = "2ms"
-formats.small = { width = 32, height = 18, depth = 8, packets_per_frame = 6 }
-formats.mono = { channels = 1, encoding = "L16", packet_time = "1ms" }
-defaults.process.clock = { max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }
-defaults.source = { video = "small", audio = "mono", data = true }
-defaults.destination = { video = "small", audio = "mono", data = true, link_offset = "40ms" }"""
+formats.small = {{ width = 32, height = 18, depth = 8, packets_per_frame = 6 }}
+formats.mono = {{ channels = 1, encoding = "L16", packet_time = "1ms" }}
+defaults.process.clock = {{ max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }}
+defaults.source = {{ {levels}, data = true }}
+defaults.destination = {{ {levels}, data = true, link_offset = "{offset}" }}"""
+FULL_LEVELS = 'video = "small", audio = "mono"'
+THIN_LEVELS = "video = { width = 8, height = 2 }"
 
 
 def entry(table: str, **keys: object) -> None:
@@ -131,7 +133,9 @@ def main() -> None:
         help="a file of them: 3 replicas, then each region's room machines, 6 core routers and 6 venues",
     )
     parser.add_argument("--room-machines", type=int, choices=[1, 2], default=1)
+    parser.add_argument("--control-only", action="store_true", help="no audio, and a picture of 32 bytes")
     parser.add_argument("--capacity", default="2Gbit/s", help="of a link between machines")
+    parser.add_argument("--link-offset", default="40ms")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--latency", default="2ms", help="one way, at worst")
     parser.add_argument("--split-audio", type=float, default=0, help="the share of sources with two clocks")
@@ -141,7 +145,8 @@ def main() -> None:
     if len(addresses) < (needed := ROOMS + regions * (ROOMS * options.room_machines + OTHER_HOSTS_IN_REGION)):
         sys.exit(f"{options.addresses}: {needed} addresses are needed; repeat one to share its machine")
 
-    print(HEAD)
+    levels = THIN_LEVELS if options.control_only else FULL_LEVELS
+    print(HEAD.format(levels=levels, offset=options.link_offset))
     writer = Writer(options, iter(addresses))
     writer.replicas()
     for region in range(1, regions + 1):
