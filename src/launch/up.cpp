@@ -128,7 +128,8 @@ class Supervisor {
       if (readiness.stage == Readiness::running) deadline = std::min(deadline, true_now() + kTimeToPlay);
       if ((turn + 1 - here_.front()) % turns_to_tell == 0)
         herald_.trouble("waiting", "Waiting: " + readiness.awaited);
-      if (true_now() < deadline) continue;
+      // Trouble on another host is no reason to stop this one's processes.
+      if (true_now() < deadline || (spans_hosts_ && readiness.stage == Readiness::starting)) continue;
       if (readiness.stage == Readiness::starting)
         throw std::runtime_error("the plant did not start: " + readiness.awaited);
       herald_.trouble("incomplete", "Not every destination plays: " + readiness.awaited);
