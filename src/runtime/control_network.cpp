@@ -1,6 +1,7 @@
 #include "runtime/control_network.h"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -22,6 +23,16 @@ using security::TcpSocket;
 
 constexpr auto kRedialTime = 40ms;
 constexpr std::size_t kMaxUngreeted = 1024;
+
+// When a thousand processes dial at once, the queue can outlast their patience. Every handshake would then be
+// spent on one that has given up and joined the queue again, so the oldest are turned away at no cost.
+bool waited_too_long(TcpSocket& socket) {
+  constexpr std::uint32_t kLongestWaitMs = 1'000;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_last_data_recv > kLongestWaitMs;
+}
 
 // Everyone dials the replicas. Of two replicas, the later dials the earlier.
 bool dials(const Plant& plant, ProcessId from, ProcessId to) {
@@ -112,7 +123,7 @@ class ControlNetwork::Exchange {
     if (!acceptor_) return;
     acceptor_->async_accept(asio::make_strand(worker_.context()), [this](error_code error, TcpSocket socket) {
       if (error) return after(kRedialTime, [this] { accept(); });  // such as too many open files
-      if (ungreeted_ < kMaxUngreeted) {
+      if (ungreeted_ < kMaxUngreeted && !(tls_ && waited_too_long(socket))) {
         connect(std::move(socket), std::nullopt)->accept();
       } else {
         ++refused_;
