@@ -5,8 +5,8 @@
 namespace fabric::runtime {
 namespace {
 
-constexpr Nanos kLate = 3ms;
-constexpr Nanos kFreeTime = 60ms;  // outlasts the work of a salvo
+constexpr Nanos kLate = 2ms;
+constexpr Nanos kFreeTime = 30ms;  // outlasts the work of a salvo
 
 }  // namespace
 
