@@ -80,7 +80,7 @@ class State {
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
   void apply_drain(const pb::Intent& intent, SalvoResult& result);
   std::string apply_replant(const pb::SalvoEntry& entry, Changed& changed);  // returns any refusal
-  void forget_removed(const pb::Catalog& before);
+  void forget_removed(const pb::Catalog& before, PlantTime gone_by);
   bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
                  RouteResult& route);
   Changed stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);

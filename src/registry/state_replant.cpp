@@ -1,6 +1,7 @@
 // The entry that changes a running plant. Ids stay, so it touches no timeline that survives, and no node need
 // be told again what it plays.
 #include "control/codec.h"
+#include "control/timing.h"
 #include "registry/removals.h"
 
 namespace fabric::registry {
@@ -23,7 +24,7 @@ std::string State::apply_replant(const pb::SalvoEntry& entry, Changed& changed) 
     return use.cause;
 
   set_catalog(intent.routes());
-  forget_removed(*before);
+  forget_removed(*before, decode_time(entry.binds_from()) + timing::kContact);
   for (int id = before->destinations_size(); id < after.destinations_size(); ++id) {
     append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});
     changed.push_back(id);
@@ -36,8 +37,8 @@ std::string State::apply_replant(const pb::SalvoEntry& entry, Changed& changed) 
   return {};
 }
 
-// The history keeps their names.
-void State::forget_removed(const pb::Catalog& before) {
+// The history keeps their names. A take for sooner than `gone_by` may have cut, or may yet, so it stands.
+void State::forget_removed(const pb::Catalog& before, PlantTime gone_by) {
   const auto removed = [&](DestinationId id) {
     return id != kNoDestination && catalog_->destinations(id).name().empty();
   };
@@ -56,8 +57,10 @@ void State::forget_removed(const pb::Catalog& before) {
     for (RouteResult& route : record.result.routes) {
       if (!removed(route.destination)) continue;
       if (unfinished.contains({route.destination, record.entry})) {
-        route.state = RouteState::cancelled;
-        route.reason = "its destination was removed from the plant before it was seen to cut";
+        const bool never = record.result.time > gone_by;
+        if (never) route.state = RouteState::cancelled;
+        route.reason = never ? "its destination was removed from the plant before its frame"
+                             : "its destination was removed from the plant before its cut was confirmed";
       }
       route.name = before.destinations(std::exchange(route.destination, kNoDestination)).name();
     }

@@ -168,6 +168,17 @@ TEST_F(Apply, ForceRemovesADeadNodeButNotALockedDestination) {
   EXPECT_EQ(get("/api/v1/salvos/lock").at("routes").at(0).at("destination"), "far2");
 }
 
+TEST_F(Apply, ARemovalCancelsOnlyTheTakesThatCannotHaveCut) {
+  submit({.id = "later", .frame = frame_in(60s), .routes = {route("mon1", "cam3")}});
+  submit({.id = "cut", .frame = frame_in(100ms), .routes = {route("mon1", "cam2")}});
+  run(105ms);
+  EXPECT_EQ(apply({kFewerMonitors}, {{"force", true}}), "\"accepted\"");
+  const json::value cut = get("/api/v1/salvos/cut").at("routes").at(0);
+  EXPECT_EQ(cut.at("state"), "accepted");
+  EXPECT_THAT(serialize(cut), HasSubstr("before its cut was confirmed"));
+  EXPECT_EQ(get("/api/v1/salvos/later").at("routes").at(0).at("state"), "cancelled");
+}
+
 TEST_F(Apply, ReachesThoseThatWereAwayAndOutlastsAPowerCut) {
   const ProcessId away = plant.replicas[follower() == plant.replicas[2] ? 1 : 2];
   sim.kill(process("in"), true);
