@@ -34,8 +34,8 @@ between. So every tick starts cold, and the work is to touch fewer lines, ask fo
 Placement, with the three fixes below, took the quiet figure from 20.2, 20.4 and 20.7 cores to 15.1, 14.7 and 16.1.
 
 `fabric up` estimates each link's traffic from the first routes, and groups the ends of the busiest undelayed links until a
-group would fill 55% of a CPU. An estimate can be wrong and routes change, so a process whose wake-ups keep coming late lets
-go of its CPU for two seconds. A light plant, or one that does not fit, is not pinned at all.
+group would fill 55% of a CPU. An estimate can be wrong and routes change, so a process that wakes late lets
+go of its CPU for a moment ([salvo-tail.md](salvo-tail.md), which also spreads the load more evenly). A light plant, or one that does not fit, is not pinned at all.
 
 ## Three things the compiler did
 

@@ -33,7 +33,7 @@ We logged every loop step over 3 ms with its page faults, every wake-up over 4 m
 | Other work on the host | With ordinary scheduling, 19% and 7% of frames were clean in two runs at load 30 to 40. `nice` did nothing, because of scheduler autogroups. | Processes run under `SCHED_RR` where allowed: 100% clean at load 58. |
 | **The first touch of a huge page** | Steps of 7 to 10 ms with exactly one fault, on a dozen nodes at once, at a salvo. The host has to back 512 small pages. | Another thread touches pages ahead of use, and `fabric up` tells each process how much to expect. Such steps left the log. |
 | Slow syncs | Up to 26 ms, while builds used the same disk. | Nothing: the take is given a new frame. Give replicas a disk of their own. |
-| Applying a salvo of 500 | 4 to 9 ms on each replica, which a single take may wait behind. | Not yet improved. |
+| Applying a salvo of 500 | 4 to 9 ms on each replica, which a single take may wait behind. | Its accounting is done in slices, and on a spare CPU ([salvo-tail.md](salvo-tail.md)). |
 | A CPU taken away | All processes on one CPU wake 15 to 45 ms late together. | A process on a CPU that stays late lets go of it. One long stall still costs frames. |
 
 Real-time scheduling alone made a *quiet* machine worse: 19.6 cores against 17.7, and the judge's readers were starved, so up to
@@ -105,4 +105,4 @@ Two runs of 28 s for each alternative followed (in a third round the host withhe
 
 A pinned media thread now uses ordinary scheduling, and all others stay in real time. Our reading is that real-time threads do not
 preempt each other, so one process's backfill held up its neighbours; that was not traced. The evidence is thin, the price is that a
-heavy plant again suffers from other work on its host, and about 3% of salvos still fail. That is the first thing to work on.
+heavy plant again suffers from other work on its host, and about 3% of salvos still fail. That reading proved wrong: [salvo-tail.md](salvo-tail.md) has the trace, and the cure.
