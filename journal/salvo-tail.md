@@ -3,7 +3,7 @@
 ## Problem
 
 After the work in [stalls.md](stalls.md), 3% of 500-route salvos still missed their frame on a fast machine and 10% on a slower one, so
-the p99 was infinite. One frame in 5,000 was late. We had guessed that real-time threads on one CPU held each other up, and had not checked.
+the p99 was infinite. Up to one frame in 4,000 was late. We had guessed that real-time threads on one CPU held each other up, and had not checked.
 
 ## The trace
 
@@ -53,7 +53,7 @@ With the stalls gone we timed each step from the moment that the request was due
 
 | In the web server | Parsed | Names resolved | Hints sent | Last node has its hint | Last node has its entry | Last node has its media |
 |---|---|---|---|---|---|---|
-| 0.5 | 0.7 | 2.1 | 2.6 | 6 to 10 | 17 | 33, and 38 for one salvo in ten |
+| 0.5 | 0.7 | 2.1 | 2.6 | 6 to 10 | 17 | 33 |
 
 The frame was named no sooner than 40, so the media had little in hand. Resolving 1,000 names took 1.3 ms, nearly all cache misses in the plant's
 tables; compact tables and names held in place took off about 0.5 ms.
@@ -66,7 +66,7 @@ about 4 ms sooner, and in one message for all the nodes. Last node's media on Ze
 | joins alone | 33.4, 32.8, 32.1 | 38.2, 38.3, 38.4 | 1 |
 | **with a head start** | 29.0, 28.8, 28.5 | 31.1, 33.5, 33.5 | 0 |
 
-Those runs named the frame 2 ms sooner than before. One salvo of 96 in the other undisturbed runs with a head start still lacked media, so we gave 1 ms
+Those runs named the frame 2 ms sooner than before. One salvo of 108 in the other undisturbed runs with a head start still lacked media, so we gave 1 ms
 back. A failure costs the p99 everything, and a millisecond costs it a millisecond. The planner otherwise ignores head starts, so losing one is only noise.
 
 ## Not built
