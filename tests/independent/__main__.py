@@ -10,7 +10,9 @@ from pathlib import Path
 from . import doctor, rings
 from .checker import check
 from .clients import Clients
+from .engineers import Engineers
 from .faults import Faults
+from .follower import Follower
 from .plant import Plant, free_ports
 from .record import Record, load, now
 
@@ -20,11 +22,13 @@ def run(options: argparse.Namespace, folder: Path) -> Record:
     try:
         record = plant.blank_record()
         clients = Clients(plant, record, options.seed)
+        engineers, faults = Engineers(clients, options.seed), Faults(plant, record, options.seed)
         with rings.reading(folder, record):
             record.began = now()
-            with clients.working():
-                Faults(plant, record, options.seed).run(options.seconds)
+            with clients.working([*engineers.tasks(), Follower(clients, options.seed).follow]):
+                faults.run(options.seconds, not options.no_opening)
             clients.settle()
+            engineers.settle()
             time.sleep(0.3)
             record.ended = now()
     finally:
@@ -37,6 +41,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.independent", description=__doc__)
     parser.add_argument("--seconds", type=float, default=30, help="of faults; at least 28")
     parser.add_argument("--seed", type=int, default=1, help="draws the requests, faults and clock errors")
+    parser.add_argument("--no-opening", action="store_true", help="draw every fault at random")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, help="default: a free block")
     parser.add_argument(

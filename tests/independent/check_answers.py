@@ -1,8 +1,8 @@
 """Checks the answers about each salvo against each other, and against the faults."""
 
-from .history import NEVER, Salvo
+from .history import Salvo
 from .reach import aftermath, is_of_registry, without_quorum
-from .record import CLOCK_SLACK, FRAME, SECOND, Call, Record
+from .record import CLOCK_SLACK, FRAME, NEVER, SECOND, Call, Record
 from .verdict import Verdict
 
 

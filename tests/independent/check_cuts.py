@@ -2,9 +2,9 @@
 
 from bisect import bisect_left
 
-from .history import NEVER, Take
+from .history import Take
 from .reach import aftermath, harms_media, without_quorum
-from .record import CLOCK_SLACK, SECOND, STARTING, Record, Run
+from .record import ABSENT, CLOCK_SLACK, NEVER, SECOND, STARTING, Record, Run
 from .verdict import Verdict
 
 WITHDRAWN = ("cancelled", "failed")
@@ -30,6 +30,8 @@ class Cuts:
         for old, new in zip(self.runs, self.runs[1:]):
             self.owners.append(self.explain(old, new))
         for take in self.takes[1:]:
+            if take.forced and take.state != "rejected":
+                self.verdict.expect("P2 forced", take.state != "failed", lambda: f"{self.name}: {take}")
             if take.state == "accepted":
                 self.check_applied(take)
                 self.check_held(take)
@@ -77,6 +79,8 @@ class Cuts:
                         len(take.cuts) == 1,
                         lambda: f"{self.where(new.first)}: {take} cut on {take.cuts}",
                     )
+            if new.first == old.last + 1 and take.cuts == [new.first] and not take.forced:
+                self.check_media(take, old, new, owners)
             whole = all(
                 new.labels[level] == source or not owners[level].before(take)
                 for level, source in take.levels.items()
@@ -85,6 +89,16 @@ class Cuts:
                 "P2 whole", whole, lambda: f"{self.where(new.first)}: {new.labels} after {take}"
             )
         return owners
+
+    def check_media(self, take: Take, old: Run, new: Run, owners: list[Take]) -> None:
+        # Takes on one frame fire together, so a forced one may bring the others with it.
+        if not any(other.forced and new.first in other.named for other in self.takes):
+            changed = [n for n in take.levels if owners[n] is take and new.labels[n] != old.labels[n]]
+            self.verdict.expect(
+                "P2 has_media",
+                not any(new.marks[level] == ABSENT for level in changed),
+                lambda: f"{self.where(new.first)}: {take} cut to {new}",
+            )
 
     def attribute(self, level: int, old: Run, new: Run) -> Take:
         """The take that put this source on the level."""
@@ -108,7 +122,13 @@ class Cuts:
                 ),
                 owner,
             )
-        # A put-back's id is not told to any client, so its frame cannot be looked up.
+        if not named and owner.state in WITHDRAWN and not self.restarted(old, new):
+            frames = self.record.put_backs.get(self.name, [])
+            self.verdict.expect(
+                "P2 put_back",
+                any(old.last < frame <= new.first for frame in frames),
+                lambda: f"{self.where(new.first)}: {owner} was put back, but the history names {frames}",
+            )
         if not named and (owner.state in WITHDRAWN or self.restarted(old, new)):
             named = [take for take in asked if take.state == "accepted" and take.place <= new.first]
         self.verdict.expect(

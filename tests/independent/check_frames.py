@@ -2,11 +2,12 @@
 
 from bisect import bisect_right
 
-from .reach import CUTS, aftermath, harms_media, is_of_one_plane, is_of_registry
-from .record import CLOCK_MARKS, CLOCK_SLACK, FRAME, SECOND, STARTING, Record, Run
+from .reach import CUTS, STEPS, aftermath, harms_media, is_of_one_plane, is_of_registry
+from .record import CLOCK_MARKS, CLOCK_SLACK, FRAME, MS, NEVER, SECOND, STARTING, Record, Run
 from .verdict import Verdict
 
 ONE_SAMPLE = SECOND / 48_000
+SETTLING = 1500 * MS  # by then a new link is up, and flows have left an old one
 
 
 def clocks_of(record: Record, run: Run, unmarked: bool = False) -> set[str]:
@@ -15,6 +16,12 @@ def clocks_of(record: Record, run: Run, unmarked: bool = False) -> set[str]:
         for level, source in enumerate(run.labels)
         if source and not (unmarked and run.marks[level])
     }
+
+
+def just_jumped(record: Record, clocks: set[str], run: Run) -> bool:
+    """Whether all the run was captured as this one clock jumped, or while it recovered."""
+    faults = aftermath(record, run.last * FRAME, (run.first + 2) * FRAME + CLOCK_SLACK)
+    return any(fault.kind == "clock_jump" and clocks == set(fault.targets) for fault in faults)
 
 
 def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> None:
@@ -33,16 +40,18 @@ def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> Non
         # When a source's own clock steps, so does the signal's notion of true time, within one frame.
         captured = run.first * FRAME
         stepped = frames <= 2 and any(
-            fault.kind == "clock_step"
+            fault.kind in STEPS
             and clocks == set(fault.targets)
             and fault.earliest - 2 * FRAME - CLOCK_SLACK < captured < fault.start + CLOCK_SLACK
             for fault in record.faults
         )
-        verdict.expect("P3 aligned", run.skew <= ONE_SAMPLE or stepped, evidence, frames)
+        # A clock that makes up a jump runs up to 4% off, so only the frame's start can be compared.
+        skew = run.skew_at_start if stepped or just_jumped(record, clocks, run) else run.skew
+        verdict.expect("P3 aligned", skew <= ONE_SAMPLE, evidence, frames)
     if any(mark in CLOCK_MARKS for mark in run.marks):
-        verdict.expect(
-            "P3 marks", run.marks[0] not in CLOCK_MARKS and len(clocks_of(record, run)) > 1, evidence, frames
-        )
+        clocks = clocks_of(record, run)
+        right_mark = run.marks[0] not in CLOCK_MARKS and (len(clocks) > 1 or just_jumped(record, clocks, run))
+        verdict.expect("P3 marks", right_mark, evidence, frames)
 
 
 def check_routes_kept(record: Record, name: str, old: Run, new: Run, verdict: Verdict) -> None:
@@ -65,6 +74,8 @@ def statement_for(record: Record, due: int, nodes: set[str]) -> str | None:
         return "P6 hitless"
     if any(is_of_registry(record, fault) or fault.kind in CUTS for fault in record.during(due, due)):
         return "P5 plays_on"
+    if any(call.method == "apply" and call.sent <= due < call.sent + SETTLING for call in record.edits):
+        return "edit hitless"
     return "P3 clean"
 
 
@@ -83,7 +94,8 @@ def check_clean(record: Record, name: str, run: Run, clean: bool, edges: list[in
 
 def check(record: Record, verdict: Verdict) -> None:
     edges = sorted(
-        [1 << 80]
+        [NEVER]
+        + [call.sent + after for call in record.edits if call.method == "apply" for after in (0, SETTLING)]
         + [
             edge
             for fault in record.faults

@@ -3,6 +3,7 @@
 from bisect import bisect_left
 
 from .history import Take
+from .lives import Span, spans_of
 from .reach import HALTS, is_of_one_plane, without_quorum
 from .record import CLOCK_SLACK, MS, SECOND, Listing, Record
 from .verdict import Verdict
@@ -10,11 +11,11 @@ from .verdict import Verdict
 
 def read(record: Record, listing: Listing, name: str) -> str:
     when = f"{record.at(listing.sent)} to {record.at(listing.done)}"
-    return f"{listing.via}, {when}: {name} {listing.rows.get(name)}"
+    return f"{listing.via}{' events' * listing.streamed}, {when}: {name} {listing.rows.get(name)}"
 
 
 def was_output(record: Record, name: str, wanted: list[str], listing: Listing) -> bool:
-    destination, runs = record.destinations[name], record.outputs[name]
+    destination, runs = record.destinations[name], record.outputs.get(name, [])
     first = destination.first_due_from(listing.sent - 3 * SECOND)
     last = destination.first_due_from(listing.done + CLOCK_SLACK)
     for index in range(bisect_left(runs, first, key=lambda run: run.last), len(runs)):
@@ -86,9 +87,14 @@ def check_live(record: Record, listing: Listing, verdict: Verdict) -> None:
         verdict.expect("P4 quorum", not live, lambda: read(record, listing, live[0]))
 
 
-def check_protection(record: Record, listing: Listing, verdict: Verdict) -> None:
+def check_protection(record: Record, listing: Listing, added: dict[str, Span], verdict: Verdict) -> None:
     for fault in record.throughout(listing.sent - 3 * SECOND, listing.done):
-        if not is_of_one_plane(record, fault):
+        bypassed = any(
+            name.startswith(f"{fault.targets[-1]}-spare")
+            and span.perhaps(listing.sent - 3 * SECOND, listing.done)
+            for name, span in added.items()
+        )
+        if bypassed or not is_of_one_plane(record, fault):
             continue
         site = fault.targets[-1].split("-")[0]
         for name, row in listing.rows.items():
@@ -101,19 +107,20 @@ def check_protection(record: Record, listing: Listing, verdict: Verdict) -> None
 def check(record: Record, takes: dict[str, list[Take]], verdict: Verdict) -> None:
     last: dict[str, Listing] = {}
     confirmed = []
+    added = spans_of(record)
     for listing in sorted(record.listings, key=lambda listing: listing.sent):
-        everything = set(record.roles) if listing.what == "nodes" else set(record.outputs)
+        everything = set(record.roles) if listing.what == "nodes" else set(record.outputs) - set(added)
         missing = everything - set(listing.rows)
         verdict.expect("P4 listed", not missing, lambda: read(record, listing, min(missing)))
         check_stale(record, listing, verdict)
         if listing.what == "destinations" and not missing:
             check_live(record, listing, verdict)
-            check_protection(record, listing, verdict)
+            check_protection(record, listing, added, verdict)
             last[listing.via] = listing
             confirmed += [listing] if listing.confirmed else []
     for name, its_takes in takes.items():
-        check_wanted(record, name, its_takes, confirmed, verdict)
-        for listing in last.values():
+        check_wanted(record, name, its_takes, [each for each in confirmed if name in each.rows], verdict)
+        for listing in (each for each in last.values() if name in each.rows):
             verdict.expect(
                 "P4 recovers", listing.rows[name][:2] == ["live", "both"], lambda: read(record, listing, name)
             )

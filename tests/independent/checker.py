@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from . import check_answers, check_cuts, check_frames, check_status
+from . import check_answers, check_cuts, check_edits, check_frames, check_status
 from .history import Salvo, salvos_of, takes_of
 from .record import MS, Record
 from .verdict import Verdict
@@ -16,6 +16,7 @@ def summary(record: Record, salvos: dict[str, Salvo]) -> list[str]:
         for call in salvo.verdicts[-1:]
         for route in call.reply["routes"]
     )
+    edits = {call.id: call for call in record.edits}
     leads = sorted(
         (salvo.calls[0].reply["time_ns"] - salvo.calls[0].sent) // MS
         for salvo in salvos.values()
@@ -27,8 +28,13 @@ def summary(record: Record, salvos: dict[str, Salvo]) -> list[str]:
             ("Faults", Counter(fault.kind for fault in record.faults)),
             ("Calls", statuses),
             ("Routes", routes),
+            ("Edits", Counter(f"{call.method} {call.reply.get('outcome')}" for call in edits.values())),
         )
     ]
+    streamed = sum(listing.streamed for listing in record.listings)
+    lines.append(
+        f"Status reads pieced together from events: {streamed}, {record.resumed_ticks} after resuming."
+    )
     if leads:
         lines.append(
             f"From sending to the instant named: median {leads[len(leads) // 2]} ms, "
@@ -40,10 +46,12 @@ def summary(record: Record, salvos: dict[str, Salvo]) -> list[str]:
 def check(record: Record) -> Verdict:
     verdict = Verdict()
     salvos = salvos_of(record)
-    takes = takes_of(record, salvos)
+    serving = check_edits.in_service(record, verdict)
+    takes = takes_of(serving, salvos)
+    check_edits.check(record, salvos, takes, verdict)
     check_answers.check(record, salvos, verdict)
-    check_cuts.check(record, takes, verdict)
-    check_frames.check(record, verdict)
+    check_cuts.check(serving, takes, verdict)
+    check_frames.check(serving, verdict)
     check_status.check(record, takes, verdict)
     verdict.expect("no crash", not record.crashes, lambda: "; ".join(record.crashes))
     verdict.summary = summary(record, salvos)

@@ -3,7 +3,7 @@
 import itertools
 import random
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -11,7 +11,12 @@ from .plant import Plant, wait_for
 from .record import FRAME, LEVELS, Call, Json, Listing, Record, now
 
 OPERATORS = 8
+OPTIONS = (("require", "all", 0.2), ("force", True, 0.05), ("dry_run", True, 0.03), ("override", True, 0.1))
 VERDICTS = (200, 201, 404, 409)
+
+
+def destination_row(row: Json) -> list[str]:
+    return [row["status"], row["protection"], *(row["wanted"][level] for level in LEVELS)]
 
 
 class Clients:
@@ -26,6 +31,8 @@ class Clients:
             names[1::2],
             names[2::12] + names[4::12] + names[6::12],
         )
+        self.benches = names[8::96]  # one for each engineer
+        self.doubted = names[10::12]
         # Each destination gets the sources in turn, so that an output shows which request it came from.
         shuffler = random.Random(seed)
         self.turns = {
@@ -53,8 +60,9 @@ class Clients:
                 (self.usual, 8),
                 (self.busy + self.usual, 80),
                 (self.quiet, 2),
+                (self.usual, 30),
             ],
-            [25, 15, 25, 20, 3, 12],
+            [25, 15, 25, 20, 3, 12, 3],
         )[0]
         body: Json = {"id": salvo, "routes": [self.route(draw, name) for name in draw.sample(pool, size)]}
         if draw.random() < 0.3:
@@ -62,7 +70,7 @@ class Clients:
             body["frame"] = (now() // FRAME + draw.randint(-8, 75)) // 5 * 5
         if size > 1 and draw.random() < 0.15:
             draw.choice(body["routes"])["video"] = "no-such-source"
-        for key, value, share in (("require", "all", 0.2), ("force", True, 0.05), ("dry_run", True, 0.03)):
+        for key, value, share in OPTIONS:
             if draw.random() < share:
                 body[key] = value
         return body
@@ -103,15 +111,26 @@ class Clients:
         elif chance < 0.8:
             self.call(via, "GET", body["id"], timeout=0.5)
 
+    def think_again(self) -> None:
+        """Always has a salvo waiting, and cancels it, so that any node that is cut off must be put back."""
+        draw = random.Random(f"{self.seed} doubter")
+        for number in itertools.count():
+            routes = [self.route(draw, name) for name in self.doubted]
+            body = {"id": f"doubt-{number}", "frame": now() // FRAME + 40, "routes": routes}
+            self.call(draw.choice(self.replicas), "POST", f"doubt-{number}", body, 0.3)
+            if self.stopping.wait(0.8):
+                return
+            self.call(draw.choice(self.replicas), "DELETE", f"doubt-{number}", timeout=0.3)
+
     def read_status(self, via: str, what: str) -> dict[str, list[str]]:
         sent = now()
         answer = self.plant.ask(via, "GET", f"/api/v1/{what}")
         if answer.status != 200:
             return {}
         done = now()
-        rows = {row["name"]: [row["status"]] for row in answer.body}
-        for row in answer.body if what == "destinations" else []:
-            rows[row["name"]] += [row["protection"], *(row["wanted"][level] for level in LEVELS)]
+        rows = {
+            row["name"]: [row["status"]] if what == "nodes" else destination_row(row) for row in answer.body
+        }
         self.record.listings.append(Listing(what, via, sent, done, answer.confirmed, rows))
         return rows
 
@@ -121,10 +140,11 @@ class Clients:
             self.read_status(via, "nodes")
 
     @contextmanager
-    def working(self) -> Iterator[None]:
-        with ThreadPoolExecutor(OPERATORS + len(self.replicas)) as pool:
+    def working(self, others: list[Callable[[], None]]) -> Iterator[None]:
+        with ThreadPoolExecutor(OPERATORS + len(self.replicas) + len(others) + 1) as pool:
             tasks = [pool.submit(self.operate, number) for number in range(OPERATORS)]
             tasks += [pool.submit(self.watch, replica) for replica in self.replicas]
+            tasks += [pool.submit(other) for other in (self.think_again, *others)]
             try:
                 yield
             finally:
@@ -149,6 +169,11 @@ class Clients:
                     self.look_up, {call.id for call in self.record.calls}, itertools.cycle(self.replicas)
                 )
             )
+        history = "/api/v1/history"
+        for row in self.plant.ask(self.replicas[0], "GET", f"{history}?who=registry&limit=1000").body:
+            for route in self.plant.ask(self.replicas[0], "GET", f"{history}/{row['id']}").body["routes"]:
+                if route["frame"] is not None:
+                    self.record.put_backs.setdefault(route["destination"], []).append(route["frame"])
 
     def look_up(self, salvo: str, via: str) -> None:
         wait_for(lambda: self.call(via, "GET", salvo).status in VERDICTS, 30)

@@ -6,11 +6,10 @@ from typing import Any
 
 from . import payload
 from .checker import check
+from .doctor_edits import Forgery, concerned, forged_changes, forged_cuts, forged_locks
 from .history import Salvo, Take, salvos_of, takes_of
 from .record import SECOND, STARTING, Call, Fault, Listing, Record, Run
 from .verdict import Verdict
-
-Forgery = tuple[str, Record]
 
 
 def with_runs(record: Record, name: str, index: int, *runs: Run) -> Record:
@@ -61,7 +60,7 @@ def plain_cuts(record: Record, salvos: dict[str, Salvo]) -> Iterator[tuple[str, 
                     for take in takes
                     if take.named == {new.first}
                     and take.state == "accepted"
-                    and record.destinations[name].due(new.first) > take.acknowledged + SECOND // 2
+                    and record.destinations[name].due(new.first) > take.acknowledged + 2 * SECOND
                     and list(take.levels.values()) == new.labels
                     and not any(other.place >= take.place for other in takes if other is not take)
                 )
@@ -69,7 +68,7 @@ def plain_cuts(record: Record, salvos: dict[str, Salvo]) -> Iterator[tuple[str, 
 
 def forged_outputs(record: Record, name: str, index: int, take: Take) -> Iterator[Forgery]:
     runs = record.outputs[name]
-    old, new = runs[index - 1:index + 1]
+    old, new = runs[index - 1 : index + 1]
     yield "P2 named_cut", with_runs(
         record, name, index - 1, old._replace(last=old.last - 1), new._replace(first=old.last)
     )
@@ -97,7 +96,10 @@ def forged_outputs(record: Record, name: str, index: int, take: Take) -> Iterato
     yield "P5 keeps_routes", with_runs(record, name, index, new._replace(marks=[STARTING] * 3))
     skewed = replace(
         record,
-        outputs={key: [run._replace(skew=20_900) for run in runs] for key, runs in record.outputs.items()},
+        outputs={
+            key: [run._replace(skew=20_900, skew_at_start=20_900) for run in runs]
+            for key, runs in record.outputs.items()
+        },
     )
     yield "P3 aligned", skewed
     yield "P3 two_clocks", skewed
@@ -165,19 +167,18 @@ def damage_unseen(record: Record) -> list[str]:
     return ["damaged bytes"] if any(payload.decode(level, bad) for level, bad in damaged) else []
 
 
-def narrowed(record: Record, name: str) -> Record:
-    """The part that concerns one destination and those never switched, which is quick to check many times."""
+def narrowed(record: Record, chosen: set[str]) -> Record:
+    """The part that concerns these destinations and some never switched. It is quick to check."""
     switched = {route["destination"] for call in record.calls for route in call.body.get("routes", [])}
-    names = {name, *sorted(set(record.outputs) - switched)[::3]}
+    names = {*chosen, *sorted(set(record.outputs) - switched)[::3]}
     ids = {
         call.id
         for call in record.calls
-        if any(route["destination"] == name for route in call.body.get("routes", []))
+        if any(route["destination"] in chosen for route in call.body.get("routes", []))
     }
+    others = set(record.outputs) - names
     listings = [
-        each._replace(
-            rows={key: row for key, row in each.rows.items() if key in names or key in record.roles}
-        )
+        each._replace(rows={key: row for key, row in each.rows.items() if key not in others})
         for each in record.listings
     ]
     return replace(
@@ -192,12 +193,15 @@ def unnoticed(whole: Record) -> tuple[int, list[str]]:
     """How many forgeries were tried, and those that the checker let pass."""
     salvos = salvos_of(whole)
     name, index, take = next(plain_cuts(whole, salvos))
-    record = narrowed(whole, name)
+    record = narrowed(whole, {name} | concerned(whole))
     honest = check(record)
     forgeries = [
         *forged_outputs(record, name, index, take),
         *forged_answers(record, salvos[take.salvo]),
         *forged_status(record, name),
+        *forged_changes(record),
+        *forged_locks(record, name, salvos[take.salvo].verdicts[0]),
+        *forged_cuts(record),
     ]
     verdicts: dict[int, Verdict] = {}
     missed = damage_unseen(record)

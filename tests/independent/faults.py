@@ -8,11 +8,13 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from .plant import Plant, wait_for
+from .reach import STEPS
 from .record import LEVELS, MS, SECOND, Fault, Json, Record, now
 
 Step = tuple[str, list[str]]
 Episode = tuple[float, list[Step]]
 
+JUMPS_MS = (-4000, -1500, -200, -30, -3, 3, 30, 200, 1500, 4000)
 KILLS = ("kill", "old_disk")
 # The record's name for each injected fault, and its fields.
 INJECTED: dict[str, Json] = {
@@ -24,6 +26,7 @@ INJECTED: dict[str, Json] = {
     "link_cut": {"kind": "link_cut"},
     "essence_loss": {"kind": "essence_loss"},
     "clock_step": {"kind": "clock_step", "amount_us": 60},
+    "clock_jump": {"kind": "clock_step"},
     "down": {"kind": "down"},
 }
 
@@ -35,6 +38,7 @@ class Faults:
         self.replicas = record.named("registry")
         self.players = sorted({destination.node for destination in record.destinations.values()})
         self.senders = [node for node in record.named("node") if node not in self.players]
+        self.sources = list(record.sources)  # those that are added come and go
         self.halted: dict[str, Fault] = {}
 
     def leader(self) -> str:
@@ -59,7 +63,7 @@ class Faults:
         yield 2.5, [("isolate", self.site(self.leader()))]
         yield 1, [("pause", [self.leader()])]
         yield 4, [
-            ("essence_loss", [f"{name}/audio" for name in self.draw.sample(list(self.record.sources), 4)]),
+            ("essence_loss", [f"{name}/audio" for name in self.draw.sample(self.sources, 4)]),
             ("clock_step", self.one(self.senders)),
         ]
         yield 0.3, [("kill", self.one(self.players))]
@@ -68,11 +72,11 @@ class Faults:
         leader, router = [self.leader()], self.one(self.record.named("router"))
         player, sender, replica = self.one(self.players), self.one(self.senders), self.one(self.replicas)
         pair = self.draw.sample(self.replicas, 2)
+        if self.draw.random() < 0.12:  # the promise allows one clock fault at a time, some seconds apart
+            return 2.5, [("clock_jump", self.draw.choice([sender, sender, player, router]))]
         halt = self.draw.choice(["kill", "pause"])
         cut = self.draw.choice(["isolate", "cut_control", "cut_sending"])
-        silent = [
-            f"{name}/{self.draw.choice(LEVELS)}" for name in self.draw.sample(list(self.record.sources), 8)
-        ]
+        silent = [f"{name}/{self.draw.choice(LEVELS)}" for name in self.draw.sample(self.sources, 8)]
         plane = self.draw.choice(["red", "blue"])
         choices: list[list[Step]] = [
             [(halt, leader)],
@@ -105,9 +109,8 @@ class Faults:
             steps = steps + more
         return self.draw.choice([0.05, 0.3, 1.5, 2.5, 4.5]), steps
 
-    def run(self, seconds: float) -> None:
-        """One node is dead from the start until it must be stale. The essentials run even if time is up."""
-        deadline = now() + seconds * SECOND
+    def open(self) -> None:
+        """One node is dead from the start until it must be stale."""
         time.sleep(1)
         long_dead = self.one(self.players)[0]
         self.halt("kill", [long_dead])
@@ -116,6 +119,12 @@ class Faults:
             if long_dead and now() > self.halted[long_dead].start + 13 * SECOND:
                 self.revive([long_dead])
                 long_dead = ""
+
+    def run(self, seconds: float, opening: bool) -> None:
+        """The opening runs to its end even if time is up."""
+        deadline = now() + seconds * SECOND
+        if opening:
+            self.open()
         while now() < deadline:
             self.play(*self.random_episode())
         self.note_crashes()
@@ -145,18 +154,17 @@ class Faults:
         end = start + int(seconds * SECOND)
         events = []
         for kind, names in steps:
-            event = (
-                INJECTED[kind]
-                | {"start_ns": start}
-                | ({} if kind == "clock_step" else {"duration_s": seconds})
-            )
+            event = INJECTED[kind] | {"start_ns": start} | ({} if kind in STEPS else {"duration_s": seconds})
+            if kind == "clock_jump":
+                self.record.jumps_ms.append(self.draw.choice(JUMPS_MS))
+                event["amount_us"] = 1000 * self.record.jumps_ms[-1]
             if kind == "essence_loss":
                 events += [event | {"target": name} for name in names]
             elif kind == "link_cut":
                 events.append(event | {"target": names[0], "peer": names[1]})
             else:
                 events.append(event | {"target": names})
-        running = [name for name in self.record.roles if name not in self.halted]
+        running = [name for name in list(self.plant.processes) if name not in self.halted]
         with ThreadPoolExecutor(len(running)) as pool:
             answers = list(
                 pool.map(lambda name: self.plant.ask(name, "POST", "/debug/faults", events, 20), running)
@@ -164,7 +172,7 @@ class Faults:
         self.record.crashes += [
             f"{name} answered a fault with {answer.status} {answer.body}"
             for name, answer in zip(running, answers)
-            if answer.status != 200
+            if answer.status != 200 and name in self.record.roles  # an added process may have gone
         ]
         self.record.faults += [
             Fault(kind, names, start, max(start, now()), end, end) for kind, names in steps

@@ -3,9 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from .record import LEVELS, Call, Json, Record
-
-NEVER = 1 << 80
+from .record import LEVELS, NEVER, Call, Json, Record
 
 
 @dataclass
@@ -44,6 +42,7 @@ class Take:
     cancelled: int = NEVER
     state: str = "rejected"  # as last looked up; also for dry runs and ids that are not on record
     replaced: bool = False  # a look-up said that it never played
+    forced: bool = False
     place: int = -1  # the frame first named, which orders takes
     frame: int = -1  # the frame last named
     named: set[int] = field(default_factory=set)
@@ -94,7 +93,9 @@ def takes_of(record: Record, salvos: dict[str, Salvo]) -> dict[str, list[Take]]:
         )
     for name, salvo in salvos.items():
         takes = {
-            route["destination"]: Take(name, levels_of(route), salvo.calls[0].sent)
+            route["destination"]: Take(
+                name, levels_of(route), salvo.calls[0].sent, forced="force" in salvo.body
+            )
             for route in salvo.body["routes"]
         }
         for call in salvo.verdicts:

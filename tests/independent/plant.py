@@ -10,6 +10,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,7 +19,7 @@ from urllib.parse import urlsplit
 from .record import MS, Destination, Record
 
 PLANT_FILE = Path(__file__).with_name("plant.toml")
-PORTS = 75
+PORTS = 250  # with room for the processes that are added
 
 
 class Answer(NamedTuple):
@@ -37,7 +38,7 @@ def wait_for(condition: Callable[[], bool], seconds: float) -> bool:
 
 
 def free_ports() -> int:
-    for base in random.sample(range(26000, 26900, PORTS), 12):
+    for base in random.sample(range(26000, 28000, PORTS), 8):
         with suppress(OSError), ExitStack() as held:
             for port in range(base, base + PORTS):
                 held.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
@@ -48,6 +49,7 @@ def free_ports() -> int:
 class Plant:
     def __init__(self, fabric: Path, folder: Path, base_port: int, seed: int) -> None:
         self.folder = folder
+        self.starter = ThreadPoolExecutor(1)
         self.children: list[subprocess.Popen[bytes]] = []
         self.handles: dict[str, int] = {}  # pidfds, which cannot come to mean another process
         self.up = self.spawn(
@@ -75,6 +77,10 @@ class Plant:
         self.handles = {name: os.pidfd_open(process["pid"]) for name, process in self.processes.items()}
 
     def spawn(self, name: str, argv: list[str]) -> "subprocess.Popen[bytes]":
+        """The child gets its signal when the thread that started it ends, so one thread starts them all."""
+        return self.starter.submit(self.spawn_here, name, argv).result()
+
+    def spawn_here(self, name: str, argv: list[str]) -> "subprocess.Popen[bytes]":
         (self.folder / "logs").mkdir(parents=True, exist_ok=True)
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             child = subprocess.Popen(
@@ -100,8 +106,23 @@ class Plant:
         }
         return Record(roles, sources, destinations)
 
+    def adopt(self, names: list[str]) -> bool:
+        """Takes charge of added processes, if `up` has started them all."""
+        listed = {
+            each["name"]: each for each in json.loads((self.folder / "plant.json").read_text())["processes"]
+        }
+        if not set(names) <= set(listed):
+            return False
+        for name in names:
+            self.processes[name] = listed[name]
+            self.handles[name] = os.pidfd_open(listed[name]["pid"])
+        return True
+
+    def connect(self, name: str, timeout: float) -> http.client.HTTPConnection:
+        return http.client.HTTPConnection(urlsplit(self.processes[name]["url"]).netloc, timeout=timeout)
+
     def ask(self, name: str, method: str, path: str, body: Any = None, timeout: float = 3) -> Answer:
-        connection = http.client.HTTPConnection(urlsplit(self.processes[name]["url"]).netloc, timeout=timeout)
+        connection = self.connect(name, timeout)
         try:
             connection.request(method, path, json.dumps(body) if body else None)
             response = connection.getresponse()

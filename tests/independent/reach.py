@@ -3,6 +3,7 @@
 from .record import SECOND, Fault, Record
 
 HALTS = ("kill", "old_disk", "pause")
+STEPS = ("clock_step", "clock_jump")
 CUTS = ("isolate", "cut_control", "cut_sending")
 
 
@@ -21,14 +22,16 @@ def is_of_registry(record: Record, fault: Fault) -> bool:
 
 
 def is_of_one_plane(record: Record, fault: Fault) -> bool:
-    return all(record.roles.get(target) == "router" for target in fault.targets)
+    return fault.kind not in STEPS and all(record.roles.get(target) == "router" for target in fault.targets)
 
 
 def harms_media(record: Record, fault: Fault, nodes: set[str]) -> bool:
     """Whether the fault may cost frames on a route that runs between these nodes."""
     if fault.kind == "essence_loss":
         return any(nodes & set(record.sources[target.split("/")[0]]) for target in fault.targets)
-    return fault.kind in (*HALTS, "isolate", "clock_step") and bool(nodes & set(fault.targets))
+    if fault.kind == "isolate":  # an added node loses its site's routers
+        nodes = nodes | {f"{node.split('-')[0]}-red" for node in nodes}
+    return fault.kind in (*HALTS, "isolate", *STEPS) and bool(nodes & set(fault.targets))
 
 
 def aftermath(record: Record, start: int, end: int) -> list[Fault]:

@@ -14,9 +14,12 @@ SECOND = 1000 * MS
 FRAME = 40 * MS
 LEVELS = ("video", "audio", "data")
 STARTING = 2  # the ring's mark for a node that has no routes yet
+ABSENT = 3  # and for a level of which no packet came
 CLOCK_MARKS = (5, 6)
 # Plant time follows the leading oscillator, which starts 5 ms out and drifts 20 ppm: enough for half an hour.
 CLOCK_SLACK = 50 * MS
+ADDED_OFFSET = 80 * MS  # the link offset of every destination that is added
+NEVER = 1 << 80
 
 
 def now() -> int:
@@ -46,6 +49,7 @@ class Listing(NamedTuple):
     done: int
     confirmed: bool
     rows: dict[str, list[Any]]
+    streamed: bool = False  # pieced together from events
 
 
 class Fault(NamedTuple):
@@ -71,6 +75,7 @@ class Run(NamedTuple):
     late: bool
     unread_before: bool  # the reader lost frames just before this run
     skew: int  # the largest, in true capture time
+    skew_at_start: int = 0  # the same, without the end of the audio
 
 
 class Destination(NamedTuple):
@@ -98,6 +103,12 @@ class Record:
     outputs: dict[str, list[Run]] = field(default_factory=dict)
     crashes: list[str] = field(default_factory=list)
     sample: list[str] = field(default_factory=list)  # one clean frame's levels, in hex
+    edits: list[Call] = field(default_factory=list)  # verdicts on changes of plant and locks
+    editions: list[Json] = field(default_factory=list)
+    stopped: dict[str, bool] = field(default_factory=dict)  # whether each removed process ended
+    put_backs: dict[str, list[int]] = field(default_factory=dict)  # each destination's frames, by the history
+    jumps_ms: list[int] = field(default_factory=list)  # the size of each `clock_jump`
+    resumed_ticks: int = 0
 
     def named(self, role: str) -> list[str]:
         return [name for name, its_role in self.roles.items() if its_role == role]
@@ -121,6 +132,6 @@ def load(path: Path) -> Record:
     saved = json.loads(gzip.decompress(path.read_bytes()))
     saved["destinations"] = {name: Destination(*row) for name, row in saved["destinations"].items()}
     saved["outputs"] = {name: [Run(*row) for row in rows] for name, rows in saved["outputs"].items()}
-    for key, kind in (("calls", Call), ("listings", Listing), ("faults", Fault)):
-        saved[key] = [kind(*row) for row in saved[key]]
+    for key, kind in (("calls", Call), ("edits", Call), ("listings", Listing), ("faults", Fault)):
+        saved[key] = [kind(*row) for row in saved.get(key, [])]
     return Record(**saved)

@@ -11,7 +11,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from . import payload
-from .record import CLOCK_SLACK, MS, Destination, Record, Run, now
+from .record import ADDED_OFFSET, CLOCK_SLACK, MS, Destination, Record, Run, now
 
 ENTRY = struct.Struct("128sIIQQIII4x")
 LEVEL = struct.Struct("IIIBB2x")
@@ -25,7 +25,7 @@ def spread(instants: list[int]) -> int:
 
 
 class Output:
-    """One destination's slots."""
+    """One destination's slots. Sources go by their ids, since some are added after the reader starts."""
 
     def __init__(self, ring: mmap.mmap, index: int, record: Record) -> None:
         heads, entries = struct.unpack_from("QQ", ring, 16)
@@ -33,12 +33,11 @@ class Output:
             ring, entries + index * ENTRY.size
         )
         self.name: str = name.split(b"\0")[0].decode()
-        self.destination: Destination = record.destinations[self.name]
-        self.sources = list(record.sources)
+        self.destination: Destination = record.destinations.get(self.name, Destination("", ADDED_OFFSET))
         self.ring = ring
         # A cast view loads the head in one piece.
         self.head = memoryview(ring)[heads + 8 * index:heads + 8 * index + 8].cast("Q")
-        self.next: int = self.head[0] - 1
+        self.next: int = max(self.head[0] - 1, 0)
         self.looked = 0
         self.unread = False
         self.runs: list[Run] = []
@@ -64,10 +63,8 @@ class Output:
         playing = [essence for essence in found if essence]
         if len(playing) == 3:
             self.sample = contents
-        skew = max(
-            spread([essence.captured for essence in playing]),
-            spread([essence.captured_by_end for essence in playing]),
-        )
+        at_start = spread([essence.captured for essence in playing])
+        skew = max(at_start, spread([essence.captured_by_end for essence in playing]))
         # The picture gives the true due time. A frame is late only if it was seen missing after that.
         true_due = due + CLOCK_SLACK
         if found[0]:
@@ -75,13 +72,14 @@ class Output:
         return Run(
             frame,
             frame,
-            [None if level[0] == NO_SOURCE else self.sources[level[0]] for level in levels],
+            [None if level[0] == NO_SOURCE else str(level[0]) for level in levels],
             [level[4] for level in levels],
             [self.identify(level, contents[level], found[level], frame) for level in range(3)],
             due - self.destination.due(frame),
             self.looked > true_due + 5 * MS,
             self.unread,
             skew,
+            at_start,
         )
 
     def identify(self, level: int, data: bytes, found: payload.Essence | None, frame: int) -> str:
@@ -89,7 +87,7 @@ class Output:
             return "blank" if data == payload.BLANK[level] else "corrupt"
         if found.frame != (frame & 0xFFFF if level == 2 else frame):
             return "slipped"
-        return self.sources[found.identity // 256]
+        return str(found.identity // 256)
 
     def add(self, frame: Run) -> None:
         last = self.runs[-1] if self.runs else None
@@ -101,22 +99,49 @@ class Output:
             and not frame.unread_before
             and (last.skew > 15_000) == (frame.skew > 15_000)
         ):
-            self.runs[-1] = last._replace(last=frame.last, skew=max(last.skew, frame.skew))
+            self.runs[-1] = last._replace(
+                last=frame.last,
+                skew=max(last.skew, frame.skew),
+                skew_at_start=max(last.skew_at_start, frame.skew_at_start),
+            )
         else:
             self.runs.append(frame)
+
+
+def outputs_of(path: Path, record: Record) -> list[Output]:
+    """None until the node has made the ring."""
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        if file.read(8) == b"\0FABRING":
+            ring = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            version, count = struct.unpack_from("II", ring, 8)
+            assert version == 1, f"{path} has version {version}"
+            return [Output(ring, index, record) for index in range(count)]
+    return []
+
+
+def with_names(record: Record, outputs: dict[str, list[Run]], first: list[str]) -> dict[str, list[Run]]:
+    lists = [*(edition["sources"] for edition in record.editions), first]
+    names = {str(number): name for each in lists for number, name in enumerate(each) if name}
+
+    def named(run: Run) -> Run:
+        return run._replace(
+            labels=[label and names.get(label, label) for label in run.labels],
+            payloads=[found and names.get(found, found) for found in run.payloads],
+        )
+
+    return {name: [named(run) for run in runs] for name, runs in outputs.items()}
 
 
 def read(folder: Path, record: Record) -> tuple[dict[str, list[Run]], list[str]]:
     with suppress(PermissionError):  # as the plant does, so that a busy host costs the record no frames
         os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
-    outputs = []
-    for node in {destination.node for destination in record.destinations.values()}:
-        with (folder / "rings" / node).open("rb") as file:
-            ring = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-        magic, version, count = struct.unpack_from("8sII", ring)
-        assert (magic, version) == (b"\0FABRING", 1), f"{node}'s ring begins {magic!r}, version {version}"
-        outputs += [Output(ring, index, record) for index in range(count)]
+    outputs: list[Output] = []
+    opened: set[str] = set()
     while not (folder / "stop-reading").exists() and (folder / "plant.json").exists():
+        for name in set(os.listdir(folder / "rings")) - opened:
+            if found := outputs_of(folder / "rings" / name, record):
+                opened.add(name)
+                outputs += found
         for output in outputs:
             output.poll()
         (folder / "reading").touch()
@@ -127,6 +152,7 @@ def read(folder: Path, record: Record) -> tuple[dict[str, list[Run]], list[str]]
 @contextmanager
 def reading(folder: Path, record: Record) -> Iterator[None]:
     """Fills in the record's outputs with all that the rings show meanwhile."""
+    first = list(record.sources)
     with ProcessPoolExecutor(1, get_context("spawn")) as pool:
         result = pool.submit(read, folder, record)
         try:
@@ -137,4 +163,5 @@ def reading(folder: Path, record: Record) -> Iterator[None]:
             yield
         finally:
             (folder / "stop-reading").touch()
-        record.outputs, record.sample = result.result()
+        outputs, record.sample = result.result()
+        record.outputs = with_names(record, outputs, first)

@@ -20,10 +20,13 @@ ALWAYS = {
     "P2 require": "a bad route is rejected alone, or with all the others under `require: all`",
     "P2 past": "a frame that is past is rejected",
     "P2 withdrawn": "with its node in reach, a take that failed or was cancelled 1 s ahead never fires",
+    "P2 put_back": "a withdrawn take that fired is put back on a frame that the history names",
+    "P2 has_media": "a take that is not forced never cuts to a level of which nothing came",
+    "P2 forced": "a forced take never ends as `failed`",
     "P2 settles": "in the end every destination plays its last accepted take",
     "P3 aligned": "unmarked essences are within one sample in true capture time",
     "P3 two_clocks": "the same, where they come from two clocks",
-    "P3 marks": "a clock mark is never on the picture, nor on a route with one clock",
+    "P3 marks": "a clock mark is never on the picture, nor on a route with one clock unless it jumped",
     "P3 plays": "routes with two clocks are not muted throughout",
     "P4 live": "`live` means that the wanted sources were output, unmarked, within 3 s",
     "P4 quorum": "a replica that is cut off, or whose read is unconfirmed, shows nothing `live`",
@@ -35,6 +38,16 @@ ALWAYS = {
     "P5 never_fires": "a rejected take or a dry run never fires",
     "P5 keeps_routes": "a node drops its routes only when it restarts",
     "P6 shown": "protection is not `both` once a plane has had no path for 3 s",
+    "edit same_answer": "resends and look-ups of a change of plant or a lock agree with its first verdict",
+    "edit listed": "a confirmed read lists just what the accepted changes have added and not removed",
+    "edit plays": "an added destination plays its first route, in a ring of its own",
+    "edit ids": "an id never comes to mean another source or destination",
+    "edit in_use": "no change removes a source that is routed or being taken, or a locked destination",
+    "edit taken_up": "in the end there is one edition for each accepted change, and no process is behind",
+    "edit stops": "a removed process ends",
+    "lock rejects": "a route to a locked destination is rejected, unless it overrides",
+    "lock lifts": "a route meets a lock only while there is one",
+    "lock cancels": "a lock cancels the destination's takes that are over 1 s ahead",
     "no crash": "no process ends by itself, or refuses a documented fault",
 }
 # These also need every process to get a core when it wants one.
@@ -46,6 +59,7 @@ TIMELY = {
     "P5 plays_on": "every frame is clean while the registry is down or out of reach",
     "P5 held_fire": "a take that a node held before it was cut off fires on its frame",
     "P6 hitless": "every frame is clean while one router or link is lost",
+    "edit hitless": "every frame is clean while the plant is changed",
 }
 
 
@@ -71,11 +85,11 @@ class Verdict:
     def report(self) -> str:
         lines = []
         for title, statements, word in (("Must always hold", ALWAYS, "BROKEN"), ("Timing", TIMELY, "missed")):
-            lines.append(f"{title:32}    cases")
+            lines.append(f"{title:34}    cases")
             for name, text in statements.items():
                 result = f"{word} {self.failures[name]}" if self.failures[name] else "held"
                 lines.append(
-                    f"  {name:16}{result if self.cases[name] else 'NOT CHECKED':14}"
+                    f"  {name:18}{result if self.cases[name] else 'NOT CHECKED':14}"
                     f"{self.cases[name]:9}  {text}"
                 )
                 lines += [f"      {line}" for line in self.evidence[name]]

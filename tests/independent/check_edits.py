@@ -1,0 +1,135 @@
+"""Checks changes to the running plant, and locks."""
+
+from dataclasses import replace
+
+from .check_answers import told
+from .check_frames import check_contents
+from .history import Salvo, Take
+from .lives import Span, edits_of, locks_of, spans_of
+from .record import CLOCK_SLACK, NEVER, SECOND, Record
+from .verdict import Verdict
+
+
+def in_service(record: Record, verdict: Verdict) -> Record:
+    """The record with each added destination's output from its first clean frame until its removal."""
+    outputs = dict(record.outputs)
+    for name, span in spans_of(record).items():
+        if name not in record.destinations:
+            continue
+        runs = outputs.pop(name, [])
+        first = next((index for index, run in enumerate(runs) if not any(run.marks)), len(runs))
+        source = next(each for each in span.opening.body["adds"] if each in record.sources)
+        plays = first < len(runs) and runs[first].payloads == [source] * 3
+        verdict.expect("edit plays", plays, lambda: f"{name} began with {runs[:first + 1]}")
+        end = record.destinations[name].first_due_from(span.surely_until - CLOCK_SLACK)
+        for run in runs[:first] + [run for run in runs if run.first >= end]:
+            check_contents(record, name, run, verdict)
+        if kept := [run._replace(last=min(run.last, end - 1)) for run in runs[first:] if run.first < end]:
+            outputs[name] = kept
+    return replace(record, outputs=outputs)
+
+
+def check_answers(record: Record, verdict: Verdict) -> None:
+    first = {call.id: call for call in reversed(record.edits)}
+    for call in record.edits:
+        if call is not first[call.id]:
+            verdict.expect(
+                "edit same_answer",
+                call.reply.get("outcome") == first[call.id].reply["outcome"],
+                lambda: f"{told(record, first[call.id])} BUT {told(record, call)}",
+            )
+
+
+def check_listed(record: Record, spans: dict[str, Span], verdict: Verdict) -> None:
+    added = {name for call in record.edits for name in call.body.get("adds", [])} - set(record.sources)
+    for listing in record.listings:
+        for name in added if listing.confirmed else []:
+            if (name in record.destinations) == (listing.what == "destinations"):
+                span = spans.get(name)
+                if name in listing.rows:
+                    right = span and span.perhaps(listing.sent, listing.done)
+                else:
+                    right = not (span and span.surely(listing.sent, listing.done))
+                verdict.expect(
+                    "edit listed",
+                    right,
+                    lambda: f"{listing.via} at {record.at(listing.sent)} (events: {listing.streamed}) "
+                    f"{'lists' if name in listing.rows else 'lacks'} {name}, {span and span.told(record)}",
+                )
+
+
+def check_editions(record: Record, verdict: Verdict) -> None:
+    names: dict[tuple[str, int], str] = {}
+    for edition in record.editions:
+        moved = [
+            name
+            for kind in ("sources", "destinations")
+            for number, name in enumerate(edition[kind])
+            if name and names.setdefault((kind, number), name) != name
+        ]
+        verdict.expect("edit ids", not moved, lambda: f"edition {edition['edition']} moved {moved}")
+    changes = len(edits_of(record, "apply"))
+    for via, last in {edition["via"]: edition for edition in record.editions}.items():
+        verdict.expect(
+            "edit taken_up",
+            (last["edition"], last["behind"]) == (changes, []),
+            lambda: f"after {changes} changes {via} has edition {last['edition']}; behind: {last['behind']}",
+        )
+    for name, stopped in record.stopped.items():
+        verdict.expect("edit stops", stopped, lambda: f"{name} still runs")
+
+
+def check_in_use(record: Record, takes: dict[str, list[Take]], verdict: Verdict) -> None:
+    locks = locks_of(record)
+    removals = {call.id: call for call in reversed(record.edits) if "removes" in call.body}
+    for call in removals.values():
+        names = call.body["removes"]
+        users = [name for name in names for span in locks[name] if span.surely(call.sent, call.done)]
+        for destination, its_takes in takes.items():
+            stand = [take for take in its_takes if take.state == "accepted"]
+            users += [
+                f"{destination} by {take}"
+                for take in stand
+                if destination not in names
+                and take.levels.get(0) in names
+                and not any(take.before(other) and other.sent < call.done for other in stand)
+            ]
+        verdict.expect(
+            "edit in_use",
+            not users or call.reply["outcome"] == "rejected",
+            lambda: f"{users}: {told(record, call)}",
+        )
+
+
+def check_locks(
+    record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]], verdict: Verdict
+) -> None:
+    locks = locks_of(record)
+    for salvo in salvos.values():
+        for call in salvo.verdicts[:1]:
+            asked = salvo.calls[0].sent, call.done
+            for route in call.reply["routes"]:
+                spans = locks[route["destination"]]
+                if route.get("locked"):
+                    right = any(span.perhaps(*asked) for span in spans)
+                    verdict.expect("lock lifts", right, lambda: told(record, call))
+                if any(span.surely(*asked) for span in spans) and not salvo.body.get("override"):
+                    verdict.expect("lock rejects", route["state"] == "rejected", lambda: told(record, call))
+    for name, its_takes in takes.items():
+        for span in locks[name]:
+            for take in its_takes:
+                due = record.destinations[name].due(take.place) if take.acknowledged < NEVER else 0
+                if take.acknowledged < span.opening.sent and span.opening.done + SECOND < due:
+                    verdict.expect(
+                        "lock cancels",
+                        take.state == "cancelled",
+                        lambda: f"{name}: {take}, {span.told(record)}",
+                    )
+
+
+def check(record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]], verdict: Verdict) -> None:
+    check_answers(record, verdict)
+    check_listed(record, spans_of(record), verdict)
+    check_editions(record, verdict)
+    check_in_use(record, takes, verdict)
+    check_locks(record, salvos, takes, verdict)

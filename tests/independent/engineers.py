@@ -1,0 +1,180 @@
+"""Engineers, who grow and shrink the running plant and lock destinations. They judge nothing."""
+
+import itertools
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
+from functools import partial
+
+from .clients import VERDICTS, Clients
+from .parts import Part, draw_part, plant_text
+from .plant import wait_for
+from .record import ADDED_OFFSET, CLOCK_SLACK, FRAME, SECOND, Call, Destination, Fault, Json, now
+
+PATHS = {"apply": "admin/plant", "lock": "locks", "unlock": "unlock"}
+
+
+class Engineers:
+    def __init__(self, clients: Clients, seed: int) -> None:
+        self.clients, self.plant, self.record, self.seed = clients, clients.plant, clients.record, seed
+        self.stopping = clients.stopping
+        self.numbers = itertools.count(1)
+        self.editing = threading.RLock()  # there is one plant file, so changes go one at a time
+        self.parts: list[Part] = []
+        self.removed: list[str] = []
+
+    def tasks(self) -> list[Callable[[], None]]:
+        return [*(partial(self.rebuild, name) for name in self.clients.benches), self.keep_locks]
+
+    def edit(self, draw: random.Random, action: str, body: Json, noted: Json | None = None) -> bool:
+        """Sends until there is a verdict, and sometimes once more. `noted` is recorded for the body."""
+        name, sent = f"{action}-{next(self.numbers)}", now()
+        for _ in range(draw.choice([1, 2])):
+            while True:
+                via, timeout = draw.choice(self.clients.replicas), draw.choice([0.015, 0.5, 1])
+                answer = self.plant.ask(via, "POST", f"/api/v1/{PATHS[action]}", body | {"id": name}, timeout)
+                if answer.status in VERDICTS:
+                    break
+                if answer.status not in (0, 503, 504) or now() > sent + 60 * SECOND:
+                    raise RuntimeError(f"{name} got {answer}")
+                time.sleep(0.05)
+            call = Call(action, name, noted or body, via, sent, now(), answer.status, answer.body)
+            self.record.edits.append(call)
+        return bool(answer.body["outcome"] == "accepted")
+
+    def change(self, draw: random.Random, part: Part, direction: str) -> bool:
+        with self.editing:
+            parts = [each for each in self.parts if each is not part] + [part] * (direction == "adds")
+            body = {"toml": plant_text(draw, parts), "force": direction == "removes"}
+            if not self.edit(draw, "apply", body, {direction: part.names}):
+                return False
+            self.parts = parts
+            if direction == "adds":  # its source's id must be seen before the source goes again
+                wait_for(lambda: part.source in self.read_edition(draw.choice(self.clients.replicas)), 30)
+            else:
+                self.removed += part.processes
+            return True
+
+    def read_edition(self, via: str) -> list[str | None]:
+        answer = self.plant.ask(via, "GET", "/api/v1/plant/edition", timeout=0.5)
+        if answer.status != 200:
+            return []
+        self.record.editions.append(answer.body | {"via": via, "done": now()})
+        return list(answer.body["sources"])
+
+    def until_live(self, draw: random.Random, name: str) -> bool:
+        while not self.stopping.wait(0.1):
+            via = draw.choice(self.clients.replicas)
+            row = self.plant.ask(via, "GET", f"/api/v1/destinations/{name}", timeout=0.5).body
+            if row.get("status") == "live":
+                return True
+        return False
+
+    def take(self, draw: random.Random, name: str, source: str, ahead: int = 0) -> int:
+        """Returns the instant named, or 0."""
+        body: Json = {"id": f"take-{next(self.numbers)}", "routes": [{"destination": name, "source": source}]}
+        if ahead:
+            body["frame"] = now() // FRAME + ahead
+        while not self.stopping.is_set():
+            call = self.clients.call(draw.choice(self.clients.replicas), "POST", body["id"], body, 0.5)
+            if call.status in VERDICTS:
+                return call.reply["time_ns"] or 0
+            time.sleep(0.05)
+        return 0
+
+    def take_and_see(self, draw: random.Random, name: str, source: str) -> bool:
+        self.stopping.wait((self.take(draw, name, source) + CLOCK_SLACK - now()) / SECOND)
+        return self.until_live(draw, name)
+
+    def restart(self, name: str) -> None:
+        earliest = now()
+        self.plant.signal(name, signal.SIGKILL)
+        self.plant.has_ended(name, within=30)
+        dead = now()
+        self.plant.start(name)
+        wait_for(lambda: self.plant.ask(name, "GET", "/healthz").status == 200, 30)
+        self.record.faults.append(Fault("kill", [name], earliest, dead, dead, now()))
+
+    @contextmanager
+    def paused(self, name: str) -> Iterator[None]:
+        """It stays paused until after it should have stopped, had it been removed meanwhile."""
+        earliest = now()
+        self.plant.signal(name, signal.SIGSTOP)
+        start = now()
+        try:
+            yield
+            time.sleep(2.5)
+        finally:
+            end = now()
+            self.plant.signal(name, signal.SIGCONT)
+            self.record.faults.append(Fault("pause", [name], earliest, start, end, now()))
+
+    def remove_in_use(self, draw: random.Random, part: Part, bench: str) -> bool:
+        """Tries to remove what is locked or routed, or is being taken at that very moment."""
+        way = draw.choice(["locked", "routed", "racing", "racing"])
+        if way == "locked":
+            self.edit(draw, "lock", {"destinations": [part.destination], "reason": "on air"})
+            gone = self.change(draw, part, "removes")
+            if not gone:
+                self.edit(draw, "unlock", {"destinations": [part.destination]})
+            return gone
+        ahead = draw.choice([0, 0, 15])
+        if way == "routed":
+            self.take(draw, bench, part.source, ahead)
+            return self.change(draw, part, "removes")
+        arguments = (random.Random(draw.random()), bench, part.source, ahead)
+        racer = threading.Timer(draw.uniform(0, 0.02), self.take, arguments)
+        with self.editing:
+            racer.start()
+            gone = self.change(draw, part, "removes")
+        racer.join()
+        return gone
+
+    def rebuild(self, bench: str) -> None:
+        """Adds a part, uses it and removes it, again and again. `bench` is this engineer's own monitor."""
+        draw, turns = random.Random(f"{self.seed} {bench}"), self.clients.turns[bench]
+        while not self.stopping.wait(draw.uniform(0, 0.5)):
+            part = draw_part(draw, next(self.numbers))
+            self.record.sources[part.source] = [part.sender] * 3
+            self.record.destinations[part.destination] = Destination(part.player, ADDED_OFFSET)
+            if not self.change(draw, part, "adds"):
+                continue
+            if not wait_for(lambda: self.plant.adopt(part.processes), 30):
+                self.record.crashes.append(f"{part.processes} were added and never started")
+                return
+            if not self.until_live(draw, part.destination):
+                return
+            nodes = [name for name in part.processes if name in (part.sender, part.player)]
+            if nodes and draw.random() < 0.4:
+                self.restart(draw.choice(nodes))
+            if not self.take_and_see(draw, part.destination, next(turns)):
+                return
+            self.record.crashes += [f"{name} ended" for name in part.processes if self.plant.has_ended(name)]
+            with self.paused(draw.choice(nodes)) if nodes and draw.random() < 0.3 else nullcontext():
+                gone = self.remove_in_use(draw, part, bench)
+            while not gone:
+                if not self.take_and_see(draw, bench, next(turns)):
+                    return
+                gone = self.change(draw, part, "removes")
+
+    def keep_locks(self) -> None:
+        draw = random.Random(f"{self.seed} locks")
+        while not self.stopping.wait(draw.uniform(0, 0.3)):
+            names = draw.sample(self.clients.busy, 3)
+            self.edit(draw, "lock", {"destinations": names, "reason": "on air"})
+            self.stopping.wait(draw.uniform(0, 1.5))
+            self.edit(draw, "unlock", {"destinations": names})
+
+    def settle(self) -> None:
+        """Once the plant has healed: who is behind, who lingers, and what each edit's look-up says."""
+        for via in self.clients.replicas:
+            wait_for(lambda: bool(self.read_edition(via)) and not self.record.editions[-1]["behind"], 10)
+        wait_for(lambda: all(map(self.plant.has_ended, self.removed)), 10)
+        self.record.stopped = {name: self.plant.has_ended(name) for name in self.removed}
+        edits = {call.id: call for call in self.record.edits}
+        for call, via in zip(edits.values(), itertools.cycle(self.clients.replicas)):
+            answer = self.plant.ask(via, "GET", f"/api/v1/salvos/{call.id}", timeout=10)
+            self.record.edits.append(call._replace(done=now(), status=answer.status, reply=answer.body))
