@@ -52,7 +52,7 @@ class Follower:
         if tick["time"]:
             seconds, nanoseconds = map(int, tick["time"].split(":"))
             instant = seconds * SECOND + nanoseconds
-            span = instant - CLOCK_SLACK, min(now(), instant + CLOCK_SLACK)
+            span = instant - CLOCK_SLACK, now()
             self.record.listings.append(
                 Listing("destinations", via, *span, tick["confirmed"], self.rows, True)
             )
