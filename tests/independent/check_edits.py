@@ -6,12 +6,12 @@ from .check_answers import told
 from .check_frames import check_contents
 from .history import Salvo, Take
 from .lives import Span, edits_of, locks_of, spans_of
-from .record import CLOCK_SLACK, NEVER, SECOND, Record
+from .record import NEVER, SECOND, Record
 from .verdict import Verdict
 
 
-def in_service(record: Record, verdict: Verdict) -> Record:
-    """The record with each added destination's output from its first clean frame until its removal."""
+def once_playing(record: Record, verdict: Verdict) -> Record:
+    """The record with each added destination's output from its first clean frame."""
     outputs = dict(record.outputs)
     for name, span in spans_of(record).items():
         if name not in record.destinations:
@@ -21,11 +21,10 @@ def in_service(record: Record, verdict: Verdict) -> Record:
         source = next(each for each in span.opening.body["adds"] if each in record.sources)
         plays = first < len(runs) and runs[first].payloads == [source] * 3
         verdict.expect("edit plays", plays, lambda: f"{name} began with {runs[:first + 1]}")
-        end = record.destinations[name].first_due_from(span.surely_until - CLOCK_SLACK)
-        for run in runs[:first] + [run for run in runs if run.first >= end]:
+        for run in runs[:first]:
             check_contents(record, name, run, verdict)
-        if kept := [run._replace(last=min(run.last, end - 1)) for run in runs[first:] if run.first < end]:
-            outputs[name] = kept
+        if runs[first:]:
+            outputs[name] = runs[first:]
     return replace(record, outputs=outputs)
 
 

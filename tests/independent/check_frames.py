@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 
+from .lives import spans_of
 from .reach import CUTS, STEPS, aftermath, harms_media, is_of_one_plane, is_of_registry
 from .record import CLOCK_MARKS, CLOCK_SLACK, FRAME, MS, NEVER, SECOND, STARTING, Record, Run
 from .verdict import Verdict
@@ -107,9 +108,14 @@ def check(record: Record, verdict: Verdict) -> None:
             )
         ]
     )
+    added = spans_of(record)
     for name, runs in record.outputs.items():
         for run in runs:
             check_contents(record, name, run, verdict)
+        if name in added:  # no frame is owed once its removal is asked for
+            end = record.destinations[name].first_due_from(added[name].surely_until - CLOCK_SLACK)
+            runs = [run._replace(last=min(run.last, end - 1)) for run in runs if run.first < end]
+        for run in runs:
             check_clean(record, name, run, not any(run.marks) and not run.late, edges, verdict)
         for old, new in zip(runs, runs[1:]):
             check_routes_kept(record, name, old, new, verdict)

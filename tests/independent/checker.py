@@ -46,7 +46,7 @@ def summary(record: Record, salvos: dict[str, Salvo]) -> list[str]:
 def check(record: Record) -> Verdict:
     verdict = Verdict()
     salvos = salvos_of(record)
-    serving = check_edits.in_service(record, verdict)
+    serving = check_edits.once_playing(record, verdict)
     takes = takes_of(serving, salvos)
     check_edits.check(record, salvos, takes, verdict)
     check_answers.check(record, salvos, verdict)

@@ -68,7 +68,7 @@ def plain_cuts(record: Record, salvos: dict[str, Salvo]) -> Iterator[tuple[str, 
 
 def forged_outputs(record: Record, name: str, index: int, take: Take) -> Iterator[Forgery]:
     runs = record.outputs[name]
-    old, new = runs[index - 1 : index + 1]
+    old, new = runs[index - 1:index + 1]
     yield "P2 named_cut", with_runs(
         record, name, index - 1, old._replace(last=old.last - 1), new._replace(first=old.last)
     )

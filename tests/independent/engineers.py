@@ -89,28 +89,23 @@ class Engineers:
         self.stopping.wait((self.take(draw, name, source) + CLOCK_SLACK - now()) / SECOND)
         return self.until_live(draw, name)
 
-    def restart(self, name: str) -> None:
-        earliest = now()
-        self.plant.signal(name, signal.SIGKILL)
-        self.plant.has_ended(name, within=30)
-        dead = now()
-        self.plant.start(name)
-        wait_for(lambda: self.plant.ask(name, "GET", "/healthz").status == 200, 30)
-        self.record.faults.append(Fault("kill", [name], earliest, dead, dead, now()))
-
     @contextmanager
-    def paused(self, name: str) -> Iterator[None]:
-        """It stays paused until after it should have stopped, had it been removed meanwhile."""
+    def halted(self, kind: str, name: str, seconds: float) -> Iterator[None]:
+        """Kills or pauses an added node, until so long after the block."""
         earliest = now()
-        self.plant.signal(name, signal.SIGSTOP)
+        self.plant.signal(name, signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+        self.plant.has_ended(name, within=30 if kind == "kill" else 0)
         start = now()
         try:
             yield
-            time.sleep(2.5)
+            time.sleep(seconds)
         finally:
             end = now()
+            if kind == "kill":
+                self.plant.start(name)
             self.plant.signal(name, signal.SIGCONT)
-            self.record.faults.append(Fault("pause", [name], earliest, start, end, now()))
+            wait_for(lambda: self.plant.has_ended(name) or self.plant.is_healthy(name), 30)
+            self.record.faults.append(Fault(kind, [name], earliest, start, end, now()))
 
     def remove_in_use(self, draw: random.Random, part: Part, bench: str) -> bool:
         """Tries to remove what is locked or routed, or is being taken at that very moment."""
@@ -149,11 +144,14 @@ class Engineers:
                 return
             nodes = [name for name in part.processes if name in (part.sender, part.player)]
             if nodes and draw.random() < 0.4:
-                self.restart(draw.choice(nodes))
+                with self.halted("kill", draw.choice(nodes), 0):
+                    pass
             if not self.take_and_see(draw, part.destination, next(turns)):
                 return
             self.record.crashes += [f"{name} ended" for name in part.processes if self.plant.has_ended(name)]
-            with self.paused(draw.choice(nodes)) if nodes and draw.random() < 0.3 else nullcontext():
+            away = nodes and draw.random() < 0.4  # it learns that it was removed only when it returns
+            kind = draw.choice(["kill", "pause"])
+            with self.halted(kind, draw.choice(nodes), 2.5) if away else nullcontext():
                 gone = self.remove_in_use(draw, part, bench)
             while not gone:
                 if not self.take_and_see(draw, bench, next(turns)):

@@ -213,7 +213,7 @@ class Faults:
                 self.plant.signal(name, signal.SIGCONT)
             ended.append(fault._replace(end=end))
         for fault in ended:  # a busy host can take seconds to start a process
-            wait_for(lambda: self.plant.ask(fault.targets[0], "GET", "/healthz").status == 200, 30)
+            wait_for(lambda: self.plant.is_healthy(fault.targets[0]), 30)
             self.record.faults.append(fault._replace(latest=now()))
 
     def note_crashes(self) -> None:

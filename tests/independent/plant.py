@@ -133,6 +133,9 @@ class Plant:
         finally:
             connection.close()
 
+    def is_healthy(self, name: str) -> bool:
+        return self.ask(name, "GET", "/healthz").status == 200
+
     def has_ended(self, name: str, within: float = 0) -> bool:
         return bool(select.select([self.handles[name]], [], [], within)[0])
 
@@ -145,8 +148,9 @@ class Plant:
             signal.pidfd_send_signal(self.handles[name], number)
 
     def start(self, name: str) -> None:
-        os.close(self.handles[name])
+        old = self.handles[name]
         self.handles[name] = os.pidfd_open(self.spawn(name, self.processes[name]["argv"]).pid)
+        os.close(old)
 
     def stop(self) -> None:
         for name in self.handles:
