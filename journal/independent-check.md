@@ -6,7 +6,7 @@ share would pass every drill. `tests/independent/` was written from the promises
 ## Choices
 
 - **Record first, judge afterwards.** The checker sees only a saved record, so a failure can be studied without repeating it, and forged
-  records can show that each statement can fail. All 39 forgeries are caught.
+  records can show that each statement can fail. All 56 forgeries are caught.
 - **Each destination is given the sources in turn.** An output then shows which request it came from, so no search over orders is needed.
 - **Frames are stored as runs of like frames**, and decoded bytes are cached, since many destinations output the same ones. That lets one
   Python process read 5,400 frames a second.
@@ -32,13 +32,35 @@ the host, but not all were looked into, and no run was on a quiet machine.
 ## Found
 
 - **A look-up can name a frame on which nothing cut.** A take that misses, and is replaced by a later one before it fires, stays `accepted`
-  with the frame that it missed and no flag: 10 to 130 routes a run. Nothing wrong plays, but a client cannot tell from the look-up. Open.
+  with the frame that it missed and no flag: 10 to 130 routes a run. Nothing wrong plays, but a client could not tell from the look-up,
+  which now says `replaced`.
 - **One router kill muted 25 two-clock frames** (`clock_unconfirmed`, 0.3 s after the kill, 80 ms link offset), against P6. It did not
   recur in 26 router kills and pauses on a later build, and the host stalled in that run. The cause is unknown.
 - The manual did not say what the true time of a fault's `start_ns` is.
 
+## Changes to a running plant
+
+Three engineers each add a source and a destination, at times with new nodes or a second router on one plane, use them and remove them: about
+two editions a second, under the same faults. They also try to remove what is locked, routed or being taken at that moment, and nodes that
+are dead or paused. A change excuses nothing on the other routes, so every earlier statement also tests that survivors keep their takes.
+
+What an event stream adds up to at each tick is recorded as one more status read. That needed no statements of its own.
+
+- **A take that had cut was looked up as `cancelled`**, if its destination was removed by force within about 0.2 s of the cut, though status
+  had shown it `live`. It came in about half of all runs (seed 102).
+- **A tick's rows were newer than its time**, by over 0.5 s with control delayed (seeds 110 and 111). The time is when the read began, and the read
+  waits for a quorum. The manual was wrong.
+- **A replica whose oscillator steps back** accepted 3 past frames and showed 78 old levels as `wanted`, in 14 jumps of replicas (seed 127, with the
+  faults changed to those alone). Outputs were right. It is a known fault, and the check does not step replicas.
+- 55 jumps of 3 ms to 4 s in nodes and routers (seeds 120 to 123, likewise) broke nothing.
+- A folder and a backup written by 0.1.0 opened whole, upgraded all at once or one process at a time.
+
 ## Wrong guesses
 
+- A source whose clock had gone back 3 ms seemed misaligned by 444 us for a second. The check had reckoned back from the audio's last block at the
+  nominal rate, while the clock ran 1% fast to catch up. For 3 s after a jump, one clock's essences are now compared at the frame's start.
+  That is also asked of the frame in which a step falls, which used to be excused.
+- A take on an added destination seemed lost. It cut 50 ms before the removal was sent, and the check had dropped those frames.
 - Two takes seemed to cut twice. Both were put-backs of one level after a cut-off node had fired a cancelled breakaway, and the checker
   counted the levels that had not changed. It now looks only at those that did.
 - A paused replica seemed to crash with no log line. The shell job that had started the run ended at that moment, and a stopped `sleep` gets
