@@ -47,7 +47,7 @@ void put(void* base, std::size_t offset, const Value& value) {
 
 }  // namespace
 
-Stage::Stage(JudgeOptions options, std::string_view rate)
+Stage::Stage(const JudgeOptions& options, std::string_view rate)
     : plant_(parse_plant(fmt::format("house_rate = {}{}", rate, kPlant))),
       judge_(plant_, options),
       origin_(frame_at(kStart, plant_.house_rate)),
