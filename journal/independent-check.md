@@ -47,7 +47,7 @@ are dead or paused. A change excuses nothing on the other routes, so every earli
 What an event stream adds up to at each tick is recorded as one more status read. That needed no statements of its own.
 
 - **A take that had cut was looked up as `cancelled`**, if its destination was removed by force within about 0.2 s of the cut, though status
-  had shown it `live`. It came in about half of all runs (seed 102).
+  had shown it `live`. It came in about half of all runs (seed 102). Such a take now stays `accepted`.
 - **A tick's rows were newer than its time**, by over 0.5 s with control delayed (seeds 110 and 111). The time is when the read began, and the read
   waits for a quorum. The manual was wrong.
 - **A replica whose oscillator steps back** accepted 3 past frames and showed 78 old levels as `wanted`, in 14 jumps of replicas (seed 127, with the
@@ -60,6 +60,7 @@ What an event stream adds up to at each tick is recorded as one more status read
 - A source whose clock had gone back 3 ms seemed misaligned by 444 us for a second. The check had reckoned back from the audio's last block at the
   nominal rate, while the clock ran 1% fast to catch up. For 3 s after a jump, one clock's essences are now compared at the frame's start.
   That is also asked of the frame in which a step falls, which used to be excused.
+- An added node's 3.6 s of black seemed unexcused (seed 208). It had restarted while two replicas were dead, which the manual allows.
 - A take on an added destination seemed lost. It cut 50 ms before the removal was sent, and the check had dropped those frames.
 - Two takes seemed to cut twice. Both were put-backs of one level after a cut-off node had fired a cancelled breakaway, and the checker
   counted the levels that had not changed. It now looks only at those that did.

@@ -1,9 +1,10 @@
 """Checks what each frame holds, and whether the frames that no fault excuses are clean."""
 
 from bisect import bisect_right
+from dataclasses import replace
 
 from .lives import spans_of
-from .reach import CUTS, STEPS, aftermath, harms_media, is_of_one_plane, is_of_registry
+from .reach import CUTS, STEPS, aftermath, harms_media, is_of_one_plane, is_of_registry, until_routed
 from .record import CLOCK_MARKS, CLOCK_SLACK, FRAME, MS, NEVER, SECOND, STARTING, Record, Run
 from .verdict import Verdict
 
@@ -94,6 +95,7 @@ def check_clean(record: Record, name: str, run: Run, clean: bool, edges: list[in
 
 
 def check(record: Record, verdict: Verdict) -> None:
+    record = replace(record, faults=[until_routed(record, fault) for fault in record.faults])
     edges = sorted(
         [NEVER]
         + [call.sent + after for call in record.edits if call.method == "apply" for after in (0, SETTLING)]

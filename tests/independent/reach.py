@@ -34,6 +34,18 @@ def harms_media(record: Record, fault: Fault, nodes: set[str]) -> bool:
     return fault.kind in (*HALTS, "isolate", *STEPS) and bool(nodes & set(fault.targets))
 
 
+def until_routed(record: Record, fault: Fault) -> Fault:
+    """A node that starts with no quorum in reach plays black, so its kill lasts until there is one."""
+    node = fault.targets[0]
+    if fault.kind != "kill" or all(node != each.node for each in record.destinations.values()):
+        return fault
+    others = [other for other in record.during(fault.end, fault.latest) if other is not fault]
+    if not without_quorum(record, node, others):
+        return fault
+    barring = [other for other in others if is_of_registry(record, other) or other.kind in CUTS]
+    return fault._replace(latest=max(each.latest for each in [fault, *barring]))
+
+
 def aftermath(record: Record, start: int, end: int) -> list[Fault]:
     """The faults that acted in this span, or so shortly before that the plant may still be recovering."""
     return record.during(start - 3 * SECOND, end)
