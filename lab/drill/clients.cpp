@@ -163,11 +163,11 @@ void Clients::poll_nodes() {
   harness_.at(harness_.now() + kNodePoll, [this] { poll_nodes(); });
 }
 
-void Clients::poll_destinations(Nanos period) {
+void Clients::poll_destinations(Nanos period, bool look_up) {
   if (!polling_) return;
   list_destinations(plant_.replicas[polls_++ % plant_.replicas.size()]);
-  look_up_salvos(false);
-  harness_.at(harness_.now() + period, [this, period] { poll_destinations(period); });
+  if (look_up) look_up_salvos(false);
+  harness_.at(harness_.now() + period, [=, this] { poll_destinations(period, look_up); });
 }
 
 void Clients::list_destinations(ProcessId via, OnResponse done) {

@@ -26,7 +26,7 @@ class Clients {
   void add_fault(const Fault& fault);  // for the operators' paths
 
   void poll_nodes();  // from now on
-  void poll_destinations(Nanos period);
+  void poll_destinations(Nanos period, bool look_up = true);
   void look_up_put_backs();
   void look_up_salvos(bool last);
   void list_destinations(ProcessId via, OnResponse done = {});

@@ -15,8 +15,7 @@ namespace {
 
 // Status is checked against the outputs of the moment, so witnesses watch on through the last questions.
 constexpr Nanos kLastQuestions = kRequestTimeout;
-
-constexpr int kOpenConnections = 96;  // to each replica
+constexpr Nanos kTimeToConnect = 2s;
 
 TrueTime end_of_watch(const Drill& drill, const Script& script, TrueTime begin) {
   return begin + script.length() + drill.settle + kLastQuestions;
@@ -25,7 +24,7 @@ TrueTime end_of_watch(const Drill& drill, const Script& script, TrueTime begin) 
 // This one thread stands for many operators, and in a surge it could not shake hands for them all at once.
 void open_connections(const Plant& plant, Harness& harness) {
   for (const ProcessId replica : plant.replicas) {
-    for (int i = 0; i < kOpenConnections; ++i)
+    for (std::size_t i = 0; i < kWitnessConnections; ++i)
       harness.request(replica, {"GET", "/healthz"}, [](const auto&) {});
   }
 }
@@ -36,7 +35,7 @@ Usage attend(const Plant& plant, const Drill& drill, Script& script, const Witne
   if (harness.now() + drill.warm_up > begin) throw std::invalid_argument("--begin leaves no time to warm up");
   Clients clients(plant, drill.seed, harness, judge, nullptr);
   Injuries injuries(plant, harness, clients, judge);
-  harness.run_until(begin - drill.warm_up);
+  harness.run_until(begin - drill.warm_up - kTimeToConnect);
   if (options.operate) {
     open_connections(plant, harness);
     clients.poll_nodes();
@@ -47,7 +46,7 @@ Usage attend(const Plant& plant, const Drill& drill, Script& script, const Witne
   judge.begin(begin);
   if (options.operate) {
     script.play(harness, clients, injuries);
-    clients.poll_destinations(drill.poll);
+    clients.poll_destinations(drill.poll, !options.look_up_last);
   }
   harness.run_until(begin + script.length());
   const Usage spent = harness.usage().since(before);

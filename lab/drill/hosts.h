@@ -8,8 +8,9 @@ namespace fabric::lab {
 
 struct WitnessOptions {
   RunningOptions running;
-  std::uint32_t begin = 0;  // of the measured time, in Unix seconds
-  bool operate = false;     // this host sends the traffic
+  std::uint32_t begin = 0;    // of the measured time, in Unix seconds
+  bool operate = false;       // this host sends the traffic
+  bool look_up_last = false;  // and asks after no salvo until the end
 };
 
 boost::json::object witness(const Plant& plant, const Drill& drill, const WitnessOptions& options);

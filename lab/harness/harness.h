@@ -87,6 +87,8 @@ struct RealOptions {
   Timing timing = Timing::judge;
 };
 
+inline constexpr std::size_t kWitnessConnections = 128;  // to each replica, besides those for lookups
+
 // This host's part of a plant that `fabric up --test-signal` is already running.
 struct RunningOptions {
   std::filesystem::path dir;  // empty: this host has none

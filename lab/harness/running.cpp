@@ -1,6 +1,7 @@
 // One host's part of a plant that something else has started, and that this program cannot harm.
 #include <boost/json/value_to.hpp>
 #include <deque>
+#include <map>
 
 #include "faults/json_fields.h"
 #include "lab/harness/files.h"
@@ -37,14 +38,13 @@ class RunningPlant final : public RealTime {
     watch(plant, options.dir, 0, judge);
   }
 
-  // The judge asks after hundreds of salvos at once. Each would open a connection, and with credentials the
-  // handshakes would hold up the takes that it is timing.
+  // Past these limits a request waits its turn, which counts toward its take. It would otherwise open a
+  // connection, and with credentials this one thread would spend a whole surge shaking hands.
   void request(ProcessId to, web::Request request, OnResponse done) override {
-    if (request.method != "GET" || !request.target.starts_with("/api/v1/salvos/")) {
-      return RealTime::request(to, std::move(request), std::move(done));
-    }
-    lookups_.push_back({to, std::move(request), std::move(done)});
-    send_lookups();
+    const bool lookup = request.method == "GET" && request.target.starts_with("/api/v1/salvos/");
+    Queue& queue = lookup ? lookups_ : others_[to];
+    queue.waiting.push_back({to, std::move(request), std::move(done)});
+    send_from(queue);
   }
 
   void inject(const Fault& /*fault*/) override { refuse(); }
@@ -60,10 +60,15 @@ class RunningPlant final : public RealTime {
   }
 
  private:
-  struct Lookup {
+  struct Errand {
     ProcessId to;
     web::Request request;
     OnResponse done;
+  };
+
+  struct Queue {
+    std::size_t room = kWitnessConnections;  // for more open requests
+    std::deque<Errand> waiting;
   };
 
   void adopt(const std::filesystem::path& dir, std::uint64_t seed) {
@@ -75,23 +80,24 @@ class RunningPlant final : public RealTime {
     runtime::adopt_time_anchor(dir);
   }
 
-  void send_lookups() {
-    for (; !lookups_.empty() && open_lookups_ < kMostOpenLookups; lookups_.pop_front()) {
-      Lookup& next = lookups_.front();
-      ++open_lookups_;
-      RealTime::request(next.to, std::move(next.request), [this, done = std::move(next.done)](auto response) {
-        --open_lookups_;
-        done(std::move(response));
-        send_lookups();
-      });
+  void send_from(Queue& queue) {
+    for (; !queue.waiting.empty() && queue.room > 0; queue.waiting.pop_front()) {
+      Errand& next = queue.waiting.front();
+      --queue.room;
+      RealTime::request(next.to, std::move(next.request),
+                        [this, &queue, done = std::move(next.done)](auto response) {
+                          ++queue.room;
+                          send_from(queue);
+                          done(std::move(response));
+                        });
     }
   }
 
   static void refuse() { throw std::invalid_argument("a witness injects no faults"); }
 
   std::vector<pid_t> pids_;
-  std::deque<Lookup> lookups_;
-  std::size_t open_lookups_ = 0;
+  Queue lookups_{.room = kMostOpenLookups};
+  std::map<ProcessId, Queue> others_;
 };
 
 }  // namespace
