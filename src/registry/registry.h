@@ -13,7 +13,8 @@ namespace fabric {
 
 namespace registry {
 struct Context;
-}
+class Replica;
+}  // namespace registry
 
 using StatusCallback = std::function<void(std::shared_ptr<const StatusSnapshot>)>;
 
@@ -61,8 +62,7 @@ class Registry {
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
 
  private:
-  class Replica;
-  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<registry::Replica> replica_;
 };
 
 }  // namespace fabric
