@@ -81,6 +81,7 @@ class Planner {
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                             std::string& warning);
   std::string warn_of_mute(const Route& route) const;
+  static Nanos time_for(Fetch fetch);
 
   void name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan);
   Deadlines deadlines(const Plan& plan, Hinted hinted);
