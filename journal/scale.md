@@ -18,7 +18,7 @@ We read every table sized by the plant, started single real processes of both pl
 Once, 10 s into the traffic, all three replicas spent 80 to 100 ms in one wake-up. We did not find why.
 
 **Mending paths did not pay.** We guessed that searching afresh after each link change cost 5 to 10 ms in the media loop, and wrote an incremental
-search (`experiments/mended-paths/mend.patch`, tested against fresh searches). The guess was wrong: it cost 1.3 ms, under one tick. Mending took
+search (`experiments/mended-paths/run`, tested against fresh searches). The guess was wrong: it cost 1.3 ms, under one tick. Mending took
 a border router's loss to 0.27 ms, but left a core router's at 1.3 ms and made Larkspur no faster, so it was dropped. `build/paths_bench` times both cases.
 
 ## Judging across hosts
