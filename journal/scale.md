@@ -36,7 +36,66 @@ ordinary judge hears them afterwards. Only that design was built.
 We expected 350 Mbit/s between two machines, from an earlier look, and planned the quarter plant around it. These carried about 1 Gbit/s, so we also
 tried half, which lost frames for five seconds. In those, 226 frames were misaligned: one frame on each of two source nodes, every sample in its place,
 and 11 or 17 ms between the essences' true times. A clock jumps when it finds itself over 10 ms out, which fits, but the counters were not kept.
-The next step is to reproduce it in simulation with uncorrected one-way queueing on every path of a source node.
+It was [reproduced and fixed](clock-jumps.md). Four later runs with the full media, which lost 0.3% to 71% of their frames, had none misaligned.
+
+## The 22% that was a sample size
+
+Ten Larkspurs seemed to take 66 ms against 54. That was the worst of 49 salvos against the worst of 5, and a take's time is spread evenly over a
+frame of 20 ms. Fifty salvos of one Larkspur gave 58.0 ms, so the gap was 14%. It is distance: a hint crosses one more link of 2.5 ms, and the fetch
+crosses it twice, which comes to 8 ms. We removed nothing for it.
+
+## What the network carried
+
+Each measurement was contradicted by the next, because the limit is shared.
+
+| Test | Result | What we concluded |
+|---|---|---|
+| one pair | 1.6 to 2.3 Gbit/s at any datagram size | a Larkspur's core link, 0.7, fits |
+| a room on one machine (4.2 Gbit/s in) | 89.8% clean | six senders to one machine lost 9% at 5.4 offered, and none at 3.6. So rooms got two machines, each with border routers |
+| one Larkspur, 2.7 Gbit/s into each half room | 99.70% clean, and 87.15% an hour later, when one machine lost 0.7 cores to steal | marginal |
+| two Larkspurs | 42% clean with 2 ms ticks, 29% with 1 ms | no machine was past the limits above, yet round trips rose to 24 ms |
+| 36 machines at once | no loss at 1 Gbit/s each, 7% at 2, and 91 Gbit/s in all when offered 144 | the tunnels share their hosts' cores. Five and ten with the full media were not tried |
+
+A second limit is packets: a machine with a region's six core routers moved about 75,000 a second each way, with round trips of 10 to 18 ms.
+
+Touching memory before a run, to spare it the hypervisor's first-touch faults, was a mistake. The two thin Larkspurs run just after that lost 2% and 4%
+of their frames, all in their first 18 s, in stalls of about 190 ms. We think that the hypervisor was taking the freed pages back, which we did not confirm.
+
+## Starting 1,083 processes
+
+| What went wrong | Cause | Change |
+|---|---|---|
+| Seen by reading | Every host's `up` fetched all 90,000 destinations ten times a second. | It asks for those that do not play, and less often with more hosts. |
+| Links flapped for minutes, with 20 processes on 3 cores and 1 ms ticks | Real-time processes starved the tunnels. Paths took under 2% of a profile, so we did not revive the mended search. | More machines |
+| Two replicas knew 330 and 460 processes for good, with one thread at 100% in libcrypto | A handshake costs about 3 ms, so the listen queue was over 2 s long, which is a dialler's patience. Each handshake went to one that had gone: 19,319 refused for 339 made. | A connection whose hello has waited 1 s is closed unread. The plant then started in 13 to 19 s, and once in 43. |
+| A third of the hosts stopped during the start | After all processes had once been alive, `up --host` treated a stale one elsewhere as a failure. | It goes on waiting. No test covers this. |
+
+For the handshakes we also considered a limit on how many run at once, which a silent stranger could fill, and backing off at the dialler, which would slow every
+recovery from a partition.
+
+## 6,000 changes a second, for real
+
+First with 41 processes: 90,000 destinations at 5 frames a second. A replica's main thread took 0.2 to 0.4 cores, and acknowledgements 6 ms.
+
+In one of four such runs the network stalled for 190 ms, and replies then took up to 8 s. Every new miss sent a report at once, and a report repeats all
+observations that are not acknowledged, so the further a replica fell behind the more it got: 190 Mbit/s in place of 9. Early reports now wait for as
+long as the replica lags past 50 ms.
+
+Then with all 1,083 processes, four times. The first had overloaded machines. In the next two the witness failed before the registry did: its one thread opened
+a connection for every waiting request, and fell 7 and 17 s behind in handshakes. With 128 connections to a replica it kept up, and the surge
+overloaded the replicas: 3,600 requests a second, whose late entries are renamed, which is more entries, while operators resend after 200 ms. The leader changed once.
+We did not separate those causes. Batching small salvos into one push for each node, and shedding resends of an id that is already waiting, are the next things to try.
+
+In all four, our script stopped the plant before the witness had looked up every salvo, so renamed takes were called `unnamed_cut` or `lost_change`. Every one
+that we traced had an unanswered lookup, but P1 and P2 were not checked by those runs.
+
+## Faults across hosts
+
+The judge is now told of faults afterwards, so a cut-off site's mutes are excused and P4 and P5 are checked. Its first finding, 63 unnamed cuts and 3 rejected
+takes that fired, was its own fault. A take to a deaf room was renamed 6.7 s later, and the witness had stopped asking after 2 s. It now asks until the destination has been live.
+
+`microburst` misses its cold salvo's frame on real processes: 8 runs of 8 on idle 8-core machines, and 1 of 2 with the link declared at 2.5 Gbit/s in place of 4.
+The salvo needs 300 ms of 240 flows. The stalls that make the drill inconclusive come with that salvo, and were absent in 3 of 4 runs on memory that had been touched before.
 
 ## 180,000 seeds
 
