@@ -19,6 +19,7 @@ struct Cut {
   std::int64_t frame = 0;
   Window window;
   std::span<const FlowId> route;  // from `frame` on
+  TrueTime output;                // of `frame`: after it was due, if the node's clock is behind
 };
 
 // What a take has to do with a cut, from the best explanation to the worst.
@@ -63,7 +64,8 @@ class CutCheck {
                  previous ? previous->end : 0,
                  run.frame,
                  {previous ? last_written(*previous) : run.due, run.due},
-                 tape_.route(run)});
+                 tape_.route(run),
+                 std::max(run.due, run.seen)});
       }
       if (std::ranges::any_of(levels_, &LevelState::wrong)) discount(run);
       previous = &run;
@@ -111,7 +113,7 @@ class CutCheck {
 
   Fit fit(const Take& take, const Cut& cut) const {
     const Salvo& salvo = *take.salvo;
-    if (take.flows[cut.level] != cut.flow || salvo.due > cut.window.until) return Fit::none;
+    if (take.flows[cut.level] != cut.flow || salvo.due > cut.output) return Fit::none;
     if (take.rejected()) return Fit::rejected;
     if (take.replaced) return Fit::denied;
     if (take.fired && *take.fired != cut.frame && !restarted(cut)) {
