@@ -81,5 +81,6 @@ instant that it took another source to it; that take now comes half a second lat
 
 160 more simulated runs killed, paused or cut off a random process, or cut every replica's power, within 1.1 s of each change. 152 passed. In all
 of the other 8, `core-red2` went down, and the only complaints were frames lost within 250 ms of that, at destinations with only the red plane.
-Such a route does lose frames with its router. The likely cause is that the judge's paths use links that were not yet, or no longer, there, so that
-it missed the excuse. Giving it each edition's links would settle that, and has not been done.
+Such a route does lose frames with its router. The judge had missed the excuse, because its paths used every link of every edition, and so put these
+flows on a router that was not yet, or no longer, there. Given the links of the moment, it passes all 8 with the same frames lost.
+One is kept as `tests/drills/replant-loses-router.toml`.

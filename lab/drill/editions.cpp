@@ -97,6 +97,7 @@ void Editions::note_stays(JudgeOptions& options) const {
   for (const Step& step : steps_) {
     note(options.process_stays, before->processes, step.plant->processes, step.at);
     note(options.destination_stays, before->destinations, step.plant->destinations, step.at);
+    note(options.link_stays, before->links, step.plant->links, step.at);
     before = step.plant.get();
   }
 }

@@ -19,7 +19,7 @@ class Editions {
   const Plant* made_by(const std::string& id) const;  // null if that event makes none
   const std::string& body_of(const std::string& id) const { return bodies_.at(id); }
 
-  // When each process and destination is there.
+  // When each process, destination and link is there.
   void note_stays(JudgeOptions& options) const;
 
  private:

@@ -99,7 +99,7 @@ class RowCheck {
   }
 
   bool reaches(std::span<const FlowId> flows, Window window, bool in_time) const {
-    const Paths& paths = hearing_.faults.paths(window);
+    const Paths& paths = hearing_.faults.paths(window, in_time ? fewest_links(window) : most_links(window));
     for (const FlowId flow : flows) {
       if (flow >= hearing_.plant.flows.size()) continue;
       if (hearing_.plant.flows[flow].node == destination_.node) return !in_time;

@@ -48,6 +48,7 @@ struct JudgeOptions {
   // Of those that are not there throughout.
   std::map<ProcessId, Stay> process_stays;
   std::map<DestinationId, Stay> destination_stays;
+  std::map<LinkId, Stay> link_stays;
 };
 
 // The registry's own salvos. Ask at the end, and then look up each.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/judge/inspector.h"
+#include "lab/judge/stays.h"
 #include "plant/timing.h"
 
 namespace fabric::lab {
@@ -136,7 +137,12 @@ Nanos Excuses::slack(FlowId flow, std::span<const Port> path) const {
 
 bool Excuses::plane_fails(FlowId flow, Plane plane, TrueTime due) const {
   if (hearing_.plant.flows[flow].node == destination_.node) return false;
-  const std::vector<Port> path = faults_.intact_paths().path(destination_.node, flow, plane);
+  return std::ranges::any_of(stages_at(due), [&](Changes stage) {
+    return path_fails(flow, plane, faults_.intact_paths(stage).path(destination_.node, flow, plane), due);
+  });
+}
+
+bool Excuses::path_fails(FlowId flow, Plane plane, std::span<const Port> path, TrueTime due) const {
   const Nanos two_frames = 2 * grid_of(destination_).period();
   Nanos delay{0};
   for (const FaultNote& fault : faults_.all()) {
@@ -161,8 +167,8 @@ bool Excuses::rerouted(FlowId flow, Plane plane, TrueTime due) const {
     return FaultLog::breaks_links(fault) && fault.from <= due + kOnset && fault.from > due - *limit;
   });
   if (fresh_fault) return false;
-  const std::vector<Port> path =
-      faults_.paths({due - *limit, due - *limit}).path(destination_.node, flow, plane);
+  const std::vector<Port> path = faults_.paths({due - *limit, due - *limit}, fewest_links({due, due}))
+                                     .path(destination_.node, flow, plane);
   return !path.empty() && slack(flow, path) >= 0ns;
 }
 

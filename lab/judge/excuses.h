@@ -24,6 +24,7 @@ class Excuses {
   bool cover_clock_mark(TrueTime due) const;
   bool cover_flow(FlowId flow, TrueTime due) const;
   bool plane_fails(FlowId flow, Plane plane, TrueTime due) const;
+  bool path_fails(FlowId flow, Plane plane, std::span<const Port> path, TrueTime due) const;
   bool rerouted(FlowId flow, Plane plane, TrueTime due) const;
   Nanos slack(FlowId flow, std::span<const Port> path) const;
 

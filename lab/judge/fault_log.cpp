@@ -78,16 +78,27 @@ bool FaultLog::breaks_links(const FaultNote& fault) {
   return fault.kind == Kind::down || fault.kind == Kind::cut || fault.kind == Kind::partition;
 }
 
-const Paths& FaultLog::paths(Window window) const {
+void FaultLog::set_link_stays(const std::map<LinkId, Stay>& stays, TrueTime start) {
+  for (const auto& [link, stay] : stays) {
+    link_stays_[link] = {stay.added ? start + *stay.added : TrueTime::min(),
+                         stay.removed ? start + *stay.removed : TrueTime::max()};
+  }
+}
+
+const Paths& FaultLog::paths(Window window, Changes changes) const {
+  std::vector<LinkId> absent;
+  for (const auto& [link, stay] : link_stays_) {
+    if (stay.from > changes.additions || stay.until <= changes.removals) absent.push_back(link);
+  }
   std::vector<std::size_t> breaking;
   for (std::size_t i = 0; i < faults_.size(); ++i) {
     if (breaks_links(faults_[i]) && covers(faults_[i], window)) breaking.push_back(i);
   }
-  const auto [entry, added] = paths_.try_emplace(breaking, plant_);
+  const auto [entry, added] = paths_.try_emplace({breaking, absent}, plant_);
   for (LinkId link = 0; added && link < plant_.links.size(); ++link) {
     const bool broken =
         std::ranges::any_of(breaking, [&](std::size_t i) { return touches(faults_[i], link); });
-    entry->second.set_link_up(link, !broken);
+    entry->second.set_link_up(link, !broken && !std::ranges::binary_search(absent, link));
   }
   return entry->second;
 }

@@ -17,6 +17,12 @@ inline bool covers(const FaultNote& fault, Window window) {
 
 bool aims_at(const FaultNote& fault, ProcessId process);
 
+// Which changes to the plant's links count: those asked for up to these times.
+struct Changes {
+  TrueTime additions;
+  TrueTime removals;
+};
+
 class FaultLog {
  public:
   explicit FaultLog(const Plant& plant) : plant_(plant) {}
@@ -44,9 +50,14 @@ class FaultLog {
   bool touches(const FaultNote& fault, LinkId link) const;
   static bool breaks_links(const FaultNote& fault);
 
+  // When the drill asked for links to be added or removed, counted from `start`.
+  void set_link_stays(const std::map<LinkId, Stay>& stays, TrueTime start);
+
   // The paths that are left without the links that are broken all through the window.
-  const Paths& paths(Window window) const;
-  const Paths& intact_paths() const { return paths({TrueTime::min(), TrueTime::min()}); }
+  const Paths& paths(Window window, Changes changes) const;
+  const Paths& intact_paths(Changes changes) const {
+    return paths({TrueTime::min(), TrueTime::min()}, changes);
+  }
 
  private:
   bool separated(ProcessId a, ProcessId b, Window window) const;
@@ -54,7 +65,10 @@ class FaultLog {
   const Plant& plant_;
   std::vector<FaultNote> faults_;
   std::vector<Window> host_stalls_;
-  mutable std::map<std::vector<std::size_t>, Paths> paths_;  // by the faults that break links
+  std::map<LinkId, Window> link_stays_;
+
+  // By the faults that break links, and the links that are not in the plant.
+  mutable std::map<std::pair<std::vector<std::size_t>, std::vector<LinkId>>, Paths> paths_;
 };
 
 }  // namespace fabric::lab
