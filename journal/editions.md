@@ -53,6 +53,12 @@ destination has a file of its own, in the same format, and a removed one leaves 
 What is in use is judged again when the entry is applied, in the log's order. A take planned *behind* that entry could still name what it
 removes, so the leader holds requests for that one commit. A test sweeps a take across a removal, and never do both succeed.
 
+At first a take that slipped in *ahead* of the entry was not checked for its path, so it could cut and then be left marked. Failing such a take
+afterwards is too late, since it cuts within a frame or two. Refusing any change that a take has overtaken would refuse them all on a busy
+plant. So the leader holds requests, lets its proposals be applied, and judges the change again off its thread. The sweep for this found a second
+gap: for the second that an added link is held down, takes were admitted on the old path alone, and moved to a slow link afterwards.
+They are now timed on both.
+
 ## Found on the way
 
 - A destination removed 20 ms after its last take left that take `unconfirmed` in the history for good. Removal now waits for the cut to be

@@ -24,6 +24,10 @@ struct Counts {
   std::uint64_t stale_reports = 0;
 };
 
+// Judges a change to the plant against the routes of now, and gives its intent with the new verdict, or
+// nothing if it cannot. It calls back later, once.
+using Rejudge = std::function<void(const Intent& change, std::function<void(std::optional<Intent>)> done)>;
+
 struct Context {
   const Plant& plant;         // the replica's own copy, which changes in place with each edition
   const Plant* shared_plant;  // the same, for other threads: it never changes, and keep_alive holds it
@@ -40,6 +44,7 @@ struct Context {
   std::unique_ptr<log::Log> log;
   LocalTime now;
   Annex* annex = nullptr;
+  Rejudge rejudge;
 
   void advance(LocalTime time) {
     now = time;

@@ -46,6 +46,11 @@ void Leader::consider(const Errand& errand) {
 
 void Leader::consider_salvo(Errand errand, SalvoKey key) {
   if (proposed_.contains(key) || context_.state.history().knows(key)) return;
+  if (errand.request->intent.verb == Verb::replant && !errand.request->intent.routes.empty()) {
+    replanting_ = true;
+    change_ = std::move(errand);
+    return advance_replant();
+  }
   if (is_edit(errand.request->intent.verb)) return propose_edit(errand, key);
   if (awaits_earlier(*errand.request)) return;
   errand.request = resolve(context_, planner_, errand.request);
@@ -94,6 +99,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
     proposed_.erase(key);
     if (!put_back) planner_.release(*request, *held);
     if (settled) settled();
+    advance_replant();
   };
   proposed_[key] = held;
   if (propose(*entry, finish)) return true;

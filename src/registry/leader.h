@@ -44,6 +44,8 @@ class Leader {
  private:
   void consider_salvo(Errand errand, SalvoKey key);
   void propose_edit(const Errand& errand, SalvoKey key);
+  void advance_replant();
+  void end_replant();
   bool awaits_earlier(const SalvoRequest& request) const;
   void consider_cancel(const Errand& errand, SalvoKey key);
 
@@ -58,6 +60,7 @@ class Leader {
   // Nothing is planned behind an entry that changes the plant, since it might use what that removes.
   bool replanting_ = false;
   std::vector<Errand> deferred_;
+  std::optional<Errand> change_;  // while it waits for the salvos ahead of it to be applied
 };
 
 }  // namespace fabric::registry

@@ -67,13 +67,10 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
 
   planner_.note_locking(destinations, 1);
   proposed_[key] = std::make_shared<const Plan>(std::move(plan));
-  replanting_ = request.intent.verb == Verb::replant && !request.intent.routes.empty();
   const auto finish = [this, key, destinations, replants = replanting_] {
     proposed_.erase(key);
     planner_.note_locking(destinations, -1);
-    if (!replants) return;
-    replanting_ = false;
-    for (const Errand& deferred : std::exchange(deferred_, {})) consider(deferred);
+    replants ? end_replant() : advance_replant();
   };
   if (!propose(entry, finish)) finish();
 }

@@ -1,6 +1,7 @@
 // Checks a salvo's routes and names its frame.
 #pragma once
 
+#include "admission/added_links.h"
 #include "registry/context.h"
 
 namespace fabric::registry {
@@ -91,6 +92,7 @@ class Planner {
 
   Context& context_;
   const Plant& plant_;
+  AddedLinks added_links_{plant_, context_.transit.paths()};
   Route route_;                        // being checked
   std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
   std::uint64_t checks_ = 0;

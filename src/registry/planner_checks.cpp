@@ -154,6 +154,8 @@ std::string Planner::check_network(const SalvoRequest& request, const RouteReque
   if (admitted.unreachable) admitted = check(false);  // a breakaway need not answer for what it leaves
   fetch = time_for(admitted.fetch);
   if (admitted.unreachable && request.force) warning = std::exchange(admitted.refusal, {});
+  if (admitted.refusal.empty())
+    admitted.refusal = added_links_.check(route.destination, route_, admitted.two_clocks);
   if (admitted.refusal.empty()) fetch += context_.reservations.admission().add_backfill(route.destination);
   return std::move(admitted.refusal);
 }

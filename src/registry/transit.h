@@ -10,6 +10,8 @@ class Transit {
  public:
   Transit(const Plant& plant, const Paths& paths) : plant_(plant), paths_(paths) {}
 
+  const Paths& paths() const { return paths_; }
+
   std::optional<Nanos> between(ProcessId replica, ProcessId to);
 
   Nanos at_least(ProcessId replica, ProcessId to);  // with each link at its best; 0 if there is no path

@@ -5,6 +5,7 @@
 #include "nmos_node/node.h"
 #include "nmos_node/settings_api.h"
 #include "nmos_registry/apis.h"
+#include "replant/rejudge.h"
 #include "replant/routes.h"
 #include "roles/node_role.h"
 #include "roles/replica_role.h"
@@ -38,6 +39,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   role.machine = std::move(machine);
   role.editions->follow_with({.take_up = std::bind_front(&Station::replant, &replica)});
   replica.registry().on_edition(std::bind_front(&Editions::adopt, role.editions.get()));
+  replant::rejudge_changes(replica.registry(), io, now);
   const auto worker = std::make_shared<api::Worker>();
   role.worker = worker;
   const auto make = [self, &io, &replica, threads = options.web_context != nullptr, hooks = options.hooks,

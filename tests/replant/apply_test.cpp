@@ -150,6 +150,39 @@ TEST(ApplyRace, ATakeAndTheRemovalOfItsSourceNeverBothSucceed) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+// The new link is the shorter way to "near", and too slow for it. Only the take makes that matter.
+TEST(ApplyRace, ATakeAndAChangeThatWouldSpoilItsPathNeverBothSucceed) {
+  struct Race : Apply {
+    void TestBody() override {}
+    bool take_wins(Nanos lead, bool at_leader) {
+      const Edits near{{"destination = [", R"(destination = [{ name = "near", node = "out2" },)"},
+                       {"source = [", R"(source = [{ name = "local", node = "out1" },)"}};
+      EXPECT_EQ(apply(near), "\"accepted\"");
+      run(1s);
+      Edits slow = near;
+      slow.emplace_back("link = [", R"(link = [{ a = "out1", b = "out2", delay = "50ms" },)");
+      Reply change;
+      Reply taken;
+      sim.at(sim.now() + 10ms, [&] { change = order(at_leader ? leader() : follower(), slow); });
+      sim.at(sim.now() + 10ms - lead, [&] { taken = take(follower(), "near", "local"); });
+      run(4s);
+      const bool won = change->at("outcome") != "accepted";
+      if (won) {
+        EXPECT_THAT(verdict(*change), HasSubstr("near\\\" would lose its output"));
+        EXPECT_EQ(shown("near"), "live \"local\"");
+      } else {
+        EXPECT_EQ(taken->at("rejected"), 1) << lead.count() << *taken << shown("near");
+      }
+      return won;
+    }
+  };
+  std::set<bool> outcomes;
+  for (Nanos lead = -8ms; lead <= 6ms; lead += 2ms) {
+    for (const bool at_leader : {false, true}) outcomes.insert(Race().take_wins(lead, at_leader));
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
 TEST_F(Apply, ForceRemovesADeadNodeButNotALockedDestination) {
   sim.kill(process("out2"), true);
   run(5s);
