@@ -25,10 +25,13 @@ groups:
         annotations:
           summary: "No replica can confirm the plant's state, so takes are refused."
           description: "Bring back a majority of the replicas."
+      # Every take is pending for a moment, so some destinations always are while takes keep firing.
       - alert: FabricOutputsNotLive
         expr: >-
           max by (job, status) (fabric_status_destinations{status=~"marked|stale|pending"}
           and on (job, instance) fabric_status_confirmed == 1) > 0
+          unless (max by (job, status) (fabric_status_destinations{status="pending"})
+          and on (job) increase(fabric_takes_fired[15s]) > 0)
         for: 10s
         labels: {severity: critical}
         annotations:

@@ -1,5 +1,7 @@
 """What the files in monitoring/ name, a running demo plant must serve."""
 import re
+import shutil
+import subprocess
 import unittest
 from urllib.parse import urlsplit
 
@@ -29,6 +31,10 @@ class Monitoring(unittest.TestCase):
         job = yaml.safe_load((FOLDER / "prometheus.yml").read_text())["scrape_configs"][0]
         expected = [f"127.0.0.1:{port - min(ports) + 7000}" for port in ports]
         self.assertEqual(job["static_configs"][0]["targets"], expected)
+
+    @unittest.skipUnless(shutil.which("promtool"), "needs promtool")
+    def test_a_busy_plant_raises_no_alert(self) -> None:
+        subprocess.run(["promtool", "test", "rules", ROOT / "tests/cli/alerts_test.yml"], check=True)
 
 
 if __name__ == "__main__":
