@@ -9,6 +9,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 from typing import Optional
+from unittest import mock
 
 from browser import Browser
 from running_plant import FABRIC, RunningPlant, wait_until
@@ -379,6 +380,39 @@ class Editions(WithConsole):
             self.page.run(f"location.hash = '{view}'")
             self.page.see(part, text)
             self.assertNotRegex(self.page.texts("body")[0], r"removed|\bfar\b|NaN|undefined")
+
+
+class HostClocks(WithConsole):
+    kernel: Path
+
+    @classmethod
+    def start_plant(cls) -> RunningPlant:
+        folder = tempfile.TemporaryDirectory()
+        cls.addClassCleanup(folder.cleanup)
+        cls.kernel = Path(folder.name) / "kernel"
+        cls.kernel.write_text("500 37")
+        hosted = Path(folder.name) / "plant.toml"
+        node = 'name = "in",'
+        hosted.write_text(PLANT_FILE.read_text().replace(node, node + ' clock.host_within = "1us",'))
+        mocked = {
+            "LD_PRELOAD": os.environ["MOCK_KERNEL"],
+            "FABRIC_MOCK_KERNEL": str(cls.kernel),
+            "ASAN_OPTIONS": "verify_asan_link_order=0",
+        }
+        with mock.patch.dict(os.environ, mocked):
+            return RunningPlant(hosted)
+
+    def test_a_host_that_loses_its_discipline_is_shown(self) -> None:
+        self.open("clocks")
+        self.page.see(named(".clocks", "in"), "leader, root, host clock")
+        self.page.see(".banner", "7 of 8 oscillators are simulated")
+        self.assertNotRegex(self.page.texts(".banner")[0], "not in use|not for use")
+
+        self.kernel.unlink()
+        self.page.see(named(".clocks", "in"), "host clock not in use")
+        self.page.see(".banner", "1 of 1 cannot be believed")
+        self.page.type("4")
+        self.page.see(".alarms", "Host clock not in usein")
 
 
 if __name__ == "__main__":

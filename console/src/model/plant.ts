@@ -6,6 +6,7 @@ export interface Process {
   name: string;
   role: "registry" | "router" | "node";
   site: string;
+  host_clock: boolean;
   links: number[]; // by port
 }
 

@@ -67,23 +67,29 @@ export function Banners(): React.JSX.Element {
     "no quorum": "No replica has a quorum. Outputs play on, but nothing can be confirmed or taken.",
   };
   const trouble = feed.snapshot && troubles[feed.state];
+  const clocks = present(plant.processes).length;
   const simulated = plant.simulated_clocks;
   const adrift = plant.processes.filter((_, id) => network.vitals(id)?.host_unused).length;
   return (
     <>
       {(simulated > 0 || adrift > 0 || mayBreak) && (
         <div className="banner">
-          {simulated > 0 && (
-            <span>
-              <b>Simulated clocks.</b> {simulated < present(plant.processes).length ? simulated : "All"} of
-              this plant's oscillators are simulated, so its time is not for use on air.
-            </span>
-          )}
-          {adrift > 0 && (
-            <span>
-              <b>Host clocks not in use.</b> {adrift} of them cannot be believed, so the plant may be off TAI.
-            </span>
-          )}
+          <span>
+            {adrift > 0 && (
+              <>
+                <b>Host clocks not in use.</b> {adrift} of {clocks - simulated} cannot be believed, so the
+                plant may be off TAI.{" "}
+              </>
+            )}
+            {simulated > 0 && (
+              <>
+                <b>Simulated clocks.</b>{" "}
+                {simulated < clocks
+                  ? `${simulated} of ${clocks} oscillators are simulated.`
+                  : "All of this plant's oscillators are simulated, so its time is not for use on air."}
+              </>
+            )}
+          </span>
           <Faults />
         </div>
       )}

@@ -57,11 +57,13 @@ function ClockRow({ id, depth }: Branch): React.JSX.Element {
     : [
         vitals.leader === id && "leader",
         vitals.root === id && "root",
+        at(plant.processes, id).host_clock && (vitals.host_unused ? "host clock not in use" : "host clock"),
         vitals.steps > 0 && count(vitals.steps, "step"),
         vitals.holdover && "holdover",
         !vitals.confirmed && "unconfirmed",
         ...vitals.parents.slice(1).map((parent) => `checked by ${processName(plant, parent)}`),
       ];
+  const remarks = notes.filter(Boolean).join(", ");
   return (
     <div className="columns clocks" data-name={processName(plant, id)}>
       <span className="line" style={{ paddingLeft: depth * 18 }}>
@@ -69,7 +71,7 @@ function ClockRow({ id, depth }: Branch): React.JSX.Element {
         <Shape status={status} />
         <b>{processName(plant, id)}</b>
       </span>
-      <small>{notes.filter(Boolean).join(", ")}</small>
+      <small title={remarks}>{remarks}</small>
       <time>{vitals ? boundText(vitals) : "no answer"}</time>
       <div className="gauge">
         {vitals?.locked && <div className={status} style={{ width: percent(vitals.bound_ns) }} />}
