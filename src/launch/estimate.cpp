@@ -20,49 +20,97 @@ constexpr double kKeptByForwarder = 1.15;  // with its index
 constexpr double kKeptByFeed = 2;
 constexpr double kTableBytes = 2 << 20;  // queues and the like, in a process that is not nearly idle
 
+// A salvo to sources that nobody watches needs its memory all at once.
+constexpr std::size_t kSalvoRoutes = 500;
+constexpr double kMostForSalvo = 32 << 20;
+
+// Adds up routes, counting each flow once wherever it passes.
+class Tally {
+ public:
+  explicit Tally(const Plant& plant)
+      : sum{std::vector<double>(plant.links.size()),
+            std::vector(plant.processes.size(), kPerTick / std::chrono::duration<double>(plant.tick).count()),
+            std::vector<double>(plant.processes.size())},
+        plant_(plant),
+        paths_(plant),
+        kept_per_bit_(std::chrono::duration<double>(backlog_time(plant)).count() / 8),
+        joined_(plant.processes.size() * plant.flows.size() * std::size(kPlanes)) {}
+
+  void capture(const Flow& flow) {
+    const auto bits = static_cast<double>(trunk_bit_rate(flow.format));
+    sum.load[flow.node] += kPerBitCaptured * bits;
+    sum.memory[flow.node] += kKeptByForwarder * kept_per_bit_ * bits;
+  }
+
+  void play(const Destination& destination, FlowId flow) {
+    const auto bits = static_cast<double>(trunk_bit_rate(plant_.flows[flow].format));
+    sum.load[destination.node] += kPerBitPlayed * bits;
+    if (feeds_.emplace(destination.node, flow).second)
+      sum.memory[destination.node] += kKeptByFeed * kept_per_bit_ * bits;
+    for (const Plane plane : kPlanes) {
+      if (destination.planes.has(plane)) join(destination.node, flow, plane, bits);
+    }
+  }
+
+  Estimate sum;
+
+ private:
+  void join(ProcessId at, FlowId flow, Plane plane, double bits) {
+    for (auto port = paths_.upstream(at, flow, plane); port; port = paths_.upstream(at, flow, plane)) {
+      auto seen = joined_[(at * plant_.flows.size() + flow) * std::size(kPlanes) + static_cast<int>(plane)];
+      if (seen) return;
+      seen = true;
+      const Port& hop = plant_.processes[at].ports[*port];
+      sum.link_bits[hop.link] += bits;
+      for (const ProcessId end : {at, hop.peer}) sum.load[end] += kPerBit * bits;
+      if (plant_.processes[at].role == Role::router)
+        sum.memory[at] += kKeptByForwarder * kept_per_bit_ * bits;
+      at = hop.peer;
+    }
+  }
+
+  const Plant& plant_;
+  const Paths paths_;
+  double kept_per_bit_;
+  std::vector<bool> joined_;
+  std::set<std::pair<ProcessId, FlowId>> feeds_;
+};
+
+// By process, for a salvo that is spread over the destinations and the `unwatched` sources.
+std::vector<double> memory_for_salvo(const Plant& plant, const std::vector<SourceId>& unwatched) {
+  Tally tally(plant);
+  const std::vector<DestinationId> destinations = present(plant.destinations);
+  const std::size_t routes = unwatched.empty() ? 0 : std::min(kSalvoRoutes, destinations.size());
+  for (std::size_t i = 0; i < routes; ++i) {
+    const Destination& destination = plant.destinations[destinations[i * destinations.size() / routes]];
+    for (const FlowId flow : plant.sources[unwatched[i % unwatched.size()]].flows)
+      tally.play(destination, flow);
+  }
+  return tally.sum.memory;
+}
+
 }  // namespace
 
 Estimate estimate(const Plant& plant) {
-  const double ticking = kPerTick / std::chrono::duration<double>(plant.tick).count();
-  Estimate estimate{std::vector<double>(plant.links.size()), std::vector(plant.processes.size(), ticking),
-                    std::vector<double>(plant.processes.size())};
-  const double kept_per_bit = std::chrono::duration<double>(backlog_time(plant)).count() / 8;
-  for (const Flow& flow : plant.flows) {
-    const auto bits = static_cast<double>(trunk_bit_rate(flow.format));
-    estimate.load[flow.node] += kPerBitCaptured * bits;
-    estimate.memory[flow.node] += kKeptByForwarder * kept_per_bit * bits;
-  }
-
-  const Paths paths(plant);
-  std::vector<bool> joined(plant.processes.size() * plant.flows.size() * std::size(kPlanes));
-  const auto join = [&](ProcessId at, FlowId flow, Plane plane, double bits) {
-    for (auto port = paths.upstream(at, flow, plane); port; port = paths.upstream(at, flow, plane)) {
-      auto seen = joined[(at * plant.flows.size() + flow) * std::size(kPlanes) + static_cast<int>(plane)];
-      if (seen) return;
-      seen = true;
-      const Port& hop = plant.processes[at].ports[*port];
-      estimate.link_bits[hop.link] += bits;
-      for (const ProcessId end : {at, hop.peer}) estimate.load[end] += kPerBit * bits;
-      if (plant.processes[at].role == Role::router)
-        estimate.memory[at] += kKeptByForwarder * kept_per_bit * bits;
-      at = hop.peer;
-    }
-  };
-  std::set<std::pair<ProcessId, FlowId>> feeds;
+  Tally tally(plant);
+  for (const Flow& flow : plant.flows) tally.capture(flow);
+  std::vector<bool> watched(plant.sources.size());
   for (const Destination& destination : plant.destinations) {
     for (const FlowId flow : destination.first_route) {
       if (flow == kNoFlow) continue;
-      const auto bits = static_cast<double>(trunk_bit_rate(plant.flows[flow].format));
-      estimate.load[destination.node] += kPerBitPlayed * bits;
-      if (feeds.emplace(destination.node, flow).second)
-        estimate.memory[destination.node] += kKeptByFeed * kept_per_bit * bits;
-      for (const Plane plane : kPlanes) {
-        if (destination.planes.has(plane)) join(destination.node, flow, plane, bits);
-      }
+      tally.play(destination, flow);
+      watched[plant.flows[flow].source] = true;
     }
   }
-  for (double& bytes : estimate.memory) bytes += std::min(bytes, kTableBytes);
-  return estimate;
+  std::vector<SourceId> unwatched = present(plant.sources);
+  std::erase_if(unwatched, [&](SourceId source) { return watched[source]; });
+
+  const std::vector<double> salvo = memory_for_salvo(plant, unwatched);
+  for (ProcessId id = 0; id < salvo.size(); ++id) {
+    double& bytes = tally.sum.memory[id];
+    bytes += std::min(bytes, kTableBytes) + std::min(salvo[id], kMostForSalvo);
+  }
+  return std::move(tally.sum);
 }
 
 }  // namespace fabric::launch

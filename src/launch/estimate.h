@@ -8,7 +8,7 @@ namespace fabric::launch {
 struct Estimate {
   std::vector<double> link_bits;  // a second, both ways together
   std::vector<double> load;       // cores, by process
-  std::vector<double> memory;     // bytes of media kept, by process
+  std::vector<double> memory;     // bytes of media kept, by process, with room for one big salvo
 };
 
 Estimate estimate(const Plant& plant);

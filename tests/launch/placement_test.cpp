@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <numeric>
 #include <set>
 
@@ -42,6 +43,15 @@ TEST(Placement, SpreadsTheLoadEvenly) {
   }
   ASSERT_EQ(loads.size(), 25);
   for (const auto& [cpu, load] : loads) EXPECT_LT(load, 1.15 * total / 25) << cpu;
+}
+
+TEST(Estimate, MakesMemoryReadyForASalvoToUnwatchedSourcesButCountsNoLoadForIt) {
+  Plant plant = load_plant(FABRIC_SOURCE_DIR "/drills/plants/one-hub.toml");
+  for (Destination& destination : plant.destinations) std::ranges::fill(destination.first_route, kNoFlow);
+  const Estimate estimated = estimate(plant);
+  EXPECT_GT(estimated.memory[plant.process_ids.at("hub")], 16 << 20);
+  EXPECT_GT(estimated.memory[plant.process_ids.at("room1")], 4 << 20);
+  EXPECT_EQ(std::ranges::max(estimated.link_bits), 0);
 }
 
 TEST(Placement, LeavesOverTheCpusThatMoveNoMedia) {
