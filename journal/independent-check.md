@@ -51,7 +51,7 @@ What an event stream adds up to at each tick is recorded as one more status read
 - **A tick's rows were newer than its time**, by over 0.5 s with control delayed (seeds 110 and 111). The time is when the read began, and the read
   waits for a quorum. The manual was wrong.
 - **A replica whose oscillator steps back** accepted 3 past frames and showed 78 old levels as `wanted`, in 14 jumps of replicas (seed 127, with the
-  faults changed to those alone). Outputs were right. It is a known fault, and the check does not step replicas.
+  faults changed to those alone). Outputs were right. Such a replica now stands aside until it has measured the time again.
 - **One frame of one source node was muted** on 43 two-clock routes (`clock_bound`, seed 211 with `--no-opening`), 40 ms after a change that removed a
   router at the other venue. The host's load average was about 100. It came once in 13 runs with `--strict`, and the cause is unknown.
 - 55 jumps of 3 ms to 4 s in nodes and routers (seeds 120 to 123, likewise) broke nothing.

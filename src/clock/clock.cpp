@@ -101,6 +101,7 @@ void Clock::poll(LocalTime now) {
 
 // An oscillator that goes back has stepped, and no exchange is needed to show it.
 void Clock::watch(LocalTime now) {
+  set_back_ = is_set_back(now);
   const LocalTime before = std::exchange(latest_, now);
   if (now < before - tick_) on_own_step();
   if (now < before - kPlainStep) ++pass_;
@@ -135,7 +136,7 @@ void Clock::turn_dial(LocalTime now) {
   if (!follower_.has_time()) return;
   const Timescale& timescale = follower_.timescale();
   if (!locked() && timescale.base.value_at(now) - timescale.era.founded < kSettling) return;
-  if (follower_.trusted()) stepped_ = false;
+  if (follower_.trusted()) stepped_ = set_back_ = false;
   if (leapt_ && (follower_.fresh(now) || abs(now - *leapt_) > kLeapPatience)) leapt_.reset();
   if (dial_.turn_to(follower_.aim(now))) {
     ++pass_;
@@ -154,6 +155,10 @@ void Clock::announce(LocalTime now) {
   announced_ = follower_.advert(now);
   announced_at_ = now;
   for (Neighbour& neighbour : neighbours_) neighbour.announce(announced_);
+}
+
+bool Clock::is_set_back(LocalTime now) const {
+  return set_back_ || now < latest_ - std::max(tick_, kPlainStep);
 }
 
 Nanos Clock::bound(LocalTime now) const {

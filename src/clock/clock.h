@@ -51,6 +51,9 @@ class Clock {
   // taken back, such as writing a frame, should wait.
   bool may_be_far_ahead() const { return leapt_.has_value(); }
 
+  // The oscillator has plainly gone back, and the time has not been measured since.
+  bool is_set_back(LocalTime now) const;
+
   // These go back only if the oscillator does, or to undo a fault of more than 10 ms.
   PlantTime plant_time(LocalTime local) const { return dial_.plant_time(local); }
   LocalTime local_time(PlantTime time) const { return dial_.local_time(time); }
@@ -89,8 +92,9 @@ class Clock {
   LocalTime latest_;
   LocalTime updated_;
   std::optional<LocalTime> leapt_;
-  unsigned pass_ = 0;     // changes whenever plant time is seen to go back, or is made to jump
-  bool stepped_ = false;  // and the time has not been measured since
+  unsigned pass_ = 0;      // changes whenever plant time is seen to go back, or is made to jump
+  bool stepped_ = false;   // and the time has not been measured since
+  bool set_back_ = false;  // that step was plainly back
   bool unchecked_ = false;
   bool news_ = false;
   clock::Advert announced_;

@@ -60,7 +60,8 @@ struct Context {
   bool is_drained(ProcessId process) const {
     return state.drains()->names.contains(plant.processes[process].name);
   }
-  bool in_service() const { return log->serving() && same_plant() && clock.locked(); }
+  bool knows_time() const { return clock.locked() && !clock.is_set_back(now); }
+  bool in_service() const { return log->serving() && same_plant() && knows_time(); }
 };
 
 }  // namespace fabric::registry

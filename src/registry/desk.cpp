@@ -46,7 +46,7 @@ void Desk::submit(SalvoRequest request, SalvoCallback done) {
     return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
   }
   if (const auto timecode = request.intent.timecode) {
-    if (!context_.clock.locked())
+    if (!context_.knows_time())
       return done(unavailable(request.id, "this replica does not know the time yet"));
     const Rate house = context_.plant.house_rate;
     request.frame = frame_of_timecode(*timecode, frame_at(context_.time(), house), house);
@@ -99,7 +99,7 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
                              .call = context_.io.random()},
                   .done = std::move(done),
                   .deadline = context_.steady() + timing::kRequestLife};
-  if (context_.clock.locked()) waiting.errand.asked = context_.time();
+  if (context_.knows_time()) waiting.errand.asked = context_.time();
   if (waiting_.size() >= kMaxWaiting || is_cut_off()) return give_up(key, waiting);
   Waiting& kept = waiting_.emplace(key, std::move(waiting))->second;
   if (const auto leader = context_.log->leader(); leader && context_.log->serving()) forward(kept, *leader);

@@ -52,10 +52,10 @@ void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallb
 
 void Registry::read_status(LocalTime now, StatusCallback done) {
   replica_->wake(now);
-  const PlantTime asked = replica_->context.clock.locked() ? replica_->context.time() : PlantTime{};
+  const PlantTime asked = replica_->context.knows_time() ? replica_->context.time() : PlantTime{};
   replica_->desk.confirm(kStatusPatience, [this, asked, done = std::move(done)](bool confirmed) {
     if (confirmed && asked == PlantTime{})
-      return read_status(replica_->context.now, done);  // it has only now locked
+      return read_status(replica_->context.now, done);  // it has only now learned the time
     done(replica_->status(confirmed, asked));
   });
 }

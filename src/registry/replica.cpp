@@ -73,7 +73,7 @@ LocalTime Replica::poll() {
   follow_edition();
   if (!behind_) leader_.store_catalog();
   hand_over_if_unfit();
-  heartbeat_.set_locked(context.clock.locked());
+  heartbeat_.set_locked(context.knows_time());
   LocalTime next = heartbeat_.poll(context.now);
   const SteadyTime soonest =
       std::min({desk.poll(), mender_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});
@@ -151,13 +151,13 @@ void Replica::follow_service() {
 
 // Only a replica that knows plant time can name a frame, and one that is drained is about to stop.
 void Replica::hand_over_if_unfit() {
-  const bool fit = context.clock.locked() && !behind_ && !context.is_drained(context.self);
+  const bool fit = context.knows_time() && !behind_ && !context.is_drained(context.self);
   if (!context.log->leading() || fit || context.steady() < next_hand_over_) return;
   for (log::Replica other = 0; other < context.plant.replicas.size(); ++other) {
     const ProcessId process = context.plant.replicas[other];
     if (!context.evidence.of(process).locked || context.evidence.age(process) > timing::kEvidenceAge)
       continue;
-    if (context.clock.locked() && context.is_drained(process)) continue;
+    if (context.knows_time() && context.is_drained(process)) continue;
     context.log->transfer(context.now, other);
     next_hand_over_ = context.steady() + timing::kHeartbeatPeriod;
     return;

@@ -73,7 +73,7 @@ class Faults:
         player, sender, replica = self.one(self.players), self.one(self.senders), self.one(self.replicas)
         pair = self.draw.sample(self.replicas, 2)
         if self.draw.random() < 0.12:  # the promise allows one clock fault at a time, some seconds apart
-            return 2.5, [("clock_jump", self.draw.choice([sender, sender, player, router]))]
+            return 2.5, [("clock_jump", self.draw.choice([sender, sender, player, router, replica]))]
         halt = self.draw.choice(["kill", "pause"])
         cut = self.draw.choice(["isolate", "cut_control", "cut_sending"])
         silent = [f"{name}/{self.draw.choice(LEVELS)}" for name in self.draw.sample(self.sources, 8)]

@@ -159,6 +159,28 @@ TEST_F(Salvo, ARequestOutlivesTheLeaderThatItWasSentTo) {
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
+TEST_F(Salvo, AReplicaWhoseClockHasGoneBackDoesNotGoByIt) {
+  const ProcessId stepped = leader();
+  const ProcessId other = follower();
+  submit({.id = "cut", .frame = frame_in(100ms), .routes = {route("mon1", "cam2")}});
+  run(110ms);
+  sim.inject({.kind = FaultKind::clock_step, .start = sim.now(), .targets = {stepped}, .amount = -1500ms});
+  run(1ms);
+  const auto shown = status(stepped);
+  if (shown->confirmed()) {
+    EXPECT_LT(abs(shown->time().time_since_epoch() - sim.now().time_since_epoch()), 700ms);
+  }
+  run(5s);
+  sim.inject({.kind = FaultKind::clock_step, .start = sim.now(), .targets = {leader()}, .amount = -1500ms});
+  run(1ms);
+  const Answer past =
+      submit(other, {.id = "past", .frame = frame_in(-300ms), .routes = {route("mon1", "cam3")}});
+  EXPECT_EQ(past->refusal, Refusal::too_late);
+  run(3s);
+  EXPECT_TRUE(status(stepped)->confirmed());
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
 TEST_F(Salvo, TheLeaderLearnsASlowDiskButNotOneStall) {
   const auto slow_disks = [&](Nanos amount, Nanos duration) {
     sim.inject({.kind = FaultKind::disk_slow,
