@@ -8,6 +8,7 @@ foreach(source ${sources})
   cmake_path(GET source STEM name)
   file(STRINGS ${source} libraries REGEX "^#include \"[a-z_/]+/")
   list(TRANSFORM libraries REPLACE "^#include \"([a-z_]+/)*([a-z_]+)/.*" "fabric_\\2")
+  list(REMOVE_ITEM libraries fabric_fuzz)  # headers here have none
   if(FABRIC_SANITIZE MATCHES fuzzer)
     add_executable(${name} ${source})
     target_link_options(${name} PRIVATE -fsanitize=fuzzer)
@@ -17,3 +18,4 @@ foreach(source ${sources})
   target_link_libraries(${name} PRIVATE ${libraries})
   target_compile_definitions(${name} PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 endforeach()
+target_link_libraries(edge_fuzz PRIVATE GTest::gtest)  # for its bench

@@ -1,35 +1,28 @@
-// Any control messages, to a replica or a node of a playing plant, must crash neither.
+// Any control messages, to a replica, node or router of a playing plant, must crash none.
 #include <spdlog/spdlog.h>
 
 #include "lab/sim/simulation.h"
 #include "roles/roles.h"
+#include "tests/fuzz/tiny_plant.h"
 #include "tests/registry/rig.h"
 
 namespace fabric::test {
 namespace {
-
-constexpr std::string_view kTiny = R"(
-  formats.small = { width = 32, height = 2 }
-  formats.mono = { channels = 1, encoding = "L16", packet_time = "4ms" }
-  tick = "4ms"
-  house_rate = 50
-  registry = [{ name = "reg" }]
-  router = [{ name = "hub" }]
-  node = [{ name = "node" }]
-  link = [{ a = "{reg,node}", b = "hub" }]
-  source = [{ name = "cam{1..2}", node = "node", video = "small", audio = "mono" }]
-  destination = [{ name = "mon{1..2}", node = "node", video = "small", audio = "mono", link_offset = "40ms", route = "cam1" }]
-)";
 
 class Subject {
  public:
   Subject() {
     rig_.tap = [this](ProcessId from, ProcessId to, std::string_view bytes) {
       Pooled<pb::Control> message;
-      if (message.parse(bytes) && (from == node_ || to == node_)) real_.at(message->body_case()) = bytes;
+      if (message.parse(bytes) && (from == node_ || to == node_))
+        real_.at(message->body_case() % real_.size()) = bytes;
       return true;
     };
     rig_.start(2s);
+    pb::Control head_start;
+    head_start.mutable_head_start()->set_captured_from(rig_.sim.now().time_since_epoch().count());
+    head_start.mutable_head_start()->add_red(0);
+    head_start_ = head_start.SerializeAsString();
     rig_.submit(node_, {.id = "a", .routes = {rig_.route("mon1", "cam2")}});
   }
 
@@ -43,6 +36,7 @@ class Subject {
       const bool to_node = (choice & 16U) != 0;
       const ProcessId from = to_node || (choice & 32U) != 0 ? replica_ : node_;
       rig_.deliver(from, to_node ? node_ : replica_, real_[choice & 15U] + std::string(bytes));
+      if (to_node) rig_.deliver(from, router_, head_start_ + real_[choice & 15U] + std::string(bytes));
       rig_.run(1ms + 5ms * (choice >> 6U));
     }
     rig_.run(25ms);
@@ -52,9 +46,11 @@ class Subject {
 
  private:
   std::array<std::string, 16> real_;
+  std::string head_start_;  // a plant this small sends none
   Rig rig_{"", kTiny};
   ProcessId replica_ = rig_.process("reg");
   ProcessId node_ = rig_.process("node");
+  ProcessId router_ = rig_.process("hub");
 };
 
 }  // namespace

@@ -1,0 +1,27 @@
+// A Query API target, with its RQL, or a subscription's parameters. It is refused, or can be put to a
+// resource.
+#include <boost/json.hpp>
+#include <cassert>
+
+#include "api/json_text.h"
+#include "api/router.h"
+#include "nmos_registry/query.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace fabric;
+  using namespace fabric::nmos;
+  static const std::string text =
+      R"({"label":"Cam \"1\"","version":"1800000000:5","frame_width":1920,"gain":-0.5,)"
+      R"("tags":{"place":["North","é"]},"parents":[],"caps":{"a":[{"b":null},true]}})";
+  static const Leaves resource(boost::json::parse(text), text);
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  try {
+    const Query query = input.starts_with('{')
+                            ? read_params(Kind::flow, kNewestMinor, api::parse_json(input).as_object())
+                            : read_query(Kind::flow, kNewestMinor, input);
+    assert(query.paging.limit <= kLargestPage && query.oldest <= query.minor);
+    query.filter.matches(resource);
+  } catch (const api::BadRequest&) {
+  }
+  return 0;
+}
