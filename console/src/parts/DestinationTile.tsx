@@ -20,12 +20,12 @@ export function DestinationTile({ destination }: { destination: Destination }): 
       <div>
         <Shape status={row?.status ?? "stale"} />
         <b>{destination.name}</b>
-        <Padlock lock={lock} />
       </div>
       {!next && destination.label !== destination.name && <small>{destination.label}</small>}
       <div>
         <span>{route}</span>
         {row && lostProtection(destination, row) && <em title="On one plane">◖</em>}
+        <Padlock lock={lock} />
       </div>
       {next && <span className="next">→ {describeRoute(next)}</span>}
     </div>

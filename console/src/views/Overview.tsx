@@ -18,7 +18,7 @@ interface Layout {
 
 function lay(destinations: Destination[], width: number, tallest: number): Layout {
   const size = Math.max(
-    6,
+    5,
     Math.min(26, Math.floor(Math.sqrt((width * Math.max(0, tallest - 4 * HEADING)) / destinations.length))),
   );
   const columns = Math.max(1, Math.floor(width / size));

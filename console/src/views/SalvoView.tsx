@@ -6,7 +6,7 @@ import { apiPath, hasOwnReason, type Result, type RouteResult, type Summary } fr
 import { frameAt, frameStart, timecode } from "../model/time";
 import { CancelButton, Fates } from "../parts/Fates";
 import { Grid } from "../parts/Grid";
-import { usePoll, useSession } from "../parts/hooks";
+import { classes, usePoll, useSession } from "../parts/hooks";
 import { Badge } from "../parts/Shape";
 
 const TROUBLE_FIRST: Result[] = [
@@ -40,7 +40,7 @@ function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): Reac
     .join("; ");
   return (
     <div className="columns routes" data-name={route.destination}>
-      <b>{route.destination}</b>
+      <b title={route.destination}>{route.destination}</b>
       <span>
         <span className={`fate ${route.result}`}>{route.result}</span>{" "}
         {route.renamed && <span className="fate missed">new frame</span>}
@@ -49,7 +49,7 @@ function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): Reac
         {due && timecode(frameAt(due + 0.01, plant.rate), plant.rate)}
       </time>
       <span>{status && <Badge status={status} />}</span>
-      <span>{asked && describeRoute(asked)}</span>
+      <span className="asked">{asked && describeRoute(asked)}</span>
       <span title={why}>{why}</span>
     </div>
   );
@@ -72,7 +72,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
     Reason: salvo?.reason,
   };
   return (
-    <section>
+    <section className={classes(asked.size === 0 && "from-elsewhere")}>
       {salvo && (
         <header>
           <h2 className="grow name">{records.title(salvo)}</h2>
@@ -96,7 +96,9 @@ function Details({ id }: { id: string }): React.JSX.Element {
       </dl>
       <div className="columns routes head">
         {HEADINGS.map((name) => (
-          <span key={name}>{name}</span>
+          <span key={name} className={classes(name === "Asked for" && "asked")}>
+            {name}
+          </span>
         ))}
       </div>
       <Grid
