@@ -90,3 +90,26 @@ of the other 8, `core-red2` went down, and the only complaints were frames lost 
 Such a route does lose frames with its router. The judge had missed the excuse, because its paths used every link of every edition, and so put these
 flows on a router that was not yet, or no longer, there. Given the links of the moment, it passes all 8 with the same frames lost.
 One is kept as `tests/drills/replant-loses-router.toml`.
+
+## Larkspur on real processes
+
+The two changes above, 4 s apart in 8 s of a match day, on 32 cores with other work paused. The last column is the same traffic with no change.
+
+| | First run | Second run | No change |
+|---|---|---|---|
+| clean frames | 3,567,724 of 3,604,500 | all 3,604,500 | all 3,600,000 |
+| marked, late or misaligned; broken promises | 0 | 0 | 0 |
+| takes given a new frame, of 657 | 8, in 299 ms at worst | 7, in 88 ms at worst | 0 |
+| the slowest 500-route salvo | 182 ms | 289 ms | 53 ms |
+| cores | 15.9 | 13.9 | 11.4 |
+| memory at the end (PSS) | 4.2 GiB | 4.2 GiB | 2.4 GiB |
+
+The first run's other 36,776 frames were overwritten before the judge read them, so nothing is known of their contents. A small salvo of the
+second took 349 ms. Takes were held up for far longer than the 28 ms measured on a replica's thread. The likely cause of both, which was not traced,
+is that 111 processes build the edition at once on the few CPUs that they share with the replicas and the judge. The cores include the
+added routers and sources.
+
+Memory was followed through 12 changes of the demo with 2,400 more sources and 9,000 more destinations, each change adding to one node.
+A router went from 8 MiB to 14 after one change and levelled at 20, and a replica from 30 to about 85. The node grew by 2.6 MiB each
+time, since it keeps the edition that added each of its destinations. Much of the rest is probably free memory in the building thread's arena.
+`malloc_trim` would return it, but it takes the media thread's arena lock from a thread of low priority, so it was not tried.
