@@ -69,6 +69,21 @@ about 4 ms sooner, and in one message for all the nodes. Last node's media on Ze
 Those runs named the frame 2 ms sooner than before. One salvo of 108 in the other undisturbed runs with a head start still lacked media, so we gave 1 ms
 back. A failure costs the p99 everything, and a millisecond costs it a millisecond. The planner otherwise ignores head starts, so losing one is only noise.
 
+## Long backfills
+
+On real processes, `microburst`'s cold salvo asks for 300 ms of 720 flows, and made running routes late. Nodes' steps lasted 10 to 20 ms, with one to five
+page faults each: on a virtual machine the first touch of a huge page costs 7 ms. `fabric up` now also makes memory ready for one salvo to the sources
+that nobody watches, which adds about 100 MiB to Larkspur.
+
+| On an idle machine | Frames lost without excuse, by run |
+|---|---|
+| memory for the salvo's feeds and backlog | 200; 88 |
+| and a new feed's content is not cleared | 0; 242; 25 |
+| **and half as much again, for its receive buffers** | 0; 0; 0 |
+
+The salvo still missed its frame in two of those last three, and cut after 130 ms. The planner allows for the links' capacity, but not for the CPU
+time that 15 MB of backfill takes at each hop.
+
 ## Not built
 
 - **Keeping cold sources flowing to the core** would take 19 ms off a cold salvo for about 3% more CPU. It spends wide-area capacity on media that
@@ -77,7 +92,7 @@ back. A failure costs the p99 everything, and a millisecond costs it a milliseco
 
 ## What is left
 
-When the host takes CPUs away, nothing here helps: with 60 to 200 s withheld in a round, up to 10 of 12 salvos failed. On a virtual machine the
-first touch of memory costs 3 to 5 ms a MiB, so a backfill far larger than the memory made ready still stalls its process.
+When the host takes CPUs away, nothing here helps: with 60 to 200 s withheld in a round, up to 10 of 12 salvos failed. A backfill far larger
+than the memory made ready still stalls its process.
 
 `experiments/scheduling/run` runs the designs that lost.

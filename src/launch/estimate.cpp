@@ -22,6 +22,7 @@ constexpr double kTableBytes = 2 << 20;  // queues and the like, in a process th
 
 // A salvo to sources that nobody watches needs its memory all at once.
 constexpr std::size_t kSalvoRoutes = 500;
+constexpr double kSalvoInTransit = 1.5;  // its backfill also fills receive buffers
 constexpr double kMostForSalvo = 32 << 20;
 
 // Adds up routes, counting each flow once wherever it passes.
@@ -108,7 +109,7 @@ Estimate estimate(const Plant& plant) {
   const std::vector<double> salvo = memory_for_salvo(plant, unwatched);
   for (ProcessId id = 0; id < salvo.size(); ++id) {
     double& bytes = tally.sum.memory[id];
-    bytes += std::min(bytes, kTableBytes) + std::min(salvo[id], kMostForSalvo);
+    bytes += std::min(bytes, kTableBytes) + std::min(kSalvoInTransit * salvo[id], kMostForSalvo);
   }
   return std::move(tally.sum);
 }

@@ -26,10 +26,14 @@ FeedShelf::FeedShelf(const Format& format, Nanos retention)
 
 FeedShelf::Block FeedShelf::take() {
   const std::size_t size = records_ + units_ * packing_.unit_bytes() / sizeof(Record) + 1;
-  if (spare_.empty()) spare_.push_back(blocks_.emplace_back(size).data());
+  if (spare_.empty()) {
+    // Clearing the content too would hold up playout for milliseconds when a salvo opens many long feeds.
+    Free free{.size = size};
+    spare_.push_back(blocks_.emplace_back(free.allocator.allocate(size), free).get());
+  }
   Block block(spare_.back(), Return{this});
   spare_.pop_back();
-  std::fill_n(block.get(), records_, Record{});
+  std::uninitialized_fill_n(block.get(), records_, Record{});
   return block;
 }
 

@@ -33,6 +33,12 @@ class FeedShelf {
     void operator()(Record* block) const { shelf->spare_.push_back(block); }
   };
 
+  struct Free {
+    std::pmr::polymorphic_allocator<Record> allocator;
+    std::size_t size = 0;
+    void operator()(Record* block) { allocator.deallocate(block, size); }
+  };
+
   // One feed's records, all empty, followed by room for its content.
   using Block = std::unique_ptr<Record, Return>;
   Block take();
@@ -41,7 +47,7 @@ class FeedShelf {
   std::size_t units_;
   std::size_t records_;
   std::int64_t reach_;  // how many packets back from the newest are still intact
-  std::vector<Table<Record>> blocks_;
+  std::vector<std::unique_ptr<Record, Free>> blocks_;
   std::vector<Record*> spare_;
 };
 
