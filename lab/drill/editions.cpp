@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "api/plant_text.h"
 #include "control/catalog.h"
 #include "faults/json_fields.h"
 #include "lab/drill/errors.h"
@@ -38,10 +39,8 @@ void Editions::read(const Drill& drill, const boost::json::value& event) {
   const std::string id = required(fields.text("id"), "id");
   const PlantText text =
       load_plant(drill.plant_file.parent_path() / required(fields.text("plant"), "plant")).edition.text;
-  boost::json::object files;
-  for (const auto& [name, content] : text.files) files[name] = content;
   bodies_[id] = serialize(boost::json::object{
-      {"id", id}, {"toml", text.toml}, {"files", files}, {"force", fields.flag("force")}});
+      {"id", id}, {"toml", text.toml}, {"files", api::files_of(text)}, {"force", fields.flag("force")}});
   if (fields.text("expect").value_or("accepted") != "accepted") return;
 
   const Nanos at = fields.time("at").value_or(0ns);

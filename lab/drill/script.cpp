@@ -6,10 +6,10 @@
 #include <boost/json/serialize.hpp>
 #include <set>
 
+#include "api/plant_text.h"
 #include "faults/json_fields.h"
 #include "lab/drill/errors.h"
 #include "lab/judge/grid.h"
-#include "replant/routes.h"
 
 namespace fabric::lab {
 namespace {
@@ -132,7 +132,7 @@ void Script::send(const Cue& cue, Call call, TrueTime due) {
   if (posts) call.request = post_salvo(bodies_[call.id]);
   if (call.kind == Call::Kind::cancel) call.request = salvo_request("DELETE", call.id);
   const bool applies = call.kind == Call::Kind::apply;
-  if (applies) call.request = {"POST", replant::kPlantFilePath, editions_.body_of(call.id)};
+  if (applies) call.request = {"POST", api::kPlantFilePath, editions_.body_of(call.id)};
   if (call.body_from) call.request.body = replies_[*call.body_from];
 
   const auto done = [this, cue, call, posts, applies](const std::optional<web::Response>& response) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <thread>
 
+#include "api/plant_text.h"
 #include "cli/options.h"
 #include "cli/print.h"
 #include "plant/load.h"
@@ -15,7 +16,6 @@ namespace {
 namespace json = boost::json;
 using Steady = std::chrono::steady_clock;
 
-constexpr const char* kPath = "/api/v1/admin/plant";
 constexpr std::chrono::milliseconds kAskAgainAfter{100};
 constexpr std::chrono::seconds kTimeToSettle{2};
 constexpr std::size_t kMostShown = 40;
@@ -46,7 +46,7 @@ struct Apply {
     const json::object order = read_order();
     Replicas replicas(options.client);
     Answer answer = rehearse(replicas, order);
-    if (!options.dry_run) answer = ask_change(replicas, "POST", kPath, order, options);
+    if (!options.dry_run) answer = ask_change(replicas, "POST", api::kPlantFilePath, order, options);
     const bool accepted = text_of(answer.body, "outcome") == "accepted";
     if (!accepted && (answer.in_doubt || text_of(answer.body, "refusal") != "invalid"))
       return report_salvo(answer, options.client.json);
@@ -62,11 +62,9 @@ struct Apply {
 
   json::object read_order() const {
     const PlantText text = load_plant(file).edition.text;
-    json::object files;
-    for (const auto& [name, content] : text.files) files[name] = content;
     return {{"file_name", std::filesystem::path(file).filename().string()},
             {"toml", text.toml},
-            {"files", files}};
+            {"files", api::files_of(text)}};
   }
 
   // A source that was taken off a moment ago is in use until the cut has been reported.
@@ -74,7 +72,7 @@ struct Apply {
     FireOptions trial = options;
     trial.dry_run = true;
     for (const auto deadline = Steady::now() + kTimeToSettle;; std::this_thread::sleep_for(kAskAgainAfter)) {
-      Answer answer = ask_change(replicas, "POST", kPath, order, trial);
+      Answer answer = ask_change(replicas, "POST", api::kPlantFilePath, order, trial);
       if (!answer.body.as_object().contains("settling") || Steady::now() > deadline) return answer;
     }
   }

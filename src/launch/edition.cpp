@@ -7,8 +7,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
 
+#include "api/plant_text.h"
 #include "plant/change.h"
-#include "replant/routes.h"
 #include "runtime/layout.h"
 #include "runtime/ring_file.h"
 #include "runtime/system.h"
@@ -30,7 +30,7 @@ Descriptor open_file(const fs::path& file, int flags) {
 // Empty if the replica gives none.
 std::string ask_for_record(const std::string& url, const http::Access& access) {
   const http::Result result =
-      http::BlockingClient(url, access).send({"GET", replant::kPlantFilePath}, kTimeToAnswer);
+      http::BlockingClient(url, access).send({"GET", api::kPlantFilePath}, kTimeToAnswer);
   if (!result.response || result.response->status != 200) return {};
   return boost::algorithm::unhex(
       value_to<std::string>(boost::json::parse(result.response->body).at("record")));

@@ -6,6 +6,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "api/fields.h"
+#include "api/plant_text.h"
 #include "api/words.h"
 #include "http/error.h"
 #include "plant/record.h"
@@ -117,9 +118,7 @@ web::Response write_file(const Plant& plant) {
   const PlantText& text = plant.edition.text;
   JsonText json;
   json.open('{').key("edition").number(plant.edition.number()).key("file_name").text(text.file_name);
-  boost::json::object files;
-  for (const auto& [name, content] : text.files) files[name] = content;
-  json.key("toml").text(text.toml).key("files").raw(serialize(files));
+  json.key("toml").text(text.toml).key("files").raw(serialize(api::files_of(text)));
   return json.key("record").plain(boost::algorithm::hex(record_of(plant))).close('}').finish();
 }
 
@@ -154,8 +153,8 @@ web::Response write_edition(const Plant& plant, const StatusSnapshot& status) {
 
 void add_routes(api::Router& router, const Front& front, const Hooks& hooks) {
   const Plant& plant = front.names->plant();
-  router.add({"POST", kPlantFilePath}, std::bind_front(change, front, hooks));
-  router.add({"GET", kPlantFilePath}, [&plant](const Call&, const web::Reply& reply) {
+  router.add({"POST", api::kPlantFilePath}, std::bind_front(change, front, hooks));
+  router.add({"GET", api::kPlantFilePath}, [&plant](const Call&, const web::Reply& reply) {
     reply([&plant] { return write_file(plant); });
   });
   router.add({"GET", "/api/v1/plant/edition"}, [front, &plant](const Call&, const web::Reply& reply) {

@@ -6,8 +6,6 @@
 
 namespace fabric::replant {
 
-inline constexpr const char* kPlantFilePath = "/api/v1/admin/plant";
-
 void add_routes(api::Router& router, const api::Front& front, const Hooks& hooks);
 
 }  // namespace fabric::replant

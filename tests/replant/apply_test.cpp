@@ -3,6 +3,7 @@
 
 #include <boost/json.hpp>
 
+#include "api/plant_text.h"
 #include "replant/routes.h"
 #include "tests/registry/rig.h"
 
@@ -40,7 +41,7 @@ class Apply : public testing::Test, public Rig {
     for (const auto& [from, to] : edits) toml.replace(toml.find(from), from.size(), to);
     body.emplace("id", std::to_string(++ids_));
     body["toml"] = toml;
-    return send(via, "POST", replant::kPlantFilePath, body);
+    return send(via, "POST", api::kPlantFilePath, body);
   }
 
   // The cause of a refusal, or "accepted".
