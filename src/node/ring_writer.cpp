@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "plant/record.h"
+
 namespace fabric {
 namespace {
 
@@ -60,8 +62,7 @@ struct RingWriter::Layout {
 };
 
 RingWriter::RingWriter(const Plant& plant, ProcessId self, Io& io)
-    : io_(io),
-      next_added_(std::min<std::size_t>(plant.edition.first.destinations, plant.destinations.size())) {
+    : io_(io), next_added_(first_sizes(plant).destinations) {
   std::vector<DestinationId> first = plant.processes[self].destinations;
   std::erase_if(first, [&](DestinationId id) { return id >= next_added_; });
   if (first.empty()) return;

@@ -134,11 +134,11 @@ std::string write_record(const Plant& running, std::uint64_t first_catalog, cons
 
   record.set_first_catalog(first_catalog);
   record.set_first_fingerprint(fingerprint(running));
-  record.set_first_processes(std::min<std::size_t>(edition.first.processes, running.processes.size()));
-  record.set_first_links(std::min<std::size_t>(edition.first.links, running.links.size()));
-  record.set_first_flows(std::min<std::size_t>(edition.first.flows, running.flows.size()));
-  record.set_first_destinations(
-      std::min<std::size_t>(edition.first.destinations, running.destinations.size()));
+  const Edition::Sizes first = first_sizes(running);
+  record.set_first_processes(first.processes);
+  record.set_first_links(first.links);
+  record.set_first_flows(first.flows);
+  record.set_first_destinations(first.destinations);
   write_remains(running, numbering, record);
   return record.SerializeAsString();
 }
@@ -172,6 +172,14 @@ std::vector<std::uint64_t> digests_in(std::string_view bytes) {
 bool follows(std::span<const std::uint64_t> digests, const Edition& edition) {
   return digests.size() > edition.digests.size() &&
          std::ranges::equal(digests.first(edition.digests.size()), edition.digests);
+}
+
+Edition::Sizes first_sizes(const Plant& plant) {
+  const Edition::Sizes& first = plant.edition.first;
+  return {std::min<std::uint32_t>(first.processes, plant.processes.size()),
+          std::min<std::uint32_t>(first.links, plant.links.size()),
+          std::min<std::uint32_t>(first.flows, plant.flows.size()),
+          std::min<std::uint32_t>(first.destinations, plant.destinations.size())};
 }
 
 std::uint32_t fingerprint(const Plant& plant) {

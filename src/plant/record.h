@@ -33,6 +33,9 @@ std::vector<std::uint64_t> digests_in(std::string_view record);
 // Whether an edition with these digests was made from `edition`, in one step or more.
 bool follows(std::span<const std::uint64_t> digests, const Edition& edition);
 
+// As Edition::first, but true of the first edition itself too, where that holds no numbers.
+Edition::Sizes first_sizes(const Plant& plant);
+
 // Of the first edition's tables. Processes talk only if theirs are the same.
 std::uint32_t fingerprint(const Plant& plant);
 

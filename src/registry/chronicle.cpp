@@ -3,6 +3,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
+#include "plant/record.h"
 #include "registry/announce.h"
 
 namespace fabric::registry {
@@ -54,7 +55,7 @@ void Chronicle::replant() {
     std::vector<std::int64_t>& values = annals_.present[static_cast<std::size_t>(topic)];
     values.resize(std::max(count, values.size()), value);
   };
-  begin(Topic::link, std::min<std::size_t>(plant.links.size(), plant.edition.first.links), 1);
+  begin(Topic::link, first_sizes(plant).links, 1);
   begin(Topic::link, plant.links.size(), 0);  // an added link starts down
   for (LinkId link = 0; link < plant.links.size(); ++link) {
     if (plant.links[link].removed) annals_.present[static_cast<std::size_t>(Topic::link)][link] = 0;

@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 
+#include "plant/record.h"
 #include "runtime/address.h"
 #include "runtime/system.h"
 
@@ -58,8 +59,8 @@ PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : sets_(plan
   std::map<std::pair<ProcessId, ProcessId>, std::size_t> links_between;
   for (const Link& link : plant.links) link_sets_.push_back(links_between[std::minmax(link.a, link.b)]++);
 
-  const Edition::Sizes& first = plant.edition.first;
-  for (ProcessId id = 0; id < std::min<std::size_t>(first.processes, sets_.size()); ++id) {
+  const Edition::Sizes first = first_sizes(plant);
+  for (ProcessId id = 0; id < first.processes; ++id) {
     give(id, 1);
     for (const Port& port : plant.processes[id].ports) {
       if (port.link < first.links) give(id, link_sets_[port.link] + 1);
