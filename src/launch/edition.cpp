@@ -86,17 +86,6 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   return file;
 }
 
-void Urls::add(const Plant& edition) {
-  const runtime::PortLayout layout(edition, base_port_);
-  const std::lock_guard lock(mutex_);
-  while (urls_.size() < edition.processes.size()) urls_.push_back(layout.url(edition, urls_.size(), tls_));
-}
-
-std::string Urls::of(ProcessId process) const {
-  const std::lock_guard lock(mutex_);
-  return urls_.at(process);
-}
-
 void remove_rings(const fs::path& dir, const Plant& plant, ProcessId node) {
   runtime::remove_ring(dir, plant.processes[node].name);
   for (const DestinationId id : plant.processes[node].destinations) {

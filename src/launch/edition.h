@@ -1,8 +1,6 @@
 // Which edition of the plant a process starts with, and what it does about later ones.
 #pragma once
 
-#include <mutex>
-
 #include "launch/access.h"
 #include "launch/process.h"
 
@@ -20,23 +18,7 @@ void keep_edition(const std::filesystem::path& dir, const Plant& plant, bool rep
 // latest. The host's folder may know of one, and with `ask` so may a running replica.
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask);
 
-// The web address of every process that the plant has had. For any thread.
-class Urls {
- public:
-  Urls(const Plant& plant, std::uint16_t base_port, bool tls) : base_port_(base_port), tls_(tls) {
-    add(plant);
-  }
-
-  void add(const Plant& edition);
-  std::string of(ProcessId process) const;
-
- private:
-  std::uint16_t base_port_;
-  bool tls_;
-  mutable std::mutex mutex_;
-  std::vector<std::string> urls_;
-};
-
+// The node's own, and those of the destinations that later editions gave it.
 void remove_rings(const std::filesystem::path& dir, const Plant& plant, ProcessId node);
 
 // Why the processes that `next` adds could not run, as far as this host can tell, or nothing.

@@ -18,6 +18,7 @@
 #include "launch/fault_endpoint.h"
 #include "launch/logging.h"
 #include "launch/signals.h"
+#include "launch/urls.h"
 #include "nmos/discovery.h"
 #include "plant/names.h"
 #include "plant/prune.h"
