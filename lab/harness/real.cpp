@@ -1,9 +1,9 @@
 #include <boost/json/serialize.hpp>
 #include <set>
 
-#include "lab/harness/host_watch.h"
 #include "lab/harness/processes.h"
 #include "lab/harness/real_time.h"
+#include "lab/harness/stall_watch.h"
 #include "runtime/true_clock.h"
 
 namespace fabric::lab {
@@ -33,7 +33,7 @@ class RealPlant final : public RealTime {
 
   void start(ProcessId process) override {
     processes_.start(process);
-    if (host_) host_->follow(processes_.pid(process));
+    if (stalls_) stalls_->follow(processes_.pid(process));
     tell(process);
   }
 
@@ -58,9 +58,9 @@ class RealPlant final : public RealTime {
   void watch_host() override {
     std::vector<pid_t> pids;
     for (ProcessId id = 0; id < plant_.processes.size(); ++id) pids.push_back(processes_.pid(id));
-    host_.emplace(std::move(pids));
+    stalls_.emplace(std::move(pids));
   }
-  std::vector<Window> host_stalls() override { return host_ ? host_->finish() : std::vector<Window>{}; }
+  std::vector<Window> host_stalls() override { return stalls_ ? stalls_->finish() : std::vector<Window>{}; }
 
  private:
   // How many of the faults one life of a process has been given.
@@ -114,7 +114,7 @@ class RealPlant final : public RealTime {
   Judge& judge_;
   ProcessId connected_ = 0;
   DestinationId watched_ = plant_.edition.first.destinations;
-  std::optional<HostWatch> host_;
+  std::optional<StallWatch> stalls_;
 };
 
 }  // namespace

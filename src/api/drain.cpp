@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::string_view kKeys[] = {"id"};
 
-using Judged = std::function<void(const StatusSnapshot&, const diagnosis::DrainVerdict&)>;
+using Judged = std::function<void(const StatusSnapshot&, const diagnosis::Harm&)>;
 
 ProcessId process_in(const Call& call, const Plant& plant) {
   const std::string& name = call.arguments.at("name");
@@ -33,18 +33,17 @@ void judge(const Front& front, ProcessId process, const web::Reply& reply, const
 
 void show(const Front& front, const Call& call, const web::Reply& reply) {
   const ProcessId process = process_in(call, front.names->plant());
-  judge(front, process, reply,
-        [process, reply](const StatusSnapshot& status, const diagnosis::DrainVerdict& verdict) {
-          JsonText json;
-          json.open('{')
-              .key("drain")
-              .plain(word(status.process(process).drain))
-              .key("possible")
-              .flag(verdict.objection.empty());
-          if (!verdict.objection.empty()) json.key("reason").text(verdict.objection);
-          json.key("unprotected").number(static_cast<std::int64_t>(verdict.unprotected));
-          reply(web::Ready{finish(json.close('}'), status)});
-        });
+  judge(front, process, reply, [process, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
+    JsonText json;
+    json.open('{')
+        .key("drain")
+        .plain(word(status.process(process).drain))
+        .key("possible")
+        .flag(harm.objection.empty());
+    if (!harm.objection.empty()) json.key("reason").text(harm.objection);
+    json.key("unprotected").number(static_cast<std::int64_t>(harm.unprotected));
+    reply(web::Ready{finish(json.close('}'), status)});
+  });
 }
 
 // A refusal goes through the log too, so that its id is decided once.
@@ -53,9 +52,9 @@ void drain(const Front& front, const Call& call, const web::Reply& reply) {
   SalvoRequest request = read_body(call, *front.names, Verb::drain, kKeys).request;
   request.intent.subject = call.arguments.at("name");
   judge(front, process, reply,
-        [front, request, reply](const StatusSnapshot& status, const diagnosis::DrainVerdict& verdict) {
+        [front, request, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
           SalvoRequest judged = request;
-          judged.intent.note = verdict.objection;
+          judged.intent.note = harm.objection;
           judged.intent.revision = status.revision();
           front.submit(std::move(judged), reply);
         });

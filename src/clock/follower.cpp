@@ -105,7 +105,7 @@ void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
     Offer& offer = offers_.emplace_back(Offer{port, advert->timescale, direct, advert->hops});
     offer.timescale.base =
         through(neighbours[port].link().estimate(now), advert->timescale.base, assumed_.wander);
-    offer.timescale.detours += offer.from_router ? 0 : 1;
+    offer.timescale.detours += offer.direct ? 0 : 1;
     offer.cost = cost(offer.timescale, now) - (port == parent_ ? kLoyalty : 0);
   }
 }
@@ -157,7 +157,7 @@ void Follower::cross_check(const Offer& chosen) {
   const Offer* second = nullptr;
   for (const Offer& offer : offers_) {
     const Estimate<BaseTime>& other = offer.timescale.base;
-    if (&offer == &chosen || !offer.from_router) continue;
+    if (&offer == &chosen || !offer.direct) continue;
     if (second == nullptr || offer.cost < second->cost) second = &offer;
     const double apart = to_double(abs(other.value - base.value));
     if (apart > base.error + other.error) {

@@ -52,7 +52,7 @@ class Follower {
   struct Offer {
     PortId port = 0;
     Timescale timescale;
-    bool from_router = false;  // or straight from a host clock
+    bool direct = false;  // from a router, or straight from a host clock
     std::uint16_t hops = 0;
     double cost = 0;
   };

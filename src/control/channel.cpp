@@ -5,13 +5,11 @@
 
 namespace fabric {
 
-Channel::Channel(Io& io, const Plant& plant) : io_(io), marks_{first_catalog_digest(plant)} {
-  replant(plant);
-}
+Channel::Channel(Io& io, const Plant& plant) : io_(io), tags_{first_catalog_digest(plant)} { replant(plant); }
 
 void Channel::replant(const Plant& plant) {
-  while (marks_.size() <= plant.edition.number())
-    marks_.push_back(mix(marks_.back(), plant.edition.digests[marks_.size()]));
+  while (tags_.size() <= plant.edition.number())
+    tags_.push_back(mix(tags_.back(), plant.edition.digests[tags_.size()]));
 }
 
 }  // namespace fabric

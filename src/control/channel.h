@@ -35,21 +35,21 @@ class Channel {
   void replant(const Plant& plant);
 
   void send(ProcessId to, pb::Control& message) {
-    message.set_plant(marks_.back());
-    if (marks_.size() > 1) message.set_plant_before(marks_[marks_.size() - 2]);
+    message.set_plant(tags_.back());
+    if (tags_.size() > 1) message.set_plant_before(tags_[tags_.size() - 2]);
     io_.send_control(to, message.SerializeAsString());
   }
 
   // Ids mean the same in every edition of a plant, so takes go on while one spreads. A message from the next
   // edition may hold ids past the ends of the tables.
   bool same_plant(const pb::Control& message) const {
-    return message.plant() == marks_.back() || message.plant_before() == marks_.back() ||
-           std::ranges::count(marks_, message.plant()) != 0;
+    return message.plant() == tags_.back() || message.plant_before() == tags_.back() ||
+           std::ranges::count(tags_, message.plant()) != 0;
   }
 
  private:
   Io& io_;
-  std::vector<std::uint64_t> marks_;  // one for each edition so far
+  std::vector<std::uint64_t> tags_;  // one for each edition so far
 };
 
 }  // namespace fabric

@@ -35,8 +35,8 @@ std::string refuse_first_routes(const Plant& next, std::size_t known, Remainder&
 
 }  // namespace
 
-DrainVerdict judge_change(const Plant& running, const Plant& next, const StatusSnapshot& status,
-                          std::span<const std::int64_t> links_up) {
+Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot& status,
+                  std::span<const std::int64_t> links_up) {
   const std::vector<bool> off = out_of_service(running, status);
   std::vector<std::int64_t> without_added(links_up.begin(), links_up.end());
   without_added.resize(next.links.size(), 0);
@@ -48,18 +48,15 @@ DrainVerdict judge_change(const Plant& running, const Plant& next, const StatusS
 
   const auto removed = [&](FlowId flow) { return is_flow(flow) && next.flows[flow].removed; };
   const bool adds_links = next.links.size() > running.links.size();
-  DrainVerdict verdict =
-      judge_routes(running, status, before, after, [&](DestinationId id, const Route& route) {
-        if (next.destinations[id].removed || std::ranges::any_of(route, removed))
-          return std::optional<std::string>();
-        const std::string cause = after.admit(id, route);
-        const std::string sooner = cause.empty() && adds_links ? meanwhile.admit(id, route) : "";
-        return std::optional(sooner.empty() ? cause
-                                            : sooner + ", until the added links are up; add those first");
-      });
-  if (verdict.objection.empty())
-    verdict.objection = refuse_first_routes(next, running.destinations.size(), after);
-  return verdict;
+  Harm harm = judge_routes(running, status, before, after, [&](DestinationId id, const Route& route) {
+    if (next.destinations[id].removed || std::ranges::any_of(route, removed))
+      return std::optional<std::string>();
+    const std::string cause = after.admit(id, route);
+    const std::string sooner = cause.empty() && adds_links ? meanwhile.admit(id, route) : "";
+    return std::optional(sooner.empty() ? cause : sooner + ", until the added links are up; add those first");
+  });
+  if (harm.objection.empty()) harm.objection = refuse_first_routes(next, running.destinations.size(), after);
+  return harm;
 }
 
 }  // namespace fabric::diagnosis

@@ -4,8 +4,8 @@
 
 namespace fabric::diagnosis {
 
-DrainVerdict judge_drain(const Plant& plant, const StatusSnapshot& status,
-                         std::span<const std::int64_t> links_up, ProcessId process) {
+Harm judge_drain(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
+                 ProcessId process) {
   std::vector<bool> off = out_of_service(plant, status);
   Remainder before(plant, off, links_up);
   off[process] = true;

@@ -5,13 +5,14 @@
 
 namespace fabric::diagnosis {
 
-struct DrainVerdict {
-  std::string objection;        // empty if it may be drained
+// Of a drain, or of a change to the plant.
+struct Harm {
+  std::string objection;        // empty if it may go ahead
   std::size_t unprotected = 0;  // destinations that would lose their second plane
 };
 
 // `links_up` is by link. For any thread, and too slow for the machine's.
-DrainVerdict judge_drain(const Plant& plant, const StatusSnapshot& status,
-                         std::span<const std::int64_t> links_up, ProcessId process);
+Harm judge_drain(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
+                 ProcessId process);
 
 }  // namespace fabric::diagnosis

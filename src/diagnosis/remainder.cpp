@@ -87,9 +87,9 @@ std::vector<bool> Remainder::reach(ProcessId from) const {
   return reached;
 }
 
-DrainVerdict judge_routes(const Plant& plant, const StatusSnapshot& status, Remainder& before,
-                          const Remainder& after, const Admit& admit) {
-  DrainVerdict verdict;
+Harm judge_routes(const Plant& plant, const StatusSnapshot& status, Remainder& before, const Remainder& after,
+                  const Admit& admit) {
+  Harm harm;
   std::size_t lost = 0;
   const registry::Timelines& timelines = status.contents().timelines;
   for (DestinationId id = 0; id < timelines.size(); ++id) {
@@ -100,17 +100,16 @@ DrainVerdict judge_routes(const Plant& plant, const StatusSnapshot& status, Rema
       const std::optional<std::string> judged = admit(id, route);
       if (!judged) continue;
       const std::string& cause = *judged;
-      if (!cause.empty() && verdict.objection.empty())
-        verdict.objection =
-            fmt::format("\"{}\" would lose its output: {}", plant.destinations[id].name, cause);
+      if (!cause.empty() && harm.objection.empty())
+        harm.objection = fmt::format("\"{}\" would lose its output: {}", plant.destinations[id].name, cause);
       loses = loses || !cause.empty();
       weakens = weakens || (before.has_both_planes(id, route) && !after.has_both_planes(id, route));
     }
     lost += loses ? 1 : 0;
-    verdict.unprotected += weakens && !loses ? 1 : 0;
+    harm.unprotected += weakens && !loses ? 1 : 0;
   }
-  if (lost > 1) verdict.objection += fmt::format("; so would {} more", lost - 1);
-  return verdict;
+  if (lost > 1) harm.objection += fmt::format("; so would {} more", lost - 1);
+  return harm;
 }
 
 }  // namespace fabric::diagnosis

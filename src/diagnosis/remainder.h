@@ -36,7 +36,7 @@ class Remainder {
 using Admit = std::function<std::optional<std::string>(DestinationId, const Route&)>;
 
 // Tries every current and scheduled route. What cannot play even `before` is no objection.
-DrainVerdict judge_routes(const Plant& plant, const StatusSnapshot& status, Remainder& before,
-                          const Remainder& after, const Admit& admit);
+Harm judge_routes(const Plant& plant, const StatusSnapshot& status, Remainder& before, const Remainder& after,
+                  const Admit& admit);
 
 }  // namespace fabric::diagnosis

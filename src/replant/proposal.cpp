@@ -57,7 +57,7 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
   const pb::Catalog after = make_catalog(*next);
   const registry::InUse use =
       registry::removals_in_use(before, after, now.status->contents().timelines, force);
-  const diagnosis::DrainVerdict harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
+  const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
   object(use.cause);
   if (!force) object(sender_in_use(running, *next, now));
   object(harm.objection);

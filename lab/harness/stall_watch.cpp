@@ -1,4 +1,4 @@
-#include "lab/harness/host_watch.h"
+#include "lab/harness/stall_watch.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -45,23 +45,23 @@ class Queueing {
 
 }  // namespace
 
-HostWatch::HostWatch(std::vector<pid_t> processes) : processes_(std::move(processes)) {
+StallWatch::StallWatch(std::vector<pid_t> processes) : processes_(std::move(processes)) {
   for (const int cpu : runtime::allowed_cpus())
     threads_.emplace_back([this, cpu](const std::stop_token& stop) { probe(stop, cpu); });
   threads_.emplace_back([this](const std::stop_token& stop) { read_queues(stop); });
 }
 
-void HostWatch::follow(pid_t process) {
+void StallWatch::follow(pid_t process) {
   const std::lock_guard held(mutex_);
   processes_.push_back(process);
 }
 
-void HostWatch::note(Window stall) {
+void StallWatch::note(Window stall) {
   const std::lock_guard held(mutex_);
   stalls_.push_back(stall);
 }
 
-void HostWatch::probe(const std::stop_token& stop, int cpu) {
+void StallWatch::probe(const std::stop_token& stop, int cpu) {
   cpu_set_t only{};
   CPU_SET(cpu, &only);
   pthread_setaffinity_np(pthread_self(), sizeof only, &only);
@@ -75,7 +75,7 @@ void HostWatch::probe(const std::stop_token& stop, int cpu) {
 }
 
 // The kernel counts a wait when it ends.
-void HostWatch::read_queues(const std::stop_token& stop) {
+void StallWatch::read_queues(const std::stop_token& stop) {
   runtime::run_in_real_time(runtime::Urgency::control);
   std::map<std::filesystem::path, Queueing> threads;
   TrueTime last = runtime::true_now();
@@ -106,7 +106,7 @@ void HostWatch::read_queues(const std::stop_token& stop) {
 }
 
 // In order, with those that overlap made one.
-std::vector<Window> HostWatch::finish() {
+std::vector<Window> StallWatch::finish() {
   threads_.clear();
   std::ranges::sort(stalls_, {}, &Window::from);
   std::vector<Window> merged;

@@ -14,9 +14,9 @@ namespace fabric::lab {
 // One thread on each CPU notices if that CPU is taken away, as by a hypervisor. Another reads from the kernel
 // how long each of the plant's threads has waited for a CPU. A process that is slow by its own work is no
 // stall.
-class HostWatch {
+class StallWatch {
  public:
-  explicit HostWatch(std::vector<pid_t> processes);
+  explicit StallWatch(std::vector<pid_t> processes);
 
   void follow(pid_t process);
   std::vector<Window> finish();
