@@ -37,8 +37,8 @@ pid_t start_seed(std::uint64_t seed) {
   std::fflush(stdout);
   const pid_t pid = runtime::checked(fork(), "cannot start a process");
   if (pid != 0) return pid;
-  const rlimit limit{kLongestSeedSeconds,
-                     kLongestSeedSeconds};  // of CPU time, so that a search can be paused
+  // Of CPU time, so that a search can be paused.
+  const rlimit limit{kLongestSeedSeconds, kLongestSeedSeconds};
   setrlimit(RLIMIT_CPU, &limit);
   const bool passed = passes(seed);
   std::fflush(stdout);

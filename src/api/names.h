@@ -34,8 +34,8 @@ class NameIndex {
 
   std::string_view kind_;
   std::vector<std::pair<std::string_view, Letters>> names_;
-  boost::unordered_flat_map<std::string, std::uint32_t, Hash, std::equal_to<>>
-      exact_;  // short names lie in place
+  // Flat, so that short names lie in place.
+  boost::unordered_flat_map<std::string, std::uint32_t, Hash, std::equal_to<>> exact_;
   std::unordered_map<std::string, std::optional<std::uint32_t>> folded_;
 };
 

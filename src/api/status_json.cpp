@@ -49,7 +49,7 @@ class Filter {
   Patterns name_, site_, node_, status_;
 };
 
-// A row's parts lie all over memory, and waiting for each in turn was most of a long list's time.
+// A row's parts lie all over memory, and waiting for each in turn would be most of a long list's time.
 void expect_rows(const Names& names, const StatusSnapshot& status, DestinationId id) {
   const DestinationId ahead = id + 8;
   if (ahead >= names.plant().destinations.size()) return;

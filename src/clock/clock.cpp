@@ -61,8 +61,8 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     return;
   }
   watch(now);
-  if (arrived > now + tick_)
-    return;  // it was stamped before a step back, and would spoil the new measurement
+  // One that was stamped before a step back would spoil the new measurement.
+  if (arrived > now + tick_) return;
   news_ = news_ || std::holds_alternative<Advert>(parsed->body);
   if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) on_exchange(neighbour, *verdict);
 }

@@ -26,8 +26,8 @@ constexpr std::uint8_t kLockedClass = 6;
 constexpr std::uint8_t kDefaultClass = 248;
 constexpr std::uint8_t kOtherSource = 0x90;
 constexpr std::uint8_t kInternalOscillator = 0xA0;
-constexpr Nanos kCorrectionOverflow{(std::int64_t{1} << 47) -
-                                    1};  // the field's largest value means "too big"
+// The field's largest value means "too big".
+constexpr Nanos kCorrectionOverflow{(std::int64_t{1} << 47) - 1};
 constexpr std::uint16_t kOrganizationExtension = 3;
 constexpr std::uint32_t kOrganization = 0x02FAB0;  // locally administered
 constexpr std::uint64_t kIdentityPrefix = std::uint64_t{kOrganization} << 40;

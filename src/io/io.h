@@ -83,12 +83,12 @@ class Io {
   // Runs `work` off the machine's thread, in order, and then `done` on it. For disk writes.
   virtual void offload(std::function<void()> work, std::function<void(LocalTime now)> done) = 0;
 
-  // The same for long work of low priority, which keeps no order with that.
+  // The same for long work of low priority, which keeps no order with what is offloaded.
   virtual void aside(std::function<void()> work, std::function<void(LocalTime now)> done) {
     offload(std::move(work), std::move(done));
   }
 
-  // Runs `task` on the machine's thread, soon. The only call that other threads may make.
+  // Runs `task` on the machine's thread, soon. Besides those for added rings, the only call for any thread.
   virtual void post(std::function<void(LocalTime now)> task) = 0;
 
   virtual std::uint64_t random() = 0;

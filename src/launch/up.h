@@ -14,7 +14,7 @@ struct UpOptions {
 // Writes DIR/plant.json once the plant plays, and removes it on stopping. Throws, with the cause, if the
 // plant cannot start. Each process is this program run as:
 //   fabric ROLE PLANT.toml --name NAME --dir DIR --base-port N --seed N --started NS --as-kept
-//   [--test-signal]
+// and then the options that apply to it. plant.json has each one's whole command line.
 int run_up(const UpOptions& options);
 
 }  // namespace fabric::launch

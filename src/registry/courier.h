@@ -1,4 +1,4 @@
-// What a replica sends to nodes: hints, and the timelines that committed entries have changed.
+// What a replica sends to others: hints, editions, and the timelines that committed entries have changed.
 #pragma once
 
 #include <deque>

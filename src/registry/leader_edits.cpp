@@ -1,4 +1,4 @@
-// Entries that lock, unlock, save or delete.
+// Entries that name no frame: locks, saved salvos, drains and changes to the plant.
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"

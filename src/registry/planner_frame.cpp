@@ -63,8 +63,8 @@ Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
 
   Deadlines soonest;
   const Nanos noise = timing::noise(routes);
-  const Nanos media_noise =
-      timing::noise(plan.roomy ? routes * 3 / 4 : routes);  // routers have fewer joins to pass on
+  // With a head start, routers have fewer joins to pass on.
+  const Nanos media_noise = timing::noise(plan.roomy ? routes * 3 / 4 : routes);
   for (const auto& [node, fetch] : fetches) {
     const PlantTime entry = entry_arrival(node);
     const PlantTime hint = hinted.at + context_.transit.between(hinted.by, node).value_or(0ns);

@@ -22,8 +22,8 @@ class Reservations {
   void touch(const std::vector<DestinationId>& destinations);
   void touch_all();
 
-  // Does a little of the accounting that was put off so that pushes could leave first. A big salvo's takes
-  // milliseconds, for which no other take's entry should wait. Returns whether more is left.
+  // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it
+  // lasts milliseconds, and no other entry should wait for it. Returns whether more is left.
   bool catch_up(PlantTime now);
 
   // Does all of it.

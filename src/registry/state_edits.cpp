@@ -1,5 +1,5 @@
-// Locks, saved salvos and drains. Their verdicts are reached here, in the log's order, so two that race
-// cannot both win.
+// Locks, saved salvos, drains and changes to the plant. Their verdicts are reached here, in the log's order,
+// so two that race cannot both win.
 #include "control/codec.h"
 #include "registry/annex.h"
 #include "registry/state.h"

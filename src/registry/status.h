@@ -85,8 +85,8 @@ class StatusSnapshot {
     registry::Overrides overrides;
     std::shared_ptr<const registry::Library> library;
     std::shared_ptr<const registry::Drains> drains;
-    std::set<std::pair<DestinationId, Revision>>
-        misses;              // takes, by their entry, that have missed their frame
+    // Takes, by their entry, that have missed their frame.
+    std::set<std::pair<DestinationId, Revision>> misses;
     bool overtaken = false;  // by a later edition of the plant
   };
 

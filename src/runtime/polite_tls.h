@@ -1,3 +1,4 @@
+// Keeps TLS handshakes from starving a host.
 #pragma once
 
 #include "security/tls.h"

@@ -36,8 +36,8 @@ class Credentials {
   const std::string& token(Rank rank) const { return tokens_[static_cast<std::size_t>(rank)]; }
   std::optional<Rank> rank_of(std::string_view token) const;
 
-  // Whether a device there may register without a token.
   bool lists_devices() const { return !devices_.empty(); }
+  // Whether a device there may register without a token.
   bool lists_device(const std::string& address) const { return devices_.contains(address); }
 
  private:
