@@ -75,7 +75,7 @@ recovery from a partition.
 
 ## 6,000 changes a second, for real
 
-First with 41 processes: 90,000 destinations at 5 frames a second. A replica's main thread took 0.2 to 0.4 cores, and acknowledgements 6 ms.
+First with 43 processes: 90,000 destinations at 5 frames a second. A replica's main thread took 0.2 to 0.4 cores, and acknowledgements 6 ms.
 
 In one of four such runs the network stalled for 190 ms, and replies then took up to 8 s. Every new miss sent a report at once, and a report repeats all
 observations that are not acknowledged, so the further a replica fell behind the more it got: 190 Mbit/s in place of 9. Early reports now wait for as
