@@ -31,6 +31,8 @@ struct Cancel : ById {
     const bool cancelled = text_of(answer.body, "outcome") == "accepted";
     if (client.json && cancelled) print_json(answer.body);
     if (!client.json) std::cout << (cancelled ? "salvo " + printable(id) + ": cancelled\n" : "cancel of ");
+    if (const auto warning = text_of(answer.body, "reason"); cancelled && !client.json && !warning.empty())
+      std::cout << "warning: " << printable(warning) << '\n';
     return cancelled ? Exit::ok : report_salvo(answer, client.json);
   }
 };

@@ -1,9 +1,26 @@
 // Answers from the record.
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/timing.h"
+#include "media/switching.h"
 #include "registry/desk.h"
 
 namespace fabric::registry {
+namespace {
+
+// The leader judges a cancel before it is committed, and a pause or a slow disk can then hold it up.
+bool can_reach_in_time(Context& context, const SalvoResult& salvo) {
+  const PlantTime sent = context.time() + context.clock.bound(context.now);
+  const PlantTime ready = sent + timing::push_noise(salvo.routes.size()) + kWriteAhead;
+  return std::ranges::all_of(salvo.routes, [&](const RouteResult& route) {
+    if (route.state != RouteState::cancelled || route.destination == kNoDestination) return true;
+    const auto transit =
+        context.transit.between(context.self, context.plant.destinations[route.destination].node);
+    return transit && ready + *transit <= salvo.time;
+  });
+}
+
+}  // namespace
 
 std::shared_ptr<const SalvoResult> Desk::on_record(const std::string& id) const {
   const SalvoKey key = digest(id);
@@ -52,6 +69,8 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const std::string& id, bo
     result.outcome = Outcome::rejected;
     result.refusal = Refusal::too_late;
     result.reason = "it is too late for a cancel to reach every destination";
+  } else if (result.outcome == Outcome::accepted && !can_reach_in_time(context_, result)) {
+    result.reason = "it may have cut before the cancel arrived; a destination that did is put back";
   }
   return std::make_shared<const SalvoResult>(std::move(result));
 }

@@ -115,6 +115,7 @@ TEST_F(Salvo, ScheduledTakesFireInTheOrderOfTheirFramesAndCanBeCancelled) {
   EXPECT_EQ(status(leader())->destination(0).status, Liveness::live);
   EXPECT_EQ(cancel("dropped")->routes[0].reason, "cancelled by ada");
   EXPECT_EQ(cancel("dropped")->outcome, Outcome::accepted);
+  EXPECT_EQ(cancel("dropped")->reason, "") << "no warning while there is time";
   EXPECT_EQ(cancel("none")->outcome, Outcome::not_found);
   run(2500ms);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
