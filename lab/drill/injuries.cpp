@@ -22,6 +22,12 @@ std::vector<ProcessId> side_cut_off(const Plant& plant, const Fault& fault) {
   return std::ranges::includes(fault.targets, plant.replicas) ? fault.peers : std::vector<ProcessId>{};
 }
 
+std::vector<ProcessId> both_sides(const Fault& fault) {
+  std::vector<ProcessId> processes = fault.targets;
+  processes.insert(processes.end(), fault.peers.begin(), fault.peers.end());
+  return processes;
+}
+
 std::vector<FaultNote> notes_on_impairment(const Plant& plant, const Fault& fault) {
   const Impairment& added = fault.impairment;
   const Nanos later =
@@ -50,12 +56,17 @@ std::vector<FaultNote> notes_on(const Plant& plant, const Fault& fault) {
       return notes_on_impairment(plant, fault);
     case FaultKind::partition: {
       const auto side = side_cut_off(plant, fault);
-      return note(side.empty() ? Kind::cut : Kind::partition, side,
-                  fault.control_only ? std::vector<LinkId>{} : links_of(plant, fault));
+      auto notes = note(side.empty() ? Kind::cut : Kind::partition, side,
+                        fault.control_only ? std::vector<LinkId>{} : links_of(plant, fault));
+      if (side.empty()) notes[0].hindered = both_sides(fault);
+      return notes;
     }
     case FaultKind::control_delay:
       // A cut of no links: it may hold up a salvo, until its last message has come, but excuses no frame.
-      return {{Kind::cut, fault.start, std::min(fault.end, TrueTime::max() - fault.amount) + fault.amount}};
+      return {{.kind = Kind::cut,
+               .from = fault.start,
+               .until = std::min(fault.end, TrueTime::max() - fault.amount) + fault.amount,
+               .hindered = fault.targets}};
     case FaultKind::control_replay:
       return {};  // it excuses nothing
     case FaultKind::down:

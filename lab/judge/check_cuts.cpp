@@ -127,7 +127,7 @@ class CutCheck {
     if (std::ranges::none_of(take.named, [&](std::int64_t frame) { return falls_on(frame, cut); }))
       return take.withdrawn() ? Fit::withdrawn : Fit::unnamed;
     if (take.withdrawn())
-      return hearing_.faults.any({salvo.due, cut.window.until}) ? Fit::excused : Fit::withdrawn;
+      return put_backs_.may_have_missed_withdrawal(take, cut.window.until) ? Fit::excused : Fit::withdrawn;
     return undoes_later ? Fit::undoes_later : Fit::named;
   }
 

@@ -22,6 +22,18 @@ std::string cause_of(const Run& run) {
   return fmt::format("marked_{}", kMarks[static_cast<std::size_t>(run.mark)]);
 }
 
+// An added destination has used up its time to join once it has played a clean frame.
+Window time_on_duty(const Hearing& hearing, DestinationId id) {
+  Window stay = stay_of(hearing, hearing.options.destination_stays, id);
+  const Tape& tape = hearing.tapes[id];
+  const auto first_clean = std::ranges::find_if(tape.runs(), [&](const Run& run) {
+    return run.flaw == Flaw::none &&
+           std::ranges::count(tape.route(run), kNoFlow) < std::ssize(tape.route(run));
+  });
+  if (first_clean != tape.runs().end()) stay.from = std::min(stay.from, first_clean->due);
+  return stay;
+}
+
 class FrameCheck {
  public:
   FrameCheck(Hearing& hearing, DestinationId id)
@@ -30,12 +42,10 @@ class FrameCheck {
         wrong_frames_(hearing.wrong_frames[id]),
         destination_(hearing.plant.destinations[id]),
         tape_(hearing.tapes[id]),
-        stay_(stay_of(hearing, hearing.options.destination_stays, id)) {}
+        stay_(time_on_duty(hearing, id)) {}
 
   void run() {
-    if (measured_.from > measured_.until) return;
-    if (tape_.runs().empty()) return never_played();
-    count();
+    if (measured_.from <= measured_.until) tape_.runs().empty() ? never_played() : count();
     for (const Run& run : tape_.from(hearing_.measured.from)) check(run);
     for (const Finding& repeat : tape_.repeats()) {
       accuse("P2", "repeated", repeat.seen,
@@ -124,8 +134,7 @@ class FrameCheck {
   void check_clock_mark(const Run& run) {
     if (!is_clock_mark(run.mark)) return;
     const Excuses excuses(hearing_, destination_, run, tape_.route(run));
-    const bool jumped = excuses.source_jumped(run.due) && excuses.source_jumped(run.last_due);
-    if (on_one_clock(hearing_.plant, tape_.route(run)) && !jumped) {
+    if (on_one_clock(hearing_.plant, tape_.route(run)) && !excuses.parted_by_jump()) {
       accuse("P3", "muted_one_clock", run.due,
              frames_of(run) + ", were marked for their clock, and have only one");
     } else if (destination_.levels[0].format.essence == Essence::video && !run.plays(0)) {

@@ -179,6 +179,7 @@ void check_destinations(Hearing& hearing, const StatusAnswer& answer, bool must_
       hearing.accuse("P4", "live_without_quorum", destination.name, answer.asked,
                      asked.name + " had no quorum, and said live");
     }
+    if (answer.answered > hearing.finished) continue;  // the witnesses had stopped watching the outputs
     RowCheck row(hearing, answer, id);
     if (word == Word::live) row.check_live();
     if (must_be_settled) row.check_settled();
@@ -189,14 +190,15 @@ void check_destinations(Hearing& hearing, const StatusAnswer& answer, bool must_
 
 void check_status(Hearing& hearing) {
   const auto& answers = hearing.ledger.destination_answers;
-  for (const StatusAnswer& answer : answers) {
-    if (answer.answered > hearing.finished) continue;  // the witnesses had stopped watching
-    check_destinations(hearing, answer, hearing.options.strict || &answer == &answers.back());
-  }
+  const StatusAnswer* last = nullptr;
+  for (const StatusAnswer& answer : answers) last = answer.answered <= hearing.finished ? &answer : last;
+  for (const StatusAnswer& answer : answers)
+    check_destinations(hearing, answer, hearing.options.strict || &answer == last);
   for (const StatusAnswer& answer : hearing.ledger.process_answers) {
     for (ProcessId id = 0; id < answer.rows.size(); ++id) {
-      if (!is_there(hearing, hearing.options.process_stays, id, answer)) continue;
-      check_listed(hearing, answer, answer.rows[id].word, hearing.plant.processes[id].name, id);
+      const Word word = answer.rows[id].word;
+      if (word == Word::unlisted && !is_there(hearing, hearing.options.process_stays, id, answer)) continue;
+      check_listed(hearing, answer, word, hearing.plant.processes[id].name, id);
     }
   }
 }

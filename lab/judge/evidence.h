@@ -87,7 +87,8 @@ struct FaultNote {
   std::vector<LinkId> links;
   std::vector<FlowId> flows;
   Nanos amount{0};
-  std::vector<ProcessId> peers;  // if any, a partition parts `processes` from these alone
+  std::vector<ProcessId> peers;     // if any, a partition parts `processes` from these alone
+  std::vector<ProcessId> hindered;  // of a cut: those whose control messages it delays or drops
 };
 
 }  // namespace fabric::lab

@@ -15,6 +15,8 @@ constexpr Nanos kOnset = 20ms;        // a fault's noted start may trail the rea
 constexpr Nanos kNodeRecovery = 10s;  // to lock its clock, and get its routes and flows
 constexpr Nanos kClockRecovery = 10s;
 constexpr Nanos kLocking = 1s;
+constexpr Nanos kLargestSlew = 10ms;       // a clock that is out by more jumps
+constexpr std::int64_t kPartedFrames = 2;  // by one jump
 constexpr Nanos kPathRecovery = 3s;
 constexpr Nanos kSignalRecovery = 1s;
 constexpr Nanos kSafeSlack = 3ms;  // a route with this much more slack than a delay must stay clean
@@ -30,8 +32,7 @@ Excuses::Excuses(const Hearing& hearing, const Destination& destination, const R
 bool Excuses::cover(TrueTime due) const {
   if (!faults_.any(lately(due, kNodeRecovery))) return false;
   if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;
-  // A source that is ahead captures early, so a frame that leaves on time is late by its payload.
-  if (run_.flaw != Flaw::marked) return run_.flaw == Flaw::late && source_jumped(due);
+  if (run_.flaw != Flaw::marked) return run_.flaw == Flaw::late && late_by_payload(due);
 
   const auto troubled = [&](FlowId flow) {
     return flow < hearing_.plant.flows.size() && cover_flow(flow, due);
@@ -50,7 +51,7 @@ bool Excuses::recovering(ProcessId node, TrueTime due) const {
   return std::ranges::any_of(faults_.all(), [&](const FaultNote& down) {
     if (down.kind != Kind::down || !aims_at(down, node) || down.from > due + kOnset) return false;
     return std::ranges::any_of(faults_.all(), [&](const FaultNote& other) {
-      return (FaultLog::breaks_links(other) || stops_registry(other)) &&
+      return (FaultLog::breaks_links(other) || stops_registry(other, down.until)) &&
              other.from - kNodeRecovery < down.until && other.until >= down.until &&
              overlaps(other, lately(due, kNodeRecovery));
     });
@@ -58,9 +59,10 @@ bool Excuses::recovering(ProcessId node, TrueTime due) const {
 }
 
 // A replica that restarts needs both the others before it votes, so then one full disk holds the registry up.
-bool Excuses::stops_registry(const FaultNote& fault) const {
+bool Excuses::stops_registry(const FaultNote& fault, TrueTime by) const {
+  const Window window{fault.from, std::min(fault.until - kNodeRecovery, by) + kNodeRecovery};
   const auto went_down = [&](ProcessId replica) {
-    return aims_at(fault, replica) || faults_.any({fault.from, fault.until}, Kind::down, replica);
+    return aims_at(fault, replica) || faults_.any(window, Kind::down, replica);
   };
   return fault.kind == Kind::disk && fault.amount == 0ns &&  // a slow one does not
          2 * std::ranges::count_if(hearing_.plant.replicas, went_down) > std::ssize(hearing_.plant.replicas);
@@ -74,27 +76,45 @@ bool Excuses::clock_jumped(ProcessId node, TrueTime due) const {
   });
 }
 
-bool Excuses::source_jumped(TrueTime due) const {
-  return std::ranges::any_of(route_, [&](FlowId flow) {
-    if (flow >= hearing_.plant.flows.size()) return false;
-    const ProcessId node = hearing_.plant.flows[flow].node;
-    return clock_jumped(node, due) || started_behind_queue(node, due);
-  });
+// By how much faults have lately put the clocks of the route's sources out.
+std::vector<Nanos> Excuses::source_errors(TrueTime due) const {
+  std::vector<Nanos> errors;
+  for (const FaultNote& fault : faults_.all()) {
+    const auto is_put_out = [&](FlowId flow) {
+      if (flow >= hearing_.plant.flows.size()) return false;
+      const ProcessId node = hearing_.plant.flows[flow].node;
+      return fault.kind == Kind::clock ? aims_at(fault, node) : started_behind(fault, node, due);
+    };
+    if (overlaps(fault, lately(due, kClockRecovery)) && std::ranges::any_of(route_, is_put_out))
+      errors.push_back(fault.kind == Kind::clock ? fault.amount : fault.amount / 2);
+  }
+  return errors;
 }
 
-// A clock that first locks over delayed links starts out by half that delay, as if it had stepped.
-bool Excuses::started_behind_queue(ProcessId node, TrueTime due) const {
-  return std::ranges::any_of(faults_.all(), [&](const FaultNote& queue) {
-    const auto is_delayed = [&](const Port& port) { return faults_.touches(queue, port.link); };
-    const auto starts_in_it = [&](const FaultNote& down) {
-      return down.kind == Kind::down && aims_at(down, node) && down.until <= due &&
-             overlaps(queue, {down.until, down.until + kLocking});
-    };
-    return queue.kind == Kind::delay && queue.amount >= 2 * kLateAfter &&
-           overlaps(queue, lately(due, kClockRecovery)) &&
-           std::ranges::any_of(hearing_.plant.processes[node].ports, is_delayed) &&
-           std::ranges::any_of(faults_.all(), starts_in_it);
-  });
+// A clock that first locks with no sound link starts out by half the delay, as if it had stepped.
+bool Excuses::started_behind(const FaultNote& queue, ProcessId node, TrueTime due) const {
+  return queue.kind == Kind::delay && std::ranges::any_of(faults_.all(), [&](const FaultNote& down) {
+           if (down.kind != Kind::down || !aims_at(down, node) || down.until > due) return false;
+           const Window locking{down.until + 1ns, down.until + kLocking};
+           const auto is_delayed = [&](const Port& port) { return faults_.touches(queue, port.link); };
+           const auto is_unsound = [&](const Port& port) { return faults_.spoils(port.link, locking); };
+           const auto& ports = hearing_.plant.processes[node].ports;
+           return overlaps(queue, locking) && std::ranges::any_of(ports, is_delayed) &&
+                  std::ranges::all_of(ports, is_unsound);
+         });
+}
+
+// A source that is ahead captures early, so a frame that leaves on time is late by its payload: by that much,
+// and no more.
+bool Excuses::late_by_payload(TrueTime due) const {
+  Nanos error{0};
+  for (const Nanos each : source_errors(due)) error += std::chrono::abs(each);
+  return error >= 1ms && run_.seen - run_.due <= kLateAfter + std::min(error, kLargestSlew);
+}
+
+bool Excuses::parted_by_jump() const {
+  const auto jumps = [](Nanos error) { return error <= -1ms || error >= kLargestSlew; };
+  return run_.end - run_.frame <= kPartedFrames && std::ranges::any_of(source_errors(run_.due), jumps);
 }
 
 bool Excuses::cover_clock_mark(TrueTime due) const {

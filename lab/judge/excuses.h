@@ -13,13 +13,15 @@ class Excuses {
   // For the run's frame that was due then.
   bool cover(TrueTime due) const;
 
-  // Whether a clock that captures part of the route has lately stepped by a millisecond or more.
-  bool started_behind_queue(ProcessId node, TrueTime due) const;
-  bool source_jumped(TrueTime due) const;
+  // Whether the run may be the frames that hold packets from both sides of a jump in a source's clock.
+  bool parted_by_jump() const;
 
  private:
+  bool late_by_payload(TrueTime due) const;
+  std::vector<Nanos> source_errors(TrueTime due) const;
+  bool started_behind(const FaultNote& queue, ProcessId node, TrueTime due) const;
   bool recovering(ProcessId node, TrueTime due) const;
-  bool stops_registry(const FaultNote& fault) const;
+  bool stops_registry(const FaultNote& fault, TrueTime by) const;
   bool clock_jumped(ProcessId node, TrueTime due) const;
   bool cover_clock_mark(TrueTime due) const;
   bool cover_flow(FlowId flow, TrueTime due) const;

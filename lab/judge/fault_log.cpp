@@ -10,6 +10,17 @@ bool aims_at(const FaultNote& fault, ProcessId process) {
   return std::ranges::count(fault.processes, process) > 0;
 }
 
+// A step is over when it is made, and another when it is taken back. Nothing lasts in between.
+void FaultLog::add(const FaultNote& fault) {
+  faults_.push_back(fault);
+  if (fault.kind != Kind::clock || fault.amount == 0ns) return;
+  faults_.back().until = fault.from;
+  if (fault.until == TrueTime::max()) return;
+  faults_.push_back(fault);
+  faults_.back().from = fault.until;
+  faults_.back().amount = -fault.amount;
+}
+
 bool FaultLog::any(Window window) const {
   return std::ranges::any_of(faults_, [&](const FaultNote& fault) { return overlaps(fault, window); });
 }
@@ -42,6 +53,40 @@ bool FaultLog::at_most_one_replica_fails(Window window) const {
     failed = fault.processes[0];
   }
   return true;
+}
+
+bool FaultLog::spoils(LinkId link, Window window) const {
+  return std::ranges::any_of(
+      faults_, [&](const FaultNote& fault) { return overlaps(fault, window) && touches(fault, link); });
+}
+
+// By process: whether links that no fault touched join it to the node, through routers alone.
+std::vector<bool> FaultLog::reached_from(ProcessId node, Window window) const {
+  std::vector<bool> reached(plant_.processes.size());
+  reached[node] = true;
+  for (std::vector<ProcessId> next{node}; !next.empty();) {
+    const Process& process = plant_.processes[next.back()];
+    next.pop_back();
+    for (const Port& port : process.ports) {
+      if (reached[port.peer] || spoils(port.link, window)) continue;
+      reached[port.peer] = true;
+      if (plant_.processes[port.peer].role == Role::router) next.push_back(port.peer);
+    }
+  }
+  return reached;
+}
+
+bool FaultLog::may_hold_up(ProcessId node, int replicas, Window window) const {
+  if (!any(window)) return false;
+  const auto is_hit = [&](ProcessId process) {
+    return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
+      return overlaps(fault, window) &&
+             (aims_at(fault, process) || std::ranges::count(fault.hindered, process) > 0);
+    });
+  };
+  const std::vector<bool> reached = reached_from(node, window);
+  const auto is_troubled = [&](ProcessId replica) { return is_hit(replica) || !reached[replica]; };
+  return is_hit(node) || std::ranges::count_if(plant_.replicas, is_troubled) >= replicas;
 }
 
 bool FaultLog::is_down(ProcessId process, Window window) const {

@@ -27,7 +27,7 @@ class FaultLog {
  public:
   explicit FaultLog(const Plant& plant) : plant_(plant) {}
 
-  void add(const FaultNote& fault) { faults_.push_back(fault); }
+  void add(const FaultNote& fault);
   const std::vector<FaultNote>& all() const { return faults_; }
 
   // In order, and apart.
@@ -40,7 +40,12 @@ class FaultLog {
   // At any time in the window.
   bool any(Window window) const;
   bool any(Window window, FaultNote::Kind kind, ProcessId process) const;
+  bool spoils(LinkId link, Window window) const;
   bool at_most_one_replica_fails(Window window) const;
+
+  // Whether faults may have kept an entry from the node: by hitting it, or that many replicas or its ways to
+  // them.
+  bool may_hold_up(ProcessId node, int replicas, Window window) const;
 
   // All through the window.
   bool is_down(ProcessId process, Window window) const;
@@ -61,6 +66,7 @@ class FaultLog {
 
  private:
   bool separated(ProcessId a, ProcessId b, Window window) const;
+  std::vector<bool> reached_from(ProcessId node, Window window) const;
 
   const Plant& plant_;
   std::vector<FaultNote> faults_;

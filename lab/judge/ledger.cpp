@@ -186,6 +186,7 @@ void Ledger::record_question(Salvo& salvo, const Exchange& exchange, const json:
   if (exchange.method == "DELETE") {
     salvo.cancel_sent = std::min(salvo.cancel_sent.value_or(exchange.due), exchange.due);
     salvo.settled = false;
+    salvo.cancelled_in_time |= outcome == "accepted" && !find(reply, "reason");
     if (outcome != "accepted" && exchange.status / 100 != 4 && outcome != "rejected")
       salvo.cancel_unanswered = exchange.answered;
   } else if (exchange.status == 404) {

@@ -47,6 +47,7 @@ struct Salvo {
   std::optional<TrueTime> cancel_sent;
   std::optional<TrueTime> cancel_unanswered;
   std::optional<std::int64_t> asked_frame;
+  bool cancelled_in_time = false;  // a cancel was accepted with no warning
   bool all_attempts_rejected = true;
   bool contradicted = false;  // two replies disagree on whether a route was accepted
   bool misnamed = false;      // a route's frame is not the salvo's, or the salvo's not the one asked for

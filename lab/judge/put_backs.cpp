@@ -4,10 +4,21 @@
 
 namespace fabric::lab {
 
+bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) const {
+  constexpr Nanos kRecovery = 1s;  // to connect again, catch up or elect a leader
+  const TrueTime withdrawn = take.state == Take::State::cancelled
+                                 ? take.salvo->cancel_sent.value_or(take.salvo->due)
+                                 : take.salvo->due;
+  // One replica can hold up a commit, but then no answer may say that the cancel was in time.
+  const int replicas = take.state == Take::State::cancelled && take.salvo->cancelled_in_time ? 2 : 1;
+  return hearing_.faults.may_hold_up(hearing_.plant.destinations[id_].node, replicas,
+                                     {std::min(withdrawn, until) - kRecovery, until});
+}
+
 bool PutBacks::may_be_astray(std::size_t level, FlowId flow, std::int64_t frame) const {
   return std::ranges::any_of(timeline_, [&](const Take* take) {
     return take->withdrawn() && take->flows[level] == flow && !take->named.empty() && take->planned < frame &&
-           (take->fired || hearing_.faults.any({take->salvo->due, tape_.due(take->named.back())}));
+           (take->fired || may_have_missed_withdrawal(*take, tape_.due(take->named.back())));
   });
 }
 

@@ -13,6 +13,9 @@ class PutBacks {
   PutBacks(const Hearing& hearing, DestinationId id)
       : hearing_(hearing), id_(id), tape_(hearing.tapes[id]), timeline_(hearing.ledger.takes_for(id)) {}
 
+  // Whether a fault may have kept the word that the take was withdrawn from the node until then.
+  bool may_have_missed_withdrawal(const Take& take, TrueTime until) const;
+
   // Whether a take of this flow was withdrawn, but may have fired before `frame` since a fault held that up.
   bool may_be_astray(std::size_t level, FlowId flow, std::int64_t frame) const;
 

@@ -11,9 +11,6 @@ namespace fabric::lab {
 // flows.
 inline constexpr Nanos kTimeToJoin = 5s;
 
-// For the last frames that a node writes to be due.
-inline constexpr Nanos kTimeToPart = 100ms;
-
 // The changes by which the plant has had the fewest links, or the most, that it can have had in the window.
 inline Changes fewest_links(Window window) { return {window.from - kTimeToJoin, window.until}; }
 inline Changes most_links(Window window) { return {window.until, window.from - kTimeToJoin}; }
@@ -28,7 +25,7 @@ inline Window stay_of(const Hearing& hearing, const std::map<std::uint32_t, Stay
   const auto stay = stays.find(id);
   if (stay == stays.end()) return window;
   if (stay->second.added) window.from = hearing.measured.from + *stay->second.added + kTimeToJoin;
-  if (stay->second.removed) window.until = hearing.measured.from + *stay->second.removed - kTimeToPart;
+  if (stay->second.removed) window.until = hearing.measured.from + *stay->second.removed;
   return window;
 }
 

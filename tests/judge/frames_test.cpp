@@ -11,15 +11,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 using Kind = FaultNote::Kind;
-using Change = std::function<void(Shot&)>;
-
-Change on(const std::string& destination, std::int64_t from, std::int64_t until, const Change& change) {
-  return [=](Shot& shot) {
-    if (shot.destination == destination && shot.number >= from && shot.number < until) change(shot);
-  };
-}
-
-void lose(Shot& shot) { shot.marks.fill(Mark::missing); }
 
 TEST(Frames, GoodOutputsAreCleanAtEveryRate) {
   for (const char* rate : {"25", "50", "29.97", "59.94"}) {

@@ -144,7 +144,9 @@ std::string Stage::reply(const std::string& id, std::string_view outcome, std::i
                     {"replaced", route.replaced}});
   }
   const FrameNumber house = frame_at(frame_due(origin_ + frame, plant_.house_rate, 40ms), plant_.house_rate);
-  return serialize(json::object{{"id", id}, {"outcome", outcome}, {"frame", house.value}, {"routes", list}});
+  json::object answer{{"id", id}, {"outcome", outcome}, {"frame", house.value}, {"routes", list}};
+  if (answers_warn) answer["reason"] = "it may have cut";
+  return serialize(answer);
 }
 
 void Stage::post(const std::string& id, std::int64_t sent, std::string_view outcome, std::int64_t frame,

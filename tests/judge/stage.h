@@ -28,6 +28,17 @@ struct Shot {
   void show(const std::string& source) { sources.fill(source); }
 };
 
+using Change = std::function<void(Shot&)>;
+
+inline Change on(const std::string& destination, std::int64_t from, std::int64_t until,
+                 const Change& change) {
+  return [=](Shot& shot) {
+    if (shot.destination == destination && shot.number >= from && shot.number < until) change(shot);
+  };
+}
+
+inline void lose(Shot& shot) { shot.marks.fill(Mark::missing); }
+
 struct RouteAnswer {
   std::string destination;
   std::string source;
@@ -51,6 +62,7 @@ class Stage {
   // Writes frames up to `end`. `direct` may change each, and the sources that it sets stay.
   void play(std::int64_t end, const std::function<void(Shot&)>& direct = {});
   bool judge_looks = true;
+  bool answers_warn = false;
 
   // Sent 50 ms before frame `sent`, and answered 10 ms later.
   void post(const std::string& id, std::int64_t sent, std::string_view outcome, std::int64_t frame,

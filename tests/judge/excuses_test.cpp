@@ -1,0 +1,149 @@
+// A fault excuses what it can cause, for as long as it can, and nothing that merely happens at the same time.
+#include "tests/judge/stage.h"
+
+namespace fabric::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = FaultNote::Kind;
+
+// A take for frame 130 is cancelled at frame 110, fires all the same, and is put back.
+std::vector<std::string> cancelled_take_fires(const std::function<void(Stage&)>& injure) {
+  Stage stage;
+  injure(stage);
+  stage.post("a", 10, "accepted", 130, {{"mon1", "cam2"}});
+  stage.ask("DELETE", "a", 110, "accepted", 130, {{"mon1", "cam2", "cancelled"}});
+  stage.play(350, [](Shot& shot) {
+    if (shot.destination == "mon1") shot.show(shot.number >= 130 && shot.number < 170 ? "cam2" : "cam1");
+  });
+  return kinds(stage.finish());
+}
+
+std::vector<std::string> cancelled_take_fires(Kind kind, const std::vector<std::string>& processes) {
+  return cancelled_take_fires([&](Stage& stage) { stage.fault(kind, processes, 105, 160); });
+}
+
+void step_clock(Stage& stage, const std::string& node, Nanos step) {
+  stage.judge().note(
+      {Kind::clock, stage.due(8), TrueTime::max(), {stage.plant().process_ids.at(node)}, {}, {}, step});
+}
+
+std::vector<std::string> spoil(Stage& stage, std::int64_t from, std::int64_t until, const Change& change) {
+  stage.play(until + 10, on("mon1", from, until, change));
+  return kinds(stage.finish());
+}
+
+void mute_for_clock(Shot& shot) { shot.marks[1] = Mark::clock_bound; }
+
+TEST(Excuses, ACancelledTakeMayFireOnlyIfAFaultCanHoldUpTheCancel) {
+  EXPECT_THAT(cancelled_take_fires(Kind::partition, {"out"}), IsEmpty());
+  EXPECT_THAT(cancelled_take_fires(Kind::down, {"reg1", "reg2"}), IsEmpty());
+  EXPECT_THAT(cancelled_take_fires(Kind::down, {"red2", "blue1"}), IsEmpty());
+
+  EXPECT_THAT(cancelled_take_fires(Kind::partition, {"in2"}), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(Kind::down, {"red2"}), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(Kind::down, {"reg1"}), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(Kind::essence, {}), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires([](Stage& stage) { stage.fault(Kind::partition, {"out"}, 15, 40); }),
+              ElementsAre("withdrawn_fired"));
+}
+
+TEST(Excuses, OneReplicaMayHoldUpACancelWhoseAnswerSaysSo) {
+  const auto warned = [](const std::string& process) {
+    return cancelled_take_fires([&](Stage& stage) {
+      stage.answers_warn = true;
+      stage.fault(Kind::down, {process}, 105, 160);
+    });
+  };
+  EXPECT_THAT(warned("reg1"), IsEmpty());
+  EXPECT_THAT(warned("red2"), ElementsAre("withdrawn_fired"));
+}
+
+TEST(Excuses, AStepThatIsNeverTakenBackExcusesNothingAfterTenSeconds) {
+  for (const char* node : {"in1", "out"}) {
+    for (const std::int64_t frame : {490, 520}) {
+      Stage stage;
+      step_clock(stage, node, 2ms);
+      EXPECT_EQ(spoil(stage, frame, frame + 1, lose).empty(), frame == 490) << node;
+    }
+  }
+}
+
+TEST(Excuses, OneClockIsMutedOnlyByAJumpAndOnlyInTheFramesThatItParts) {
+  const auto judged = [](Nanos step, std::int64_t frames) {
+    Stage stage;
+    step_clock(stage, "in1", step);
+    return spoil(stage, 10, 10 + frames, mute_for_clock);
+  };
+  EXPECT_THAT(judged(15ms, 2), IsEmpty());
+  EXPECT_THAT(judged(-2ms, 2), IsEmpty());
+  EXPECT_THAT(judged(2ms, 2), ElementsAre("muted_one_clock"));
+  EXPECT_THAT(judged(15ms, 50), ElementsAre("muted_one_clock"));
+}
+
+TEST(Excuses, AStepInASourceExcusesNoFrameThatIsWrittenLate) {
+  Stage stage;
+  step_clock(stage, "in1", 2ms);
+  EXPECT_THAT(spoil(stage, 10, 11, [](Shot& shot) { shot.written_after_due = 15ms; }),
+              ElementsAre("lost_frames"));
+}
+
+TEST(Excuses, ASourceStartsOutOfTimeOnlyIfItHasNoSoundLink) {
+  for (const std::size_t queues : {1, 2}) {
+    Stage stage;
+    stage.fault(Kind::down, {"in1"}, 2, 5);
+    FaultNote queue{.kind = Kind::delay, .from = stage.due(0), .until = stage.due(100), .amount = 30ms};
+    const auto& ports = stage.plant().processes[stage.plant().process_ids.at("in1")].ports;
+    for (const Port& port : std::span(ports).first(queues)) queue.links.push_back(port.link);
+    stage.judge().note(queue);
+    EXPECT_EQ(spoil(stage, 20, 21, [](Shot& shot) { shot.clock_error.fill(-15ms); }).empty(), queues == 2);
+  }
+}
+
+TEST(Excuses, AFullDiskHoldsUpARestartedNodeOnlyIfAReplicaRestartedByThen) {
+  for (const std::int64_t restart : {5, 590}) {
+    Stage stage;
+    stage.fault(Kind::down, {"out"}, 5, 15);
+    stage.fault(Kind::disk, {"reg3"}, 4, 600);
+    stage.fault(Kind::down, {"reg1"}, restart, restart + 5);
+    EXPECT_EQ(spoil(stage, 5, 580, lose).empty(), restart == 5);
+  }
+}
+
+TEST(Excuses, AnAddedDestinationMustGoOnOnceItPlaysAndARemovedOneToTheEnd) {
+  const auto judged = [](Stay stay, std::int64_t from, std::int64_t until, const Change& change) {
+    Stage stage({.strict = true, .destination_stays = {{0, stay}}});
+    return spoil(stage, from, until, change);
+  };
+  EXPECT_THAT(judged({.added = 0s}, 0, 240, lose), IsEmpty());
+  EXPECT_THAT(judged({.added = 0s}, 0, 260, lose), ElementsAre("muted"));
+  EXPECT_THAT(judged({.added = 0s}, 50, 240, lose), ElementsAre("muted"));
+  EXPECT_THAT(judged({.removed = 1s}, 50, 60, lose), IsEmpty());
+  EXPECT_THAT(judged({.removed = 1s}, 47, 60, lose), ElementsAre("muted"));
+  EXPECT_THAT(judged({.added = 0s}, 0, 20, [](Shot& shot) { shot.clock_error[1] = 1ms; }),
+              ElementsAre("misaligned"));
+}
+
+TEST(Excuses, AStalledHostExcusesNeitherMisalignmentNorALastingMute) {
+  const auto judged = [](std::int64_t frames, const Change& change) {
+    Stage stage({.hitless = true});
+    stage.fault(Kind::down, {"red1"}, 5, 200);
+    stage.judge().note_host_stalls({{stage.due(5), stage.due(200)}});
+    return spoil(stage, 10, 10 + frames, change);
+  };
+  EXPECT_THAT(judged(50, lose), IsEmpty());
+  EXPECT_THAT(judged(150, lose), ElementsAre("lost_frames"));
+  EXPECT_THAT(judged(1, [](Shot& shot) { shot.clock_error[1] = 1ms; }), ElementsAre("misaligned"));
+}
+
+TEST(Excuses, AListThatComesAfterTheWatchIsStillReadAndHidesNoEarlierOne) {
+  Stage stage({.strict = false});
+  stage.play(300);
+  stage.status(290, "pending", "cam1");
+  stage.status(400, "", "cam1");
+  EXPECT_THAT(kinds(stage.finish()), ElementsAre("not_live", "unlisted"));
+}
+
+}  // namespace
+}  // namespace fabric::lab
