@@ -25,7 +25,8 @@ The 2 s limit on renaming stays under `--strict`, since it limits only time.
 
 ## What the judge does not see
 
-- Any fault, related or not, excuses a cancelled take that fires during it, and a missed take that is replaced just after it.
+- Any fault beside one replica's, related or not, excuses a split salvo, and any in a run's last 3 s excuses a put-back that never comes.
+- A step of a millisecond or more excuses its node's missing frames for 10 s, though the clock needs under 2 s.
 - It does not object to `both` where two planes share a router. Only `tests/drills/planes-meet.toml` does.
 
 ## A refusal while the leader dies
@@ -53,3 +54,50 @@ Each later change was read by a reader who had not written it, who then tried to
 | the sweep of every GET leaves out the events | by reading | `cli.Operations` reads them, with resuming. As strict. |
 
 The first three forgeries are tests now. The tighter judge passed seeds 1 to 6,000 and every seed kept from earlier searches.
+
+## The third reading
+
+The same method, for the changes since. Every forgery below is in `tests/judge/excuses_test.cpp`. **Passed** means that the judge let it by, and now does not.
+
+| Change or excuse | Fault tried | Verdict |
+|---|---|---|
+| any fault excuses a cancelled take that fires | it fires while another node is cut off, one router or replica is down, a signal is absent, or after its own cut has healed | **All passed.** The fault must now hit the node, two replicas, or its ways to them. See below. |
+| any fault excuses a late replacement or put-back | 4 s late, beside a clock fault at a node that has no part in it | Passed, by reading. The fault must hit the node, a replica, the source or its path. |
+| a step excuses a one-clock mute | 50 muted frames; a mute after 2 ms forward, which is no jump | **Passed.** Two frames now, after a step that the manual calls a jump. The independent check has the same limit. |
+| the same | a lost frame 10 s after a step that is never taken back | **Passed**, for ever: the step was noted as a fault with no end. It is now an instant. |
+| a step excuses lateness by payload | a frame written 15 ms late after a step of 2 ms | **Passed.** The step's size bounds it. |
+| so does a start behind a queue | the source has a second, sound link | **Passed.** It also excused a one-clock mute, which was not intended. Every link must be unsound, and the limits of a step apply. |
+| a full disk and one restart stop the registry | the replica restarts 11 s after the node, which is black throughout | **Passed.** The reason is right, by the start-up rule, but the restart must come within the node's 10 s. |
+| an added destination is judged after 5 s | it plays, and then is black for 4 s | **Passed.** It is judged from its first clean frame, or after 5 s. |
+| a removed one until 100 ms before | it loses its last three frames; a stay of under 5 s is misaligned | **Passed.** The 100 ms was not needed, and is gone. |
+| a list that comes after the witnesses stop is skipped | it lacks a destination; the list before it never says `live` | **Passed**: only the last list had to be settled, so none had. Only the checks against outputs are skipped now. |
+| a request explains a cut that is output after it | the cut is output before it | Caught. |
+| `INCONCLUSIVE` | misalignment, or a mute of 3 s, while the host stalls | Caught. Stricter than before, when no lost frame failed a real run. But it exits with 0, and a plant that overloads its own host counts as stalled: only `--timing strict` proves P6. |
+| `replant` sent a salvo 0.5 s later | the old time | It passes 6 of 6 seeds, and is restored. |
+
+By reading only:
+
+| Change | Verdict |
+|---|---|
+| only output frames count toward a missed take's 2 s | Right: skipped frames are judged by themselves. |
+| a put-back is judged by the takes that stand | Stricter. |
+| a split's window reaches the frame first named; a restart is sought from when frames were written; control delays add up | Right: each corrects the judge's record of when a fault acted. |
+| paths follow each edition's links | Right. For 5 s a fault on the old or the new path excuses a plane, where the manual needs about 2 s. |
+| a witness looks up first at 2 s, and until the destination is live | As strict, but for a salvo that is forgotten only in its first 2 s. Its take times leave out TLS handshakes. |
+| a seed's limit is CPU time | A seed that blocks now hangs the search. It cannot pass. |
+| a third-party lock is no longer refused | The old test asserted a gap. A bad name still refuses the whole request. |
+| RTCP reports come at random | Stricter: every report is checked, and both ends of the interval. |
+| placement keeps a venue's routers together, not its node | Weaker, but a choice for speed and no promise. Evenness is now tested. |
+| a tick holds at some instant until it arrives | The manual was weakened to fit. The feed still keeps P4. |
+| the independent check excuses a restarted node until a quorum is in reach | Right: the design says so. |
+| it compares one clock's essences at the frame's start only, for 3 s after a jump | Right while a clock slews at 4%. The judge still compares every packet. |
+
+### What the tighter rule found
+
+The design lets only a cut-off node fire a cancelled take. Held to that, 7 of 10,000 seeds failed: six with a slow disk, which the manual admitted,
+and seed 7398, where the leader merely paused for 52 ms. Aimed at that moment, 1 of 60 pauses and 3 of 60 one-way cuts did it, and no kill.
+The leader judges a cancel before it commits, and the commit then comes late. The answer said `cancelled` and no more, though the take had been on air.
+
+The cut itself was not removed. A second entry to confirm the first can be late in the same way, and refusing every cancel in the last second
+would cost operators more than it saves. So the answer was made true: a replica that answers too late to reach every node gives a `reason` that
+warns. The judge lets one replica's trouble excuse the cut only if no answer came without that warning. A cancel by a lock has no such warning.

@@ -107,8 +107,9 @@ class CutCheck {
     const Window before{cut.window.from - kCalm, cut.window.from};
     const LevelState& level = levels_[cut.level];
     if (hearing_.options.strict && level.owner && level.owner->withdrawn() &&
-        tape_.due(level.since) < before.from && !hearing_.faults.any(before))
-      blame("P5", "withdrawn_fired", "over 3 s after the last fault");
+        tape_.due(level.since) < before.from &&
+        !hearing_.faults.may_delay_take(destination_.node, cut.route, before))
+      blame("P5", "withdrawn_fired", "over 3 s after the last fault that could delay it");
   }
 
   Fit fit(const Take& take, const Cut& cut) const {

@@ -36,7 +36,8 @@ bool overtaken(const Hearing& hearing, const Take& take, DestinationId id) {
       const TrueTime due = tape.due(other->planned);
       return !other->precedes(take) &&
              (time_played(tape, take.named.back(), other->planned) < kRenameWithin ||
-              hearing.faults.any({due - kRenameWithin, due}));
+              hearing.faults.may_delay_take(hearing.plant.destinations[id].node, take.flows,
+                                            {due - kRenameWithin, due}));
     };
     if (std::ranges::none_of(hearing.ledger.takes_for(id), claims)) return false;
   }

@@ -89,6 +89,24 @@ bool FaultLog::may_hold_up(ProcessId node, int replicas, Window window) const {
   return is_hit(node) || std::ranges::count_if(plant_.replicas, is_troubled) >= replicas;
 }
 
+bool FaultLog::may_delay_take(ProcessId node, std::span<const FlowId> flows, Window window) const {
+  const Paths& paths = intact_paths({window.until, window.until});
+  const auto is_troubled = [&](FlowId flow) {
+    if (flow >= plant_.flows.size()) return false;
+    const ProcessId source = plant_.flows[flow].node;
+    return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
+      const auto is_touched = [&](const Port& port) { return touches(fault, port.link); };
+      const auto lies_on = [&](Plane plane) {
+        return std::ranges::any_of(paths.path(node, flow, plane), is_touched);
+      };
+      return overlaps(fault, window) &&
+             (aims_at(fault, source) || std::ranges::count(fault.flows, flow) > 0 ||
+              std::ranges::any_of(kPlanes, lies_on));
+    });
+  };
+  return may_hold_up(node, 1, window) || std::ranges::any_of(flows, is_troubled);
+}
+
 bool FaultLog::is_down(ProcessId process, Window window) const {
   return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
     return fault.kind == Kind::down && covers(fault, window) && aims_at(fault, process);

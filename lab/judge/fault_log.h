@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "lab/judge/evidence.h"
 #include "plant/paths.h"
@@ -46,6 +47,9 @@ class FaultLog {
   // Whether faults may have kept an entry from the node: by hitting it, or that many replicas or its ways to
   // them.
   bool may_hold_up(ProcessId node, int replicas, Window window) const;
+
+  // The same for a take of these flows, which also waits for their sources and paths.
+  bool may_delay_take(ProcessId node, std::span<const FlowId> flows, Window window) const;
 
   // All through the window.
   bool is_down(ProcessId process, Window window) const;

@@ -52,7 +52,8 @@ def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> Non
         verdict.expect("P3 aligned", skew <= ONE_SAMPLE, evidence, frames)
     if any(mark in CLOCK_MARKS for mark in run.marks):
         clocks = clocks_of(record, run)
-        right_mark = run.marks[0] not in CLOCK_MARKS and (len(clocks) > 1 or just_jumped(record, clocks, run))
+        parted = frames <= 2 and just_jumped(record, clocks, run)
+        right_mark = run.marks[0] not in CLOCK_MARKS and (len(clocks) > 1 or parted)
         verdict.expect("P3 marks", right_mark, evidence, frames)
 
 

@@ -60,6 +60,37 @@ TEST(Excuses, OneReplicaMayHoldUpACancelWhoseAnswerSaysSo) {
   EXPECT_THAT(warned("red2"), ElementsAre("withdrawn_fired"));
 }
 
+TEST(Excuses, OnlyAFaultThatCanDelayATakeExcusesALateReplacementOrPutBack) {
+  for (const std::string node : {"in1", "in2"}) {
+    Stage stage;
+    stage.fault(Kind::clock, {node}, 20, 260);
+    stage.post("lost", 10, "accepted", 10, {{"mon2", "cam2"}});
+    stage.post("later", 250, "accepted", 250, {{"mon2", "cam3"}});
+    stage.fault(Kind::partition, {"out"}, 15, 40);
+    stage.post("dropped", 10, "accepted", 30, {{"mon1", "cam2"}});
+    stage.ask("DELETE", "dropped", 20, "accepted", 30, {{"mon1", "cam2", "cancelled"}});
+    stage.play(450, [](Shot& shot) {
+      if (shot.destination == "mon1") shot.show(shot.number >= 30 && shot.number < 250 ? "cam2" : "cam1");
+      if (shot.destination == "mon2" && shot.number == 250) shot.show("cam3");
+    });
+    Verdict verdict = stage.finish();
+    EXPECT_EQ(verdict.violation_counts["lost_change"] > 0, node == "in2");
+    EXPECT_EQ(verdict.violation_counts["withdrawn_fired"] > 0, node == "in2");
+  }
+}
+
+TEST(Excuses, ARequestExplainsNoCutThatWasOutputBeforeIt) {
+  for (const Nanos written : {-4ms, 15ms}) {
+    Stage stage({.strict = false});
+    stage.post("a", 13, "accepted", 10, {{"mon1", "cam2"}});  // 10 ms after that frame is due
+    const auto cut = [&](Shot& shot) {
+      shot.show("cam2");
+      shot.written_after_due = written;
+    };
+    EXPECT_EQ(spoil(stage, 10, 11, cut).empty(), written > 10ms);
+  }
+}
+
 TEST(Excuses, AStepThatIsNeverTakenBackExcusesNothingAfterTenSeconds) {
   for (const char* node : {"in1", "out"}) {
     for (const std::int64_t frame : {490, 520}) {
