@@ -57,7 +57,8 @@ At first a take that slipped in *ahead* of the entry was not checked for its pat
 afterwards is too late, since it cuts within a frame or two. Refusing any change that a take has overtaken would refuse them all on a busy
 plant. So the leader holds requests, lets its proposals be applied, and judges the change again off its thread. The sweep for this found a second
 gap: for the second that an added link is held down, takes were admitted on the old path alone, and moved to a slow link afterwards.
-They are now timed on both.
+They are now timed on both. The second judgement took 115 ms of CPU on a simulated Larkspur (one run, on a busy machine), so a change that
+touches no link and adds no first route is spared it.
 
 ## Found on the way
 

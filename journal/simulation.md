@@ -49,6 +49,7 @@ Each cause is kept in `tests/drills/found/`.
 | 57, 506, 645, 756, 2033, 3550, 12511 | judge | A cut-off node fired a cancelled take, which overrode one that it had missed. The registry put it back to the missed one, and the judge knew only of put-backs to the source before. | It follows those too. |
 | 1289 | judge | A forced take cut on its frame, one frame before its backfill got through a clumping link. The judge excused marks after a forced take only where the source was absent. | That one frame is excused while a fault lasts. Waiting for a source that is known to be present would be kinder, and is not done. |
 | 42491 | search | A delay of 3.9 s on control messages outlasted its own end, and the run was over before the node could catch up. | Scenarios run on until the last delayed message has come, and the judge is told as much. |
+| 1007199 | judge | The leader and a node both started behind a one-way queue, so both clocks were behind. A take cut on its named frame, which was due 6 ms before the request in true time and output after it. The judge saw a cut that nobody had asked for. | A request explains a frame that is output after it. |
 
 The three faults in the registry were found by the linearizability check alone: no frame was wrong.
 Excusing those put-backs and that forced take was a mistake: both were [the product's faults](withdrawn-takes.md).

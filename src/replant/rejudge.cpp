@@ -1,13 +1,22 @@
 #include "replant/rejudge.h"
 
 #include "diagnosis/change.h"
-#include "plant/record.h"
+#include "plant/change.h"
 #include "registry/context.h"
 
 namespace fabric::replant {
 namespace {
 
 using Done = std::function<void(std::optional<Intent>)>;
+
+// Takes wait for the verdict, which on a large plant costs far more than building the edition.
+bool may_harm_routes(const Plant& running, const Plant& next) {
+  const auto is_routed = [](const Destination& added) {
+    return std::ranges::any_of(added.first_route, is_flow);
+  };
+  return !delta(running.links, next.links).empty() ||
+         std::ranges::any_of(std::span(next.destinations).subspan(running.destinations.size()), is_routed);
+}
 
 void judge(Intent& change, const StatusSnapshot& status, std::span<const std::int64_t> links_up) {
   change.judged_at = status.revision();
@@ -16,7 +25,8 @@ void judge(Intent& change, const StatusSnapshot& status, std::span<const std::in
     catalog.ParseFromString(change.routes);
     const Plant& running = status.plant();
     const auto next = read_record(catalog.edition(), running.edition.seed);
-    change.note = diagnosis::judge_change(running, *next, status, links_up).objection;
+    if (may_harm_routes(running, *next))
+      change.note = diagnosis::judge_change(running, *next, status, links_up).objection;
   } catch (const PlantError& error) {
     change.note = error.what();
   }
