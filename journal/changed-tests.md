@@ -84,13 +84,14 @@ By reading only:
 | a split's window reaches the frame first named; a restart is sought from when frames were written; control delays add up | Right: each corrects the judge's record of when a fault acted. |
 | paths follow each edition's links | Right. For 5 s a fault on the old or the new path excuses a plane, where the manual needs about 2 s. |
 | a witness looks up first at 2 s, and until the destination is live | As strict, but for a salvo that is forgotten only in its first 2 s. Its take times leave out TLS handshakes. |
+| a witness has 128 requests open to a replica; `--look-up-last` | Waiting counts toward the take, so no time is hidden. With that option, no look-up tests P1 during a fault. |
 | a seed's limit is CPU time | A seed that blocks now hangs the search. It cannot pass. |
 | a third-party lock is no longer refused | The old test asserted a gap. A bad name still refuses the whole request. |
 | RTCP reports come at random | Stricter: every report is checked, and both ends of the interval. |
 | placement keeps a venue's routers together, not its node | Weaker, but a choice for speed and no promise. Evenness is now tested. |
 | a tick holds at some instant until it arrives | The manual was weakened to fit. The feed still keeps P4. |
 | the independent check excuses a restarted node until a quorum is in reach | Right: the design says so. |
-| it compares one clock's essences at the frame's start only, for 3 s after a jump | Right while a clock slews at 4%. The judge still compares every packet. |
+| it compares one clock's essences at the frame's start only, for 3 s after a jump | Right while a clock slews at 4%. The judge has always compared one clock's essences so. |
 
 ### What the tighter rule found
 
