@@ -76,7 +76,12 @@ bool hidden(const Hearing& hearing, const Take& take) {
   const auto covers = [](FlowId asked, FlowId other) { return asked == kLeftAlone || asked == other; };
   return take.named.back() > take.fired &&
          std::ranges::any_of(hearing.ledger.takes_for(*take.destination), [&](const Take* other) {
-           return other->fired == take.fired && other->named.back() == take.fired &&
+           // A cancel that a fault held up lets its take fire, and the cut is then put down to this one.
+           const bool fired =
+               other->fired == take.fired ||
+               (other->withdrawn() && !other->named.empty() &&
+                hearing.faults.any({other->salvo->due, hearing.tapes[*take.destination].due(*take.fired)}));
+           return fired && other->named.back() == take.fired &&
                   std::ranges::equal(take.flows, other->flows, covers);
          });
 }
