@@ -55,8 +55,11 @@ void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, Loca
   }
   if (trusted_) turn_flywheel(now);
   // A clock that may just have stepped must not define the time.
-  if (!on_host_ && abs(now - confirmed) < assumed_.root_timeout() / 4)
+  if (!on_host_ && abs(now - confirmed) < assumed_.root_timeout() / 4) {
     consider_rooting(now, neighbours, era.has_value());
+  } else if (has_time_ && !trusted_) {
+    waiting_.reset();  // its wait is for a better time to reach it, which none can while it is cut off
+  }
   if (!trusted_) return;
 
   const BaseTime base = timescale_.base.value_at(now);
