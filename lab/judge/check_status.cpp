@@ -79,6 +79,18 @@ class RowCheck {
     return false;
   }
 
+  // Due times are read from the payload, so a source that has just stepped a little ahead makes them early.
+  Nanos source_lead() const {
+    Nanos lead{0};
+    for (const FaultNote& fault : hearing_.faults.all()) {
+      const auto has_sources = [&](ProcessId id) { return !hearing_.plant.processes[id].flows.empty(); };
+      if (fault.kind == FaultNote::Kind::clock && fault.amount <= destination_.link_offset &&
+          overlaps(fault, last(kLiveWithin)) && std::ranges::any_of(fault.processes, has_sources))
+        lead = std::max(lead, fault.amount);
+    }
+    return lead;
+  }
+
   // An acknowledged take whose frame has passed, and which `flow` does not come from or after.
   const Take* ignored_take(std::size_t level, FlowId flow) const {
     const auto timeline = hearing_.ledger.takes_for(id_);
@@ -89,7 +101,7 @@ class RowCheck {
           (latest && take->precedes(*latest))) {
         continue;
       }
-      if (tape_.due(take->planned) + kLateAfter < answer_.asked) latest = take;
+      if (tape_.due(take->planned) + kLateAfter + source_lead() < answer_.asked) latest = take;
     }
     const auto explains = [&](const Take* take) {
       return take->flows[level] == flow && take->state != Take::State::rejected &&
