@@ -102,3 +102,10 @@ The leader judges a cancel before it commits, and the commit then comes late. Th
 The cut itself was not removed. A second entry to confirm the first can be late in the same way, and refusing every cancel in the last second
 would cost operators more than it saves. So the answer was made true: a replica that answers too late to reach every node gives a `reason` that
 warns. The judge lets one replica's trouble excuse the cut only if no answer came without that warning. A cancel by a lock has no such warning.
+
+The tighter judge then passed seeds 10,001 to 20,000. Of 20,000 from 2,000,001 it failed two, as the old one does:
+
+- 2012132: a node whose clock had stepped ahead fired a scheduled take early, and the leader folded it into the base. A take placed before it then
+  showed as `wanted` after it. The leader now settles no take before its time.
+- 2001182: a source node restarted behind a constant one-way delay of 1 ms on both links, and was 500 us out, unmarked. No exchange can see that, and
+  the bound assumes it away. The judge is right to object, and the seed still fails.

@@ -207,8 +207,10 @@ std::span<const Take> Mender::finished_takes(DestinationId id) const {
   const Testimony& said = context_.evidence.of(destination.node);
   if (said.era != context_.era()) return {};
   const auto& takes = context_.state.timeline(id).takes;
+  // A node whose clock is ahead fires early, while a take may still be placed before that one.
+  const PlantTime past = std::min(said.fired_through, context_.time());
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    return take.entry > said.revision || due_at(destination, take.place) > said.fired_through;
+    return take.entry > said.revision || due_at(destination, take.place) > past;
   });
   for (auto take = end; take != takes.begin();) {
     if (!is_overtaken(id, *--take)) continue;
