@@ -85,6 +85,8 @@ By reading only:
 | paths follow each edition's links | Right. For 5 s a fault on the old or the new path excuses a plane, where the manual needs about 2 s. |
 | a witness looks up first at 2 s, and until the destination is live | As strict, but for a salvo that is forgotten only in its first 2 s. Its take times leave out TLS handshakes. |
 | a witness has 128 requests open to a replica; `--look-up-last` | Waiting counts toward the take, so no time is hidden. With that option, no look-up tests P1 during a fault. |
+| a cancelled take that fired explains a renamed one's first cut | The reason is right, but any fault allowed it. It must now be one that can hold up that cancel. |
+| a take counts as due later by a source's forward step | Right: at most the link offset, for 3 s, against P4's 3 s. |
 | a seed's limit is CPU time | A seed that blocks now hangs the search. It cannot pass. |
 | a third-party lock is no longer refused | The old test asserted a gap. A bad name still refuses the whole request. |
 | RTCP reports come at random | Stricter: every report is checked, and both ends of the interval. |

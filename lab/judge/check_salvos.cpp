@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "lab/judge/hearing.h"
+#include "lab/judge/put_backs.h"
 
 namespace fabric::lab {
 namespace {
@@ -74,13 +74,14 @@ void check_cut_off(Hearing& hearing, const Salvo& salvo, const Destination& dest
 // output then looks the same whenever this one fired.
 bool hidden(const Hearing& hearing, const Take& take) {
   const auto covers = [](FlowId asked, FlowId other) { return asked == kLeftAlone || asked == other; };
+  const DestinationId id = *take.destination;
   return take.named.back() > take.fired &&
-         std::ranges::any_of(hearing.ledger.takes_for(*take.destination), [&](const Take* other) {
+         std::ranges::any_of(hearing.ledger.takes_for(id), [&](const Take* other) {
            // A cancel that a fault held up lets its take fire, and the cut is then put down to this one.
            const bool fired =
                other->fired == take.fired ||
                (other->withdrawn() && !other->named.empty() &&
-                hearing.faults.any({other->salvo->due, hearing.tapes[*take.destination].due(*take.fired)}));
+                PutBacks(hearing, id).may_have_missed_withdrawal(*other, hearing.tapes[id].due(*take.fired)));
            return fired && other->named.back() == take.fired &&
                   std::ranges::equal(take.flows, other->flows, covers);
          });
