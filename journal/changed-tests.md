@@ -111,3 +111,9 @@ The tighter judge then passed seeds 10,001 to 20,000. Of 20,000 from 2,000,001 i
   showed as `wanted` after it. The leader now settles no take before its time.
 - 2001182: a source node restarted behind a constant one-way delay of 1 ms on both links, and was 500 us out, unmarked. No exchange can see that, and
   the bound assumes it away. The judge is right to object, and the seed still fails.
+
+With that fix, seeds 1 to 10,000 passed, and two of 30,001 to 40,000 failed:
+
+- 36226 is like 2001182, and still fails: the node restarted with one link down and the other 91 us longer one way. It was 47 us out.
+- 33730 was this reading's own mistake. It had also capped lateness by payload at 10 ms, but after a step of 24.7 ms the judge's due times follow
+  the source all the way. Those frames were written 7 ms early by the plant's time, like all the others. The step's size alone is now the bound.

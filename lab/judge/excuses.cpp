@@ -109,7 +109,7 @@ bool Excuses::started_behind(const FaultNote& queue, ProcessId node, TrueTime du
 bool Excuses::late_by_payload(TrueTime due) const {
   Nanos error{0};
   for (const Nanos each : source_errors(due)) error += std::chrono::abs(each);
-  return error >= 1ms && run_.seen - run_.due <= kLateAfter + std::min(error, kLargestSlew);
+  return error >= 1ms && run_.seen - run_.due <= kLateAfter + error;
 }
 
 bool Excuses::parted_by_jump() const {
