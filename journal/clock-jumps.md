@@ -45,5 +45,6 @@ So a step that nobody can see in time, forward or under a millisecond, moves all
 | seeds 1509, 1723 | A router that stepped forward found all its links silent. | A gap in its own polling is not silence. |
 | seeds 202, 2148 | The judge took its due times from a source that was far out. | Such a source sets only its own deadlines. |
 | seed 3285 | A leader that had started behind a queue had a slow clock, and accepted a cancel too late. | A cancel must be in time by the leader's clock bound too. |
+| seed 1074695 | A source stepped 0.55 s back while both its routers were down. Its wait to be root ran out meanwhile, so it founded an era as soon as one returned, and its sound neighbour jumped there for 64 ms, until the rest of the plant was heard. | A clock that distrusts itself starts that wait when it is back in touch. If the rest is still out of reach then, the stepped clock can still be the root. |
 | a step back in a replica | A stamp from before the step opened the new measurement, whose first block then lasted as long as the step. | Stamps from the future are dropped. |
 | steps of an hour | Senders, outputs and repairs waited an hour for the clock to come back. | They start again. Outputs wait for the links after a leap of 3 s, which costs a stall that long about 0.5 s more. |

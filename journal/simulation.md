@@ -50,6 +50,9 @@ Each cause is kept in `tests/drills/found/`.
 | 1289 | judge | A forced take cut on its frame, one frame before its backfill got through a clumping link. The judge excused marks after a forced take only where the source was absent. | That one frame is excused while a fault lasts. Waiting for a source that is known to be present would be kinder, and is not done. |
 | 42491 | search | A delay of 3.9 s on control messages outlasted its own end, and the run was over before the node could catch up. | Scenarios run on until the last delayed message has come, and the judge is told as much. |
 | 1007199 | judge | The leader and a node both started behind a one-way queue, so both clocks were behind. A take cut on its named frame, which was due 6 ms before the request in true time and output after it. The judge saw a cut that nobody had asked for. | A request explains a frame that is output after it. |
+| 1069904 | judge | A cut-off leader held up a cancel, so that take fired. A renamed take had the same flows and first frame, and the judge put the cut down to it and saw a split. | A cancelled take may account for the cut, under a fault. |
+| 1074695 | clock | A clock that had stepped while cut off became root. | See [clock jumps](clock-jumps.md#what-the-fixes-uncovered). |
+| 1085018 | judge | A source 14 ms ahead shifted the due times that the judge reads from payloads, so a true `live` seemed to come after a take. | Status is allowed such a step, up to the link offset. |
 
 The three faults in the registry were found by the linearizability check alone: no frame was wrong.
 Excusing those put-backs and that forced take was a mistake: both were [the product's faults](withdrawn-takes.md).
