@@ -53,6 +53,7 @@ Each cause is kept in `tests/drills/found/`.
 | 1069904 | judge | A cut-off leader held up a cancel, so that take fired. A renamed take had the same flows and first frame, and the judge put the cut down to it and saw a split. | A cancelled take may account for the cut, under a fault. |
 | 1074695 | clock | A clock that had stepped while cut off became root. | See [clock jumps](clock-jumps.md#what-the-fixes-uncovered). |
 | 1085018 | judge | A source 14 ms ahead shifted the due times that the judge reads from payloads, so a true `live` seemed to come after a take. | Status is allowed such a step, up to the link offset. |
+| 1106071 | registry, node | A node fired a take and was restarted, while two replicas were down. When the quorum returned, it started on routes from before that take, and later cut to it again on a new frame. It would start on any push, even from a replica that had not yet applied all that was committed. | A node starts only on a whole set of routes, which a replica sends once a quorum has confirmed its log. Both halves went in together, so which one this seed needs was not tried. |
 
 The three faults in the registry were found by the linearizability check alone: no frame was wrong.
 Excusing those put-backs and that forced take was a mistake: both were [the product's faults](withdrawn-takes.md).

@@ -144,6 +144,8 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
 
 void Agent::on_push(const pb::Push& push) {
   if (!enter_era(push)) return;
+  // One entry's push may be old news from a replica that is catching up, and is no route to start on.
+  if (revision_ == 0 && push.since() > 0) return contacts_.report_by({});
   for (const pb::Timeline& message : push.timelines()) {
     const DestinationId destination = message.destination();
     Timeline timeline = decode(message);

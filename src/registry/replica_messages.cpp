@@ -56,7 +56,13 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   }
   if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
   context.channel.send(from, answer);
-  if (has_quorum) courier_.catch_up(from, report);
+  if (!has_quorum) return;
+  if (report.revision() > 0 || !report.locked() || context.plant.processes[from].destinations.empty())
+    return courier_.catch_up(from, report);
+  // A node starts on the first routes that it gets, so they must lack no take that it fired in its last run.
+  desk.confirm(timing::kQuorumAge, [this, from, report](bool confirmed) {
+    if (confirmed && in_service_) courier_.catch_up(from, report);
+  });
 }
 
 void Replica::on_request(ProcessId from, const pb::Request& message) {
