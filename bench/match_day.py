@@ -6,11 +6,13 @@ import math
 import random
 import subprocess
 import tempfile
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 KINDS = ("salvo", "cold_salvo", "single", "single_in_room")
+PLOTTED = ("salvo", "single_in_room")
 
 
 def run(seconds: int, seed: int) -> Any:
@@ -32,12 +34,21 @@ def describe_run(report: Any) -> str:
             f"{len(report['violations'])} violations, not clean: {json.dumps(report['frames']['unclean'])}")
 
 
-def describe_takes(kind: str, reports: list[Any]) -> str:
+def pool(kind: str, reports: list[Any]) -> list[float]:
     samples = [sample for report in reports for sample in report["take_ms"][kind]["samples"]]
-    times = sorted(math.inf if sample is None else sample for sample in samples)
+    return sorted(math.inf if sample is None else sample for sample in samples)
+
+
+def describe_takes(kind: str, times: list[float]) -> str:
     shares = (0.5, 0.9, 0.99, 1) if times else ()
     figures = ", ".join(f"p{share * 100:g} {percentile(times, share):.1f}" for share in shares)
     return f"{kind}: {len(times)} takes, {times.count(math.inf)} failed, {figures} ms"
+
+
+def describe_spread(kind: str, times: list[float]) -> str:
+    """Counts takes by the millisecond: `40:7` is seven from 40 to 41 ms, and `inf:2` is two that failed."""
+    bins = Counter(time if math.isinf(time) else math.floor(time) for time in times)
+    return f"histogram of {kind}: " + " ".join(f"{start}:{count}" for start, count in bins.items())
 
 
 def main() -> int:
@@ -51,7 +62,9 @@ def main() -> int:
         reports.append(run(options.seconds, random.randrange(1 << 30)))
         print(describe_run(reports[-1]), flush=True)
     for kind in KINDS:
-        print(describe_takes(kind, reports))
+        print(describe_takes(kind, pool(kind, reports)))
+    for kind in PLOTTED:
+        print(describe_spread(kind, pool(kind, reports)))
     if options.save:
         options.save.write_text(json.dumps(reports))
     return 1 if any(report["violations"] for report in reports) else 0
