@@ -18,3 +18,34 @@ Three runs of 30 s just before it failed 2 of 45 salvos, so this run was a good 
 
 Commit `4b385d3` ran the whole plant before most of that tuning. On 32 Zen 3 cores, in three runs of 25 s, it took 17.5 to 18.7 cores,
 with salvo medians of 57 to 60 ms and worst salvos of 67 to 87.
+
+## Baseline and `e719680` in turn, on a machine that was too slow
+
+The aim was a p99 over 1,000 salvos. `bench/match_day.py --runs 1 --seconds S` ran on fresh seeds, for 40 s at `baseline` and 404 s at
+`e719680`, alternately, five times each. The virtual machine had 32 Zen 3 cores and ran nothing else, but shared its host. "Withheld" is the
+time that its CPUs, summed, waited for the host's. **No p99 came of it.**
+
+| `baseline`, seed | Withheld, s | Cores | MiB resident, shared once | Launch, s | Clean, worst destination | Salvos failed | Singles in the room failed | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 551852560 | 50.7 | 21.7 | 5,878, 4,269 | 4.6 | 57.8%, 42.6% | 19 of 20 | 871 of 1,517 | 22,870 `muted` |
+| 253975325 | 22.3 | 20.0 | 5,426, 3,815 | 1.8 | 73.6%, 60.6% | 16 of 20 | 463 of 1,491 | 7,127 `muted` |
+| 647202999 | 49.0 | 23.9 | 5,606, 3,997 | 1.9 | 35.9%, 15.1% | 19 of 20 | 1,066 of 1,478 | 37,624 `muted`, 1 `lost_change` |
+| 88726168 | 5.7 | 17.8 | 5,057, 3,448 | 1.7 | 83.9%, 66.7% | 13 of 20 | 314 of 1,605 | 2,800 `muted` |
+| 508162154 | 1.2 | 19.7 | 5,336, 3,723 | 1.8 | 72.3%, 56.4% | 17 of 20 | 465 of 1,502 | 9,143 `muted` |
+
+Pooled, 84 of 100 salvos failed, with all 10 cold ones, and 3,179 of 7,593 singles in the room. No frame was misaligned. The last run lost
+almost no CPU time and still failed, so withheld time is not the whole cause: the same code takes 10 cores on Zen 5. The `lost_change` was not studied.
+
+Most figures of `e719680` were lost. Only the end of each run's output was kept, and a histogram in 1 ms bins came last, on the wrong guess
+that takes would span some 50 bins. They spanned hundreds. This is what is left:
+
+| Run | Withheld, s | Wall time, s | CPUs busy as the host saw it, judge included | Slowest single in the room that did not fail |
+|---|---|---|---|---|
+| 1 | 595.9 | 447 | 22.0 | 15.5 s |
+| 2 | 344.9 | 470 | 19.0 | 3.7 s |
+| 3 | 362.8 | **stopped at 600** | 29.5 | no report |
+| 4 | 122.8 | 439 | 17.8 | 1.9 s |
+| 5 | 9.9 | 440 | 16.9 | under 1.15 s |
+
+Why the third run did not end is unknown. With 29.5 CPUs busy on average, it may have stayed overloaded once it fell behind.
+Next time, try the machine with a short run first, and print the summary last.
