@@ -117,3 +117,15 @@ With that fix, seeds 1 to 10,000 passed, and two of 30,001 to 40,000 failed:
 - 36226 is like 2001182, and still fails: the node restarted with one link down and the other 91 us longer one way. It was 47 us out.
 - 33730 was this reading's own mistake. It had also capped lateness by payload at 10 ms, but after a step of 24.7 ms the judge's due times follow
   the source all the way. Those frames were written 7 ms early by the plant's time, like all the others. The step's size alone is now the bound.
+
+## The fourth reading
+
+By reading, against 8bca3a3.
+
+- **4204d98, lateness by payload: legitimate, but looser than the release**, which excused no late frame for a step in its source. A source that is
+  ahead does make a punctual frame look late by the whole step, so the 10 ms cap was wrong. The bound is still wider than that reason. It counts
+  backward steps, adds steps together, and times only a run's first frame. Where the due times did not follow the source, a frame that is truly
+  late by up to the step passes too, for 10 s.
+- **Replicas among the targets of `clock_jump`: legitimate, and stricter.** The release had no jumps, and no statement or excuse changed with it.
+  A seed now draws other faults than before. Such jumps are rare: eight runs drew three jumps of any target. A run of them alone
+  [broke `P1 wanted`](independent-check.md#repeated-on-02b7692).

@@ -57,6 +57,16 @@ What an event stream adds up to at each tick is recorded as one more status read
 - 55 jumps of 3 ms to 4 s in nodes and routers (seeds 120 to 123, likewise) broke nothing.
 - A folder and a backup written by 0.1.0 opened whole, upgraded all at once or one process at a time.
 
+## Repeated on 02b7692
+
+Seeds 301 to 308 ran once each, for 42 s with `--strict`, the even ones with `--no-opening`, at load averages of 10 to 19. Nothing that must always
+hold was broken, and both upgrades from 8bca3a3 held. **Seed 305 missed `P6 hitless`** by 2,045 frames, all of one node. It had restarted 0.63 s
+before all three replicas were paused for 4.5 s, and needs about 0.65 s to get its routes, so it played marked black until they resumed. P5 allows
+that, but `until_routed` looks only 0.1 s past a restart. **An extra run, seed 309 with the faults changed to replicas' jumps alone, broke
+`P1 wanted`** in 65 of 366,639 cases. The five that were printed are ticks of an event stream whose `time` is 135 ms after their own arrival. The first two jumps
+were 200 ms forward, so the likely cause is a replica that dates its ticks by a clock that is ahead, against the manual. The other 60 were not
+examined. Neither the check nor the product was changed.
+
 ## Wrong guesses
 
 - A source whose clock had gone back 3 ms seemed misaligned by 444 us for a second. The check had reckoned back from the audio's last block at the
