@@ -60,13 +60,13 @@ def main() -> int:
     reports = []
     for _ in range(options.runs):
         reports.append(run(options.seconds, random.randrange(1 << 30)))
+        if options.save:
+            options.save.write_text(json.dumps(reports))
         print(describe_run(reports[-1]), flush=True)
     for kind in KINDS:
         print(describe_takes(kind, pool(kind, reports)))
     for kind in PLOTTED:
         print(describe_spread(kind, pool(kind, reports)))
-    if options.save:
-        options.save.write_text(json.dumps(reports))
     return 1 if any(report["violations"] for report in reports) else 0
 
 
