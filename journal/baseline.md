@@ -49,3 +49,5 @@ that takes would span some 50 bins. They spanned hundreds. This is what is left:
 
 Why the third run did not end is unknown. With 29.5 CPUs busy on average, it may have stayed overloaded once it fell behind.
 Next time, try the machine with a short run first, and print the summary last.
+
+On an idle Zen 5 machine, in three runs of 30 s and one of 60, `baseline` failed 2 of 75 salvos and none of 5,766 singles in the room.
