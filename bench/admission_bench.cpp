@@ -1,9 +1,9 @@
 // What the plant file, paths and admission cost, on one Larkspur and on ten.
 #include <benchmark/benchmark.h>
 
-#include "admission/admission.h"
 #include "plant/load.h"
 #include "plant/seeded.h"
+#include "registry/admission/admission.h"
 
 namespace fabric {
 namespace {

@@ -1,7 +1,7 @@
 // What the agent adds to each output frame when nothing changes.
 #include <benchmark/benchmark.h>
 
-#include "tests/registry/rig.h"
+#include "tests/registry/core/rig.h"
 
 namespace fabric {
 namespace {

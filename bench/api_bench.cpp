@@ -4,9 +4,9 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
 
-#include "api/json_text.h"
-#include "api/salvo_json.h"
 #include "plant/load.h"
+#include "web/api/json_text.h"
+#include "web/api/salvo_json.h"
 
 namespace fabric::api {
 namespace {

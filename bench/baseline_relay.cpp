@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "bench/relay_ports.h"
-#include "runtime/udp_socket.h"
+#include "host/runtime/udp_socket.h"
 
 namespace fabric::bench {
 namespace {

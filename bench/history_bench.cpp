@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-#include "tests/registry/rig.h"
+#include "tests/registry/core/rig.h"
 
 namespace fabric::test {
 namespace {

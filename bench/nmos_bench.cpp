@@ -5,8 +5,8 @@
 #include <boost/json.hpp>
 #include <thread>
 
-#include "http/client.h"
-#include "nmos/ids.h"
+#include "web/http/client.h"
+#include "web/nmos/ids.h"
 
 namespace fabric {
 namespace {

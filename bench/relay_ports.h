@@ -1,7 +1,7 @@
 // Where the streams of bench/peers.py enter and leave a relay. Output j carries input j modulo the inputs.
 #pragma once
 
-#include "runtime/address.h"
+#include "host/runtime/address.h"
 
 namespace fabric::bench {
 

@@ -9,11 +9,11 @@
 #include <numeric>
 #include <thread>
 
+#include "base/wire/rtp.h"
 #include "bench/relay_ports.h"
-#include "runtime/priority.h"
-#include "runtime/true_clock.h"
-#include "runtime/udp_socket.h"
-#include "wire/rtp.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/true_clock.h"
+#include "host/runtime/udp_socket.h"
 
 namespace fabric::bench {
 namespace {

@@ -2,7 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "lab/judge/decode.h"
-#include "signal/generator.h"
+#include "node/signal/generator.h"
 
 namespace fabric {
 namespace {

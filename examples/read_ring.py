@@ -6,7 +6,7 @@ import sys
 import time
 import zlib
 
-# The structures of src/media/ring_layout.h.
+# The structures of src/base/media/ring_layout.h.
 HEADER = struct.Struct("=QIIQQ")
 ENTRY = struct.Struct("=128sIIQQIIII")
 SLOT = struct.Struct("=QqqB7x")

@@ -1,5 +1,5 @@
 /*
- * One salvo for two nodes, through three replicas of which any one is faulty (src/registry, src/agent).
+ * One salvo for two nodes, through three replicas of which any one is faulty (src/registry/core, src/node/agent).
  *
  * Time is in ticks. A sound replica acts at once, and each message takes 0 to HOP ticks. The faulty replica
  * may take any step, or half of a broadcast, at any later time or never: killed, paused or cut off.

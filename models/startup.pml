@@ -1,5 +1,5 @@
 /*
- * The log's start-up rule (src/log), for three replicas.
+ * The log's start-up rule (src/registry/log), for three replicas.
  *
  * Each step is one message with its effect, so elections, replication and restarts interleave freely.
  * The tests search 2 terms; -DTERMS=3 takes about a minute.

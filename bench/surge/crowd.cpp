@@ -1,14 +1,14 @@
 #include <mutex>
 
-#include "agent/agent.h"
-#include "agent/heartbeat.h"
 #include "bench/surge/lone_clock.h"
 #include "bench/surge/surge.h"
+#include "control/heartbeat.h"
+#include "host/runtime/control_network.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/true_clock.h"
+#include "node/agent/agent.h"
 #include "plant/seeded.h"
-#include "registry/transit.h"
-#include "runtime/control_network.h"
-#include "runtime/priority.h"
-#include "runtime/true_clock.h"
+#include "registry/core/transit.h"
 
 namespace fabric::surge {
 namespace {

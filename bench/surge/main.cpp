@@ -11,10 +11,10 @@
 
 #include "bench/surge/surge.h"
 #include "control/catalog.h"
+#include "host/runtime/layout.h"
+#include "host/runtime/priority.h"
 #include "plant/load.h"
 #include "plant/record.h"
-#include "runtime/layout.h"
-#include "runtime/priority.h"
 
 namespace fabric::surge {
 namespace {

@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "bench/surge/surge.h"
-#include "runtime/layout.h"
-#include "runtime/true_clock.h"
+#include "host/runtime/layout.h"
+#include "host/runtime/true_clock.h"
 
 namespace fabric::surge {
 namespace {

@@ -1,11 +1,11 @@
-#include "api/handlers.h"
 #include "bench/surge/lone_clock.h"
 #include "bench/surge/surge.h"
-#include "registry/registry.h"
-#include "runtime/loop.h"
-#include "runtime/priority.h"
-#include "runtime/true_clock.h"
-#include "store/store.h"
+#include "host/runtime/loop.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/true_clock.h"
+#include "host/store/store.h"
+#include "registry/core/registry.h"
+#include "web/api/handlers.h"
 
 namespace fabric::surge {
 namespace {

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <thread>
 
+#include "app/launch/access.h"
 #include "lab/workload/workload.h"
-#include "launch/access.h"
 
 namespace fabric::surge {
 

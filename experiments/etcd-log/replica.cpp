@@ -3,11 +3,11 @@
 #include <grpcpp/generic/async_generic_service.h>
 
 #include "experiments/etcd-log/kv.h"
-#include "log/log.h"
+#include "host/runtime/loop.h"
+#include "host/runtime/true_clock.h"
+#include "host/store/store.h"
 #include "plant/load.h"
-#include "runtime/loop.h"
-#include "runtime/true_clock.h"
-#include "store/store.h"
+#include "registry/log/log.h"
 
 namespace {
 

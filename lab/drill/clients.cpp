@@ -6,7 +6,7 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
 #include "lab/judge/grid.h"
 
 namespace fabric::lab {

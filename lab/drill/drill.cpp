@@ -5,7 +5,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
 #include "lab/drill/errors.h"
 #include "lab/harness/files.h"
 

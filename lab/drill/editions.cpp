@@ -2,11 +2,11 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "api/plant_text.h"
 #include "control/catalog.h"
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
 #include "lab/drill/errors.h"
 #include "plant/change.h"
+#include "web/api/plant_text.h"
 
 namespace fabric::lab {
 namespace {

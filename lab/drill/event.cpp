@@ -5,7 +5,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "control/salvo.h"
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
 #include "lab/drill/errors.h"
 #include "plant/names.h"
 

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "faults/fault.h"
+#include "host/faults/fault.h"
 #include "lab/drill/drill.h"
 #include "lab/harness/harness.h"
 

@@ -3,12 +3,12 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
 
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
+#include "host/runtime/true_clock.h"
 #include "lab/drill/errors.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
 #include "lab/harness/files.h"
-#include "runtime/true_clock.h"
 
 namespace fabric::lab {
 namespace {

@@ -5,7 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
 
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
 #include "lab/judge/grid.h"

@@ -6,10 +6,10 @@
 #include <boost/json/serialize.hpp>
 #include <set>
 
-#include "api/plant_text.h"
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
 #include "lab/drill/errors.h"
 #include "lab/judge/grid.h"
+#include "web/api/plant_text.h"
 
 namespace fabric::lab {
 namespace {

@@ -8,12 +8,12 @@
 #include <csignal>
 #include <fstream>
 
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
+#include "host/runtime/layout.h"
+#include "host/runtime/pin.h"
+#include "host/runtime/system.h"
 #include "lab/harness/files.h"
 #include "lab/harness/usage.h"
-#include "runtime/layout.h"
-#include "runtime/pin.h"
-#include "runtime/system.h"
 
 namespace fabric::lab {
 namespace {

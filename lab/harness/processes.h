@@ -3,8 +3,8 @@
 
 #include <sys/types.h>
 
+#include "app/launch/children.h"
 #include "lab/harness/harness.h"
-#include "launch/children.h"
 
 namespace fabric::lab {
 

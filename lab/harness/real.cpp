@@ -1,10 +1,10 @@
 #include <boost/json/serialize.hpp>
 #include <set>
 
+#include "host/runtime/true_clock.h"
 #include "lab/harness/processes.h"
 #include "lab/harness/real_time.h"
 #include "lab/harness/stall_watch.h"
-#include "runtime/true_clock.h"
 
 namespace fabric::lab {
 namespace {

@@ -6,9 +6,9 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_future.hpp>
 
-#include "runtime/layout.h"
-#include "runtime/priority.h"
-#include "runtime/true_clock.h"
+#include "host/runtime/layout.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/true_clock.h"
 
 namespace fabric::lab {
 namespace {

@@ -6,9 +6,9 @@
 #include <boost/asio/thread_pool.hpp>
 #include <list>
 
-#include "http/client.h"
+#include "host/runtime/mapping.h"
 #include "lab/harness/harness.h"
-#include "runtime/mapping.h"
+#include "web/http/client.h"
 
 namespace fabric::lab {
 

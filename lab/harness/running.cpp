@@ -3,13 +3,13 @@
 #include <deque>
 #include <map>
 
-#include "faults/json_fields.h"
+#include "app/launch/access.h"
+#include "host/faults/json_fields.h"
+#include "host/runtime/layout.h"
+#include "host/runtime/true_clock.h"
 #include "lab/harness/files.h"
 #include "lab/harness/real_time.h"
 #include "lab/harness/usage.h"
-#include "launch/access.h"
-#include "runtime/layout.h"
-#include "runtime/true_clock.h"
 
 namespace fabric::lab {
 namespace {

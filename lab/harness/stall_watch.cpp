@@ -9,10 +9,10 @@
 #include <map>
 #include <optional>
 
-#include "runtime/pin.h"
-#include "runtime/priority.h"
-#include "runtime/system.h"
-#include "runtime/true_clock.h"
+#include "host/runtime/pin.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/system.h"
+#include "host/runtime/true_clock.h"
 
 namespace fabric::lab {
 namespace {

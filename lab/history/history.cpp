@@ -5,7 +5,7 @@
 #include <boost/json/value_to.hpp>
 #include <boost/url/pct_string_view.hpp>
 
-#include "faults/json_fields.h"
+#include "host/faults/json_fields.h"
 
 namespace fabric::lab {
 namespace {

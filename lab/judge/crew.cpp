@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "runtime/priority.h"
+#include "host/runtime/priority.h"
 
 namespace fabric::lab {
 

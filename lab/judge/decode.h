@@ -4,8 +4,8 @@
 #include <array>
 #include <optional>
 
-#include "io/bytes.h"
-#include "time/instant.h"
+#include "base/io/bytes.h"
+#include "base/time/instant.h"
 
 namespace fabric::lab {
 

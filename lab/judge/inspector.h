@@ -5,9 +5,9 @@
 #include <atomic>
 #include <boost/container/small_vector.hpp>
 
+#include "base/media/ring_layout.h"
 #include "lab/judge/decode.h"
 #include "lab/judge/tape.h"
-#include "media/ring_layout.h"
 
 namespace fabric::lab {
 

@@ -5,11 +5,11 @@
 #include <boost/json/value_to.hpp>
 #include <thread>
 
+#include "host/runtime/priority.h"
 #include "lab/judge/crew.h"
 #include "lab/judge/hearing.h"
 #include "lab/judge/record.h"
 #include "lab/judge/ring_reader.h"
-#include "runtime/priority.h"
 
 namespace fabric::lab {
 namespace {

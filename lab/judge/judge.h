@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "io/bytes.h"
+#include "base/io/bytes.h"
 #include "lab/judge/evidence.h"
 #include "lab/judge/verdict.h"
 

@@ -6,8 +6,8 @@
 #include <set>
 #include <span>
 
+#include "base/media/mark.h"
 #include "lab/judge/evidence.h"
-#include "media/mark.h"
 
 namespace fabric::lab {
 

@@ -6,9 +6,9 @@
 #include <string_view>
 #include <vector>
 
-#include "io/bytes.h"
+#include "base/io/bytes.h"
+#include "base/media/mark.h"
 #include "lab/judge/grid.h"
-#include "media/mark.h"
 
 namespace fabric::lab {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "time/instant.h"
+#include "base/time/instant.h"
 
 namespace fabric::lab {
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "time/instant.h"
+#include "base/time/instant.h"
 
 namespace fabric::lab {
 

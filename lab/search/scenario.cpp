@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "faults/dice.h"
+#include "host/faults/dice.h"
 
 namespace fabric::lab {
 namespace {

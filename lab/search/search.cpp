@@ -7,11 +7,11 @@
 #include <boost/json/value_to.hpp>
 #include <cstring>
 
+#include "host/runtime/system.h"
 #include "lab/drill/run.h"
 #include "lab/harness/files.h"
 #include "lab/search/scenario.h"
 #include "plant/load.h"
-#include "runtime/system.h"
 
 namespace fabric::lab {
 namespace {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/io.h"
+#include "base/io/io.h"
 
 namespace fabric::lab {
 

@@ -3,10 +3,10 @@
 
 #include <deque>
 
-#include "faults/injector.h"
+#include "app/roles/roles.h"
+#include "host/faults/injector.h"
+#include "host/oscillator/oscillator.h"
 #include "lab/sim/inbox.h"
-#include "oscillator/oscillator.h"
-#include "roles/roles.h"
 
 namespace fabric::lab {
 

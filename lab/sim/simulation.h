@@ -4,7 +4,7 @@
 #include <map>
 
 #include "lab/sim/process.h"
-#include "log/memory_storage.h"
+#include "registry/log/memory_storage.h"
 
 namespace fabric::lab {
 

@@ -5,7 +5,7 @@
 #include <boost/json/array.hpp>
 #include <map>
 
-#include "faults/dice.h"
+#include "host/faults/dice.h"
 #include "lab/workload/workload.h"
 
 namespace fabric::lab {

@@ -1,1 +1,1 @@
-fabric_library(clock fabric_io Boost::headers)
+fabric_library(clock fabric_plant Boost::headers)

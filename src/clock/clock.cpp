@@ -3,7 +3,7 @@
 #include <bit>
 #include <utility>
 
-#include "faults/sabotage.h"
+#include "base/io/sabotage.h"
 
 namespace fabric {
 

@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include "base/io/counters.h"
+#include "base/io/io.h"
 #include "clock/asker.h"
 #include "clock/custody.h"
 #include "clock/dial.h"
@@ -10,8 +12,6 @@
 #include "clock/leaps.h"
 #include "clock/peak_hold.h"
 #include "clock/stamp.h"
-#include "io/counters.h"
-#include "io/io.h"
 
 namespace fabric {
 

@@ -1,6 +1,6 @@
 #include "clock/election.h"
 
-#include "faults/sabotage.h"
+#include "base/io/sabotage.h"
 
 namespace fabric::clock {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "faults/sabotage.h"
+#include "base/io/sabotage.h"
 
 namespace fabric::clock {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <optional>
 
+#include "base/io/io.h"
 #include "clock/estimate.h"
-#include "io/io.h"
 
 namespace fabric::clock {
 

@@ -3,7 +3,7 @@
 #include <limits>
 #include <span>
 
-#include "faults/sabotage.h"
+#include "base/io/sabotage.h"
 #include "plant/timing.h"
 
 namespace fabric::clock {

@@ -1,9 +1,9 @@
 // PTP on one port: the exchange of stamps, what they measure, and what the other end last announced.
 #pragma once
 
+#include "base/io/io.h"
 #include "clock/link_filter.h"
 #include "clock/ptp.h"
-#include "io/io.h"
 
 namespace fabric::clock {
 

@@ -3,7 +3,7 @@
 #include <bit>
 #include <boost/endian/conversion.hpp>
 
-#include "time/rate.h"
+#include "base/time/rate.h"
 
 namespace fabric::clock::ptp {
 namespace {

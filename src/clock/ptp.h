@@ -5,8 +5,8 @@
 #include <optional>
 #include <variant>
 
+#include "base/io/bytes.h"
 #include "clock/advert.h"
-#include "io/bytes.h"
 
 namespace fabric::clock::ptp {
 

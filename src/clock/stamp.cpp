@@ -1,8 +1,8 @@
 #include "clock/stamp.h"
 
+#include "base/io/sabotage.h"
+#include "base/time/rate.h"
 #include "clock/advert.h"
-#include "faults/sabotage.h"
-#include "time/rate.h"
 
 namespace fabric {
 namespace {

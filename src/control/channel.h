@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "base/io/io.h"
 #include "control/control.pb.h"
-#include "io/io.h"
 
 namespace fabric {
 

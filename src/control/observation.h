@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/media/mark.h"
 #include "control/timeline.h"
-#include "media/mark.h"
 
 namespace fabric {
 

@@ -3,8 +3,8 @@
 
 #include <optional>
 
+#include "base/time/instant.h"
 #include "control/control.pb.h"
-#include "time/instant.h"
 
 namespace fabric {
 

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "time/instant.h"
+#include "base/time/instant.h"
 
 namespace fabric::timing {
 

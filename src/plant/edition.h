@@ -11,9 +11,9 @@
 #include <string>
 #include <vector>
 
-#include "plant/format.h"
-#include "plant/ids.h"
-#include "time/instant.h"
+#include "base/io/format.h"
+#include "base/io/ids.h"
+#include "base/time/instant.h"
 
 namespace fabric {
 

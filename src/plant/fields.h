@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time/rate.h"
 #include "plant/names.h"
-#include "time/rate.h"
 
 namespace fabric::plant_file {
 

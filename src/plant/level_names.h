@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <string_view>
 
-#include "plant/ids.h"
+#include "base/io/ids.h"
 
 namespace fabric {
 

@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/io/edge_address.h"
 #include "plant/edition.h"
 #include "plant/rows.h"
 #include "plant/source_levels.h"
@@ -84,19 +85,6 @@ struct Process {
   std::vector<DestinationId> destinations;  // output here
   bool removed = false;
 };
-
-// A UDP address at the fabric's edge, where plain RTP comes in or goes out.
-struct EdgeAddress {
-  std::string address = "127.0.0.1";
-  std::uint16_t port = 0;
-  std::uint8_t payload_type = 96;
-  std::optional<std::uint8_t> burst_ms;  // of an output: the most media that may leave at once
-  std::uint32_t epoch_timestamp = 0;     // what its SDP's mediaclk adds to every timestamp
-
-  bool operator==(const EdgeAddress&) const = default;
-};
-
-inline constexpr int kMulticastHops = 32;
 
 // Its source is in Plant::flow_sources, so that the flows of many sources can share one row.
 struct Flow {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "plant/ids.h"
+#include "base/io/ids.h"
 
 namespace fabric {
 

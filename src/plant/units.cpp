@@ -9,7 +9,7 @@
 #include <optional>
 #include <stdexcept>
 
-#include "plant/ids.h"
+#include "base/io/ids.h"
 
 namespace fabric {
 namespace {

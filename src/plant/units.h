@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "time/rate.h"
+#include "base/time/rate.h"
 
 namespace fabric {
 

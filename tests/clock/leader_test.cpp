@@ -1,5 +1,5 @@
+#include "base/time/rate.h"
 #include "tests/clock/plants.h"
-#include "time/rate.h"
 
 namespace fabric::test {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "time/rate.h"
+#include "base/time/rate.h"
 
 namespace fabric::test {
 namespace {

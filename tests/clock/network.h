@@ -5,9 +5,9 @@
 #include <map>
 
 #include "clock/clock.h"
-#include "faults/dice.h"
-#include "oscillator/oscillator.h"
-#include "tests/io/silent_io.h"
+#include "host/faults/dice.h"
+#include "host/oscillator/oscillator.h"
+#include "tests/base/io/silent_io.h"
 
 namespace fabric::test {
 

@@ -6,8 +6,8 @@
 
 #include "lab/drill/run.h"
 #include "lab/sim/simulation.h"
+#include "mesh/station.h"
 #include "plant/load.h"
-#include "router/station.h"
 
 namespace fabric::lab {
 namespace {

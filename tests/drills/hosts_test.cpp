@@ -7,9 +7,9 @@
 #include <boost/json.hpp>
 #include <list>
 
+#include "host/runtime/layout.h"
 #include "lab/harness/files.h"
 #include "plant/load.h"
-#include "runtime/layout.h"
 
 namespace fabric::lab {
 namespace {

@@ -3,10 +3,10 @@
 #include <cassert>
 #include <fstream>
 
-#include "api/router.h"
-#include "launch/access.h"
+#include "app/launch/access.h"
 #include "plant/units.h"
 #include "tests/fuzz/tiny_plant.h"
+#include "web/api/router.h"
 
 namespace fabric {
 namespace {

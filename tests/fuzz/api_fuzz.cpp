@@ -4,10 +4,10 @@
 
 #include <cassert>
 
+#include "app/roles/roles.h"
 #include "lab/sim/simulation.h"
-#include "roles/roles.h"
 #include "tests/fuzz/tiny_plant.h"
-#include "tests/registry/rig.h"
+#include "tests/registry/core/rig.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;

@@ -1,7 +1,7 @@
 // Whatever is read as frames must be written back as the same bytes.
 #include <cassert>
 
-#include "runtime/control_frame.h"
+#include "host/runtime/control_frame.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric::runtime;

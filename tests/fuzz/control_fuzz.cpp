@@ -1,10 +1,10 @@
 // Any control messages, to a replica, node or router of a playing plant, must crash none.
 #include <spdlog/spdlog.h>
 
+#include "app/roles/roles.h"
 #include "lab/sim/simulation.h"
-#include "roles/roles.h"
 #include "tests/fuzz/tiny_plant.h"
-#include "tests/registry/rig.h"
+#include "tests/registry/core/rig.h"
 
 namespace fabric::test {
 namespace {

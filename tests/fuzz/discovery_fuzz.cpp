@@ -1,9 +1,9 @@
 // The TXT record of a registry that DNS-SD has found, one KEY=VALUE a line. No socket is opened.
 #include <cassert>
 
-#include "nmos/discovery.h"
 #include "plant/units.h"
 #include "tests/fuzz/tiny_plant.h"
+#include "web/nmos/discovery.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;

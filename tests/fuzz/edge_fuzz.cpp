@@ -1,6 +1,6 @@
 // The input is a run of packets, each behind its socket, the milliseconds since the last, and its length.
-#include "edge/edges.h"
-#include "tests/edge/edge_bench.h"
+#include "node/edge/edges.h"
+#include "tests/node/edge/edge_bench.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;

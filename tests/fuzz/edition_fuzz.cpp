@@ -3,8 +3,8 @@
 #include <cassert>
 
 #include "plant/change.h"
-#include "replant/summary.h"
 #include "tests/fuzz/tiny_plant.h"
+#include "web/replant/summary.h"
 
 namespace fabric {
 namespace {

@@ -1,7 +1,7 @@
 // The body of POST /debug/faults, and what the faults that it gives then do to traffic.
 #include <cassert>
 
-#include "faults/injector.h"
+#include "host/faults/injector.h"
 #include "plant/load.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -2,7 +2,7 @@
 // is left comes back from a snapshot.
 #include <cassert>
 
-#include "nmos_registry/ledger.h"
+#include "web/nmos_registry/ledger.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric::nmos;

@@ -1,10 +1,10 @@
 // Any messages from the other replicas, mixed with time, writes and proposals, must not crash a replica.
 #include <utility>
 
-#include "log/log.h"
-#include "log/memory_storage.h"
-#include "log/peer.pb.h"
-#include "tests/log/disk_io.h"
+#include "registry/log/log.h"
+#include "registry/log/memory_storage.h"
+#include "registry/log/peer.pb.h"
+#include "tests/registry/log/disk_io.h"
 
 namespace fabric::log {
 namespace {

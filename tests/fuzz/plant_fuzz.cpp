@@ -1,5 +1,5 @@
-#include "admission/check_plant.h"
 #include "plant/load.h"
+#include "registry/admission/check_plant.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view text(reinterpret_cast<const char*>(data), size);

@@ -4,7 +4,7 @@
 
 #include "clock/clock.h"
 #include "clock/ptp.h"
-#include "tests/io/silent_io.h"
+#include "tests/base/io/silent_io.h"
 
 namespace fabric {
 namespace {

@@ -3,8 +3,8 @@
 #include <boost/json.hpp>
 #include <cassert>
 
-#include "api/router.h"
-#include "nmos_registry/subscriptions.h"
+#include "web/api/router.h"
+#include "web/nmos_registry/subscriptions.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;

@@ -1,11 +1,11 @@
 // The input amends the record of an edition. It is refused, or a router and a node take it up and carry on.
 #include <spdlog/spdlog.h>
 
+#include "app/roles/roles.h"
 #include "control/control.pb.h"
 #include "lab/sim/simulation.h"
-#include "roles/roles.h"
 #include "tests/fuzz/tiny_plant.h"
-#include "tests/registry/rig.h"
+#include "tests/registry/core/rig.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;

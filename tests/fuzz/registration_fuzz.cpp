@@ -3,9 +3,9 @@
 #include <boost/json.hpp>
 #include <cassert>
 
-#include "api/router.h"
-#include "nmos_registry/filter.h"
-#include "nmos_registry/schema.h"
+#include "web/api/router.h"
+#include "web/nmos_registry/filter.h"
+#include "web/nmos_registry/schema.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;

@@ -1,10 +1,10 @@
 // Any body is a BadRequest, or a request that fits the plant. Whatever is said back is valid UTF-8.
 #include <cassert>
 
-#include "api/json_text.h"
-#include "api/router.h"
-#include "api/salvo_json.h"
-#include "tests/api/studio.h"
+#include "tests/web/api/studio.h"
+#include "web/api/json_text.h"
+#include "web/api/router.h"
+#include "web/api/salvo_json.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;

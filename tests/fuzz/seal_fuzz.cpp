@@ -1,7 +1,7 @@
 // Nothing that was not sealed with the key gets in.
 #include <cassert>
 
-#include "security/seal.h"
+#include "host/security/seal.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using fabric::security::Seal;

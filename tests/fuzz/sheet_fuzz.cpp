@@ -2,8 +2,8 @@
 #include <boost/json/serialize.hpp>
 #include <cassert>
 
-#include "api/json_text.h"
-#include "sheet/sheet.h"
+#include "web/api/json_text.h"
+#include "web/sheet/sheet.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   try {

@@ -1,10 +1,10 @@
 // Any PATCH of /staged is either refused with a cause, or can be activated and shown.
 #include <boost/json.hpp>
 
-#include "api/json_text.h"
-#include "api/router.h"
-#include "nmos_node/staging.h"
 #include "plant/load.h"
+#include "web/api/json_text.h"
+#include "web/api/router.h"
+#include "web/nmos_node/staging.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fabric;

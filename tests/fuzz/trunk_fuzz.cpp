@@ -1,8 +1,8 @@
 // Trunk datagrams, at a router and at a node: labels, control messages, RTP and each essence's payload.
-#include "node/feeds.h"
+#include "mesh/station.h"
+#include "node/core/feeds.h"
 #include "plant/load.h"
-#include "router/station.h"
-#include "tests/io/silent_io.h"
+#include "tests/base/io/silent_io.h"
 
 namespace fabric {
 namespace {

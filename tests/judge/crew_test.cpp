@@ -1,6 +1,6 @@
 #include <thread>
 
-#include "runtime/priority.h"
+#include "host/runtime/priority.h"
 #include "tests/judge/stage.h"
 
 namespace fabric::lab {

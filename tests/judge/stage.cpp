@@ -5,9 +5,9 @@
 #include <boost/json.hpp>
 #include <cstring>
 
+#include "node/signal/generator.h"
 #include "plant/describe.h"
 #include "plant/load.h"
-#include "signal/generator.h"
 
 namespace fabric::lab {
 namespace {

@@ -5,10 +5,10 @@
 
 #include <functional>
 
+#include "base/media/input.h"
+#include "base/media/mark.h"
+#include "base/media/ring_layout.h"
 #include "lab/judge/judge.h"
-#include "media/input.h"
-#include "media/mark.h"
-#include "media/ring_layout.h"
 
 namespace fabric::lab {
 

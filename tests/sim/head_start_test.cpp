@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "lab/sim/simulation.h"
+#include "mesh/station.h"
 #include "plant/load.h"
-#include "router/station.h"
 
 namespace fabric::lab {
 namespace {

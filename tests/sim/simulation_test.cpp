@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/faults/fixture.h"
+#include "tests/host/faults/fixture.h"
 
 namespace fabric::lab {
 namespace {

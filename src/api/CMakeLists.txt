@@ -1,1 +1,0 @@
-fabric_library(api fabric_diagnosis fabric_edge fabric_http fabric_registry)

@@ -1,0 +1,158 @@
+#include "app/cli/fire.h"
+
+#include <fmt/core.h>
+
+#include <boost/json/serialize.hpp>
+#include <cmath>
+#include <iostream>
+#include <map>
+#include <random>
+
+#include "app/cli/print.h"
+
+namespace fabric::cli {
+namespace {
+
+namespace json = boost::json;
+
+std::string new_id() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}", random(), random());
+}
+
+std::int64_t frame_after(Replicas& replicas, double seconds) {
+  const json::value plant = replicas.read("/api/v1/plant").body;
+  const json::value& rate = plant.at("rate");
+  const double frames =
+      seconds * rate.at("numerator").to_number<double>() / rate.at("denominator").to_number<double>();
+  return plant.at("frame").to_number<std::int64_t>() + std::llround(frames);
+}
+
+// One replica's refusal says nothing of an earlier copy that another may still hold.
+void admit_doubt(json::object& salvo) {
+  if (salvo.at("outcome") != "rejected" || salvo.contains("resent") || salvo.contains("dry_run")) return;
+  salvo["outcome"] = "unknown";
+  salvo["reason"] = kRefusedAfterSilence + text_of(salvo, "reason");
+  salvo.erase("refusal");
+  salvo["rejected"] = 0;
+  salvo["routes"].emplace_array();
+}
+
+std::string headline(const json::value& salvo) {
+  const std::string outcome = text_of(salvo, "outcome");
+  const std::string action = text_of(salvo, "action");
+  const std::string subject = text_of(salvo, "subject");
+  std::string line = action.empty() ? fmt::format("salvo {}: ", text_of(salvo, "id"))
+                                    : fmt::format("{}{}{} (id {}): ", action, subject.empty() ? "" : " ",
+                                                  subject, text_of(salvo, "id"));
+  if (outcome == "not_found") return line + "not on record";
+  if (salvo.as_object().contains("dry_run")) line += "dry run, would be ";
+  line += outcome;
+  if (outcome == "accepted" && !text_of(salvo, "frame").empty())
+    line += fmt::format(" for frame {}, at {}", text_of(salvo, "frame"), clock_time(text_of(salvo, "time")));
+  if (salvo.as_object().contains("resent")) line += " (already on record; nothing new was done)";
+  if (const std::string reason = text_of(salvo, "reason"); !reason.empty()) line += ": " + reason;
+  return line;
+}
+
+// Every route of a short salvo, and only those worth a look of a long one.
+void print_routes(const json::array& routes, const std::vector<std::size_t>& rows) {
+  constexpr std::size_t kShort = 20;
+  std::vector<Cells> table;
+  std::map<std::string, std::size_t> states;
+  for (std::size_t i = 0; i < routes.size(); ++i) {
+    const std::string state = text_of(routes[i], "state");
+    const std::string frame = text_of(routes[i], "frame");
+    std::string note = text_of(routes[i], "reason");
+    if (routes[i].as_object().contains("renamed")) note.insert(0, "it missed the salvo's frame. ");
+    ++states[state];
+    if (routes.size() > kShort && note.empty()) continue;
+    if (!note.empty() && i < rows.size()) note.insert(0, fmt::format("row {}: ", rows[i]));
+    table.push_back({"", text_of(routes[i], "destination"), state,
+                     frame.empty() ? "" : "from source frame " + frame, note});
+  }
+  print_table(table);
+  if (routes.size() <= 1) return;
+  std::cout << counted(routes.size(), "route");
+  for (const auto& [state, count] : states) std::cout << ", " << count << ' ' << state;
+  std::cout << '\n';
+}
+
+// The API names a route by its place in the request, which a sheet's author knows by its row.
+std::string with_row(const std::string& error, const std::vector<std::size_t>& rows) {
+  std::size_t index = 0;
+  int length = 0;
+  if (std::sscanf(error.c_str(), "routes[%zu]%n", &index, &length) != 1 || index >= rows.size()) return error;
+  return fmt::format("row {}{}", rows[index], error.substr(length));
+}
+
+Exit exit_for(const json::value& salvo) {
+  const std::string outcome = text_of(salvo, "outcome");
+  if (outcome == "not_found") return Exit::not_found;
+  if (outcome == "rejected") return Exit::rejected;
+  if (outcome != "accepted") return Exit::unknown;
+  const json::array& routes = salvo.at("routes").as_array();
+  const auto lost = std::ranges::count_if(routes, [](const json::value& route) {
+    return route.at("state") == "rejected" || route.at("state") == "failed";
+  });
+  if (lost == 0) return Exit::ok;
+  return lost == std::ssize(routes) ? Exit::rejected : Exit::partly_rejected;
+}
+
+}  // namespace
+
+Exit fire(json::object salvo, const FireOptions& options, const std::vector<std::size_t>& rows) {
+  return send_change("POST", "/api/v1/salvos", std::move(salvo), options, rows);
+}
+
+Exit send_change(const std::string& method, std::string target, json::object salvo,
+                 const FireOptions& options, const std::vector<std::size_t>& rows) try {
+  Replicas replicas(options.client);
+  return report_salvo(ask_change(replicas, method, std::move(target), std::move(salvo), options),
+                      options.client.json, rows);
+} catch (const Failure& failure) {
+  throw Failure(failure.exit, with_row(failure.what(), rows));
+}
+
+Answer ask_change(Replicas& replicas, const std::string& method, std::string target, json::object salvo,
+                  const FireOptions& options) {
+  if (!options.id.empty()) salvo["id"] = options.id;
+  salvo.emplace("id", new_id());
+  if (options.frame || options.delay_s) salvo.erase("timecode");
+  if (!options.timecode.empty()) salvo.erase("frame");
+  if (options.frame) salvo["frame"] = *options.frame;
+  if (options.delay_s) salvo["frame"] = frame_after(replicas, *options.delay_s);
+  if (!options.require.empty()) salvo["require"] = options.require;
+  if (options.force) salvo["force"] = true;
+  if (options.dry_run) salvo["dry_run"] = true;
+  if (!options.timecode.empty()) salvo["timecode"] = options.timecode;
+  if (options.override_locks) salvo["override"] = true;
+  const bool in_query = method == "DELETE";
+  if (in_query) target += "?id=" + percent_encoded(text_of(salvo, "id"));
+
+  try {
+    return replicas.ask(method, target, in_query ? "" : json::serialize(salvo));
+  } catch (const Failure& failure) {
+    if (failure.exit != Exit::unknown) throw;
+    const json::value silence{{"id", salvo["id"]},      {"outcome", "unknown"}, {"reason", failure.what()},
+                              {"frame", nullptr},       {"time", nullptr},      {"rejected", 0},
+                              {"routes", json::array()}};
+    return {.body = silence};
+  }
+}
+
+Exit report_salvo(Answer answer, bool json, const std::vector<std::size_t>& rows) {
+  if (answer.in_doubt) admit_doubt(answer.body.as_object());
+  const Exit exit = exit_for(answer.body);
+  if (json) {
+    print_json(answer.body);
+    return exit;
+  }
+  std::cout << printable(headline(answer.body)) << '\n';
+  print_routes(answer.body.at("routes").as_array(), rows);
+  if (exit == Exit::unknown)
+    std::cout << "Ask later with `fabric lookup`, or send it again with the same --id.\n";
+  return exit;
+}
+
+}  // namespace fabric::cli

@@ -1,0 +1,80 @@
+#include "app/cli/options.h"
+
+#include <fmt/format.h>
+
+namespace fabric::cli {
+
+std::string not_empty(const std::string& value) { return value.empty() ? "it is empty" : ""; }
+
+void declare_options(CLI::App& app, ClientOptions& options) {
+  auto* dir = app.add_option("--dir", options.dir, "The folder given to `fabric up` (or FABRIC_DIR)")
+                  ->type_name("DIR")
+                  ->check(not_empty);
+  app.add_option("--url", options.urls, "Replicas' addresses, separated by commas (or FABRIC_URL)")
+      ->type_name("URL")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(dir);
+  app.add_option("--token-file", options.token_file,
+                 "For a plant with credentials (or the token in FABRIC_TOKEN)")
+      ->type_name("FILE");
+  app.add_option("--ca", options.authority_file, "The authority that vouches for the plant (or FABRIC_CA)")
+      ->type_name("FILE");
+  app.add_option("--timeout", options.timeout_s, "How long to keep trying (10)")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.01, 3600.0).description(""));
+  app.add_flag("--json", options.json, "Print JSON");
+}
+
+void declare_options(CLI::App& app, FireOptions& options) {
+  auto* frame = app.add_option("--frame", options.frame, "Cut on this house frame, counted from the epoch")
+                    ->check(not_empty);
+  auto* in = app.add_option("--in", options.delay_s, "Cut this long from now")
+                 ->type_name("SECONDS")
+                 ->check(not_empty)
+                 ->check(CLI::Range(0.0, 1e7).description(""))
+                 ->excludes(frame);
+  app.add_option("--timecode", options.timecode, "Cut when the plant's time of day reads this")
+      ->type_name("HH:MM:SS:FF")
+      ->check(not_empty)
+      ->excludes(frame, in);
+  declare_route_options(app, options);
+}
+
+void declare_route_options(CLI::App& app, FireOptions& options) {
+  app.add_option("--require", options.require, "all: one bad route rejects every route (any by default)")
+      ->check(CLI::IsMember({"all", "any"}));
+  app.add_flag("--force", options.force, "Take sources that are known to be absent");
+  app.add_flag("--dry-run", options.dry_run, "Check the routes and change nothing");
+  app.add_flag("--override", options.override_locks, "Switch locked destinations too; this is recorded");
+  declare_edit_options(app, options);
+}
+
+void declare_edit_options(CLI::App& app, FireOptions& options) {
+  app.add_option("--id", options.id, "Sending the same id again never acts twice (a new one by default)")
+      ->check(not_empty);
+  declare_options(app, options.client);
+}
+
+void declare_options(CLI::App& app, Selection& selection) {
+  app.add_option("name", selection.names, "Only these names; * and ? match as in a shell");
+  app.add_option("--site", selection.sites, "Only at these sites")->delimiter(',')->allow_extra_args(false);
+  app.add_option("--status", selection.statuses, "Only with these statuses")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+std::string Selection::query() const {
+  std::string text;
+  const auto add = [&](std::string_view key, const std::vector<std::string>& values) {
+    if (values.empty()) return;
+    text += fmt::format("{}{}={}", text.empty() ? '?' : '&', key,
+                        percent_encoded(fmt::to_string(fmt::join(values, ","))));
+  };
+  add("name", names);
+  add("site", sites);
+  add("status", statuses);
+  return text;
+}
+
+}  // namespace fabric::cli

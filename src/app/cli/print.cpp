@@ -1,0 +1,91 @@
+#include "app/cli/print.h"
+
+#include <fmt/chrono.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/json/serialize.hpp>
+#include <iostream>
+
+#include "web/api/fields.h"
+#include "web/sheet/sheet.h"
+
+namespace fabric::cli {
+
+std::string printable(std::string_view text) {
+  std::string safe(text);
+  std::ranges::replace_if(
+      safe, [](unsigned char c) { return (c < ' ' && c != '\n') || c == 0x7F; }, '?');
+  return safe;
+}
+
+void print_json(const boost::json::value& value) { std::cout << value << std::endl; }
+
+Exit all_printed() {
+  if (!std::cout.flush()) throw Failure(Exit::error, "the output could not all be written");
+  return Exit::ok;
+}
+
+void print_table(const std::vector<Cells>& rows) {
+  std::vector<std::size_t> widths;
+  for (const Cells& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  for (const Cells& row : rows) {
+    std::string line;
+    for (std::size_t i = 0; i < row.size(); ++i) line += fmt::format("{:{}}  ", printable(row[i]), widths[i]);
+    std::ranges::replace(line, '\n', '?');  // or a device's label could pass for a row
+    std::cout << line.substr(0, line.find_last_not_of(' ') + 1) << '\n';
+  }
+  std::cout.flush();
+}
+
+std::string text_of(const boost::json::value& object, std::string_view key) {
+  const boost::json::value* value = object.as_object().if_contains(key);
+  if (value == nullptr || value->is_null()) return {};
+  return value->is_string() ? std::string(value->get_string()) : boost::json::serialize(*value);
+}
+
+std::string describe_route(const boost::json::value& levels) {
+  const auto name = [](const boost::json::value& source) {
+    return source.is_null() ? sheet::kNothing : std::string_view(source.as_string());
+  };
+  const boost::json::object& all = levels.as_object();
+  if (all.empty()) return {};
+  const boost::json::value& first = all.begin()->value();
+  if (std::ranges::all_of(all, [&](const auto& level) { return level.value() == first; }))
+    return std::string(name(first));
+  Cells parts;
+  for (const auto& [level, source] : all)
+    parts.push_back(fmt::format("{}={}", std::string_view(level), name(source)));
+  return fmt::to_string(fmt::join(parts, " "));
+}
+
+std::string clock_time(const std::string& plant_time) {
+  if (plant_time.empty()) return {};
+  const std::int64_t ms = api::read_time_ns("time", plant_time) / 1'000'000;
+  return fmt::format("{:%F %T}.{:03}", fmt::gmtime(ms / 1000), ms % 1000);
+}
+
+Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members) {
+  const boost::json::value list = Replicas(client).read_confirmed(target);
+  if (client.json) {
+    print_json(list);
+    return Exit::ok;
+  }
+  std::vector<Cells> table(1);
+  for (const std::string& key : members) table[0].push_back(boost::to_upper_copy(key));
+  for (const boost::json::value& row : list.as_array()) {
+    Cells& cells = table.emplace_back();
+    for (const std::string& key : members)
+      cells.push_back(key == "time" || key == "since" ? clock_time(text_of(row, key)) : text_of(row, key));
+  }
+  print_table(table);
+  return Exit::ok;
+}
+
+std::string counted(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+}  // namespace fabric::cli

@@ -1,0 +1,42 @@
+// Output for terminals and for programs.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+#include <vector>
+
+#include "app/cli/exit.h"
+#include "app/cli/replicas.h"
+
+namespace fabric::cli {
+
+// Without the control characters by which a name or a reason could drive the terminal.
+std::string printable(std::string_view text);
+
+// On one line.
+void print_json(const boost::json::value& value);
+
+// For a command whose output is its result. Throws Failure if some of it was not written.
+Exit all_printed();
+
+using Cells = std::vector<std::string>;
+
+// In aligned columns.
+void print_table(const std::vector<Cells>& rows);
+
+// A member's string, or any other value as JSON. Empty if it is null or absent.
+std::string text_of(const boost::json::value& object, std::string_view key);
+
+// A destination's `wanted` or `active`: "cam1", or "video=cam1 audio=cam2".
+std::string describe_route(const boost::json::value& levels);
+
+// "2027-01-05 19:45:00.040" for a plant time given as SECONDS:NANOSECONDS.
+std::string clock_time(const std::string& plant_time);
+
+// Asks a replica that has a quorum for a list, and prints these members of each row, or else the JSON.
+Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members);
+
+// "1 route", "2 routes".
+std::string counted(std::size_t count, std::string_view noun);
+
+}  // namespace fabric::cli

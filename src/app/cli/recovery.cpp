@@ -1,0 +1,161 @@
+// backup, restore and recover.
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+#include <iostream>
+
+#include "app/cli/files.h"
+#include "app/cli/options.h"
+#include "app/cli/print.h"
+
+namespace fabric::cli {
+namespace {
+
+namespace json = boost::json;
+
+struct Surveyed {
+  ClientOptions client;  // for this replica alone
+  json::value log;
+  bool quorum = false;
+
+  auto rank() const {
+    const auto number = [this](const char* key) { return log.at(key).to_number<std::uint64_t>(); };
+    return std::tuple(quorum, !log.as_object().contains("disk"), number("epoch"), number("last_term"),
+                      number("last"));
+  }
+};
+
+// The replica to start the epoch: one with a quorum, or else the most advanced that answers.
+Surveyed choose_replica(const ClientOptions& options) {
+  std::optional<Surveyed> best;
+  std::vector<Cells> rows{{"REPLICA", "EPOCH", "LAST ENTRY", "LEADER", "AWAITS", "DISK"}};
+  std::string problems;
+  for (const std::string& url : Replicas(options).urls()) {
+    Surveyed replica{options};
+    replica.client.urls = {url};
+    try {
+      replica.log = Replicas(replica.client).read("/api/v1/admin/log").body;
+    } catch (const Failure& failure) {
+      if (failure.exit != Exit::unreachable) throw;
+      problems += fmt::format("\n  {}", url);
+      rows.push_back({url, "no answer", "", "", "", ""});
+      continue;
+    }
+    const json::value& log = replica.log;
+    replica.quorum = log.at("serving").as_bool() && !log.at("leader").is_null();
+    rows.push_back({text_of(log, "name"), text_of(log, "epoch"), text_of(log, "last"), text_of(log, "leader"),
+                    fmt::to_string(fmt::join(json::value_to<Cells>(log.at("awaited")), ",")),
+                    text_of(log, "disk")});
+    if (!best || replica.rank() > best->rank()) best = std::move(replica);
+  }
+  if (!best)
+    throw Failure(Exit::unreachable, "no replica answered; start one, even with an empty folder" + problems);
+  if (!options.json) print_table(rows);
+  return std::move(*best);
+}
+
+void print_plan(const json::value& plan) {
+  std::vector<Cells> rows{{"DESTINATION", "NOW", "AFTER"}};
+  for (const json::value& row : plan.at("differences").as_array()) {
+    rows.push_back({text_of(row, "destination"),
+                    row.at("now").is_null() ? "not known" : describe_route(row.at("now")),
+                    describe_route(row.at("after"))});
+  }
+  std::cout << '\n' << counted(rows.size() - 1, "destination") << " to change\n";
+  if (rows.size() > 1) print_table(rows);
+  if (const auto* settings = plan.as_object().if_contains("settings");
+      settings && !settings->as_array().empty()) {
+    rows = {{"NODE", "SETTING", "CHANGE"}};
+    for (const json::value& row : settings->as_array())
+      rows.push_back({text_of(row, "node"), text_of(row, "key"), text_of(row, "change")});
+    std::cout << counted(rows.size() - 1, "setting") << " to change\n";
+    print_table(rows);
+  }
+  for (const auto& [key, heading] : {std::pair{"skipped", "Left as it plays"}, {"may_lose", "May be lost"}}) {
+    for (const json::value& line : plan.at(key).as_array()) {
+      std::cout << heading << ": " << printable(line.as_string()) << '\n';
+    }
+  }
+}
+
+struct NewEpoch {
+  void declare(CLI::App& app) {
+    app.add_flag("--confirm", confirm, "Do it; without this, only show what would change");
+    declare_options(app, client);
+  }
+
+  Exit run_as(const std::string& verb, const std::string& body) const {
+    const Surveyed replica = choose_replica(client);
+    const std::string query = confirm ? "?confirm=" + text_of(replica.log, "epoch") : "";
+    const json::value plan = Replicas(replica.client).ask_once("POST", "/api/v1/admin/" + verb + query, body);
+    const std::string outcome = text_of(plan, "outcome");
+    client.json ? print_json(plan) : print_plan(plan);
+    if (outcome == "unknown")
+      throw Failure(Exit::unknown, "the new epoch is not on disk yet; see `fabric status`");
+    if (client.json) return Exit::ok;
+    const std::string name = printable(text_of(plan.at("log"), "name"));
+    if (confirm) {
+      std::cout << fmt::format("{} leads epoch {}. The other replicas follow as they hear of it.\n", name,
+                               text_of(plan.at("log"), "epoch"));
+    } else {
+      std::cout << fmt::format("Nothing has changed. Add --confirm to {} on {}.\n", verb, name);
+    }
+    return Exit::ok;
+  }
+
+  bool confirm = false;
+  ClientOptions client;
+};
+
+struct Recover : NewEpoch {
+  Exit run() const { return run_as("recover", ""); }
+};
+
+struct Restore : NewEpoch {
+  void declare(CLI::App& app) {
+    app.add_option("file", file, "As `fabric backup` wrote it; - is standard input")->required();
+    NewEpoch::declare(app);
+  }
+
+  Exit run() const { return run_as("restore", read_file(file)); }
+
+  std::string file;
+};
+
+struct Backup {
+  void declare(CLI::App& app) {
+    app.add_option("file", file, "The file to write")->required();
+    declare_options(app, client);
+  }
+
+  Exit run() const {
+    const json::value backup = Replicas(client).ask("GET", "/api/v1/admin/backup").body;
+    replace_file(file, serialize(backup) + '\n');
+    const std::size_t routes = backup.at("routes").as_array().size();
+    if (client.json) {
+      print_json(json::object{{"file", file}, {"routes", routes}});
+    } else {
+      std::cout << "saved " << counted(routes, "route") << " in " << printable(file) << '\n';
+    }
+    return Exit::ok;
+  }
+
+  std::string file;
+  ClientOptions client;
+};
+
+}  // namespace
+
+void add_recovery(Commands& commands) {
+  commands.add<Backup>("backup", "Save every route in a file", "  fabric backup routes.json --dir run");
+  commands.add<Restore>("restore",
+                        "Put a backup's routes in place of the registry's, with or without a quorum",
+                        "  fabric restore routes.json --dir run\n"
+                        "  fabric restore routes.json --confirm --dir run");
+  commands.add<Recover>("recover", "Carry on from one replica when no quorum can be had",
+                        "  fabric recover --dir run\n"
+                        "  fabric recover --confirm --dir run");
+}
+
+}  // namespace fabric::cli

@@ -1,0 +1,82 @@
+// Finds a plant's replicas, and asks whichever answers.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "web/http/client.h"
+
+namespace fabric::cli {
+
+struct ClientOptions {
+  std::vector<std::string> urls;
+  std::string dir;
+  std::string token_file;
+  std::string authority_file;
+  double timeout_s = 10;
+  bool json = false;
+};
+
+inline constexpr const char* kRefusedAfterSilence =
+    "one attempt got no answer, and a later one was refused: ";
+
+struct Answer {
+  int status = 0;
+  boost::json::value body;
+  bool in_doubt = false;  // an earlier attempt got no verdict, and may yet take effect
+};
+
+class Replicas {
+ public:
+  // From the options, or else FABRIC_URL or FABRIC_DIR. Throws Failure if there are none.
+  explicit Replicas(const ClientOptions& options);
+
+  // Sends the same request to each replica in turn until one gives a verdict or time runs out, and then
+  // returns the last answer. Throws Failure if there was none, or if it is {"error"}.
+  Answer ask(const std::string& method, const std::string& target, const std::string& body = "");
+
+  // For what must not be repeated: asks the first replica, once.
+  boost::json::value ask_once(const std::string& method, const std::string& target, const std::string& body);
+
+  std::vector<std::string> urls() const;
+
+  // Tries each replica once, and prefers one that has a quorum. `confirmed` says whether it had.
+  struct Reading {
+    boost::json::value body;
+    bool confirmed = false;
+  };
+  Reading read(const std::string& target);
+
+  // Throws Failure if no replica has a quorum.
+  boost::json::value read_confirmed(const std::string& target);
+
+  // Listens to one replica's stream until `on_body` says to stop, and turns to the next replica. Returns what
+  // went wrong, if it ended for any other reason. A replica whose stream broke off is tried once more first,
+  // as it alone can resume it.
+  std::string follow(const std::string& target, const http::OnBody& on_body);
+
+ private:
+  struct Replica {
+    std::string url;
+    std::unique_ptr<http::BlockingClient> client;
+    std::string problem;  // the last
+    bool broke_off = false;
+  };
+
+  http::Result attempt(web::Request request, std::chrono::milliseconds timeout);
+  boost::json::value body_of(const web::Response& response) const;
+  Answer verdict_in(const web::Response& response, bool in_doubt) const;
+  void pass_on() { current_ = (current_ + 1) % replicas_.size(); }
+  std::string problems() const;
+
+  std::vector<Replica> replicas_;
+  std::size_t current_ = 0;
+  std::chrono::milliseconds timeout_;
+};
+
+// For one segment of a path, or one value in a query.
+std::string percent_encoded(std::string_view text);
+
+}  // namespace fabric::cli

@@ -1,0 +1,122 @@
+// `save`, `saved`, `fire` and `forget`: salvos that the registry keeps by name.
+#include <iostream>
+
+#include "app/cli/files.h"
+#include "app/cli/options.h"
+#include "app/cli/print.h"
+#include "web/sheet/sheet.h"
+
+namespace fabric::cli {
+namespace {
+
+namespace json = boost::json;
+
+struct Named {
+  void declare_name(CLI::App& app) { app.add_option("name", name, "The saved salvo's name")->required(); }
+  std::string path() const { return "/api/v1/saved/" + percent_encoded(name); }
+
+  std::string name;
+  FireOptions options;
+};
+
+struct Save : Named {
+  void declare(CLI::App& app) {
+    declare_name(app);
+    auto* from = app.add_option("file", file, "A CSV sheet, a JSON list of routes, or - for standard input");
+    current =
+        app.add_option("--current", destinations, "The current routes: all, or those of these destinations")
+            ->type_name("[DESTINATION...]")
+            ->expected(0, CLI::detail::expected_max_vector_size)
+            ->excludes(from);
+    app.add_option("--description", description, "What it is for");
+    app.add_option("--require", options.require, "any: a bad route is rejected alone (all by default)")
+        ->check(CLI::IsMember({"all", "any"}));
+    app.add_option("--revision", revision, "Only if it is still at this revision; 0 if it must be new")
+        ->check(not_empty);
+    declare_edit_options(app, options);
+  }
+
+  Exit run() {
+    if (file.empty() && current->count() == 0) throw Failure(Exit::usage, "name a file, or give --current");
+    json::object request;
+    SalvoFile given;
+    if (!file.empty()) {
+      given = read_salvo_file(file);
+      for (const char* key : {"routes", "require", "description"}) {
+        if (const json::value* value = given.salvo.if_contains(key)) request[key] = *value;
+      }
+    } else {
+      std::erase(destinations, "");
+      request["current"] =
+          destinations.empty() ? json::value(true) : json::array(destinations.begin(), destinations.end());
+    }
+    if (description) request["description"] = *description;
+    if (revision) request["revision"] = *revision;
+    return send_change("PUT", path(), std::move(request), options, given.rows);
+  }
+
+  std::string file;
+  CLI::Option* current = nullptr;
+  std::vector<std::string> destinations;
+  std::optional<std::string> description;
+  std::optional<std::uint64_t> revision;
+};
+
+struct Saved : Named {
+  void declare(CLI::App& app) {
+    app.add_option("name", name, "Print this one's routes, as a sheet");
+    declare_options(app, options.client);
+  }
+
+  Exit run() const {
+    if (name.empty()) {
+      return print_list(options.client, "/api/v1/saved",
+                        {"name", "count", "require", "revision", "who", "time", "description"});
+    }
+    const json::value saved = Replicas(options.client).read_confirmed(path());
+    if (options.client.json) {
+      print_json(saved);
+    } else {
+      std::cout << sheet::write_sheet(saved.at("routes").as_array());
+    }
+    return all_printed();
+  }
+};
+
+struct Fire : Named {
+  void declare(CLI::App& app) {
+    declare_name(app);
+    declare_options(app, options);
+    app.get_option("--require")->description("all: one bad route rejects every route (as saved by default)");
+  }
+
+  Exit run() const { return send_change("POST", path() + "/fire", {}, options); }
+};
+
+struct Forget : Named {
+  void declare(CLI::App& app) {
+    declare_name(app);
+    declare_edit_options(app, options);
+  }
+
+  Exit run() const { return send_change("DELETE", path(), {}, options); }
+};
+
+}  // namespace
+
+void add_saved(Commands& commands) {
+  commands.add<Save>("save", "Keep a salvo in the registry, under a name",
+                     "  fabric save half-time examples/salvo.csv --dir run\n"
+                     "  fabric save as-it-was --current --dir run\n"
+                     "  fabric save wall --current mon1 mon2 --description 'the wall' --dir run");
+  commands.add<Saved>("saved", "List the saved salvos, or print one",
+                      "  fabric saved --dir run\n"
+                      "  fabric saved half-time --dir run > half-time.csv     edit it, and save it again");
+  commands.add<Fire>("fire", "Fire, schedule or check a saved salvo",
+                     "  fabric fire half-time --dry-run --dir run\n"
+                     "  fabric fire half-time --dir run\n"
+                     "  fabric fire half-time --timecode 19:45:00:00 --id break-1 --dir run");
+  commands.add<Forget>("forget", "Delete a saved salvo", "  fabric forget half-time --dir run");
+}
+
+}  // namespace fabric::cli

@@ -1,0 +1,92 @@
+#include <boost/algorithm/string/case_conv.hpp>
+#include <iostream>
+
+#include "app/cli/options.h"
+#include "app/cli/print.h"
+
+namespace fabric::cli {
+namespace {
+
+namespace json = boost::json;
+
+struct Listing {
+  std::string path;
+  Cells columns;
+  Cells healthy;  // statuses
+};
+
+const Listing kDestinations{
+    "destinations",
+    {"name", "status", "wanted", "active", "alignment", "protection", "reason", "alarm"},
+    {"live", "idle"}};
+const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
+const Listing kNodes{"nodes", {"name", "status", "role", "site", "leader", "drain"}, {"alive"}};
+
+void print_rows(const json::array& rows, Cells columns) {
+  std::erase_if(columns, [&](const std::string& column) {
+    return std::ranges::all_of(rows, [&](const json::value& row) { return text_of(row, column).empty(); });
+  });
+  std::vector<Cells> table(1);
+  for (const std::string& column : columns) table[0].push_back(boost::to_upper_copy(column));
+  for (const json::value& row : rows) {
+    Cells& cells = table.emplace_back();
+    for (const std::string& column : columns) {
+      cells.push_back(column == "wanted" || column == "active" ? describe_route(row.at(column))
+                                                               : text_of(row, column));
+    }
+  }
+  if (!rows.empty()) print_table(table);
+}
+
+void print_totals(const json::array& rows) {
+  std::map<std::string, std::size_t> totals;
+  for (const json::value& row : rows) ++totals[text_of(row, "status")];
+  std::cout << rows.size() << " listed";
+  for (const auto& [status, count] : totals) std::cout << ", " << count << ' ' << status;
+  std::cout << '\n';
+}
+
+struct Status {
+  void declare(CLI::App& app) {
+    declare_options(app, selection);
+    auto* other = app.add_flag("--sources", sources, "List sources, not destinations");
+    app.add_flag("--nodes", nodes, "List processes, not destinations")->excludes(other);
+    app.add_flag("--check", check,
+                 "Exit 8 unless something is listed, and all of it is live, idle, present or alive");
+    declare_options(app, client);
+  }
+
+  Exit run() const {
+    const Listing& listing = sources ? kSources : nodes ? kNodes : kDestinations;
+    const auto [body, confirmed] = Replicas(client).read("/api/v1/" + listing.path + selection.query());
+    const json::array& rows = body.as_array();
+    if (!confirmed) std::cerr << "fabric: no replica has a quorum, so this may be out of date\n";
+    if (client.json) {
+      print_json(body);
+    } else {
+      print_rows(rows, listing.columns);
+      print_totals(rows);
+    }
+    const bool healthy = confirmed && !rows.empty() && std::ranges::all_of(rows, [&](const json::value& row) {
+                           return std::ranges::count(listing.healthy, text_of(row, "status")) > 0;
+                         });
+    return check && !healthy ? Exit::unhealthy : Exit::ok;
+  }
+
+  Selection selection;
+  bool sources = false;
+  bool nodes = false;
+  bool check = false;
+  ClientOptions client;
+};
+
+}  // namespace
+
+void add_status(Commands& commands) {
+  commands.add<Status>("status", "Show what each destination should play, and whether it does",
+                       "  fabric status --dir run\n"
+                       "  fabric status 'mon*' --status marked,stale --dir run\n"
+                       "  fabric status --nodes --check --dir run");
+}
+
+}  // namespace fabric::cli

@@ -1,0 +1,121 @@
+#include "app/launch/access.h"
+
+#include <fmt/format.h>
+#include <openssl/evp.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/url/parse.hpp>
+
+#include "host/runtime/address.h"
+#include "plant/units.h"
+#include "web/http/error.h"
+
+namespace fabric::launch {
+namespace {
+
+using security::Rank;
+
+constexpr const char* kRegistration = "/x-nmos/registration/";
+
+void insist_on_loopback(const Process& process, const std::string& address) {
+  if (runtime::Address(address, 0).loopback()) return;
+  throw std::invalid_argument(
+      fmt::format("{} would listen on {}, beyond loopback. Create credentials with `fabric credentials`, "
+                  "and pass them with --credentials",
+                  process.name, address));
+}
+
+// A browser can ask its user for a password and then send it with everything, so a token may come as one.
+std::string basic_password(std::string_view base64) {
+  std::string pair(base64.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(pair.data()),
+                                   reinterpret_cast<const unsigned char*>(base64.data()), base64.size());
+  if (size < 0) return "";
+  return pair.c_str() + (pair.find(':') + 1);  // padding decodes as zeros, which end the text
+}
+
+std::string token_of(const web::Request& request) {
+  const auto found = request.headers.find("authorization");
+  if (found == request.headers.end()) return "";
+  const std::string& value = found->second;
+  std::string proof = value.substr(value.find_last_of(' ') + 1);
+  if (boost::istarts_with(value, "Bearer ")) return proof;
+  return boost::istarts_with(value, "Basic ") ? basic_password(proof) : "";
+}
+
+// Any change that is not listed here is for an admin, so a new endpoint starts closed.
+Rank rank_needed(const web::Request& request) {
+  const auto url = boost::urls::parse_origin_form(request.target);
+  if (!url) return Rank::admin;
+  // By segments, as the router reads it: they leave out a leading "/.", which the path keeps.
+  std::string path = "/";
+  for (const std::string& segment : url->segments()) path.append(segment) += '/';
+  if (path.starts_with("/api/v1/admin/")) return Rank::admin;
+  if (request.method == "GET") return Rank::viewer;
+  if (request.method == "POST" && path.starts_with("/x-nmos/query/")) return Rank::viewer;  // a subscription
+  if (path.starts_with("/api/v1/sources/") && path.ends_with("/audio-delay/")) return Rank::operator_;
+  const auto operators = {"/api/v1/salvos/", "/api/v1/saved/", "/api/v1/locks/",
+                          "/api/v1/unlock/", "/api/v1/undo/",  "/x-nmos/"};
+  const bool operates =
+      std::ranges::any_of(operators, [&](const char* prefix) { return path.starts_with(prefix); });
+  return operates ? Rank::operator_ : Rank::admin;
+}
+
+bool is_registration(const web::Request& request) { return request.target.starts_with(kRegistration); }
+
+web::Response ask_for_token() {
+  web::Response response =
+      http::error_response(401, "this plant needs one of its tokens: Authorization: Bearer TOKEN");
+  response.headers["www-authenticate"] = R"(Basic realm="fabric", Bearer realm="fabric")";
+  return response;
+}
+
+}  // namespace
+
+Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& processes,
+                            const std::filesystem::path& folder) {
+  if (!folder.empty()) return security::Credentials(folder);
+  for (const ProcessId id : processes) {
+    const Process& process = plant.processes[id];
+    insist_on_loopback(process, process.address);
+    for (const FlowId flow : process.flows) {
+      if (const auto& input = plant.flows[flow].input; input && !is_multicast(input->address))
+        insist_on_loopback(process, input->address);
+    }
+  }
+  return std::nullopt;
+}
+
+http::Access access_as(Rank rank, const Credentials& credentials) {
+  if (!credentials) return {};
+  return {credentials->authority_file(), credentials->token(rank)};
+}
+
+http::PlainAccess plain_access(security::Credentials credentials) {
+  return {std::bind_front(&security::Credentials::lists_device, std::move(credentials)), kRegistration};
+}
+
+web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
+  return [credentials = std::move(credentials), next = std::move(next)](web::Request request,
+                                                                        const web::Reply& reply) {
+    // A browser's preflight never carries a token, and neither shows nor changes anything.
+    if (request.method == "OPTIONS" && request.headers.contains("origin"))
+      return next(std::move(request), reply);
+
+    const std::optional<Rank> rank = credentials.rank_of(token_of(request));
+    if (rank < Rank::operator_ && is_registration(request) && credentials.lists_device(request.peer)) {
+      request.device = credentials.device_at(request.peer);
+      return next(std::move(request), reply);
+    }
+    if (!rank) return reply(web::Ready{ask_for_token()});
+    if (const Rank needed = rank_needed(request); *rank < needed) {
+      const auto cause = fmt::format("this needs the {} token", security::name_of(needed));
+      return reply(web::Ready{http::error_response(403, cause)});
+    }
+    request.headers.erase("authorization");
+    request.rank = security::name_of(*rank);
+    next(std::move(request), reply);
+  };
+}
+
+}  // namespace fabric::launch

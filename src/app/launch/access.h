@@ -1,0 +1,28 @@
+// Who may reach a process, and what each may ask of it.
+#pragma once
+
+#include <vector>
+
+#include "base/io/web.h"
+#include "host/security/credentials.h"
+#include "web/http/client.h"
+#include "web/http/server.h"
+
+namespace fabric::launch {
+
+using Credentials = std::optional<security::Credentials>;
+
+// None if `folder` is empty. Throws in that case if one of the processes would listen beyond loopback.
+Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& processes,
+                            const std::filesystem::path& folder);
+
+// Passes on only the requests whose token has the rank for them.
+web::Handler with_tokens(security::Credentials credentials, web::Handler next);
+
+// For a client of the plant's own processes.
+http::Access access_as(security::Rank rank, const Credentials& credentials);
+
+// Much equipment has no TLS, or cannot be given an authority. A listed device may register without.
+http::PlainAccess plain_access(security::Credentials credentials);
+
+}  // namespace fabric::launch

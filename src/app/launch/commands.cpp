@@ -1,0 +1,85 @@
+#include "app/launch/commands.h"
+
+#include <CLI/CLI.hpp>
+
+#include "app/launch/logging.h"
+#include "app/launch/up.h"
+#include "host/security/credentials.h"
+#include "plant/load.h"
+
+namespace fabric::launch {
+namespace {
+
+void add_plant_options(CLI::App& command, PlantOptions& options) {
+  command.add_option("plant", options.plant_file, "The plant file")->required();
+  command.add_option("--dir", options.dir, "The folder for stored routes, rings and logs")->required();
+  command.add_option("--base-port", options.base_port, "The first of the plant's ports")
+      ->capture_default_str();
+  command.add_option("--seed", options.seed, "Draws the simulated clock errors and link impairments");
+  command.add_option("--credentials", options.credentials, "The folder made by `fabric credentials`");
+  command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
+  command.add_flag("--json", options.json, "Print and log one JSON object a line");
+}
+
+void add_role(CLI::App& app, Role role, const std::string& description, int& exit_code) {
+  auto options = std::make_shared<ProcessOptions>(ProcessOptions{.role = role});
+  CLI::App& command = *app.add_subcommand(std::string(name_of(role)), description);
+  command.footer("Example:\n  fabric " + command.get_name() +
+                 " PLANT.toml --name NAME --dir run --base-port 7000");
+  add_plant_options(command, options->plant);
+  command.add_option("--name", options->name, "Its name in the plant file")->required();
+  command.add_flag("--as-kept", options->plant.as_kept,
+                   "Run the plant as --dir last had it, even if its file is edited");
+  command.add_option("--reserve-mib", options->reserve_mib, "Memory for media, to make ready at the start");
+  command.add_flag("!--no-real-time", options->real_time, "Take no real-time priority");
+  command.add_option("--cpu", options->cpu, "Move media on this CPU while it has time to spare")
+      ->check(CLI::Range(0, 1023));
+  command.add_option("--spare-cpus", options->spare_cpus, "Do all other work on these CPUs, such as 6,7")
+      ->delimiter(',')
+      ->check(CLI::Range(0, 1023));
+  command
+      .add_option("--started", options->plant.started_ns, "When simulated drift began, in TAI nanoseconds")
+      ->check(CLI::NonNegativeNumber);
+  command.callback([options, &exit_code] { exit_code = run_process(*options); });
+}
+
+void add_up(CLI::App& app, int& exit_code) {
+  auto options = std::make_shared<UpOptions>();
+  CLI::App& command = *app.add_subcommand("up", "Start a whole plant, and stop it on SIGINT or SIGTERM");
+  command.footer("Example:\n  fabric up plants/demo.toml --dir run --base-port 7000 --for 60");
+  add_plant_options(command, options->plant);
+  command.add_option("--for", options->seconds, "Stop after playing for this many seconds")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--host", options->host,
+                     "Start only the processes that the plant file puts on this host");
+  command.callback([options, &exit_code] { exit_code = run_up(*options); });
+}
+
+void add_credentials(CLI::App& app) {
+  auto options = std::make_shared<PlantOptions>();
+  CLI::App& command =
+      *app.add_subcommand("credentials", "Create the keys and tokens that a plant needs beyond loopback");
+  command.add_option("plant", options->plant_file, "The plant file")->required();
+  command.add_option("folder", options->credentials, "A new folder for them")->required();
+  command.add_flag("--json", options->json, "Print JSON");
+  command.footer("Example:\n  fabric credentials plants/demo.toml secrets");
+  command.callback([options] {
+    security::create_credentials(load_plant(options->plant_file), options->credentials);
+    const std::string folder = options->credentials.string();
+    Herald(options->json)
+        .news("created", "Created " + folder + ". Copy it to each host, and pass it to --credentials.",
+              {{"folder", folder}});
+  });
+}
+
+}  // namespace
+
+void add_commands(CLI::App& app, int& exit_code) {
+  add_up(app, exit_code);
+  add_credentials(app);
+  add_role(app, Role::registry, "Run one replica of the registry", exit_code);
+  add_role(app, Role::router, "Run one router", exit_code);
+  add_role(app, Role::node, "Run one node", exit_code);
+}
+
+}  // namespace fabric::launch

@@ -1,0 +1,27 @@
+// Which edition of the plant a process starts with, and what it does about later ones.
+#pragma once
+
+#include "app/launch/access.h"
+#include "app/launch/process.h"
+
+namespace fabric::launch {
+
+inline std::filesystem::path edition_path(const std::filesystem::path& dir) { return dir / "edition"; }
+
+// The record of the latest edition that this host knows of. Empty if there is none.
+std::string read_kept_edition(const std::filesystem::path& dir);
+
+// Durably. Without `replace`, a record of the same edition or a later one is left as it is.
+void keep_edition(const std::filesystem::path& dir, const Plant& plant, bool replace = false);
+
+// The plant file, unless it is one of the editions of a plant that has been changed: then that plant's
+// latest. The host's folder may know of one, and with `ask` so may a running replica.
+std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask);
+
+// The node's own, and those of the destinations that later editions gave it.
+void remove_rings(const std::filesystem::path& dir, const Plant& plant, ProcessId node);
+
+// Why the processes that `next` adds could not run, as far as this host can tell, or nothing.
+std::string vet_edition(const Plant& running, const Plant& next, ProcessId self, const PlantOptions& options);
+
+}  // namespace fabric::launch

@@ -1,0 +1,126 @@
+#include "app/launch/estimate.h"
+
+#include <set>
+
+#include "plant/paths.h"
+#include "plant/timing.h"
+
+namespace fabric::launch {
+namespace {
+
+// Rough costs in CPU seconds, from profiles of Larkspur.
+constexpr double kPerBit = 0.045e-9;  // sent or received on a trunk
+constexpr double kPerTick = 40e-6;
+constexpr double kPerBitCaptured = 0.15e-9;
+constexpr double kPerBitPlayed = 0.1e-9;
+constexpr double kPerPlainPacket = 3e-6;  // taken in or sent out
+
+// Media memory, in backlog times of each stream. If too little is ready when a plant starts, page faults
+// stall its processes, and the bursts that follow take far more.
+constexpr double kKeptByForwarder = 1.15;  // with its index
+constexpr double kKeptByFeed = 2;
+constexpr double kTableBytes = 2 << 20;  // queues and the like, in a process that is not nearly idle
+
+// A salvo to sources that nobody watches needs its memory all at once.
+constexpr std::size_t kSalvoRoutes = 500;
+constexpr double kSalvoInTransit = 1.5;  // its backfill also fills receive buffers
+constexpr double kMostForSalvo = 32 << 20;
+
+double plain_rtp_load(const Format& format) {
+  return kPerPlainPacket * static_cast<double>(packets_per_frame(format)) /
+         std::chrono::duration<double>(frame_period(format.rate)).count();
+}
+
+// Adds up routes, counting each flow once wherever it passes.
+class Tally {
+ public:
+  explicit Tally(const Plant& plant)
+      : sum{std::vector<double>(plant.links.size()),
+            std::vector(plant.processes.size(), kPerTick / std::chrono::duration<double>(plant.tick).count()),
+            std::vector<double>(plant.processes.size())},
+        plant_(plant),
+        paths_(plant),
+        kept_per_bit_(std::chrono::duration<double>(backlog_time(plant)).count() / 8),
+        joined_(plant.processes.size() * plant.flows.size() * std::size(kPlanes)) {}
+
+  void capture(const Flow& flow) {
+    const auto bits = static_cast<double>(trunk_bit_rate(flow.format));
+    sum.load[flow.node] += kPerBitCaptured * bits + (flow.input ? plain_rtp_load(flow.format) : 0);
+    sum.memory[flow.node] += kKeptByForwarder * kept_per_bit_ * bits;
+  }
+
+  void play(const Destination& destination, FlowId flow) {
+    const auto bits = static_cast<double>(trunk_bit_rate(plant_.flows[flow].format));
+    sum.load[destination.node] += kPerBitPlayed * bits;
+    if (feeds_.emplace(destination.node, flow).second)
+      sum.memory[destination.node] += kKeptByFeed * kept_per_bit_ * bits;
+    for (const Plane plane : kPlanes) {
+      if (destination.planes.has(plane)) join(destination.node, flow, plane, bits);
+    }
+  }
+
+  Estimate sum;
+
+ private:
+  void join(ProcessId at, FlowId flow, Plane plane, double bits) {
+    for (auto port = paths_.upstream(at, flow, plane); port; port = paths_.upstream(at, flow, plane)) {
+      auto seen = joined_[(at * plant_.flows.size() + flow) * std::size(kPlanes) + static_cast<int>(plane)];
+      if (seen) return;
+      seen = true;
+      const Port& hop = plant_.processes[at].ports[*port];
+      sum.link_bits[hop.link] += bits;
+      for (const ProcessId end : {at, hop.peer}) sum.load[end] += kPerBit * bits;
+      if (plant_.processes[at].role == Role::router)
+        sum.memory[at] += kKeptByForwarder * kept_per_bit_ * bits;
+      at = hop.peer;
+    }
+  }
+
+  const Plant& plant_;
+  const Paths paths_;
+  double kept_per_bit_;
+  std::vector<bool> joined_;
+  std::set<std::pair<ProcessId, FlowId>> feeds_;
+};
+
+// By process, for a salvo that is spread over the destinations and the `unwatched` sources.
+std::vector<double> memory_for_salvo(const Plant& plant, const std::vector<SourceId>& unwatched) {
+  Tally tally(plant);
+  const std::vector<DestinationId> destinations = present(plant.destinations);
+  const std::size_t routes = unwatched.empty() ? 0 : std::min(kSalvoRoutes, destinations.size());
+  for (std::size_t i = 0; i < routes; ++i) {
+    const Destination& destination = plant.destinations[destinations[i * destinations.size() / routes]];
+    for (const FlowId flow : plant.sources[unwatched[i % unwatched.size()]].flows)
+      tally.play(destination, flow);
+  }
+  return tally.sum.memory;
+}
+
+}  // namespace
+
+Estimate estimate(const Plant& plant) {
+  Tally tally(plant);
+  for (const Flow& flow : plant.flows) tally.capture(flow);
+  std::vector<bool> watched(plant.sources.size());
+  for (const Destination& destination : plant.destinations) {
+    for (const Level& level : destination.levels) {
+      if (level.output) tally.sum.load[destination.node] += plain_rtp_load(level.format);
+    }
+    for (const FlowId flow : destination.first_route) {
+      if (flow == kNoFlow) continue;
+      tally.play(destination, flow);
+      watched[plant.flow_sources[flow]] = true;
+    }
+  }
+  std::vector<SourceId> unwatched = present(plant.sources);
+  std::erase_if(unwatched, [&](SourceId source) { return watched[source]; });
+
+  const std::vector<double> salvo = memory_for_salvo(plant, unwatched);
+  for (ProcessId id = 0; id < salvo.size(); ++id) {
+    double& bytes = tally.sum.memory[id];
+    bytes += std::min(bytes, kTableBytes) + std::min(kSalvoInTransit * salvo[id], kMostForSalvo);
+  }
+  return std::move(tally.sum);
+}
+
+}  // namespace fabric::launch

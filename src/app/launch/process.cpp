@@ -1,0 +1,195 @@
+#include "app/launch/process.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "app/launch/access.h"
+#include "app/launch/edition.h"
+#include "app/launch/fault_endpoint.h"
+#include "app/launch/logging.h"
+#include "app/launch/signals.h"
+#include "app/launch/urls.h"
+#include "app/roles/replica_role.h"
+#include "app/roles/roles.h"
+#include "control/catalog.h"
+#include "host/runtime/huge_pages.h"
+#include "host/runtime/loop.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/resident.h"
+#include "host/runtime/true_clock.h"
+#include "host/store/store.h"
+#include "plant/names.h"
+#include "plant/prune.h"
+#include "web/console/console.h"
+#include "web/console/crash.h"
+#include "web/console/files.h"
+#include "web/http/server.h"
+#include "web/nmos/discovery.h"
+
+namespace fabric::launch {
+namespace {
+
+// A process that is removed goes on serving its neighbours, until they have moved their flows.
+constexpr auto kTimeToEmpty = 2s;
+
+// A replica's disk, which an injected fault can fill.
+class Disk final : public log::Storage {
+ public:
+  Disk(const std::filesystem::path& folder, const runtime::Loop& loop)
+      : store_(store::open(folder)), loop_(loop) {}
+
+  log::Stored load() override { return store_->load(); }
+
+  void write(const log::Batch& batch) override {
+    if (loop_.disk_full()) throw log::StorageError("the disk is full (an injected fault)");
+    store_->write(batch);
+  }
+
+ private:
+  std::unique_ptr<log::Storage> store_;
+  const runtime::Loop& loop_;
+};
+
+// A replica holds a connection to every process, which in a large plant is more than the usual soft limit.
+void raise_file_limit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
+  const auto found = plant.process_ids.find(options.name);
+  if (found == plant.process_ids.end()) {
+    throw std::invalid_argument(unknown_name("process", options.name, plant.process_ids));
+  }
+  const Role role = plant.processes[found->second].role;
+  if (role != options.role)
+    throw std::invalid_argument(fmt::format("{} is a {}", options.name, name_of(role)));
+  return found->second;
+}
+
+void keep_what_is_needed(Plant& plant, ProcessId self) {
+  if (plant.processes[self].role != Role::registry) prune(plant, self, first_catalog_digest(plant));
+}
+
+// Trimming takes the lock of the machine's arena, so the caller must not be left waiting for a CPU meanwhile.
+void give_back_heap(const ProcessOptions& options) {
+  if (options.real_time) runtime::run_in_real_time(runtime::Urgency::control);
+  runtime::trim_heap();
+}
+
+runtime::LoopOptions loop_options(const PlantOptions& options, const Credentials& credentials) {
+  const TrueTime start = options.started_ns != 0 ? TrueTime{Nanos{options.started_ns}} : runtime::true_now();
+  return {options.dir, options.base_port, options.seed, start, credentials};
+}
+
+// Gives the calling thread, which is about to move media, its CPU and priority. Others keep out of its way.
+std::optional<runtime::Pin> take_place(const ProcessOptions& options) {
+  std::optional<runtime::Pin> pin;
+  if (options.cpu) pin.emplace(*options.cpu);
+  runtime::keep_to(options.spare_cpus);
+  if (options.real_time) runtime::run_in_real_time(runtime::Urgency::media);
+  return pin;
+}
+
+}  // namespace
+
+int run_process(const ProcessOptions& options) {
+  const sigset_t stop_signals = block_stop_signals();
+  if (!console::outlast_crash(stop_signals)) return 0;
+  start_log(options.name, options.plant.json);
+  const std::shared_ptr<Plant> first = starting_edition(options.plant, true);
+  Plant& plant = *first;
+  const ProcessId self = find_self(plant, options);
+  const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
+  keep_what_is_needed(plant, self);
+  raise_file_limit();
+  runtime::HugePages media_memory;
+  runtime::adopt_time_anchor(options.plant.dir);
+
+  if (options.real_time && !runtime::run_in_real_time(runtime::Urgency::control)) {
+    spdlog::warn("real-time scheduling is not allowed, so other work on this host can delay media");
+  }
+  runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
+  runtime::Loop loop(plant, self, loop_options(options.plant, credentials));
+  std::optional<Disk> disk;
+  if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
+  if (plant.edition.number() > 0) keep_edition(options.plant.dir, plant);
+  Urls urls(plant, options.plant.base_port, credentials.has_value());
+  const auto url_of = [&](ProcessId id) { return urls.of(id); };
+  const std::vector<std::string> consoles = console::page_origins(plant, url_of);
+  plant.allowed_origins.insert(plant.allowed_origins.end(), consoles.begin(), consoles.end());
+  boost::asio::steady_timer leaving(worker.context());
+  const RunningRole* running = nullptr;
+  const replant::Hooks hooks{
+      .finish =
+          [&](Plant& edition) {
+            urls.add(edition);
+            edition.allowed_origins = plant.allowed_origins;
+            keep_what_is_needed(edition, self);
+          },
+      .keep = [&](const Plant& edition) { keep_edition(options.plant.dir, edition); },
+      .tidy = [&] { give_back_heap(options); },
+      .on_removed =
+          [&] {
+            leaving.expires_after(kTimeToEmpty);
+            leaving.async_wait([&](boost::system::error_code) {
+              remove_rings(options.plant.dir, *running->editions->latest(), self);
+              loop.stop();
+            });
+          },
+      .vet = [&](const Plant& now,
+                 const Plant& next) { return vet_edition(now, next, self, options.plant); }};
+  const RunningRole role =
+      start_role(plant, self, loop, loop.now(),
+                 {.storage = disk ? &*disk : nullptr,
+                  .test_signal = options.plant.test_signal,
+                  .url_of = url_of,
+                  .authority_file = credentials ? credentials->authority_file() : "",
+                  .operator_token = credentials ? credentials->token(security::Rank::operator_) : "",
+                  .web_context = &worker.context(),
+                  .hooks = hooks});
+  running = &role;
+
+  http::ServerOptions where{options.name, plant.processes[self].address,
+                            runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
+  auto* replica = dynamic_cast<ReplicaRole*>(role.machine.get());
+  web::Handler handler = replant::per_edition(*role.editions, &worker.context(), [&](const Plant& edition) {
+    return console::with_endpoints(
+        {edition, self, loop, dynamic_cast<Station&>(*role.machine), replica ? &replica->registry() : nullptr,
+         worker.context(), options.plant.dir, url_of, access_as(security::Rank::admin, credentials)},
+        with_fault_endpoint(edition, loop, role.web));
+  });
+  if (credentials) {
+    where.tls = security::web_server_tls(*credentials);
+    where.plain = plain_access(*credentials);
+    handler = with_tokens(*credentials, std::move(handler));
+  }
+  if (replica) handler = console::with_files(consoles, std::move(handler));
+  const http::Server server(worker.context(), where, std::move(handler));
+  std::jthread advertiser;
+  if (replica && plant.dns_sd.advertise)
+    advertiser = dns_sd::advertise(
+        nmos::registry_services(plant, self, url_of(self), credentials && credentials->lists_devices()));
+  boost::asio::posix::stream_descriptor signals(
+      worker.context(),
+      runtime::checked(signalfd(-1, &stop_signals, SFD_CLOEXEC), "cannot watch for signals"));
+  signals.async_wait(signals.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
+
+  spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
+  if (!replica) runtime::keep_heap_tight();  // a replica's large replies would fault their pages in each time
+  give_back_heap(options);
+  media_memory.expect(options.reserve_mib << 20);  // only now, so as not to add to the peak of starting
+  loop.run(*role.machine, take_place(options));
+  worker.stop();
+  spdlog::info("stopped");
+  return 0;
+}
+
+}  // namespace fabric::launch

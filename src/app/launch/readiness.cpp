@@ -1,0 +1,84 @@
+#include "app/launch/readiness.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+#include <set>
+
+namespace fabric::launch {
+namespace {
+
+namespace json = boost::json;
+
+constexpr auto kTimeToRun = 120s;
+constexpr auto kTimeToPlay = 15s;  // after which a destination that does not play is a matter for the status
+
+json::array fetch_list(http::BlockingClient& client, const std::string& target) {
+  const http::Result result = client.send({.method = "GET", .target = target}, 3s);
+  if (!result.response) throw std::runtime_error(result.error);
+  if (result.response->status != 200) throw std::runtime_error(result.response->body);
+  return std::move(json::parse(result.response->body).as_array());
+}
+
+std::string_view text(const json::value& item, std::string_view key) { return item.at(key).as_string(); }
+
+std::string state_of(const json::value& item) {
+  const json::value* reason = item.as_object().if_contains("reason");
+  return fmt::format("{} is {}{}", text(item, "name"), text(item, "status"),
+                     reason != nullptr ? ": " + json::serialize(*reason) : "");
+}
+
+bool leads(const json::value& process) {
+  const json::value* leader = process.as_object().if_contains("leader");
+  return leader != nullptr && *leader == true;
+}
+
+bool is_foreign(const Plant& plant, const json::value& source) {
+  const auto id = plant.source_ids.find(source.is_string() ? source.get_string().c_str() : "");
+  return id != plant.source_ids.end() &&
+         std::ranges::any_of(plant.sources[id->second].flows,
+                             [&](FlowId flow) { return plant.flows[flow].input || plant.flows[flow].spare; });
+}
+
+bool awaits_foreign(const Plant& plant, const json::value& destination) {
+  const json::object& wanted = destination.at("wanted").as_object();
+  return text(destination, "status") != "stale" &&
+         std::any_of(wanted.begin(), wanted.end(),
+                     [&](const json::key_value_pair& level) { return is_foreign(plant, level.value()); });
+}
+
+}  // namespace
+
+Readiness ask_readiness(const Plant& plant, const std::string& replica_url, const http::Access& access) try {
+  http::BlockingClient client(replica_url, access);
+  const json::array processes = fetch_list(client, "/api/v1/nodes");
+  for (const json::value& process : processes) {
+    if (text(process, "status") != "alive") return {Readiness::starting, state_of(process)};
+  }
+  if (std::ranges::none_of(processes, leads)) return {Readiness::starting, "no replica leads"};
+  for (const json::value& destination :
+       fetch_list(client, "/api/v1/destinations?status=pending,marked,stale")) {
+    if (!awaits_foreign(plant, destination)) return {Readiness::running, state_of(destination)};
+  }
+  return {Readiness::playing, ""};
+} catch (const std::exception& error) {
+  return {Readiness::starting, fmt::format("{}: {}", replica_url, error.what())};
+}
+
+Patience::Patience(TrueTime start, bool spans_hosts)
+    : spans_hosts_(spans_hosts), deadline_(spans_hosts ? TrueTime::max() : start + kTimeToRun) {}
+
+bool Patience::lasts(Readiness::Stage stage, TrueTime now) {
+  if (stage == Readiness::running) deadline_ = std::min(deadline_, now + kTimeToPlay);
+  // Trouble on another host is no reason to stop this one's processes.
+  return now < deadline_ || (spans_hosts_ && stage == Readiness::starting);
+}
+
+Nanos readiness_interval(const Plant& plant) {
+  std::set<std::string_view> hosts;
+  for (const Process& process : plant.processes) hosts.insert(process.host);
+  return 100ms * std::max<std::int64_t>(std::ssize(hosts) / std::ssize(plant.replicas), 1);
+}
+
+}  // namespace fabric::launch

@@ -1,0 +1,308 @@
+#include "app/launch/up.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <boost/json.hpp>
+#include <fstream>
+
+#include "app/launch/access.h"
+#include "app/launch/children.h"
+#include "app/launch/edition.h"
+#include "app/launch/logging.h"
+#include "app/launch/placement.h"
+#include "app/launch/readiness.h"
+#include "app/launch/signals.h"
+#include "host/runtime/layout.h"
+#include "host/runtime/pin.h"
+#include "host/runtime/shared_memory.h"
+#include "host/runtime/true_clock.h"
+#include "plant/change.h"
+
+namespace fabric::launch {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+using runtime::true_now;
+
+constexpr auto kLookInterval = 100ms;
+constexpr auto kTimeToTell = 10s;
+constexpr auto kTimeToLeave = 5s;  // for a process that is removed
+
+fs::path listing_path(const PlantOptions& options) { return options.dir / "plant.json"; }
+
+// The options that every process gets, in a form that works from any folder and at any later time.
+PlantOptions pinned(PlantOptions options) {
+  options.plant_file = fs::absolute(options.plant_file);
+  options.dir = fs::absolute(options.dir);
+  if (!options.credentials.empty()) options.credentials = fs::absolute(options.credentials);
+  if (options.started_ns == 0) options.started_ns = epoch_ns(true_now());
+  return options;
+}
+
+std::vector<std::string> argv_of(const Process& process, const PlantOptions& options) {
+  std::vector<std::string> argv{fs::read_symlink("/proc/self/exe"), std::string(name_of(process.role)),
+                                options.plant_file};
+  const auto add = [&](const char* flag, const auto& value) {
+    argv.insert(argv.end(), {flag, fmt::to_string(value)});
+  };
+  add("--name", process.name);
+  add("--dir", options.dir.string());
+  add("--base-port", options.base_port);
+  add("--seed", options.seed);
+  add("--started", options.started_ns);
+  if (!options.credentials.empty()) add("--credentials", options.credentials.string());
+  argv.emplace_back("--as-kept");
+  if (options.test_signal) argv.emplace_back("--test-signal");
+  if (options.json) argv.emplace_back("--json");
+  return argv;
+}
+
+std::vector<ProcessId> processes_on(const Plant& plant, const std::string& host) {
+  std::vector<ProcessId> ids;
+  for (const ProcessId id : present(plant.processes)) {
+    if (host.empty() || plant.processes[id].host == host) ids.push_back(id);
+  }
+  if (ids.empty())
+    throw std::invalid_argument(fmt::format("no process of the plant has the host '{}'", host));
+  return ids;
+}
+
+runtime::Descriptor lock_folder(const fs::path& dir) {
+  fs::create_directories(dir);
+  runtime::Descriptor lock(
+      runtime::checked(open(dir.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + dir.string()));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(fmt::format("a plant is already running from {}", dir.string()));
+  }
+  return lock;
+}
+
+void write_whole(const fs::path& file, const json::value& contents) {
+  const fs::path draft = fs::path(file).concat(".new");
+  std::ofstream stream(draft);
+  runtime::checked(stream << contents << std::endl ? 0 : -1, "cannot write " + draft.string());
+  fs::rename(draft, file);
+}
+
+class Supervisor {
+ public:
+  Supervisor(std::shared_ptr<const Plant> plant, const UpOptions& options)
+      : plant_(std::move(plant)),
+        options_(pinned(options.plant)),
+        host_(options.host),
+        here_(processes_on(*plant_, options.host)),
+        credentials_(credentials_for(*plant_, here_, options_.credentials)),
+        layout_(*plant_, options_.base_port),
+        lock_(lock_folder(options_.dir)),
+        janitor_([this] { tidy(); }) {}
+
+  void start() {
+    tidy();
+    for (const ProcessId id : here_) runtime::check_ports_free(*plant_, layout_, id);
+    runtime::save_time_anchor(options_.dir);
+    keep_edition(options_.dir, *plant_, true);
+    estimate_ = estimate(*plant_);
+    cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
+    spare_cpus_ = left_over(cpus_, runtime::allowed_cpus());
+    check_room();
+    for (const ProcessId id : here_) start(id);
+    if (plant_->edition.number() > 0) tell_edition();
+  }
+
+  // False if asked to stop first.
+  bool await_playing() {
+    Patience patience(true_now(), spans_hosts_);
+    const Nanos interval = spans_hosts_ ? readiness_interval(*plant_) : kLookInterval;
+    const std::size_t turns_to_tell = kTimeToTell / interval + 1;
+    for (std::size_t turn = here_.front(); pause(interval); ++turn) {
+      follow_edition();
+      const ProcessId replica = plant_->replicas[turn % plant_->replicas.size()];
+      const Readiness readiness =
+          ask_readiness(*plant_, url_of(replica), access_as(security::Rank::viewer, credentials_));
+      for (const Children::Ending& ending : children_.reap()) throw std::runtime_error(ending.account);
+      if (readiness.stage == Readiness::playing) return true;
+      if ((turn + 1 - here_.front()) % turns_to_tell == 0)
+        herald_.trouble("waiting", "Waiting: " + readiness.awaited);
+      if (patience.lasts(readiness.stage, true_now())) continue;
+      if (readiness.stage == Readiness::starting)
+        throw std::runtime_error("the plant did not start: " + readiness.awaited);
+      herald_.trouble("incomplete", "Not every destination plays: " + readiness.awaited);
+      return true;
+    }
+    return false;
+  }
+
+  void announce() {
+    announced_ = true;
+    write_listing();
+    const std::string logs = options_.dir / "logs";
+    const std::string console = url_of(plant_->replicas[0]) + '/';
+    herald_.news(
+        "playing",
+        fmt::format("{} is playing, with {} processes here. Logs are in {}\nConsole: {}", plant_->name,
+                    listing_.size(), logs, console),
+        {{"name", plant_->name}, {"processes", listing_.size()}, {"logs", logs}, {"console", console}});
+  }
+
+  void watch(double seconds) {
+    const auto began = std::chrono::steady_clock::now();
+    const std::chrono::duration<double> limit{seconds};
+    while ((seconds == 0 || std::chrono::steady_clock::now() - began < limit) && pause(kLookInterval)) {
+      follow_edition();
+      for (const Children::Ending& ending : children_.reap()) report(ending);
+    }
+  }
+
+  // Whether all that still ran stopped cleanly.
+  bool stop() {
+    bool clean = true;
+    for (const Children::Ending& ending : children_.stop()) {
+      if (!ending.clean) report(ending);
+      clean &= ending.clean;
+    }
+    return clean;
+  }
+
+ private:
+  void report(const Children::Ending& ending) const {
+    herald_.trouble("ended", ending.account, {{"process", ending.name}, {"clean", ending.clean}});
+  }
+
+  std::string url_of(ProcessId id) const { return layout_.url(*plant_, id, credentials_.has_value()); }
+
+  void write_listing() const {
+    write_whole(listing_path(options_),
+                json::object{{"processes", listing_}, {"spare_cpus", json::value_from(spare_cpus_)}});
+  }
+
+  // Its processes keep each edition in the folder. No failure here may end the plant.
+  void follow_edition() try {
+    const fs::file_time_type written = fs::last_write_time(edition_path(options_.dir));
+    if (std::exchange(edition_seen_, written) == written) return;
+    const std::string record = read_kept_edition(options_.dir);
+    if (follows(digests_in(record), plant_->edition)) take_up(read_record(record, options_.seed));
+  } catch (const std::exception& error) {
+    if (std::exchange(last_failure_, error.what()) != error.what())
+      herald_.trouble("behind", fmt::format("Cannot follow the plant's changes: {}", error.what()), {});
+  }
+
+  void take_up(std::shared_ptr<const Plant> next) {
+    const auto before = std::exchange(plant_, std::move(next));
+    const Delta processes = delta(before->processes, plant_->processes);
+    layout_ = runtime::PortLayout(*plant_, options_.base_port);
+    estimate_ = estimate(*plant_);
+    for (const ProcessId id : processes.removed) {
+      const std::string& name = before->processes[id].name;
+      children_.dismiss(name, kTimeToLeave);
+      listing_.erase(
+          std::remove_if(listing_.begin(), listing_.end(),
+                         [&](const json::value& each) { return each.at("name").as_string() == name; }),
+          listing_.end());
+    }
+    for (const ProcessId id : processes.added) {
+      if (host_.empty() || plant_->processes[id].host == host_) start(id);
+    }
+    if (announced_) write_listing();
+    tell_edition();
+  }
+
+  void tell_edition() const {
+    const std::uint32_t edition = plant_->edition.number();
+    herald_.news("edition",
+                 fmt::format("{} has been changed, and runs edition {} with {} processes here.", plant_->name,
+                             edition, listing_.size()),
+                 {{"edition", edition}, {"processes", listing_.size()}});
+  }
+
+  void check_room() {
+    const double load = media_load(*plant_, estimate_, here_);
+    const std::size_t cpus = runtime::allowed_cpus().size();
+    overfull_ = load > static_cast<double>(cpus);  // real-time threads would starve the rest of the host
+    if (!cpus_.empty() || !may_fill(load, cpus)) return;
+    herald_.trouble(
+        "crowded",
+        fmt::format("media needs about {:.1f} cores, or twice that on a slow host, and this one has {}. "
+                    "{}. Use more hosts, fewer nodes, or a longer tick",
+                    load, cpus,
+                    overfull_ ? "Routers and nodes get no real-time priority, and frames may be late"
+                              : "Frames may be late"),
+        {{"cores", load}, {"cpus", cpus}});
+  }
+
+  void start(ProcessId id) {
+    const Process& process = plant_->processes[id];
+    std::vector<std::string> argv = argv_of(process, options_);
+    if (const auto mib = static_cast<int>(estimate_.memory[id] / (1 << 20)); mib > 0) {
+      argv.insert(argv.end(), {"--reserve-mib", std::to_string(mib)});
+    }
+    if (overfull_ && process.role != Role::registry) argv.emplace_back("--no-real-time");
+    if (cpus_.contains(id)) argv.insert(argv.end(), {"--cpu", std::to_string(cpus_[id])});
+    if (!spare_cpus_.empty())
+      argv.insert(argv.end(), {"--spare-cpus", fmt::to_string(fmt::join(spare_cpus_, ","))});
+    const fs::path data = runtime::data_path(options_.dir, process.name);
+    fs::create_directories(data);
+    const pid_t pid = children_.start(process.name, argv, runtime::log_path(options_.dir, process.name));
+    listing_.push_back(json::object{{"name", process.name},
+                                    {"role", name_of(process.role)},
+                                    {"pid", pid},
+                                    {"argv", json::value_from(argv)},
+                                    {"url", url_of(id)},
+                                    {"data_dir", data.string()}});
+  }
+
+  // False if asked to stop.
+  bool pause(Nanos time) const {
+    const timespec timeout = runtime::to_timespec(time);
+    return sigtimedwait(&stop_signals_, nullptr, &timeout) < 0;
+  }
+
+  void tidy() const {
+    for (const ProcessId id : here_) runtime::remove_ring(options_.dir, plant_->processes[id].name);
+    std::error_code already_gone;
+    std::vector<std::string> added;  // by later editions
+    for (const auto& ring : fs::directory_iterator(runtime::ring_path(options_.dir, ""), already_gone))
+      added.push_back(ring.path().filename());
+    for (const std::string& name : added) runtime::remove_ring(options_.dir, name);
+    runtime::remove_shared(runtime::cue_board_path(options_.dir));
+    fs::remove(listing_path(options_), already_gone);
+  }
+
+  const sigset_t stop_signals_ = block_stop_signals();
+  std::shared_ptr<const Plant> plant_;
+  PlantOptions options_;
+  Herald herald_{options_.json};
+  std::string host_;
+  bool spans_hosts_ = !host_.empty();
+  fs::file_time_type edition_seen_;
+  std::string last_failure_;
+  bool announced_ = false;
+  std::vector<ProcessId> here_;
+  Credentials credentials_;
+  runtime::PortLayout layout_;
+  runtime::Descriptor lock_;
+  Janitor janitor_;
+  Children children_;
+  Estimate estimate_;
+  std::map<ProcessId, int> cpus_;
+  std::vector<int> spare_cpus_;
+  bool overfull_ = false;
+  json::array listing_;
+};
+
+}  // namespace
+
+int run_up(const UpOptions& options) {
+  const std::shared_ptr<const Plant> plant = starting_edition(options.plant, !options.host.empty());
+  Supervisor supervisor(plant, options);
+  supervisor.start();
+  if (supervisor.await_playing()) {
+    supervisor.announce();
+    supervisor.watch(options.seconds);
+  }
+  return supervisor.stop() ? 0 : 1;
+}
+
+}  // namespace fabric::launch

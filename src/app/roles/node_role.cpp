@@ -1,0 +1,102 @@
+#include "app/roles/node_role.h"
+
+#include "node/signal/generator.h"
+
+namespace fabric {
+
+NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal, LocalTime now)
+    : Station(plant, self, io, now),
+      plant_(&plant),
+      self_(self),
+      test_signal_(test_signal),
+      now_(now),
+      edges_(plant, self, io),
+      feeds_(plant, self, clock(), paths(), joins(), forwarder()),
+      capture_(plant, self, io, clock(), forwarder(), feeds_, std::bind_front(&NodeRole::open_input, this)),
+      playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
+      agent_(plant, self, io, clock(), *this, now),
+      panel_(plant, self, io, clock(), agent_, edges_, capture_) {}
+
+void NodeRole::replant(LocalTime now, const Plant& plant) {
+  now_ = now;
+  agent_.replant(plant);
+  plant_ = &plant;
+  Station::replant(now, plant);
+  feeds_.replant(plant);
+  edges_.replant(plant, self_);
+  capture_.replant(plant, self_, std::bind_front(&NodeRole::open_input, this));
+  playout_.replant(plant, self_);
+  panel_.replant(plant, self_);
+
+  std::erase_if(generators_, [&](const auto& each) { return plant.flows[each.first].removed; });
+}
+
+Input* NodeRole::open_input(FlowId flow) {
+  if (Input* foreign = edges_.input(flow)) return foreign;
+  const Signal signal = test_signal_ ? Signal::test : plant_->source_of(flow).signal;
+  return (generators_[flow] = make_generator(*plant_, flow, signal)).get();
+}
+
+void NodeRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) {
+  receive(
+      now, port, datagrams, [&](StreamId stream) { feeds_.expect(stream); },
+      [&](std::span<const TrunkPacket> packets, bool live) { feeds_.receive(packets, live); });
+}
+
+void NodeRole::on_control(LocalTime now, ProcessId from, std::string_view message) {
+  now_ = now;
+  agent_.on_control(now, from, message);
+}
+
+void NodeRole::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) {
+  if (clock().locked()) edges_.on_packet(clock().plant_time(arrived), socket, packet);
+}
+
+LocalTime NodeRole::work(LocalTime now, bool tick) {
+  now_ = now;
+  capture_.watch(now);
+  if (tick && clock().locked()) edges_.inputs().read_due(clock().plant_time(now));
+  if (tick) capture_.poll(now);
+  const LocalTime frame_due = playout_.poll(now, agent_);
+  const LocalTime agent_due = agent_.poll(now);
+  panel_.poll(now);
+  if (tick) feeds_.repair(now);
+  const PlantTime edge_due = clock().locked() ? edges_.poll(clock().plant_time(now)) : PlantTime::max();
+  return std::min({frame_due, agent_due,
+                   edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
+}
+
+void NodeRole::hold(DestinationId destination, FlowId flow, FrameNumber from) {
+  feeds_.hold(now_, plant_->destinations[destination], flow, from);
+}
+
+void NodeRole::release(DestinationId destination, FlowId flow) {
+  feeds_.release(plant_->destinations[destination], flow);
+}
+
+bool NodeRole::complete(DestinationId destination, FlowId flow, FrameNumber frame) const {
+  const Feed* feed = feeds_.find(flow);
+  StampSpan stamps;
+  return feed != nullptr && feed->check(feed->packing().parts(frame, plant_->destinations[destination].rate),
+                                        stamps) == Mark::none;
+}
+
+FrameNumber NodeRole::next_frame(DestinationId destination) const {
+  return playout_.next_frame(now_, destination);
+}
+
+Protection NodeRole::protection(DestinationId destination, FlowId flow) const {
+  return feeds_.protection(now_, plant_->destinations[destination], flow);
+}
+
+void NodeRole::count(const CounterSink& sink) const {
+  Station::count(sink);
+  capture_.count(sink);
+  edges_.count(sink);
+  feeds_.count(sink);
+  playout_.count(sink);
+  agent_.count(sink);
+  panel_.count(sink);
+}
+
+}  // namespace fabric

@@ -1,0 +1,47 @@
+// A replica of the registry. Its trunks carry no media, only hellos and link states.
+#pragma once
+
+#include "app/roles/roles.h"
+#include "mesh/station.h"
+#include "web/nmos_registry/registrar.h"
+
+namespace fabric {
+
+class ReplicaRole final : public Station {
+ public:
+  ReplicaRole(const Plant& plant, ProcessId self, Io& io, const RoleOptions& options, LocalTime now)
+      : Station(plant, self, io, now),
+        registry_(plant, self, io, clock(), paths(), *options.storage, now),
+        registrar_(registry_, now, options.url_of, {options.authority_file, options.operator_token}) {}
+
+  Registry& registry() { return registry_; }
+  nmos::Registrar& registrar() { return registrar_; }
+
+  void replant(LocalTime now, const Plant& plant) override {
+    Station::replant(now, plant);
+    registry_.replant(plant);
+    registrar_.replant();
+  }
+
+  void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) override {
+    receive(
+        now, port, datagrams, [](StreamId) {}, [](std::span<const TrunkPacket>, bool) {});
+  }
+
+  void on_control(LocalTime now, ProcessId from, std::string_view message) override {
+    registry_.on_control(now, from, message);
+  }
+
+  void count(const CounterSink& sink) const override {
+    Station::count(sink);
+    registry_.count(sink);
+  }
+
+ private:
+  LocalTime work(LocalTime now, bool /*tick*/) override { return registry_.poll(now); }
+
+  Registry registry_;
+  nmos::Registrar registrar_;
+};
+
+}  // namespace fabric

@@ -1,0 +1,101 @@
+#include "app/roles/roles.h"
+
+#include "app/roles/node_role.h"
+#include "app/roles/replica_role.h"
+#include "app/roles/router_role.h"
+#include "web/api/handlers.h"
+#include "web/nmos/web.h"
+#include "web/nmos_node/node.h"
+#include "web/nmos_node/settings_api.h"
+#include "web/nmos_registry/apis.h"
+#include "web/replant/rejudge.h"
+#include "web/replant/routes.h"
+
+namespace fabric {
+namespace {
+
+api::ProcessView view_of(const Plant& plant, ProcessId self, Io& io, const Station& station) {
+  return {.plant = plant,
+          .self = self,
+          .io = io,
+          .count =
+              [&station, &io](LocalTime now, const CounterSink& sink) {
+                const ClockState clock = station.clock().state(now);
+                sink("clock_bound_ns", clock.bound.count());
+                sink("clock_holdover", clock.holdover ? 1 : 0);
+                station.count(sink);
+                io.count(sink);
+              },
+          .not_ready =
+              [&station](LocalTime) { return station.clock().locked() ? "" : "the clock is not locked"; }};
+}
+
+using replant::Editions;
+
+void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
+                   RunningRole& role) {
+  auto machine = std::make_unique<ReplicaRole>(plant, self, io, options, now);
+  ReplicaRole& replica = *machine;
+  role.machine = std::move(machine);
+  role.editions->follow_with({.take_up = std::bind_front(&Station::replant, &replica)});
+  replica.registry().on_edition(std::bind_front(&Editions::adopt, role.editions.get()));
+  replant::rejudge_changes(replica.registry(), io, now);
+  const auto worker = std::make_shared<api::Worker>();
+  role.worker = worker;
+  const auto make = [self, &io, &replica, threads = options.web_context != nullptr, hooks = options.hooks,
+                     in_background = worker->poster()](const Plant& edition) {
+    api::ProcessView view = view_of(edition, self, io, replica);
+    view.threads = threads;
+    view.in_background = in_background;
+    api::Router routes =
+        api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
+          replant::add_routes(router, front, hooks);
+          nmos_node::add_settings_api(router, front);
+        });
+    return api::make_handler(std::move(routes), edition);
+  };
+  role.web = nmos::mount([&registrar = replica.registrar()] { return nmos::registry_routes(registrar); },
+                         plant, per_edition(*role.editions, options.web_context, make));
+}
+
+void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
+                RunningRole& role) {
+  auto machine = std::make_unique<NodeRole>(plant, self, io, options.test_signal, now);
+  NodeRole& node = *machine;
+  role.machine = std::move(machine);
+  role.editions->follow_with({[self, &io](const Plant& edition) { RingWriter::prepare(edition, self, io); },
+                              std::bind_front(&Station::replant, &node)});
+  node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
+  role.web = per_edition(*role.editions, options.web_context, [self, &io, &node](const Plant& edition) {
+    return api::make_handler(api::node_routes(view_of(edition, self, io, node), node.agent()), edition);
+  });
+  if (options.web_context == nullptr) return;
+  role.web = nmos_node::serve({{plant, options.url_of},
+                               self,
+                               io,
+                               node.panel(),
+                               *options.web_context,
+                               {options.authority_file, options.operator_token}},
+                              std::move(role.web));
+}
+
+void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, RunningRole& role) {
+  auto router = std::make_unique<RouterRole>(plant, self, io, now);
+  role.editions->follow_with({.take_up = std::bind_front(&Station::replant, router.get())});
+  router->heartbeat().on_edition = std::bind_front(&Editions::offer, role.editions.get());
+  role.web = api::process_handler(view_of(plant, self, io, *router));
+  role.machine = std::move(router);
+}
+
+}  // namespace
+
+RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now,
+                       const RoleOptions& options) {
+  RunningRole role{std::make_unique<Editions>(plant, self, io, options.hooks)};
+  if (plant.processes[self].role == Role::registry) start_replica(plant, self, io, now, options, role);
+  if (plant.processes[self].role == Role::node) start_node(plant, self, io, now, options, role);
+  if (plant.processes[self].role == Role::router) start_router(plant, self, io, now, role);
+  return role;
+}
+
+}  // namespace fabric

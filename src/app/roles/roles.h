@@ -1,0 +1,42 @@
+// Puts together the state machine and the web API of one process, for either runtime.
+#pragma once
+
+#include <memory>
+
+#include "base/io/io.h"
+#include "base/io/web.h"
+#include "web/replant/editions.h"
+
+namespace fabric {
+
+namespace log {
+class Storage;
+}
+
+struct RoleOptions {
+  log::Storage* storage = nullptr;  // a replica's disk
+  bool test_signal = false;         // every generated source carries the judge's signal
+
+  // Each process's web address. A simulation has none.
+  std::function<std::string(ProcessId)> url_of = [](ProcessId) { return "http://127.0.0.1:80"; };
+
+  // In a plant with credentials: what a replica needs to call the nodes' web servers.
+  std::string authority_file;
+  std::string operator_token;
+
+  // Of the one thread that calls `web`. A node without it, as in a simulation, serves no NMOS.
+  boost::asio::io_context* web_context = nullptr;
+
+  replant::Hooks hooks;
+};
+
+struct RunningRole {
+  std::unique_ptr<replant::Editions> editions;  // first, since the machine refers to the plants that it holds
+  std::unique_ptr<Machine> machine;
+  web::Handler web;              // valid while the machine lives
+  std::shared_ptr<void> worker;  // of the web API, which must stop before either goes
+};
+
+RunningRole start_role(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options);
+
+}  // namespace fabric

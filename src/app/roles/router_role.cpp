@@ -1,0 +1,94 @@
+#include "app/roles/router_role.h"
+
+#include "control/codec.h"
+#include "control/timing.h"
+#include "node/core/cadence.h"
+
+namespace fabric {
+namespace {
+
+// More than this between two ticks is a stall's burst, or a torrent that no cache would hold.
+constexpr std::size_t kMostQueuedBytes = 1 << 20;
+
+}  // namespace
+
+RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now)
+    : Station(plant, self, io, now),
+      plant_(&plant),
+      heartbeat_(plant, self, io, now),
+      priority_(plant.processes[self].clock.priority) {
+  heartbeat_.on_head_start = std::bind_front(&RouterRole::on_head_start, this);
+}
+
+void RouterRole::replant(LocalTime now, const Plant& plant) {
+  Station::replant(now, plant);
+  plant_ = &plant;
+  heartbeat_.replant(plant);
+}
+
+// A stream is taken only from the neighbour that it was asked of, so no packet can circle.
+void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
+  forwarder().keep(now, hold);
+  const auto expect = [&](StreamId stream) {
+    joins().expect(stream);
+    forwarder().expect(stream);
+  };
+  receive(now, port, datagrams, expect, [&](std::span<const TrunkPacket> packets, bool live) {
+    for (const TrunkPacket& packet : packets) {
+      if (!joins().comes_from(packet.stream, port)) {
+        ++packets_unwanted_;
+      } else if (live) {
+        forwarder().forward_live(packet.stream, packet.bytes());
+      } else {
+        forwarder().forward_backlog(packet.stream, packet.bytes());
+      }
+    }
+    packets_received_ += packets.size();
+  });
+  queued_bytes_ += datagrams.bytes.size();
+  if (queued_bytes_ < kMostQueuedBytes) return;
+  queued_bytes_ = 0;
+  flush_early(now);
+}
+
+void RouterRole::on_control(LocalTime now, ProcessId from, std::string_view message) {
+  heartbeat_.on_control(now, from, message);
+}
+
+void RouterRole::on_head_start(LocalTime now, const pb::HeadStart& start) {
+  const PlantTime captured = decode_time(start.captured_from());
+  if (!clock().locked() ||
+      abs(captured - clock().plant_time(now)) > timing::kHintLife + backlog_time(*plant_))
+    return;
+  for (const Plane plane : kPlanes) {
+    for (const FlowId flow : plane == Plane::red ? start.red() : start.blue()) {
+      if (flow >= plant_->flows.size() || joins().joined(streams().of(flow, plane))) continue;
+      const PacketNumber first = Packing(plant_->flows[flow].format).first_at(captured);
+      forwarder().join_early(now, streams().of(flow, plane), static_cast<std::uint16_t>(first.value));
+    }
+  }
+}
+
+LocalTime RouterRole::work(LocalTime now, bool tick) {
+  if (!tick) return LocalTime::max();
+  queued_bytes_ = 0;
+  if (const auto drained = heartbeat_.drained()) follow_drain(now, *drained);
+  heartbeat_.poll(now);
+  return LocalTime::max();
+}
+
+// It goes on forwarding what its neighbours have joined, until they have all moved.
+void RouterRole::follow_drain(LocalTime now, bool drained) {
+  link_states().set_drained(drained);
+  heartbeat_.set_emptied(drained && joins().empty());
+  if (std::exchange(drained_, drained) != drained)
+    on_clock_rank_fault(now, drained ? std::numeric_limits<std::uint8_t>::max() : priority_, false);
+}
+
+void RouterRole::count(const CounterSink& sink) const {
+  Station::count(sink);
+  sink("packets_received", packets_received_);
+  sink("packets_unwanted", packets_unwanted_);
+}
+
+}  // namespace fabric

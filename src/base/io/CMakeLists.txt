@@ -1,0 +1,1 @@
+fabric_library(io fabric_time)

@@ -1,0 +1,144 @@
+// The boundary between protocol logic and a runtime, real or simulated.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/io/bytes.h"
+#include "base/io/counters.h"
+#include "base/io/edge_address.h"
+#include "base/io/ids.h"
+#include "base/time/instant.h"
+
+namespace fabric {
+
+struct Plant;
+
+// A trunk has two lanes. `urgent` wakes the receiver. `live` waits for its next wake-up, whatever the cause.
+enum class Lane : std::uint8_t { live, urgent };
+
+// Datagrams laid end to end, as GSO and GRO have them: each `segment` bytes long, but for the last.
+struct Datagrams {
+  Bytes bytes;
+  std::size_t segment = 0;
+};
+
+inline constexpr std::size_t kMaxBatchBytes = 65'000;
+inline constexpr std::size_t kMaxBatchDatagrams = 64;
+
+// Received bytes stay valid while a copy of this is held.
+using BufferHold = std::shared_ptr<const void>;
+
+using EdgeSocket = std::uint32_t;
+
+struct EdgeBatch {
+  const EdgeAddress* to = nullptr;
+  Datagrams datagrams;
+};
+
+// Where a foreign stream is heard: an address of this node, or a multicast group.
+struct EdgePort {
+  std::string address;
+  std::uint16_t port = 0;
+  std::string source;  // of a group: its only sender, or empty for any
+
+  auto operator<=>(const EdgePort&) const = default;
+};
+
+// The host's own clock, for a process whose plant file says to use it.
+struct HostTime {
+  bool disciplined = false;
+  Nanos offset{0};  // TAI by the host, less this process's oscillator. It changes only when the host steps
+};
+
+// What a state machine may ask of its runtime. No call blocks, and every send may be lost.
+class Io {
+ public:
+  virtual ~Io() = default;
+
+  virtual void send_trunk(PortId port, Lane lane, Datagrams datagrams) = 0;
+
+  // A PTP message. With a nonzero `token`, Machine::on_clock_sent later says when it left.
+  virtual void send_clock(PortId port, Bytes message, std::uint32_t token) = 0;
+
+  // A message of any size between a replica and any other process.
+  virtual void send_control(ProcessId to, std::string message) = 0;
+
+  // Plain RTP and RTCP. Port 0 opens a socket that only sends. Throws if the port cannot be had.
+  virtual EdgeSocket open_edge(const std::string& address, std::uint16_t port) = 0;
+  virtual EdgeSocket listen_edge(const EdgePort& at) { return open_edge(at.address, at.port); }
+  virtual void close_edge(EdgeSocket /*socket*/) {}
+  virtual std::uint16_t edge_port(EdgeSocket /*socket*/) const { return 0; }
+  virtual void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) = 0;
+  virtual void send_edges(EdgeSocket socket, std::span<const EdgeBatch> batches) {
+    for (const EdgeBatch& batch : batches) send_edge(socket, *batch.to, batch.datagrams);
+  }
+
+  // A socket that is left is read only by read_edge, which calls Machine::on_edge before it returns.
+  virtual void leave_edge(EdgeSocket /*socket*/, bool /*left*/) {}
+  virtual void read_edge(EdgeSocket /*socket*/) {}
+
+  // This node's output ring: zeros at first, and as it was left after a restart with the same size.
+  virtual MutableBytes map_ring(std::size_t size) = 0;
+
+  // Likewise the ring of one destination that a later edition added. Any thread may call these, and the first
+  // call for a destination is the slow one.
+  virtual MutableBytes map_added_ring(DestinationId /*destination*/, std::size_t /*size*/) { return {}; }
+  virtual void drop_added_ring(DestinationId /*destination*/) {}
+
+  // Moves on to a later edition, which lives until the next. Throws, with nothing changed, if a port cannot
+  // be had.
+  virtual void replant(const Plant& /*plant*/) {}
+
+  // Runs `work` off the machine's thread, in order, and then `done` on it. For disk writes.
+  virtual void offload(std::function<void()> work, std::function<void(LocalTime now)> done) = 0;
+
+  // The same for long work of low priority, which keeps no order with what is offloaded.
+  virtual void aside(std::function<void()> work, std::function<void(LocalTime now)> done) {
+    offload(std::move(work), std::move(done));
+  }
+
+  // Runs `task` on the machine's thread, soon. Besides those for added rings, the only call for any thread.
+  virtual void post(std::function<void(LocalTime now)> task) = 0;
+
+  virtual std::uint64_t random() = 0;
+
+  // How much sooner than `time` to tick, so as to wake together with the other processes on this CPU.
+  virtual Nanos past_beat(LocalTime /*time*/, Nanos /*period*/) const { return 0ns; }
+
+  virtual HostTime host_time() { return {}; }
+
+  // For the test signal generator alone: the true time of a recent reading of the oscillator.
+  virtual TrueTime true_time(LocalTime reading) const = 0;
+
+  // The runtime's own counts, such as socket overflows.
+  virtual void count(const CounterSink& /*sink*/) const {}
+};
+
+// One process's logic, on one thread. At each wake-up the runtime delivers all that is due, then polls.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  virtual void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) = 0;
+
+  // Clock messages and their stamps wake nobody: the stamps keep the timing.
+  virtual void on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) = 0;
+  virtual void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) = 0;
+
+  virtual void on_control(LocalTime /*now*/, ProcessId /*from*/, std::string_view /*message*/) {}
+
+  // Edge packets wait for the next wake-up too.
+  virtual void on_edge(LocalTime /*arrived*/, EdgeSocket /*socket*/, Bytes /*packet*/) {}
+
+  // Injected faults that only the machine can act out.
+  virtual void on_signal_fault(FlowId /*flow*/, bool /*present*/) {}
+  virtual void on_clock_rank_fault(LocalTime /*now*/, std::uint8_t /*priority*/, bool /*insist*/) {}
+
+  // Does what is due, and returns when to wake next at the latest.
+  virtual LocalTime poll(LocalTime now) = 0;
+};
+
+}  // namespace fabric

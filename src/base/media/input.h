@@ -1,0 +1,27 @@
+// Where a flow's content comes from: a signal generator, or a foreign stream's buffer.
+#pragma once
+
+#include "base/io/bytes.h"
+#include "base/time/instant.h"
+
+namespace fabric {
+
+// A sender pulls each piece once, in order, the flow's lag after its capture: a picture and a frame's data
+// within the first packet time of that frame, and audio when a packet's last sample is in. It may skip ahead
+// after a stall. `captured` is the true time of the piece's first instant, for the test signal alone.
+// An input answers the one call that fits its essence, and returns false or 0 where it has nothing.
+class Input {
+ public:
+  virtual ~Input() = default;
+
+  virtual bool picture(FrameNumber /*frame*/, TrueTime /*captured*/, MutableBytes /*out*/) { return false; }
+  virtual bool samples(SampleNumber /*first*/, TrueTime /*captured*/, MutableBytes /*out*/) { return false; }
+
+  // Writes a whole RFC 8331 payload, with its 8-byte header, and returns its size.
+  virtual std::size_t data(FrameNumber /*frame*/, TrueTime /*captured*/, MutableBytes /*out*/) { return 0; }
+
+  // Whether the content was put on this node's timeline without proof.
+  virtual bool assumed() const { return false; }
+};
+
+}  // namespace fabric

@@ -1,0 +1,28 @@
+// One finished frame of one destination.
+#pragma once
+
+#include "base/io/bytes.h"
+#include "base/io/ids.h"
+#include "base/media/mark.h"
+#include "base/time/rate.h"
+
+namespace fabric {
+
+// A frame's bytes stay where they are until its destination begins the frame this many later.
+inline constexpr std::uint32_t kOutputFramesKept = 8;
+
+struct OutputLevel {
+  FlowId flow = kNoFlow;
+  Mark mark = Mark::none;
+  Bytes bytes;  // pixel groups, samples or an RFC 8331 payload; black, silent or empty when marked
+};
+
+struct OutputFrame {
+  DestinationId destination = 0;
+  FrameNumber frame;
+  PlantTime due;  // it may be handed over before this
+  Alignment alignment = Alignment::none;
+  std::span<const OutputLevel> levels;
+};
+
+}  // namespace fabric

@@ -1,0 +1,73 @@
+#include "control/contacts.h"
+
+#include "base/io/sabotage.h"
+#include "control/timing.h"
+
+namespace fabric {
+namespace {
+
+// A report repeats all that its replica has not acknowledged, so hurrying more of them to one that takes
+// longer than this only buries it.
+constexpr Nanos kPromptAnswer = 50ms;
+
+// What `live` has to spare of its 3 s.
+constexpr Nanos kHarmlessLoss = 250ms;
+
+}  // namespace
+
+Contacts::Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now)
+    : clock_(run, now), period_(period), edition_(plant.edition.number()) {
+  for (ProcessId replica : plant.replicas) {
+    if (replica != self) replicas_.push_back({.id = replica});
+  }
+}
+
+// The last ticket was issued after the report that it answered was sent.
+bool Contacts::shows_lost_time(LocalTime now, ProcessId from, const pb::Grant& grant) const {
+  const auto replica = std::ranges::find(replicas_, from, &Replica::id);
+  if (replica == replicas_.end() || replica->ticket.run() != grant.sent().run()) return false;
+  const double passed =
+      static_cast<double>(grant.sent().time()) - static_cast<double>(replica->ticket.time());
+  return passed > static_cast<double>((clock_.at(now) - replica->answered + kHarmlessLoss).count());
+}
+
+void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
+  const SteadyTime steady = clock_.advance(now);
+  const auto replica = std::ranges::find(replicas_, from, &Replica::id);
+  const auto asked = clock_.redeem(grant.echo());
+  if (replica == replicas_.end() || !asked || *asked < replica->answered) return;
+
+  // The replica has no proof of contact until this ticket comes back, so don't keep it waiting.
+  const bool first_contact =
+      replica->ticket.run() != grant.sent().run() || steady - replica->heard > 2 * period_;
+  if (first_contact) replica->next_report = steady;
+
+  replica->ticket = grant.sent();
+  replica->report_number = grant.number();
+  replica->answered = *asked;
+  replica->heard = steady;
+  replica->round_trip = steady - *asked;
+  if (grant.lease()) replica->lease_ends = *asked + (SABOTAGED("endless-lease") ? 1h : timing::kLease);
+}
+
+void Contacts::report_by(SteadyTime time) {
+  for (Replica& replica : replicas_) {
+    const Nanos silence = replica.awaited_since > replica.heard ? clock_.now() - replica.awaited_since : 0ns;
+    const Nanos behind = std::max(std::max(replica.round_trip, silence) - kPromptAnswer, 0ns);
+    replica.next_report = std::min(replica.next_report, std::max(time, replica.reported + behind));
+  }
+}
+
+const Contacts::Replica* Contacts::lessor(LocalTime now) const {
+  const SteadyTime steady = clock_.at(now);
+  const auto rank = [&](const Replica& replica) {
+    const Nanos since_lease = steady - (replica.lease_ends - timing::kLease);
+    return std::tuple(steady >= replica.lease_ends, since_lease > period_ + 2 * replica.round_trip,
+                      replica.round_trip);
+  };
+  const auto best = std::ranges::min_element(replicas_, {}, rank);
+  if (best == replicas_.end() || steady >= best->lease_ends) return nullptr;
+  return &*best;
+}
+
+}  // namespace fabric

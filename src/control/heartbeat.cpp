@@ -1,0 +1,43 @@
+#include "control/heartbeat.h"
+
+#include "control/channel.h"
+#include "control/timing.h"
+
+namespace fabric {
+
+Heartbeat::Heartbeat(const Plant& plant, ProcessId self, Io& io, LocalTime now)
+    : io_(io), contacts_(plant, self, io.random(), timing::kHeartbeatPeriod, now) {}
+
+void Heartbeat::on_control(LocalTime now, ProcessId from, std::string_view message) {
+  Pooled<pb::Control> control;
+  if (!control.parse(message)) return;
+  if (control->has_probe()) contacts_.report_by({});
+  if (control->has_edition() && on_edition) on_edition(control->edition());
+  if (control->has_head_start() && on_head_start) on_head_start(now, control->head_start());
+  if (!control->has_grant()) return;
+  const pb::Grant& grant = control->grant();
+  contacts_.on_grant(now, from, grant);
+  if (const std::pair as_of{grant.epoch(), grant.drains_revision()};
+      grant.lease() && as_of >= drained_as_of_) {
+    drained_as_of_ = as_of;
+    drained_ = grant.drained();
+  }
+}
+
+LocalTime Heartbeat::poll(LocalTime now) {
+  return contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
+    message.mutable_report()->set_locked(locked_);
+    message.mutable_report()->set_emptied(emptied_);
+    io_.send_control(replica.id, message.SerializeAsString());
+  });
+}
+
+void Heartbeat::set_emptied(bool emptied) {
+  if (std::exchange(emptied_, emptied) != emptied) contacts_.report_by({});
+}
+
+void Heartbeat::set_locked(bool locked) {
+  if (std::exchange(locked_, locked) != locked) contacts_.report_by({});
+}
+
+}  // namespace fabric

@@ -1,0 +1,37 @@
+// Tells the replicas that a process is alive.
+#pragma once
+
+#include "base/io/io.h"
+#include "control/contacts.h"
+
+namespace fabric {
+
+// For routers and replicas. A node's Agent reports for it.
+class Heartbeat {
+ public:
+  Heartbeat(const Plant& plant, ProcessId self, Io& io, LocalTime now);
+
+  void replant(const Plant& plant) { contacts_.replant(plant); }
+  std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
+  std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
+
+  void on_control(LocalTime now, ProcessId from, std::string_view message);
+  LocalTime poll(LocalTime now);
+
+  // Replicas tell each other this, since only one that knows plant time can name a frame.
+  void set_locked(bool locked);
+
+  // For routers. Nothing until a replica has said.
+  std::optional<bool> drained() const { return drained_; }
+  void set_emptied(bool emptied);
+
+ private:
+  Io& io_;
+  Contacts contacts_;
+  bool locked_ = false;
+  std::optional<bool> drained_;
+  std::pair<std::uint64_t, std::uint64_t> drained_as_of_;  // epoch and revision
+  bool emptied_ = false;
+};
+
+}  // namespace fabric

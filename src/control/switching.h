@@ -1,0 +1,54 @@
+// The two halves of a node as they see each other: the media that it holds, and the choice of what plays.
+#pragma once
+
+#include "base/media/output.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+// Playout writes a frame once it is complete and its route is settled, but no sooner than this before it is
+// due. So a take is certain of its frame if the entry, or a hint of it, reaches the node by then.
+inline constexpr Nanos kWriteAhead = 8ms;
+
+// A node's media, as the switching logic uses it.
+class MediaAccess {
+ public:
+  virtual ~MediaAccess() = default;
+
+  // Joins a flow for a destination, with backfill from that destination's frame `from`. Holds are counted,
+  // and each needs one release. The joins leave when the node next polls.
+  virtual void hold(DestinationId destination, FlowId flow, FrameNumber from) = 0;
+  virtual void release(DestinationId destination, FlowId flow) = 0;
+
+  // Whether all of a held flow's part in that frame is here.
+  virtual bool complete(DestinationId destination, FlowId flow, FrameNumber frame) const = 0;
+
+  // The destination's first frame not yet written.
+  virtual FrameNumber next_frame(DestinationId destination) const = 0;
+
+  // Of a held flow, from the packets that each plane has lately delivered.
+  virtual Protection protection(DestinationId destination, FlowId flow) const = 0;
+
+  // Whether a flow captured on this node has had content lately.
+  virtual bool capturing(FlowId flow) const = 0;
+};
+
+struct RouteChoice {
+  const Route* route = nullptr;  // all held; null until the registry has given this destination its route
+  bool wait = false;             // ask again: a hinted entry or a take's media may still come
+};
+
+// The switching logic, as playout uses it. Both calls are on the path of every frame.
+class Switcher {
+ public:
+  virtual ~Switcher() = default;
+
+  // Asked for frames in order, from kWriteAhead before each is due, and perhaps several times for one frame.
+  // With `last_chance` it must not say wait. A node that stalls skips frames.
+  virtual RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) = 0;
+
+  // The frame is in the ring, with the route last chosen.
+  virtual void played(LocalTime now, const OutputFrame& frame) = 0;
+};
+
+}  // namespace fabric

@@ -1,1 +1,0 @@
-fabric_library(edge fabric_media fabric_wire spdlog::spdlog)

@@ -1,1 +1,0 @@
-fabric_library(faults fabric_io fabric_oscillator Boost::json fmt::fmt)

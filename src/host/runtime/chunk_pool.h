@@ -1,0 +1,36 @@
+// The memory that trunks are received into, and that routers then keep as their store of the recent past.
+#pragma once
+
+#include <vector>
+
+#include "base/io/io.h"
+
+namespace fabric::runtime {
+
+// Chunks are filled end to end and return when their last hold goes. The latest returned is reused first,
+// since it is the likeliest to be in cache. For one thread; every hold must go before the pool does.
+class ChunkPool {
+ public:
+  static constexpr std::size_t kChunkBytes = 512 << 10;
+
+  // Only the chunks that are ever used take memory.
+  explicit ChunkPool(std::size_t limit_bytes);
+
+  // Room for the largest receive. Empty if every chunk is held.
+  MutableBytes space();
+
+  // Keeps the first `size` bytes of the last space() for as long as a copy of the result is held.
+  const BufferHold& keep(std::size_t size);
+
+ private:
+  void open_chunk();
+
+  std::size_t most_chunks_;
+  std::vector<Table<std::uint8_t>> chunks_;
+  std::vector<std::uint8_t*> free_;
+  std::uint8_t* chunk_ = nullptr;
+  std::size_t used_ = 0;
+  BufferHold hold_;
+};
+
+}  // namespace fabric::runtime

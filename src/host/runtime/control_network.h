@@ -1,0 +1,36 @@
+// Keeps a connection between each replica and every other process, on a thread of its own.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/io/counters.h"
+#include "host/runtime/layout.h"
+#include "host/security/tls.h"
+
+namespace fabric::runtime {
+
+class ControlNetwork {
+ public:
+  // Called on the network's thread. `sent` is by the sender's true clock.
+  using Receiver = std::function<void(ProcessId from, TrueTime sent, std::string message)>;
+
+  // Throws if the port cannot be had.
+  ControlNetwork(const Plant& plant, ProcessId self, const PortLayout& layout, security::Tls tls,
+                 Receiver receiver);
+  ~ControlNetwork();
+
+  void replant(const Plant& plant);
+
+  // For any thread. The message is dropped if there is no connection, or the peer is too far behind.
+  void send(ProcessId to, std::string message);
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  class Exchange;
+  std::unique_ptr<Exchange> exchange_;
+};
+
+}  // namespace fabric::runtime

@@ -1,0 +1,42 @@
+#include "host/runtime/host_clock.h"
+
+#include "host/runtime/true_clock.h"
+
+namespace fabric::runtime {
+namespace {
+
+constexpr Nanos kAskPeriod = 100ms;
+
+// The kernel's figure for an error that nobody has estimated. phc2sys leaves `esterror` at this.
+constexpr Nanos kNoEstimate = 16s;
+
+// The kernel adds 500 ppm of the time since a daemon's last update to `maxerror`.
+constexpr int kAgeing = 2000;
+
+}  // namespace
+
+// The kernel itself calls a clock synchronised for nine hours after its daemon has died.
+bool is_disciplined(int state, const timex& status, const HostClockSpec& spec) {
+  const Nanos estimated = status.esterror * 1us;
+  return state >= 0 && state != TIME_ERROR && (status.status & STA_UNSYNC) == 0 &&
+         status.maxerror * 1us <= spec.within + spec.updated_every / kAgeing &&
+         (estimated <= spec.within || estimated >= kNoEstimate);
+}
+
+// Where no daemon has set the offset, the kernel's figure counts only the leap seconds since it booted.
+Nanos tai_minus_utc(const timex& status) { return status.tai * 1s + (status.tai < 10 ? kTaiMinusUtc : 0s); }
+
+// A step shows at once, as a change between the realtime and monotonic clocks. The rest needs a system call.
+HostTime HostClock::read(const HostClockSpec& spec) {
+  const TrueTime now = true_now();
+  const Nanos to_true = realtime_to_true();
+  if (now < ask_at_ && to_true == realtime_to_true_) return known_;
+  ask_at_ = now + kAskPeriod;
+  realtime_to_true_ = to_true;
+  timex status{};
+  const int state = adjtimex(&status);
+  known_ = {.disciplined = is_disciplined(state, status, spec), .offset = tai_minus_utc(status) - to_true};
+  return known_;
+}
+
+}  // namespace fabric::runtime

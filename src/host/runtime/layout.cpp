@@ -1,0 +1,113 @@
+#include "host/runtime/layout.h"
+
+#include <fmt/format.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+#include "host/runtime/address.h"
+#include "host/runtime/system.h"
+#include "plant/record.h"
+
+namespace fabric::runtime {
+namespace {
+
+// Above the well-known services, and below the ports that the kernel hands to outgoing connections.
+constexpr int kLowestTrialPort = 20'000;
+constexpr int kHighestTrialPort = 32'767;
+constexpr int kTrials = 100;
+constexpr int kPortsPerClaim = 32;
+
+void try_port(int type, const Address& address, const std::string& user) {
+  const Descriptor probe(checked(socket(AF_INET, type | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  const int on = type == SOCK_STREAM;  // as the listeners do, so that closed connections are no obstacle
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  const auto what = fmt::format("{} cannot listen on {} port {}", user, on ? "TCP" : "UDP", address.text());
+  checked(bind(probe.get(), address.generic(), sizeof(sockaddr_in)), what);
+}
+
+bool all_free(const Plant& plant, const PortLayout& layout) try {
+  for (ProcessId process = 0; process < plant.processes.size(); ++process)
+    check_ports_free(plant, layout, process);
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
+// A claim is a socket with an abstract name, which only one process can hold and which goes when it ends.
+// Empty if any of the ports is claimed already.
+std::vector<Descriptor> claim_ports(int base, int count) {
+  std::vector<Descriptor> claims;
+  for (int port = base; port < base + count; port += kPortsPerClaim) {
+    sockaddr_un name{.sun_family = AF_UNIX};
+    fmt::format_to(name.sun_path + 1, "fabric-ports-{}", port);
+    claims.emplace_back(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+    if (bind(claims.back().get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return {};
+  }
+  return claims;
+}
+
+}  // namespace
+
+PortLayout::PortLayout(const Plant& plant, std::uint16_t base_port) : sets_(plant.processes.size()) {
+  const auto give = [&](ProcessId process, std::size_t sets) {
+    for (; sets_[process].size() < sets; port_count_ += kChannels)
+      sets_[process].push_back(base_port + port_count_);
+  };
+  std::map<std::pair<ProcessId, ProcessId>, std::size_t> links_between;
+  for (const Link& link : plant.links) link_sets_.push_back(links_between[std::minmax(link.a, link.b)]++);
+
+  const Edition::Sizes first = first_sizes(plant);
+  for (ProcessId id = 0; id < first.processes; ++id) {
+    give(id, 1);
+    for (const Port& port : plant.processes[id].ports) {
+      if (port.link < first.links) give(id, link_sets_[port.link] + 1);
+    }
+  }
+  for (LinkId id = first.links; id < plant.links.size(); ++id) {
+    for (const ProcessId end : {plant.links[id].a, plant.links[id].b}) give(end, link_sets_[id] + 1);
+  }
+  for (ProcessId id = 0; id < sets_.size(); ++id) give(id, 1);
+  if (base_port == 0 || base_port + port_count_ > 65'536) {
+    throw std::invalid_argument(fmt::format("the plant needs {} ports, so its base port must be from 1 to {}",
+                                            port_count(), 65'536 - static_cast<int>(port_count())));
+  }
+}
+
+std::string PortLayout::url(const Plant& plant, ProcessId process, bool tls) const {
+  return fmt::format("{}://{}:{}", tls ? "https" : "http", plant.processes[process].address,
+                     http_port(process));
+}
+
+void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process,
+                      std::size_t sets_held) {
+  const Process& user = plant.processes[process];
+  for (const std::uint16_t port : {layout.http_port(process), layout.control_port(process)}) {
+    if (sets_held == 0) try_port(SOCK_STREAM, {user.address, port}, user.name);
+  }
+  for (std::size_t i = sets_held * kChannels; i < layout.set_count(process) * kChannels; ++i) {
+    try_port(
+        SOCK_DGRAM,
+        Address(user.address, layout.udp_port(process, i / kChannels, static_cast<Traffic>(i % kChannels))),
+        user.name);
+  }
+}
+
+std::uint16_t find_base_port(const Plant& plant) {
+  const int count = static_cast<int>(PortLayout(plant, 1).port_count());
+  static std::vector<std::vector<Descriptor>> held;
+  std::random_device random;
+  for (int trial = 0; trial < kTrials && count <= kHighestTrialPort - kLowestTrialPort; ++trial) {
+    const int drawn = std::uniform_int_distribution(kLowestTrialPort, kHighestTrialPort - count)(random);
+    const int base = drawn - drawn % kPortsPerClaim;
+    std::vector<Descriptor> claims = claim_ports(base, count);
+    if (claims.empty() || !all_free(plant, PortLayout(plant, base))) continue;
+    held.push_back(std::move(claims));
+    return base;
+  }
+  throw std::runtime_error(fmt::format("found no {} free ports in a row", count));
+}
+
+}  // namespace fabric::runtime

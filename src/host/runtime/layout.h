@@ -1,0 +1,64 @@
+// Where a plant's processes listen and keep their files.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "host/faults/injector.h"
+#include "plant/plant.h"
+
+namespace fabric::runtime {
+
+// A process's UDP sockets come in sets, with one for each kind of Traffic.
+inline constexpr std::size_t kChannels = 3;
+
+// Processes take consecutive blocks of ports from the base, in the order of the plant's table. A block has
+// one set of UDP ports, or several: the n-th link between two processes joins their n-th sets, so that a
+// datagram's source address always names its link. HTTP and control use the block's first two TCP ports.
+// The sets that later editions need follow all those, in the order of their links.
+class PortLayout {
+ public:
+  PortLayout(const Plant& plant, std::uint16_t base_port);  // throws if the ports do not fit
+
+  std::uint16_t http_port(ProcessId process) const { return sets_[process][0]; }
+  std::uint16_t control_port(ProcessId process) const { return sets_[process][0] + 1; }
+  std::uint16_t udp_port(ProcessId process, std::size_t set, Traffic traffic) const {
+    return sets_[process][set] + static_cast<std::size_t>(traffic);
+  }
+
+  std::string url(const Plant& plant, ProcessId process, bool tls) const;
+
+  std::size_t set_count(ProcessId process) const { return sets_[process].size(); }
+  std::size_t set_of(LinkId link) const { return link_sets_[link]; }
+  std::size_t port_count() const { return port_count_; }
+
+ private:
+  std::vector<std::vector<std::uint32_t>> sets_;  // by process: the first port of each
+  std::size_t port_count_ = 0;
+  std::vector<std::size_t> link_sets_;
+};
+
+// Throws, naming the port, if another program has one of this process's. It may hold some sets already.
+void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process,
+                      std::size_t sets_held = 0);
+
+// A base from which the plant's ports are all free, for tests and drills. No other caller on this host is
+// given any of them until this process ends, so they stay free while a plant starts or restarts.
+std::uint16_t find_base_port(const Plant& plant);
+
+inline std::filesystem::path ring_path(const std::filesystem::path& dir, const std::string& node) {
+  return dir / "rings" / node;
+}
+inline std::string added_ring_name(const std::string& node, DestinationId destination) {
+  return node + ':' + std::to_string(destination);
+}
+inline std::filesystem::path cue_board_path(const std::filesystem::path& dir) { return dir / "cues"; }
+inline std::filesystem::path data_path(const std::filesystem::path& dir, const std::string& process) {
+  return dir / "data" / process;
+}
+inline std::filesystem::path log_path(const std::filesystem::path& dir, const std::string& process) {
+  return dir / "logs" / (process + ".log");
+}
+
+}  // namespace fabric::runtime

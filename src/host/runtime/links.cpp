@@ -1,0 +1,306 @@
+#include "host/runtime/links.h"
+
+#include <algorithm>
+
+#include "base/wire/trunk.h"
+#include "host/runtime/true_clock.h"
+
+namespace fabric::runtime {
+namespace {
+
+constexpr std::size_t kPoolBytes = std::size_t{1} << 30;
+constexpr std::size_t kMaxHeldBack = 1 << 18;
+constexpr std::size_t kMaxClockBytes = 1536;  // on the error queue a message has its link headers too
+constexpr std::size_t kMaxDepartures = 256;
+
+// A flood on one socket must leave the machine time to poll.
+constexpr int kMaxReceivesAtOnce = 512;
+
+// What is received is handed over in parts of about this size. They are then still in the cache, and a node,
+// which keeps none of them, needs no more memory after a stall.
+constexpr std::size_t kPartBytes = 128 << 10;
+
+// At this rate a few milliseconds fill the largest socket buffer that a host usually permits.
+constexpr std::int64_t kTorrentBytesPerSecond = 600'000'000;
+constexpr Nanos kRateWindow = 40ms;
+constexpr Nanos kTorrentDrainPeriod = 500us;
+
+constexpr Traffic kTraffic[] = {Traffic::live, Traffic::urgent, Traffic::clock};
+
+Address address_of(const Plant& plant, const PortLayout& layout, ProcessId process, std::size_t set,
+                   Traffic traffic) {
+  return {plant.processes[process].address, layout.udp_port(process, set, traffic)};
+}
+
+static_assert(security::Seal::kBytes <= wire::kControlSpare && security::Seal::kChannels == kChannels);
+
+bool needs_seal(Traffic traffic, Bytes datagram) {
+  return traffic == Traffic::clock || wire::TrunkKind{datagram.front()} == wire::TrunkKind::control;
+}
+
+bool ends_with(Bytes whole, Bytes end) {
+  return whole.size() >= end.size() && std::ranges::equal(whole.last(end.size()), end);
+}
+
+}  // namespace
+
+Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults,
+             std::string key)
+    : faults_(faults), key_(std::move(key)), pool_(kPoolBytes), clock_batch_(kMaxClockBytes) {
+  replant(plant, self, layout);
+}
+
+void Links::replant(const Plant& plant, ProcessId self, const PortLayout& layout) {
+  std::vector<Socket> opened;
+  for (std::size_t set = sockets_.size() / kChannels; set < layout.set_count(self); ++set) {
+    for (const Traffic traffic : kTraffic) {
+      opened.push_back({UdpSocket(address_of(plant, layout, self, set, traffic))});
+      if (traffic != Traffic::clock) opened.back().udp.receive_batches();
+    }
+  }
+  std::ranges::move(opened, std::back_inserter(sockets_));
+  for (const Port& port : std::span(plant.processes[self].ports).subspan(neighbours_.size())) {
+    Neighbour neighbour{layout.set_of(port.link)};
+    for (const Traffic traffic : kTraffic) {
+      const Address address = address_of(plant, layout, port.peer, neighbour.set, traffic);
+      neighbour.addresses[index(traffic)] = address;
+      socket(neighbour.set, traffic).ports[address.key()] = neighbours_.size();
+    }
+    neighbours_.push_back(neighbour);
+    if (!key_.empty()) seals_.emplace_back(key_, port.link, self, port.peer);
+  }
+}
+
+void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
+  const Traffic traffic = lane == Lane::live ? Traffic::live : Traffic::urgent;
+  const Neighbour& to = neighbours_[port];
+  if (!seals_.empty() && needs_seal(traffic, datagrams.bytes)) {
+    datagrams = {seals_[port].close(index(traffic), datagrams.bytes)};
+  }
+  ++counts_.sends;
+  counts_.bytes_sent += datagrams.bytes.size();
+  if (!socket(to.set, traffic).udp.send(to.addresses[index(traffic)], datagrams)) ++counts_.sends_failed;
+}
+
+void Links::send_clock(PortId port, Bytes message, std::uint32_t token) {
+  UdpSocket& udp = socket(neighbours_[port].set, Traffic::clock).udp;
+  const Address& to = neighbours_[port].addresses[index(Traffic::clock)];
+  if (!seals_.empty()) message = seals_[port].close(index(Traffic::clock), message);
+  ++counts_.sends;
+  if (!(token == 0 ? udp.send(to, {message}) : udp.send_stamped(to, message))) {
+    ++counts_.sends_failed;
+  } else if (token != 0) {
+    departures_.push_back({port, token, {message.begin(), message.end()}});
+  }
+  if (departures_.size() > kMaxDepartures) {
+    departures_.pop_front();
+    ++counts_.stamps_missing;
+  }
+}
+
+// A stamp is matched by the message that returns with it. The kernel's own numbering would slip by one if a
+// send failed halfway, and every later stamp would then be wrong.
+void Links::report_departures(const Oscillator& oscillator, Machine& machine) {
+  for (std::size_t set = 0; set * kChannels < sockets_.size(); ++set) {
+    for (bool more = true; more && !departures_.empty();) {
+      const auto batch = clock_batch_.receive(socket(set, Traffic::clock).udp.descriptor(), MSG_ERRQUEUE);
+      more = batch.size() == ReceiveBatch::kCount;
+      for (const Received& returned : batch) {
+        const auto found = std::ranges::find_if(
+            departures_, [&](const Departure& sent) { return ends_with(returned.bytes, sent.message); });
+        if (found == departures_.end() || !returned.stamp) continue;
+        const Departure departure = std::move(*found);
+        departures_.erase(found);
+        const TrueTime left{*returned.stamp + realtime_to_true_};
+        machine.on_clock_sent(departure.port, departure.token, oscillator.read(left));
+      }
+    }
+  }
+}
+
+std::vector<int> Links::urgent_descriptors() const {
+  std::vector<int> descriptors;
+  for (std::size_t i = index(Traffic::urgent); i < sockets_.size(); i += kChannels) {
+    descriptors.push_back(sockets_[i].udp.descriptor());
+  }
+  return descriptors;
+}
+
+void Links::receive(bool urgent) {
+  realtime_to_true_ = realtime_to_true();
+  backlogged_ = false;
+  for (Socket& socket : sockets_) socket.receives = 0;
+  for (std::size_t set = 0; set * kChannels < sockets_.size(); ++set) {
+    if (urgent) receive_trunks(socket(set, Traffic::urgent), Traffic::urgent);
+    receive_clocks(socket(set, Traffic::clock));
+    receive_trunks(socket(set, Traffic::live), Traffic::live);
+  }
+  plan_drain(true_now());
+}
+
+// A process that receives a torrent cannot leave it in the socket until the next tick.
+void Links::plan_drain(TrueTime now) {
+  if (now - window_start_ >= kRateWindow) {
+    const auto bytes = static_cast<std::int64_t>(counts_.bytes_received - bytes_before_window_);
+    torrent_ = bytes / ((now - window_start_) / 1ms) > kTorrentBytesPerSecond / 1000;
+    window_start_ = now;
+    bytes_before_window_ = counts_.bytes_received;
+  }
+  drain_by_ = torrent_ ? now + kTorrentDrainPeriod : TrueTime::max();
+}
+
+// One call a batch, and not recvmmsg, because each batch must land right after the last to keep chunks dense.
+void Links::receive_trunks(Socket& socket, Traffic traffic) {
+  const std::uint64_t before = counts_.bytes_received;
+  for (socket.more = false; socket.receives < kMaxReceivesAtOnce; ++socket.receives) {
+    socket.more = counts_.bytes_received - before >= kPartBytes;
+    if (socket.more) return;
+    const MutableBytes space = pool_.space();
+    const std::optional<Received> received = socket.udp.receive(space);
+    if (!received) return;
+    if (space.empty()) {
+      ++counts_.no_memory;
+    } else {
+      admit(socket, traffic, *received);
+    }
+  }
+  backlogged_ = true;
+}
+
+bool Links::receive_more() {
+  bool any = false;
+  for (std::size_t i = 0; i < sockets_.size(); ++i) {
+    if (!sockets_[i].more) continue;
+    receive_trunks(sockets_[i], kTraffic[i % kChannels]);
+    any = true;
+  }
+  return any;
+}
+
+void Links::receive_clocks(Socket& socket) {
+  for (std::size_t taken = 0; taken < kMaxReceivesAtOnce; taken += ReceiveBatch::kCount) {
+    const auto batch = clock_batch_.receive(socket.udp.descriptor());
+    for (Received received : batch) {
+      const MutableBytes space = pool_.space();
+      if (space.empty()) {
+        ++counts_.no_memory;
+        continue;
+      }
+      std::ranges::copy(received.bytes, space.begin());
+      received.bytes = space.first(received.bytes.size());
+      admit(socket, Traffic::clock, received);
+    }
+    if (batch.size() < ReceiveBatch::kCount) return;
+  }
+}
+
+void Links::admit(const Socket& socket, Traffic traffic, const Received& received) {
+  const auto port = socket.ports.find(received.from.key());
+  if (port == socket.ports.end()) {
+    ++counts_.strangers;
+    return;
+  }
+  if (received.bytes.empty() || received.truncated) {
+    ++counts_.malformed;
+    return;
+  }
+  // The kernel takes a moment to start stamping. A trunk can do without, but a clock cannot.
+  if (!received.stamp && traffic == Traffic::clock) {
+    ++counts_.stamps_missing;
+    return;
+  }
+  ++counts_.receives;
+  counts_.bytes_received += received.bytes.size();
+
+  // A stamp from before the host's date was set back reads as the future, and must not hold up the link.
+  const TrueTime now = true_now();
+  const TrueTime came = received.stamp ? std::min(now, TrueTime{*received.stamp + realtime_to_true_}) : now;
+  const Entry entry{port->second, traffic, came, pool_.keep(received.bytes.size())};
+  const std::size_t most = received.segment * kMaxBatchDatagrams;
+  for (std::size_t at = 0; at < received.bytes.size(); at += most) {
+    const MutableBytes part = received.bytes.subspan(at, std::min(most, received.bytes.size() - at));
+    seals_.empty() ? hold_back(entry, part, received.segment) : unseal(entry, part, received.segment);
+  }
+}
+
+// Sealed datagrams are sent alone, but GRO may put one anywhere in a batch.
+void Links::unseal(const Entry& entry, MutableBytes bytes, std::size_t segment) {
+  using Verdict = security::Seal::Verdict;
+  std::size_t media_from = 0;
+  for (std::size_t at = 0; at < bytes.size(); at += segment) {
+    const MutableBytes datagram = bytes.subspan(at, std::min(segment, bytes.size() - at));
+    if (!needs_seal(entry.traffic, datagram)) continue;
+    if (at > media_from) hold_back(entry, bytes.subspan(media_from, at - media_from), segment);
+    media_from = at + datagram.size();
+
+    const Verdict verdict = seals_[entry.port].open(index(entry.traffic), datagram);
+    if (verdict == Verdict::fresh) {
+      const std::size_t size = datagram.size() - security::Seal::kBytes;
+      hold_back(entry, datagram.first(size), size);
+    } else {
+      ++(verdict == Verdict::stale ? counts_.stale : counts_.forged);
+    }
+  }
+  if (media_from < bytes.size()) hold_back(entry, bytes.subspan(media_from), segment);
+}
+
+void Links::hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment) {
+  DueQueue<Arrival>& queue = entry.traffic == Traffic::urgent ? urgent_ : patient_;
+  urgent_events_ += entry.traffic == Traffic::urgent ? 1 : 0;
+  if (queue.size() >= kMaxHeldBack) {
+    ++counts_.no_memory;
+    return;
+  }
+  const Datagrams batch{bytes, segment};
+  const Passage passage =
+      faults_.pass(entry.port, entry.traffic, entry.came, count_of(batch), batch.bytes.size());
+  counts_.injected_losses += count_of(batch) - std::popcount(passage.delivered | passage.overtaken);
+  if (entry.traffic == Traffic::clock) add_correction(bytes, passage.correction);
+
+  const auto queue_runs = [&](std::uint64_t mask, TrueTime due) {
+    for_each_run(batch, mask, [&](Datagrams run) {
+      queue.push(due, {entry.port, entry.traffic, run, entry.hold});
+    });
+  };
+  queue_runs(passage.delivered, passage.at);
+  queue_runs(passage.overtaken, passage.overtaken_at);
+}
+
+void Links::deliver(TrueTime now, const Oscillator& oscillator, Machine& machine) {
+  hand_over(now, oscillator, machine);
+  while (receive_more()) hand_over(true_now(), oscillator, machine);
+}
+
+void Links::hand_over(TrueTime now, const Oscillator& oscillator, Machine& machine) {
+  const LocalTime local = oscillator.read(now);
+  const auto give = [&](TrueTime due, const Arrival& arrival) {
+    if (arrival.traffic == Traffic::clock) {
+      machine.on_clock(local, arrival.port, arrival.datagrams.bytes, oscillator.read(due));
+    } else {
+      machine.on_trunk(local, arrival.port, arrival.datagrams, arrival.hold);
+    }
+  };
+  patient_.release(now, give);
+  urgent_events_ += urgent_.next_due() <= now ? 1 : 0;
+  urgent_.release(now, give);
+}
+
+void Links::count(const CounterSink& sink) const {
+  std::uint64_t overflows = 0;
+  for (const Socket& socket : sockets_) overflows += socket.udp.overflows();
+  sink("socket_overflows", overflows);
+  sink("socket_sends", counts_.sends);
+  sink("socket_sends_failed", counts_.sends_failed);
+  sink("socket_receives", counts_.receives);
+  sink("socket_bytes_sent", counts_.bytes_sent);
+  sink("socket_bytes_received", counts_.bytes_received);
+  sink("datagrams_from_strangers", counts_.strangers);
+  sink("datagrams_forged", counts_.forged);
+  sink("datagrams_replayed_or_early", counts_.stale);
+  sink("datagrams_of_bad_size", counts_.malformed);
+  sink("datagrams_without_memory", counts_.no_memory);
+  sink("datagrams_lost_by_injection", counts_.injected_losses);
+  sink("clock_stamps_missing", counts_.stamps_missing);
+}
+
+}  // namespace fabric::runtime

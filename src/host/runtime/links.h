@@ -1,0 +1,110 @@
+// A process's ends of its links: trunk and clock datagrams, held back by whatever is injected on each link.
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+#include <vector>
+
+#include "base/io/counters.h"
+#include "host/faults/injector.h"
+#include "host/oscillator/oscillator.h"
+#include "host/runtime/chunk_pool.h"
+#include "host/runtime/due_queue.h"
+#include "host/runtime/layout.h"
+#include "host/runtime/udp_socket.h"
+#include "host/security/seal.h"
+
+namespace fabric::runtime {
+
+class Links {
+ public:
+  // With a `key`, clock messages and trunk control datagrams are sealed.
+  Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults, std::string key);
+
+  // Throws, with nothing changed, if a port cannot be had.
+  void replant(const Plant& plant, ProcessId self, const PortLayout& layout);
+
+  void send_trunk(PortId port, Lane lane, Datagrams datagrams);
+  void send_clock(PortId port, Bytes message, std::uint32_t token);
+
+  // The sockets whose traffic must wake this process.
+  std::vector<int> urgent_descriptors() const;
+
+  // Between them these empty the sockets. `urgent` says whether any of those above is readable.
+  void receive(bool urgent);
+  void deliver(TrueTime now, const Oscillator& oscillator, Machine& machine);
+  void report_departures(const Oscillator& oscillator, Machine& machine);
+
+  TrueTime wake_by() const { return backlogged_ ? TrueTime::min() : drain_by_; }
+  TrueTime urgent_due() const { return urgent_.next_due(); }
+  std::uint64_t urgent_events() const { return urgent_events_; }  // arrivals and deliveries
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Neighbour {
+    std::size_t set = 0;
+    std::array<Address, kChannels> addresses;
+  };
+  struct Arrival {
+    PortId port = 0;
+    Traffic traffic = Traffic::live;
+    Datagrams datagrams;
+    BufferHold hold;
+  };
+  struct Entry {  // how a batch came in
+    PortId port = 0;
+    Traffic traffic = Traffic::live;
+    TrueTime came;
+    const BufferHold& hold;
+  };
+  struct Departure {  // a clock message that awaits its transmit stamp
+    PortId port = 0;
+    std::uint32_t token = 0;
+    std::vector<std::uint8_t> message;
+  };
+  struct Socket {
+    UdpSocket udp;
+    std::unordered_map<std::uint64_t, PortId> ports;  // by the sender's Address::key
+    int receives = 0;                                 // at this wake-up
+    bool more = false;                                // it was not emptied
+  };
+
+  Socket& socket(std::size_t set, Traffic traffic) { return sockets_[set * kChannels + index(traffic)]; }
+  static std::size_t index(Traffic traffic) { return static_cast<std::size_t>(traffic); }
+
+  void plan_drain(TrueTime now);
+  void receive_trunks(Socket& socket, Traffic traffic);
+  bool receive_more();
+  void hand_over(TrueTime now, const Oscillator& oscillator, Machine& machine);
+  void receive_clocks(Socket& socket);
+  void admit(const Socket& socket, Traffic traffic, const Received& received);
+  void unseal(const Entry& entry, MutableBytes bytes, std::size_t segment);
+  void hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment);
+
+  FaultInjector& faults_;
+  std::string key_;
+  std::vector<Neighbour> neighbours_;
+  std::vector<security::Seal> seals_;  // by port, or none
+  std::vector<Socket> sockets_;
+  ChunkPool pool_;
+  ReceiveBatch clock_batch_;
+  DueQueue<Arrival> urgent_;
+  DueQueue<Arrival> patient_;
+  std::deque<Departure> departures_;
+  Nanos realtime_to_true_{0};
+  std::uint64_t urgent_events_ = 0;
+  bool backlogged_ = false;
+  TrueTime drain_by_ = TrueTime::max();
+  TrueTime window_start_;
+  std::uint64_t bytes_before_window_ = 0;
+  bool torrent_ = false;
+
+  struct {
+    std::uint64_t sends = 0, bytes_sent = 0, sends_failed = 0, receives = 0, bytes_received = 0;
+    std::uint64_t strangers = 0, malformed = 0, no_memory = 0, injected_losses = 0, stamps_missing = 0;
+    std::uint64_t forged = 0, stale = 0;
+  } counts_;
+};
+
+}  // namespace fabric::runtime

@@ -1,0 +1,225 @@
+#include "host/runtime/loop.h"
+
+#include <sys/prctl.h>
+
+#include <boost/asio/post.hpp>
+#include <random>
+
+#include "host/runtime/polite_tls.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/shared_memory.h"
+#include "host/runtime/true_clock.h"
+
+namespace fabric::runtime {
+namespace {
+
+constexpr Nanos kLongestSleep = 1s;
+
+// A node that only receives needs backfill when it next plays out, and wakes for that anyway.
+Nanos lull_of(const Process& process) {
+  return process.role == Role::node && process.flows.empty() ? 2ms : 600us;
+}
+
+// Not from the plant's seed: a restarted process must not repeat its nonces.
+std::uint64_t fresh_seed() {
+  std::random_device device;
+  return std::uint64_t{device()} << 32 | device();
+}
+
+}  // namespace
+
+Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
+    : self_(self),
+      process_count_(plant.processes.size()),
+      process_(plant.processes[self]),
+      base_port_(options.base_port),
+      dir_(options.dir),
+      layout_(plant, options.base_port),
+      oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
+      faults_(plant, self, options.seed),
+      links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : ""),
+      edges_(process_.address),
+      inbox_(plant, self, faults_, mailbox_),
+      network_(plant, self, layout_,
+               options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
+               std::bind_front(&ControlInbox::accept, &inbox_)),
+      watched_{{mailbox_.bell(), POLLIN, 0}},
+      lull_(lull_of(plant.processes[self])),
+      dice_(fresh_seed()) {
+  watch_sockets();
+}
+
+void Loop::replant(const Plant& plant) {
+  links_.replant(plant, self_, PortLayout(plant, base_port_));
+  faults_.replant(plant);
+  inbox_.replant(plant);
+  network_.replant(plant);
+  watch_sockets();
+}
+
+void Loop::watch_sockets() {
+  watched_.resize(1);
+  for (const int descriptor : links_.urgent_descriptors()) watched_.push_back({descriptor, POLLIN, 0});
+}
+
+LocalTime Loop::now() const { return oscillator_.read(true_now()); }
+
+void Loop::run(Machine& machine, std::optional<Pin> pin) {
+  pin_ = pin;
+  machine_ = &machine;
+  prctl(PR_SET_TIMERSLACK, 1);
+  if (process_.role != Role::registry && sched_getscheduler(0) == SCHED_RR) brake_.emplace();
+  if (pin) understudy_.emplace(dir_, self_, process_count_, [&] { return step(machine, true); });
+  Sleep plan;
+  bool urgent = true;
+  const Understudy::Turn turn = [&] {
+    plan_sleep(step(machine, urgent), plan);
+    return plan.until;
+  };
+  for (; running_; urgent = sleep(plan)) understudy_ ? understudy_->lead(turn) : void(turn());
+  if (understudy_) understudy_->stop();
+  if (disk_) disk_->stop();
+  if (aside_) aside_->stop();
+}
+
+void Loop::stop() {
+  post([this](LocalTime) { running_ = false; });
+}
+
+void Loop::apply_brake(TrueTime now) {
+  thread_local bool braked = false;  // the understudy takes turns too
+  const bool on = brake_->woke(now, now - std::min(due_, now));
+  if (std::exchange(braked, on) != on) on ? run_in_turn() : void(run_in_real_time(Urgency::media));
+}
+
+// Returns when to wake next.
+TrueTime Loop::step(Machine& machine, bool urgent) {
+  ++wake_ups_;
+  const std::uint64_t urgent_before = links_.urgent_events();
+  links_.receive(urgent);
+  const TrueTime woke = true_now();
+  if (brake_) apply_brake(woke);
+  faults_.act_out(woke, oscillator_, machine);
+  links_.report_departures(oscillator_, machine);
+  links_.deliver(woke, oscillator_, machine);
+  edges_.deliver(oscillator_, machine);
+
+  // Each is told the time afresh, since a large salvo ahead of it takes milliseconds.
+  const auto fresh = [this] { return now(); };
+  mailbox_.run_tasks(fresh);
+  const TrueTime later = true_now();
+  inbox_.deliver(later, fresh, machine);
+
+  const LocalTime polled = now();
+  const LocalTime wanted = std::clamp(machine.poll(polled), polled, polled + kLongestSleep);
+  links_.report_departures(oscillator_, machine);
+  if (!running_) return later;
+  if (links_.urgent_events() != urgent_before) lull_.note(woke, true_now());
+  due_ = oscillator_.when(wanted);
+  return std::min({due_, links_.wake_by(), std::max(links_.urgent_due(), lull_.until()), inbox_.wake_by(),
+                   faults_.next_change()});
+}
+
+void Loop::plan_sleep(TrueTime wanted, Sleep& plan) {
+  const TrueTime from = true_now();
+  plan.lulled = from < lull_.until();
+  plan.until = std::max(from, mailbox_.plan_sleep(plan.lulled ? std::min(wanted, lull_.until()) : wanted));
+  plan.watched.assign(watched_.begin(), plan.lulled ? watched_.begin() + 1 : watched_.end());
+}
+
+// Returns whether an urgent socket may be readable.
+bool Loop::sleep(Sleep& plan) {
+  const timespec timeout = to_timespec(std::max(plan.until - true_now(), 0ns));
+  const int ready = ppoll(plan.watched.data(), plan.watched.size(), &timeout, nullptr);
+  if (pin_) {
+    const TrueTime woke = true_now();
+    pin_->woke(woke, woke - plan.until);
+  }
+  const bool rung = ready > 0 && plan.watched.front().revents != 0;
+  if (rung) mailbox_.silence_bell();
+  return plan.lulled || ready > (rung ? 1 : 0);
+}
+
+void Loop::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
+  links_.send_trunk(port, lane, datagrams);
+}
+
+void Loop::send_clock(PortId port, Bytes message, std::uint32_t token) {
+  links_.send_clock(port, message, token);
+}
+
+void Loop::send_control(ProcessId to, std::string message) { network_.send(to, std::move(message)); }
+
+EdgeSocket Loop::open_edge(const std::string& address, std::uint16_t port) {
+  return edges_.open({address, port});
+}
+
+void Loop::send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) {
+  edges_.send(socket, to, datagrams);
+}
+
+MutableBytes Loop::map_ring(std::size_t size) {
+  ring_ = open_ring(dir_, process_.name, size);
+  return ring_->bytes();
+}
+
+MutableBytes Loop::map_added_ring(DestinationId destination, std::size_t size) {
+  const std::lock_guard lock(added_rings_mutex_);
+  std::unique_ptr<Mapping>& ring = added_rings_[destination];
+  if (!ring) ring = open_ring(dir_, added_ring_name(process_.name, destination), size);
+  return ring->bytes();
+}
+
+void Loop::drop_added_ring(DestinationId destination) {
+  const std::lock_guard lock(added_rings_mutex_);
+  added_rings_.erase(destination);
+  remove_ring(dir_, added_ring_name(process_.name, destination));
+}
+
+void Loop::aside(std::function<void()> work, std::function<void(LocalTime now)> done) {
+  if (!aside_) boost::asio::post(aside_.emplace("aside").context(), run_in_turn);
+  boost::asio::post(aside_->context(), [this, work = std::move(work), done = std::move(done)]() mutable {
+    std::exchange(work, nullptr)();
+    if (done) post(std::move(done));
+  });
+}
+
+void Loop::offload(std::function<void()> work, std::function<void(LocalTime now)> done) {
+  if (!disk_) disk_.emplace("disk");
+  const TrueTime asked = true_now();
+  boost::asio::post(disk_->context(),
+                    [this, work = std::move(work), done = std::move(done), delay = faults_.disk_delay(asked),
+                     full = faults_.disk_full(asked)]() mutable {
+                      std::this_thread::sleep_for(delay);
+                      disk_full_ = full;
+                      std::exchange(work, nullptr)();
+                      if (done) post(std::move(done));
+                    });
+}
+
+void Loop::post(std::function<void(LocalTime now)> task) { mailbox_.post(std::move(task)); }
+
+std::uint64_t Loop::random() { return dice_.next(); }
+
+Nanos Loop::past_beat(LocalTime time, Nanos period) const {
+  return pin_ ? pin_->past_beat(oscillator_.when(time), period) : 0ns;
+}
+
+HostTime Loop::host_time() {
+  return faults_.host_time(true_now(), host_clock_.read(process_.clock.host.value_or(HostClockSpec{})));
+}
+
+TrueTime Loop::true_time(LocalTime reading) const { return oscillator_.when(reading); }
+
+void Loop::count(const CounterSink& sink) const {
+  sink("wake_ups", wake_ups_);
+  sink("cpu_too_busy", pin_ ? pin_->releases() : 0);
+  sink("real_time_given_up", brake_ ? brake_->uses() : 0);
+  sink("turns_by_understudy", understudy_ ? understudy_->turns() : 0);
+  links_.count(sink);
+  edges_.count(sink);
+  inbox_.count(sink);
+  network_.count(sink);
+}
+
+}  // namespace fabric::runtime

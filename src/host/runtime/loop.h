@@ -1,0 +1,123 @@
+// The real Io, and the loop that drives one machine with it.
+#pragma once
+
+#include <poll.h>
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+
+#include "host/runtime/brake.h"
+#include "host/runtime/control_inbox.h"
+#include "host/runtime/control_network.h"
+#include "host/runtime/edges.h"
+#include "host/runtime/host_clock.h"
+#include "host/runtime/links.h"
+#include "host/runtime/lull.h"
+#include "host/runtime/mapping.h"
+#include "host/runtime/pin.h"
+#include "host/runtime/understudy.h"
+#include "host/runtime/worker.h"
+#include "host/security/credentials.h"
+
+namespace fabric::runtime {
+
+struct LoopOptions {
+  std::filesystem::path dir;
+  std::uint16_t base_port = 0;
+  std::uint64_t seed = 0;
+  TrueTime plant_start;
+  std::optional<security::Credentials> credentials;
+};
+
+// The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is
+// collected at each wake-up. The machine must be destroyed after `run` returns and before the loop is.
+class Loop final : public Io {
+ public:
+  // Opens the process's ports, but for HTTP. Throws if one cannot be had.
+  Loop(const Plant& plant, ProcessId self, const LoopOptions& options);
+
+  LocalTime now() const;
+
+  // A pinned thread has an understudy, so the machine may be run by either, one at a time.
+  void run(Machine& machine, std::optional<Pin> pin = {});
+
+  // For any thread.
+  void stop();
+  bool disk_full() const { return disk_full_; }  // for work given to `offload`
+
+  FaultInjector& faults() { return faults_; }
+
+  void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
+  void send_clock(PortId port, Bytes message, std::uint32_t token) override;
+  void send_control(ProcessId to, std::string message) override;
+  EdgeSocket open_edge(const std::string& address, std::uint16_t port) override;
+  EdgeSocket listen_edge(const EdgePort& at) override { return edges_.listen(at); }
+  void close_edge(EdgeSocket socket) override { edges_.close(socket); }
+  std::uint16_t edge_port(EdgeSocket socket) const override { return edges_.port(socket); }
+  void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) override;
+  void send_edges(EdgeSocket socket, std::span<const EdgeBatch> batches) override {
+    edges_.send(socket, batches);
+  }
+  void leave_edge(EdgeSocket socket, bool left) override { edges_.leave(socket, left); }
+  void read_edge(EdgeSocket socket) override { edges_.drain(socket, oscillator_, *machine_); }
+  MutableBytes map_ring(std::size_t size) override;
+  MutableBytes map_added_ring(DestinationId destination, std::size_t size) override;
+  void drop_added_ring(DestinationId destination) override;
+  void replant(const Plant& plant) override;
+  void aside(std::function<void()> work, std::function<void(LocalTime now)> done) override;
+  void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;
+  void post(std::function<void(LocalTime now)> task) override;
+  std::uint64_t random() override;
+  Nanos past_beat(LocalTime time, Nanos period) const override;
+  HostTime host_time() override;
+  TrueTime true_time(LocalTime reading) const override;
+  void count(const CounterSink& sink) const override;
+
+ private:
+  // All that the machine's thread uses between its turns, when the understudy may be taking one.
+  struct Sleep {
+    TrueTime until;
+    bool lulled = false;
+    std::vector<pollfd> watched;
+  };
+
+  void apply_brake(TrueTime now);
+  TrueTime step(Machine& machine, bool urgent);
+  void plan_sleep(TrueTime wanted, Sleep& plan);
+  bool sleep(Sleep& plan);
+  void watch_sockets();
+
+  ProcessId self_;
+  std::size_t process_count_;
+  const Process process_;  // as it started
+  std::uint16_t base_port_;
+  std::filesystem::path dir_;
+  PortLayout layout_;
+  Oscillator oscillator_;
+  HostClock host_clock_;
+  FaultInjector faults_;
+  Mailbox mailbox_;
+  Links links_;
+  Edges edges_;
+  ControlInbox inbox_;
+  ControlNetwork network_;
+  std::unique_ptr<Mapping> ring_;
+  std::mutex added_rings_mutex_;
+  std::map<DestinationId, std::unique_ptr<Mapping>> added_rings_;
+  std::optional<Worker> disk_;
+  std::optional<Worker> aside_;
+  std::atomic<bool> disk_full_ = false;
+  std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
+  Lull lull_;
+  Dice dice_;
+  Machine* machine_ = nullptr;  // while it runs
+  std::atomic<bool> running_ = true;
+  std::optional<Pin> pin_;
+  std::optional<Brake> brake_;  // for media in real time
+  TrueTime due_ = TrueTime::max();
+  std::optional<Understudy> understudy_;
+  std::uint64_t wake_ups_ = 0;
+};
+
+}  // namespace fabric::runtime

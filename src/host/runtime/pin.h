@@ -1,0 +1,43 @@
+// Which CPUs a process's threads run on.
+#pragma once
+
+#include <sched.h>
+
+#include <span>
+#include <vector>
+
+#include "base/time/instant.h"
+
+namespace fabric::runtime {
+
+// The CPUs that this thread may use.
+std::vector<int> allowed_cpus();
+
+// Moves every thread of this process to `cpus`, and so any that they start. Does nothing if there are none.
+void keep_to(std::span<const int> cpus);
+
+// Keeps a thread on one CPU, unless that CPU proves too busy for it.
+class Pin {
+ public:
+  // For the calling thread, from its first wake-up.
+  explicit Pin(int cpu);
+
+  // Tells how late one wake-up was. After a late one, the thread may run anywhere for a moment.
+  void woke(TrueTime now, Nanos late);
+
+  // Setting a timer costs a virtual machine some 20 us, and threads that wake at one instant share one. So
+  // each CPU has a beat. This is the time since the last, or a little under 0 just before the next.
+  Nanos past_beat(TrueTime time, Nanos period) const;
+
+  std::uint64_t releases() const { return releases_; }
+
+ private:
+  int cpu_;
+  cpu_set_t anywhere_{};
+  cpu_set_t here_{};
+  TrueTime free_until_ = TrueTime::min();
+  bool pinned_ = false;
+  std::uint64_t releases_ = 0;
+};
+
+}  // namespace fabric::runtime

@@ -1,0 +1,14 @@
+#include "host/runtime/resident.h"
+
+#include <malloc.h>
+
+namespace fabric::runtime {
+
+void trim_heap() { malloc_trim(0); }
+
+void keep_heap_tight() {
+  constexpr int kMostKeptAtTop = 512 << 10;
+  mallopt(M_TRIM_THRESHOLD, kMostKeptAtTop);
+}
+
+}  // namespace fabric::runtime

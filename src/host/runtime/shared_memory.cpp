@@ -1,0 +1,64 @@
+#include "host/runtime/shared_memory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <utility>
+
+#include "host/runtime/layout.h"
+
+namespace fabric::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string memory_name(const fs::path& key) {
+  return fmt::format("/fabric-{:016x}",
+                     fs::hash_value(fs::weakly_canonical(key.parent_path()) / key.filename()));
+}
+
+Descriptor open_memory(const fs::path& key, int flags) {
+  return Descriptor(checked(shm_open(memory_name(key).c_str(), O_RDWR | O_CREAT | flags, 0640),
+                            "cannot open shared memory for " + key.string()));
+}
+
+// Shared memory is open to all users, so another may have taken the name first.
+bool is_ours(const Descriptor& file, std::size_t size) {
+  struct stat status {};
+  checked(fstat(file.get(), &status), "cannot examine shared memory");
+  return status.st_uid == geteuid() && (status.st_size == 0 || std::cmp_equal(status.st_size, size));
+}
+
+}  // namespace
+
+std::unique_ptr<Mapping> open_shared(const fs::path& key, std::size_t size) {
+  Descriptor file = open_memory(key, 0);
+  if (!is_ours(file, size)) {
+    remove_shared(key);
+    file = open_memory(key, O_EXCL);
+  }
+  // Taking every page now turns a full /dev/shm into an error here, and not a crash while playing.
+  checked(fallocate(file.get(), 0, 0, static_cast<off_t>(size)),
+          fmt::format("cannot take {} bytes of /dev/shm for {}", size, key.string()));
+  return std::make_unique<Mapping>(size, MAP_SHARED | MAP_POPULATE, file.get());
+}
+
+void remove_shared(const fs::path& key) { shm_unlink(memory_name(key).c_str()); }
+
+std::unique_ptr<Mapping> open_ring(const fs::path& dir, const std::string& node, std::size_t size) {
+  const fs::path link = ring_path(dir, node);
+  fs::create_directories(link.parent_path());
+  fs::remove(link);
+  auto ring = open_shared(link, size);
+  fs::create_symlink("/dev/shm" + memory_name(link), link);
+  return ring;
+}
+
+void remove_ring(const fs::path& dir, const std::string& node) {
+  remove_shared(ring_path(dir, node));
+  std::error_code already_gone;
+  fs::remove(ring_path(dir, node), already_gone);
+}
+
+}  // namespace fabric::runtime

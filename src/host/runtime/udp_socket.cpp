@@ -1,0 +1,212 @@
+#include "host/runtime/udp_socket.h"
+
+#include <linux/net_tstamp.h>
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include <cstring>
+#include <limits>
+#include <utility>
+
+namespace fabric::runtime {
+namespace {
+
+// The kernel lowers this to the most that it permits.
+constexpr int kLargestBuffer = std::numeric_limits<int>::max() / 2;
+
+// Buffers that lay a power of two apart would all compete for the same few sets of the cache.
+constexpr std::size_t kStagger = 5 * kCacheLine;
+
+template <class Value>
+int set_option(int socket, int level, int name, const Value& value) {
+  return setsockopt(socket, level, name, &value, sizeof value);
+}
+
+template <class Value>
+Value control_value(const cmsghdr* control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
+// Room to describe one message to the kernel.
+struct SendHeader {
+  iovec data;
+  alignas(cmsghdr) std::uint8_t control[CMSG_SPACE(sizeof(std::uint32_t))];
+
+  msghdr prepare(const Address& to, Bytes bytes) {
+    data = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
+    return {const_cast<sockaddr_in*>(&to.raw()), sizeof(sockaddr_in), &data, 1};
+  }
+
+  template <class Value>
+  msghdr prepare(const Address& to, Bytes bytes, int level, int type, Value value) {
+    msghdr message = prepare(to, bytes);
+    message.msg_control = std::memset(control, 0, sizeof control);
+    message.msg_controllen = CMSG_SPACE(sizeof value);
+    cmsghdr* item = CMSG_FIRSTHDR(&message);
+    item->cmsg_len = CMSG_LEN(sizeof value);
+    item->cmsg_level = level;
+    item->cmsg_type = type;
+    std::memcpy(CMSG_DATA(item), &value, sizeof value);
+    return message;
+  }
+
+  msghdr prepare(const Address& to, Datagrams datagrams) {
+    const auto [bytes, segment] = datagrams;
+    return bytes.size() > segment
+               ? prepare(to, bytes, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment))
+               : prepare(to, bytes);
+  }
+};
+
+}  // namespace
+
+msghdr ReceiveHeader::prepare(MutableBytes buffer) {
+  data = {buffer.data(), buffer.size()};
+  return {&from, sizeof from, &data, 1, control, sizeof control};
+}
+
+Received ReceiveHeader::read(msghdr& message, std::size_t size) const {
+  Received received{.bytes = {static_cast<std::uint8_t*>(data.iov_base), size},
+                    .segment = size,
+                    .from = Address(from),
+                    .truncated = (message.msg_flags & MSG_TRUNC) != 0};
+  for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
+    if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO) {
+      received.segment = control_value<int>(item);
+    } else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SO_TIMESTAMPING) {
+      // The software stamp is the first of three, and is zero if the kernel took none.
+      if (const Nanos stamp = to_nanos(control_value<timespec>(item)); stamp != 0ns) received.stamp = stamp;
+    }
+  }
+  return received;
+}
+
+ReceiveBatch::ReceiveBatch(std::size_t datagram_bytes)
+    : datagram_bytes_(datagram_bytes), buffer_(kCount * (datagram_bytes + kStagger)) {
+  for (std::size_t i = 0; i < kCount; ++i) prepare(i);
+}
+
+void ReceiveBatch::prepare(std::size_t index) {
+  const MutableBytes buffer =
+      MutableBytes(buffer_).subspan(index * (datagram_bytes_ + kStagger), datagram_bytes_);
+  messages_[index].msg_hdr = headers_[index].prepare(buffer);
+}
+
+std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
+  const std::size_t count = std::max(0, recvmmsg(socket, messages_.data(), kCount, flags, nullptr));
+  for (std::size_t i = 0; i < count; ++i) {
+    received_[i] = headers_[i].read(messages_[i].msg_hdr, messages_[i].msg_len);
+    prepare(i);
+  }
+  return {received_.data(), count};
+}
+
+UdpSocket::UdpSocket(const Address& address)
+    : socket_(
+          checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot open a socket")) {
+  const int number = socket_.get();
+  set_option(number, SOL_SOCKET, SO_RCVBUF, kLargestBuffer);
+  set_option(number, SOL_SOCKET, SO_SNDBUF, kLargestBuffer);
+  const int stamps = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
+  checked(set_option(number, SOL_SOCKET, SO_TIMESTAMPING, stamps), "the kernel gives no packet timestamps");
+  offload_ = set_option(number, SOL_UDP, UDP_SEGMENT, 0) == 0;
+  // A datagram that may be fragmented draws its identifier from a counter that all senders share.
+  set_option(number, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+
+  if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
+  checked(bind(number, address.generic(), sizeof(sockaddr_in)),
+          "cannot listen on UDP port " + address.text());
+}
+
+void UdpSocket::join(const Address& group, const Address& interface, const std::optional<Address>& source) {
+  const int number = socket_.get();
+  const in_addr name = group.raw().sin_addr;
+  const in_addr own = interface.raw().sin_addr;
+  set_option(number, IPPROTO_IP, IP_MULTICAST_ALL, 0);  // or it hears what others join on any interface
+  checked(source ? set_option(number, IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP,
+                              ip_mreq_source{name, own, source->raw().sin_addr})
+                 : set_option(number, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{name, own}),
+          "cannot join " + group.text());
+}
+
+void UdpSocket::send_multicast_from(const Address& interface) {
+  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_IF, interface.raw().sin_addr);
+  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_TTL, kMulticastHops);
+}
+
+std::uint16_t UdpSocket::port() const {
+  sockaddr_in own{};
+  socklen_t size = sizeof own;
+  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&own), &size);
+  return ntohs(own.sin_port);
+}
+
+void UdpSocket::receive_batches() { set_option(socket_.get(), SOL_UDP, UDP_GRO, 1); }
+
+bool UdpSocket::send_one(const Address& to, Bytes datagram) {
+  while (sendto(socket_.get(), datagram.data(), datagram.size(), 0, to.generic(), sizeof(sockaddr_in)) < 0) {
+    if (errno != EMSGSIZE || std::exchange(fragments_, true)) return false;
+    set_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
+  }
+  return true;
+}
+
+bool UdpSocket::send(const Address& to, Datagrams datagrams) {
+  const auto [bytes, segment] = datagrams;
+  if (segment == 0 || bytes.size() <= segment) return send_one(to, bytes);
+  if (offload_) {
+    SendHeader header;
+    const msghdr message = header.prepare(to, datagrams);
+    if (sendmsg(socket_.get(), &message, 0) >= 0) return true;
+    // These say that this route cannot segment: no checksum offload, or a smaller MTU.
+    if (errno != EIO && errno != EINVAL && errno != EMSGSIZE) return false;
+  }
+  bool all = true;
+  for (std::size_t at = 0; at < bytes.size(); at += segment) {
+    all &= send_one(to, bytes.subspan(at, std::min(segment, bytes.size() - at)));
+  }
+  return all;
+}
+
+// The kernel stops at a batch that it will not take, which is then tried alone.
+std::size_t UdpSocket::send(std::span<const Outgoing> batches) {
+  constexpr std::size_t kAtOnce = 64;
+  std::array<SendHeader, kAtOnce> headers;
+  std::array<mmsghdr, kAtOnce> messages;
+  std::size_t failed = 0;
+  while (!batches.empty()) {
+    const std::size_t count = std::min(batches.size(), kAtOnce);
+    for (std::size_t i = 0; i < count; ++i)
+      messages[i] = {headers[i].prepare(batches[i].to, batches[i].datagrams)};
+    const std::size_t sent = offload_ ? std::max(0, sendmmsg(socket_.get(), messages.data(), count, 0)) : 0;
+    if (sent < count && !send(batches[sent].to, batches[sent].datagrams)) ++failed;
+    batches = batches.subspan(std::min(sent + 1, count));
+  }
+  return failed;
+}
+
+bool UdpSocket::send_stamped(const Address& to, Bytes datagram) {
+  SendHeader header;
+  const msghdr message =
+      header.prepare(to, datagram, SOL_SOCKET, SO_TIMESTAMPING, std::uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
+  return sendmsg(socket_.get(), &message, 0) >= 0;
+}
+
+std::optional<Received> UdpSocket::receive(MutableBytes buffer) {
+  ReceiveHeader header;
+  msghdr message = header.prepare(buffer);
+  const ssize_t size = recvmsg(socket_.get(), &message, 0);
+  if (size < 0) return std::nullopt;
+  return header.read(message, size);
+}
+
+std::uint64_t UdpSocket::overflows() const {
+  std::uint32_t figures[SK_MEMINFO_VARS] = {};
+  socklen_t size = sizeof figures;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, figures, &size);
+  return figures[SK_MEMINFO_DROPS];
+}
+
+}  // namespace fabric::runtime

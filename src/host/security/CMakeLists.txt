@@ -1,0 +1,1 @@
+fabric_library(security fabric_plant Boost::headers OpenSSL::SSL fmt::fmt Threads::Threads)

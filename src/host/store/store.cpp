@@ -1,0 +1,244 @@
+// The log in one SQLite file, in WAL mode: one fsync a batch. docs/recovery.md describes the folder.
+#include "host/store/store.h"
+
+#include <fmt/format.h>
+
+#include <boost/crc.hpp>
+#include <boost/endian/conversion.hpp>
+
+#include "host/store/database.h"
+#include "host/store/folder.h"
+
+namespace fabric::store {
+namespace {
+
+namespace fs = std::filesystem;
+using log::StorageError;
+
+constexpr std::uint64_t kFormat = 1;
+constexpr std::string_view kFile = "log.sqlite";
+constexpr std::string_view kSetAside = "corrupt.sqlite";
+
+// What a snapshot has replaced goes a little at a time, so that no one write is slow.
+constexpr std::uint64_t kTrimPerWrite = 32;
+
+// A checkpoint costs three syncs and a copy of what is new. SQLite starts one by the count of pages written,
+// and small entries write the same few again and again. So that count is high, and bytes are counted here.
+constexpr std::size_t kCheckpointBytes = 256 << 10;
+
+// A sync that lengthens a file also commits the file system's journal. This holds the pages between
+// checkpoints.
+constexpr std::int64_t kWalBytes = 4'300'000;
+
+// EXTRA is FULL in WAL mode. It also makes a commit durable if SQLite declines that mode, as it may silently.
+constexpr std::string_view kSettings[] = {
+    "PRAGMA locking_mode = EXCLUSIVE",  "PRAGMA synchronous = EXTRA",
+    "PRAGMA journal_mode = WAL",        "PRAGMA secure_delete = OFF",
+    "PRAGMA wal_autocheckpoint = 1000", "PRAGMA journal_size_limit = 8388608",
+};
+
+constexpr std::string_view kSchema[] = {
+    "BEGIN",
+    "CREATE TABLE head(id INTEGER PRIMARY KEY, epoch, term, generation, through, through_term, pieces, sum)",
+    "CREATE TABLE pieces(generation, number, data, sum, PRIMARY KEY(generation, number))",
+    "CREATE TABLE entries(id INTEGER PRIMARY KEY, term, data, sum)",
+    "PRAGMA user_version = 1",
+    "COMMIT",
+};
+
+// SQLite checks its own structure, but not what the rows hold.
+std::uint64_t checksum(std::initializer_list<std::uint64_t> numbers, std::string_view data = {}) {
+  boost::crc_32_type sum;
+  for (const std::uint64_t number : numbers) {
+    const std::uint64_t little = boost::endian::native_to_little(number);
+    sum.process_bytes(&little, sizeof little);
+  }
+  sum.process_bytes(data.data(), data.size());
+  return sum.checksum();
+}
+
+struct Head {
+  log::Ballot ballot;
+  std::uint64_t generation = 0;  // of the snapshot's pieces; those being staged have the next
+  log::Batch::Seal snapshot;
+
+  std::uint64_t sum() const {
+    return checksum({ballot.epoch, ballot.term, generation, snapshot.index, snapshot.term, snapshot.pieces});
+  }
+};
+
+class Store final : public log::Storage {
+ public:
+  explicit Store(const fs::path& folder) : folder_(folder) {
+    try {
+      connect();
+      if (database_->number("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") != 0) {
+        throw Corrupt("its pages are damaged");
+      }
+      load();
+    } catch (const Corrupt& corrupt) {
+      cause_ = fmt::format(" ({})", corrupt.what());
+      set_aside();
+      connect();
+    }
+    database_->reserve_wal(kWalBytes);
+  }
+
+  log::Stored load() override {
+    log::Stored stored;
+    if (!read_head() && fs::exists(folder_ / kSetAside)) {
+      stored.damage =
+          fmt::format("the log was corrupt{} and is set aside as {}", cause_, (folder_ / kSetAside).string());
+    }
+    stored.ballot = head_.ballot;
+    stored.snapshot = {head_.snapshot.index, head_.snapshot.term, read_pieces()};
+    stored.entries = read_entries();
+    return stored;
+  }
+
+  void write(const log::Batch& batch) override {
+    try {
+      if (bytes_written_ >= kCheckpointBytes) {
+        bytes_written_ = 0;
+        database_->run("PRAGMA wal_checkpoint");
+      }
+      database_->run("BEGIN");
+      const Head head = write_head(batch);
+      if (batch.seal || untidy_) trim(batch, head);
+      write_entries(batch);
+      database_->run("COMMIT");
+      head_ = head;
+    } catch (const StorageError&) {
+      database_->roll_back();
+      untidy_ = true;
+      throw;
+    }
+  }
+
+ private:
+  void connect() {
+    head_ = {};
+    folder_.sync();
+    database_ = std::make_unique<Database>(folder_ / kFile);
+    for (const std::string_view setting : kSettings) database_->run(setting);
+    const std::uint64_t format = database_->number("PRAGMA user_version");
+    if (format > kFormat) {
+      throw StorageError(fmt::format("it has format {}, and this version reads up to {}", format, kFormat));
+    }
+    if (format != 0) return;
+    for (const std::string_view step : kSchema) database_->run(step);
+  }
+
+  void set_aside() {
+    database_.reset();
+    for (const std::string_view suffix : {"-journal", "-wal", ""}) {
+      const fs::path file = folder_ / fmt::format("{}{}", kFile, suffix);
+      const fs::path aside = folder_ / fmt::format("{}{}", kSetAside, suffix);
+      fs::remove(aside);
+      if (fs::exists(file)) fs::rename(file, aside);
+    }
+  }
+
+  bool read_head() {
+    Rows row =
+        database_->query("SELECT epoch, term, generation, through, through_term, pieces, sum FROM head");
+    if (!row.next()) return false;
+    head_ = {{row.number(0), row.number(1)}, row.number(2), {row.number(3), row.number(4), row.number(5)}};
+    if (row.number(6) != head_.sum()) throw Corrupt("the head fails its checksum");
+    return true;
+  }
+
+  std::vector<std::string> read_pieces() {
+    std::vector<std::string> pieces;
+    Rows rows = database_->query("SELECT data, sum FROM pieces WHERE generation = ? ORDER BY number",
+                                 {head_.generation});
+    while (rows.next()) {
+      if (rows.number(1) != checksum({head_.generation, pieces.size()}, rows.bytes(0))) {
+        throw Corrupt("the snapshot fails its checksum");
+      }
+      pieces.emplace_back(rows.bytes(0));
+    }
+    if (pieces.size() != head_.snapshot.pieces) throw Corrupt("part of the snapshot is missing");
+    return pieces;
+  }
+
+  std::vector<log::Entry> read_entries() {
+    std::vector<log::Entry> entries;
+    log::Index index = head_.snapshot.index;
+    Rows rows = database_->query("SELECT term, data, sum FROM entries WHERE id > ? ORDER BY id", {index});
+    while (rows.next()) {
+      const log::Term term = rows.number(0);
+      if (rows.number(2) != checksum({++index, term}, rows.bytes(1)) || term > head_.ballot.term) {
+        throw Corrupt(fmt::format("entry {} fails its checksum", index));
+      }
+      entries.push_back({term, std::make_shared<const std::string>(rows.bytes(1))});
+    }
+    return entries;
+  }
+
+  Head write_head(const log::Batch& batch) {
+    Head head = head_;
+    const std::uint64_t staging = head.generation + 1;
+    for (const auto& [number, data] : batch.staged) {
+      database_->run("DELETE FROM pieces WHERE generation = ? AND number >= ?", {staging, number});
+      database_->run("INSERT INTO pieces VALUES(?, ?, ?, ?)",
+                     {staging, number, data, checksum({staging, number}, data)});
+      bytes_written_ += data.size();
+    }
+    if (batch.seal) {
+      head.generation = staging;
+      head.snapshot = *batch.seal;
+      database_->run("DELETE FROM pieces WHERE generation = ? AND number >= ?",
+                     {staging, batch.seal->pieces});
+    }
+    head.ballot = batch.ballot.value_or(head.ballot);
+    if (batch.ballot || batch.seal) {
+      database_->run("REPLACE INTO head VALUES(0, ?, ?, ?, ?, ?, ?, ?)",
+                     {head.ballot.epoch, head.ballot.term, head.generation, head.snapshot.index,
+                      head.snapshot.term, head.snapshot.pieces, head.sum()});
+    }
+    return head;
+  }
+
+  void trim(const log::Batch& batch, const Head& head) {
+    database_->run(
+        "DELETE FROM entries WHERE id IN (SELECT id FROM entries WHERE id <= ? ORDER BY id LIMIT ?)",
+        {head.snapshot.index, kTrimPerWrite + 2 * batch.entries.size()});
+    const std::uint64_t entries = database_->number("SELECT changes()");
+    database_->run(
+        "DELETE FROM pieces WHERE rowid IN (SELECT rowid FROM pieces WHERE generation < ? LIMIT ?)",
+        {head.generation, 1 + batch.staged.size()});
+    untidy_ = entries + database_->number("SELECT changes()") > 0;
+  }
+
+  void write_entries(const log::Batch& batch) {
+    if (batch.first == 0) return;
+    database_->run("DELETE FROM entries WHERE id >= ?", {batch.first});
+    log::Index index = batch.first;
+    for (const auto& [term, data] : batch.entries) {
+      database_->run("INSERT INTO entries VALUES(?, ?, ?, ?)",
+                     {index, term, *data, checksum({index, term}, *data)});
+      ++index;
+      bytes_written_ += data->size();
+    }
+  }
+
+  Folder folder_;
+  std::unique_ptr<Database> database_;
+  Head head_;
+  bool untidy_ = true;             // something may be left to trim
+  std::size_t bytes_written_ = 0;  // since the last checkpoint made here
+  std::string cause_;
+};
+
+}  // namespace
+
+std::unique_ptr<log::Storage> open(const fs::path& folder) {
+  try {
+    return std::make_unique<Store>(folder);
+  } catch (const std::runtime_error& error) {
+    throw StorageError(fmt::format("cannot open the data folder {}: {}", folder.string(), error.what()));
+  }
+}
+
+}  // namespace fabric::store

@@ -1,1 +1,0 @@
-fabric_library(io fabric_plant)

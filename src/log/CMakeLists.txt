@@ -1,1 +1,0 @@
-fabric_library(log fabric_io)

@@ -1,0 +1,271 @@
+#include "mesh/forwarder.h"
+
+#include "base/io/sabotage.h"
+#include "base/time/rate.h"
+#include "plant/timing.h"
+
+namespace fabric {
+namespace {
+
+// One salvo's joins reach a router within about this, and need only one answer from upstream.
+constexpr Nanos kSameRequest = 4ms;
+
+constexpr std::size_t kMaxRequests = 1 << 16;  // waiting on one port
+
+std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
+  return static_cast<std::uint64_t>(std::chrono::duration<double>(time).count() *
+                                    static_cast<double>(bits_per_second) / 8);
+}
+
+}  // namespace
+
+// A packet is past every due time one frame short of the backlog time, even if it came here with no delay.
+Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now)
+    : fanouts_(Streams(plant).count()),
+      backlog_(backlog_time(plant) - frame_period(plant.house_rate) * 3 / 4),
+      trunks_(trunks),
+      joins_(joins),
+      plant_(&plant),
+      self_(self),
+      relays_(plant.processes[self].role == Role::router),
+      streams_(plant),
+      retention_(backlog_time(plant)),
+      asked_(relays_ ? streams_.count() : 0) {
+  replant(now, plant);
+}
+
+void Forwarder::replant(LocalTime now, const Plant& plant) {
+  plant_ = &plant;
+  streams_ = Streams(plant);
+  fanouts_.resize(streams_.count());
+  asked_.resize(relays_ ? streams_.count() : 0);
+  for (Downstream& downstream : downstreams_) {
+    downstream.joined.grow(streams_);
+    downstream.deferred.grow(streams_);
+  }
+  for (const Port& port : std::span(plant.processes[self_].ports).subspan(downstreams_.size())) {
+    const Link& link = plant.links[port.link];
+    downstreams_.push_back({.joined = StreamSet(streams_),
+                            .deferred = StreamSet(streams_),
+                            .planes = link.media ? link.planes : PlaneSet{false, false},
+                            .capacity = link.capacity,
+                            .drained_at = now});
+  }
+}
+
+void Forwarder::forward_backlog(StreamId stream, Bytes packet) {
+  backlog_.add(fanouts_[stream].chain, packet, false);
+  for (PortMask ports = asked_[stream].ports & fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
+    const PortId port = std::countr_zero(ports);
+    if (has_room(port)) {
+      trunks_.backlog(port).add(stream, packet);
+    } else {
+      defer(downstreams_[port], stream, wire::rtp_sequence(packet.data()));
+    }
+  }
+}
+
+// Several upstream links can fill a downstream one, so relayed backfill waits its turn like any other.
+void Forwarder::defer(Downstream& downstream, StreamId stream, std::uint16_t sequence) {
+  Request* last = downstream.requests.empty() ? nullptr : &downstream.requests.back();
+  if (last != nullptr && last->stream == stream && last->range.count != 0 &&
+      last->range.count < PacketRange::kLongest && last->range.offset(sequence) == last->range.count) {
+    ++last->range.count;
+  } else if (downstream.requests.size() < kMaxRequests) {
+    downstream.requests.push_back({stream, {sequence, 1}, downstream.drained_at});
+    downstream.deferred.add(stream);
+  } else {
+    ++requests_expired_;
+  }
+}
+
+bool Forwarder::has_room(PortId port) const {
+  return trunks_.bytes_sent(port) < downstreams_[port].allowance || SABOTAGED("backfill-floods");
+}
+
+// A message that a later one has overtaken may still add a stream, since the next hello removes it if need
+// be.
+void Forwarder::on_message(LocalTime now, PortId port, const wire::TrunkMessage& message) {
+  Downstream& downstream = downstreams_[port];
+  if (message.sequence() > downstream.sequence) {
+    for (const StreamId stream : message.leaves()) {
+      if (stream < streams_.count()) unsubscribe(port, stream);
+    }
+    if (message.has_hello()) on_restatement(port, message.hello());
+  }
+  for (const wire::Want& want : message.wants()) on_want(now, port, want);
+  if (message.wants_size() > 0) downstream.sequence = std::max(downstream.sequence, message.sequence());
+}
+
+bool Forwarder::may_carry(StreamId stream, PortId port) const {
+  if (stream >= streams_.count()) return false;
+  const bool has_it = relays_ || plant_->flows[streams_.flow(stream)].node == self_;
+  return has_it && downstreams_[port].planes.has(streams_.plane(stream));
+}
+
+void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
+  Downstream& downstream = downstreams_[port];
+  const StreamId stream = want.stream();
+  if (!may_carry(stream, port) || want.count() > PacketRange::kLongest ||
+      downstream.requests.size() >= kMaxRequests) {
+    ++wants_refused_;
+    return;
+  }
+  subscribe(port, stream);
+  const PacketRange range{static_cast<std::uint16_t>(want.first()), static_cast<std::uint16_t>(want.count())};
+  if (relays_ && !joins_.joined(stream)) {
+    join_upstream(now, stream, want.has_first() ? std::optional(range.first) : std::nullopt, port_bit(port));
+  } else if (want.has_first() && !downstream.deferred.has(stream)) {
+    downstream.requests.push_back({stream, range, now});
+  }
+}
+
+void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<std::uint16_t> first,
+                              PortMask waiting) {
+  joins_.join(stream, first);
+  await(now, stream, waiting);
+  if (first) asked_[stream].range = PacketRange{*first};
+}
+
+void Forwarder::join_early(LocalTime now, StreamId stream, std::uint16_t first) {
+  join_upstream(now, stream, first, 0);
+  joined_early_.emplace_back(now, stream);
+  ++early_joins_;
+}
+
+void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
+  const Bytes known = downstreams_[port].joined.bytes();
+  const std::size_t end = std::min(std::size_t{hello.first_byte()} + hello.byte_count(), known.size());
+  for (std::size_t at = hello.first_byte(); at < end; ++at) {
+    const std::size_t index = at - hello.first_byte();
+    const std::uint8_t stated = index < hello.joined().size() ? hello.joined()[index] : 0;
+    for (unsigned changed = stated ^ known[at]; changed != 0; changed &= changed - 1) {
+      const int bit = std::countr_zero(changed);
+      const StreamId stream = 8 * at + bit;
+      if ((stated >> bit & 1) == 0) {
+        unsubscribe(port, stream);
+      } else if (may_carry(stream, port)) {
+        subscribe(port, stream);
+        if (relays_ && !joins_.joined(stream)) joins_.join(stream, std::nullopt);
+      }
+    }
+  }
+}
+
+void Forwarder::subscribe(PortId port, StreamId stream) {
+  if (relays_ && fanouts_[stream].ports == 0) {
+    const Format& format = plant_->flows[streams_.flow(stream)].format;
+    set_quota(stream,
+              scale_ceil(packets_per_frame(format), retention_.count(), frame_period(format.rate).count()));
+  }
+  fanouts_[stream].ports |= port_bit(port);
+  downstreams_[port].joined.add(stream);
+}
+
+void Forwarder::unsubscribe(PortId port, StreamId stream) {
+  fanouts_[stream].ports &= ~port_bit(port);
+  downstreams_[port].joined.remove(stream);
+  downstreams_[port].deferred.remove(stream);
+  leave_if_unwanted(stream);
+}
+
+void Forwarder::leave_if_unwanted(StreamId stream) {
+  if (!relays_ || fanouts_[stream].ports != 0) return;
+  joins_.leave(stream);
+  set_quota(stream, 0);
+  fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
+}
+
+void Forwarder::set_quota(StreamId stream, std::uint16_t packets) {
+  quotas_.resize(streams_.count());
+  quota_ += packets - std::exchange(quotas_[stream], packets);
+  largest_quota_ = std::max(largest_quota_, quota_);
+}
+
+// The backlog time is longer than a packet is kept, which leaves room for backfill and short stalls.
+void Forwarder::expire(LocalTime now) {
+  constexpr std::uint64_t kSparePackets = 4096;
+  relays_ ? backlog_.expire(now, largest_quota_ + kSparePackets) : backlog_.expire(now);
+  for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > retention_;
+       joined_early_.pop_front())
+    leave_if_unwanted(joined_early_.front().second);
+}
+
+void Forwarder::drop_subscriptions(PortId port) {
+  Downstream& downstream = downstreams_[port];
+  for (StreamId stream = 0; stream < streams_.count(); ++stream) {
+    if (downstream.joined.has(stream)) unsubscribe(port, stream);
+  }
+  downstream.requests.clear();
+  downstream.sequence = 0;
+}
+
+std::optional<std::uint16_t> Forwarder::resume(LocalTime now, StreamId stream) {
+  if (!relays_) return std::nullopt;
+  // What was asked of the old path may not have come, and now never will.
+  const auto unanswered = now - asked_[stream].at < retention_ ? asked_[stream].range : std::nullopt;
+  await(now, stream, fanouts_[stream].ports);
+  const auto next = backlog_.next_sequence(fanouts_[stream].chain);
+  return unanswered && (!next || wrapped_lead(unanswered->first, *next) < 0) ? unanswered->first : next;
+}
+
+bool Forwarder::serve(LocalTime now) {
+  bool waiting = false;
+  for (PortId port = 0; port < downstreams_.size(); ++port) {
+    Downstream& downstream = downstreams_[port];
+    // Live packets count toward the link's queue but never wait for it, so backfill gets what they leave.
+    const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(downstream.drained_at, now), 0ns, 1s);
+    downstream.drained =
+        std::min(downstream.drained + bytes_in(elapsed, downstream.capacity), downstream.sent);
+    downstream.allowance = downstream.drained + bytes_in(kBackfillQueue, downstream.capacity);
+    for (; !downstream.requests.empty(); downstream.requests.pop_front()) {
+      if (now - downstream.requests.front().at > retention_) {
+        ++requests_expired_;
+      } else if (has_room(port)) {
+        answer(now, port, downstream.requests.front());
+      } else {
+        waiting = true;
+        break;
+      }
+      downstream.deferred.remove(downstream.requests.front().stream);
+    }
+    downstream.sent = trunks_.bytes_sent(port);
+  }
+  return waiting;
+}
+
+void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
+  const Backlog::Found found = backlog_.find(fanouts_[request.stream].chain, request.range);
+  for (const Bytes packet : found.packets) trunks_.backlog(port).add(request.stream, packet);
+  if (relays_ && found.missing) ask_upstream(now, port_bit(port), request.stream, *found.missing);
+  ++requests_answered_;
+}
+
+void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range) {
+  Asked& asked = asked_[stream];
+  // A join's answer may be a whole round trip away. A repair is worth repeating sooner, since it may be lost.
+  const bool recent = asked.range && now - asked.at < (range.count == 0 ? retention_ : kSameRequest);
+  const PacketRange before = asked.range.value_or(range);
+  if (recent && before.covers(range)) {
+    asked.ports |= waiting;
+    return;
+  }
+  await(now, stream, waiting);
+  asked.range = range;
+  if (recent && range.count == 0 && before.count == 0) range.count = range.offset(before.first);
+  joins_.request(stream, range);
+}
+
+void Forwarder::await(LocalTime now, StreamId stream, PortMask ports) {
+  Asked& asked = asked_[stream];
+  asked = {.ports = (now - asked.at < retention_ ? asked.ports : 0) | ports, .at = now};
+}
+
+void Forwarder::count(const CounterSink& sink) const {
+  sink("backlog_requests_answered", requests_answered_);
+  sink("backlog_requests_expired", requests_expired_);
+  sink("joins_ahead", early_joins_);
+  sink("joins_refused", wants_refused_);
+}
+
+}  // namespace fabric

@@ -1,0 +1,122 @@
+// Sends each stream to the neighbours that have joined it, and answers their requests from the backlog.
+#pragma once
+
+#include <bit>
+
+#include "mesh/backlog.h"
+#include "mesh/joins.h"
+
+namespace fabric {
+
+class Forwarder {
+ public:
+  Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now);
+
+  void replant(LocalTime now, const Plant& plant);
+
+  // Names the buffer that the next packets lie in.
+  void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }
+
+  void expect(StreamId stream) const { __builtin_prefetch(&fanouts_[stream], 1); }
+
+  [[gnu::always_inline]] void forward_live(StreamId stream, Bytes packet) {
+    Fanout& fanout = fanouts_[stream];
+    backlog_.add(fanout.chain, packet, true);
+    for (PortMask ports = fanout.ports; ports != 0; ports &= ports - 1) {
+      trunks_.live(std::countr_zero(ports)).add(stream, packet);
+    }
+  }
+
+  // An answer from upstream goes only to those who asked.
+  void forward_backlog(StreamId stream, Bytes packet);
+
+  // For a node's own destinations.
+  std::span<const Bytes> recall(StreamId stream, PacketRange range) {
+    return backlog_.find(fanouts_[stream].chain, range).packets;
+  }
+
+  void on_message(LocalTime now, PortId port, const wire::TrunkMessage& message);
+  void drop_subscriptions(PortId port);
+
+  // A router joins a stream that it lacks ahead of its neighbours, and leaves it if none soon follows.
+  void join_early(LocalTime now, StreamId stream, std::uint16_t first);
+
+  // Where a stream that has moved to another path should take up again.
+  std::optional<std::uint16_t> resume(LocalTime now, StreamId stream);
+
+  // Answers requests as far as each link's spare capacity allows. True if some still wait.
+  bool serve(LocalTime now);
+
+  // Only while the trunks' queues are empty, since they point into what is kept.
+  void expire(LocalTime now);
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Fanout {
+    PortMask ports = 0;
+    Backlog::Chain chain;
+  };
+
+  // The last request that went upstream, and who waits for answers.
+  struct Asked {
+    PortMask ports = 0;
+    LocalTime at;
+    std::optional<PacketRange> range;
+  };
+
+  struct Request {
+    StreamId stream;
+    PacketRange range;
+    LocalTime at;
+  };
+
+  struct Downstream {
+    StreamSet joined;
+    StreamSet deferred;     // their backfill is waiting here, so to ask for it again would only send it twice
+    PlaneSet planes;        // that its link carries, even while a removed one is still emptying
+    std::int64_t capacity;  // bits a second
+    std::uint64_t sequence = 0;    // of its latest joins or leaves
+    std::deque<Request> requests;  // not yet answered
+    std::uint64_t sent = 0;        // bytes, as of the last poll
+    std::uint64_t drained = 0;     // how many of them a link of that capacity has carried
+    std::uint64_t allowance = 0;   // backfill may go while the count of bytes sent is under this
+    LocalTime drained_at;
+  };
+
+  bool may_carry(StreamId stream, PortId port) const;
+  void on_want(LocalTime now, PortId port, const wire::Want& want);
+  void on_restatement(PortId port, const wire::Hello& hello);
+  void subscribe(PortId port, StreamId stream);
+  void unsubscribe(PortId port, StreamId stream);
+  void join_upstream(LocalTime now, StreamId stream, std::optional<std::uint16_t> first, PortMask waiting);
+  void leave_if_unwanted(StreamId stream);
+  void set_quota(StreamId stream, std::uint16_t packets);
+  void answer(LocalTime now, PortId port, const Request& request);
+  void defer(Downstream& downstream, StreamId stream, std::uint16_t sequence);
+  bool has_room(PortId port) const;
+  void ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range);
+  void await(LocalTime now, StreamId stream, PortMask ports);
+
+  Table<Fanout> fanouts_;
+  Backlog backlog_;
+  Trunks& trunks_;
+  Joins& joins_;
+  const Plant* plant_;
+  ProcessId self_;
+  bool relays_;  // a router; any other process sends only its own flows
+  Streams streams_;
+  Nanos retention_;
+  std::vector<Asked> asked_;
+  std::vector<Downstream> downstreams_;
+  std::deque<std::pair<LocalTime, StreamId>> joined_early_;
+  std::vector<std::uint16_t> quotas_;  // the packets in each joined stream's backlog time
+  std::uint64_t quota_ = 0;            // their sum
+  std::uint64_t largest_quota_ = 0;    // ever, since memory is not given back
+  std::uint64_t requests_answered_ = 0;
+  std::uint64_t requests_expired_ = 0;
+  std::uint64_t wants_refused_ = 0;
+  std::uint64_t early_joins_ = 0;
+};
+
+}  // namespace fabric

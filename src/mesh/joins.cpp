@@ -1,0 +1,94 @@
+#include "mesh/joins.h"
+
+namespace fabric {
+
+Joins::Joins(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks)
+    : self_(self),
+      streams_(plant),
+      paths_(paths),
+      trunks_(trunks),
+      paths_version_(paths.version()),
+      port_of_(streams_.count(), kNotJoined),
+      upstreams_(trunks.port_count(), Upstream{StreamSet(streams_)}) {}
+
+void Joins::replant(const Plant& plant) {
+  streams_ = Streams(plant);
+  port_of_.resize(streams_.count(), kNotJoined);
+  for (Upstream& upstream : upstreams_) upstream.joined.grow(streams_);
+  upstreams_.resize(trunks_.port_count(), Upstream{StreamSet(streams_)});
+}
+
+std::uint8_t Joins::port_toward(StreamId stream) const {
+  return paths_.upstream(self_, streams_.flow(stream), streams_.plane(stream)).value_or(kNoPath);
+}
+
+void Joins::join(StreamId stream, std::optional<std::uint16_t> from) {
+  const std::uint8_t port = port_of_[stream] = port_toward(stream);
+  if (port == kNoPath) return;
+  upstreams_[port].joined.add(stream);
+  wire::Want& want = *message_with_room(port).add_wants();
+  want.set_stream(stream);
+  if (from) want.set_first(*from);
+}
+
+void Joins::leave(StreamId stream) {
+  const std::uint8_t port = std::exchange(port_of_[stream], kNotJoined);
+  if (port >= kNoPath) return;
+  upstreams_[port].joined.remove(stream);
+  // A receiver applies a message's leaves before its wants, so an unsent join must go first.
+  if (upstreams_[port].unsent.wants_size() > 0) send(port);
+  message_with_room(port).add_leaves(stream);
+}
+
+void Joins::request(StreamId stream, PacketRange range) {
+  const std::uint8_t port = port_of_[stream];
+  if (port >= kNoPath) return;
+  wire::Want& want = *message_with_room(port).add_wants();
+  want.set_stream(stream);
+  want.set_first(range.first);
+  want.set_count(range.count);
+}
+
+void Joins::follow_paths(const std::function<std::optional<std::uint16_t>(StreamId)>& resume) {
+  if (std::exchange(paths_version_, paths_.version()) == paths_.version()) return;
+  std::vector<StreamId> moved;
+  for (StreamId stream = 0; stream < port_of_.size(); ++stream) {
+    if (joined(stream) && port_of_[stream] != port_toward(stream)) moved.push_back(stream);
+  }
+  for (const StreamId stream : moved) leave(stream);
+  for (const StreamId stream : moved) join(stream, resume(stream));
+}
+
+wire::TrunkMessage& Joins::message_with_room(PortId port) {
+  constexpr std::size_t kWantBytes = 16;
+  constexpr std::size_t kLeaveBytes = 3;
+  wire::TrunkMessage& message = upstreams_[port].unsent;
+  const std::size_t size = (message.wants_size() + 1) * kWantBytes + message.leaves_size() * kLeaveBytes;
+  if (size > trunks_.control_room(port)) send(port);
+  return message;
+}
+
+void Joins::send(PortId port) {
+  wire::TrunkMessage& message = upstreams_[port].unsent;
+  trunks_.send(port, message.wants_size() > 0 ? Lane::urgent : Lane::live, message);
+}
+
+void Joins::flush() {
+  for (PortId port = 0; port < upstreams_.size(); ++port) {
+    if (upstreams_[port].unsent.wants_size() > 0) send(port);
+  }
+}
+
+void Joins::restate(PortId port, wire::Hello& hello) {
+  Upstream& upstream = upstreams_[port];
+  if (upstream.unsent.leaves_size() > 0) send(port);
+  const Bytes rest = upstream.joined.bytes().subspan(upstream.restated_to);
+  Bytes part = rest.first(std::min(rest.size(), trunks_.control_room(port)));
+  hello.set_first_byte(upstream.restated_to);
+  hello.set_byte_count(part.size());
+  upstream.restated_to = part.size() == rest.size() ? 0 : upstream.restated_to + part.size();
+  while (!part.empty() && part.back() == 0) part = part.first(part.size() - 1);
+  hello.mutable_joined()->assign(part.begin(), part.end());
+}
+
+}  // namespace fabric

@@ -1,0 +1,64 @@
+// The streams that a process has asked its neighbours for.
+#pragma once
+
+#include <functional>
+
+#include "mesh/trunks.h"
+#include "plant/paths.h"
+
+namespace fabric {
+
+class Joins {
+ public:
+  Joins(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks);
+
+  void replant(const Plant& plant);  // after the trunks
+
+  bool joined(StreamId stream) const { return port_of_[stream] != kNotJoined; }
+  void expect(StreamId stream) const { __builtin_prefetch(&port_of_[stream]); }
+  bool comes_from(StreamId stream, PortId port) const { return port_of_[stream] == port; }
+
+  // Joins toward the stream's source, or as soon as there is a path. `from` asks for backfill too.
+  void join(StreamId stream, std::optional<std::uint16_t> from);
+  void leave(StreamId stream);
+
+  // Asks again for packets of a joined stream.
+  void request(StreamId stream, PacketRange range);
+
+  // Moves the joins whose path has changed. `resume` says where a moved stream should take up again.
+  void follow_paths(const std::function<std::optional<std::uint16_t>(StreamId)>& resume);
+
+  // Sends the joins and requests made since the last call. Leaves wait for one of those, or for a hello.
+  void flush();
+
+  // Restates the next part of the joins on a port, which repairs whatever its neighbour has lost.
+  void restate(PortId port, wire::Hello& hello);
+
+  bool empty() const {
+    return std::ranges::all_of(port_of_, [](std::uint8_t port) { return port == kNotJoined; });
+  }
+
+ private:
+  static constexpr std::uint8_t kNotJoined = 0xFF;
+  static constexpr std::uint8_t kNoPath = 0xFE;
+
+  struct Upstream {
+    StreamSet joined;
+    wire::TrunkMessage unsent;
+    std::size_t restated_to = 0;
+  };
+
+  std::uint8_t port_toward(StreamId stream) const;
+  wire::TrunkMessage& message_with_room(PortId port);
+  void send(PortId port);
+
+  ProcessId self_;
+  Streams streams_;
+  const Paths& paths_;
+  Trunks& trunks_;
+  std::uint64_t paths_version_;
+  Table<std::uint8_t> port_of_;
+  std::vector<Upstream> upstreams_;
+};
+
+}  // namespace fabric

@@ -1,0 +1,177 @@
+#include "mesh/link_states.h"
+
+#include <boost/container_hash/hash.hpp>
+
+namespace fabric {
+namespace {
+
+// Processes start one after another, and a plant that starts whole should flood nothing.
+constexpr Nanos kStartGrace = 1s;
+constexpr Nanos kEditionSpread = 1s;     // until every process has taken it up, as a rule
+constexpr Nanos kTakesUnderWay = 200ms;  // their frames leave no time for their flows to move
+constexpr Nanos kBlueLag = 300ms;        // so that one plane carries each flow while the other moves it
+constexpr PortMask kAllPorts = ~PortMask{0};
+constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change still on its way
+
+std::uint64_t digest_of(ProcessId origin, std::uint64_t version, PortMask down, bool drained) {
+  return version == 0 ? 0 : boost::hash_value(std::tuple(origin, version, down, drained));
+}
+
+}  // namespace
+
+LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks& trunks, LocalTime now)
+    : plant_(&plant),
+      self_(self),
+      paths_(paths),
+      trunks_(trunks),
+      states_(plant.processes.size()),
+      polled_(now) {
+  add_ports(now + kStartGrace);
+  note_ports();
+  closed_ = left_ = removed_;
+  for (LinkId link = plant.edition.first.links; link < plant.links.size(); ++link)
+    paths.set_link_up(link, false);
+}
+
+void LinkStates::add_ports(LocalTime silent_at) {
+  for (const Port& port : std::span(plant_->processes[self_].ports).subspan(neighbours_.size())) {
+    const bool blue = !plant_->links[port.link].planes.has(Plane::red);
+    neighbours_.push_back({.silent_at = silent_at, .lag = blue ? kBlueLag : 0ms});
+  }
+}
+
+void LinkStates::note_ports() {
+  const std::vector<Port>& ports = plant_->processes[self_].ports;
+  for (PortId id = 0; id < ports.size(); ++id) {
+    if (ports[id].link >= plant_->edition.first.links) added_ |= port_bit(id);
+    if (plant_->links[ports[id].link].removed) removed_ |= port_bit(id);
+  }
+}
+
+void LinkStates::replant(LocalTime now, const Plant& plant) {
+  const std::size_t known = std::exchange(plant_, &plant)->links.size();
+  states_.resize(std::max(states_.size(), plant.processes.size()));
+  for (PortId port = neighbours_.size(); port < trunks_.port_count(); ++port) held_ |= port_bit(port);
+  add_ports(now);
+  note_ports();
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    const Nanos wait = (removed_ & port_bit(port)) != 0 ? kTakesUnderWay : kEditionSpread;
+    neighbours_[port].follows_at = now + wait + neighbours_[port].lag;
+  }
+  close_at_ = now + kEditionSpread;
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) paths_.set_drained(id, states_[id].drained);
+  const bool routes_media = plant.processes[self_].role != Role::registry;
+  for (LinkId link = 0; link < plant.links.size(); ++link) {
+    if (link >= known) judge_links(plant.links[link].a);
+    if (plant.links[link].removed && !routes_media) paths_.set_link_up(link, false);
+  }
+}
+
+void LinkStates::fill(LocalTime now, PortId port, wire::Hello& hello) const {
+  hello.set_hears_you(now < neighbours_[port].silent_at);
+  hello.set_digest(digest_);
+}
+
+void LinkStates::on_hello(PortId port, const wire::Hello& hello) {
+  Neighbour& neighbour = neighbours_[port];
+  neighbour.hears_us = hello.hears_you();
+  if (hello.digest() == digest_) neighbour.returning = false;
+  neighbour.digests_differed = hello.digest() == digest_ ? 0 : neighbour.digests_differed + 1;
+  if (neighbour.digests_differed < kDigestPatience) return;
+  neighbour.digests_differed = 0;
+  for (ProcessId origin = 0; origin < states_.size(); ++origin) {
+    if (states_[origin].version != 0) untold_[origin] |= port_bit(port);
+  }
+}
+
+// News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
+void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
+  const State news{state.version(), state.down(), state.drained()};
+  if (state.origin() >= kMaxProcesses) return;
+  states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
+  if (news > states_[state.origin()]) adopt(state.origin(), news, ~port_bit(port));
+}
+
+void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
+  const State old = std::exchange(states_[origin], state);
+  digest_ ^= digest_of(origin, old.version, old.down, old.drained) ^
+             digest_of(origin, state.version, state.down, state.drained);
+  untold_[origin] = tell;
+  if (origin >= plant_->processes.size()) return;
+  paths_.set_drained(origin, state.drained);
+  judge_links(origin);
+}
+
+bool LinkStates::says_down(ProcessId origin, PortId port) const {
+  const bool added = plant_->processes[origin].ports[port].link >= plant_->edition.first.links;
+  return ((states_[origin].down & port_bit(port)) != 0) != added;
+}
+
+void LinkStates::judge_links(ProcessId origin) {
+  const std::vector<Port>& ports = plant_->processes[origin].ports;
+  for (PortId id = 0; id < ports.size(); ++id) {
+    const Port& port = ports[id];
+    paths_.set_link_up(port.link, !says_down(origin, id) && !says_down(port.peer, port.peer_port));
+  }
+}
+
+void LinkStates::set_drained(bool drained) {
+  const State own = states_[self_];
+  if (own.drained != drained) adopt(self_, {own.version + 1, own.down, drained}, kAllPorts);
+}
+
+PortMask LinkStates::poll(LocalTime now) {
+  // A leap of this process's own oscillator says nothing of its neighbours.
+  if (const Nanos gap = now - std::exchange(polled_, now); gap > kHelloInterval || gap < 0ns) {
+    for (PortId port = 0; port < neighbours_.size(); ++port) {
+      // One that was heard since a leap back is timed by the new reading already.
+      const Nanos shift = (silent_ & port_bit(port)) != 0 ? gap : std::max(gap, 0ns);
+      neighbours_[port].silent_at = std::min(neighbours_[port].silent_at + shift, now + kLinkTimeout);
+    }
+  }
+  if (now >= close_at_) {
+    close_at_ = LocalTime::max();
+    closed_ = removed_;
+  }
+  PortMask silent = closed_;
+  PortMask down = 0;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    Neighbour& neighbour = neighbours_[port];
+    if (now >= neighbour.follows_at) {
+      neighbour.follows_at = LocalTime::max();
+      held_ &= ~port_bit(port);
+      left_ |= removed_ & port_bit(port);
+    }
+    if (now >= neighbour.silent_at) {
+      silent |= port_bit(port);
+      neighbour.returning = true;
+    }
+    // Flows that moved to a router with an old map would be lost there until it had caught up.
+    if (neighbour.returning || !neighbour.hears_us) down |= port_bit(port);
+  }
+  down = (down | left_ | held_) ^ added_;
+  if (down != states_[self_].down)
+    adopt(self_, {states_[self_].version + 1, down, states_[self_].drained}, kAllPorts);
+  if (!untold_.empty()) flood();
+  return silent & ~std::exchange(silent_, silent);
+}
+
+void LinkStates::flood() {
+  constexpr std::size_t kStateBytes = 32;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    for (const auto& [origin, ports] : untold_) {
+      if ((ports & ~closed_ & port_bit(port)) == 0) continue;
+      wire::LinkState& state = *message_.add_link_states();
+      state.set_origin(origin);
+      state.set_version(states_[origin].version);
+      state.set_down(states_[origin].down);
+      state.set_drained(states_[origin].drained);
+      const bool full = (message_.link_states_size() + 1) * kStateBytes > trunks_.control_room(port);
+      if (full) trunks_.send(port, Lane::live, message_);
+    }
+    if (message_.link_states_size() > 0) trunks_.send(port, Lane::live, message_);
+  }
+  untold_.clear();
+}
+
+}  // namespace fabric

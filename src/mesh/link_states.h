@@ -1,0 +1,80 @@
+// Which links are up: hellos watch a process's own, and flooding spreads every change to the whole plant.
+#pragma once
+
+#include <map>
+
+#include "mesh/trunks.h"
+#include "plant/paths.h"
+
+namespace fabric {
+
+inline constexpr Nanos kHelloInterval = 40ms;
+inline constexpr Nanos kLinkTimeout = 160ms;
+
+class LinkStates {
+ public:
+  LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks& trunks, LocalTime now);
+
+  // After the paths and the trunks. An added or removed link moves flows as one that comes up or goes down
+  // does, by flooding, since processes take up an edition at different moments.
+  void replant(LocalTime now, const Plant& plant);
+
+  // Its link was removed, and has had time to empty. Nothing may be sent on it.
+  bool closed(PortId port) const { return (closed_ & port_bit(port)) != 0; }
+
+  // Anything at all has arrived on the port.
+  void heard(LocalTime now, PortId port) { neighbours_[port].silent_at = now + kLinkTimeout; }
+  void on_hello(PortId port, const wire::Hello& hello);
+  void on_link_state(PortId port, const wire::LinkState& state);
+  void fill(LocalTime now, PortId port, wire::Hello& hello) const;
+
+  // Until this is called, a restarted router keeps what its neighbours remember of it.
+  void set_drained(bool drained);
+
+  // Judges the process's own links and floods what has changed. Returns the ports that have fallen silent.
+  PortMask poll(LocalTime now);
+
+ private:
+  struct State {
+    std::uint64_t version = 0;
+    PortMask down = 0;  // the other way round for added links, so that they are down until both ends speak
+    bool drained = false;
+
+    auto operator<=>(const State&) const = default;
+  };
+  struct Neighbour {
+    LocalTime silent_at;
+    bool hears_us = true;
+    bool returning = false;  // from silence, and it does not yet know which links are up
+    int digests_differed = 0;
+    Nanos lag{0};                             // of its plane, in following an edition
+    LocalTime follows_at = LocalTime::max();  // its link was just added or removed
+  };
+
+  void adopt(ProcessId origin, State state, PortMask tell);
+  void judge_links(ProcessId origin);
+  bool says_down(ProcessId origin, PortId port) const;
+  void add_ports(LocalTime silent_at);
+  void note_ports();
+  void flood();
+
+  const Plant* plant_;
+  ProcessId self_;
+  Paths& paths_;
+  Trunks& trunks_;
+  std::vector<Neighbour> neighbours_;
+  std::vector<State> states_;
+  LocalTime polled_;
+  std::map<ProcessId, PortMask> untold_;
+  std::uint64_t digest_ = 0;
+  PortMask silent_ = 0;
+  PortMask added_ = 0;  // by later editions
+  PortMask removed_ = 0;
+  PortMask left_ = 0;  // removed, and flooded as down
+  PortMask closed_ = 0;
+  PortMask held_ = 0;  // just added, and down until every process knows of them
+  LocalTime close_at_ = LocalTime::max();
+  wire::TrunkMessage message_;
+};
+
+}  // namespace fabric

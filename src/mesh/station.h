@@ -1,0 +1,96 @@
+// What every process has: a clock, trunks to its neighbours, and a view of the plant's links.
+#pragma once
+
+#include "clock/clock.h"
+#include "mesh/forwarder.h"
+#include "mesh/link_states.h"
+
+namespace fabric {
+
+// A role derives from this, and adds what it does with media and control messages.
+class Station : public Machine {
+ public:
+  void on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) final;
+  void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) final;
+  void on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool insist) final;
+  LocalTime poll(LocalTime now) final;
+
+  // Moves on to a later edition, which lives until the next.
+  virtual void replant(LocalTime now, const Plant& plant);
+
+  virtual void count(const CounterSink& sink) const;
+
+  const Clock& clock() const { return clock_; }
+  const Paths& paths() const { return paths_; }
+  std::uint64_t bytes_sent(PortId port) const { return trunks_.bytes_sent(port); }
+
+ protected:
+  Station(const Plant& plant, ProcessId self, Io& io, LocalTime now);
+
+  // The role's share of a poll. Returns when it must run again at the latest; the next tick comes anyway.
+  virtual LocalTime work(LocalTime now, bool tick) = 0;
+
+  // Acts on control datagrams, and calls media(packets, live) for the rest. Every stream is first shown to
+  // `expect`, so that the tables it needs can be fetched while the other labels are read.
+  template <class Expect, class Media>
+  void receive(LocalTime now, PortId port, Datagrams datagrams, Expect expect, Media media) {
+    link_states_.heard(now, port);
+    if (const std::size_t most = datagrams.bytes.size() / wire::kRtpHeaderBytes; most > packets_.size()) {
+      packets_.resize(most);
+    }
+    TrunkPacket* end = packets_.data();
+    wire::TrunkKind gathered = wire::TrunkKind::live;
+    const auto hand_over = [&] {
+      if (end != packets_.data())
+        media(std::span<const TrunkPacket>(packets_.data(), end), gathered == wire::TrunkKind::live);
+      end = packets_.data();
+    };
+    wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
+      if (kind != gathered) hand_over();
+      gathered = kind;
+      const auto gather = [&](StreamId stream, Bytes packet) {
+        // Each label says where the next is, so without this the walk would wait for every one.
+        for (std::size_t line = 0; line < 3; ++line)
+          __builtin_prefetch(packet.data() + 2048 + line * kCacheLine);
+        expect(stream);
+        *end++ = {packet.data(), static_cast<std::uint32_t>(packet.size()), stream};
+      };
+      const bool good = kind == wire::TrunkKind::live || kind == wire::TrunkKind::backlog
+                            ? wire::for_each_packet(body, streams_.count(), gather)
+                            : kind == wire::TrunkKind::control && on_trunk_control(now, port, body);
+      if (!good) ++datagrams_malformed_;
+    });
+    hand_over();
+  }
+
+  // Sends what is queued without waiting for the tick, so that what it points to can be let go.
+  void flush_early(LocalTime now);
+
+  const Streams& streams() const { return streams_; }
+  LinkStates& link_states() { return link_states_; }
+  Joins& joins() { return joins_; }
+  Forwarder& forwarder() { return forwarder_; }
+
+ private:
+  bool on_trunk_control(LocalTime now, PortId port, Bytes body);
+  void watch_links(LocalTime now);
+
+  Io& io_;
+  ProcessId self_;
+  Streams streams_;
+  Clock clock_;
+  Paths paths_;
+  Trunks trunks_;
+  LinkStates link_states_;
+  Joins joins_;
+  Forwarder forwarder_;
+  Nanos beat_;  // the plant's tick
+  Nanos tick_;
+  LocalTime next_tick_;
+  LocalTime next_hello_;
+  wire::TrunkMessage message_;
+  Table<TrunkPacket> packets_;
+  std::uint64_t datagrams_malformed_ = 0;
+};
+
+}  // namespace fabric

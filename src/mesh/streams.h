@@ -1,0 +1,84 @@
+// Streams: a flow on one plane, as trunks label it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/wire/trunk.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+using wire::StreamId;
+using PortMask = std::uint64_t;
+
+constexpr PortMask port_bit(PortId port) { return PortMask{1} << port; }
+
+// Red streams come first, so that a router of one plane touches half of its tables. Those of flows that a
+// later edition added follow in pairs, so that no label changes.
+class Streams {
+ public:
+  explicit Streams(const Plant& plant)
+      : flows_(plant.flows.size()), first_(std::min(flows_, plant.edition.first.flows)) {}
+
+  std::size_t count() const { return 2 * std::size_t{flows_}; }
+  StreamId of(FlowId flow, Plane plane) const {
+    return plane == Plane::red ? (flow < first_ ? flow : 2 * flow)
+                               : flow + (flow < first_ ? first_ : flow + 1);
+  }
+  FlowId flow(StreamId stream) const {
+    if (stream >= 2 * first_) [[unlikely]]
+      return stream / 2;
+    return stream < first_ ? stream : stream - first_;
+  }
+  Plane plane(StreamId stream) const {
+    if (stream >= 2 * first_) [[unlikely]]
+      return static_cast<Plane>(stream % 2);
+    return stream < first_ ? Plane::red : Plane::blue;
+  }
+
+ private:
+  std::uint32_t flows_;
+  std::uint32_t first_;
+};
+
+struct TrunkPacket {
+  const std::uint8_t* data;
+  std::uint32_t size;
+  StreamId stream;
+
+  Bytes bytes() const { return {data, size}; }
+};
+
+// A set of streams, in the form that hellos carry.
+class StreamSet {
+ public:
+  explicit StreamSet(const Streams& streams) : bits_((streams.count() + 7) / 8) {}
+
+  void grow(const Streams& streams) { bits_.resize((streams.count() + 7) / 8); }
+
+  bool has(StreamId stream) const { return (bits_[stream / 8] >> stream % 8 & 1) != 0; }
+  void add(StreamId stream) { bits_[stream / 8] |= 1 << stream % 8; }
+  void remove(StreamId stream) { bits_[stream / 8] &= ~(1 << stream % 8); }
+  Bytes bytes() const { return bits_; }
+
+ private:
+  std::vector<std::uint8_t> bits_;
+};
+
+// A run of one stream's packets, by RTP sequence number.
+struct PacketRange {
+  static constexpr std::uint16_t kLongest = 0x7FFF;
+
+  std::uint16_t first = 0;
+  std::uint16_t count = 0;  // 0: up to the newest
+
+  std::uint16_t length() const { return count == 0 ? kLongest : count; }
+  bool contains(std::uint16_t sequence) const { return offset(sequence) < length(); }
+  std::uint16_t offset(std::uint16_t sequence) const { return sequence - first; }
+  bool covers(PacketRange other) const {
+    return contains(other.first) && (count == 0 || offset(other.first) + other.length() <= count);
+  }
+};
+
+}  // namespace fabric

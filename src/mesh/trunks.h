@@ -1,0 +1,62 @@
+// The sending ends of one process's trunks.
+#pragma once
+
+#include "base/io/counters.h"
+#include "base/wire/trunk.pb.h"
+#include "mesh/streams.h"
+
+namespace fabric {
+
+// The packets waiting for one lane of one trunk. Their bytes stay where they are until they are sent.
+class TrunkQueue {
+ public:
+  void add(StreamId stream, Bytes packet) {
+    packets_.push_back({packet.data(), static_cast<std::uint32_t>(packet.size()), stream});
+    __builtin_prefetch(&packets_.back() + 32, 1);
+    bytes_ += wire::kLabelBytes + packet.size();
+  }
+
+  std::uint64_t bytes() const { return bytes_; }  // ever queued
+
+ private:
+  friend class Trunks;
+
+  Table<TrunkPacket> packets_;
+  std::uint64_t bytes_ = 0;
+};
+
+class Trunks {
+ public:
+  Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now);
+
+  void replant(const Plant& plant, ProcessId self);
+
+  std::size_t port_count() const { return live_.size(); }
+  TrunkQueue& live(PortId port) { return live_[port]; }
+  TrunkQueue& backlog(PortId port) { return backlog_[port]; }
+  std::uint64_t bytes_sent(PortId port) const { return live_[port].bytes() + backlog_[port].bytes(); }
+
+  // How much of a control message's size is free for its lists.
+  std::size_t control_room(PortId port) const;
+
+  // Numbers the message, sends it, and clears it for reuse.
+  void send(PortId port, Lane lane, wire::TrunkMessage& message);
+
+  void flush_live();
+  void flush_backlog();
+  void count(const CounterSink& sink) const;
+
+ private:
+  void flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind);
+
+  Io& io_;
+  std::vector<TrunkQueue> live_;
+  std::vector<TrunkQueue> backlog_;
+  Table<std::uint8_t> batch_;  // every trunk is packed in this one, which so stays in the cache
+  std::uint64_t oversized_ = 0;
+  std::vector<std::size_t> datagram_bytes_;
+  std::vector<std::uint8_t> control_;
+  std::uint64_t sequence_;
+};
+
+}  // namespace fabric

@@ -1,1 +1,0 @@
-fabric_library(node fabric_router fabric_media)

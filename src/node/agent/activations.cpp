@@ -1,0 +1,41 @@
+#include "node/agent/activations.h"
+
+#include "control/codec.h"
+#include "control/timing.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::size_t kMaxCalls = 4096;
+
+}  // namespace
+
+void Activations::send(LocalTime now, pb::Request request, SalvoCallback done) {
+  const Contacts::Replica* replica = contacts_.lessor(now);
+  if (!replica || calls_.size() >= kMaxCalls) {
+    return done(bare_result(request.id(), Outcome::rejected, Refusal::unavailable,
+                            replica ? "too many requests are waiting at this node"
+                                    : "this node has no contact with a replica that has a quorum"));
+  }
+  *request.mutable_echo() = replica->ticket;
+  request.set_call(++next_call_);
+  const SteadyTime deadline = contacts_.clock().at(now) + timing::kRequestLife + timing::kReportPeriod;
+  calls_[next_call_] = {request.id(), deadline, std::move(done)};
+  pb::Control message;
+  *message.mutable_request() = std::move(request);
+  channel_.send(replica->id, message);
+}
+
+void Activations::on_answer(const pb::Answer& answer) {
+  auto call = calls_.extract(answer.call());
+  if (call) call.mapped().done(std::make_shared<const SalvoResult>(decode(answer.result())));
+}
+
+void Activations::expire(LocalTime now) {
+  while (!calls_.empty() && calls_.begin()->second.deadline <= contacts_.clock().at(now)) {
+    Call call = std::move(calls_.extract(calls_.begin()).mapped());
+    call.done(bare_result(call.id, Outcome::unknown, Refusal::none, "the registry did not answer in time"));
+  }
+}
+
+}  // namespace fabric

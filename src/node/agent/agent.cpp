@@ -1,0 +1,264 @@
+#include "node/agent/agent.h"
+
+#include "control/codec.h"
+#include "control/timing.h"
+
+namespace fabric {
+
+Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, MediaAccess& media,
+             LocalTime now)
+    : plant_(&plant),
+      self_(self),
+      clock_(clock),
+      media_(media),
+      channel_(io, plant),
+      contacts_(plant, self, io.random(), timing::kReportPeriod, now),
+      activations_(channel_, contacts_, io.random() / 2) {
+  set_destinations();
+}
+
+void Agent::replant(const Plant& plant) {
+  for (std::uint32_t slot : std::exchange(to_refresh_, {})) refresh(slot);
+  for (std::size_t slot = 0; slot < crosspoints_.size(); ++slot) {
+    if (!plant.destinations[crosspoints_[slot].id()].removed) continue;
+    crosspoints_[slot].release_all();
+    needing_new_frame_ -= lines_[slot].needs_new_frame ? 1 : 0;
+  }
+  plant_ = &plant;
+  channel_.replant(plant);
+  contacts_.replant(plant);
+  blemishes_.replant(plant);
+  set_destinations();
+}
+
+// Those that it had already move to their new slots.
+void Agent::set_destinations() {
+  const std::vector<DestinationId>& destinations = plant_->processes[self_].destinations;
+  const std::vector<Line> lines = std::exchange(lines_, std::vector<Line>(destinations.size()));
+  std::vector<Reported> reported = std::exchange(reported_, std::vector<Reported>(destinations.size()));
+  std::vector<Crosspoint> crosspoints = std::exchange(crosspoints_, {});
+  const std::size_t known = slots_.size();
+  slots_.resize(plant_->destinations.size());
+  crosspoints_.reserve(destinations.size());
+  for (DestinationId id : destinations) {
+    const std::size_t slot = crosspoints_.size();
+    const std::size_t was = std::exchange(slots_[id], slot);
+    if (id >= known) {
+      crosspoints_.emplace_back(id, plant_->destinations[id], media_, takes_);
+      continue;
+    }
+    lines_[slot] = lines[was];
+    lines_[slot].route = crosspoints_.emplace_back(std::move(crosspoints[was])).active();
+    reported_[slot] = std::move(reported[was]);
+  }
+}
+
+RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool last_chance) {
+  const std::uint32_t slot = slots_[destination];
+  if (frame < lines_[slot].attention) [[likely]] {
+    return {lines_[slot].route};
+  }
+  return crosspoints_[slot].choose(frame, last_chance);
+}
+
+void Agent::played(LocalTime now, const OutputFrame& frame) {
+  played_at_ = contacts_.clock().at(now);
+  const std::uint32_t slot = slots_[frame.destination];
+  Line& line = lines_[slot];
+  line.last_frame = frame.frame;
+  line.alignment = frame.alignment;
+  line.mark = Mark::none;
+  for (std::size_t level = frame.levels.size(); level-- > 0;) {
+    if (frame.levels[level].mark <= Mark::unrouted) continue;
+    line.mark = frame.levels[level].mark;
+    line.marked_level = level;
+  }
+  if (line.mark != Mark::none && line.route != nullptr) [[unlikely]] {
+    blemishes_.note(frame.destination, frame.frame, *line.route, line.mark, line.marked_level);
+  }
+  if (frame.frame < line.attention) [[likely]] {
+    return;
+  }
+  crosspoints_[slot].played(frame.frame);
+  to_refresh_.push_back(slot);  // later, since playout may still be using what this would release
+}
+
+void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) {
+  Pooled<pb::Control> control;
+  if (!control.parse(message) || std::ranges::count(plant_->replicas, from) == 0) {
+    ++malformed_;
+  } else if (control->has_edition()) {
+    if (on_edition) on_edition(control->edition());
+  } else if (!channel_.same_plant(*control)) {
+    ++other_plant_;
+  } else if (control->has_grant()) {
+    on_grant(now, from, control->grant());
+  } else if (control->has_answer()) {
+    activations_.on_answer(control->answer());
+  } else if (control->has_probe()) {
+    contacts_.report_by({});
+  } else if (control->has_hint() && clock_.locked()) {
+    on_hint(clock_.plant_time(now), control->hint());
+  } else if (control->has_push() && clock_.locked()) {
+    on_push(control->push());
+  }
+}
+
+bool Agent::is_mine(DestinationId destination) const {
+  return destination < slots_.size() && plant_->destinations[destination].node == self_;
+}
+
+// Formats are left to playout, which marks a level that its flow does not fit, as a first route may not.
+bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
+  return std::ranges::equal(flows, plant_->destinations[destination].levels,
+                            [&](FlowId flow, const Level& level) {
+                              if (!is_flow(flow)) return true;
+                              return flow < plant_->flows.size() && !plant_->flows[flow].removed &&
+                                     plant_->flows[flow].format.essence == level.format.essence;
+                            });
+}
+
+void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
+  std::span<const std::uint32_t> rest(hint.flows().data(), hint.flows_size());
+  for (DestinationId destination : hint.destinations()) {
+    if (!is_mine(destination) || plant_->destinations[destination].levels.size() > rest.size()) {
+      ++malformed_;
+      return;
+    }
+    Flows flows = decode_flows(rest.first(plant_->destinations[destination].levels.size()));
+    rest = rest.subspan(flows.size());
+    if (!is_sound(destination, flows)) continue;  // the leader will reject this route
+    crosspoints_[slots_[destination]].hint(hint.key(), std::move(flows), now, decode_time(hint.not_before()));
+    refresh(slots_[destination]);
+  }
+}
+
+// Loans follow one replica, since the others may be a little ahead or behind.
+void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
+  // Frames that have been output so far may then be of any age.
+  if (contacts_.shows_lost_time(now, from, grant)) {
+    for (std::size_t slot = 0; slot < reported_.size(); ++slot) {
+      reported_[slot].last_frame = lines_[slot].last_frame;
+      reported_[slot].advanced = {};
+    }
+  }
+  contacts_.on_grant(now, from, grant);
+  if (!grant.lease() || std::ranges::equal(lent_, grant.lent())) return;
+  const Contacts::Replica* lessor = contacts_.lessor(now);
+  if (lessor == nullptr || lessor->id != from) return;
+  lent_.assign(grant.lent().begin(), grant.lent().end());
+  if (watcher_ != nullptr) watcher_->on_loans();
+}
+
+void Agent::on_push(const pb::Push& push) {
+  if (!enter_era(push)) return;
+  // One entry's push may be old news from a replica that is catching up, and is no route to start on.
+  if (revision_ == 0 && push.since() > 0) return contacts_.report_by({});
+  for (const pb::Timeline& message : push.timelines()) {
+    const DestinationId destination = message.destination();
+    Timeline timeline = decode(message);
+    const auto sound_take = [&](const Take& take) { return is_sound(destination, take.flows); };
+    if (!is_mine(destination) || !is_sound(destination, timeline.base) ||
+        std::ranges::count(timeline.base, kKeepFlow) != 0 ||
+        !std::ranges::all_of(timeline.takes, sound_take)) {
+      ++malformed_;
+      return;
+    }
+    if (!timeline.withdrawn.empty()) contacts_.report_by({});  // a cancel's answer waits for that
+    crosspoints_[slots_[destination]].update(std::move(timeline));
+    refresh(slots_[destination]);
+  }
+  for (const pb::Setting& setting : push.settings()) keep(setting);
+  if (push.since() <= revision_) {
+    revision_ = std::max(revision_, push.revision());
+  } else {
+    contacts_.report_by({});  // a push was lost, and the report will fetch it
+  }
+}
+
+// A new era starts with a push of everything, and an old epoch never comes back.
+bool Agent::enter_era(const pb::Push& push) {
+  const Era era = decode(push.era());
+  if (era == era_) return true;
+  if (shuns(era_, era)) return false;
+  if (push.since() != 0) {
+    contacts_.report_by({});
+    return false;
+  }
+  era_ = era;
+  revision_ = 0;
+  for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
+  for (const auto& [key, setting] : std::exchange(settings_, {})) {
+    if (watcher_ != nullptr) watcher_->on_setting(key);
+  }
+  return true;
+}
+
+void Agent::keep(const pb::Setting& setting) {
+  SettingPtr& kept = settings_[setting.key()];
+  if (kept && kept->revision() >= setting.revision()) return;
+  kept = std::make_shared<const pb::Setting>(setting);
+  if (watcher_ != nullptr) watcher_->on_setting(setting.key());
+}
+
+void Agent::refresh(std::size_t slot) {
+  Crosspoint& crosspoint = crosspoints_[slot];
+  Line& line = lines_[slot];
+  crosspoint.adjust_holds();
+  line.route = crosspoint.active();
+  line.attention = crosspoint.attention();
+  if (watcher_ != nullptr) watcher_->on_takes(crosspoint.id());
+  if (line.needs_new_frame == crosspoint.needs_new_frame()) return;
+  line.needs_new_frame = !line.needs_new_frame;
+  if (line.needs_new_frame) {
+    ++needing_new_frame_;
+    contacts_.report_by({});
+  } else {
+    --needing_new_frame_;
+  }
+}
+
+LocalTime Agent::poll(LocalTime now) {
+  for (std::uint32_t slot : to_refresh_) refresh(slot);
+  to_refresh_.clear();
+  activations_.expire(now);
+  if (!locked_ && clock_.locked()) {
+    locked_ = true;
+    contacts_.report_by({});
+  }
+
+  std::optional<pb::Report> common;
+  const LocalTime next = contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
+    if (!common) common = survey(now);
+    message.mutable_report()->MergeFrom(*common);
+    add_observations(replica.report_number, *message.mutable_report());
+    channel_.send(replica.id, message);
+  });
+  if (!common || needing_new_frame_ == 0 || !has_lease(now)) return next;
+  contacts_.report_by(contacts_.clock().now() + timing::kMissRepeat);
+  return std::min(next, now + timing::kMissRepeat);
+}
+
+void Agent::submit(LocalTime now, const SalvoRequest& request, SalvoCallback done) {
+  pb::Request message;
+  encode(request, message);
+  activations_.send(now, std::move(message), std::move(done));
+}
+
+void Agent::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+  pb::Request message;
+  message.set_id(std::move(id));
+  message.set_who(std::move(who));
+  message.set_cancel(true);
+  activations_.send(now, std::move(message), std::move(done));
+}
+
+void Agent::count(const CounterSink& sink) const {
+  sink("takes_fired", takes_.fired);
+  sink("takes_missed", takes_.missed);
+  sink("hints_expired", takes_.hints_expired);
+  sink("control_malformed", malformed_);
+  sink("control_from_other_plant", other_plant_);
+}
+
+}  // namespace fabric

@@ -1,0 +1,118 @@
+// A node's side of the registry: it holds the node's routes, fires its takes and reports what played.
+#pragma once
+
+#include "clock/clock.h"
+#include "control/observation.h"
+#include "control/setting.h"
+#include "node/agent/activations.h"
+#include "node/agent/blemishes.h"
+#include "node/agent/crosspoint.h"
+
+namespace fabric {
+
+// Told of changes while the agent is in the middle of them, so it should only take note.
+class AgentWatcher {
+ public:
+  virtual ~AgentWatcher() = default;
+
+  virtual void on_setting(const std::string& key) = 0;
+  virtual void on_takes(DestinationId destination) = 0;  // its route or its takes may have changed
+  virtual void on_loans() = 0;
+};
+
+// Give it control messages before playout runs, and poll it after playout and before joins are sent.
+class Agent final : public Switcher {
+ public:
+  Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, MediaAccess& media, LocalTime now);
+  Agent(const Agent&) = delete;
+
+  // Call it while the node's media still knows the destinations that are removed.
+  void replant(const Plant& plant);
+  std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
+
+  void on_control(LocalTime now, ProcessId from, std::string_view message);
+  LocalTime poll(LocalTime now);
+  void count(const CounterSink& sink) const;
+
+  RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
+  void played(LocalTime now, const OutputFrame& frame) override;
+
+  // An activation that arrived at this node. Without a lease it is rejected at once.
+  void submit(LocalTime now, const SalvoRequest& request, SalvoCallback done);
+  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
+
+  // Whether the node has two-way contact with a replica that has a quorum.
+  bool has_lease(LocalTime now) const { return contacts_.lessor(now) != nullptr; }
+
+  // What a destination of this node plays. Null until the registry has given it a route.
+  const Route* active(DestinationId destination) const { return lines_[slots_[destination]].route; }
+  const Crosspoint& crosspoint(DestinationId destination) const { return crosspoints_[slots_[destination]]; }
+
+  const SettingsByKey& settings() const { return settings_; }
+  const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
+  void watch(AgentWatcher& watcher) { watcher_ = &watcher; }
+
+ private:
+  // All that a frame with no change touches.
+  struct Line {
+    FrameNumber attention = Crosspoint::kNever;
+    const Route* route = nullptr;
+    FrameNumber last_frame;
+    Mark mark = Mark::no_routes_yet;
+    std::uint8_t marked_level = 0;
+    Alignment alignment = Alignment::none;
+    bool needs_new_frame = false;
+  };
+  struct Reported {
+    Observation observation;
+    std::uint64_t changed = 0;  // the number of the first report to say so
+    FrameNumber last_frame;
+    SteadyTime advanced;  // by when that frame was output
+  };
+
+  void set_destinations();
+  bool is_mine(DestinationId destination) const;
+  bool is_sound(DestinationId destination, const Flows& flows) const;
+  void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
+  void on_hint(PlantTime now, const pb::Hint& hint);
+  void on_push(const pb::Push& push);
+  bool enter_era(const pb::Push& push);
+  void keep(const pb::Setting& setting);
+  void refresh(std::size_t slot);
+
+  pb::Report survey(LocalTime now);
+  Observation observe(std::size_t slot, PlantTime now) const;
+  void add_observations(std::uint64_t since, pb::Report& report) const;
+
+  const Plant* plant_;
+  ProcessId self_;
+  const Clock& clock_;
+  MediaAccess& media_;
+  Channel channel_;
+  Contacts contacts_;
+  Activations activations_;
+
+  std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
+  Blemishes blemishes_{*plant_};
+  std::vector<Line> lines_;
+  std::vector<Crosspoint> crosspoints_;
+  std::vector<Reported> reported_;
+  std::vector<std::uint32_t> to_refresh_;
+  std::size_t needing_new_frame_ = 0;
+
+  SettingsByKey settings_;
+  std::vector<FlowId> lent_;
+  AgentWatcher* watcher_ = nullptr;
+
+  Era era_;
+  Revision revision_ = 0;
+  std::uint64_t report_number_ = 0;
+  SteadyTime played_at_;  // the latest frame of any destination
+  bool locked_ = false;
+
+  TakeCounts takes_;
+  std::uint64_t malformed_ = 0;
+  std::uint64_t other_plant_ = 0;
+};
+
+}  // namespace fabric

@@ -1,0 +1,75 @@
+// What a node tells the replicas.
+#include "control/codec.h"
+#include "control/timing.h"
+#include "node/agent/agent.h"
+
+namespace fabric {
+
+// The part of a report that is the same for every replica.
+pb::Report Agent::survey(LocalTime now) {
+  pb::Report report;
+  report.set_number(++report_number_);
+  report.set_locked(locked_);
+  encode(era_, *report.mutable_era());
+  report.set_revision(revision_);
+  if (!locked_) return report;
+
+  const PlantTime time = clock_.plant_time(now);
+  report.set_clock_bound(clock_.bound(now).count());
+  report.set_fired_through(epoch_ns(time));
+  report.set_decided_through(epoch_ns(time));
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    crosspoints_[slot].report(report);
+    Reported& reported = reported_[slot];
+    if (std::exchange(reported.last_frame, lines_[slot].last_frame) != lines_[slot].last_frame)
+      reported.advanced = played_at_;
+    Observation observation = observe(slot, time);
+    if (observation == reported.observation) continue;
+    reported.observation = std::move(observation);
+    reported.changed = report_number_;
+  }
+  blemishes_.report(time, report);
+  for (FlowId flow : plant_->processes[self_].flows) {
+    if (!media_.capturing(flow)) report.add_absent_flows(flow);
+  }
+  return report;
+}
+
+Observation Agent::observe(std::size_t slot, PlantTime now) const {
+  const Line& line = lines_[slot];
+  if (line.route == nullptr) return {};
+  const DestinationId destination = crosspoints_[slot].id();
+  Observation seen{.active = Flows(line.route->begin(), line.route->end()),
+                   .mark = line.mark,
+                   .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
+                   .alignment = line.alignment};
+  // A clock that has gone back holds up the output, and makes its last frame look new.
+  if (due_at(plant_->destinations[destination], line.last_frame) < now - timing::kFrameAge ||
+      contacts_.clock().now() - reported_[slot].advanced > timing::kFrameAge) {
+    seen.mark = Mark::missing;
+  }
+  std::optional<Protection> weakest;
+  for (FlowId flow : seen.active) {
+    if (is_flow(flow))
+      weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, flow));
+  }
+  seen.protection = weakest.value_or(Protection::none);
+  return seen;
+}
+
+void Agent::add_observations(std::uint64_t since, pb::Report& report) const {
+  report.set_since(since);
+  for (std::size_t slot = 0; slot < reported_.size(); ++slot) {
+    if (since != 0 && reported_[slot].changed <= since) continue;
+    const Observation& seen = reported_[slot].observation;
+    pb::Observation& out = *report.add_observations();
+    out.set_destination(crosspoints_[slot].id());
+    append_flows(*out.mutable_active(), seen.active);
+    out.set_mark(static_cast<std::uint32_t>(seen.mark));
+    out.set_marked_level(seen.marked_level);
+    out.set_alignment(static_cast<std::uint32_t>(seen.alignment));
+    out.set_protection(static_cast<std::uint32_t>(seen.protection));
+  }
+}
+
+}  // namespace fabric

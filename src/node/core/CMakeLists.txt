@@ -1,0 +1,1 @@
+fabric_library(node fabric_mesh fabric_control)

@@ -1,0 +1,107 @@
+// The flows that a node's destinations hold: their joins on both planes, and the repair of what both lose.
+#pragma once
+
+#include "clock/clock.h"
+#include "mesh/forwarder.h"
+#include "node/core/feed.h"
+
+namespace fabric {
+
+inline PacketRange range_of(PacketNumber first, PacketNumber end) {
+  return {static_cast<std::uint16_t>(first.value),
+          static_cast<std::uint16_t>(std::min<std::int64_t>(end - first, PacketRange::kLongest))};
+}
+
+class Feeds {
+ public:
+  Feeds(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Joins& joins,
+        Forwarder& forwarder);
+
+  void replant(const Plant& plant);
+
+  void hold(LocalTime now, const Destination& destination, FlowId flow, FrameNumber from);
+  void release(const Destination& destination, FlowId flow);
+
+  // Null unless the flow is held. Valid until the next hold or release.
+  const Feed* find(FlowId flow) const {
+    return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed;
+  }
+  Protection protection(LocalTime now, const Destination& destination, FlowId flow) const;
+  const ClockLedger& ledger() const { return ledger_; }
+
+  void expect(StreamId stream) const { __builtin_prefetch(&index_[streams_.flow(stream)]); }
+  void receive(std::span<const TrunkPacket> packets, bool live);
+
+  // A packet captured on this node.
+  void receive_local(FlowId flow, Bytes packet) {
+    if (!lines_.empty() && index_[flow] != kNotHeld) loop_back(flow, packet);
+  }
+
+  // Asks for the packets that should have come by now.
+  void repair(LocalTime now);
+  void count(const CounterSink& sink) const;
+
+ private:
+  static constexpr Nanos kShortestRetry = 4ms;  // under a receiver's tick, or it would wait for two
+  static constexpr std::uint32_t kNotHeld = ~std::uint32_t{0};
+
+  // All that a healthy flow's packets touch, in one cache line.
+  struct alignas(kCacheLine) Line {
+    Feed feed;
+    std::array<PacketNumber, 2> delivered;  // each plane's latest live packet
+    Nanos overdue_after{0};                 // from the start of a packet's time
+    bool planes_meet = false;               // at a router, whose loss would take both
+    bool gapless = false;                   // nothing wanted is missing, up to the newest
+  };
+
+  struct Held {
+    FlowId flow;
+    Cadence cadence;
+    PacketNumber wanted_from;
+    PacketNumber whole_to;                 // unless gapless: every packet up to here has come, or is past use
+    std::array<std::uint32_t, 2> holds{};  // by plane
+    PlantTime joined_at;
+    PlantTime quiet_until;  // an answer may be on its way
+    Nanos useful_for{0};    // a packet older than this is past every holder's due time
+    Nanos transit{0};       // of live packets, on the slower plane
+    Nanos round_trip{0};    // to the source, on the faster plane
+  };
+
+  void accept(std::size_t index, PacketNumber number, Bytes packet);
+  void loop_back(FlowId flow, Bytes packet);
+  void open(FlowId flow, const Cadence& cadence, FeedShelf& shelf, PacketNumber first);
+  void close(std::size_t index);
+  FeedShelf& shelf_for(const Flow& flow);
+  void measure_paths(std::size_t index);
+  bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }
+  bool delivers(std::size_t index, Plane plane, PlantTime now) const;
+  void start_on_clock(PlantTime now);
+  PlantTime check(std::size_t index, PlantTime now);
+  PlantTime check_gaps(std::size_t index, PlantTime now);
+  void request_missing(std::size_t index, PacketNumber end);
+
+  std::deque<FeedShelf> shelves_;
+  Table<std::uint32_t> index_;  // by flow, into the next three
+  Table<Line> lines_;
+  Table<Held> held_;
+  Table<PlantTime> check_at_;
+  Streams streams_;
+  ClockLedger ledger_;
+  std::array<std::uint64_t, 4> arrivals_{};
+  std::uint64_t packets_unwanted_ = 0;
+  std::uint64_t repairs_asked_ = 0;
+  const Plant* plant_;
+  ProcessId self_;
+  const Clock& clock_;
+  const Paths& paths_;
+  Joins& joins_;
+  Forwarder& forwarder_;
+  Nanos retention_;
+  std::uint64_t paths_version_ = 0;
+  double repair_budget_ = 0;  // in packets
+  std::uint64_t stored_when_paid_ = 0;
+  PlantTime paid_at_;
+  bool clock_known_ = false;
+};
+
+}  // namespace fabric

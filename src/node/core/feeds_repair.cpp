@@ -1,0 +1,145 @@
+// How a node notices that both planes have lost a packet, and asks for it again.
+#include <algorithm>
+
+#include "base/io/sabotage.h"
+#include "node/core/feeds.h"
+
+namespace fabric {
+namespace {
+
+constexpr Nanos kHopAllowance = 250us;  // for a join or its answer to pass one process
+constexpr Nanos kJoinRetryTime = 1s;    // after this, hellos keep a silent flow's join alive
+constexpr Nanos kPlaneSilence = 100ms;
+constexpr int kMaxGapsAsked = 8;
+
+// When packets are late because the plant is overloaded, asking for them again adds to the load. So a node
+// may ask for a small share of what it receives, and for a few packets more in any case.
+constexpr double kRepairShare = 0.02;
+constexpr double kRepairsPerSecond = 2000;
+constexpr double kRepairsSaved = 1000;
+
+}  // namespace
+
+void Feeds::repair(LocalTime now) {
+  if (!clock_.locked()) return;
+  const PlantTime time = clock_.plant_time(now);
+  ledger_.advance(time);
+  if (!std::exchange(clock_known_, true) || time < paid_at_ - retention_) start_on_clock(time);
+  if (std::exchange(paths_version_, paths_.version()) != paths_.version()) {
+    for (std::size_t index = 0; index < held_.size(); ++index) measure_paths(index);
+  }
+  const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];
+  const double earned =
+      kRepairShare * (stored - std::exchange(stored_when_paid_, stored)) +
+      kRepairsPerSecond * std::chrono::duration<double>(time - std::exchange(paid_at_, time)).count();
+  repair_budget_ = std::min(repair_budget_ + earned, kRepairsSaved);
+  prefetch<true>(check_at_.data(), check_at_.size() * sizeof(PlantTime));
+  for (std::size_t index = 0; index < check_at_.size(); ++index) {
+    if (check_at_[index] <= time) check_at_[index] = check(index, time);
+  }
+}
+
+// Holds made before the clock locked, or before it jumped back, went by a wrong time.
+void Feeds::start_on_clock(PlantTime now) {
+  paid_at_ = std::min(paid_at_, now);
+  for (std::size_t index = 0; index < held_.size(); ++index) {
+    Held& held = held_[index];
+    held.wanted_from = held.whole_to = held.cadence.next_after(now);
+    lines_[index].feed.keep_near(held.whole_to);
+    held.joined_at = check_at_[index] = now;
+    held.quiet_until = {};
+  }
+}
+
+void Feeds::measure_paths(std::size_t index) {
+  Held& held = held_[index];
+  held.transit = 0ns;
+  held.round_trip = retention_;
+  lines_[index].planes_meet = false;
+  std::vector<ProcessId> passed;
+  for (const Plane plane : kPlanes) {
+    const std::vector<Port> path = paths_.path(self_, held.flow, plane);
+    if (path.empty() || held.holds[static_cast<int>(plane)] == 0) continue;
+    Nanos round_trip{0};
+    for (const Port& port : path) {
+      const bool shared = std::ranges::count(passed, port.peer) != 0;
+      lines_[index].planes_meet |= shared && plant_->processes[port.peer].role == Role::router;
+      passed.push_back(port.peer);
+      round_trip +=
+          worst_delay(inbound(*plant_, port)) + worst_delay(outbound(*plant_, port)) + kHopAllowance;
+    }
+    held.round_trip = std::min(held.round_trip, round_trip);
+    held.transit =
+        std::max(held.transit, live_transit(*plant_, held.flow, path) - plant_->flows[held.flow].lag);
+  }
+  lines_[index].overdue_after = held.cadence.delay() + held.transit;
+}
+
+bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
+  const Line& line = lines_[index];
+  const PacketNumber next = line.delivered[static_cast<int>(plane)] + 1;
+  return line.feed.packing().packet_start(next) + line.overdue_after + kPlaneSilence > now;
+}
+
+// Returns when to look again.
+PlantTime Feeds::check(std::size_t index, PlantTime now) {
+  Line& line = lines_[index];
+  if (line.gapless) {
+    const PlantTime overdue_at =
+        line.feed.packing().packet_start(line.feed.newest() + 1) + line.overdue_after;
+    if (overdue_at > now && overdue_at < now + 1s) return overdue_at;
+    line.gapless = false;
+    held_[index].whole_to = line.feed.newest() + 1;
+  }
+  return check_gaps(index, now);
+}
+
+PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
+  Line& line = lines_[index];
+  Held& held = held_[index];
+  const Cadence& cadence = held.cadence;
+  if (held.quiet_until == PlantTime{}) {
+    measure_paths(index);
+    held.quiet_until = held.joined_at + held.round_trip + kShortestRetry;
+  }
+  line.feed.keep_near(cadence.next_after(now));
+  held.whole_to =
+      std::clamp(held.whole_to, cadence.next_after(now - held.useful_for), cadence.next_after(now));
+  while (line.feed.has(held.whole_to)) ++held.whole_to;
+  const PlantTime overdue_at = cadence.send_time(held.whole_to) + held.transit;
+  if (overdue_at > now && held.whole_to == line.feed.newest() + 1) {
+    line.gapless = true;
+    return overdue_at;
+  }
+
+  const bool flowing = cadence.send_time(line.feed.newest() + 1) + retention_ > now;
+  if (is_local(held.flow) || !(flowing || now - held.joined_at < kJoinRetryTime)) return now + kShortestRetry;
+  if (now < held.quiet_until) return held.quiet_until;
+
+  // A packet is lost once every working plane has passed it, or it is overdue on the slower one.
+  PacketNumber passed = line.feed.newest();
+  for (const Plane plane : kPlanes) {
+    if (delivers(index, plane, now)) passed = std::min(passed, line.delivered[static_cast<int>(plane)]);
+  }
+  const PacketNumber lost_to = std::max(passed, cadence.next_after(now - held.transit));
+  if (held.whole_to >= lost_to) return now;
+  if (repair_budget_ <= 0) return now + kShortestRetry;
+  if (!SABOTAGED("no-repair")) request_missing(index, lost_to);
+  return held.quiet_until = now + std::max(kShortestRetry, held.round_trip / 2);
+}
+
+void Feeds::request_missing(std::size_t index, PacketNumber end) {
+  const Feed& feed = lines_[index].feed;
+  const Held& held = held_[index];
+  PacketNumber next = held.whole_to;
+  for (int gap = 1; next < end; ++gap) {
+    const PacketNumber first = next;
+    while (next < end && (gap == kMaxGapsAsked || !feed.has(next))) ++next;
+    for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range_of(first, next));
+    repair_budget_ -= next - first;
+    repairs_asked_ += next - first;
+    while (next < end && feed.has(next)) ++next;
+  }
+}
+
+}  // namespace fabric

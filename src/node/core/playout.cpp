@@ -1,0 +1,241 @@
+#include "node/core/playout.h"
+
+#include <algorithm>
+
+#include "base/io/sabotage.h"
+#include "base/wire/video.h"
+
+namespace fabric {
+namespace {
+
+// After a stall, frames up to this late are still written, so that a recording has no gap.
+constexpr Nanos kLatest = 100ms;
+
+// A ring whose last frame is further ahead than this is from a plant that kept another time.
+constexpr Nanos kFurthestAhead = 3s;
+
+bool fits(const Format& flow, const Format& level) {
+  if (flow.essence != level.essence) return false;
+  if (flow.essence == Essence::audio) return flow.instant_bytes() == level.instant_bytes();
+  return flow.rate == level.rate && flow.max_frame_bytes() == level.max_frame_bytes();
+}
+
+std::size_t write_blank(Rate rate, const Format& format, FrameNumber frame, MutableBytes out) {
+  if (format.essence == Essence::data) return 0;
+  if (format.essence == Essence::video) {
+    wire::fill_black(format, out.first(format.max_frame_bytes()));
+    return format.max_frame_bytes();
+  }
+  const std::int64_t samples = first_sample(frame + 1, rate) - first_sample(frame, rate);
+  std::memset(out.data(), 0, samples * format.instant_bytes());
+  return samples * format.instant_bytes();
+}
+
+}  // namespace
+
+Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds,
+                 FrameSink sent_out)
+    : clock_(clock), feeds_(feeds), sent_out_(std::move(sent_out)), ring_(plant, self, io) {
+  replant(plant, self);
+}
+
+// An output's position is that of its place in the rings, so one that is removed only leaves its group.
+void Playout::replant(const Plant& plant, ProcessId self) {
+  const auto removed = [&](std::size_t index) { return plant.destinations[outputs_[index].id].removed; };
+  for (Group& group : groups_) {
+    std::erase_if(group.members, removed);
+    std::erase_if(group.waiting, removed);
+  }
+  ring_.replant(plant, self);
+  const std::size_t known = index_of_.size();
+  index_of_.resize(plant.destinations.size());
+  for (const DestinationId id : plant.processes[self].destinations) {
+    if (id < known) continue;
+    const Destination& destination = plant.destinations[id];
+    std::vector<Format> formats;
+    for (const Level& level : destination.levels) formats.push_back(level.format);
+    const auto alike = [&](const Group& group) {
+      return group.rate == destination.rate && group.link_offset == destination.link_offset &&
+             group.formats == formats;
+    };
+    const std::uint32_t group = std::ranges::find_if(groups_, alike) - groups_.begin();
+    if (group == groups_.size()) groups_.push_back({destination.rate, destination.link_offset, formats});
+    groups_[group].members.push_back(outputs_.size());
+    groups_[group].waiting.push_back(outputs_.size());
+    index_of_[id] = outputs_.size();
+    const auto has_output = [](const Level& level) { return level.output.has_value(); };
+    outputs_.push_back({id, group, std::ranges::any_of(destination.levels, has_output)});
+  }
+}
+
+FrameNumber Playout::next_frame(LocalTime now, DestinationId destination) const {
+  const Output& output = outputs_[index_of_[destination]];
+  const Group& group = groups_[output.group];
+  if (group.frame != FrameNumber{}) return std::max(output.next, group.frame);
+  return first_frame_due(clock_.plant_time(now), group.rate, group.link_offset);
+}
+
+void Playout::begin_frame(Group& group, FrameNumber frame) {
+  group.frame = frame;
+  group.start = frame_start(frame, group.rate);
+  group.end = frame_start(frame + 1, group.rate);
+  group.due = frame_due(frame, group.rate, group.link_offset);
+  group.waiting = group.members;
+  group.parts.assign(group.formats.size(), {});
+}
+
+// The process before this one may have run ahead, and no frame is written twice.
+FrameNumber Playout::frame_to_resume_at(const Group& group, PlantTime time) const {
+  FrameNumber frame = first_frame_due(time, group.rate, group.link_offset);
+  const FrameNumber furthest = first_frame_due(time + kFurthestAhead, group.rate, group.link_offset);
+  for (const std::size_t index : group.members) {
+    if (const FrameNumber last = ring_.last_frame(index); last <= furthest) frame = std::max(frame, last + 1);
+  }
+  return frame;
+}
+
+const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed& feed) {
+  auto& [packing, parts] = group.parts[level];
+  if (std::exchange(packing, &feed.packing()) != &feed.packing())
+    parts = packing->parts(group.frame, group.rate);
+  return parts;
+}
+
+LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
+  LocalTime wake = LocalTime::max();
+  if (!clock_.locked() || clock_.may_be_far_ahead()) return wake;
+  const PlantTime time = clock_.plant_time(now) + clock_.output_lead();
+  for (Group& group : groups_) {
+    if (time - group.due > kLatest) {
+      const FrameNumber frame = frame_to_resume_at(group, time);
+      if (group.frame != FrameNumber{}) frames_skipped_ += (frame - group.frame) * group.members.size();
+      begin_frame(group, frame);
+    }
+    while (time >= group.due - kWriteAhead) {
+      output_ready(now, switcher, group, time >= group.due + (SABOTAGED("playout-waits") ? 20ms : 0ms));
+      if (!group.waiting.empty()) break;
+      begin_frame(group, group.frame + 1);
+    }
+    // A frame that waits is tried again each millisecond. A microsecond on, so that rounding cannot wake the
+    // node just short of the time.
+    const PlantTime next = std::clamp(time + 1ms, group.due - kWriteAhead, group.due);
+    wake = std::min(wake, clock_.local_time(next - clock_.output_lead()) + 1us);
+  }
+  return wake;
+}
+
+// Routes are settled first, so that each destination's media can be fetched while the one before is written.
+void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance) {
+  settled_.clear();
+  std::erase_if(group.waiting, [&](std::size_t index) {
+    const RouteChoice choice = switcher.choose(outputs_[index].id, group.frame, last_chance);
+    if (choice.wait && !last_chance) return false;
+    Settled& settled = settled_.emplace_back(Settled{index, choice.route != nullptr});
+    settled.flows.fill(kNoFlow);
+    if (settled.has_route) std::ranges::copy(*choice.route, settled.flows.begin());
+    return true;
+  });
+  for (std::size_t i = 0; i < settled_.size(); ++i) {
+    if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
+    if (!try_output(now, switcher, group, settled_[i], last_chance))
+      group.waiting.push_back(settled_[i].index);
+  }
+}
+
+void Playout::expect(Group& group, const Settled& settled) const {
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
+    const Feed* feed = settled.flows[i] == kNoFlow ? nullptr : feeds_.find(settled.flows[i]);
+    if (feed == nullptr) continue;
+    feed->expect_copy(parts_of(group, i, *feed));
+    ring_.expect_flow(settled.flows[i]);
+  }
+  ring_.expect(settled.index);
+}
+
+bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled,
+                         bool last_chance) {
+  if (!gather(group, settled, last_chance)) return false;
+  Output& output = outputs_[settled.index];
+  const std::span levels(levels_.data(), group.formats.size());
+  const OutputFrame frame{output.id, group.frame, group.due, align(group), levels};
+  const auto unconfirmed = [](const OutputLevel& level) { return level.mark == Mark::clock_unconfirmed; };
+  if (!last_chance && std::ranges::any_of(levels, unconfirmed)) return false;
+
+  write(settled.index, group, frame);
+  output.next = group.frame + 1;
+  switcher.played(now, frame);
+  if (output.sent_out) sent_out_(frame);
+  return true;
+}
+
+// Finds each level's packets. False if it is worth waiting for more.
+bool Playout::gather(Group& group, const Settled& settled, bool last_chance) {
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
+    OutputLevel& level = levels_[i];
+    Part& part = parts_[i];
+    level.flow = settled.flows[i];
+    if (level.flow == kNoFlow) {
+      level.mark = settled.has_route ? Mark::unrouted : Mark::no_routes_yet;
+      continue;
+    }
+    part.feed = feeds_.find(level.flow);
+    level.mark = Mark::missing;
+    if (part.feed != nullptr && fits(part.feed->packing().format(), group.formats[i])) {
+      part.packets = parts_of(group, i, *part.feed);
+      level.mark = part.feed->check(part.packets, part.stamps);
+      // A flow with one packet a frame would otherwise wait two frames for its clock's confirmation.
+      if (group.formats[i].essence != Essence::audio)
+        part.stamps.captured_by(group.start + (group.end - group.start) / 2);
+    }
+    if (level.mark != Mark::none && !last_chance) return false;
+  }
+  return true;
+}
+
+// A level plays only if it agrees with every level before it that plays. Video is first, so the picture
+// stays.
+Alignment Playout::align(const Group& group) {
+  Alignment alignment = Alignment::none;
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
+    Mark& mark = levels_[i].mark;
+    bool assumed = false;
+    // The first level to play is compared with itself, which tells whether it is a foreign stream.
+    const std::size_t end = alignment == Alignment::none ? i + 1 : i;
+    for (std::size_t other = 0; other < end && mark == Mark::none; ++other) {
+      if (levels_[other].mark != Mark::none) continue;
+      const Agreement agreement =
+          feeds_.ledger().judge(parts_[other].stamps, parts_[i].stamps, group.start, group.end);
+      assumed |= agreement == Agreement::assumed;
+      if (other == i) break;
+      if (agreement == Agreement::unconfirmed) mark = Mark::clock_unconfirmed;
+      if (agreement == Agreement::too_wide) mark = Mark::clock_bound;
+    }
+    if (mark == Mark::none) alignment = std::max(alignment, assumed ? Alignment::assumed : Alignment::proven);
+  }
+  return alignment;
+}
+
+void Playout::write(std::size_t index, const Group& group, const OutputFrame& frame) {
+  MutableBytes room = ring_.begin(index);
+  bool marked = false;
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
+    OutputLevel& level = levels_[i];
+    const Format& format = group.formats[i];
+    const std::size_t size = level.mark == Mark::none ? parts_[i].feed->copy(parts_[i].packets, room)
+                                                      : write_blank(group.rate, format, frame.frame, room);
+    level.bytes = room.first(size);
+    room = room.subspan(RingWriter::level_room(format));
+    marked |= level.mark != Mark::none && level.mark != Mark::unrouted;
+  }
+  ring_.finish(index, frame, group.formats);
+  ++frames_written_;
+  frames_marked_ += marked ? 1 : 0;
+}
+
+void Playout::count(const CounterSink& sink) const {
+  sink("frames_written", frames_written_);
+  sink("frames_marked", frames_marked_);
+  sink("frames_skipped_after_stall", frames_skipped_);
+}
+
+}  // namespace fabric

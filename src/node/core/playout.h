@@ -1,0 +1,88 @@
+// Outputs each destination's frames at its link offset: whole, aligned, or marked with the reason.
+#pragma once
+
+#include <functional>
+
+#include "control/switching.h"
+#include "node/core/feeds.h"
+#include "node/core/ring_writer.h"
+
+namespace fabric {
+
+using FrameSink = std::function<void(const OutputFrame&)>;
+
+class Playout {
+ public:
+  // `sent_out` is given the frames of destinations that also have plain RTP outputs.
+  Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds, FrameSink sent_out);
+
+  void replant(const Plant& plant, ProcessId self);
+
+  // Writes what is ready. Returns when to try again.
+  LocalTime poll(LocalTime now, Switcher& switcher);
+
+  FrameNumber next_frame(LocalTime now, DestinationId destination) const;
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Output {
+    DestinationId id;
+    std::uint32_t group;
+    bool sent_out;
+    FrameNumber next;
+  };
+
+  // Destinations with the same formats and link offset, whose frames fall due together.
+  struct Group {
+    Rate rate;
+    Nanos link_offset;
+    std::vector<Format> formats;  // by level
+    std::vector<std::size_t> members;
+    std::vector<std::size_t> waiting;  // have not yet had `frame`
+    FrameNumber frame;
+    PlantTime start;  // of its capture
+    PlantTime end;
+    PlantTime due;
+    std::vector<std::pair<const Packing*, FrameParts>> parts;  // by level, for the packing last seen there
+  };
+
+  // A destination whose route for the frame is settled.
+  struct Settled {
+    std::size_t index;
+    bool has_route;
+    std::array<FlowId, kMaxLevels> flows;
+  };
+
+  // One level of the frame being put together.
+  struct Part {
+    const Feed* feed;
+    FrameParts packets;
+    StampSpan stamps;
+  };
+
+  static void begin_frame(Group& group, FrameNumber frame);
+  FrameNumber frame_to_resume_at(const Group& group, PlantTime time) const;
+  static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
+  void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
+  void expect(Group& group, const Settled& settled) const;
+  bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
+  bool gather(Group& group, const Settled& settled, bool last_chance);
+  Alignment align(const Group& group);
+  void write(std::size_t index, const Group& group, const OutputFrame& frame);
+
+  const Clock& clock_;
+  Feeds& feeds_;
+  FrameSink sent_out_;
+  RingWriter ring_;
+  std::vector<Output> outputs_;
+  std::vector<std::uint32_t> index_of_;  // by destination
+  std::vector<Group> groups_;
+  std::vector<Settled> settled_;
+  std::array<OutputLevel, kMaxLevels> levels_;
+  std::array<Part, kMaxLevels> parts_{};
+  std::uint64_t frames_written_ = 0;
+  std::uint64_t frames_marked_ = 0;
+  std::uint64_t frames_skipped_ = 0;
+};
+
+}  // namespace fabric

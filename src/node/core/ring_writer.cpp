@@ -1,0 +1,172 @@
+#include "node/core/ring_writer.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "plant/record.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::uint32_t kSlots = kOutputFramesKept;
+
+constexpr std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
+
+template <class T>
+T* at(std::uint8_t* base, std::size_t offset = 0) {
+  return reinterpret_cast<T*>(base + offset);
+}
+
+void publish(std::uint64_t& word, std::uint64_t value) {
+  std::atomic_ref(word).store(value, std::memory_order_release);
+}
+
+std::vector<std::uint32_t> frame_bytes(const Plant& plant, DestinationId id) {
+  if (plant.destinations[id].removed) return plant.edition.vacancies.at(id).frame_bytes;
+  std::vector<std::uint32_t> bytes;
+  for (const Level& level : plant.destinations[id].levels) bytes.push_back(level.format.max_frame_bytes());
+  return bytes;
+}
+
+}  // namespace
+
+std::size_t RingWriter::level_room(const Format& format) { return whole_lines(format.max_frame_bytes()); }
+
+// Where things lie in a ring of these destinations.
+struct RingWriter::Layout {
+  struct Slots {
+    DestinationId id;
+    std::size_t offset;
+    std::uint32_t bytes;
+    std::uint32_t content_offset;
+  };
+
+  Layout(const Plant& plant, const std::vector<DestinationId>& destinations)
+      : entries_offset(heads_offset + whole_lines(destinations.size() * sizeof(std::uint64_t))),
+        size(entries_offset + whole_lines(destinations.size() * sizeof(RingEntry))) {
+    for (const DestinationId id : destinations) {
+      const std::vector<std::uint32_t> levels = frame_bytes(plant, id);
+      const std::uint32_t content_offset =
+          whole_lines(sizeof(SlotHeader) + levels.size() * sizeof(SlotLevel));
+      std::uint32_t slot_bytes = content_offset;
+      for (const std::uint32_t bytes : levels) slot_bytes += whole_lines(bytes);
+      slots.push_back({id, size, slot_bytes, content_offset});
+      size += std::size_t{slot_bytes} * kSlots;
+    }
+  }
+
+  std::size_t heads_offset = whole_lines(sizeof(RingHeader));
+  std::size_t entries_offset;
+  std::size_t size;
+  std::vector<Slots> slots;
+};
+
+RingWriter::RingWriter(const Plant& plant, ProcessId self, Io& io)
+    : io_(io), next_added_(first_sizes(plant).destinations) {
+  std::vector<DestinationId> first = plant.processes[self].destinations;
+  std::erase_if(first, [&](DestinationId id) { return id >= next_added_; });
+  if (first.empty()) return;
+  for (const auto& [id, vacancy] : plant.edition.vacancies) {
+    if (vacancy.node == self) first.insert(std::ranges::lower_bound(first, id), id);
+  }
+  const Layout layout(plant, first);
+  const MutableBytes ring = io.map_ring(layout.size);
+  open(plant, layout, ring);
+  first_entries_ = {at<RingEntry>(ring.data(), layout.entries_offset), first.size()};
+}
+
+void RingWriter::prepare(const Plant& plant, ProcessId self, Io& io) {
+  for (const DestinationId id : plant.processes[self].destinations) {
+    if (id >= plant.edition.first.destinations) io.map_added_ring(id, Layout(plant, {id}).size);
+  }
+}
+
+// A removed destination loses its name, so that a search finds only its successor.
+void RingWriter::replant(const Plant& plant, ProcessId self) {
+  for (RingEntry& entry : first_entries_) {
+    if (plant.destinations[entry.destination].removed) entry.name[0] = 0;
+  }
+  for (const DestinationId id : plant.processes[self].destinations) {
+    if (id < next_added_) continue;
+    const Layout layout(plant, {id});
+    open(plant, layout, io_.map_added_ring(id, layout.size));
+  }
+  next_added_ = plant.destinations.size();
+  if (plant.processes[self].destinations.empty()) return;
+  for (FlowId id = source_of_.size(); id < plant.flows.size(); ++id)
+    source_of_.push_back(plant.flow_sources[id]);
+}
+
+// After a restart the heads carry on, so that readers need not notice.
+void RingWriter::open(const Plant& plant, const Layout& layout, MutableBytes ring) {
+  for (std::size_t index = 0; index < layout.slots.size(); ++index) {
+    const Layout::Slots& slots = layout.slots[index];
+    const Destination& destination = plant.destinations[slots.id];
+    RingEntry& entry = at<RingEntry>(ring.data(), layout.entries_offset)[index];
+    if (destination.removed) entry.name[0] = 0;
+    if (destination.removed && entry.slot_count != 0) continue;
+    RingEntry described{.destination = slots.id,
+                        .level_count = static_cast<std::uint32_t>(destination.levels.size()),
+                        .slots_offset = slots.offset,
+                        .slot_bytes = slots.bytes,
+                        .slot_count = kSlots,
+                        .rate_num = static_cast<std::uint32_t>(destination.rate.num),
+                        .rate_den = static_cast<std::uint32_t>(destination.rate.den)};
+    if (!destination.removed) destination.name.copy(described.name, sizeof described.name - 1);
+    entry = described;
+    if (destination.removed) continue;
+    std::uint64_t* head = at<std::uint64_t>(ring.data(), layout.heads_offset) + index;
+    places_.push_back({&ring[slots.offset], head, slots.bytes, slots.content_offset, *head});
+  }
+  RingHeader& header = *at<RingHeader>(ring.data());
+  header.version = kRingVersion;
+  header.destination_count = layout.slots.size();
+  header.heads_offset = layout.heads_offset;
+  header.entries_offset = layout.entries_offset;
+  publish(header.magic, kRingMagic);
+}
+
+std::uint8_t* RingWriter::slot(const Place& place) {
+  return place.slots + place.head % kSlots * place.slot_bytes;
+}
+
+FrameNumber RingWriter::last_frame(std::size_t index) const {
+  Place last = places_[index];
+  return FrameNumber{last.head-- == 0 ? 0 : at<SlotHeader>(slot(last))->frame};
+}
+
+void RingWriter::expect(std::size_t index) const {
+  constexpr std::uint32_t kLongest = 3328;
+  prefetch<true>(slot(places_[index]), std::min(places_[index].slot_bytes, kLongest));
+}
+
+MutableBytes RingWriter::begin(std::size_t index) {
+  const Place& place = places_[index];
+  publish(at<SlotHeader>(slot(place))->sequence, 0);
+#ifndef __SANITIZE_THREAD__  // which has no fences, and cannot see other processes anyway
+  std::atomic_thread_fence(std::memory_order_release);
+#endif
+  return {slot(place) + place.content_offset, place.slot_bytes - place.content_offset};
+}
+
+void RingWriter::finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats) {
+  Place& place = places_[index];
+  std::uint8_t* start = slot(place);
+  SlotHeader& header = *at<SlotHeader>(start);
+  header.frame = frame.frame.value;
+  header.due_ns = epoch_ns(frame.due);
+  header.alignment = static_cast<std::uint8_t>(frame.alignment);
+  for (std::size_t i = 0; i < frame.levels.size(); ++i) {
+    const OutputLevel& level = frame.levels[i];
+    at<SlotLevel>(start, sizeof(SlotHeader))[i] = {
+        .source = level.flow == kNoFlow ? kNoSource : source_of_[level.flow],
+        .offset = static_cast<std::uint32_t>(level.bytes.data() - start),
+        .size = static_cast<std::uint32_t>(level.bytes.size()),
+        .essence = static_cast<std::uint8_t>(formats[i].essence),
+        .mark = static_cast<std::uint8_t>(level.mark)};
+  }
+  publish(header.sequence, ++place.head);
+  publish(*place.published_head, place.head);
+}
+
+}  // namespace fabric

@@ -1,0 +1,57 @@
+// Writes a node's output ring (media/ring_layout.h).
+#pragma once
+
+#include "base/io/io.h"
+#include "base/media/output.h"
+#include "base/media/ring_layout.h"
+
+namespace fabric {
+
+// Destinations are named by their position among those that the node has had since it started. Each that a
+// later edition adds has a ring of its own, so that no reader of the others sees anything move.
+class RingWriter {
+ public:
+  RingWriter(const Plant& plant, ProcessId self, Io& io);
+
+  // For any thread: maps the rings that an edition needs, which is too slow for the machine's.
+  static void prepare(const Plant& plant, ProcessId self, Io& io);
+  void replant(const Plant& plant, ProcessId self);
+
+  // The last frame that was written for the destination, by this process or the one before it.
+  FrameNumber last_frame(std::size_t index) const;
+
+  // Takes the destination's next slot from its readers, and returns the room for the levels' bytes.
+  MutableBytes begin(std::size_t index);
+
+  // Fetches the start of that slot.
+  void expect(std::size_t index) const;
+  void expect_flow(FlowId flow) const { __builtin_prefetch(&source_of_[flow]); }
+
+  // Describes the levels, whose bytes lie in that room, and publishes the slot.
+  void finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats);
+
+  // What one level's bytes may take up in the room.
+  static std::size_t level_room(const Format& format);
+
+ private:
+  struct Place {
+    std::uint8_t* slots;
+    std::uint64_t* published_head;
+    std::uint32_t slot_bytes;
+    std::uint32_t content_offset;
+    std::uint64_t head;
+  };
+
+  struct Layout;
+
+  void open(const Plant& plant, const Layout& layout, MutableBytes ring);
+  static std::uint8_t* slot(const Place& place);
+
+  Io& io_;
+  std::span<RingEntry> first_entries_;
+  DestinationId next_added_;  // the lowest id that may yet need a ring
+  std::vector<Place> places_;
+  std::vector<SourceId> source_of_;  // by flow
+};
+
+}  // namespace fabric

@@ -1,0 +1,22 @@
+#include "node/edge/audio_delay.h"
+
+#include <algorithm>
+
+namespace fabric::edge {
+
+constexpr Nanos kLongestPacket = 10ms;
+
+AudioDelay::AudioDelay(Input& input, const Format& format)
+    : input_(input), line_(make_buffer(format, kMaxAudioDelay + 2 * kLongestPacket)) {}
+
+bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out) {
+  const std::int64_t* delay = value_at(schedule_, sample_time(first));
+  delay_ = delay == nullptr ? 0 : *delay;
+  const bool present = input_.samples(first, captured, out);
+  if (present) line_->store(first.value, {.payload = out});
+  if (line_->fetch(first.value - delay_, out) > 0) return true;
+  std::ranges::fill(out, 0);
+  return present;
+}
+
+}  // namespace fabric::edge

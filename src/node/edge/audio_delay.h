@@ -1,0 +1,32 @@
+// A source's audio delay trim, for sound that reaches the plant ahead of its picture.
+#pragma once
+
+#include "base/media/input.h"
+#include "node/edge/buffers.h"
+#include "node/edge/schedule.h"
+
+namespace fabric::edge {
+
+inline constexpr Nanos kMaxAudioDelay = 500ms;
+
+// A longer delay repeats what was just heard, and a shorter one skips. There is silence where the line has
+// nothing, as when it is new.
+class AudioDelay final : public Input {
+ public:
+  AudioDelay(Input& input, const Format& format);
+
+  void set(Schedule<std::int64_t> samples) { schedule_ = std::move(samples); }
+
+  bool samples(SampleNumber first, TrueTime captured, MutableBytes out) override;
+
+  // Trimmed sound is where an operator put it, which no clock can prove right.
+  bool assumed() const override { return delay_ != 0 || input_.assumed(); }
+
+ private:
+  Input& input_;
+  std::unique_ptr<Buffer> line_;
+  Schedule<std::int64_t> schedule_;
+  std::int64_t delay_ = 0;
+};
+
+}  // namespace fabric::edge

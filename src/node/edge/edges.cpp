@@ -1,0 +1,92 @@
+#include "node/edge/edges.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fabric {
+
+Edges::Edges(const Plant& plant, ProcessId self, Io& io)
+    : io_(io), address_(plant.processes[self].address), inputs_(plant, self, io, counts_) {
+  set_outputs(plant, self);
+}
+
+void Edges::replant(const Plant& plant, ProcessId self) {
+  inputs_.replant(plant, self);
+  set_outputs(plant, self);
+}
+
+// Added destinations have higher ids than any before, so the order holds.
+void Edges::set_outputs(const Plant& plant, ProcessId self) {
+  std::vector<edge::RtpOutput> outputs = std::exchange(outputs_, {});
+  const std::vector<SentLevel> levels = std::exchange(levels_, {});
+  const std::vector<PlantTime> due = std::exchange(due_, {});
+  for (std::size_t i = 0; i < outputs.size(); ++i) {
+    if (plant.destinations[levels[i].destination].removed) continue;
+    outputs_.push_back(std::move(outputs[i]));
+    levels_.push_back(levels[i]);
+    due_.push_back(due[i]);
+  }
+  const Process& node = plant.processes[self];
+  for (const DestinationId id : node.destinations) {
+    if (!levels.empty() && id <= levels.back().destination) continue;
+    const Destination& destination = plant.destinations[id];
+    for (std::uint32_t level = 0; level < destination.levels.size(); ++level) {
+      if (!destination.levels[level].output) continue;
+      if (!outbox_) outbox_.emplace(io_, sending_socket());
+      levels_.push_back({id, level, destination.levels[level].format.essence == Essence::audio});
+      outputs_.emplace_back(destination, destination.levels[level], destination.name + "@" + node.name,
+                            *outbox_, io_, counts_);
+    }
+  }
+  for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].take_turns(i, outputs_.size());
+  due_.resize(outputs_.size(), PlantTime::max());
+}
+
+EdgeSocket Edges::sending_socket() {
+  if (!socket_) socket_ = io_.open_edge(address_, 0);
+  return *socket_;
+}
+
+void Edges::write(const OutputFrame& frame) {
+  if (!outbox_) return;
+  std::size_t i =
+      std::ranges::lower_bound(levels_, frame.destination, {}, &SentLevel::destination) - levels_.begin();
+  for (; i < levels_.size() && levels_[i].destination == frame.destination; ++i) {
+    if (i + 2 < outputs_.size()) prefetch<true>(&outputs_[i + 2], sizeof(edge::RtpOutput));
+    const OutputLevel& level = frame.levels[levels_[i].level];
+    due_[i] = outputs_[i].write(
+        frame.frame, levels_[i].audio ? shared_.of(frame.frame, level) : edge::Content{level.bytes});
+  }
+  outbox_->send();
+}
+
+PlantTime Edges::poll(PlantTime now) {
+  if (!outbox_ || due_.empty()) return PlantTime::max();
+  sending_.clear();
+  for (std::size_t i = 0; i < due_.size(); ++i) {
+    if (due_[i] <= now) sending_.push_back(i);
+  }
+  for (std::size_t i = 0; i < sending_.size(); ++i) {
+    if (i + 4 < sending_.size()) prefetch<true>(&outputs_[sending_[i + 4]], sizeof(edge::RtpOutput));
+    if (i + 1 < sending_.size()) outputs_[sending_[i + 1]].expect_poll();
+    due_[sending_[i]] = outputs_[sending_[i]].poll(now);
+  }
+  outbox_->send();
+  return std::ranges::min(due_);
+}
+
+void Edges::count(const CounterSink& sink) const {
+  sink("edge_packets_received", counts_.received);
+  sink("edge_packets_malformed", counts_.malformed);
+  sink("edge_packets_wrong_type", counts_.wrong_type);
+  sink("edge_packets_stray", counts_.stray);
+  sink("edge_packets_repeated", counts_.repeated);
+  sink("edge_packets_late", counts_.late);
+  sink("edge_packets_early", counts_.early);
+  sink("edge_reports_received", counts_.reports);
+  sink("edge_stream_starts", counts_.starts);
+  sink("edge_stream_slips", counts_.slips);
+  sink("edge_packets_sent", counts_.sent);
+}
+
+}  // namespace fabric

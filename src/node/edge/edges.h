@@ -1,0 +1,65 @@
+// Plain RTP into and out of one node.
+#pragma once
+
+#include "base/io/counters.h"
+#include "node/edge/flow_output.h"
+#include "node/edge/inputs.h"
+#include "node/edge/rtp_output.h"
+
+namespace fabric {
+
+class Edges {
+ public:
+  // Opens the ports of the node's foreign flows, and throws if one cannot be had.
+  Edges(const Plant& plant, ProcessId self, Io& io);
+  Edges(const Edges&) = delete;
+  Edges& operator=(const Edges&) = delete;
+
+  void replant(const Plant& plant, ProcessId self);
+
+  // Null unless the flow is a foreign stream on this node. Valid while this lives.
+  Input* input(FlowId flow) { return inputs_.find(flow); }
+  edge::Inputs& inputs() { return inputs_; }
+
+  // All plain RTP leaves by one socket, which is opened when first needed.
+  EdgeSocket sending_socket();
+  edge::FlowOutput make_output() { return {io_, sending_socket(), counts_}; }
+
+  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
+    inputs_.on_packet(arrived, socket, packet);
+  }
+
+  // Takes every frame that the node outputs, and notes the levels that are to be sent.
+  void write(const OutputFrame& frame);
+
+  // Sends what is due, and returns when more will be, or PlantTime::max().
+  PlantTime poll(PlantTime now);
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct SentLevel {
+    DestinationId destination = 0;
+    std::uint32_t level = 0;
+    bool audio = false;
+  };
+
+  void set_outputs(const Plant& plant, ProcessId self);
+
+  edge::Counts counts_;
+  Io& io_;
+  std::string address_;
+  edge::Inputs inputs_;
+  std::optional<EdgeSocket> socket_;
+  std::optional<edge::Outbox> outbox_;
+  edge::SharedSound shared_;
+
+  // In the order of their destinations. The rest is kept apart, so that a wake-up touches only those that
+  // send.
+  std::vector<edge::RtpOutput> outputs_;
+  std::vector<SentLevel> levels_;
+  std::vector<PlantTime> due_;
+  std::vector<std::size_t> sending_;
+};
+
+}  // namespace fabric

@@ -1,0 +1,29 @@
+// Keeps the foreign streams of one source in step with each other and with the node's clock.
+#pragma once
+
+#include "node/edge/foreign_stream.h"
+
+namespace fabric::edge {
+
+// The first active stream leads: the video, where there is one. The others are placed against it by their
+// senders' clocks, or else by arrival. When the sender's clock has drifted far enough, all of them move by
+// whole frames, as in a frame synchroniser, so nothing is resampled and lip sync is kept.
+class ForeignSource {
+ public:
+  explicit ForeignSource(Counts& counts) : counts_(counts) {}
+
+  ForeignStream& add(const Flow& flow);  // in the order of the source's levels
+
+  void on_rtp(PlantTime arrived, ForeignStream& stream, Bytes packet);
+  void on_rtcp(PlantTime arrived, ForeignStream& stream, Bytes packet);
+
+ private:
+  void align(PlantTime now, const ForeignStream* started);
+  void follow_drift(PlantTime now);
+
+  Counts& counts_;
+  std::vector<std::unique_ptr<ForeignStream>> streams_;
+  PlantTime window_end_;
+};
+
+}  // namespace fabric::edge

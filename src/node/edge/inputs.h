@@ -1,0 +1,74 @@
+// A node's foreign streams, and the sockets that they come in on.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <map>
+
+#include "base/io/io.h"
+#include "node/edge/foreign_source.h"
+
+namespace fabric::edge {
+
+// Where a stream is heard. Its legs all feed one buffer, which keeps the first copy of each packet.
+struct Binding {
+  std::vector<EdgePort> legs;
+  std::uint8_t payload_type = 96;
+  std::uint32_t epoch_timestamp = 0;
+
+  bool operator==(const Binding&) const = default;
+};
+
+class Inputs {
+ public:
+  // Opens the ports that the plant file names, and throws if one cannot be had.
+  Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts);
+
+  // An added flow whose port cannot be had is absent, since the node has others to go on with.
+  void replant(const Plant& plant, ProcessId self);
+
+  // Null unless the flow is a foreign stream on this node.
+  Input* find(FlowId flow);
+
+  // Gives a flow other legs, or none. Throws if a port cannot be had, and the flow then has none.
+  void bind(FlowId flow, const Binding& binding);
+
+  // Throws as bind would, and changes nothing.
+  void probe(const Binding& binding);
+
+  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet);
+
+  // To be called before each capture. Audio that has samples in hand is left in its socket until they run
+  // out, so that one call reads many packets. It is read in time for any packet that came in time.
+  void read_due(PlantTime now);
+
+ private:
+  struct Foreign {
+    ForeignSource* source = nullptr;
+    ForeignStream* stream = nullptr;
+    Binding binding;
+    std::vector<EdgeSocket> sockets;  // of its legs
+    bool left = false;
+  };
+  struct Listener {
+    const Foreign* foreign = nullptr;
+    bool rtcp = false;
+  };
+
+  void add(const Plant& plant, FlowId id);
+  EdgeSocket listen(const EdgePort& port, Listener listener);
+  void unbind(Foreign& foreign);
+  void leave(Foreign& foreign, bool left);
+  void find_patient();
+
+  Io& io_;
+  Counts& counts_;
+  std::map<SourceId, ForeignSource> sources_;
+  std::map<FlowId, Foreign> flows_;
+  std::map<EdgePort, EdgeSocket> sockets_;  // streams with different payload types may share one
+  boost::container::flat_multimap<EdgeSocket, Listener> listeners_;
+  std::vector<Foreign*> patient_;  // audio that shares no socket
+  bool rebound_ = false;
+  std::int64_t starts_ = 0;
+};
+
+}  // namespace fabric::edge

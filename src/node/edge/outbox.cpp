@@ -1,0 +1,38 @@
+#include "node/edge/outbox.h"
+
+#include "base/wire/rtp.h"
+
+namespace fabric::edge {
+namespace {
+
+constexpr std::size_t kGatheredBytes = 32 << 10;  // few enough to stay in the cache
+constexpr std::size_t kMostBytes = kGatheredBytes + kMaxBatchBytes;
+
+}  // namespace
+
+Outbox::Outbox(Io& io, EdgeSocket socket)
+    : io_(io), socket_(socket), bytes_(kMostBytes + wire::kMaxRtpBytes) {}
+
+void Outbox::make_room() {
+  if (used_ >= kGatheredBytes) send();
+}
+
+void Outbox::add(const EdgeAddress& to, std::size_t size) {
+  Datagrams* last = !batches_.empty() && batches_.back().to == &to ? &batches_.back().datagrams : nullptr;
+  if (last != nullptr && last->segment == size &&
+      last->bytes.size() + size <= std::min(kMaxBatchBytes, kMaxBatchDatagrams * size)) {
+    last->bytes = {last->bytes.data(), last->bytes.size() + size};
+  } else {
+    batches_.push_back({&to, {{next(), size}, size}});
+  }
+  used_ += size;
+  if (used_ > kMostBytes) send();
+}
+
+void Outbox::send() {
+  if (!batches_.empty()) io_.send_edges(socket_, batches_);
+  batches_.clear();
+  used_ = 0;
+}
+
+}  // namespace fabric::edge

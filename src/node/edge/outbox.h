@@ -1,0 +1,33 @@
+// Gathers a node's outgoing packets, so that many leave in one call.
+#pragma once
+
+#include "base/io/io.h"
+
+namespace fabric::edge {
+
+// Packets of one size for one receiver form a batch, which passes through the kernel as one.
+class Outbox {
+ public:
+  Outbox(Io& io, EdgeSocket socket);
+
+  // Sends what is here if the next receiver's packets might not fit after it.
+  void make_room();
+
+  // A packet is written at `next`, and then added. `to` must last until it is sent.
+  std::uint8_t* next() { return &bytes_[used_]; }
+  void add(const EdgeAddress& to, std::size_t size);
+
+  void send();
+  void send_alone(const EdgeAddress& to, Bytes packet) {
+    io_.send_edge(socket_, to, {packet, packet.size()});
+  }
+
+ private:
+  Io& io_;
+  EdgeSocket socket_;
+  std::vector<std::uint8_t> bytes_;
+  std::size_t used_ = 0;
+  std::vector<EdgeBatch> batches_;
+};
+
+}  // namespace fabric::edge

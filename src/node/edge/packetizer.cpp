@@ -1,0 +1,136 @@
+#include "node/edge/packetizer.h"
+
+#include <algorithm>
+
+#include "node/edge/buffers.h"
+#include "plant/timing.h"
+
+namespace fabric::edge {
+namespace {
+
+// ST 2110-20 allows three row headers in a packet, so a packet holds two rows' worth at most. Rows that take
+// several packets are cut evenly if they can be, since only packets of one size can leave in one call.
+std::size_t picture_packets(const Format& format) {
+  const std::size_t stated = packets_per_frame(format);
+  const std::size_t fields = format.interlaced ? 2 : 1;
+  if (stated <= format.height) return std::max(stated, (format.height / fields + 1) / 2 * fields);
+  const std::size_t fewest = (stated + format.height - 1) / format.height;
+  for (const std::size_t in_a_row : {fewest, fewest + 1}) {
+    if (format.width / 2 % in_a_row == 0) return in_a_row * format.height;
+  }
+  return stated;
+}
+
+std::size_t packet_bytes(const Format& format) { return format.samples_per_packet * format.instant_bytes(); }
+
+}  // namespace
+
+Nanos output_delay(const Destination& destination, const Format& format) {
+  // An audio packet may end in the next frame, so it waits one packet time more.
+  const Nanos packet = format.essence == Essence::audio ? format.packet_time() : 0ns;
+  return frame_period(destination.rate) + destination.link_offset + packet;
+}
+
+Packetizer::Packetizer(const Destination& destination, const Format& format, const wire::RtpHeader& first)
+    : format_(format),
+      link_offset_(destination.link_offset),
+      delay_(output_delay(destination, format)),
+      header_(first),
+      sequence_(first.sequence) {
+  if (format.essence == Essence::video) packer_.emplace(format, picture_packets(format));
+  if (format.essence == Essence::audio) carried_.reserve(packet_bytes(format));
+}
+
+Nanos Packetizer::spacing() const {
+  if (format_.essence == Essence::audio) return format_.packet_time();
+  return frame_period(format_.rate) / static_cast<std::int64_t>(packer_ ? packer_->packet_count() : 1);
+}
+
+void Packetizer::add(FrameNumber frame, Content content) {
+  frames_.push_back({frame, content.bytes, std::move(content.hold)});
+  if (frames_.size() > 1) return;
+  begin_frame();
+  find_next();
+}
+
+// After frames that a stalled node has skipped, the samples before them fill no packet.
+void Packetizer::begin_frame() {
+  part_ = 0;
+  if (frames_.empty() || format_.essence != Essence::audio) return;
+  const SampleNumber first = first_sample(frames_.front().number, format_.rate);
+  if (next_sample_ + static_cast<std::int64_t>(carried_.size() / format_.instant_bytes()) == first) return;
+  carried_.clear();
+  next_sample_ = first;
+}
+
+void Packetizer::find_next() {
+  const bool audio = format_.essence == Essence::audio;
+  const std::size_t parts = packer_ ? packer_->packet_count() : 1;
+  while (!frames_.empty()) {
+    const auto& [number, content, hold] = frames_.front();
+    if (audio ? carried_.size() + content.size() >= packet_bytes(format_) : part_ < parts) {
+      due_ = audio ? sample_time(next_sample_) + delay_
+                   : frame_due(number, format_.rate, link_offset_) +
+                         Nanos{scale_floor(frame_period(format_.rate).count(), part_, parts)};
+      return;
+    }
+    if (audio) carried_.insert(carried_.end(), content.begin(), content.end());
+    frames_.erase(frames_.begin());
+    begin_frame();
+  }
+  due_ = PlantTime::max();
+}
+
+// A picture's rows are long enough for the processor to fetch ahead by itself.
+void Packetizer::expect(std::size_t packets) const {
+  if (format_.essence != Essence::audio) return;
+  std::size_t left = packets * packet_bytes(format_);
+  for (const Frame& frame : frames_) {
+    const std::size_t size = std::min(left, frame.content.size());
+    prefetch(frame.content.data(), size);
+    left -= size;
+  }
+}
+
+std::size_t Packetizer::pack(std::uint8_t* out) {
+  std::uint8_t* payload = out + wire::kRtpHeaderBytes;
+  const std::size_t size = packer_                             ? pack_picture(*packer_, payload)
+                           : format_.essence == Essence::audio ? pack_samples(payload)
+                                                               : pack_data(payload);
+  header_.sequence = sequence_++;
+  wire::write_rtp_header(out, header_);
+  ++part_;
+  find_next();
+  return wire::kRtpHeaderBytes + size;
+}
+
+std::size_t Packetizer::pack_picture(const wire::VideoPacker& packer, std::uint8_t* out) {
+  const auto& [number, picture, hold] = frames_.front();
+  header_.timestamp = frame_ticks(number, format_.rate).value + packer.tick_offset(part_);
+  header_.marker = packer.ends_field(part_);
+  return packer.pack(part_, picture, sequence_, out);
+}
+
+std::size_t Packetizer::pack_samples(std::uint8_t* out) {
+  Bytes& samples = frames_.front().content;
+  const std::size_t taken = packet_bytes(format_) - carried_.size();
+  copy_short(std::ranges::copy(carried_, out).out, samples.first(taken));
+  samples = samples.subspan(taken);
+  carried_.clear();
+  header_.timestamp = next_sample_.value;
+  next_sample_ = next_sample_ + format_.samples_per_packet;
+  return packet_bytes(format_);
+}
+
+// ST 2110-40 wants a packet for every frame, even an empty one.
+std::size_t Packetizer::pack_data(std::uint8_t* out) {
+  const auto& [number, payload, hold] = frames_.front();
+  header_.timestamp = frame_ticks(number, format_.rate).value;
+  header_.marker = true;
+  std::fill_n(out, kAncHeaderBytes, 0);
+  std::ranges::copy(payload, out);
+  wire::put16(out, sequence_ >> 16);
+  return std::max(payload.size(), kAncHeaderBytes);
+}
+
+}  // namespace fabric::edge

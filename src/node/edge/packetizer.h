@@ -1,0 +1,61 @@
+// Cuts one level's frames into RTP packets, each at the moment that it is sent.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/wire/rtp.h"
+#include "base/wire/video.h"
+#include "node/edge/shared_sound.h"
+
+namespace fabric::edge {
+
+// From a timestamp's instant until its first packet is due.
+Nanos output_delay(const Destination& destination, const Format& format);
+
+// Frames are not copied: they are read where playout wrote them. Timestamps stay those of capture, so a
+// receiver can tell the frame's number. Packets are spread over the period that starts when the frame is due.
+class Packetizer {
+ public:
+  Packetizer(const Destination& destination, const Format& format, const wire::RtpHeader& first);
+
+  std::uint32_t ssrc() const { return header_.ssrc; }
+  Nanos spacing() const;  // of its packets
+
+  // While it is full, the oldest frame must be packed before another is added.
+  bool full() const { return frames_.size() == frames_.capacity(); }
+  void add(FrameNumber frame, Content content);
+
+  PlantTime due() const { return due_; }  // of the next packet; PlantTime::max() if there is none
+  std::size_t pack(std::uint8_t* out);    // writes it, and returns its size
+
+  void expect(std::size_t packets) const;  // asks for the memory of the next few
+
+ private:
+  struct Frame {
+    FrameNumber number;
+    Bytes content;  // for audio, what is left of it
+    BufferHold hold;
+  };
+
+  std::size_t pack_picture(const wire::VideoPacker& packer, std::uint8_t* out);
+  std::size_t pack_samples(std::uint8_t* out);
+  std::size_t pack_data(std::uint8_t* out);
+  void begin_frame();
+  void find_next();
+
+  Format format_;
+  Nanos link_offset_;
+  Nanos delay_;
+  wire::RtpHeader header_;
+  std::uint32_t sequence_;
+  boost::container::static_vector<Frame, kOutputFramesKept - 1> frames_;
+  PlantTime due_ = PlantTime::max();
+
+  std::optional<wire::VideoPacker> packer_;
+  std::size_t part_ = 0;  // the oldest picture's next packet
+
+  SampleNumber next_sample_;
+  std::vector<std::uint8_t> carried_;  // the end of an earlier frame, too short for a packet
+};
+
+}  // namespace fabric::edge

@@ -1,0 +1,101 @@
+#include "node/edge/rtp_output.h"
+
+#include <algorithm>
+
+#include "node/edge/rtcp.h"
+
+namespace fabric::edge {
+namespace {
+
+constexpr Nanos kReportPeriod = 1s;
+
+// A call costs the kernel three times what one more packet in it does. AES67 lets a sender be 17 ms or 17
+// packet times late, whichever is less, and ST 2110-21 lets a wide sender bunch 16 packets. The usual turn
+// leaves some of that for a late wake-up.
+constexpr std::int64_t kCallsEachMillisecond = 25;
+constexpr std::int64_t kUsualTurn = 12;
+constexpr std::int64_t kMostInATurn = 16;
+
+// A wake-up costs as much as ten calls, so outputs share one until it has this many packets to send.
+constexpr std::int64_t kPacketsInAWakeUp = 400;
+
+// Packets closer together than this are not each worth a wake-up, even on a node with one output.
+constexpr Nanos kShortestTurn = 100us;
+
+wire::RtpHeader first_header(const EdgeAddress& to, Io& io) {
+  const auto ssrc = static_cast<std::uint32_t>(io.random());
+  return {.payload_type = to.payload_type,
+          .sequence = static_cast<std::uint16_t>(io.random() & 0x7FFF),
+          .ssrc = ssrc};
+}
+
+}  // namespace
+
+RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox,
+                     Io& io, Counts& counts)
+    : packets_(destination, level.format, first_header(level.output.value_or(EdgeAddress{}), io)),
+      spacing_(packets_.spacing()),
+      to_(level.output.value_or(EdgeAddress{})),
+      outbox_(outbox),
+      io_(io),
+      counts_(counts),
+      essence_(level.format.essence),
+      cname_(std::move(cname)) {}
+
+void RtpOutput::take_turns(std::int64_t place, std::int64_t outputs) {
+  const std::int64_t needed = scale_ceil(outputs, 1, kCallsEachMillisecond);
+  const Nanos usual = needed == 1 ? kShortestTurn : std::min(needed, kUsualTurn) * 1ms;
+  const Nanos period = to_.burst_ms ? *to_.burst_ms * 1ms : usual;
+  turn_packets_ = std::clamp<std::int64_t>(scale_ceil(period.count(), 1, spacing_.count()), 1,
+                                           to_.burst_ms ? kMostInATurn : kUsualTurn);
+  const std::int64_t phases = std::min(scale_ceil(outputs, turn_packets_, kPacketsInAWakeUp), turn_packets_);
+  turn_phase_ = place * phases / outputs * turn_packets_ / phases;
+}
+
+// A turn comes when its last packet is due, so the first waits for less than the period.
+PlantTime RtpOutput::next_turn() const {
+  const PlantTime due = packets_.due();
+  if (turn_packets_ == 1 || due == PlantTime::max()) return due;
+  const std::int64_t place = (due.time_since_epoch() / spacing_ + turn_phase_) % turn_packets_;
+  return due + (turn_packets_ - place) % turn_packets_ * spacing_;
+}
+
+PlantTime RtpOutput::write(FrameNumber frame, Content content) {
+  while (packets_.full()) send_due(packets_.due());  // only while the node catches up after a stall
+  packets_.add(frame, std::move(content));
+  return next_turn();
+}
+
+void RtpOutput::send_due(PlantTime now) {
+  outbox_.make_room();
+  while (packets_.due() <= now) {
+    const std::size_t size = packets_.pack(outbox_.next());
+    outbox_.add(to_, size);
+    ++packets_sent_;
+    ++counts_.sent;
+    payload_bytes_sent_ += size - wire::kRtpHeaderBytes;
+  }
+}
+
+// The instant is one that both media clocks tick on, so the report has no rounding.
+void RtpOutput::send_report(PlantTime now) {
+  const std::chrono::milliseconds wall =
+      std::chrono::floor<std::chrono::milliseconds>(now.time_since_epoch());
+  const std::int64_t rate = clock_rate(essence_);
+  const std::vector<std::uint8_t> report =
+      write_sender_report({packets_.ssrc(), wall, static_cast<std::uint32_t>(wall.count() * (rate / 1000)),
+                           packets_sent_, payload_bytes_sent_},
+                          cname_);
+  outbox_.send_alone({to_.address, static_cast<std::uint16_t>(to_.port + 1)}, report);
+  // RFC 3550, 6.3.1: at random, or every output of a plant would go on reporting at the same moment.
+  next_report_ = now + kReportPeriod / 2 + Nanos(io_.random() % kReportPeriod.count());
+}
+
+PlantTime RtpOutput::poll(PlantTime now) {
+  if (next_turn() > now) return next_turn();
+  if (now >= next_report_) send_report(now);
+  send_due(now + Nanos(turn_packets_));  // the spacing is rounded down
+  return next_turn();
+}
+
+}  // namespace fabric::edge

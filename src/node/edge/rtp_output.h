@@ -1,0 +1,45 @@
+// One level of a destination, sent out as plain RTP.
+#pragma once
+
+#include "node/edge/counts.h"
+#include "node/edge/outbox.h"
+#include "node/edge/packetizer.h"
+
+namespace fabric::edge {
+
+// Decides when packets leave, and reports on them. Cuts and marks change nothing but the content.
+class RtpOutput {
+ public:
+  RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox, Io& io,
+            Counts& counts);
+
+  // Holds packets for a turn, so that several leave in one call. The more outputs, the longer the turn.
+  void take_turns(std::int64_t place, std::int64_t outputs);
+
+  void expect_poll() const { packets_.expect(turn_packets_); }
+
+  // These may leave packets in the outbox, and return when the next is to leave.
+  PlantTime write(FrameNumber frame, Content content);
+  PlantTime poll(PlantTime now);
+
+ private:
+  PlantTime next_turn() const;
+  void send_due(PlantTime now);
+  void send_report(PlantTime now);
+
+  Packetizer packets_;
+  Nanos spacing_;
+  std::int64_t turn_packets_ = 1;
+  std::int64_t turn_phase_ = 0;
+  PlantTime next_report_;
+  std::uint32_t packets_sent_ = 0;
+  std::uint32_t payload_bytes_sent_ = 0;
+  EdgeAddress to_;
+  Outbox& outbox_;
+  Io& io_;
+  Counts& counts_;
+  Essence essence_;
+  std::string cname_;
+};
+
+}  // namespace fabric::edge

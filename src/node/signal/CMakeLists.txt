@@ -1,0 +1,1 @@
+fabric_library(signal fabric_media fabric_plant)

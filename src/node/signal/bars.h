@@ -1,0 +1,26 @@
+// Pictures and tones for people: each source has its own colours and note, and flashes with a beep once a
+// second, so that a cut and any slip between picture and sound are easy to notice.
+#pragma once
+
+#include <vector>
+
+#include "base/media/input.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+class Bars final : public Input {
+ public:
+  Bars(const Plant& plant, FlowId flow);
+
+  bool picture(FrameNumber frame, TrueTime captured, MutableBytes out) override;
+  bool samples(SampleNumber first, TrueTime captured, MutableBytes out) override;
+  std::size_t data(FrameNumber frame, TrueTime captured, MutableBytes out) override;
+
+ private:
+  Format format_;
+  SourceId source_;
+  std::vector<std::uint8_t> still_;  // the parts of the picture that never change
+};
+
+}  // namespace fabric

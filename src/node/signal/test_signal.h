@@ -1,0 +1,29 @@
+// The signal that the judge decodes. docs/judge.md gives its format.
+#pragma once
+
+#include <vector>
+
+#include "base/media/input.h"
+#include "plant/plant.h"
+
+namespace fabric {
+
+class TestSignal final : public Input {
+ public:
+  TestSignal(const Plant& plant, FlowId flow);
+
+  bool picture(FrameNumber frame, TrueTime captured, MutableBytes out) override;
+  bool samples(SampleNumber first, TrueTime captured, MutableBytes out) override;
+  std::size_t data(FrameNumber frame, TrueTime captured, MutableBytes out) override;
+
+ private:
+  std::uint32_t identity_;
+  std::uint32_t instant_bytes_;
+  Rate rate_;
+
+  // A block that spans packets is made once, so that all its parts give one capture time.
+  std::int64_t held_start_ = -1;
+  std::vector<std::uint8_t> held_;
+};
+
+}  // namespace fabric

@@ -1,0 +1,213 @@
+#include "registry/admission/admission.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "plant/describe.h"
+#include "plant/timing.h"
+
+namespace fabric {
+namespace {
+
+// What backfill costs its sender, with about half as much again in hand. Its receiver pays half.
+constexpr double kNanosPerPacket = 400;
+constexpr double kNanosPerByte = 0.7;
+
+// A salvo's margin for noise covers this much of it. More needs memory that has not been touched yet, and
+// takes up to three times as long.
+constexpr Nanos kUsualWork = 9ms;
+
+bool has_two_clocks(const FlowTrees& trees, const Route& route) {
+  std::optional<ProcessId> clock;
+  for (const FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    if (clock && *clock != trees.origin(flow)) return true;
+    clock = trees.origin(flow);
+  }
+  return false;
+}
+
+void keep_faster(std::optional<Fetch>& best, const FlowTrees::Survey& survey) {
+  if (!best || std::pair{survey.round_trip, survey.hops} < std::pair{best->round_trip, best->hops}) {
+    best = Fetch{survey.round_trip, survey.hops};
+  }
+}
+
+double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
+
+std::int64_t heaviest_flow(const Plant& plant) {
+  std::int64_t heaviest = 0;
+  for (const Flow& flow : plant.flows) heaviest = std::max(heaviest, trunk_bit_rate(flow.format));
+  return heaviest;
+}
+
+}  // namespace
+
+Admission::Admission(const Plant& plant, const Paths& paths)
+    : plant_(plant), trees_(plant, paths), heaviest_(heaviest_flow(plant)) {}
+
+void Admission::replant() {
+  trees_.replant();
+  heaviest_ = heaviest_flow(plant_);
+}
+
+std::string Admission::check_formats(const Destination& destination, const Route& route) const {
+  for (std::size_t level = 0; level < route.size(); ++level) {
+    const Format& wanted = destination.levels[level].format;
+    if (route[level] == kNoFlow || can_feed(plant_.flows[route[level]].format, wanted)) continue;
+    return fmt::format("the formats differ: {} is {}, but \"{}\" takes {}",
+                       describe_flow(plant_, route[level]), describe(plant_.flows[route[level]].format),
+                       destination.name, describe(wanted));
+  }
+  return {};
+}
+
+std::string Admission::check_capacity(const Destination& destination) const {
+  std::int64_t all = 0;
+  for (const FlowTrees::Demand& demand : demands_) all += demand.bit_rate;
+  for (const FlowTrees::Demand& demand : demands_) {
+    const Link& link = plant_.links[demand.way / 2];
+    const std::int64_t spare = link.capacity - trees_.load(demand.way);
+    if (all <= spare) continue;
+    std::int64_t needed = 0;
+    for (const FlowTrees::Demand& other : demands_) needed += other.way == demand.way ? other.bit_rate : 0;
+    if (needed <= spare) continue;
+    const bool forward = demand.way % 2 == 0;
+    return fmt::format(
+        "the link from \"{}\" to \"{}\" lacks capacity: \"{}\" needs {:.2f} Mbit/s more, and {:.2f} of "
+        "{:.2f} are free",
+        plant_.processes[forward ? link.a : link.b].name, plant_.processes[forward ? link.b : link.a].name,
+        destination.name, megabits(needed), megabits(std::max<std::int64_t>(spare, 0)),
+        megabits(link.capacity));
+  }
+  return {};
+}
+
+Admitted Admission::check(DestinationId id, const Route& route) {
+  const Destination& destination = plant_.destinations[id];
+  for (const FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    trees_.prefetch(flow);
+    __builtin_prefetch(&plant_.flows[flow].format);
+  }
+  Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(trees_, route)};
+  if (!result.refusal.empty()) return result;
+  trees_.refresh();
+  demands_.clear();
+  const Nanos allowance = result.two_clocks ? kTwoClockAllowance : 0ms;
+  FlowId cut_off = kNoFlow;
+  for (auto flow = route.begin(); flow != route.end(); ++flow) {
+    if (*flow == kNoFlow || std::find(route.begin(), flow, *flow) != flow) continue;
+    std::optional<Fetch> fetch;
+    for (const Plane plane : kPlanes) {
+      if (!destination.planes.has(plane)) continue;
+      const auto survey = trees_.survey(destination.node, *flow, plane, demands_);
+      if (!survey) continue;
+      if (survey->transit + allowance > destination.link_offset) {
+        result.refusal = describe_late(plant_, *flow, plane, survey->transit, result.two_clocks, destination);
+        return result;
+      }
+      keep_faster(fetch, *survey);
+    }
+    if (!fetch) {
+      cut_off = *flow;
+      continue;
+    }
+    result.fetch = {std::max(result.fetch.round_trip, fetch->round_trip),
+                    std::max(result.fetch.hops, fetch->hops)};
+  }
+  result.refusal = check_capacity(destination);
+  if (result.refusal.empty() && cut_off != kNoFlow) {
+    result.unreachable = true;
+    result.refusal =
+        fmt::format("no path carries {} to \"{}\"", describe_flow(plant_, cut_off), destination.name);
+  }
+  return result;
+}
+
+bool Admission::has_room_anywhere(std::size_t flows) {
+  const std::int64_t needed = 2 * heaviest_ * static_cast<std::int64_t>(flows);
+  for (LinkId link = 0; link < plant_.links.size(); ++link) {
+    if (plant_.links[link].media && plant_.links[link].capacity - load(link) < needed) return false;
+  }
+  return true;
+}
+
+void Admission::begin_salvo() {
+  joining_.assign(2 * plant_.links.size(), 0);
+  work_.assign(plant_.processes.size(), 0ns);
+  most_work_ = 0ns;
+}
+
+// However slow the backfill, it is not needed once a whole frame has been captured since the join.
+Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
+  if (demands_.empty()) return {};
+  const Destination& destination = plant_.destinations[id];
+  const Nanos backlog = destination.link_offset + frame_period(destination.rate);
+  const Nanos depth = std::max(backlog - fetch.round_trip / 2, 0ns);
+  const Nanos mean_depth = std::max(depth - frame_period(destination.rate) / 2, 0ns);
+  std::int64_t all = 0;
+  for (const FlowTrees::Demand& demand : demands_) all += demand.bit_rate;
+  double worst = 0;  // the time for each second of backlog
+  for (const FlowTrees::Demand& demand : demands_) {
+    joining_[demand.way] += demand.bit_rate;
+    const std::int64_t spare = plant_.links[demand.way / 2].capacity - trees_.load(demand.way) - all;
+    worst = std::max(worst, static_cast<double>(joining_[demand.way]) /
+                                static_cast<double>(std::max<std::int64_t>(spare, 1)));
+    const double share =
+        (kNanosPerPacket * demand.packet_rate + kNanosPerByte * static_cast<double>(demand.bit_rate) / 8) /
+        kNanosPerSecond;
+    const auto work = std::chrono::duration_cast<Nanos>(mean_depth * share);
+    most_work_ = std::max({most_work_, work_[trees_.sender(demand.way)] += work,
+                           work_[trees_.sender(demand.way ^ 1)] += work / 2});
+  }
+  return {depth,
+          std::max(std::chrono::duration_cast<Nanos>(backlog * std::min(worst, 1.0)) - kBackfillQueue, 0ns)};
+}
+
+// Any route may be the last that the busiest process serves. The longer it is given, the less of the past it
+// needs.
+Nanos Admission::time_for(Backfill backfill) const {
+  const Nanos work = 3 * (most_work_ - kUsualWork);
+  if (work <= 0ns) return backfill.on_links;
+  const Nanos in_processes{scale_ceil(work.count(), backfill.depth.count(), (work + backfill.depth).count())};
+  // They overlap only in part, since a busy router leaves its link idle.
+  return std::max(in_processes, backfill.on_links) + std::min(in_processes, backfill.on_links) / 2;
+}
+
+void Admission::reserve(DestinationId id, FlowId flow, Use use) {
+  const Destination& destination = plant_.destinations[id];
+  trees_.refresh();
+  for (const Plane plane : kPlanes) {
+    if (flow != kNoFlow && destination.planes.has(plane)) trees_.add(destination.node, flow, plane, use);
+  }
+}
+
+// Branches remember their links, so this needs no refresh.
+void Admission::release(DestinationId id, FlowId flow, Use use) {
+  const Destination& destination = plant_.destinations[id];
+  for (const Plane plane : kPlanes) {
+    if (flow != kNoFlow && destination.planes.has(plane)) trees_.remove(destination.node, flow, plane, use);
+  }
+}
+
+std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow) {
+  const Destination& destination = plant_.destinations[id];
+  trees_.refresh();
+  demands_.clear();
+  std::optional<Fetch> fetch;
+  for (const Plane plane : kPlanes) {
+    if (!destination.planes.has(plane)) continue;
+    if (const auto survey = trees_.survey(destination.node, flow, plane, demands_))
+      keep_faster(fetch, *survey);
+  }
+  return fetch;
+}
+
+std::int64_t Admission::load(LinkId link) {
+  trees_.refresh();
+  return std::max(trees_.load(link * 2), trees_.load(link * 2 + 1));
+}
+
+}  // namespace fabric

@@ -1,0 +1,77 @@
+// Whether the network can carry a route, and how soon.
+#pragma once
+
+#include <string>
+
+#include "registry/admission/trees.h"
+
+namespace fabric {
+
+// What a join with backfill needs on the faster surviving plane.
+struct Fetch {
+  Nanos round_trip{0};     // worst delays and jitter, to the first hop where the flow is playing
+  std::uint32_t hops = 0;  // links to that hop; 0 if the node has the flow already
+};
+
+// What one route must fetch of the past.
+struct Backfill {
+  Nanos depth{0};     // if it cuts as soon as a round trip allows; 0 if its node has the flows
+  Nanos on_links{0};  // behind the salvo's earlier routes
+};
+
+struct Admitted {
+  std::string refusal;       // the cause; empty if the route is admitted
+  bool unreachable = false;  // the only cause is that no plane has a path just now
+  bool two_clocks = false;   // its flows come from more than one node
+  Fetch fetch;               // the longest round trip and the most hops among its flows
+};
+
+// Follows `paths`: after a link changes, the next call moves the reservations concerned.
+class Admission {
+ public:
+  Admission(const Plant& plant, const Paths& paths);
+
+  void replant();  // the plant has become its next edition, and the paths have followed
+
+  // `route` is the whole route as it would be after the change, with kNoFlow on empty levels. Checks formats,
+  // the link offset in each plane, and that the flows fit beside all that is reserved. Reserves nothing, so
+  // reserve each admitted route of a salvo before checking the next.
+  Admitted check(DestinationId destination, const Route& route);
+
+  // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
+  bool has_room_anywhere(std::size_t flows);
+
+  // The flows of one salvo share each link's spare capacity for their backfill, and each process's time. Call
+  // `add_backfill` after each check that admits a route and before its flows are reserved.
+  void begin_salvo();
+  Backfill add_backfill(DestinationId destination, Fetch fetch);
+  Nanos time_for(Backfill backfill) const;  // once all the salvo's routes are added
+
+  // Counted, so each needs one release with the same `use`. They never refuse, and they ignore kNoFlow.
+  // Reserve a take's flows as `planned`, and keep the old ones until it has fired: both then count.
+  void reserve(DestinationId destination, FlowId flow, Use use);
+  void release(DestinationId destination, FlowId flow, Use use);
+
+  // Says that the flow will soon be checked, reserved or released.
+  void expect(FlowId flow) const { trees_.prefetch(flow); }
+
+  // None if no plane has a path.
+  std::optional<Fetch> fetch_time(DestinationId destination, FlowId flow);
+
+  // Reserved bits a second, on the link's busier direction.
+  std::int64_t load(LinkId link);
+
+ private:
+  std::string check_formats(const Destination& destination, const Route& route) const;
+  std::string check_capacity(const Destination& destination) const;
+
+  const Plant& plant_;
+  FlowTrees trees_;
+  std::int64_t heaviest_ = 0;               // bit rate
+  std::vector<FlowTrees::Demand> demands_;  // of the route being checked
+  std::vector<std::int64_t> joining_;       // by way: the bit rate that this salvo adds
+  std::vector<Nanos> work_;                 // by process: for this salvo's backfill
+  Nanos most_work_{0};
+};
+
+}  // namespace fabric

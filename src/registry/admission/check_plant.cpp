@@ -1,0 +1,159 @@
+#include "registry/admission/check_plant.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "plant/describe.h"
+#include "plant/timing.h"
+#include "registry/admission/admission.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::size_t kSampledFlows = 16;
+constexpr std::size_t kMaxFindingsOfAKind = 100;
+
+class Checker {
+ public:
+  explicit Checker(const Plant& plant) : plant_(plant), paths_(plant) {}
+
+  std::vector<Finding> run() && {
+    check_replicas();
+    check_first_routes();
+    const std::vector<FlowId> flows = sample_flows();
+    for (const Process& node : plant_.processes) {
+      for (const Destination* destination : tightest_destinations(node)) {
+        for (const FlowId flow : flows) check_paths(*destination, flow);
+      }
+    }
+    std::ranges::stable_sort(findings_, {}, &Finding::kind);
+    return std::move(findings_);
+  }
+
+ private:
+  using Kind = Finding::Kind;
+
+  // Whether a finding about `cause` is still wanted.
+  bool fresh(Kind kind, std::uint64_t cause) {
+    std::set<std::uint64_t>& causes = causes_[kind];
+    return causes.size() < kMaxFindingsOfAKind && causes.insert(cause).second;
+  }
+
+  const std::string& name(ProcessId process) const { return plant_.processes[process].name; }
+
+  void check_replicas() {
+    if (plant_.replicas.size() == 1) {
+      findings_.push_back(
+          {Kind::single_point, fmt::format("\"{}\" is the only replica", name(plant_.replicas[0]))});
+    }
+    std::vector<bool> reached(plant_.processes.size());
+    for (std::vector<ProcessId> open{plant_.replicas[0]}; !open.empty();) {
+      const ProcessId at = open.back();
+      open.pop_back();
+      if (reached[at]) continue;
+      reached[at] = true;
+      if (at != plant_.replicas[0] && plant_.processes[at].role != Role::router) continue;
+      for (const Port& port : plant_.processes[at].ports) open.push_back(port.peer);
+    }
+    for (ProcessId id = 0; id < reached.size(); ++id) {
+      if (reached[id] || !fresh(Kind::cut_off, id)) continue;
+      findings_.push_back(
+          {Kind::cut_off, fmt::format("no links lead from \"{}\" to \"{}\"; only routers pass messages on",
+                                      name(id), name(plant_.replicas[0]))});
+    }
+  }
+
+  void check_first_routes() {
+    Admission admission(plant_, paths_);
+    for (DestinationId id = 0; id < plant_.destinations.size(); ++id) {
+      const Route& route = plant_.destinations[id].first_route;
+      const std::string refusal = admission.check(id, route).refusal;
+      if (!refusal.empty() && fresh(Kind::first_route, id))
+        findings_.push_back({Kind::first_route, "first route: " + refusal});
+      for (const FlowId flow : route) admission.reserve(id, flow, Use::playing);
+    }
+  }
+
+  std::vector<FlowId> sample_flows() const {
+    std::vector<FlowId> sample;
+    for (const Process& node : plant_.processes) {
+      std::map<std::pair<Nanos, std::vector<ProcessId>>, std::size_t> taken;
+      for (const FlowId flow : node.flows) {
+        if (taken[{plant_.flows[flow].lag, plant_.flows[flow].via}]++ < kSampledFlows) sample.push_back(flow);
+      }
+    }
+    return sample;
+  }
+
+  // One for each choice of planes.
+  std::vector<const Destination*> tightest_destinations(const Process& node) const {
+    std::vector<const Destination*> tightest(4);
+    for (const DestinationId id : node.destinations) {
+      const Destination& destination = plant_.destinations[id];
+      const Destination*& best = tightest[destination.planes.red * 2 + destination.planes.blue];
+      if (!best || destination.link_offset < best->link_offset) best = &destination;
+    }
+    std::erase(tightest, nullptr);
+    return tightest;
+  }
+
+  void check_paths(const Destination& destination, FlowId flow) {
+    const ProcessId origin = plant_.flows[flow].node;
+    if (origin == destination.node) return;
+    const std::uint64_t pair = std::uint64_t{origin} << 32 | destination.node;
+    const bool two_clocks = std::ranges::any_of(
+        plant_.source_of(flow).flows, [&](FlowId other) { return plant_.flows[other].node != origin; });
+    std::vector<std::vector<Port>> paths;
+    for (const Plane plane : kPlanes) {
+      std::vector<Port> path = paths_.path(destination.node, flow, plane);
+      if (!destination.planes.has(plane) || path.empty()) continue;
+      const Nanos transit = live_transit(plant_, flow, path);
+      if (transit + (two_clocks ? kTwoClockAllowance : 0ms) > destination.link_offset &&
+          fresh(Kind::link_offset, pair)) {
+        findings_.push_back(
+            {Kind::link_offset, describe_late(plant_, flow, plane, transit, two_clocks, destination)});
+      }
+      paths.push_back(std::move(path));
+    }
+    if (!paths.empty()) return check_shared(destination, flow, paths.front(), paths.back());
+    if (fresh(Kind::no_path, pair)) {
+      findings_.push_back({Kind::no_path, fmt::format("no path leads from \"{}\" to \"{}\"", name(origin),
+                                                      destination.name)});
+    }
+  }
+
+  void check_shared(const Destination& destination, FlowId flow, const std::vector<Port>& one,
+                    const std::vector<Port>& other) {
+    const auto report = [&](const std::string& what) {
+      findings_.push_back(
+          {Kind::single_point, fmt::format("losing {} interrupts routes such as {} to \"{}\"", what,
+                                           describe_flow(plant_, flow), destination.name)});
+    };
+    for (const Port& port : one) {
+      const bool router = plant_.processes[port.peer].role == Role::router;
+      if (router && std::ranges::count(other, port.peer, &Port::peer) > 0 &&
+          fresh(Kind::single_point, port.peer)) {
+        report(fmt::format("router \"{}\"", name(port.peer)));
+      }
+      if (std::ranges::count(other, port.link, &Port::link) > 0 &&
+          fresh(Kind::single_point, plant_.processes.size() + port.link)) {
+        const Link& link = plant_.links[port.link];
+        report(fmt::format("the link between \"{}\" and \"{}\"", name(link.a), name(link.b)));
+      }
+    }
+  }
+
+  const Plant& plant_;
+  Paths paths_;
+  std::map<Kind, std::set<std::uint64_t>> causes_;
+  std::vector<Finding> findings_;
+};
+
+}  // namespace
+
+std::vector<Finding> check_plant(const Plant& plant) { return Checker(plant).run(); }
+
+}  // namespace fabric

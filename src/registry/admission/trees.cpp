@@ -1,0 +1,183 @@
+#include "registry/admission/trees.h"
+
+#include <algorithm>
+#include <cassert>
+#include <span>
+#include <utility>
+
+#include "plant/timing.h"
+
+namespace fabric {
+namespace {
+
+using Micros = std::chrono::microseconds;
+
+std::uint32_t place_of(ProcessId at, Plane plane) { return at * 2 + static_cast<unsigned>(plane); }
+
+std::int32_t micros(Nanos time) {
+  return static_cast<std::int32_t>(std::chrono::floor<Micros>(time).count());
+}
+
+}  // namespace
+
+// A binary search with no branch to mispredict.
+std::size_t FlowTrees::Tree::position(std::uint32_t place) const {
+  if (branches.empty()) return 0;
+  std::size_t first = 0;
+  for (std::size_t count = branches.size(); count > 1; count -= count / 2) {
+    first += branches[first + count / 2 - 1].place < place ? count / 2 : 0;
+  }
+  return first + (branches[first].place < place ? 1 : 0);
+}
+
+FlowTrees::FlowTrees(const Plant& plant, const Paths& paths) : plant_(plant), paths_(paths), intact_(plant) {
+  grow();
+}
+
+// Any tree may be a detour from the one that added links will give it.
+void FlowTrees::replant() {
+  const bool adds_links = plant_.links.size() > up_.size();
+  for (Tree& tree : trees_) tree.detoured = tree.detoured || adds_links;
+  intact_ = Paths(plant_);
+  const std::size_t known = up_.size();
+  grow();
+  std::fill(up_.begin() + static_cast<std::ptrdiff_t>(known), up_.end(), false);
+}
+
+void FlowTrees::grow() {
+  const Plant& plant = plant_;
+  up_.resize(plant.links.size(), true);
+  loads_.resize(plant.links.size() * 2);
+  for (const Link& link : std::span(plant.links).subspan(ways_.size() / 2)) {
+    const Nanos round_trip = worst_delay(link.a_to_b) + worst_delay(link.b_to_a);
+    ways_.push_back({link.a, micros(worst_delay(link.a_to_b) + plant.tick), round_trip});
+    ways_.push_back({link.b, micros(worst_delay(link.b_to_a) + plant.tick), round_trip});
+  }
+  for (FlowId id = trees_.size(); id < plant.flows.size(); ++id) {
+    const Flow& flow = plant.flows[id];
+    trees_.push_back({.bit_rate = trunk_bit_rate(flow.format),
+                      .packet_rate = static_cast<std::int32_t>(scale_ceil(
+                          packets_per_frame(flow.format), flow.format.rate.num, flow.format.rate.den)),
+                      .node = flow.node,
+                      .start_us = micros(live_transit(plant, id, {})),
+                      .via = !flow.via.empty()});
+  }
+}
+
+// Without `via`, a lost link moves only the flows that crossed it, and a returning one only those on a
+// detour.
+void FlowTrees::refresh() {
+  if (version_ == paths_.version()) return;
+  version_ = paths_.version();
+  bool returned = false;
+  bool lost = false;
+  all_up_ = true;
+  for (LinkId link = 0; link < up_.size(); ++link) {
+    const bool up = paths_.carries_media(link);
+    returned = returned || (up && !up_[link]);
+    lost = lost || (!up && loads_[2 * link] + loads_[2 * link + 1] > 0);
+    all_up_ = all_up_ && (up || plant_.links[link].removed);
+    up_[link] = up;
+  }
+  const auto broken = [&](const Branch& branch) { return branch.way != kNoWay && !up_[branch.way / 2]; };
+  for (FlowId flow = 0; flow < trees_.size(); ++flow) {
+    const Tree& tree = trees_[flow];
+    if (tree.via || (returned && tree.detoured) || (lost && std::ranges::any_of(tree.branches, broken)))
+      recount(flow);
+  }
+}
+
+void FlowTrees::recount(FlowId flow) {
+  Tree& tree = trees_[flow];
+  const std::vector<Branch> old = std::exchange(tree.branches, {});
+  tree.branches.reserve(old.size());
+  tree.detoured = false;
+  for (const Branch& branch : old) {
+    if (branch.way != kNoWay) loads_[branch.way] -= tree.bit_rate;
+    if (plant_.processes[branch.place / 2].role != Role::node) continue;
+    for (const Use use : {Use::planned, Use::playing}) {
+      const std::uint32_t count = branch.holders[static_cast<int>(use)];
+      if (count > 0) attach(branch.place / 2, flow, static_cast<Plane>(branch.place % 2), use, count);
+    }
+  }
+}
+
+FlowTrees::Way FlowTrees::way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const {
+  const std::optional<PortId> port = paths.upstream(at, flow, plane);
+  if (!port) return kNoWay;
+  const Way a_to_b = plant_.processes[at].ports[*port].link * 2;
+  return ways_[a_to_b].from == at ? a_to_b + 1 : a_to_b;
+}
+
+void FlowTrees::prefetch(FlowId flow) const {
+  const std::vector<Branch>& branches = trees_[flow].branches;
+  for (std::size_t at = 0; at < std::min<std::size_t>(branches.size(), 48); at += 3)
+    __builtin_prefetch(&branches[at]);
+}
+
+void FlowTrees::add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint32_t count) {
+  attach(node, flow, plane, use, count);
+}
+
+// Returns the transit to `at`.
+std::int32_t FlowTrees::attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count) {
+  Tree& tree = trees_[flow];
+  if (at == tree.node) return tree.start_us;
+  const std::uint32_t place = place_of(at, plane);
+  if (const std::size_t found = tree.position(place); tree.has(found, place)) {
+    Branch& branch = tree.branches[found];
+    const bool first = (branch.holders[static_cast<int>(use)] += count) == count;
+    const std::int32_t transit = branch.transit_us;
+    if (first && branch.way != kNoWay) attach(ways_[branch.way].from, flow, plane, use, 1);
+    return transit;
+  }
+  Branch branch{.place = place, .way = way_in(paths_, at, flow, plane)};
+  branch.holders[static_cast<int>(use)] = count;
+  if (!all_up_ && branch.way != way_in(intact_, at, flow, plane)) tree.detoured = true;
+  if (branch.way != kNoWay) {
+    branch.transit_us = attach(ways_[branch.way].from, flow, plane, use, 1) + ways_[branch.way].transit_us;
+    loads_[branch.way] += tree.bit_rate;
+  }
+  tree.branches.insert(tree.branches.begin() + static_cast<std::ptrdiff_t>(tree.position(place)), branch);
+  return branch.transit_us;
+}
+
+void FlowTrees::remove(ProcessId node, FlowId flow, Plane plane, Use use) {
+  Tree& tree = trees_[flow];
+  for (ProcessId at = node; at != tree.node;) {
+    const std::size_t found = tree.position(place_of(at, plane));
+    assert(tree.has(found, place_of(at, plane)) && tree.branches[found].holders[static_cast<int>(use)] > 0);
+    Branch& branch = tree.branches[found];
+    if (--branch.holders[static_cast<int>(use)] > 0) return;
+    const Way way = branch.way;
+    const bool unused = branch.holders[0] + branch.holders[1] == 0;
+    if (unused) tree.branches.erase(tree.branches.begin() + static_cast<std::ptrdiff_t>(found));
+    if (way == kNoWay) return;
+    if (unused) loads_[way] -= tree.bit_rate;
+    at = ways_[way].from;
+  }
+}
+
+std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, Plane plane,
+                                                   std::vector<Demand>& demands) const {
+  const Tree& tree = trees_[flow];
+  Survey found;
+  for (ProcessId at = node; at != tree.node; ++found.hops) {
+    const std::size_t position = tree.position(place_of(at, plane));
+    const Branch* branch = tree.has(position, place_of(at, plane)) ? &tree.branches[position] : nullptr;
+    const Way way = branch ? branch->way : way_in(paths_, at, flow, plane);
+    if (way == kNoWay) return std::nullopt;
+    if (branch && branch->holders[static_cast<int>(Use::playing)] > 0) {
+      found.transit += Micros{branch->transit_us};
+      return found;
+    }
+    if (!branch) demands.push_back({way, tree.packet_rate, tree.bit_rate});
+    found.transit += Micros{ways_[way].transit_us};
+    found.round_trip += ways_[way].round_trip;
+    at = ways_[way].from;
+  }
+  found.transit += Micros{tree.start_us};
+  return found;
+}
+
+}  // namespace fabric

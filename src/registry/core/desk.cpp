@@ -1,0 +1,262 @@
+#include "registry/core/desk.h"
+
+#include <fmt/format.h>
+
+#include "control/codec.h"
+#include "control/digest.h"
+#include "control/timing.h"
+#include "registry/core/intents.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr std::size_t kMaxWaiting = 4096;
+constexpr std::size_t kQuickToSurvey = 32;
+constexpr std::size_t kMaxWhoBytes = 256;
+constexpr Nanos kRetry = 10ms;
+constexpr const char* kNoQuorum = "this replica has no quorum, so the request was not passed on";
+
+auto no_answer(std::string id) {
+  return bare_result(std::move(id), Outcome::unknown, Refusal::none,
+                     "this replica could not reach a quorum in time: look the id up, or send it again");
+}
+
+auto unavailable(std::string id, const char* reason) {
+  return bare_result(std::move(id), Outcome::rejected, Refusal::unavailable, reason);
+}
+
+}  // namespace
+
+std::string check_request(const SalvoRequest& request, bool cancel) {
+  if (request.id.size() > kMaxSalvoIdBytes || (request.id.empty() && !request.dry_run)) {
+    return fmt::format("an id must have 1 to {} bytes", kMaxSalvoIdBytes);
+  }
+  if (request.who.size() > kMaxWhoBytes) return fmt::format("who asks must fit in {} bytes", kMaxWhoBytes);
+  const auto too_long = [](const SettingChange& change) { return change.value.size() > kMaxSettingBytes; };
+  if (std::ranges::any_of(request.settings, too_long)) {
+    return fmt::format("a setting must fit in {} bytes", kMaxSettingBytes);
+  }
+  const bool empty = request.routes.empty() && request.settings.empty() && request.intent.verb == Verb::take;
+  if (!cancel && (empty || request.routes.size() > kMaxSalvoRoutes)) {
+    return fmt::format("a salvo must have 1 to {} routes", kMaxSalvoRoutes);
+  }
+  return {};
+}
+
+void Desk::submit(SalvoRequest request, SalvoCallback done) {
+  if (std::string flaw = check_request(request, false); !flaw.empty()) {
+    return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
+  }
+  if (const auto timecode = request.intent.timecode) {
+    if (!context_.knows_time())
+      return done(unavailable(request.id, "this replica does not know the time yet"));
+    const Rate house = context_.plant.house_rate;
+    request.frame = frame_of_timecode(*timecode, frame_at(context_.time(), house), house);
+  }
+  if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
+    return wait_for_entry(std::move(request), false, std::move(done));
+  }
+  const auto shared = std::make_shared<const SalvoRequest>(std::move(request));
+  if (shared->dry_run) return dry_run(shared, std::move(done));
+  confirm_resend(shared, timing::kRequestLife, std::move(done));
+}
+
+// The entry may be older than the resend, and so may a cancel that this replica has yet to apply.
+void Desk::confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience,
+                          SalvoCallback done) {
+  confirm(patience, [this, request, done = std::move(done)](bool confirmed) {
+    done(confirmed ? answer_resend(*request) : no_answer(request->id));
+  });
+}
+
+void Desk::cancel(std::string id, std::string who, SalvoCallback done) {
+  SalvoRequest request{.id = std::move(id), .who = std::move(who)};
+  if (std::string flaw = check_request(request, true); !flaw.empty()) {
+    return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
+  }
+  wait_for_entry(std::move(request), true, std::move(done));
+}
+
+void Desk::lookup(std::string id, SalvoCallback done) {
+  confirm(timing::kRequestLife, [this, id = std::move(id), done = std::move(done)](bool confirmed) {
+    done(confirmed ? on_record(id) : no_answer(id));
+  });
+}
+
+// Any replica that is current knows all that the leader would judge by.
+void Desk::dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done) {
+  confirm(timing::kRequestLife, [this, request, done = std::move(done)](bool confirmed) {
+    if (!confirmed) return done(unavailable(request->id, "this replica has no quorum"));
+    const auto resolved = resolve(context_, planner_, request);
+    Plan plan = planner_.plan(*resolved, std::nullopt);
+    planner_.release(*resolved, plan);
+    done(std::make_shared<const SalvoResult>(std::move(plan.result)));
+  });
+}
+
+void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done) {
+  const SalvoKey key = digest(request.id);
+  Waiting waiting{.errand = {.request = std::make_shared<const SalvoRequest>(std::move(request)),
+                             .cancel = cancel,
+                             .call = context_.io.random()},
+                  .done = std::move(done),
+                  .deadline = context_.steady() + timing::kRequestLife};
+  if (context_.knows_time()) waiting.errand.asked = context_.earliest_time();
+  if (is_cut_off()) return give_up(key, waiting, kNoQuorum);
+  if (is_full() || (!cancel && overload_.refuses(context_.steady(), waiting_.size()))) {
+    ++context_.counts.requests_shed;
+    return give_up(key, waiting, "the registry is overloaded, so the request was not passed on");
+  }
+  Waiting& kept = waiting_.emplace(key, std::move(waiting))->second;
+  if (const auto leader = context_.log->leader(); leader && context_.log->serving()) forward(kept, *leader);
+}
+
+bool Desk::is_full() const { return waiting_.size() + stopping_.size() >= kMaxWaiting; }
+
+// Longer than any election takes. A replica that has only just started gets the benefit of the doubt.
+bool Desk::is_cut_off() const {
+  return !context_.log->has_quorum(context_.now, timing::kLease + timing::kQuorumAge) &&
+         context_.evidence.clock().uptime() > timing::kRequestLife;
+}
+
+// Hints go before the leader's checks, so that the joins overlap those as well as the commit.
+void Desk::forward(Waiting& waiting, log::Replica leader) {
+  Errand& errand = waiting.errand;
+  const SalvoRequest& request = *errand.request;
+  waiting.sent_to = leader;
+  waiting.next_try = context_.steady() + timing::kForwardRepeat;
+
+  const Rate house = context_.plant.house_rate;
+  const bool hints =
+      !errand.cancel && request.intent.verb <= Verb::fire && context_.in_service() &&
+      request.routes.size() <= timing::kMostHinted &&
+      (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
+  errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
+  const bool leads = context_.plant.replicas[leader] == context_.self;
+  if (!leads) {
+    pb::Control message;
+    pb::Request& out = *message.mutable_request();
+    encode(request, out);
+    out.set_cancel(errand.cancel);
+    out.set_call(errand.call);
+    if (errand.asked) out.set_asked(epoch_ns(*errand.asked));
+    if (errand.hinted) out.set_hinted(epoch_ns(errand.hinted->at));
+    context_.channel.send(context_.plant.replicas[leader], message);
+  }
+  if (hints) courier_.hint(request, planner_.worth_hinting(request));
+  if (leads) leader_.consider(errand);
+}
+
+void Desk::give_up(SalvoKey key, const Waiting& waiting, const char* cause) {
+  const std::string& id = waiting.errand.request->id;
+  if (!waiting.sent_to && !waiting_.contains(key) && std::ranges::count(in_doubt_, key) == 0)
+    return waiting.done(unavailable(id, cause));
+  ++context_.counts.requests_unanswered;
+  if (in_doubt_.size() == kMaxWaiting) in_doubt_.pop_front();
+  in_doubt_.push_back(key);
+  waiting.done(no_answer(id));
+}
+
+void Desk::on_applied(const pb::Entry& entry) {
+  if (!entry.amend().confirmed().empty()) return answer_stopped();
+  if (waiting_.empty() || !context_.log->serving() || !(entry.has_salvo() || entry.has_cancel())) return;
+  const SalvoKey key = entry.has_salvo() ? digest(entry.salvo().result().id()) : entry.cancel().key();
+  std::vector<Waiting> answered;
+  for (auto [at, end] = waiting_.equal_range(key); at != end;) {
+    const Errand& errand = at->second.errand;
+    const bool answers = entry.has_salvo() ? !errand.cancel : errand.call == entry.cancel().call();
+    if (answers) answered.push_back(std::move(at->second));
+    at = answers ? waiting_.erase(at) : std::next(at);
+  }
+  for (const Waiting& waiting : answered) {
+    const SalvoRequest& request = *waiting.errand.request;
+    const Nanos waited = context_.steady() - (waiting.deadline - timing::kRequestLife);
+    overload_.note_answer(context_.steady(), waited - context_.transit.longest_round_trip());
+    if (entry.has_cancel()) {
+      const bool too_late = entry.cancel().too_late();
+      stopping_.push_back({waiting, key, too_late, !too_late && is_past_stopping(request.id)});
+    } else if (waiting.errand.call == entry.salvo().call() && request.intent.verb == Verb::lock) {
+      stopping_.push_back({waiting, key});
+    } else if (waiting.errand.call == entry.salvo().call()) {
+      waiting.done(on_record(request.id));
+    } else {
+      confirm_resend(waiting.errand.request, waiting.deadline - context_.steady(), waiting.done);
+    }
+  }
+  if (entry.has_cancel() || entry.salvo().has_intent()) answer_stopped();
+}
+
+// With many waiting, not at every wake-up, which would cost the most when the replica is furthest behind.
+void Desk::survey() {
+  const SteadyTime now = context_.steady();
+  const auto leader = context_.log->serving() ? context_.log->leader() : std::nullopt;
+  if (waiting_.size() > kQuickToSurvey && now < next_survey_) return;
+  next_survey_ = now + kRetry / 2;
+  std::vector<decltype(waiting_)::node_type> ended;
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto at = next++;
+    Waiting& waiting = at->second;
+    // An entry may have come inside a snapshot, or before this replica was serving.
+    const bool recorded = leader && !waiting.errand.cancel && context_.state.history().knows(at->first);
+    if (recorded || now >= waiting.deadline || (!waiting.sent_to && is_cut_off())) {
+      ended.push_back(waiting_.extract(at));
+    } else if (leader && (waiting.sent_to != leader || now >= waiting.next_try)) {
+      forward(waiting, *leader);
+    }
+  }
+  for (const auto& each : ended) {
+    const Waiting& waiting = each.mapped();
+    if (waiting.errand.cancel || !context_.state.history().knows(each.key())) {
+      give_up(each.key(), waiting, kNoQuorum);
+    } else {
+      confirm_resend(waiting.errand.request, waiting.deadline - now, waiting.done);
+    }
+  }
+}
+
+SteadyTime Desk::poll() {
+  const SteadyTime now = context_.steady();
+  survey();
+  if (now >= next_look_) answer_stopped();
+  if (now >= next_confirmation_) {
+    for (Confirmation& confirmation : std::exchange(unconfirmed_, {})) ask_quorum(std::move(confirmation));
+  }
+  return waiting_.empty() && stopping_.empty() && unconfirmed_.empty() ? SteadyTime::max() : now + kRetry;
+}
+
+void Desk::answer_stopped() {
+  next_look_ = context_.steady() + kRetry;
+  for (Stopping& each : std::exchange(stopping_, {})) {
+    const Waiting& waiting = each.waiting;
+    const bool unheard = awaits_nodes(each.key);
+    if (unheard && context_.steady() < waiting.deadline) {
+      stopping_.push_back(std::move(each));
+    } else {
+      waiting.done(waiting.errand.cancel ? answer_cancel(each, unheard)
+                                         : on_record(waiting.errand.request->id));
+    }
+  }
+}
+
+void Desk::on_leading() {
+  for (auto& [key, waiting] : waiting_) waiting.next_try = {};
+}
+
+void Desk::confirm(Nanos patience, std::function<void(bool)> done, LocalTime dated) {
+  if (confirming_ + unconfirmed_.size() >= kMaxWaiting) return done(false);
+  ask_quorum({context_.steady() + patience, std::move(done), dated});
+}
+
+void Desk::ask_quorum(Confirmation confirmation) {
+  if (context_.steady() >= confirmation.deadline || is_cut_off()) return confirmation.done(false);
+  ++confirming_;
+  context_.log->read(context_.now, [this, confirmation = std::move(confirmation)](LocalTime, bool current) {
+    --confirming_;
+    if (current && context_.in_service() && context_.clock.leap(confirmation.dated) == 0ns)
+      return confirmation.done(true);
+    next_confirmation_ = context_.steady() + kRetry;
+    unconfirmed_.push_back(confirmation);
+  });
+}
+
+}  // namespace fabric::registry

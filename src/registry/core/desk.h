@@ -1,0 +1,83 @@
+// The requests that this replica has taken. It answers each from its own copy of the log, so no answer has to
+// come back from the leader, and a change of leader costs only a second forwarding.
+#pragma once
+
+#include "registry/core/leader.h"
+#include "registry/core/overload.h"
+
+namespace fabric::registry {
+
+// Why a request cannot even be considered, or nothing.
+std::string check_request(const SalvoRequest& request, bool cancel);
+
+class Desk {
+ public:
+  Desk(Context& context, Planner& planner, Courier& courier, Leader& leader)
+      : context_(context), planner_(planner), courier_(courier), leader_(leader) {}
+
+  void submit(SalvoRequest request, SalvoCallback done);
+  void cancel(std::string id, std::string who, SalvoCallback done);
+  void lookup(std::string id, SalvoCallback done);
+
+  // Calls back with whether a quorum confirmed, within `patience`, that this replica's log is current.
+  // With `dated`, it also waits until no step of the oscillator can be hidden before that reading.
+  void confirm(Nanos patience, std::function<void(bool confirmed)> done, LocalTime dated = {});
+
+  void on_applied(const pb::Entry& entry);
+  void on_leading();
+  SteadyTime poll();
+
+ private:
+  struct Waiting {
+    Errand errand;
+    SalvoCallback done;
+    SteadyTime deadline;
+    SteadyTime next_try;
+    std::optional<log::Replica> sent_to;
+  };
+  // A cancel or a lock that is in the log. Its answer waits for the nodes whose takes it withdrew.
+  struct Stopping {
+    Waiting waiting;
+    SalvoKey key = 0;
+    bool too_late = false;
+    bool unsure = false;  // it was applied too late for something that no node confirms
+  };
+  struct Confirmation {
+    SteadyTime deadline;
+    std::function<void(bool)> done;
+    LocalTime dated;
+  };
+
+  void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
+  void forward(Waiting& waiting, log::Replica leader);
+  void give_up(SalvoKey key, const Waiting& waiting, const char* cause);
+  void survey();
+  void dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done);
+  void ask_quorum(Confirmation confirmation);
+  void confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience, SalvoCallback done);
+  bool is_full() const;
+  bool is_cut_off() const;
+
+  std::shared_ptr<const SalvoResult> on_record(const std::string& id) const;
+  std::shared_ptr<const SalvoResult> answer_resend(const SalvoRequest& request) const;
+  std::shared_ptr<const SalvoResult> answer_cancel(const Stopping& cancel, bool unheard) const;
+  bool is_past_stopping(const std::string& id) const;
+  bool awaits_nodes(SalvoKey key) const;
+  void answer_stopped();
+
+  Context& context_;
+  Planner& planner_;
+  Courier& courier_;
+  Leader& leader_;
+  std::multimap<SalvoKey, Waiting> waiting_;
+  std::vector<Stopping> stopping_;
+  SteadyTime next_look_;           // at those
+  std::deque<SalvoKey> in_doubt_;  // answered `unknown`, so a resend must not be called rejected
+  std::vector<Confirmation> unconfirmed_;
+  SteadyTime next_confirmation_;
+  std::size_t confirming_ = 0;
+  Overload overload_;
+  SteadyTime next_survey_;
+};
+
+}  // namespace fabric::registry

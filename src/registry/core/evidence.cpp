@@ -1,0 +1,126 @@
+#include "registry/core/evidence.h"
+
+#include "base/io/sabotage.h"
+#include "control/codec.h"
+
+namespace fabric::registry {
+
+bool fits(const Plant& plant, const Destination& destination, const Observation& seen) {
+  const auto exists = [&](FlowId flow) { return flow == kNoFlow || flow < plant.flows.size(); };
+  return seen.active.size() == destination.levels.size() && seen.marked_level < seen.active.size() &&
+         std::ranges::all_of(seen.active, exists);
+}
+
+Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
+    : plant_(plant), clock_(run, now), listening_since_(clock_.now()) {
+  replant();
+}
+
+// A node that was first to take up the edition has reported things unknown here, so it must say all again.
+void Evidence::replant() {
+  threads_.resize(plant_.processes.size());
+  testimony_.resize(plant_.processes.size());
+  for (ProcessId id = 0; id < threads_.size(); ++id) {
+    if (testimony_[id].edition > edition_) threads_[id].number = 0;
+    if (plant_.processes[id].removed) testimony_[id] = {};
+  }
+  edition_ = plant_.edition.number();
+  std::erase_if(troubles_, [&](const auto& each) { return plant_.processes[each.first].removed; });
+  const auto nothing = std::make_shared<const Observation>();
+  while (observations_.size() < plant_.destinations.size()) observations_.push_back(nothing);
+  for (DestinationId id = 0; id < observations_.size(); ++id) {
+    if (plant_.destinations[id].removed) observations_.set(id, nothing);
+  }
+}
+
+bool Evidence::hear(ProcessId from, const pb::Report& report, pb::Grant& grant) {
+  const bool trusting = SABOTAGED("trust-arrival-time");
+  const auto proved = trusting ? clock_.now() : clock_.redeem(report.echo());
+  const bool news = proved && (trusting || is_news(from, report, *proved));
+  if (news) take_in(from, report, *proved);
+
+  clock_.issue(*grant.mutable_sent());
+  *grant.mutable_echo() = report.sent();
+  if (report.sent().run() == threads_[from].run) grant.set_number(threads_[from].number);
+  return news;
+}
+
+bool Evidence::is_news(ProcessId from, const pb::Report& report, SteadyTime proved) const {
+  const Thread& thread = threads_[from];
+  // A later run holds a later ticket than any of the run before it.
+  if (report.sent().run() != thread.run) return proved > testimony_[from].proved && report.since() == 0;
+  return proved >= testimony_[from].proved && report.since() <= thread.number &&
+         std::pair(report.sent().time(), report.number()) > std::pair(thread.sent, thread.number);
+}
+
+void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime proved) {
+  threads_[from] = {report.sent().run(), report.sent().time(), report.number()};
+  Testimony& testimony = testimony_[from];
+  testimony = {.proved = proved,
+               .locked = report.locked(),
+               .emptied = report.emptied(),
+               .edition = report.edition(),
+               .era = decode(report.era()),
+               .revision = report.revision(),
+               .fired_through = decode_time(report.fired_through()),
+               .decided_through = decode_time(report.decided_through()),
+               .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h)};
+  if (report.absent_flows_size() > 0) {
+    std::vector<FlowId> absent(report.absent_flows().begin(), report.absent_flows().end());
+    std::ranges::sort(absent);
+    testimony.absent = std::make_shared<const std::vector<FlowId>>(std::move(absent));
+  }
+  for (const pb::Observation& observation : report.observations()) observe(from, observation);
+
+  troubles_.erase(from);
+  const auto its_own = [&](DestinationId destination) {
+    return destination < plant_.destinations.size() && plant_.destinations[destination].node == from;
+  };
+  for (const pb::Miss& miss : report.misses()) {
+    if (its_own(miss.destination())) troubles_[from].misses.push_back(miss);
+  }
+  for (const pb::Miss& miss : report.overtaken()) {
+    if (its_own(miss.destination())) troubles_[from].overtaken.emplace(miss.destination(), miss.entry());
+  }
+  for (const pb::Stray& stray : report.strays()) {
+    if (its_own(stray.destination())) troubles_[from].strays.push_back(stray);
+  }
+  for (const pb::Unstopped& take : report.unstopped()) {
+    if (its_own(take.destination()))
+      troubles_[from].unstopped[{take.destination(), take.key()}] = take.fired() ? Doubt::fired : Doubt::lost;
+  }
+}
+
+Doubt Evidence::doubt_of(DestinationId destination, const Withdrawal& withdrawal, Era era) const {
+  const ProcessId node = plant_.destinations[destination].node;
+  if (of(node).era != era || of(node).revision < withdrawal.entry) return Doubt::open;
+  const auto troubles = troubles_.find(node);
+  if (troubles == troubles_.end()) return Doubt::none;
+  const auto said = troubles->second.unstopped.find({destination, withdrawal.key});
+  return said == troubles->second.unstopped.end() ? Doubt::none : said->second;
+}
+
+std::set<std::pair<DestinationId, Revision>> Evidence::misses() const {
+  std::set<std::pair<DestinationId, Revision>> misses;
+  for (const auto& [node, troubles] : troubles_) {
+    for (const pb::Miss& miss : troubles.misses) misses.emplace(miss.destination(), miss.entry());
+    misses.insert(troubles.overtaken.begin(), troubles.overtaken.end());
+  }
+  return misses;
+}
+
+void Evidence::observe(ProcessId from, const pb::Observation& observation) {
+  if (observation.destination() >= plant_.destinations.size()) return;
+  const Destination& destination = plant_.destinations[observation.destination()];
+  if (destination.node != from) return;
+
+  Observation seen{.active = decode_flows(observation.active()),
+                   .mark = decode_enum(observation.mark(), Mark::clock_bound),
+                   .marked_level = static_cast<std::uint8_t>(observation.marked_level()),
+                   .alignment = decode_enum(observation.alignment(), Alignment::assumed),
+                   .protection = decode_enum(observation.protection(), Protection::both)};
+  if (!fits(plant_, destination, seen)) seen = {};
+  observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,168 @@
+#include "registry/core/leader.h"
+
+#include <fmt/format.h>
+
+#include "control/catalog.h"
+#include "control/codec.h"
+#include "control/digest.h"
+#include "control/timing.h"
+#include "registry/core/intents.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr std::size_t kRecentCancels = 4096;
+constexpr std::size_t kMostDeferred = 4096;
+
+}  // namespace
+
+std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
+  if (request.intent.fingerprint != 0) return request.intent.fingerprint;
+  std::string text = fmt::format("{} {} {}", request.frame.value_or(FrameNumber{}).value, request.require_all,
+                                 request.force);
+  for (const RouteRequest& route : request.routes) {
+    const bool known = route.destination < plant.destinations.size();
+    text.append(1, '\n').append(known ? plant.destinations[route.destination].name
+                                      : route.name + route.asked);
+    for (FlowId flow : route.flows) {
+      text += flow == kKeepFlow ? '\0' : '\t';
+      if (flow < plant.flows.size()) text.append(plant.source_of(flow).name).append(plant.flows[flow].level);
+    }
+  }
+  for (const SettingChange& change : request.settings) text.append(change.key).append(change.value);
+  if (request.intent.override_locks) text += "\noverride";
+  return digest(text);
+}
+
+void Leader::consider(const Errand& errand) {
+  if (holding_ && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
+  if (!active()) return;
+  // Its client has been told `unknown`, and would not expect it to start now.
+  if (errand.asked && context_.time() - *errand.asked > timing::kRequestLife) return;
+  const SalvoKey key = digest(errand.request->id);
+  errand.cancel ? consider_cancel(errand, key) : consider_salvo(errand, key);
+}
+
+void Leader::consider_salvo(Errand errand, SalvoKey key) {
+  if (proposed_.contains(key) || context_.state.history().knows(key)) return;
+  const Intent& intent = errand.request->intent;
+  if (intent.verb == Verb::drain || (intent.verb == Verb::replant && !intent.routes.empty())) {
+    if (!judging_) hold_for(errand, std::nullopt);  // one at a time: its replica forwards it again
+    return;
+  }
+  if (is_edit(intent.verb)) return propose_edit(errand, key);
+  if (awaits_earlier(*errand.request)) return;
+  errand.request = resolve(context_, planner_, errand.request);
+  Plan plan = planner_.plan(*errand.request, errand.hinted);
+  if (plan.undecided) return planner_.release(*errand.request, plan);
+  if (errand.asked) plan.result.asked = *errand.asked;
+  if (plan.needs_hint) courier_.hint(*errand.request, plan);
+  planner_.note_proposed(*errand.request, plan);
+  propose_salvo(errand, std::move(plan), false);
+}
+
+bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::function<void()> settled) {
+  const SalvoRequest& request = *errand.request;
+  Pooled<pb::Entry> entry;
+  entry->set_reach_by(epoch_ns(plan.reach_by));
+  entry->set_hints_by(epoch_ns(plan.hints_by));
+  pb::SalvoEntry& salvo = *entry->mutable_salvo();
+  encode(plan.result, *salvo.mutable_result());
+  salvo.set_content(content_digest(context_.plant, request));
+  salvo.set_call(errand.call);
+  salvo.set_force(request.force);
+  salvo.set_immediate(!request.frame);
+  salvo.set_put_back(put_back);
+  for (const std::string& order : plan.orders) salvo.add_orders(order);
+  for (const pb::ThirdPartyTarget& target : plan.overridden) *salvo.add_third_parties() = target;
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    if (plan.result.routes[i].state != RouteState::accepted) continue;
+    append_flows(*salvo.mutable_flows(), request.routes[i].flows);
+    if (request.force) salvo.add_awaited(put_back ? kAllLevels : planner_.expected_levels(request.routes[i]));
+  }
+  for (const SettingChange& change : request.settings) {
+    if (plan.result.outcome != Outcome::accepted) break;
+    if (!change.route || plan.result.routes[*change.route].state == RouteState::accepted)
+      encode(change, *salvo.add_settings());
+  }
+  if (entry->ByteSizeLong() + sizeof(std::uint64_t) > log::kMaxEntryBytes) {
+    if (!put_back) planner_.release(request, plan);
+    plan.result = *bare_result(request.id, Outcome::rejected, Refusal::invalid,
+                               "the salvo, with the reasons for its rejected routes, is too large to record");
+    return propose_salvo(errand, std::move(plan), put_back, std::move(settled));
+  }
+
+  const SalvoKey key = digest(request.id);
+  const auto held = std::make_shared<const Plan>(std::move(plan));
+  const auto finish = [this, key, held, put_back, request = errand.request, settled = std::move(settled)] {
+    proposed_.erase(key);
+    if (!put_back) planner_.release(*request, *held);
+    if (settled) settled();
+    advance_change();
+  };
+  proposed_[key] = held;
+  if (propose(*entry, finish)) return true;
+  finish();
+  return false;
+}
+
+// Even a refusal is an entry: a deposed leader could otherwise refuse what its successor has done.
+void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
+  if (proposed_cancels_.contains(errand.call) || std::ranges::count(recent_cancels_, errand.call) != 0)
+    return;
+  const auto record = context_.state.history().record(key);
+  const SalvoResult* salvo = record ? &record->result : nullptr;
+  if (const auto proposed = proposed_.find(key); proposed != proposed_.end())
+    salvo = &proposed->second->result;
+
+  std::vector<DestinationId> destinations;
+  for (std::size_t i = 0; salvo != nullptr && i < salvo->routes.size(); ++i) {
+    const RouteResult& route = salvo->routes[i];
+    if (route.state == RouteState::accepted && route.destination != kNoDestination)
+      destinations.push_back(route.destination);
+  }
+  const bool handed_over = salvo != nullptr && context_.time() + 2 * kRelayLead > salvo->time &&
+                           std::ranges::count(salvo->routes, RouteState::relayed, &RouteResult::state) > 0;
+  const Nanos behind =
+      context_.clock.rough_bound(context_.now);  // as when this replica started behind a queue
+  pb::Entry entry;
+  entry.set_confirms(true);
+  entry.mutable_cancel()->set_key(key);
+  entry.mutable_cancel()->set_call(errand.call);
+  entry.mutable_cancel()->set_who(errand.request->who);
+  entry.mutable_cancel()->set_too_late(
+      handed_over || (!destinations.empty() && planner_.earliest(destinations) + behind > salvo->time));
+  if (salvo != nullptr && salvo->routes.empty())
+    entry.mutable_cancel()->set_too_late(planner_.earliest_setting() + behind > salvo->time);
+  if (propose(entry, [this, call = errand.call] { proposed_cancels_.erase(call); })) {
+    proposed_cancels_.insert(errand.call);
+  }
+}
+
+void Leader::note_cancel(std::uint64_t call) {
+  if (recent_cancels_.size() == kRecentCancels) recent_cancels_.pop_front();
+  recent_cancels_.push_back(call);
+}
+
+void Leader::store_catalog() {
+  if (!context_.log->leading() || context_.same_plant() || catalog_proposed_) return;
+  pb::Entry entry;
+  entry.mutable_catalog()->set_catalog(make_catalog(context_.plant).SerializeAsString());
+  entry.mutable_catalog()->set_lineage(context_.io.random() | 1U);
+  if (entry.ByteSizeLong() + sizeof(std::uint64_t) > log::kMaxEntryBytes) {
+    throw std::runtime_error("the plant has too many names for the registry to store");
+  }
+  catalog_proposed_ = propose(entry, [this] { catalog_proposed_ = false; });
+}
+
+bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
+  entry.set_format(kStoredFormat);
+  if (context_.clock.locked()) entry.set_made(epoch_ns(context_.time()));
+  auto on_fate = [this, start = context_.steady(), settled = std::move(settled)](LocalTime, log::Fate fate) {
+    if (fate == log::Fate::committed) planner_.note_commit(start);
+    settled();
+  };
+  return context_.log->propose(context_.now, entry.SerializeAsString(), std::move(on_fate)).has_value();
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,74 @@
+// Turns requests into entries. Only the leader's does anything.
+#pragma once
+
+#include <deque>
+
+#include "registry/core/courier.h"
+
+namespace fabric::registry {
+
+// A request on its way to the leader. Its replica repeats it until it sees the entry, so the leader may drop
+// it.
+struct Errand {
+  std::shared_ptr<const SalvoRequest> request;  // for a cancel, only the id and who
+  bool cancel = false;
+  std::uint64_t call = 0;
+  std::optional<PlantTime> asked;
+  std::optional<Hinted> hinted;
+};
+
+// The same for two requests exactly when one is a resend of the other, even after the plant file is edited.
+std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request);
+
+class Leader {
+ public:
+  Leader(Context& context, Planner& planner, Courier& courier)
+      : context_(context), planner_(planner), courier_(courier) {}
+
+  bool active() const { return context_.log->leading() && context_.in_service() && !holding_; }
+
+  void consider(const Errand& errand);
+
+  // Stores this replica's catalog, if another is stored.
+  void store_catalog();
+
+  void poll();
+
+  // Calls `settled` once the entry is applied or lost. False if the log refused it.
+  bool propose(pb::Entry& entry, std::function<void()> settled);
+  bool propose_salvo(const Errand& errand, Plan plan, bool put_back, std::function<void()> settled = {});
+
+  bool is_cancelling() const { return !proposed_cancels_.empty(); }
+
+  // On every replica, since any may lead next.
+  void note_cancel(std::uint64_t call);
+
+ private:
+  void consider_salvo(Errand errand, SalvoKey key);
+  void propose_edit(const Errand& errand, SalvoKey key);
+  void judge_again(const Errand& errand);
+  bool is_void(const Intent& change) const;
+  void hold_for(const Errand& errand, std::optional<Verdict> verdict);
+  void advance_change();
+  void end_hold();
+  bool awaits_earlier(const SalvoRequest& request) const;
+  void consider_cancel(const Errand& errand, SalvoKey key);
+
+  Context& context_;
+  Planner& planner_;
+  Courier& courier_;
+  std::map<SalvoKey, std::shared_ptr<const Plan>> proposed_;
+  std::set<std::uint64_t> proposed_cancels_;
+  std::deque<std::uint64_t> recent_cancels_;
+  bool catalog_proposed_ = false;
+
+  // Nothing is planned behind a drain or a change to the plant, since it might use what that removes.
+  bool hold_is_over_ = false;  // as of the next poll
+  bool judging_ = false;
+  bool holding_ = false;
+  std::vector<Errand> deferred_;
+  std::optional<std::pair<Errand, std::optional<Verdict>>>
+      change_;  // while it waits for the salvos ahead of it to be applied
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,80 @@
+// Drains and changes to the plant, which must harm no route. Their replica judged them on the routes of a
+// moment ago, so the leader holds requests until those that it has proposed are applied. If a route has
+// moved, it has the change judged again while takes go on, holds them once more, and tries the few that moved
+// during that.
+#include "control/digest.h"
+#include "control/timing.h"
+#include "registry/core/leader.h"
+
+namespace fabric::registry {
+namespace {
+
+Revision judged_at(const Intent& change) {
+  return change.verb == Verb::drain ? change.revision.value_or(0) : change.judged_at;
+}
+
+}  // namespace
+
+// It is refused when it is applied.
+bool Leader::is_void(const Intent& change) const {
+  return judged_at(change) < context_.state.drains()->revision ||
+         (change.verb == Verb::replant && change.revision != context_.catalog);
+}
+
+void Leader::hold_for(const Errand& errand, std::optional<Verdict> verdict) {
+  holding_ = true;
+  change_ = {errand, std::move(verdict)};
+  advance_change();
+}
+
+void Leader::advance_change() {
+  if (!change_ || !proposed_.empty()) return;
+  auto [errand, verdict] = *std::exchange(change_, std::nullopt);
+  const SalvoKey key = digest(errand.request->id);
+  if (!context_.log->leading() || !context_.in_service() || context_.state.history().knows(key) ||
+      (errand.asked && context_.time() - *errand.asked > timing::kRequestLife))
+    return end_hold();
+
+  const Intent& intent = errand.request->intent;
+  if (!context_.rejudge || !intent.note.empty() || is_void(intent)) return propose_edit(errand, key);
+  std::vector<DestinationId> moved;
+  for (DestinationId id : present(context_.plant.destinations)) {
+    if (context_.state.timeline(id).revision > (verdict ? verdict->revision : judged_at(intent)))
+      moved.push_back(id);
+  }
+  if (!verdict) return moved.empty() ? propose_edit(errand, key) : judge_again(errand);
+
+  for (DestinationId id : moved) {
+    if (verdict->judge_later && verdict->objection.empty())
+      verdict->objection = verdict->judge_later(id, context_.state.timeline(id));
+  }
+  if (!verdict->objection.empty()) {
+    SalvoRequest request = *errand.request;
+    request.intent.note = verdict->objection;
+    request.intent.routes.clear();
+    errand.request = std::make_shared<const SalvoRequest>(std::move(request));
+  }
+  propose_edit(errand, key);
+  context_.io.aside([large = std::move(verdict->judge_later)] {}, {});  // to be freed there
+}
+
+void Leader::judge_again(const Errand& errand) {
+  judging_ = true;
+  context_.rejudge(errand.request->intent, [this, errand](std::optional<Verdict> verdict) {
+    judging_ = false;
+    if (verdict) hold_for(errand, std::move(verdict));
+  });
+  end_hold();
+}
+
+// Taking up a large plant takes frames, so the requests that waited for that need the time told afresh.
+void Leader::poll() {
+  if (hold_is_over_) end_hold();
+}
+
+void Leader::end_hold() {
+  holding_ = hold_is_over_ = false;
+  for (const Errand& deferred : std::exchange(deferred_, {})) consider(deferred);
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,91 @@
+// Entries that name no frame: locks, saved salvos, drains and changes to the plant.
+#include "control/codec.h"
+#include "control/digest.h"
+#include "control/switching.h"
+#include "control/timing.h"
+#include "registry/core/leader.h"
+
+namespace fabric::registry {
+namespace {
+
+// A receiver that is registered, or one that has gone and left its lock.
+std::optional<pb::ThirdPartyTarget> find_target(const Context& context, const std::string& name) {
+  if (auto target = context.annex != nullptr ? context.annex->find_target(name) : std::nullopt) return target;
+  for (const auto& [id, lock] : *context.state.third_party_locks()) {
+    if (id != name && lock->name() != name) continue;
+    pb::ThirdPartyTarget target;
+    target.set_id(id);
+    return target;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Leader::propose_edit(const Errand& errand, SalvoKey key) {
+  const SalvoRequest& request = *errand.request;
+  Plan plan{.result = blank_result(request, errand.asked.value_or(context_.time()))};
+  pb::Entry entry;
+  pb::SalvoEntry& salvo = *entry.mutable_salvo();
+  std::vector<DestinationId> destinations;
+  for (const RouteRequest& route : request.routes) {
+    if (route.refusal.empty() && route.destination < context_.plant.destinations.size() &&
+        !context_.plant.destinations[route.destination].removed) {
+      plan.result.routes.push_back({.destination = route.destination});
+      destinations.push_back(route.destination);
+    } else if (auto target = find_target(context_, route.name)) {
+      // A take that is on its way is not yet among those that wait for the receiver.
+      if (std::ranges::any_of(proposed_, [](const auto& each) { return !each.second->orders.empty(); }))
+        return;
+      target->set_route(plan.result.routes.size());
+      *salvo.add_third_parties() = std::move(*target);
+      plan.result.routes.push_back({.name = route.name});
+      destinations.push_back(kNoDestination);
+    } else {
+      plan.result.routes.push_back(
+          {.name = route.name, .state = RouteState::rejected, .reason = route.refusal});
+    }
+  }
+  // A mistyped name must not leave an operator believing that all the rest is locked.
+  const auto unknown = std::ranges::find(plan.result.routes, RouteState::rejected, &RouteResult::state);
+  if (unknown != plan.result.routes.end()) {
+    plan.result.outcome = Outcome::rejected;
+    plan.result.refusal = Refusal::invalid;
+    plan.result.reason = unknown->reason;
+    plan.result.routes.clear();
+    salvo.clear_third_parties();
+  }
+  encode(plan.result, *salvo.mutable_result());
+  encode(request.intent, *salvo.mutable_intent());
+  salvo.set_content(content_digest(context_.plant, request));
+  salvo.set_call(errand.call);
+  salvo.set_force(request.force);
+  // A lock may cancel a whole salvo, which can concern any node.
+  salvo.set_binds_from(
+      epoch_ns(planner_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));
+  entry.set_reach_by(salvo.binds_from());
+  entry.set_confirms(true);
+
+  planner_.note_locking(destinations, 1);
+  proposed_[key] = std::make_shared<const Plan>(std::move(plan));
+  const auto finish = [this, key, destinations, holds = holding_] {
+    proposed_.erase(key);
+    planner_.note_locking(destinations, -1);
+    hold_is_over_ = hold_is_over_ || holds;
+    if (!holds) advance_change();
+  };
+  if (!propose(entry, finish)) finish();
+}
+
+// A follower can acknowledge an entry before the leader applies it, and its client may build on that at once.
+bool Leader::awaits_earlier(const SalvoRequest& request) const {
+  const Intent& intent = request.intent;
+  if (intent.verb != Verb::fire && intent.verb != Verb::undo) return false;
+  return std::ranges::any_of(proposed_, [&](const auto& each) {
+    const SalvoResult& earlier = each.second->result;
+    return intent.verb == Verb::undo ? user_of(earlier.who) == user_of(request.who)
+                                     : is_edit(earlier.verb) && earlier.subject == intent.subject;
+  });
+}
+
+}  // namespace fabric::registry

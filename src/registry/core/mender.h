@@ -1,0 +1,50 @@
+// The leader's answers to what nodes report: new frames for takes that missed, the end of those that
+// fired, and whether those that were cancelled were stopped.
+#pragma once
+
+#include "registry/core/leader.h"
+
+namespace fabric::registry {
+
+class Mender {
+ public:
+  Mender(Context& context, Planner& planner, Courier& courier, Leader& leader)
+      : context_(context), planner_(planner), courier_(courier), leader_(leader) {}
+
+  void on_report() { news_ = true; }
+  SteadyTime poll();
+
+ private:
+  using Misses = std::map<DestinationId, Nanos>;  // and how long each has been starved
+  struct Gathering {
+    SteadyTime began;
+    SteadyTime next_probe;
+  };
+
+  bool is_current(ProcessId node) const;
+  std::map<SalvoKey, Misses> open_misses() const;
+  void mend_misses();
+  std::set<ProcessId> unheard(const Record& salvo, const Misses& misses) const;
+  bool has_decided(DestinationId destination, const Take& take) const;
+  bool is_overtaken(DestinationId destination, const Take& take) const;
+  std::vector<DestinationId> overtaken(const Record& salvo) const;
+  void amend(const Record& salvo, const Misses& misses);
+  void confirm_cancels();
+  void put_back();
+  void settle();
+  std::span<const Take> finished_takes(DestinationId destination) const;
+
+  Context& context_;
+  Planner& planner_;
+  Courier& courier_;
+  Leader& leader_;
+  bool news_ = false;
+  std::map<SalvoKey, Gathering> gatherings_;
+  std::set<SalvoKey> amending_;
+  std::set<SalvoKey> confirming_;
+  bool putting_back_ = false;
+  bool settling_ = false;
+  SteadyTime next_settle_;
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,112 @@
+// Checks a salvo's routes and names its frame.
+#pragma once
+
+#include "registry/admission/added_links.h"
+#include "registry/core/context.h"
+
+namespace fabric::registry {
+
+struct Hinted {
+  ProcessId by = 0;
+  PlantTime at;
+};
+
+struct Plan {
+  SalvoResult result;
+  std::vector<Nanos> fetch;  // by route: from a node's joining until it has the media
+  PlantTime reach_by;        // for the entry
+  PlantTime hints_by;        // for this replica's hints to leave, if the frame rests on them alone
+  bool needs_hint = false;   // from this replica, now
+  bool roomy = false;      // it is big, and every link has room for all of it, so its joins get a head start
+  bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent
+
+  std::vector<std::string> orders;               // one for each relayed route
+  PlantTime relayable;                           // the earliest that their devices can be told
+  std::vector<pb::ThirdPartyTarget> overridden;  // the receivers of those that override a lock
+};
+
+// Accepted, with no routes yet.
+SalvoResult blank_result(const SalvoRequest& request, PlantTime asked);
+
+class Planner {
+ public:
+  explicit Planner(Context& context);
+
+  void replant();
+  void expect_moves();  // flows are about to change their paths
+
+  // Accepts the routes that fit in the network's spare capacity, names no frame and reserves nothing.
+  Plan worth_hinting(const SalvoRequest& request);
+
+  // Accepted routes hold their capacity until release().
+  Plan plan(const SalvoRequest& request, std::optional<Hinted> hinted);
+  void release(const SalvoRequest& request, const Plan& plan);
+
+  // One bit for each level whose media should come: its source is not known to be absent or out of reach.
+  std::uint32_t expected_levels(const RouteRequest& route);
+
+  // A take asked for at once never goes before another that was.
+  void note_proposed(const SalvoRequest& request, const Plan& plan);
+
+  // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
+  void note_locking(std::span<const DestinationId> destinations, int entries);
+  bool is_locking(DestinationId destination) const { return locking_.contains(destination); }
+  bool is_changing(DestinationId destination) const { return unapplied_[destination] > 0; }
+
+  // The earliest instant for an entry that is proposed now, with no hint and no media to wait for.
+  PlantTime earliest(std::span<const DestinationId> destinations);
+  PlantTime earliest_setting();  // the same for a salvo with no routes, which may concern any node
+
+  // So that the leader allows for a disk or a network that stays slower than the plant file says.
+  void note_commit(SteadyTime proposed);
+
+ private:
+  struct Deadlines {
+    PlantTime hinted;  // the earliest instant, if the hint is still in force then
+    PlantTime unhinted;
+    PlantTime by_entry;  // for a salvo of several nodes: from here on, lost hints cannot split it
+    Nanos longest_fetch{0};
+    Nanos hint_lead{0};  // for a salvo of several routes: from the hints' leaving until every node is ready
+  };
+
+  bool is_roomy(const SalvoRequest& request);
+  Plan skim(const SalvoRequest& request);
+  Plan check_routes(const SalvoRequest& request, bool with_evidence);
+  bool check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
+                   RouteResult& result) const;  // false: not the annex's
+  std::string check_shape(const RouteRequest& route);
+  std::string check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
+                         RouteResult& route) const;
+  std::string check_spares(const SalvoRequest& request, std::size_t route) const;
+  std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
+  std::string absence(FlowId flow) const;
+  std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
+                            Backfill& backfill, std::string& warning);
+  std::string warn_of_mute(const Route& route) const;
+  static Nanos time_for(Fetch fetch);
+  Nanos time_to_move(const Destination& destination, const Route& route) const;
+
+  void name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan);
+  Deadlines deadlines(const Plan& plan, Hinted hinted);
+  PlantTime after_earlier_takes(const Plan& plan) const;
+  PlantTime entry_arrival(ProcessId node);
+  void reject_all(const SalvoRequest& request, Plan& plan, Refusal refusal, const std::string& reason);
+
+  Context& context_;
+  const Plant& plant_;
+  AddedLinks added_links_{plant_, context_.transit.paths()};
+  Route route_;                        // being checked
+  std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
+  std::uint64_t checks_ = 0;
+  std::vector<std::uint32_t> unapplied_;   // by destination: takes accepted, and not yet released
+  std::vector<PlantTime> last_at_once_;    // by destination
+  std::multiset<FlowId> unapplied_loans_;  // the spare inputs that unreleased takes borrow
+  std::map<DestinationId, int> locking_;   // kNoDestination stands for all third parties
+  std::array<Nanos, 5> overruns_{};        // of the last commits
+  std::size_t commits_ = 0;
+  SteadyTime last_commit_;
+  SteadyTime moving_until_;
+  Nanos overrun_{0};  // their median
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,119 @@
+#include "registry/core/recovery.h"
+
+#include "control/catalog.h"
+#include "control/timing.h"
+
+namespace fabric::registry {
+namespace {
+
+std::vector<std::string> pieces_of(State& state) {
+  std::vector<std::string> pieces;
+  for (const log::SnapshotPieces next = state.snapshot(); auto piece = next();)
+    pieces.push_back(std::move(*piece));
+  return pieces;
+}
+
+pb::Entry new_entry() {
+  pb::Entry entry;
+  entry.set_format(kStoredFormat);
+  return entry;
+}
+
+FrameNumber last_due(const Context& context, DestinationId id) {
+  return first_due(context.plant.destinations[id], context.time()) - 1;
+}
+
+// A node that has seen entries which are lost here plays their routes. Recovery must not switch it back.
+void adopt_what_plays(Context& context, State& state) {
+  const Observations seen = context.evidence.freeze_observations();
+  const Era era{state.lineage(), context.log->status().epoch};
+  for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
+    const Testimony& said = context.evidence.of(context.plant.destinations[id].node);
+    const bool ahead = said.era == era ? said.revision > state.revision() : shuns(said.era, era);
+    if (ahead && !seen[id]->active.empty()) state.rebase(id, seen[id]->active, last_due(context, id));
+  }
+}
+
+// Entries not known to be committed count too: any of them may have been acknowledged.
+State salvage(Context& context) {
+  State state;
+  state.restore(pieces_of(context.state));
+  for (const auto& bytes : context.log->unapplied()) {
+    pb::Entry entry;
+    if (!entry.ParseFromString(*bytes)) throw FormatError();
+    state.apply(entry);
+  }
+  if (state.catalog_digest() != context.catalog) {
+    pb::Entry entry = new_entry();
+    entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
+    entry.mutable_catalog()->set_lineage(context.io.random() | 1U);
+    state.apply(entry);
+  }
+  adopt_what_plays(context, state);
+  return state;
+}
+
+void replace_routes(const Context& context, State& state, const std::vector<Route>& routes) {
+  std::set<SalvoKey> scheduled;
+  for (DestinationId id = 0; id < routes.size(); ++id) {
+    state.rebase(id, Flows(routes[id].begin(), routes[id].end()), last_due(context, id));
+    for (const Take& take : state.timeline(id).takes) scheduled.insert(take.key);
+  }
+  for (const SalvoKey key : scheduled) {
+    pb::Entry entry = new_entry();
+    entry.mutable_cancel()->set_key(key);
+    entry.mutable_cancel()->set_who("a restore");
+    state.apply(entry);
+  }
+}
+
+void replace_settings(State& state, const std::vector<pb::Setting>& restored) {
+  Settings settings;
+  for (pb::Setting setting : restored) {
+    setting.set_revision(state.revision());
+    settings.put(std::move(setting));
+  }
+  state.set_settings(std::move(settings));
+}
+
+std::vector<Route> wanted_routes(const Context& context, const State& state) {
+  std::vector<Route> routes;
+  for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
+    const Flows flows = wanted_at(state.timeline(id), last_due(context, id));
+    routes.emplace_back(flows.begin(), flows.end());
+  }
+  return routes;
+}
+
+}  // namespace
+
+bool nodes_are_estranged(const Context& context) {
+  return std::ranges::any_of(context.evidence.all(),
+                             [&](const Testimony& said) { return shuns(said.era, context.era()); });
+}
+
+std::vector<Route> held_routes(Context& context) {
+  // Salvage copies the whole state, which a replica that is taking salvos has no time for.
+  const bool sound = context.in_service() && context.log->has_quorum(context.now, timing::kLease) &&
+                     !nodes_are_estranged(context);
+  return sound ? wanted_routes(context, context.state) : wanted_routes(context, salvage(context));
+}
+
+void start_epoch(Context& context, const Restored* restored) {
+  State state = salvage(context);
+  if (restored != nullptr) {
+    replace_routes(context, state, restored->routes);
+    if (restored->library) state.set_library(*restored->library);
+    if (restored->locks) state.set_locks(restored->third_party_locks);
+    if (restored->settings) replace_settings(state, *restored->settings);
+    for (DestinationId id = 0; restored->locks && id < restored->routes.size(); ++id)
+      state.set_lock(id, restored->locks->contains(id) ? restored->locks->at(id) : nullptr);
+  }
+
+  // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
+  auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);
+  for (const Testimony& said : context.evidence.all()) at_least = std::max(at_least, said.era.epoch + 1);
+  context.log->start_epoch(context.now, at_least, pieces_of(state));
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,18 @@
+// Starting a new epoch from what one replica holds and what the nodes play.
+#pragma once
+
+#include "registry/core/context.h"
+#include "registry/core/restored.h"
+
+namespace fabric::registry {
+
+// Whether any node holds routes that this registry has lost, and so takes none from it.
+bool nodes_are_estranged(const Context& context);
+
+// Each destination's route after a forced recovery now. The clock must be locked, as for `start_epoch`.
+std::vector<Route> held_routes(Context& context);
+
+// With `restored`, its routes replace every timeline, and scheduled takes are cancelled.
+void start_epoch(Context& context, const Restored* restored);
+
+}  // namespace fabric::registry

@@ -1,0 +1,120 @@
+#include "registry/core/registry.h"
+
+#include "registry/core/recovery.h"
+#include "registry/core/replica.h"
+
+namespace fabric {
+
+using namespace registry;
+
+namespace {
+
+constexpr Nanos kStatusPatience = 600ms;  // outlasts an election
+constexpr Nanos kRedated = 1ms;
+
+}  // namespace
+
+Registry::Registry(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
+                   log::Storage& storage, LocalTime now)
+    : replica_(std::make_unique<Replica>(plant, self, io, clock, paths, storage, now)) {}
+
+Registry::~Registry() = default;
+
+void Registry::on_edition(std::function<void(LocalTime now, const std::string& record)> adopt) {
+  replica_->adopt = std::move(adopt);
+}
+
+void Registry::replant(const Plant& plant) { replica_->replant(plant); }
+
+void Registry::on_control(LocalTime now, ProcessId from, std::string_view message) {
+  replica_->wake(now);
+  replica_->on_control(from, message);
+}
+
+LocalTime Registry::poll(LocalTime now) {
+  replica_->wake(now);
+  return replica_->poll();
+}
+
+void Registry::submit(LocalTime now, SalvoRequest request, SalvoCallback done) {
+  replica_->wake(now);
+  replica_->desk.submit(std::move(request), std::move(done));
+}
+
+void Registry::lookup(LocalTime now, std::string id, SalvoCallback done) {
+  replica_->wake(now);
+  replica_->desk.lookup(std::move(id), std::move(done));
+}
+
+void Registry::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+  replica_->wake(now);
+  replica_->desk.cancel(std::move(id), std::move(who), std::move(done));
+}
+
+void Registry::read_status(LocalTime now, StatusCallback done) {
+  replica_->wake(now);
+  const Context& context = replica_->context;
+  const PlantTime asked = context.knows_time() ? context.time() : PlantTime{};
+  const PlantTime earliest = context.knows_time() ? context.earliest_time() : PlantTime{};
+  auto answer = [this, &context, now, asked, earliest, done = std::move(done)](bool confirmed) {
+    if (confirmed && abs(context.clock.plant_time(now) - asked) > kRedated)
+      return read_status(context.now, done);  // it has only now learned the time
+    done(replica_->status(confirmed, confirmed ? asked : earliest));
+  };
+  replica_->desk.confirm(kStatusPatience, std::move(answer), now);
+}
+
+const SettingsByKey& Registry::settings(ProcessId node) const {
+  return replica_->context.state.settings().of(replica_->context.plant.processes[node].name).by_key;
+}
+
+Context& Registry::wake(LocalTime now) {
+  replica_->wake(now);
+  return replica_->context;
+}
+
+void Registry::confirm(std::function<void(bool)> done) {
+  replica_->desk.confirm(kStatusPatience, std::move(done));
+}
+
+std::shared_ptr<const Library> Registry::library() const {
+  const std::lock_guard lock(replica_->library_mutex);
+  return replica_->library;
+}
+
+Annals Registry::annals() { return replica_->chronicle.freeze(); }
+
+log::Log& Registry::log() { return *replica_->context.log; }
+bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
+
+std::vector<Route> Registry::held_routes(LocalTime now) {
+  replica_->wake(now);
+  return registry::held_routes(replica_->context);
+}
+
+void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done) {
+  replica_->wake(now);
+  registry::start_epoch(replica_->context, restored);
+  log().read(now, [done = std::move(done)](LocalTime, bool current) { done(current); });
+}
+
+void Registry::count(const CounterSink& sink) const {
+  const Context& context = replica_->context;
+  const Counts& counts = context.counts;
+  sink("salvos", counts.salvos);
+  sink("routes_accepted", counts.routes_accepted);
+  sink("routes_rejected", counts.routes_rejected);
+  sink("takes_renamed", counts.takes_renamed);
+  sink("takes_failed", counts.takes_failed);
+  sink("takes_put_back", counts.put_backs);
+  sink("entries_late", counts.late_entries);
+  sink("requests_unanswered", counts.requests_unanswered);
+  sink("requests_shed", counts.requests_shed);
+  sink("reports_unproven", counts.stale_reports);
+  sink("control_malformed", counts.malformed);
+  sink("control_from_other_plant", counts.other_plant);
+  context.log->report(sink);
+  if (context.annex != nullptr) context.annex->count(sink);
+}
+
+}  // namespace fabric

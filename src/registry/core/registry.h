@@ -1,0 +1,68 @@
+// One replica of the registry: what plays where, and the evidence that it does.
+#pragma once
+
+#include "clock/clock.h"
+#include "control/salvo.h"
+#include "control/setting.h"
+#include "plant/paths.h"
+#include "registry/core/chronicle.h"
+#include "registry/core/restored.h"
+#include "registry/core/status.h"
+
+namespace fabric {
+
+namespace registry {
+struct Context;
+class Replica;
+}  // namespace registry
+
+using StatusCallback = std::function<void(std::shared_ptr<const StatusSnapshot>)>;
+
+// Every call is made on the machine's thread, and must be followed by a poll. Every callback runs there,
+// once, within three seconds.
+class Registry {
+ public:
+  Registry(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
+           log::Storage& storage, LocalTime now);
+  ~Registry();
+
+  // Called, inside any other call, when the log holds a later edition than this replica runs. It should lead
+  // to `replant`, after the paths have taken the edition up.
+  void on_edition(std::function<void(LocalTime now, const std::string& record)> adopt);
+  void replant(const Plant& plant);
+
+  void on_control(LocalTime now, ProcessId from, std::string_view message);
+  LocalTime poll(LocalTime now);
+  void count(const CounterSink& sink) const;
+
+  void submit(LocalTime now, SalvoRequest request, SalvoCallback done);
+  void lookup(LocalTime now, std::string id, SalvoCallback done);
+  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
+
+  // Destinations, sources and processes. Reads that wait together share one snapshot.
+  void read_status(LocalTime now, StatusCallback done);
+
+  // A node's settings, as this replica has them.
+  const SettingsByKey& settings(ProcessId node) const;
+
+  // For an annex, as in annex.h. `done` is told whether a quorum confirmed that this replica is current.
+  registry::Context& wake(LocalTime now);
+  void confirm(std::function<void(bool)> done);
+
+  // The saved salvos as this replica has them, which no quorum has confirmed. Any thread may call this.
+  std::shared_ptr<const registry::Library> library() const;
+
+  // What this replica has seen change. It may be called from a status callback, and needs no poll.
+  registry::Annals annals();
+
+  // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
+  log::Log& log();
+  bool nodes_are_estranged() const;
+  std::vector<Route> held_routes(LocalTime now);
+  void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
+
+ private:
+  std::unique_ptr<registry::Replica> replica_;
+};
+
+}  // namespace fabric

@@ -1,0 +1,78 @@
+// Wires a replica's parts to each other, to the log and to the network. Others use it through Registry.
+#pragma once
+
+#include <mutex>
+
+#include "control/heartbeat.h"
+#include "registry/core/chronicle.h"
+#include "registry/core/desk.h"
+#include "registry/core/loans.h"
+#include "registry/core/mender.h"
+#include "registry/core/status.h"
+
+namespace fabric::registry {
+
+class Replica final : public log::Application {
+ public:
+  Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
+          log::Storage& storage, LocalTime now);
+
+  void replant(const Plant& plant);
+
+  // Every way in starts here.
+  void wake(LocalTime now);
+
+  void on_control(ProcessId from, std::string_view bytes);
+  LocalTime poll();
+  std::shared_ptr<const StatusSnapshot> status(bool confirmed, PlantTime asked);
+
+  void apply(LocalTime now, const log::Committed& committed) override;
+  log::SnapshotPieces snapshot() override;
+  void restore(LocalTime now, log::Index index, std::span<const std::string> pieces) override;
+  void on_leading(LocalTime now, bool leading) override;
+  void on_serving(LocalTime now, bool serving) override;
+
+  Plant own_plant;
+  std::function<void(LocalTime now, const std::string& record)> adopt;
+  Context context;
+  Chronicle chronicle;
+  std::mutex library_mutex;
+  std::shared_ptr<const Library> library = context.state.library();
+
+ private:
+  std::optional<log::Replica> number_of(ProcessId process) const;  // in the log, if it is a replica
+  SteadyTime poll_annex() const;
+  void follow_edition();
+  void leave_service();
+  void follow_service();
+  void hand_over_if_unfit();
+
+  bool is_heartbeat(ProcessId from, const pb::Control& message) const;
+  void on_report(ProcessId from, const pb::Report& report);
+  void on_request(ProcessId from, const pb::Request& message);
+  void on_activation(ProcessId node, const pb::Request& message, SalvoRequest request);
+
+  void publish_library();
+  void probe(const std::string& name);
+  void tally(const pb::Entry& entry, std::size_t changed);
+
+  Heartbeat heartbeat_;
+  Planner planner_{context};
+  Courier courier_{context};
+  Leader leader_{context, planner_, courier_};
+  Mender mender_{context, planner_, courier_, leader_};
+  Loans loans_;
+  std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
+  SteadyTime next_hand_over_;
+  bool behind_ = false;  // the log holds a later edition, which it has failed to take up
+  std::uint64_t catalog_tried_ = 0;
+  SteadyTime next_try_;
+  PlantTime dated_;  // for the chronicle: it stands still while the time is lost
+  bool in_service_ = false;
+  bool poll_again_ = false;
+
+ public:
+  Desk desk{context, planner_, courier_, leader_};
+};
+
+}  // namespace fabric::registry

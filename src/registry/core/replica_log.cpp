@@ -1,0 +1,87 @@
+// What the log tells a replica, and asks of it.
+#include <spdlog/spdlog.h>
+
+#include "control/codec.h"
+#include "registry/core/replica.h"
+
+namespace fabric::registry {
+
+void Replica::apply(LocalTime now, const log::Committed& committed) {
+  wake(now);
+  Pooled<pb::Entry> entry;
+  if (!entry.parse(committed.data)) throw FormatError();
+  const std::vector<DestinationId> changed = context.state.apply(*entry);
+  if (in_service_ && !context.same_plant()) follow_edition();
+  if (context.annex != nullptr) context.annex->apply(*entry, changed);
+  if (entry->has_annex()) {
+    poll_again_ = true;
+    status_.reset();
+    return;
+  }
+  if (entry->salvo().has_intent()) publish_library();
+  if (entry->has_catalog() || !context.same_plant()) leave_service();
+  if (in_service_) {
+    if (!entry->has_settle()) courier_.push(*entry, changed);
+    context.reservations.touch(changed);
+    chronicle.on_entry(dated_, *entry, context.state);
+    if (context.state.drains()->revision == context.state.revision())
+      probe(entry->salvo().result().subject());
+  }
+  if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
+  tally(*entry, changed.size());
+  if (context.same_plant()) desk.on_applied(*entry);
+}
+
+log::SnapshotPieces Replica::snapshot() {
+  if (context.annex == nullptr) return context.state.snapshot();
+  return [own = context.state.snapshot(), annexed = context.annex->snapshot()] {
+    auto piece = own();
+    return piece ? piece : annexed();
+  };
+}
+
+void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const std::string> pieces) {
+  context.state.restore(pieces);
+  if (context.annex != nullptr) context.annex->restore(pieces);
+  publish_library();
+  leave_service();
+}
+
+void Replica::on_leading(LocalTime /*now*/, bool leading) {
+  spdlog::info("this replica {}", leading ? "leads" : "no longer leads");
+  if (leading) desk.on_leading();
+  poll_again_ = true;
+}
+
+void Replica::on_serving(LocalTime /*now*/, bool /*serving*/) {
+  leave_service();
+  poll_again_ = true;
+}
+
+void Replica::publish_library() {
+  const std::lock_guard lock(library_mutex);
+  library = context.state.library();
+}
+
+// A router learns that it is drained from the answer to its next report.
+void Replica::probe(const std::string& name) {
+  const auto process = context.plant.process_ids.find(name);
+  if (process != context.plant.process_ids.end() && process->second != context.self)
+    courier_.probe(process->second);
+}
+
+void Replica::tally(const pb::Entry& entry, std::size_t changed) {
+  Counts& counts = context.counts;
+  counts.takes_renamed += entry.amend().renamed_size();
+  counts.takes_failed += entry.amend().failed_size();
+  if (entry.salvo().put_back()) {
+    counts.put_backs += changed;
+  } else if (entry.has_salvo() && !entry.salvo().has_intent()) {
+    ++counts.salvos;
+    const std::size_t accepted = changed + entry.salvo().orders().size();
+    counts.routes_accepted += accepted;
+    counts.routes_rejected += entry.salvo().result().destinations_size() - accepted;
+  }
+}
+
+}  // namespace fabric::registry

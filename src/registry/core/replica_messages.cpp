@@ -1,0 +1,101 @@
+// What other processes send to a replica.
+#include <spdlog/spdlog.h>
+
+#include "control/codec.h"
+#include "control/timing.h"
+#include "registry/core/replica.h"
+
+namespace fabric::registry {
+
+void Replica::on_control(ProcessId from, std::string_view bytes) {
+  Pooled<pb::Control> message;
+  const auto replica = number_of(from);
+  if (from >= context.plant.processes.size() || !message.parse(bytes)) {
+    ++context.counts.malformed;
+  } else if (context.plant.processes[from].removed) {
+    courier_.offer_edition(from);
+  } else if (message->has_log() && replica) {
+    context.log->on_message(context.now, *replica, message->log());
+  } else if (message->has_annex() && replica) {
+    if (context.annex != nullptr) context.annex->on_message(message->annex());
+  } else if (message->has_grant()) {
+    heartbeat_.on_control(context.now, from, bytes);
+  } else if (!is_heartbeat(from, *message) && !context.channel.same_plant(*message)) {
+    if (context.counts.other_plant++ == 0) {
+      spdlog::warn("\"{}\" runs from another plant file, and is ignored", context.plant.processes[from].name);
+    }
+  } else if (message->has_report()) {
+    on_report(from, message->report());
+  } else if (message->has_request()) {
+    on_request(from, message->request());
+  } else if (message->has_hint() && replica) {
+    courier_.on_hinted(from, message->hint().key());
+  }
+}
+
+// It holds no ids, so it need not say which plant file they are from.
+bool Replica::is_heartbeat(ProcessId from, const pb::Control& message) const {
+  return message.has_report() && context.plant.processes[from].role != Role::node;
+}
+
+void Replica::on_report(ProcessId from, const pb::Report& report) {
+  if (report.edition() < context.plant.edition.number()) courier_.offer_edition(from);
+  pb::Control answer;
+  if (context.evidence.hear(from, report, *answer.mutable_grant())) {
+    mender_.on_report();
+    if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
+  } else {
+    ++context.counts.stale_reports;
+  }
+  const bool has_quorum = in_service_ && context.log->has_quorum(context.now, timing::kQuorumAge);
+  answer.mutable_grant()->set_lease(has_quorum);
+  if (context.plant.processes[from].role == Role::router) {
+    answer.mutable_grant()->set_drained(context.is_drained(from));
+    answer.mutable_grant()->set_epoch(context.log->epoch());
+    answer.mutable_grant()->set_drains_revision(context.state.drains()->revision);
+  }
+  if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
+  context.channel.send(from, answer);
+  if (!has_quorum) return;
+  if (report.revision() > 0 || !report.locked() || context.plant.processes[from].destinations.empty())
+    return courier_.catch_up(from, report);
+  // A node starts on the first routes that it gets, so they must lack no take that it fired in its last run.
+  desk.confirm(timing::kQuorumAge, [this, from, report](bool confirmed) {
+    if (confirmed && in_service_) courier_.catch_up(from, report);
+  });
+}
+
+void Replica::on_request(ProcessId from, const pb::Request& message) {
+  auto request = decode(message);
+  if (!request) {
+    ++context.counts.malformed;
+  } else if (context.plant.processes[from].role == Role::node) {
+    on_activation(from, message, std::move(*request));
+  } else if (!request->dry_run && check_request(*request, message.cancel()).empty()) {
+    Errand errand{std::make_shared<const SalvoRequest>(std::move(*request)), message.cancel(),
+                  message.call()};
+    if (message.has_asked()) errand.asked = decode_time(message.asked());
+    if (message.has_hinted()) errand.hinted = Hinted{from, decode_time(message.hinted())};
+    leader_.consider(errand);
+  }
+}
+
+void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoRequest request) {
+  auto answer = [this, node, call = message.call()](const std::shared_ptr<const SalvoResult>& result) {
+    pb::Control out;
+    out.mutable_answer()->set_call(call);
+    encode(*result, *out.mutable_answer()->mutable_result());
+    // The network may hand this replica the node's request again, when it could be passed on.
+    if (result->refusal == Refusal::unavailable) {
+      out.mutable_answer()->mutable_result()->set_outcome(static_cast<std::uint32_t>(Outcome::unknown));
+      out.mutable_answer()->mutable_result()->clear_refusal();
+    }
+    context.channel.send(node, out);
+  };
+  // A request that the network held back for long is one whose client has stopped waiting.
+  const auto ticket = context.evidence.clock().redeem(message.echo());
+  if (!ticket || context.steady() - *ticket > timing::kContact) return;
+  message.cancel() ? desk.cancel(request.id, request.who, answer) : desk.submit(std::move(request), answer);
+}
+
+}  // namespace fabric::registry

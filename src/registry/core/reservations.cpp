@@ -1,0 +1,135 @@
+#include "registry/core/reservations.h"
+
+#include <boost/iterator/function_output_iterator.hpp>
+#include <numeric>
+
+namespace fabric::registry {
+
+Reservations::Reservations(const Plant& plant, const Paths& paths, const State& state)
+    : plant_(plant),
+      state_(state),
+      flooded_(paths),
+      paths_(plant),
+      admission_(plant, paths_),
+      claims_(plant.destinations.size()),
+      next_cut_(plant.destinations.size(), PlantTime::max()),
+      is_touched_(plant.destinations.size()) {}
+
+void Reservations::release_removed(const Plant& next) {
+  for (DestinationId id = 0; id < claims_.size(); ++id) {
+    if (!next.destinations[id].removed) continue;
+    for (const auto& [flow, use] : std::exchange(claims_[id], {})) admission_.release(id, flow, use);
+  }
+}
+
+void Reservations::replant() {
+  paths_.replant(plant_);
+  admission_.replant();
+  claims_.resize(plant_.destinations.size());
+  next_cut_.resize(plant_.destinations.size(), PlantTime::max());
+  is_touched_.resize(plant_.destinations.size());
+}
+
+// A router floods that it is drained only once it has heard so. No take may count on it meanwhile.
+void Reservations::follow_paths() {
+  const Drains& drains = *state_.drains();
+  const std::pair version(flooded_.version(), drains.revision);
+  if (std::exchange(followed_, version) == version) return;
+  const auto drained = [&](ProcessId id) {
+    return plant_.processes[id].role == Role::router && drains.names.contains(plant_.processes[id].name);
+  };
+  for (LinkId id = 0; id < plant_.links.size(); ++id)
+    paths_.set_link_up(
+        id, flooded_.carries_media(id) && !drained(plant_.links[id].a) && !drained(plant_.links[id].b));
+}
+
+void Reservations::touch(const std::vector<DestinationId>& destinations) {
+  for (const DestinationId destination : destinations) touch(destination);
+}
+
+void Reservations::touch(DestinationId destination) {
+  if (all_touched_ || is_touched_[destination]) return;
+  is_touched_[destination] = true;
+  touched_.push_back(destination);
+}
+
+void Reservations::adopt(DestinationId destination, FlowId flow) {
+  const Claim claim(flow, Use::planned);
+  Claims& claims = claims_[destination];
+  claims.insert(std::upper_bound(claims.begin(), claims.end(), claim), claim);
+  touch(destination);
+}
+
+void Reservations::touch_all() {
+  all_touched_ = true;
+  touched_.clear();
+}
+
+void Reservations::finish(PlantTime now, std::size_t spared) {
+  while (catch_up(now) && touched_.size() >= spared) continue;
+}
+
+bool Reservations::catch_up(PlantTime now) {
+  constexpr int kAtOnce = 24;
+  follow_paths();
+  if (std::exchange(all_touched_, false)) {
+    touched_.resize(claims_.size());
+    std::iota(touched_.begin(), touched_.end(), 0);
+  }
+  const auto cut_due = [&] { return !cuts_.empty() && cuts_.begin()->first <= now; };
+  for (int count = 0; count < kAtOnce && (!touched_.empty() || cut_due()); ++count) {
+    if (touched_.empty()) touched_.push_back(cuts_.begin()->second);
+    recount(touched_.front(), now);
+    is_touched_[touched_.front()] = false;
+    touched_.pop_front();
+  }
+  for (const Change& change : changes_) admission_.expect(change.claim.first);
+  for (const auto& [destination, claim, added] : changes_) {
+    added ? admission_.reserve(destination, claim.first, claim.second)
+          : admission_.release(destination, claim.first, claim.second);
+  }
+  changes_.clear();
+  return !touched_.empty() || cut_due();
+}
+
+void Reservations::recount(DestinationId destination, PlantTime now) {
+  const Timeline& timeline = state_.timeline(destination);
+  __builtin_prefetch(&claims_[destination]);
+  Flows playing = timeline.base;
+  PlantTime next_cut = PlantTime::max();
+  for (const Take& take : timeline.takes) {
+    const PlantTime due = due_at(plant_.destinations[destination], take.frame);
+    if (due > now) next_cut = std::min(next_cut, due);
+    if (due > now && !take.immediate) continue;
+    for (std::size_t level = 0; level < playing.size(); ++level) {
+      if (take.flows[level] != kKeepFlow) playing[level] = due > now ? kNoFlow : take.flows[level];
+    }
+  }
+  if (const PlantTime was = std::exchange(next_cut_[destination], next_cut); was != next_cut) {
+    if (was != PlantTime::max()) cuts_.erase({was, destination});
+    if (next_cut != PlantTime::max()) cuts_.emplace(next_cut, destination);
+  }
+
+  Claims claims;
+  const auto claim = [&](const Flows& flows) {
+    for (FlowId flow : flows) {
+      if (is_flow(flow))
+        claims.emplace_back(flow, std::ranges::count(playing, flow) ? Use::playing : Use::planned);
+    }
+  };
+  claim(timeline.base);
+  for (const Take& take : timeline.takes) claim(take.flows);
+  std::sort(claims.begin(), claims.end());
+  claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
+
+  const auto note = [&](const Claims& these, const Claims& less, bool added) {
+    const auto add = [&](const Claim& each) { changes_.push_back({destination, each, added}); };
+    std::set_difference(these.begin(), these.end(), less.begin(), less.end(),
+                        boost::make_function_output_iterator(add));
+  };
+  note(claims, claims_[destination], true);
+  note(claims_[destination], claims, false);
+  claims_[destination] = claims;
+}
+
+}  // namespace fabric::registry

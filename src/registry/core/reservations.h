@@ -1,0 +1,68 @@
+// Keeps admission's accounts in step with the timelines.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "registry/admission/admission.h"
+#include "registry/core/state.h"
+
+namespace fabric::registry {
+
+// Every flow on a timeline takes capacity, until a later take is known to have replaced it. A flow counts as
+// playing, and so as near at hand for the next take, from its frame until a take is asked to replace it.
+class Reservations {
+ public:
+  Reservations(const Plant& plant, const Paths& paths, const State& state);
+
+  // Before the plant becomes `next`, and then after.
+  void release_removed(const Plant& next);
+  void replant();
+
+  void touch(const std::vector<DestinationId>& destinations);
+  void touch_all();
+
+  // Takes over a flow that was reserved as planned. It is released unless the timeline now has it.
+  void adopt(DestinationId destination, FlowId flow);
+
+  // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it
+  // lasts milliseconds, and no other entry should wait for it. Returns whether more is left.
+  bool catch_up(PlantTime now);
+
+  // Does all of it, or all but that of `spared` destinations.
+  void finish(PlantTime now, std::size_t spared = 0);
+  Admission& admission() {
+    follow_paths();
+    return admission_;
+  }
+
+ private:
+  using Claim = std::pair<FlowId, Use>;
+  using Claims = boost::container::small_vector<Claim, 6>;
+
+  struct Change {
+    DestinationId destination = 0;
+    Claim claim;
+    bool added = false;
+  };
+
+  void follow_paths();
+  void touch(DestinationId destination);
+  void recount(DestinationId destination, PlantTime now);
+
+  const Plant& plant_;
+  const State& state_;
+  const Paths& flooded_;
+  Paths paths_;  // the same, less the routers that the log has drained
+  std::optional<std::pair<std::uint64_t, Revision>> followed_;  // the version of both
+  Admission admission_;
+  std::vector<Claims> claims_;  // by destination, sorted
+  std::vector<PlantTime> next_cut_;
+  std::set<std::pair<PlantTime, DestinationId>> cuts_;
+  std::deque<DestinationId> touched_;
+  std::vector<bool> is_touched_;
+  std::vector<Change> changes_;  // from recount, for admission
+  bool all_touched_ = false;
+};
+
+}  // namespace fabric::registry

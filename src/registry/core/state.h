@@ -1,0 +1,134 @@
+// What the log's entries add up to. It depends on nothing else, not even on this replica's plant file.
+#pragma once
+
+#include <set>
+
+#include "control/catalog.pb.h"
+#include "registry/core/history.h"
+#include "registry/core/library.h"
+#include "registry/core/locks.h"
+#include "registry/core/settings.h"
+#include "registry/core/stored.pb.h"
+#include "registry/log/log.h"
+
+namespace fabric::registry {
+
+// Of entries and snapshots. A replica stops rather than misread a later one.
+inline constexpr std::uint32_t kStoredFormat = 1;
+
+struct FormatError : std::runtime_error {
+  FormatError()
+      : std::runtime_error("the registry's data is damaged, or was written by a later version of fabric") {}
+};
+
+using Timelines = Paged<std::shared_ptr<const Timeline>>;
+
+// The processes that are out of service for maintenance.
+struct Drains {
+  Revision revision = 0;  // of the last entry that changed them
+  std::set<std::string> names;
+};
+
+class State {
+ public:
+  explicit State(HistoryLimits limits = {}) : limits_(limits), history_(limits) {}
+
+  // Returns the destinations whose timelines changed. Throws FormatError.
+  std::vector<DestinationId> apply(const pb::Entry& entry);
+
+  // Outside the log, for a new epoch's first state: `flows` play now, and only takes scheduled after `frame`
+  // stay.
+  void rebase(DestinationId destination, Flows flows, FrameNumber frame);
+
+  void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);
+  void set_locks(ThirdPartyLocks locks) {
+    third_party_locks_ = std::make_shared<const ThirdPartyLocks>(std::move(locks));
+  }
+  void set_library(Library library) { library_ = std::make_shared<const Library>(std::move(library)); }
+  void set_settings(Settings settings) { settings_ = std::move(settings); }
+
+  log::SnapshotPieces snapshot();
+  void restore(std::span<const std::string> pieces);
+
+  Revision revision() const { return revision_; }
+  std::uint64_t lineage() const { return lineage_; }
+  std::uint64_t catalog_digest() const { return catalog_digest_; }  // 0 while nothing is stored
+  const pb::Catalog& catalog() const { return *catalog_; }
+
+  const Timeline& timeline(DestinationId destination) const { return *timelines_[destination]; }
+  Timelines freeze_timelines() { return timelines_.freeze(); }
+  const std::set<DestinationId>& busy() const { return busy_; }          // those with takes
+  const std::set<DestinationId>& in_doubt() const { return in_doubt_; }  // those with withdrawals
+  const History& history() const { return history_; }
+  const Settings& settings() const { return settings_; }
+  const std::shared_ptr<const Library>& library() const { return library_; }
+  const std::shared_ptr<const Drains>& drains() const { return drains_; }
+  const std::shared_ptr<const ThirdPartyLocks>& third_party_locks() const { return third_party_locks_; }
+  History::Records freeze_records() { return history_.freeze_records(); }
+  Overrides freeze_overrides() { return overrides_.freeze(); }
+
+ private:
+  using Changed = std::vector<DestinationId>;
+
+  Changed apply_catalog(const pb::CatalogEntry& entry);
+  Changed apply_salvo(const pb::SalvoEntry& entry, bool confirms);
+  Changed apply_cancel(const pb::CancelEntry& entry, bool confirms);
+  Changed apply_confirmed(const pb::AmendEntry& entry);
+  Changed apply_amend(const pb::AmendEntry& entry);
+  Changed apply_settle(const pb::SettleEntry& entry);
+
+  Changed add_takes(const pb::SalvoEntry& entry, const Record& record);
+  Changed apply_edit(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result);
+  Changed apply_locks(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result);
+  void apply_drain(const pb::Intent& intent, SalvoResult& result);
+  std::string apply_replant(const pb::SalvoEntry& entry, Changed& changed);  // returns any refusal
+  void forget_removed(const pb::Catalog& before, PlantTime gone_by);
+  bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
+                 RouteResult& route);
+  Changed stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, bool confirms, SalvoResult& result);
+  void note_replaced(SalvoKey key, const std::set<DestinationId>& destinations);
+  void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
+  const std::string& name_of(const RouteResult& route) const;
+
+  // Places among a salvo's routes, each with the route of a lock that stops it.
+  using Stops = std::map<std::size_t, std::uint32_t>;
+
+  // Cancels a salvo's takes: all of them, or those that a `lock` `stops`.
+  Changed withdraw(Record record, const std::string& cause, bool confirms, SalvoResult* lock = nullptr,
+                   const Stops& stops = {});
+  void update_locks(const std::vector<Withdrawal>& confirmed);
+
+  void set_catalog(const std::string& bytes);
+  void store(DestinationId destination, Timeline timeline);
+  void append(Timeline timeline);
+  PlantTime due(DestinationId destination, FrameNumber frame) const;
+  bool holds(DestinationId destination, Revision entry) const;
+
+  // Calls `change(timeline, take)` on a copy of the timeline and stores it, if it has a take from `entry`.
+  template <class Change>
+  bool change_take(DestinationId destination, Revision entry, Change change) {
+    if (!holds(destination, entry)) return false;
+    Timeline timeline = this->timeline(destination);
+    change(timeline, std::ranges::find(timeline.takes, entry, &Take::entry));
+    timeline.revision = revision_;
+    store(destination, std::move(timeline));
+    return true;
+  }
+
+  HistoryLimits limits_;
+  Revision revision_ = 0;
+  std::uint64_t lineage_ = 0;
+  std::uint64_t catalog_digest_ = 0;
+  std::shared_ptr<const pb::Catalog> catalog_ = std::make_shared<pb::Catalog>();
+  Timelines timelines_;
+  std::set<DestinationId> busy_;
+  std::set<DestinationId> in_doubt_;
+  History history_;
+  Settings settings_;
+  std::shared_ptr<const Library> library_ = std::make_shared<Library>();
+  Overrides overrides_;
+  std::shared_ptr<const ThirdPartyLocks> third_party_locks_ = std::make_shared<ThirdPartyLocks>();
+  std::shared_ptr<const Drains> drains_ = std::make_shared<Drains>();
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,100 @@
+#include "registry/core/transit.h"
+
+#include <queue>
+
+#include "control/timing.h"
+#include "plant/timing.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr Nanos kNoPath = Nanos::max();
+
+}  // namespace
+
+const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
+  if (times_.empty() || version_ != paths_.version()) times_.assign(plant_.processes.size(), {});
+  version_ = paths_.version();
+  std::vector<Times>& times = times_[replica];
+  if (!times.empty()) return times;
+
+  times.resize(plant_.processes.size());
+  using Step = std::tuple<Nanos, Nanos, ProcessId>;  // least delay, worst delay, and where it leads
+  std::priority_queue<Step, std::vector<Step>, std::greater<>> frontier;
+  frontier.emplace(0ns, 0ns, replica);
+  while (!frontier.empty()) {
+    const auto [least, most, at] = frontier.top();
+    frontier.pop();
+    if (times[at].most) continue;
+    times[at] = {least, most};
+    if (at != replica && plant_.processes[at].role != Role::router) continue;
+    for (const Port& port : plant_.processes[at].ports) {
+      if (!paths_.link_up(port.link)) continue;
+      const Impairment& way = outbound(plant_, port);
+      frontier.emplace(least + way.delay, most + worst_delay(way), port.peer);
+    }
+  }
+  return times;
+}
+
+std::optional<Nanos> Transit::between(ProcessId replica, ProcessId to) { return from(replica)[to].most; }
+
+Nanos Transit::at_least(ProcessId replica, ProcessId to) { return from(replica)[to].least; }
+
+Nanos Transit::to_farthest_node(ProcessId replica) {
+  Nanos longest{0};
+  for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
+    if (plant_.processes[id].role == Role::node)
+      longest = std::max(longest, between(replica, id).value_or(0ns));
+  }
+  return longest;
+}
+
+Nanos Transit::entry(ProcessId leader, ProcessId node) {
+  Nanos longest = between(leader, node).value_or(0ns) + timing::kDiskSync;
+  for (ProcessId follower : plant_.replicas) {
+    const auto there = between(leader, follower);
+    const auto onward = between(follower, node);
+    if (follower != leader && there && onward) {
+      longest = std::max(longest, *there + *onward + 2 * timing::kDiskSync);
+    }
+  }
+  return longest;
+}
+
+Nanos Transit::commit(ProcessId leader) {
+  Nanos shortest = kNoPath;
+  for (ProcessId follower : plant_.replicas) {
+    const auto there = between(leader, follower);
+    const auto back = between(follower, leader);
+    if (follower != leader && there && back)
+      shortest = std::min(shortest, *there + *back + timing::kDiskSync);
+  }
+  return timing::kDiskSync + (shortest == kNoPath ? 0ns : shortest);
+}
+
+std::optional<ProcessId> Transit::ahead_of_join(ProcessId replica, ProcessId node, FlowId flow, Plane plane) {
+  constexpr Nanos kWorthwhile = 1ms;
+  const std::vector<Times>& times = from(replica);
+  Nanos joined = times[node].most.value_or(0ns);
+  for (ProcessId at = node; const auto upstream = paths_.upstream(at, flow, plane);) {
+    const Port& port = plant_.processes[at].ports[*upstream];
+    at = port.peer;
+    joined += worst_delay(outbound(plant_, port));
+    if (plant_.processes[at].role != Role::router) break;
+    if (times[at].most && *times[at].most + kWorthwhile <= joined) return at;
+  }
+  return std::nullopt;
+}
+
+Nanos Transit::longest_round_trip() {
+  Nanos longest{0};
+  for (ProcessId a : plant_.replicas) {
+    for (ProcessId b : plant_.replicas) {
+      longest = std::max(longest, between(a, b).value_or(0ns) + between(b, a).value_or(0ns));
+    }
+  }
+  return longest;
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,71 @@
+#include "registry/diagnosis/change.h"
+
+#include <fmt/format.h>
+
+#include "plant/change.h"
+#include "registry/diagnosis/remainder.h"
+
+namespace fabric::diagnosis {
+namespace {
+
+std::string who_is_cut_off(const Plant& next, std::size_t known, const Remainder& before,
+                           const Remainder& meanwhile) {
+  if (!meanwhile.has_quorum()) return "the registry would lose its quorum";
+  const Remainder whole(next, {}, {});
+  for (const ProcessId id : present(next.processes)) {
+    const std::string& name = next.processes[id].name;
+    if (id >= known && !whole.is_in_touch(id))
+      return fmt::format("no link would lead from \"{}\" to the registry", name);
+    if (id < known && before.is_in_touch(id) && !meanwhile.is_in_touch(id))
+      return fmt::format("\"{}\" would be cut off from the registry", name);
+  }
+  return {};
+}
+
+bool is_removed(const Plant& next, DestinationId id, const Route& route) {
+  const auto removed = [&](FlowId flow) { return is_flow(flow) && next.flows[flow].removed; };
+  return next.destinations[id].removed || std::ranges::any_of(route, removed);
+}
+
+// They are checked last, so that it is they that are blamed for a full link.
+std::string refuse_first_routes(const Plant& next, std::size_t known, Remainder& after) {
+  for (DestinationId id = known; id < next.destinations.size(); ++id) {
+    const Destination& destination = next.destinations[id];
+    if (std::ranges::none_of(destination.first_route, is_flow)) continue;
+    if (const std::string cause = after.admit(id, destination.first_route); !cause.empty())
+      return fmt::format("\"{}\" could not play its first route: {}", destination.name, cause);
+  }
+  return {};
+}
+
+}  // namespace
+
+Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot& status,
+                  std::span<const std::int64_t> links_up) {
+  const std::vector<bool> off = out_of_service(running, status);
+  std::vector<std::int64_t> without_added(links_up.begin(), links_up.end());
+  without_added.resize(next.links.size(), 0);
+  const Remainder before(running, off, links_up);
+  const auto meanwhile = std::make_shared<Remainder>(next, off, without_added);
+  const auto after = std::make_shared<Remainder>(next, off, links_up);
+  if (std::string cause = who_is_cut_off(next, running.processes.size(), before, *meanwhile); !cause.empty())
+    return {std::move(cause)};
+
+  const bool adds_links = next.links.size() > running.links.size();
+  const auto admit = [&next, meanwhile, after, adds_links](DestinationId id, const Route& route) {
+    if (is_removed(next, id, route)) return std::optional<std::string>();
+    const std::string cause = after->admit(id, route);
+    const std::string sooner = cause.empty() && adds_links ? meanwhile->admit(id, route) : "";
+    return std::optional(sooner.empty() ? cause : sooner + ", until the added links are up; add those first");
+  };
+  const auto mended =
+      std::make_shared<Remainder>(next, drained(running, status), std::span<const std::int64_t>());
+  const auto admit_mended = [&next, mended](DestinationId id, const Route& route) {
+    return is_removed(next, id, route) ? std::nullopt : std::optional(mended->admit(id, route));
+  };
+  Harm harm = judge_routes(running, status, links_up, *after, admit, admit_mended);
+  if (harm.objection.empty()) harm.objection = refuse_first_routes(next, running.destinations.size(), *after);
+  return harm;
+}
+
+}  // namespace fabric::diagnosis

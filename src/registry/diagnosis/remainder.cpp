@@ -1,0 +1,143 @@
+#include "registry/diagnosis/remainder.h"
+
+#include <fmt/format.h>
+
+namespace fabric::diagnosis {
+namespace {
+
+// What the destination plays now, and after each take that is waiting.
+std::vector<Route> routes_of(const Timeline& timeline) {
+  std::vector<Route> routes{Route(timeline.base.begin(), timeline.base.end())};
+  for (const Take& take : timeline.takes) {
+    routes.push_back(routes.back());
+    overlay(routes.back(), take.flows);
+  }
+  std::erase_if(routes, [](const Route& route) { return std::ranges::none_of(route, is_flow); });
+  return routes;
+}
+
+std::string loss_of(const Destination& destination, const std::string& cause) {
+  return fmt::format("\"{}\" would lose its output: {}", destination.name, cause);
+}
+
+}  // namespace
+
+std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status) {
+  std::vector<bool> off(plant.processes.size());
+  for (ProcessId id = 0; id < off.size(); ++id) off[id] = status.is_drained(id);
+  return off;
+}
+
+std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& status) {
+  std::vector<bool> off = drained(plant, status);
+  for (ProcessId id = 0; id < off.size(); ++id) off[id] = off[id] || !status.process(id).alive;
+  return off;
+}
+
+Remainder::Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up)
+    : plant_(plant), paths_(plant), admission_(plant, paths_), off_(std::move(off)) {
+  off_.resize(plant.processes.size());
+  for (LinkId id = 0; id < plant.links.size(); ++id) {
+    const bool up = id >= links_up.size() || links_up[id] != 0;
+    paths_.set_link_up(id, up && !off_[plant.links[id].a] && !off_[plant.links[id].b]);
+  }
+  find_quorum();
+}
+
+std::string Remainder::admit(DestinationId destination, const Route& route) {
+  const auto lost = [&](ProcessId node) { return !is_in_touch(node); };
+  const auto name = [&](ProcessId node) { return plant_.processes[node].name; };
+  if (const ProcessId node = plant_.destinations[destination].node; lost(node))
+    return off_[node] ? "it is an output of that node"
+                      : fmt::format("its node, \"{}\", would be cut off", name(node));
+  for (FlowId flow : route) {
+    if (!is_flow(flow) || !lost(plant_.flows[flow].node)) continue;
+    return fmt::format(R"(its source "{}" comes from "{}")", plant_.source_of(flow).name,
+                       name(plant_.flows[flow].node));
+  }
+  std::string refusal = admission_.check(destination, route).refusal;
+  for (FlowId flow : route) {
+    if (refusal.empty()) admission_.reserve(destination, flow, Use::playing);
+  }
+  return refusal;
+}
+
+bool Remainder::has_both_planes(DestinationId destination, const Route& route) const {
+  const auto reaches = [&](FlowId flow, Plane plane) {
+    return paths_.hops_to(plant_.flows[flow].node, plane)[plant_.destinations[destination].node] !=
+           Paths::kUnreachable;
+  };
+  return std::ranges::all_of(route, [&](FlowId flow) {
+    return !is_flow(flow) || (reaches(flow, Plane::red) && reaches(flow, Plane::blue));
+  });
+}
+
+void Remainder::find_quorum() {
+  for (ProcessId replica : plant_.replicas) {
+    if (off_[replica]) continue;
+    std::vector<bool> reached = reach(replica);
+    if (2 * std::ranges::count_if(plant_.replicas, [&](ProcessId id) { return bool(reached[id]); }) >
+        std::ssize(plant_.replicas))
+      in_touch_ = std::move(reached);
+  }
+}
+
+std::vector<bool> Remainder::reach(ProcessId from) const {
+  std::vector<bool> reached(plant_.processes.size());
+  reached[from] = true;
+  for (std::vector<ProcessId> queue{from}; !queue.empty();) {
+    const ProcessId at = queue.back();
+    queue.pop_back();
+    for (const Port& port : plant_.processes[at].ports) {
+      if (!paths_.link_up(port.link) || reached[port.peer]) continue;
+      reached[port.peer] = true;
+      if (plant_.processes[port.peer].role == Role::router) queue.push_back(port.peer);
+    }
+  }
+  return reached;
+}
+
+Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
+                  const Remainder& after, const Admit& admit, const Admit& admit_mended) {
+  const auto mended =
+      std::make_shared<Remainder>(plant, drained(plant, status), std::span<const std::int64_t>());
+  const auto if_mended = [mended, admit_mended](DestinationId id, const Route& route) {
+    return mended->admit(id, route).empty() ? admit_mended(id, route) : std::nullopt;
+  };
+  Remainder before(plant, out_of_service(plant, status), links_up);
+  Harm harm;
+  std::size_t lost = 0;
+  const registry::Timelines& timelines = status.contents().timelines;
+  for (DestinationId id = 0; id < timelines.size(); ++id) {
+    bool loses = false;
+    bool weakens = false;
+    for (const Route& route : routes_of(*timelines[id])) {
+      const bool plays = before.admit(id, route).empty();
+      const std::optional<std::string> judged = plays ? admit(id, route) : if_mended(id, route);
+      if (!judged) continue;
+      const std::string& cause = *judged;
+      if (!cause.empty() && harm.objection.empty()) harm.objection = loss_of(plant.destinations[id], cause);
+      loses = loses || !cause.empty();
+      weakens = weakens || (before.has_both_planes(id, route) && !after.has_both_planes(id, route));
+    }
+    lost += loses ? 1 : 0;
+    harm.unprotected += weakens && !loses ? 1 : 0;
+  }
+  if (lost > 1) harm.objection += fmt::format("; so would {} more", lost - 1);
+
+  // Routes that have gone since still hold their capacity. That may refuse a route, but must not excuse one.
+  const auto empty = std::make_shared<Remainder>(plant, out_of_service(plant, status), links_up);
+  harm.judge_later = [&plant, &timelines, empty, admit, if_mended](DestinationId id,
+                                                                   const Timeline& timeline) {
+    const std::vector<Route> judged = routes_of(*timelines[id]);
+    for (const Route& route : routes_of(timeline)) {
+      if (std::ranges::count(judged, route) != 0) continue;
+      const auto cause = empty->admit(id, route).empty() ? admit(id, route) : if_mended(id, route);
+      if (cause && !cause->empty()) return loss_of(plant.destinations[id], *cause);
+    }
+    return std::string();
+  };
+  return harm;
+}
+
+}  // namespace fabric::diagnosis

@@ -1,0 +1,44 @@
+// A plant without some of its processes and links, and what it could still play.
+#pragma once
+
+#include "registry/admission/admission.h"
+#include "registry/diagnosis/drain.h"
+
+namespace fabric::diagnosis {
+
+// By process: those that are drained, and those that are drained or stale.
+std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status);
+std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& status);
+
+class Remainder {
+ public:
+  // Whatever lies past the end of `off` or `links_up` works.
+  Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up);
+
+  bool has_quorum() const { return !in_touch_.empty(); }
+  bool is_in_touch(ProcessId process) const { return has_quorum() && in_touch_[process]; }
+
+  // Why the route could not play, or nothing. One that can keeps its capacity from those checked later.
+  std::string admit(DestinationId destination, const Route& route);
+  bool has_both_planes(DestinationId destination, const Route& route) const;
+
+ private:
+  void find_quorum();
+  std::vector<bool> reach(ProcessId from) const;
+
+  const Plant& plant_;
+  Paths paths_;
+  Admission admission_;
+  std::vector<bool> off_;
+  std::vector<bool> in_touch_;  // with a majority of replicas; empty if there is none
+};
+
+// As Remainder::admit, or nothing at all for a route that is not to be judged.
+using Admit = std::function<std::optional<std::string>(DestinationId, const Route&)>;
+
+// Tries every current and scheduled route. One that a fault has stopped must be able to play again, so it is
+// tried with `admit_mended`, for which every link and all but the drained processes work.
+Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
+                  const Remainder& after, const Admit& admit, const Admit& admit_mended);
+
+}  // namespace fabric::diagnosis

@@ -1,0 +1,185 @@
+#include "registry/diagnosis/scene.h"
+
+#include <fmt/format.h>
+
+#include "plant/describe.h"
+#include "plant/timing.h"
+
+namespace fabric::diagnosis {
+namespace {
+
+using registry::Topic;
+
+std::string_view name_of(Plane plane) { return plane == Plane::red ? "red" : "blue"; }
+
+}  // namespace
+
+std::string describe_bound(std::int64_t nanoseconds) {
+  if (nanoseconds >= kNanosPerSecond) return "not known";
+  return fmt::format("within about {:.1f} us",
+                     static_cast<double>(std::max<std::int64_t>(nanoseconds, 2'000)) / 1e3);
+}
+
+Scene::Scene(const Plant& plant, const registry::Annals& annals, const Destination& destination,
+             PlantTime time)
+    : plant_(plant),
+      destination_(destination),
+      whole_(plant),
+      paths_(plant),
+      heard_(annals.values_at(Topic::process, time)),
+      drained_(annals.values_at(Topic::drain, time)),
+      bounds_(annals.values_at(Topic::clock, time)),
+      sent_(annals.values_at(Topic::flow, time)) {
+  const std::vector<std::int64_t> up = annals.values_at(Topic::link, time);
+  for (LinkId link = 0; link < up.size(); ++link) paths_.set_link_up(link, up[link] != 0);
+  for (ProcessId id = 0; id < drained_.size(); ++id) paths_.set_drained(id, drained_[id] != 0);
+}
+
+bool Scene::is_cut_off(ProcessId process) const {
+  return std::ranges::none_of(plant_.processes[process].ports,
+                              [&](const Port& port) { return paths_.link_up(port.link); });
+}
+
+Finding Scene::silent(ProcessId node) const {
+  if (is_cut_off(node)) {
+    return {.hop = name(node),
+            .cause = fmt::format("node \"{}\" has stopped, or all of its links are down", name(node)),
+            .remedy = fmt::format(
+                "start \"{}\" again, or mend its links; if it runs, it plays on with what reaches it",
+                name(node))};
+  }
+  return {.hop = name(node),
+          .cause = fmt::format("node \"{}\" does not report to the registry", name(node)),
+          .remedy = fmt::format("check that \"{}\" runs from the same plant file, and can reach the replicas",
+                                name(node))};
+}
+
+std::optional<Finding> Scene::break_in(FlowId flow, Plane plane) const {
+  if (!destination_.planes.has(plane) || !paths_.path(destination_.node, flow, plane).empty())
+    return std::nullopt;
+  for (const Port& port : whole_.path(destination_.node, flow, plane)) {
+    const std::string& peer = name(port.peer);
+    const bool router = plant_.processes[port.peer].role == Role::router;
+    const auto finding = [&](const std::string& hop, const std::string& cause, std::string remedy) {
+      return Finding{.hop = hop,
+                     .cause = fmt::format("the {} plane has no path: {}", name_of(plane), cause),
+                     .remedy = std::move(remedy)};
+    };
+    if (router && drained_[port.peer] != 0)
+      return finding(peer, fmt::format("router \"{}\" is drained", peer),
+                     "when its maintenance is over: fabric undrain " + peer);
+    if (paths_.link_up(port.link)) continue;
+    if (is_cut_off(port.peer)) {
+      return finding(peer, fmt::format("\"{}\" has stopped, or all of its links are down", peer),
+                     fmt::format("start \"{}\" again, or mend its links", peer));
+    }
+    const std::string link = describe_link(plant_, port.link);
+    return finding(link, fmt::format("the link {} is down", link),
+                   "mend that link; flows return to it by themselves");
+  }
+  return std::nullopt;
+}
+
+std::vector<Finding> Scene::obstacles(FlowId flow) const {
+  const Flow& spec = plant_.flows[flow];
+  if (!heard(spec.node)) return {silent(spec.node)};
+  if (sent_[flow] == 0) {
+    return {{.hop = name(spec.node),
+             .cause = fmt::format("source \"{}\" is absent: no signal comes into node \"{}\"",
+                                  plant_.source_of(flow).name, name(spec.node)),
+             .remedy = "restore the signal, or take another source"}};
+  }
+  std::vector<Finding> findings;
+  for (const Plane plane : kPlanes) {
+    const std::vector<Port> path = paths_.path(destination_.node, flow, plane);
+    if (auto broken = break_in(flow, plane)) findings.push_back(std::move(*broken));
+    if (path.empty() || !destination_.planes.has(plane)) continue;
+    const Nanos transit = live_transit(plant_, flow, path);
+    if (transit <= destination_.link_offset) return {};
+    findings.push_back({.cause = describe_late(plant_, flow, plane, transit, false, destination_),
+                        .remedy = "mend the shorter path, or raise the destination's link_offset"});
+  }
+  return findings;
+}
+
+Finding Scene::losses(FlowId flow) const {
+  Finding finding{.cause = "packets were lost or late",
+                  .remedy =
+                      "see which process counts late or dropped packets in /metrics; relieve that machine or "
+                      "link, or raise the destination's link_offset"};
+  std::vector<std::string> ways;
+  double worst = 0;
+  for (const Plane plane : kPlanes) {
+    std::string way = name(destination_.node);
+    const std::vector<Port> path = paths_.path(destination_.node, flow, plane);
+    if (path.empty() || !destination_.planes.has(plane)) continue;
+    for (const Port& port : path) {
+      way.insert(0, name(port.peer) + " > ");
+      if (inbound(plant_, port).loss <= worst) continue;
+      worst = inbound(plant_, port).loss;
+      finding.hop = describe_link(plant_, port.link);
+    }
+    ways.push_back(fmt::format("{}: {}", name_of(plane), way));
+  }
+  if (!ways.empty())
+    finding.cause += fmt::format(", though the source sends and a path is up ({})", fmt::join(ways, "; "));
+  if (worst > 0)
+    finding.cause += fmt::format("; by the plant file, {} loses {:g}%", finding.hop, worst * 100);
+  return finding;
+}
+
+Finding Scene::clocks(FlowId flow, std::span<const FlowId> route, Mark mark) const {
+  const ProcessId own = plant_.flows[flow].node;
+  const auto other_flow = std::ranges::find_if(
+      route, [&](FlowId each) { return is_flow(each) && plant_.flows[each].node != own; });
+  const ProcessId other = other_flow == route.end() ? own : plant_.flows[*other_flow].node;
+  const std::string& wider = name(bounds_[other] > bounds_[own] ? other : own);
+  const std::string why = mark == Mark::clock_unconfirmed
+                              ? "one of them was not confirmed in time, as after a step or a lost link"
+                              : "together they do not prove one sample (20.8 us)";
+  return {.clock = wider,
+          .cause = fmt::format(
+              R"(it comes from the clock of "{}" ({}) and the rest from that of "{}" ({}), and {})",
+              name(own), describe_bound(bounds_[own]), name(other), describe_bound(bounds_[other]), why),
+          .remedy = fmt::format("take every level from one node, or mend the clock of \"{}\": look at its "
+                                "links' state, jitter and max_asymmetry",
+                                wider)};
+}
+
+std::vector<Finding> Scene::weaknesses(FlowId flow) const {
+  std::vector<Finding> findings;
+  std::set<ProcessId> passed;
+  for (const Plane plane : kPlanes) {
+    if (auto broken = break_in(flow, plane)) return {std::move(*broken)};
+    if (!destination_.planes.has(plane) || whole_.path(destination_.node, flow, plane).empty()) {
+      if (plant_.flows[flow].node == destination_.node) return {};
+      return {{.cause = fmt::format("the plant file gives it no path in the {} plane", name_of(plane)),
+               .remedy = "add one, if it must survive the loss of a router or link"}};
+    }
+    for (const Port& port : paths_.path(destination_.node, flow, plane)) {
+      if (passed.insert(port.peer).second || plant_.processes[port.peer].role != Role::router) continue;
+      findings.push_back({.hop = name(port.peer),
+                          .cause = fmt::format("both planes pass through router \"{}\"", name(port.peer)),
+                          .remedy = "give one plane a way around it; `fabric check` lists such points"});
+    }
+  }
+  return findings;
+}
+
+std::set<LinkId> Scene::links_of(std::span<const FlowId> route) const {
+  std::set<LinkId> links;
+  for (const Port& port : plant_.processes[destination_.node].ports) {
+    if (!plant_.links[port.link].removed) links.insert(port.link);
+  }
+  for (FlowId flow : route) {
+    if (!is_flow(flow)) continue;
+    for (const Plane plane : kPlanes) {
+      for (const Paths* paths : {&whole_, &paths_}) {
+        for (const Port& port : paths->path(destination_.node, flow, plane)) links.insert(port.link);
+      }
+    }
+  }
+  return links;
+}
+
+}  // namespace fabric::diagnosis

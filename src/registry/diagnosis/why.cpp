@@ -1,0 +1,179 @@
+#include "registry/diagnosis/why.h"
+
+#include <fmt/format.h>
+
+#include "registry/diagnosis/scene.h"
+
+namespace fabric::diagnosis {
+namespace {
+
+using registry::Annals;
+using registry::Topic;
+
+// A cause reaches the registry after its effect: a link is down after 160 ms, and reports are 200 ms apart.
+constexpr Nanos kLag = 400ms;
+
+// People give a time to the second.
+constexpr Nanos kNearby = 1s;
+
+class Inquiry {
+ public:
+  Inquiry(const Plant& plant, const Annals& annals, DestinationId id, PlantTime time)
+      : plant_(plant),
+        annals_(annals),
+        id_(id),
+        spec_(plant.destinations[id]),
+        time_(time),
+        scene_(plant, annals, spec_, time) {}
+
+  Explanation of_present(const StatusSnapshot& snapshot) {
+    const DestinationStatus status = snapshot.destination(id_);
+    const Observation& seen = *snapshot.contents().observations[id_];
+    if (!snapshot.confirmed()) {
+      add({.cause = std::string(status.reason),
+           .remedy = "ask another replica; if none has a quorum, start the missing ones. Outputs play on "
+                     "meanwhile"});
+    } else if (status.status == Liveness::stale) {
+      add(scene_.silent(spec_.node));
+    } else if (status.status == Liveness::pending) {
+      find_obstacles(status.wanted);
+      if (out_.findings.empty())
+        add({.cause = std::string(status.reason),
+             .remedy = "a take shows so for up to 200 ms; if it lasts, see `fabric history --waiting`"});
+    } else {
+      examine(seen, seen);
+    }
+    if (!status.alarm.empty())
+      add({.cause = std::string(status.alarm), .remedy = "restore that source, and take it again"});
+    if (status.lock != nullptr)
+      add({.cause = "it is " + registry::describe(*status.lock),
+           .remedy = "to switch it, ask its owner to unlock it, or override"});
+    return finish(status.status, "is", status.wanted);
+  }
+
+  Explanation of_past(const Observation& present, const Observation* blemish) {
+    const auto observed = [&](Topic topic) -> const Observation& {
+      const Observation* then = annals_.observation_at(topic, id_, time_);
+      return then != nullptr ? *then : present;
+    };
+    const Observation& seen = blemish != nullptr ? *blemish : observed(Topic::mark);
+    if (!scene_.heard(spec_.node) && blemish == nullptr) {
+      add(scene_.silent(spec_.node));
+      return finish(Liveness::stale, "was", seen.active);
+    }
+    examine(seen, annals_.has_forgotten(Topic::plane, time_) ? Observation{} : observed(Topic::plane));
+    const Liveness sound = std::ranges::any_of(seen.active, is_flow) ? Liveness::live : Liveness::idle;
+    return finish(seen.mark != Mark::none ? Liveness::marked : sound, "was", seen.active);
+  }
+
+ private:
+  // A cause that several levels share is said once.
+  void add(Finding finding, const std::string& level = "") {
+    const auto same = std::ranges::find(out_.findings, finding.cause, &Finding::cause);
+    if (same == out_.findings.end()) {
+      finding.level = level;
+      out_.findings.push_back(std::move(finding));
+    } else if (!same->level.ends_with(level)) {
+      same->level += ", " + level;
+    }
+  }
+
+  void find_obstacles(std::span<const FlowId> route) {
+    for (std::size_t level = 0; level < route.size(); ++level) {
+      if (!is_flow(route[level])) continue;
+      for (Finding& finding : scene_.obstacles(route[level]))
+        add(std::move(finding), spec_.levels[level].name);
+    }
+  }
+
+  void examine(const Observation& output, const Observation& planes) {
+    const std::span<const FlowId> route(output.active.data(), output.active.size());
+    if (output.mark == Mark::no_routes_yet) {
+      return add({.hop = plant_.processes[spec_.node].name,
+                  .cause = "its node had started, and had no routes yet",
+                  .remedy = "it gets them as soon as it reaches a replica that has a quorum"});
+    }
+    if (std::ranges::none_of(route, is_flow))
+      return add({.cause = "nothing is routed to it", .remedy = "take a source"});
+    const FlowId marked = route[output.marked_level];
+    if (output.mark != Mark::none) find_obstacles(route);
+    if (!out_.findings.empty()) return;
+    if (output.mark != Mark::none && is_flow(marked)) {
+      add(output.mark >= Mark::clock_unconfirmed ? scene_.clocks(marked, route, output.mark)
+                                                 : scene_.losses(marked),
+          spec_.levels[output.marked_level].name);
+    }
+    if (planes.protection == Protection::both) return;
+    for (std::size_t level = 0; level < planes.active.size(); ++level) {
+      if (!is_flow(planes.active[level])) continue;
+      unprotected_ = true;
+      for (Finding& finding : scene_.weaknesses(planes.active[level]))
+        add(std::move(finding), spec_.levels[level].name);
+    }
+  }
+
+  Explanation finish(Liveness status, std::string_view tense, std::span<const FlowId> route) {
+    constexpr std::string_view kStates[] = {"live",
+                                            "not yet playing what is wanted",
+                                            "marked: black or silence is output",
+                                            "not known to be playing",
+                                            "idle",
+                                            "a foreign receiver, whose output cannot be checked"};
+    out_.status = status;
+    out_.summary = fmt::format(
+        "\"{}\" {} {}{}", spec_.name, tense, kStates[static_cast<int>(status)],
+        status == Liveness::live && unprotected_ ? ", but not protected by two separate paths" : "");
+    out_.events = happenings(plant_, annals_, scene_, id_, route, time_);
+    return std::move(out_);
+  }
+  Explanation finish(Liveness status, std::string_view tense, const Flows& route) {
+    return finish(status, tense, std::span(route.data(), route.size()));
+  }
+
+  const Plant& plant_;
+  const Annals& annals_;
+  DestinationId id_;
+  const Destination& spec_;
+  PlantTime time_;
+  Scene scene_;
+  Explanation out_;
+  bool unprotected_ = false;
+};
+
+const registry::Event* blemish_near(const Annals& annals, DestinationId destination, PlantTime time) {
+  const Annals::Events& events = annals.of(Topic::blemish);
+  for (std::size_t at = events.end(); at-- > events.first();) {
+    const registry::Event& event = events[at];
+    if (event.id == destination && event.before < epoch_ns(time + kNearby) && time < event.time)
+      return &event;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Explanation explain(const Plant& plant, const StatusSnapshot& status, const Annals& annals,
+                    DestinationId destination, std::optional<PlantTime> at) {
+  if (!at) return Inquiry(plant, annals, destination, status.time()).of_present(status);
+  if (*at > status.time()) return {.summary = "that time has not come yet"};
+  for (const Topic topic : {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::flow}) {
+    if (annals.has_forgotten(topic, *at))
+      return {.summary = "this replica's record does not go back that far"};
+  }
+  if (annals.values_at(Topic::process, *at)[status.contents().self] == 0)
+    return {.summary = "this replica was cut off or stalled at that time"};
+
+  const Observation& present = *status.contents().observations[destination];
+  const registry::Event* blemish = blemish_near(annals, destination, *at);
+  if (blemish == nullptr) return Inquiry(plant, annals, destination, *at).of_past(present, nullptr);
+
+  // The cause is best seen a little after the first marked frame, and before the last.
+  const PlantTime began{Nanos{blemish->before}};
+  Explanation explanation =
+      Inquiry(plant, annals, destination, std::min(std::max(*at, began + kLag), blemish->time))
+          .of_past(present, blemish->seen.get());
+  explanation.summary += fmt::format(", in a run of {} frames at about that time", blemish->after);
+  return explanation;
+}
+
+}  // namespace fabric::diagnosis

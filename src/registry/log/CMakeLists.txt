@@ -1,0 +1,1 @@
+fabric_library(log fabric_plant)

@@ -1,0 +1,72 @@
+// Telling the application, one event at a time, since it may call the log from inside each.
+#include "registry/log/raft.h"
+
+namespace fabric::log {
+
+bool Raft::may_serve() const {
+  return !unproven_ && !restore_due_ && applied_ >= serve_at_ && history_.error().empty();
+}
+
+bool Raft::may_lead() const {
+  return role_ == Role::leader && !successor_ && applied_ >= ready_at_ && may_serve();
+}
+
+// Returns whether there was anything to tell.
+bool Raft::deliver(LocalTime now) {
+  if (!started_ || std::exchange(delivering_, true)) return false;
+  bool told = false;
+  while (deliver_one(now)) told = true;
+  if (serving()) told |= waiters_.answer_reads(now, applied_);
+  snapshot_if_due();
+  delivering_ = false;
+  return told;
+}
+
+bool Raft::deliver_one(LocalTime now) {
+  if (told_leading_ && !leading()) {
+    told_leading_.reset();
+    application_.on_leading(now, false);
+  } else if (told_serving_ && !may_serve()) {
+    told_serving_ = false;
+    application_.on_serving(now, false);
+  } else if (std::exchange(restore_due_, false)) {
+    const auto snapshot = history_.snapshot();
+    applied_ = snapshot->index;
+    applied_epoch_ = history_.ballot().epoch;
+    waiters_.unconfirm_reads();
+    application_.restore(now, applied_, snapshot->pieces);
+    waiters_.forget_proposals(now);
+  } else if (applied_ < commit_) {
+    const Entry entry = history_.at(++applied_);
+    if (!entry.data->empty()) application_.apply(now, {applied_, *entry.data});
+    waiters_.on_applied(now, entry.term, applied_);
+  } else if (!told_serving_ && may_serve()) {
+    told_serving_ = true;
+    application_.on_serving(now, true);
+  } else if (!told_leading_ && may_lead()) {
+    told_leading_ = history_.ballot();
+    application_.on_leading(now, true);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+std::vector<std::shared_ptr<const std::string>> Raft::unapplied() const {
+  std::vector<std::shared_ptr<const std::string>> entries;
+  for (Index index = applied_ + 1; !restore_due_ && index <= history_.last(); ++index) {
+    if (!history_.at(index).data->empty()) entries.push_back(history_.at(index).data);
+  }
+  return entries;
+}
+
+void Raft::snapshot_if_due() {
+  if (restore_due_ || history_.building_snapshot()) return;
+  const Index since = history_.snapshot()->index;
+  if (applied_ - since >= options_.snapshot_entries ||
+      history_.bytes_between(since, applied_) >= options_.snapshot_bytes) {
+    history_.build_snapshot(applied_, application_.snapshot());
+  }
+}
+
+}  // namespace fabric::log

@@ -1,0 +1,141 @@
+// The follower: taking in entries and snapshots, and acknowledging them.
+#include "registry/log/raft.h"
+
+namespace fabric::log {
+namespace {
+
+constexpr std::size_t kMaxSnapshotBytes = 1U << 30U;
+constexpr std::size_t kPieceOverhead = 32;
+
+}  // namespace
+
+bool Raft::follow(Peer& from, const pb::Message& message) {
+  if (role_ == Role::leader) {
+    ++malformed_;
+    return false;
+  }
+  // Only a leader that hears us is any use: one that can only send is replaced as fast as a dead one.
+  if (message.echo() > from.echo || !following_.heard) {
+    from.echo = message.echo();
+    following_.heard = now_;
+    role_ = Role::follower;
+    leader_ = from.id;
+    lost_elections_ = 0;
+    await_leader(from.id);
+  }
+  may_vote_ = false;
+  following_.leader = from.id;
+  const pb::Append& append = message.append();
+  const bool syncing = following_.leader_synced < std::min(append.read_index(), following_.matched);
+  const bool ack_after_sync = syncing || !entries_of(append).empty();
+  if (!ack_after_sync || now_ - following_.acked_at >= timing_.heartbeat) following_.ack_due = true;
+  return true;
+}
+
+// Whether the entry before these is ours too. If not, asks for an earlier start.
+bool Raft::fits(const pb::Append& append) {
+  const Index previous = append.previous_index();
+  if (previous <= commit_) return true;
+  if (previous <= history_.last() && history_.term_at(previous) == append.previous_term()) return true;
+  Index from = std::min(previous, history_.last() + 1);
+  if (from == previous && previous <= history_.last()) {
+    const Index agreed = std::max(commit_, following_.matched);
+    while (from - 1 > agreed && history_.term_at(from - 1) == history_.term_at(previous)) --from;
+  }
+  following_.resend_from = from;
+  following_.ack_due = true;
+  return false;
+}
+
+void Raft::on_append(const pb::Message& message) {
+  const pb::Append& append = message.append();
+  if (!unproven_) confirm(message.echo(), append.read_index());
+  following_.leader_synced = std::max(following_.leader_synced, append.read_index());
+  if (!fits(append)) return;
+  Index index = append.previous_index();
+  for (const pb::Entry& entry : entries_of(append)) {
+    if (++index <= std::max(commit_, following_.matched)) continue;
+    if (index <= history_.last() && history_.term_at(index) != entry.term()) history_.drop_from(index);
+    if (index <= history_.last()) continue;
+    history_.append(entry.term(), entry.data());
+    if (!following_.first_added) following_.first_added = index;
+  }
+  // Only what has been checked counts: a deposed leader's own tail is no copy of the new leader's entries.
+  following_.matched = std::max(following_.matched, index);
+  following_.proven_at = std::max(following_.proven_at, append.proven_at());
+  commit_ = std::max(commit_, std::min(append.commit(), following_.matched));
+  learn_commit();
+  if (append.take_over() && !unproven_) stand();
+}
+
+void Raft::on_install(const pb::Install& install) {
+  const Index index = install.index();
+  following_.leader_synced = std::max(following_.leader_synced, index);
+  if (index <= std::max(commit_, following_.matched) ||
+      (index <= history_.last() && history_.term_at(index) == install.term())) {
+    following_.matched = std::max(following_.matched, index);
+    return;
+  }
+  Snapshot& incoming = following_.incoming;
+  if (incoming.index != index) {
+    incoming = {index, install.term(), {}};
+    following_.incoming_bytes = 0;
+  }
+  if (install.first_piece() != incoming.pieces.size()) return;
+  for (const std::string& piece : install.pieces()) {
+    following_.incoming_bytes += piece.size() + kPieceOverhead;
+    if (following_.incoming_bytes > kMaxSnapshotBytes) return;
+    incoming.pieces.push_back(piece);
+  }
+  if (incoming.pieces.size() != install.total_pieces()) return;
+  history_.replace_all(std::exchange(incoming, {}));
+  following_.matched = commit_ = index;
+  restore_due_ = true;
+  ++installed_;
+}
+
+// Before an election. This replica never acknowledged these, and the next leader would commit them too late
+// for the frames that they name.
+void Raft::forget_early() {
+  if (!following_.first_added) return;
+  const Index from = std::max(*following_.first_added, following_.leader_synced + 1);
+  if (from > history_.last()) return;
+  history_.drop_from(from);
+  following_.matched = std::min(following_.matched, from - 1);
+}
+
+Index Raft::on_both_disks() const {
+  return std::min({following_.matched, history_.synced(), following_.leader_synced});
+}
+
+void Raft::learn_commit() {
+  const Index synced = on_both_disks();
+  if (unproven_ && following_.proven_at != 0 && synced >= following_.proven_at && history_.ballot_synced()) {
+    unproven_ = false;
+    serve_at_ = following_.proven_at;
+    following_.ack_due = true;
+  }
+  // With the leader's copy and ours, a majority holds an entry of this term.
+  if (!unproven_ && synced > commit_ && history_.term_at(synced) == term()) commit_ = synced;
+}
+
+void Raft::acknowledge() {
+  if (!following_.leader) return;
+  const Index synced = on_both_disks();
+  if (!following_.ack_due && !reading_ && synced <= following_.acked) return;
+  Peer& leader = peer(*following_.leader);
+  pb::Message message = message_to(leader);
+  pb::Ack& ack = *message.mutable_ack();
+  ack.set_matched(following_.matched);
+  ack.set_synced(synced);
+  ack.set_resend_from(std::exchange(following_.resend_from, 0));
+  ack.set_snapshot_index(following_.incoming.index);
+  ack.set_snapshot_pieces(following_.incoming.pieces.size());
+  ack.set_reading(std::exchange(reading_, false));
+  send(leader, message);
+  following_.acked = synced;
+  following_.acked_at = now_;
+  following_.ack_due = false;
+}
+
+}  // namespace fabric::log

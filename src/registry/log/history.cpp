@@ -1,0 +1,160 @@
+#include "registry/log/history.h"
+
+#include <cassert>
+
+namespace fabric::log {
+namespace {
+
+constexpr Nanos kRetryFailedWrite = 200ms;
+
+}  // namespace
+
+History::History(Io& io, Storage& storage, std::function<void(LocalTime)> on_written)
+    : io_(io), storage_(storage), on_written_(std::move(on_written)) {
+  Stored stored = storage.load();
+  ballot_ = synced_ballot_ = stored.ballot;
+  base_ = stored.snapshot.index;
+  base_term_ = stored.snapshot.term;
+  snapshot_ = std::make_shared<const Snapshot>(std::move(stored.snapshot));
+  for (Entry& entry : stored.entries) hold(std::move(entry));
+  synced_ = syncing_ = last();
+  damage_ = std::move(stored.damage);
+}
+
+std::uint64_t History::offset(Index index) const {
+  return index <= base_ ? base_offset_ : entries_.at(index - base_ - 1).end_offset;
+}
+
+void History::hold(Entry entry) {
+  const std::uint64_t end = offset(last()) + entry.data->size();
+  entries_.push_back({std::move(entry), end});
+}
+
+Index History::append(Term term, std::string data) {
+  hold({term, std::make_shared<const std::string>(std::move(data))});
+  if (!dirty_from_) dirty_from_ = last();
+  return last();
+}
+
+void History::drop_from(Index index) {
+  assert(index > snapshot_->index && index <= last());
+  entries_.resize(index - base_ - 1);
+  dirty_from_ = std::min(dirty_from_.value_or(index), index);
+  synced_ = std::min(synced_, last());
+  syncing_ = std::min(syncing_, last());
+}
+
+void History::replace_all(Snapshot snapshot) {
+  entries_.clear();
+  base_ = snapshot.index;
+  base_term_ = snapshot.term;
+  snapshot_ = std::make_shared<const Snapshot>(std::move(snapshot));
+  build_.reset();
+  replaced_ = true;
+  dirty_from_ = base_ + 1;
+  synced_ = syncing_ = 0;
+}
+
+void History::build_snapshot(Index index, SnapshotPieces pieces) {
+  build_ = std::make_shared<Build>(Build{{index, term_at(index), {}}});
+  auto make = [build = build_, next = std::move(pieces)] {
+    while (auto piece = next()) build->snapshot.pieces.push_back(std::move(*piece));
+  };
+  io_.aside(std::move(make), [build = build_](LocalTime) { build->made = true; });
+}
+
+bool History::changed() const { return dirty_from_ || !ballot_synced() || (build_ && build_->complete()); }
+
+// The entries since the snapshot before stay in memory, so a follower that lags a little needs none.
+void History::seal(Batch& batch) {
+  const Index keep_after = snapshot_->index;
+  base_term_ = term_at(keep_after);
+  base_offset_ = offset(keep_after);
+  entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(keep_after - base_));
+  base_ = keep_after;
+  snapshot_ = std::make_shared<const Snapshot>(std::move(build_->snapshot));
+  build_.reset();
+  batch.seal = {snapshot_->index, snapshot_->term, snapshot_->pieces.size()};
+  ++snapshots_;
+}
+
+Batch History::gather() {
+  Batch batch;
+  if (!ballot_synced()) batch.ballot = ballot_;
+  if (std::exchange(replaced_, false)) {
+    for (const std::string& piece : snapshot_->pieces) batch.staged.push_back({batch.staged.size(), piece});
+    batch.seal = {snapshot_->index, snapshot_->term, snapshot_->pieces.size()};
+  } else if (build_ && build_->complete()) {
+    seal(batch);
+  }
+  if (dirty_from_) {
+    batch.first = std::max(*dirty_from_, snapshot_->index + 1);
+    for (Index index = batch.first; index <= last(); ++index) batch.entries.push_back(at(index));
+  }
+  dirty_from_.reset();
+  syncing_ = last();
+  return batch;
+}
+
+LocalTime History::flush(LocalTime now) {
+  if (retry_at_) {
+    if (now < *retry_at_) return *retry_at_;
+    retry_at_.reset();
+    run(now);
+  }
+  if (job_) return LocalTime::max();
+  // Entries and pieces take turns, so an entry waits for one piece at most and neither starves.
+  const bool piece_wanted = build_ && build_->made && !build_->complete() && !replaced_;
+  if (piece_wanted && (pieces_turn_ || !changed())) {
+    job_ = std::make_shared<Job>(Job{
+        .batch = {.staged = {{build_->staged, build_->snapshot.pieces[build_->staged]}}}, .build = build_});
+  } else if (changed()) {
+    job_ = std::make_shared<Job>(Job{.batch = gather()});
+  } else {
+    return LocalTime::max();
+  }
+  pieces_turn_ = !job_->build;
+  run(now);
+  return LocalTime::max();
+}
+
+void History::run(LocalTime now) {
+  job_started_ = now;
+  auto work = [job = job_, &storage = storage_] {
+    try {
+      job->error.clear();
+      storage.write(job->batch);
+    } catch (const StorageError& error) {
+      job->error = error.what();
+    }
+  };
+  // The callback outlives this object if the replica stops with a write under way.
+  io_.offload(std::move(work), [this, alive = std::weak_ptr(token_)](LocalTime done) {
+    if (!alive.expired()) on_written_(done);
+  });
+}
+
+void History::finish(LocalTime now) {
+  ++writes_;
+  error_ = job_->error;
+  if (!error_.empty()) {
+    ++failed_writes_;
+    retry_at_ = now + kRetryFailedWrite;
+    return;
+  }
+  const auto job = std::exchange(job_, nullptr);
+  if (!job->build) {
+    synced_ = syncing_;
+    synced_ballot_ = job->batch.ballot.value_or(synced_ballot_);
+  } else {
+    ++job->build->staged;
+  }
+}
+
+void History::report(const CounterSink& sink) const {
+  sink("log_writes", writes_);
+  sink("log_writes_failed", failed_writes_);
+  sink("log_snapshots_built", snapshots_);
+}
+
+}  // namespace fabric::log

@@ -1,0 +1,105 @@
+// A replica's ballot, snapshot and entries in memory, written behind to its disk one batch at a time.
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "registry/log/log.h"
+
+namespace fabric::log {
+
+class History {
+ public:
+  // `on_written` runs after every write, failed ones too, and must call `finish`.
+  History(Io& io, Storage& storage, std::function<void(LocalTime)> on_written);
+
+  const Ballot& ballot() const { return ballot_; }
+  bool ballot_synced() const { return synced_ballot_ == ballot_; }
+  bool epoch_synced() const { return synced_ballot_.epoch == ballot_.epoch; }
+  void set_ballot(Ballot ballot) { ballot_ = ballot; }
+
+  // Entries after `base` are held, and terms are known from `base` on.
+  Index base() const { return base_; }
+  Index last() const { return base_ + entries_.size(); }
+  Index synced() const { return synced_; }
+  Index syncing() const { return syncing_; }
+  const Entry& at(Index index) const { return entries_.at(index - base_ - 1).entry; }
+  Term term_at(Index index) const { return index == base_ ? base_term_ : at(index).term; }
+  Term last_term() const { return term_at(last()); }
+  std::uint64_t bytes_between(Index after, Index through) const { return offset(through) - offset(after); }
+
+  Index append(Term term, std::string data);
+  void drop_from(Index index);
+
+  const std::shared_ptr<const Snapshot>& snapshot() const { return snapshot_; }
+  void replace_all(Snapshot snapshot);
+  void build_snapshot(Index index, SnapshotPieces pieces);
+  void abandon_snapshot() { build_.reset(); }
+  bool building_snapshot() const { return build_ != nullptr; }
+
+  // Starts the next write, if one is wanted and none is running. Returns when to call again at the latest.
+  LocalTime flush(LocalTime now);
+  void finish(LocalTime now);
+
+  Nanos writing_for(LocalTime now) const { return job_ ? now - job_started_ : 0ns; }
+  const std::string& error() const { return error_; }
+  const std::string& damage() const { return damage_; }
+  void report(const CounterSink& sink) const;
+
+ private:
+  struct Held {
+    Entry entry;
+    std::uint64_t end_offset = 0;  // in the bytes of all entries laid end to end
+  };
+  struct Build {
+    Snapshot snapshot;  // another thread's, until it is made
+    bool made = false;
+    std::size_t staged = 0;  // pieces
+
+    bool complete() const { return made && staged == snapshot.pieces.size(); }
+  };
+  // Shared with the disk's thread, which alone touches it while it runs.
+  struct Job {
+    Batch batch;
+    std::shared_ptr<Build> build;  // if the job is to stage this build's next piece
+    std::string error;
+  };
+
+  std::uint64_t offset(Index index) const;
+  void hold(Entry entry);
+  bool changed() const;
+  Batch gather();
+  void seal(Batch& batch);
+  void run(LocalTime now);
+
+  Io& io_;
+  Storage& storage_;
+  std::function<void(LocalTime)> on_written_;
+  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+
+  Ballot ballot_;
+  Ballot synced_ballot_;
+  std::shared_ptr<const Snapshot> snapshot_;
+  std::deque<Held> entries_;
+  Index base_ = 0;
+  Term base_term_ = 0;
+  std::uint64_t base_offset_ = 0;
+
+  Index synced_ = 0;
+  Index syncing_ = 0;                // what `synced_` becomes when the running job ends
+  std::optional<Index> dirty_from_;  // the first entry changed since the last batch was gathered
+  bool replaced_ = false;            // the whole snapshot must be written
+  std::shared_ptr<Build> build_;
+  bool pieces_turn_ = false;
+
+  std::shared_ptr<Job> job_;
+  LocalTime job_started_;
+  std::optional<LocalTime> retry_at_;
+  std::string error_;
+  std::string damage_;
+  std::uint64_t writes_ = 0;
+  std::uint64_t failed_writes_ = 0;
+  std::uint64_t snapshots_ = 0;
+};
+
+}  // namespace fabric::log

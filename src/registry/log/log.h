@@ -1,0 +1,138 @@
+// A replicated log of opaque entries. Everything here runs on the machine's thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/io/counters.h"
+#include "base/io/io.h"
+#include "registry/log/storage.h"
+
+namespace fabric::log {
+
+using Replica = std::uint32_t;  // 0 up to Options::replicas
+
+// Gives the next piece of a snapshot at each call, then nothing. It is called off the machine's thread,
+// so it must own what it reads. Entries are written between pieces: keep each under about 100 KB.
+using SnapshotPieces = std::function<std::optional<std::string>()>;
+
+struct Committed {
+  Index index = 0;  // rises with gaps, since the log keeps entries of its own
+  std::string_view data;
+};
+
+// The state machine that the log drives. It may call the log from inside any of these.
+class Application {
+ public:
+  virtual ~Application() = default;
+
+  // In order, once a follower knows that the entry is committed (a follower applies first).
+  // Also called while catching up after a start: answer and push nothing until Log::serving().
+  virtual void apply(LocalTime now, const Committed& entry) = 0;
+
+  // Freezes the state as of the last apply, cheaply.
+  virtual SnapshotPieces snapshot() = 0;
+
+  // Replaces the whole state. No pieces means the initial state. In a new epoch `index` may go back.
+  virtual void restore(LocalTime now, Index index, std::span<const std::string> pieces) = 0;
+
+  // True once this replica leads and has applied every earlier entry; false when it stops leading.
+  virtual void on_leading(LocalTime now, bool leading) = 0;
+
+  // This replica has caught up since its start (true), or its disk failed or its epoch ended (false).
+  virtual void on_serving(LocalTime /*now*/, bool /*serving*/) {}
+};
+
+enum class Fate : std::uint8_t {
+  committed,  // told just after Application::apply
+  discarded,  // will never be applied
+  unknown,    // may still be applied
+};
+
+using OnFate = std::function<void(LocalTime now, Fate fate)>;
+using OnRead = std::function<void(LocalTime now, bool current)>;
+
+struct Status {
+  Replica self = 0;
+  bool serving = false;
+  bool leading = false;
+  std::optional<Replica> leader;
+  Epoch epoch = 0;
+  Term term = 0;
+  Index first = 0;  // the oldest entry kept
+  Index applied = 0;
+  Index last = 0;
+  Term last_term = 0;
+  std::vector<Replica> awaited;  // while there is no leader: the replicas that are silent
+  bool alone = false;            // after a forced recovery, until another replica has caught up
+  std::string disk_error;        // why writes fail, while they do
+  std::string damage;            // why the disk was emptied at this start, until the replica has caught up
+};
+
+class Log {
+ public:
+  virtual ~Log() = default;
+
+  // A message from another replica's `Send`. Messages may be lost, delayed, repeated or reordered.
+  virtual void on_message(LocalTime now, Replica from, std::string_view message) = 0;
+
+  // Writes and sends what has gathered, and returns when to call again at the latest.
+  // Call it last in every wake-up, after any proposals and reads.
+  virtual LocalTime poll(LocalTime now) = 0;
+
+  // Returns the index that the entry will have if it commits. Nothing means that it was refused and
+  // `on_fate` is not called: this replica is not leading, the entry is empty or too large, or too many wait.
+  virtual std::optional<Index> propose(LocalTime now, std::string data, OnFate on_fate = {}) = 0;
+
+  // On any replica: calls back with true once everything committed before this call is applied here,
+  // or with false if no quorum confirms that in time. Reads share their round trips.
+  virtual void read(LocalTime now, OnRead on_read) = 0;
+
+  // Whether this replica serves, and a quorum has answered something that it sent `within` this long.
+  virtual bool has_quorum(LocalTime now, Nanos within) const = 0;
+
+  // Hands leadership over, to the most advanced follower by default. False if this replica does not lead.
+  virtual bool transfer(LocalTime now, std::optional<Replica> to = {}) = 0;
+
+  // Forced recovery, with no quorum: this replica leads a new epoch, of `at_least` or more, and the others
+  // drop their history when they hear of it. It keeps its log, as for an election, or starts from `state`.
+  virtual Epoch start_epoch(LocalTime now, Epoch at_least,
+                            std::optional<std::vector<std::string>> state = {}) = 0;
+
+  // The entries held after the last one applied, committed or not.
+  virtual std::vector<std::shared_ptr<const std::string>> unapplied() const = 0;
+
+  virtual bool serving() const = 0;
+  virtual bool leading() const = 0;
+  virtual std::optional<Replica> leader() const = 0;
+  virtual Epoch epoch() const = 0;  // (epoch, index) orders all entries ever applied
+  virtual Index applied() const = 0;
+  virtual Status status() const = 0;
+  virtual void report(const CounterSink& sink) const = 0;
+};
+
+inline constexpr std::size_t kMaxEntryBytes = 8U << 20U;
+
+struct Options {
+  Replica self = 0;
+  Replica replicas = 3;    // 1 or 3
+  Nanos round_trip = 6ms;  // the longest between two replicas, from which every timeout is derived
+
+  // A snapshot is taken after this many entries or bytes, and at most twice as much is kept.
+  std::size_t snapshot_entries = 20'000;
+  std::size_t snapshot_bytes = 16U << 20U;
+};
+
+using Send = std::function<void(Replica to, std::string message)>;
+
+// Raft. Loads `storage` at once, but calls `application` only from the first poll on.
+// Uses Io::offload, Io::aside and Io::random alone. `storage` must outlive any offloaded work.
+std::unique_ptr<Log> make_raft(const Options& options, Io& io, Storage& storage, Application& application,
+                               Send send);
+
+}  // namespace fabric::log

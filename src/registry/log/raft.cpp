@@ -1,0 +1,249 @@
+#include "registry/log/raft.h"
+
+#include <cassert>
+
+#include "base/io/sabotage.h"
+
+namespace fabric::log {
+namespace {
+
+constexpr std::size_t kMaxWaitingEntries = 20'000;
+constexpr std::size_t kMaxWaitingBytes = 64U << 20U;
+constexpr std::size_t kMaxWaitingReads = 100'000;
+
+// Far beyond any real count, and far from overflow.
+constexpr std::uint64_t kMaxNumber = 1ULL << 62U;
+
+bool well_formed(const pb::Message& message) {
+  if (message.nonce() == 0 || message.epoch() > kMaxNumber || message.term() > kMaxNumber) return false;
+  if (message.install().index() > kMaxNumber || message.install().term() > message.term()) return false;
+  Term term = message.append().previous_term();
+  for (const pb::Entry& entry : entries_of(message.append())) {
+    if (entry.term() < term || entry.data().size() > kMaxEntryBytes) return false;
+    term = entry.term();
+  }
+  return term <= message.term();
+}
+
+}  // namespace
+
+std::unique_ptr<Log> make_raft(const Options& options, Io& io, Storage& storage, Application& application,
+                               Send send) {
+  return std::make_unique<Raft>(options, io, storage, application, std::move(send));
+}
+
+Raft::Raft(const Options& options, Io& io, Storage& storage, Application& application, Send send)
+    : options_(options),
+      timing_(options.round_trip),
+      io_(io),
+      application_(application),
+      send_(std::move(send)),
+      history_(io, storage, [this](LocalTime now) { on_written(now); }),
+      nonce_(io.random() | 1U),
+      unproven_(!SABOTAGED("trust-disk")),
+      commit_(history_.base()),
+      applied_epoch_(history_.ballot().epoch) {
+  assert((options.replicas == 1 || options.replicas == 3) && options.self < options.replicas);
+  for (Replica id = 0; id < options.replicas; ++id) {
+    if (id != options.self) peers_.push_back({.id = id, .owed_message = true});
+  }
+}
+
+void Raft::tick(LocalTime now) {
+  steps_ = std::max(steps_, now_ - now);
+  now_ = now + steps_;
+}
+
+void Raft::on_message(LocalTime now, Replica from, std::string_view bytes) {
+  tick(now);
+  pb::Message message;
+  if (from >= options_.replicas || from == options_.self ||
+      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) || !well_formed(message)) {
+    ++malformed_;
+    return;
+  }
+  // A replica that cannot write keeps silent, as if it were down.
+  if (!history_.error().empty() || !history_.epoch_synced()) return;
+  if (admit(peer(from), message)) dispatch(peer(from), message);
+  deliver(now);
+}
+
+// Takes in what the header says, and returns whether the body is for this start, epoch and term.
+bool Raft::admit(Peer& from, const pb::Message& message) {
+  if (message.nonce() != from.nonce) {
+    from = {.id = from.id, .nonce = message.nonce(), .feed = Feed(history_.synced() + 1)};
+  }
+  if (message.epoch() > history_.ballot().epoch) join_epoch(message);
+  const bool same_epoch = message.epoch() == history_.ballot().epoch;
+  if (same_epoch && message.term() > term()) enter_term({message.epoch(), message.term()});
+  from.heard = now_;
+  if (same_epoch && message.stamp() > from.stamp) {
+    from.stamp = message.stamp();
+    from.unproven = message.unproven();
+    from.damaged = message.damaged();
+  }
+  const bool current = same_epoch && message.term() == term() && message.to_nonce() == nonce_;
+  if (!current) from.owed_message = true;
+  return current && message.echo() <= stamp_;
+}
+
+void Raft::dispatch(Peer& from, const pb::Message& message) {
+  switch (message.body_case()) {
+    case pb::Message::kCanvass:
+      return on_canvass(from, message.canvass());
+    case pb::Message::kVote:
+      return on_vote(from, message);
+    case pb::Message::kAppend:
+      if (follow(from, message)) on_append(message);
+      return;
+    case pb::Message::kInstall:
+      if (follow(from, message)) on_install(message.install());
+      return;
+    case pb::Message::kAck:
+      return on_ack(from, message);
+    case pb::Message::BODY_NOT_SET:
+      return;
+  }
+}
+
+// Histories of different epochs cannot be compared, so ours goes.
+void Raft::join_epoch(const pb::Message& message) {
+  enter_term({message.epoch(), message.term()});
+  history_.replace_all({});
+  commit_ = 0;
+  restore_due_ = true;
+  unproven_ = true;
+  for (Peer& other : peers_) other.unproven = true;
+}
+
+Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) {
+  tick(now);
+  // Each replica has numbers of its own, so two recoveries at once cannot share an epoch.
+  Epoch epoch = std::max(history_.ballot().epoch + 1, at_least);
+  while (epoch % options_.replicas != options_.self) ++epoch;
+  enter_term({epoch, term() + 1});
+  if (state) history_.replace_all({history_.last() + 1, term(), std::move(*state)});
+  // The application starts over from the snapshot, which must not move ahead of it meanwhile.
+  history_.abandon_snapshot();
+  commit_ = history_.snapshot()->index;
+  restore_due_ = true;
+  for (Peer& other : peers_) other.unproven = true;
+  lead();
+  alone_ = true;
+  return epoch;
+}
+
+pb::Message Raft::message_to(Peer& to) {
+  to.owed_message = false;
+  pb::Message message;
+  message.set_epoch(history_.ballot().epoch);
+  message.set_term(term());
+  message.set_nonce(nonce_);
+  message.set_to_nonce(to.nonce);
+  message.set_stamp(next_stamp());
+  message.set_echo(to.stamp);
+  message.set_unproven(unproven_);
+  message.set_damaged(unproven_ && !history_.damage().empty());
+  return message;
+}
+
+// A leader and one proven follower were both in this term after `echo`, so no later term had begun.
+void Raft::confirm(Stamp echo, Index read_index) {
+  quorum_stamp_ = std::max(quorum_stamp_, echo);
+  waiters_.confirm_reads(echo, read_index);
+}
+
+bool Raft::has_quorum(LocalTime now, Nanos within) const {
+  const LocalTime asked{Nanos{quorum_stamp_}};
+  return serving() && (alone_ || (quorum_stamp_ != 0 && std::max(now_, now + steps_) - asked <= within));
+}
+
+std::optional<Index> Raft::propose(LocalTime now, std::string data, OnFate on_fate) {
+  tick(now);
+  if (!leading() || data.empty() || data.size() > kMaxEntryBytes ||
+      history_.last() - commit_ >= kMaxWaitingEntries ||
+      history_.bytes_between(commit_, history_.last()) >= kMaxWaitingBytes) {
+    return std::nullopt;
+  }
+  const Index index = history_.append(term(), std::move(data));
+  if (on_fate) waiters_.add_proposal(term(), index, now_ + timing_.fate, std::move(on_fate));
+  return index;
+}
+
+void Raft::read(LocalTime now, OnRead on_read) {
+  tick(now);
+  if (waiters_.reads() >= kMaxWaitingReads) return on_read(now, false);
+  waiters_.add_read(stamp_, now_ + timing_.read, std::move(on_read));
+  reading_ = true;
+}
+
+void Raft::on_written(LocalTime now) {
+  tick(now);
+  history_.finish(now_);
+  if (!history_.error().empty()) {
+    if (!alone_) step_down();
+  } else if (role_ == Role::leader) {
+    commit_alone();
+  } else {
+    learn_commit();
+    // First, so that the leader does not wait while a large entry is applied here.
+    if (history_.epoch_synced()) acknowledge();
+  }
+  deliver(now);
+}
+
+LocalTime Raft::poll(LocalTime now) {
+  tick(now);
+  if (!std::exchange(started_, true) && !leader_) {
+    deadline_ = now_ + (peers_.empty() ? 0ns : timing_.retry + jitter(timing_.retry));
+  }
+  waiters_.expire(now, now_);
+  if (alone_) {
+    reading_ = false;
+    confirm(next_stamp(), read_index());
+  }
+  deliver(now);
+  LocalTime wake = now_ + timing_.absent;
+  // News of an epoch makes the others drop their history, so the epoch must first be safe here.
+  if (history_.error().empty() && history_.epoch_synced()) {
+    if (role_ != Role::leader) wake = poll_election();
+    if (role_ == Role::leader) wake = poll_leader();
+    acknowledge();
+    for (Peer& to : peers_) {
+      if (to.owed_message) send(to, message_to(to));
+    }
+  }
+  // A change of role just now is told at once, and what the application does about it goes out next.
+  if (deliver(now)) wake = now_;
+  return std::min({wake, history_.flush(now_), waiters_.next_deadline()}) - steps_;
+}
+
+Status Raft::status() const {
+  Status status{.self = options_.self,
+                .serving = serving(),
+                .leading = leading(),
+                .leader = leader_,
+                .epoch = history_.ballot().epoch,
+                .term = term(),
+                .first = history_.base() + 1,
+                .applied = applied_,
+                .last = history_.last(),
+                .last_term = history_.last_term(),
+                .alone = alone_ && !peers_.empty(),
+                .disk_error = history_.error(),
+                .damage = unproven_ ? history_.damage() : ""};
+  for (const Peer& other : peers_) {
+    const bool silent = !other.heard || now_ - *other.heard > timing_.absent;
+    if (!leader_ && silent) status.awaited.push_back(other.id);
+  }
+  return status;
+}
+
+void Raft::report(const CounterSink& sink) const {
+  sink("log_elections", elections_);
+  sink("log_messages_malformed", malformed_);
+  sink("log_snapshots_installed", installed_);
+  history_.report(sink);
+}
+
+}  // namespace fabric::log

@@ -1,0 +1,173 @@
+// Raft for one or three replicas, which does not trust a disk after a restart. See docs/log.md.
+#pragma once
+
+#include "registry/log/feed.h"
+#include "registry/log/timing.h"
+#include "registry/log/waiters.h"
+
+namespace fabric::log {
+
+class Raft final : public Log {
+ public:
+  Raft(const Options& options, Io& io, Storage& storage, Application& application, Send send);
+
+  void on_message(LocalTime now, Replica from, std::string_view bytes) override;
+  LocalTime poll(LocalTime now) override;
+  std::optional<Index> propose(LocalTime now, std::string data, OnFate on_fate) override;
+  void read(LocalTime now, OnRead on_read) override;
+  bool has_quorum(LocalTime now, Nanos within) const override;
+  bool transfer(LocalTime now, std::optional<Replica> to) override;
+  Epoch start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) override;
+
+  std::vector<std::shared_ptr<const std::string>> unapplied() const override;
+  bool serving() const override { return told_serving_ && may_serve(); }
+  bool leading() const override { return told_leading_ == history_.ballot() && may_lead(); }
+  std::optional<Replica> leader() const override { return leader_; }
+  Epoch epoch() const override { return applied_epoch_; }
+  Index applied() const override { return applied_; }
+  Status status() const override;
+  void report(const CounterSink& sink) const override;
+
+ private:
+  enum class Role : std::uint8_t { follower, pre_candidate, candidate, leader };
+
+  // Another replica, since the start that `nonce` names.
+  struct Peer {
+    Replica id = 0;
+    std::uint64_t nonce = 0;
+    Stamp stamp = 0;  // the latest that it sent
+    Stamp echo = 0;   // the latest of ours that it answered, as our leader or follower
+    std::optional<LocalTime> heard;
+    bool unproven = true;
+    bool damaged = false;
+    bool voted = false;
+    bool voted_proven = false;
+    bool owed_message = false;
+
+    // While we lead.
+    Feed feed;
+    LocalTime heartbeat_at;
+    Index witness = 0;     // an entry appended since its start
+    bool vouched = false;  // holding `witness` is enough to prove it
+  };
+
+  // raft.cpp
+  void tick(LocalTime now);
+  Term term() const { return history_.ballot().term; }
+  Peer& peer(Replica id) { return peers_.at(id < options_.self ? id : id - 1); }
+  bool admit(Peer& from, const pb::Message& message);
+  void dispatch(Peer& from, const pb::Message& message);
+  void join_epoch(const pb::Message& message);
+  Stamp next_stamp() { return stamp_ = std::max(stamp_ + 1, static_cast<Stamp>(epoch_ns(now_))); }
+  pb::Message message_to(Peer& to);
+  void send(const Peer& to, const pb::Message& message) { send_(to.id, message.SerializeAsString()); }
+  void confirm(Stamp echo, Index read_index);
+  void on_written(LocalTime now);
+
+  // applying.cpp
+  bool may_serve() const;
+  bool may_lead() const;
+  bool deliver(LocalTime now);
+  bool deliver_one(LocalTime now);
+  void snapshot_if_due();
+
+  // electing.cpp
+  Nanos jitter(Nanos up_to) { return Nanos{io_.random() % static_cast<std::uint64_t>(up_to.count())}; }
+  void enter_term(Ballot ballot);
+  void step_down();
+  void await_leader(Replica last_leader);
+  LocalTime poll_election();
+  void start_round(Role role);
+  void stand();
+  void canvass();
+  void on_canvass(Peer& from, const pb::Canvass& canvass);
+  void on_vote(Peer& from, const pb::Message& message);
+  bool unanimous() const;
+  void count_votes();
+
+  // leading.cpp
+  void lead();
+  void on_ack(Peer& from, const pb::Message& message);
+  void commit_alone();
+  void vouch_for_peers();
+  LocalTime poll_leader();
+  Index sendable() const;
+  void feed(Peer& to);
+  Index read_index() const { return std::max(history_.synced(), ready_at_); }
+
+  // following.cpp
+  bool follow(Peer& from, const pb::Message& message);
+  void on_append(const pb::Message& message);
+  bool fits(const pb::Append& append);
+  void on_install(const pb::Install& install);
+  Index on_both_disks() const;
+  void forget_early();
+  void learn_commit();
+  void acknowledge();
+
+  Options options_;
+  Timing timing_;
+  Io& io_;
+  Application& application_;
+  Send send_;
+  History history_;
+  Waiters waiters_;
+  std::vector<Peer> peers_;
+
+  LocalTime now_;  // never goes back, though the oscillator may
+  Nanos steps_{};  // now_, less the oscillator's reading
+  bool started_ = false;
+  std::uint64_t nonce_;
+  Stamp stamp_ = 0;
+  Stamp quorum_stamp_ = 0;  // the latest that a quorum answered
+
+  // The start-up rule. An unproven replica's copies count for nothing, and its vote only if all agree.
+  bool unproven_;
+  Index serve_at_ = 0;
+
+  Role role_ = Role::follower;
+  std::optional<Replica> leader_;
+  LocalTime deadline_;  // for the leader to resign, and for any other to stand
+  bool graced_ = false;
+  bool may_vote_ = false;
+  std::optional<Replica> vote_to_send_;  // once the term is synced
+  std::optional<Stamp> canvassed_;
+  unsigned lost_elections_ = 0;
+
+  // While leading.
+  Index ready_at_ = 0;
+  bool alone_ = false;
+  std::optional<Replica> successor_;
+  LocalTime transfer_ends_;
+
+  // While following.
+  struct Following {
+    std::optional<Replica> leader;
+    std::optional<LocalTime> heard;
+    Index matched = 0;
+    Index leader_synced = 0;
+    std::optional<Index> first_added;
+    Index acked = 0;
+    Index resend_from = 0;
+    Index proven_at = 0;
+    LocalTime acked_at;
+    bool ack_due = false;
+    Snapshot incoming;
+    std::size_t incoming_bytes = 0;
+  } following_;
+
+  bool reading_ = false;
+  Index commit_ = 0;
+  Index applied_ = 0;
+  Epoch applied_epoch_ = 0;
+  bool restore_due_ = true;
+  bool delivering_ = false;
+  bool told_serving_ = false;
+  std::optional<Ballot> told_leading_;
+
+  std::uint64_t elections_ = 0;
+  std::uint64_t malformed_ = 0;
+  std::uint64_t installed_ = 0;
+};
+
+}  // namespace fabric::log

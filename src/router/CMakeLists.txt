@@ -1,1 +1,0 @@
-fabric_library(router fabric_clock fabric_wire)

@@ -1,1 +1,0 @@
-fabric_library(runtime fabric_io fabric_faults fabric_oscillator fabric_security fabric_wire Boost::headers fmt::fmt spdlog::spdlog Threads::Threads)

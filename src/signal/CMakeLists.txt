@@ -1,1 +1,0 @@
-fabric_library(signal fabric_media)

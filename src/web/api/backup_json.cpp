@@ -1,0 +1,146 @@
+#include "web/api/backup_json.h"
+
+#include <fmt/chrono.h>
+
+#include "plant/describe.h"
+#include "web/api/operations_json.h"
+#include "web/api/router.h"
+#include "web/api/salvo_json.h"
+#include "web/api/settings_json.h"
+#include "web/api/status_json.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::int64_t kFormat = 1;
+
+// A route is written by its source alone where that means the same, which keeps a large backup small.
+std::optional<SourceId> whole_source(const Plant& plant, const Destination& destination,
+                                     std::span<const FlowId> flows) {
+  const auto routed = std::ranges::find_if(flows, [](FlowId flow) { return flow != kNoFlow; });
+  if (routed == flows.end()) return std::nullopt;
+  const SourceId source = plant.flow_sources[*routed];
+  const bool whole = std::ranges::equal(flows, destination.levels, [&](FlowId flow, const Level& level) {
+    return flow == flow_on_level(plant, source, level.name);
+  });
+  return whole ? std::optional(source) : std::nullopt;
+}
+
+std::string misfit(const Plant& plant, const RouteRequest& route) {
+  if (!route.refusal.empty()) return route.refusal;
+  const Destination& destination = plant.destinations[route.destination];
+  for (std::size_t level = 0; level < route.flows.size(); ++level) {
+    const FlowId flow = route.flows[level];
+    if (flow < kKeepFlow && !can_feed(plant.flows[flow].format, destination.levels[level].format)) {
+      return fmt::format("its {} has another format", destination.levels[level].name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void write_route(JsonText& json, const Names& names, DestinationId id, std::span<const FlowId> flows) {
+  const Plant& plant = names.plant();
+  json.open('{').key("destination").raw(names.quoted_destination(id));
+  if (const auto source = whole_source(plant, plant.destinations[id], flows)) {
+    json.key("source").text(plant.sources[*source].name);
+  } else {
+    write_levels(json, names, plant.destinations[id], flows);
+  }
+  json.close('}');
+}
+
+web::Response write_backup(const Names& names, const StatusSnapshot& status,
+                           const std::vector<SettingPtr>& settings) {
+  const Plant& plant = names.plant();
+  JsonText json;
+  json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
+  json.key("time").plain(fmt::format("{:%F %T} TAI", fmt::gmtime(epoch_ns(status.time()) / kNanosPerSecond)));
+  json.key("routes").open('[');
+  for (const DestinationId id : present(plant.destinations))
+    write_route(json, names, id, status.destination(id).wanted);
+  write_locks(json.close(']').key("locks"), names, status);
+  write_settings(json.key("settings"), plant, status, settings);
+  return write_library(json.key("saved"), *status.contents().library, true).close('}').finish();
+}
+
+Backup read_backup(std::string_view body, const Names& names) {
+  const boost::json::value root = parse_json(body);
+  const auto* object = root.if_object();
+  if (object == nullptr || !object->contains("fabric_backup") || !object->contains("routes")) {
+    throw BadRequest("this is not a backup: `fabric backup` writes one");
+  }
+  if (object->at("fabric_backup") != kFormat) {
+    throw BadRequest(fmt::format("this version reads only backups of format {}", kFormat));
+  }
+  Backup backup;
+  for (RouteRequest& route : read_routes(object->at("routes"), names)) {
+    const std::string cause = misfit(names.plant(), route);
+    if (cause.empty()) {
+      backup.routes.push_back(std::move(route));
+    } else if (route.destination == kNoDestination) {
+      backup.skipped.push_back(cause);
+    } else {
+      backup.skipped.push_back(names.plant().destinations[route.destination].name + ": " + cause);
+    }
+  }
+  if (backup.routes.empty()) throw BadRequest("no route of this backup fits this plant");
+  if (const auto* locks = object->if_contains("locks"))
+    read_locks(*locks, names, backup.rest, backup.skipped);
+  if (const auto* saved = object->if_contains("saved")) backup.rest.library = read_library(*saved);
+  if (const auto* settings = object->if_contains("settings"))
+    backup.rest.settings = read_settings(*settings, names.plant(), backup.skipped);
+  return backup;
+}
+
+void write_differences(JsonText& json, const Names& names, const StatusSnapshot& status,
+                       const std::vector<Route>& routes) {
+  json.open('[');
+  for (DestinationId id = 0; id < routes.size(); ++id) {
+    const Destination& destination = names.plant().destinations[id];
+    const auto now = status.destination(id).active;
+    const bool known = status.process(destination.node).alive;
+    if (known && std::ranges::equal(now, routes[id])) continue;
+    json.open('{').key("destination").raw(names.quoted_destination(id)).key("now");
+    if (!known) {
+      json.null();
+    } else {
+      write_levels(json.open('{'), names, destination, now).close('}');
+    }
+    write_levels(json.key("after").open('{'), names, destination, routes[id]).close('}').close('}');
+  }
+  json.close(']');
+}
+
+void write_log(JsonText& json, const Plant& plant, const log::Status& log) {
+  const auto name = [&](log::Replica id) -> const std::string& {
+    return plant.processes[plant.replicas[id]].name;
+  };
+  const auto number = [&](std::string_view key, std::uint64_t value) {
+    json.key(key).raw(std::to_string(value));
+  };
+  json.open('{')
+      .key("name")
+      .text(name(log.self))
+      .key("serving")
+      .flag(log.serving)
+      .key("alone")
+      .flag(log.alone);
+  log.leader ? json.key("leader").text(name(*log.leader)) : json.key("leader").null();
+  number("epoch", log.epoch);
+  number("term", log.term);
+  number("first", log.first);
+  number("applied", log.applied);
+  number("last", log.last);
+  number("last_term", log.last_term);
+  json.key("awaited").open('[');
+  for (const log::Replica id : log.awaited) json.text(name(id));
+  json.close(']');
+  if (!log.disk_error.empty() || !log.damage.empty()) {
+    json.key("disk").text(log.disk_error.empty() ? log.damage : log.disk_error);
+  }
+  json.close('}');
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,105 @@
+#include "web/api/changes.h"
+
+#include <fmt/format.h>
+
+#include "web/api/operations_json.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::size_t kSalvosAtFirst = 50;
+
+template <class Rows>
+std::string list_event(std::string_view name, const Rows& all) {
+  std::vector<std::string_view> rows(all.begin(), all.end());
+  std::erase(rows, "");  // of what has been removed from the plant
+  return rows.empty() ? "" : event_text(name, fmt::format("[{}]", fmt::join(rows, ",")));
+}
+
+template <class Write>
+std::string advance_rows(std::string_view name, std::vector<std::string>& rows, std::size_t count,
+                         Write write) {
+  rows.resize(count);
+  std::vector<std::string_view> changed;
+  for (std::uint32_t id = 0; id < count; ++id) {
+    JsonText json;
+    write(json, id);
+    if (std::string row = json.take(); row != rows[id]) changed.emplace_back(rows[id] = std::move(row));
+  }
+  return list_event(name, changed);
+}
+
+std::string salvo_row(const Names& names, const StatusSnapshot& status, const registry::Record& salvo) {
+  JsonText json;
+  return write_summary(json.open('{'), names, status, salvo).close('}').take();
+}
+
+std::string library_event(const registry::Library& library) {
+  JsonText json;
+  return event_text("saved", write_library(json, library, false).take());
+}
+
+}  // namespace
+
+std::string event_text(std::string_view name, std::string_view data) {
+  return fmt::format("event: {}\ndata: {}\n\n", name, data);
+}
+
+std::string Changes::advance(const StatusSnapshot& status) {
+  const Names& names = *names_;
+  const Plant& plant = names.plant();
+  const auto guests = status.third_parties();
+  const std::size_t own = plant.destinations.size();
+  std::string text =
+      advance_rows("destinations", destinations_, own + guests.size(), [&](JsonText& json, DestinationId id) {
+        if (id >= own) write_third_party(json, guests[id - own]);
+        if (id < own && !plant.destinations[id].removed)
+          write_destination(json, names, id, status.destination(id));
+      });
+  text += advance_rows("sources", sources_, plant.sources.size(), [&](JsonText& json, SourceId id) {
+    if (!plant.sources[id].removed) write_source(json, names, id, status);
+  });
+  text += advance_rows("nodes", nodes_, plant.processes.size(), [&](JsonText& json, ProcessId id) {
+    if (!plant.processes[id].removed) write_process(json, plant, id, status);
+  });
+  text += advance_salvos(status);
+  if (std::exchange(library_, status.contents().library) != status.contents().library)
+    text += library_event(*library_);
+
+  // No event removes a row, so when a third-party receiver has gone, subscribers start again.
+  std::set<std::string> guest_names;
+  for (const ThirdParty& guest : guests) guest_names.insert(guest.name);
+  const auto before = std::exchange(guests_, std::move(guest_names));
+  return std::ranges::includes(guests_, before) ? text : everything(status);
+}
+
+std::string Changes::advance_salvos(const StatusSnapshot& status) {
+  const registry::History::Records& records = status.contents().records;
+  const auto before = std::exchange(revision_, status.revision());
+  auto was_open = std::exchange(open_, {});
+  std::vector<std::string> changed;
+  for (std::size_t at = records.first(); at < records.end(); ++at) {
+    const registry::Record& salvo = *records[at];
+    const auto known = was_open.find(salvo.key);
+    const bool news = before ? salvo.entry > *before : is_open(status, salvo);
+    if (!news && known == was_open.end()) continue;
+    std::string row = salvo_row(*names_, status, salvo);
+    if (news || row != known->second) changed.push_back(row);
+    if (is_open(status, salvo)) open_[salvo.key] = std::move(row);
+  }
+  return list_event("salvos", changed);
+}
+
+std::string Changes::everything(const StatusSnapshot& status) const {
+  const registry::History::Records& records = status.contents().records;
+  std::vector<std::string> salvos;
+  for (std::size_t at = records.first(); at < records.end(); ++at) {
+    if (at + kSalvosAtFirst >= records.end() || open_.contains(records[at]->key))
+      salvos.push_back(salvo_row(*names_, status, *records[at]));
+  }
+  return event_text("reset", "{}") + list_event("destinations", destinations_) +
+         list_event("sources", sources_) + list_event("nodes", nodes_) + list_event("salvos", salvos) +
+         library_event(*library_);
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,77 @@
+#include "registry/diagnosis/drain.h"
+
+#include "plant/names.h"
+#include "web/api/front.h"
+#include "web/api/words.h"
+#include "web/http/error.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::string_view kKeys[] = {"id"};
+
+using Judged = std::function<void(const StatusSnapshot&, const diagnosis::Harm&)>;
+
+ProcessId process_in(const Call& call, const Plant& plant) {
+  const std::string& name = call.arguments.at("name");
+  const auto found = plant.process_ids.find(name);
+  if (found == plant.process_ids.end())
+    throw NotInPlant(unknown_name("process", name, plant.process_ids), 404);
+  return found->second;
+}
+
+void judge(const Front& front, ProcessId process, const web::Reply& reply, const Judged& then) {
+  front.with_status([front, process, reply, then](auto status) {
+    if (!status->confirmed())
+      return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
+    front.in_background([names = front.names, process, then, status, annals = front.registry.annals()] {
+      const auto links_up = annals.values_at(registry::Topic::link, PlantTime::max());
+      then(*status, diagnosis::judge_drain(names->plant(), *status, links_up, process));
+    });
+  });
+}
+
+void show(const Front& front, const Call& call, const web::Reply& reply) {
+  const ProcessId process = process_in(call, front.names->plant());
+  judge(front, process, reply, [process, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
+    JsonText json;
+    json.open('{')
+        .key("drain")
+        .plain(word(status.process(process).drain))
+        .key("possible")
+        .flag(harm.objection.empty());
+    if (!harm.objection.empty()) json.key("reason").text(harm.objection);
+    json.key("unprotected").number(static_cast<std::int64_t>(harm.unprotected));
+    reply(web::Ready{finish(json.close('}'), status)});
+  });
+}
+
+// A refusal goes through the log too, so that its id is decided once.
+void drain(const Front& front, const Call& call, const web::Reply& reply) {
+  const ProcessId process = process_in(call, front.names->plant());
+  SalvoRequest request = read_body(call, *front.names, Verb::drain, kKeys).request;
+  request.intent.subject = call.arguments.at("name");
+  judge(front, process, reply,
+        [front, request, reply](const StatusSnapshot& status, const diagnosis::Harm& harm) {
+          SalvoRequest judged = request;
+          judged.intent.note = harm.objection;
+          judged.intent.revision = status.revision();
+          front.submit(std::move(judged), reply);
+        });
+}
+
+void undrain(const Front& front, const Call& call, const web::Reply& reply) {
+  SalvoRequest request = read_body(call, *front.names, Verb::undrain, kKeys).request;
+  request.intent.subject = front.names->plant().processes[process_in(call, front.names->plant())].name;
+  front.submit(std::move(request), reply);
+}
+
+}  // namespace
+
+void add_drain_routes(Router& router, const Front& front) {
+  front.add(router, {"GET", "/api/v1/nodes/{name}/drain"}, show);
+  front.add(router, {"POST", "/api/v1/nodes/{name}/drain"}, drain);
+  front.add(router, {"POST", "/api/v1/nodes/{name}/undrain"}, undrain);
+}
+
+}  // namespace fabric::api

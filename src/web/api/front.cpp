@@ -1,0 +1,61 @@
+#include "web/api/front.h"
+
+namespace fabric::api {
+namespace {
+
+// For a reader with the names of an earlier edition: it confirms nothing, and holds no id that is new to
+// them.
+std::shared_ptr<const StatusSnapshot> overtaken(const Plant& plant, const StatusSnapshot& status) {
+  StatusSnapshot::Contents contents = status.contents();
+  contents.confirmed = false;
+  contents.overtaken = true;
+  contents.timelines = {};
+  contents.records = {};
+  contents.observations = {};
+  const auto nothing = std::make_shared<const Observation>();
+  while (contents.observations.size() < plant.destinations.size()) contents.observations.push_back(nothing);
+  return std::make_shared<const StatusSnapshot>(plant, std::move(contents));
+}
+
+}  // namespace
+
+void Front::with_status(StatusCallback use) const {
+  StatusCallback checked = [names = names,
+                            use = std::move(use)](std::shared_ptr<const StatusSnapshot> status) {
+    use(status->plant().edition.number() == names->plant().edition.number()
+            ? std::move(status)
+            : overtaken(names->plant(), *status));
+  };
+  io.post([&registry = registry, checked = std::move(checked)](LocalTime now) {
+    registry.read_status(now, checked);
+  });
+}
+
+void Front::add(Router& router, Endpoint endpoint, Act act) const {
+  router.add(std::move(endpoint),
+             [front = *this, act = std::move(act)](const Call& call, const web::Reply& reply) {
+               try {
+                 act(front, call, reply);
+               } catch (const NotInPlant& error) {
+                 front.show(std::bind_front(not_in_plant, error), reply);
+               }
+             });
+}
+
+void Front::show(StatusView view, web::Reply reply) const {
+  with_status([names = names, view = std::move(view), reply = std::move(reply)](auto status) {
+    reply([names, view, status = std::move(status)] { return view(*status); });
+  });
+}
+
+void Front::submit(SalvoRequest request, web::Reply reply, WriteResult write) const {
+  SalvoCallback done = [names = names, reply = std::move(reply), write](auto result) {
+    reply([names, result = std::move(result), write] {
+      return write != nullptr ? write(*result, *names) : write_salvo(*result, SalvoVerb::submit, *names);
+    });
+  };
+  io.post([&registry = registry, request = std::move(request), done = std::move(done)](
+              LocalTime now) mutable { registry.submit(now, std::move(request), std::move(done)); });
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,37 @@
+// How an endpoint reaches its replica's registry from a server's thread. Cheap to copy.
+#pragma once
+
+#include "base/io/io.h"
+#include "registry/core/registry.h"
+#include "web/api/salvo_json.h"
+#include "web/api/status_json.h"
+#include "web/api/worker.h"
+
+namespace fabric::api {
+
+struct Front {
+  Io& io;
+  Registry& registry;
+  std::shared_ptr<const Names> names;
+  Worker::Post in_background;
+
+  // `use` runs on the machine's thread.
+  void with_status(StatusCallback use) const;
+
+  void show(StatusView view, web::Reply reply) const;
+  using WriteResult = web::Response (*)(const SalvoResult&, const Names&);
+  void submit(SalvoRequest request, web::Reply reply, WriteResult write = nullptr) const;
+
+  // Adds an endpoint whose action is given this front.
+  using Act = std::function<void(const Front&, const Call&, const web::Reply&)>;
+  void add(Router& router, Endpoint endpoint, Act act) const;
+};
+
+void add_lock_routes(Router& router, const Front& front);
+void add_saved_routes(Router& router, const Front& front);
+void add_why_route(Router& router, const Front& front);
+void add_events_route(Router& router, const Front& front);
+void add_drain_routes(Router& router, const Front& front);
+void add_history_routes(Router& router, const Front& front);
+
+}  // namespace fabric::api

@@ -1,0 +1,229 @@
+#include "web/api/handlers.h"
+
+#include "node/agent/agent.h"
+#include "registry/core/registry.h"
+#include "web/api/front.h"
+#include "web/api/json_text.h"
+#include "web/api/metrics.h"
+#include "web/api/origins.h"
+#include "web/api/recovery.h"
+#include "web/api/salvo_json.h"
+#include "web/api/sdp_reply.h"
+#include "web/api/status_json.h"
+#include "web/api/words.h"
+
+namespace fabric::api {
+namespace {
+
+using Snapshot = std::shared_ptr<const StatusSnapshot>;
+
+web::Response health(const Process& process, std::string_view problem) {
+  JsonText json;
+  json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
+  json.key("ok").flag(problem.empty());
+  if (!problem.empty()) json.key("reason").text(problem);
+  return json.close('}').finish(problem.empty() ? 200 : 503);
+}
+
+web::Response readiness(const ProcessView& process, LocalTime now) {
+  return health(process.plant.processes[process.self], process.not_ready ? process.not_ready(now) : "");
+}
+
+web::Response index_of(const std::vector<Endpoint>& endpoints) {
+  JsonText json;
+  json.open('[');
+  for (const Endpoint& endpoint : endpoints) {
+    json.open('{').key("method").text(endpoint.method).key("path").text(endpoint.path).key("query").open('[');
+    for (const std::string& parameter : endpoint.query) json.text(parameter);
+    json.close(']').close('}');
+  }
+  return json.close(']').finish();
+}
+
+// Passes salvos to a replica's Registry or a node's Agent.
+template <class Taker>
+class Salvos {
+ public:
+  using GetNames = std::function<const Names&()>;
+
+  Salvos(Io& io, Taker& taker, GetNames names) : io_(io), taker_(taker), names_(std::move(names)) {}
+
+  void submit(const Call& call, web::Reply reply) const {
+    SalvoRequest request = read_salvo(call.request.body, names_());
+    request.who = who_asks(call.request);
+    io_.post([&taker = taker_, request = std::move(request),
+              done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
+      taker.submit(now, std::move(request), std::move(done));
+    });
+  }
+
+  void look_up(const Call& call, web::Reply reply) const {
+    io_.post([&taker = taker_, id = salvo_id(call), done = answer(SalvoVerb::look_up, std::move(reply))](
+                 LocalTime now) { taker.lookup(now, id, done); });
+  }
+
+  void cancel(const Call& call, web::Reply reply) const {
+    io_.post([&taker = taker_, id = salvo_id(call), who = who_asks(call.request),
+              done = answer(SalvoVerb::cancel, std::move(reply))](LocalTime now) {
+      taker.cancel(now, id, who, done);
+    });
+  }
+
+ private:
+  static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
+
+  SalvoCallback answer(SalvoVerb verb, web::Reply reply) const {
+    return [names = names_, verb, reply = std::move(reply)](std::shared_ptr<const SalvoResult> result) {
+      reply([names, verb, result = std::move(result)] { return write_salvo(*result, verb, names()); });
+    };
+  }
+
+  Io& io_;
+  Taker& taker_;
+  GetNames names_;
+};
+
+template <class Taker>
+void add_changes(Router& router, const Salvos<Taker>& salvos) {
+  router.add({"POST", "/api/v1/salvos"}, std::bind_front(&Salvos<Taker>::submit, salvos));
+  router.add({"DELETE", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Taker>::cancel, salvos));
+}
+
+// A node knows only its own destinations. Few nodes are ever asked, so the names are prepared on first use.
+class NodeNames {
+ public:
+  NodeNames(const Plant& plant, ProcessId self) : plant_(plant) {
+    for (DestinationId id : plant.processes[self].destinations) own_[plant.destinations[id].name] = id;
+  }
+
+  const Names& get() {
+    std::call_once(once_,
+                   [&] { names_ = std::make_unique<Names>(plant_, own_, "destination of this node"); });
+    return *names_;
+  }
+
+ private:
+  const Plant& plant_;
+  NameIndex::Ids own_;
+  std::once_flag once_;
+  std::unique_ptr<Names> names_;
+};
+
+// Each action reads its request where it is called, does only the registry's own work on the machine's
+// thread, and leaves the reply to be written by whoever takes it.
+class Replica : public std::enable_shared_from_this<Replica> {
+ public:
+  Replica(const ProcessView& process, Registry& registry)
+      : process_(process), registry_(registry), names_(process.plant) {}
+
+  const Names& names() const { return names_; }
+
+  template <StatusView (*choose)(const Call&, const Names&)>
+  void show(const Call& call, web::Reply reply) {
+    with_status([self = shared_from_this(), view = choose(call, names_), reply = std::move(reply)](
+                    LocalTime, Snapshot status) {
+      reply([self, view, status = std::move(status)] { return view(*status); });
+    });
+  }
+
+  void metrics(const Call&, web::Reply reply) {
+    with_status([&process = process_, reply = std::move(reply)](LocalTime now, Snapshot status) {
+      reply([&plant = process.plant, self = process.self, counts = gather_counts(process, now),
+             status = std::move(status)] { return write_metrics(plant, self, counts, status.get()); });
+    });
+  }
+
+  void ready(const Call&, web::Reply reply) {
+    with_status([&process = process_, reply = std::move(reply)](LocalTime now, const Snapshot& status) {
+      const Process& self = process.plant.processes[process.self];
+      reply(web::Ready{status->confirmed() ? readiness(process, now) : health(self, "it has no quorum")});
+    });
+  }
+
+ private:
+  // `use` runs on the machine's thread, and is told when the read began.
+  void with_status(std::function<void(LocalTime, Snapshot)> use) {
+    process_.io.post([self = shared_from_this(), use = std::move(use)](LocalTime now) {
+      self->registry_.read_status(now, [self, use, now](Snapshot status) { use(now, std::move(status)); });
+    });
+  }
+
+  const ProcessView process_;
+  Registry& registry_;
+  const Names names_;
+};
+
+}  // namespace
+
+Router process_routes(const ProcessView& process) {
+  Router router;
+  // By way of the machine's thread, so that a process which has hung does not look healthy.
+  router.add({"GET", "/healthz"}, [process](const Call&, const web::Reply& reply) {
+    process.io.post([process, reply](LocalTime) {
+      reply(web::Ready{health(process.plant.processes[process.self], "")});
+    });
+  });
+  router.add({"GET", "/readyz"}, [process](const Call&, const web::Reply& reply) {
+    process.io.post([process, reply](LocalTime now) { reply(web::Ready{readiness(process, now)}); });
+  });
+  router.add({"GET", "/metrics"}, [process](const Call&, const web::Reply& reply) {
+    process.io.post([process, reply](LocalTime now) {
+      reply([process, counts = gather_counts(process, now)] {
+        return write_metrics(process.plant, process.self, counts, nullptr);
+      });
+    });
+  });
+  return router;
+}
+
+Router replica_routes(const ProcessView& process, Registry& registry,
+                      const std::function<void(Router&, const Front&)>& add_more) {
+  Router router = process_routes(process);
+  const auto replica = std::make_shared<Replica>(process, registry);
+  const auto add = [&](Endpoint endpoint, void (Replica::*action)(const Call&, web::Reply)) {
+    router.add(std::move(endpoint), std::bind_front(action, replica));
+  };
+  add({"GET", "/readyz"}, &Replica::ready);
+  add({"GET", "/metrics"}, &Replica::metrics);
+  const Salvos<Registry> salvos(process.io, registry,
+                                [replica]() -> const Names& { return replica->names(); });
+  add_changes(router, salvos);
+  router.add({"GET", "/api/v1/salvos/{id}"}, std::bind_front(&Salvos<Registry>::look_up, salvos));
+  add({"GET", "/api/v1/plant"}, &Replica::show<plant_view>);
+  add({"GET", "/api/v1/destinations", {"name", "site", "node", "status"}}, &Replica::show<destinations_view>);
+  add({"GET", "/api/v1/destinations/{name}"}, &Replica::show<destination_view>);
+  add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
+  add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
+  const auto worker = std::make_shared<Worker>();
+  router.keep(worker);
+  const Front front{process.io,
+                    registry,
+                    {replica, &replica->names()},
+                    process.threads ? process.in_background.value_or(worker->poster()) : Worker::Post{}};
+  const auto sdp = [](const Front& asked, const Call& call, const web::Reply& reply) {
+    reply(web::Ready{destination_sdp(call, *asked.names)});
+  };
+  front.add(router, {"GET", "/api/v1/destinations/{name}/sdp"}, sdp);
+  front.add(router, {"GET", "/api/v1/destinations/{name}/sdp/{level}"}, sdp);
+  for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_why_route,
+                                add_events_route, add_drain_routes})
+    add_routes(router, front);
+  if (add_more) add_more(router, front);
+  add_recovery_routes(router, process.io, registry, {replica, &replica->names()});
+  return router;
+}
+
+Router node_routes(const ProcessView& process, Agent& agent) {
+  const auto own = std::make_shared<NodeNames>(process.plant, process.self);
+  Router router = process_routes(process);
+  add_changes(router, Salvos<Agent>(process.io, agent, [own]() -> const Names& { return own->get(); }));
+  return router;
+}
+
+web::Handler make_handler(Router router, const Plant& plant) {
+  router.add({"GET", "/api/v1"}, [index = index_of(router.endpoints())](
+                                     const Call&, const web::Reply& reply) { reply(web::Ready{index}); });
+  return guard_origins(std::move(router), plant);
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,116 @@
+// Recent salvos, and undoing one.
+#include <charconv>
+
+#include "control/digest.h"
+#include "web/api/fields.h"
+#include "web/api/front.h"
+#include "web/api/operations_json.h"
+#include "web/api/words.h"
+#include "web/http/error.h"
+
+namespace fabric::api {
+namespace {
+
+using registry::Record;
+
+constexpr std::size_t kMaxListed = 1'000;
+constexpr std::string_view kUndoKeys[] = {"id", "salvo", "require", "force", "dry_run", "override"};
+
+struct Choice {
+  Choice(const Call& call, const Names& all) : names(&all), user(call.find("who")) {
+    const std::string given = call.find("limit").value_or("50");
+    const auto [end, error] = std::from_chars(given.data(), given.data() + given.size(), limit);
+    if (error != std::errc() || *end != '\0' || limit == 0 || limit > kMaxListed)
+      throw BadRequest(fmt::format("\"limit\" must be from 1 to {}", kMaxListed));
+    const std::string waiting = call.find("waiting").value_or("false");
+    if (waiting != "true" && waiting != "false") throw BadRequest("\"waiting\" must be true or false");
+    only_open = waiting == "true";
+  }
+
+  web::Response operator()(const StatusSnapshot& status) const {
+    const registry::History::Records& records = status.contents().records;
+    std::vector<const Record*> chosen;
+    for (std::size_t at = records.first(); at < records.end(); ++at) {
+      const Record& salvo = *records[at];
+      if ((!user || user_of(salvo.result.who) == *user) && (!only_open || is_open(status, salvo)))
+        chosen.push_back(&salvo);
+    }
+    // A salvo that outwaits the history's limit is moved to its end, so the order there is not the log's.
+    const auto last = chosen.begin() + static_cast<std::ptrdiff_t>(std::min(limit, chosen.size()));
+    std::ranges::partial_sort(chosen, last, std::greater(), &Record::entry);
+    JsonText json;
+    json.open('[');
+    std::for_each(chosen.begin(), last, [&](const Record* salvo) {
+      write_summary(json.open('{'), *names, status, *salvo).close('}');
+    });
+    return finish(json.close(']'), status);
+  }
+
+  const Names* names;
+  std::optional<std::string> user;
+  std::size_t limit = 0;
+  bool only_open = false;
+};
+
+web::Response write_one(const Names& names, SalvoKey key, const StatusSnapshot& status) {
+  const registry::History::Records& records = status.contents().records;
+  for (std::size_t at = records.end(); at-- > records.first();) {
+    const Record& salvo = *records[at];
+    if (salvo.key != key) continue;
+    JsonText json;
+    write_summary(json.open('{'), names, status, salvo).key("routes").open('[');
+    for (const RouteResult& route : salvo.result.routes)
+      write_route(json.open('{'), route, names)
+          .key("result")
+          .plain(word(status.progress(salvo, route)))
+          .close('}');
+    return finish(json.close(']').close('}'), status);
+  }
+  return status.confirmed() ? http::error_response(404, "no recent salvo has this id")
+                            : http::error_response(503, "this replica has no quorum");
+}
+
+void show_one(const Front& front, const Call& call, const web::Reply& reply) {
+  front.show(std::bind_front(write_one, std::cref(*front.names), digest(checked_id(call.arguments.at("id")))),
+             reply);
+}
+
+void undo(const Front& front, const Call& call, const web::Reply& reply) {
+  Body body = read_body(call, *front.names, Verb::undo, kUndoKeys);
+  if (const auto& salvo = body.members["salvo"]; !salvo.is_null())
+    body.request.intent.subject = checked_id(read_text("salvo", salvo), "\"salvo\"");
+  front.submit(std::move(body.request), reply);
+}
+
+}  // namespace
+
+bool is_open(const StatusSnapshot& status, const Record& salvo) {
+  return std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {
+    if (route.state == RouteState::cancelled) return false;
+    const Progress progress = status.progress(salvo, route);
+    return progress == Progress::waiting || progress == Progress::missed || progress == Progress::unconfirmed;
+  });
+}
+
+JsonText& write_summary(JsonText& json, const Names& names, const StatusSnapshot& status,
+                        const Record& salvo) {
+  std::map<Progress, std::int64_t> counts;
+  for (const RouteResult& route : salvo.result.routes) ++counts[status.progress(salvo, route)];
+  write_heading(json, salvo.result).key("count").number(std::ssize(salvo.result.routes));
+  if (salvo.result.routes.size() == 1) write_destination_of(json, salvo.result.routes[0], names);
+  json.key("renamed").number(std::ranges::count(salvo.result.routes, true, &RouteResult::renamed));
+  json.key("results").open('{');
+  for (const auto& [progress, count] : counts) json.key(word(progress)).number(count);
+  return json.close('}');
+}
+
+void add_history_routes(Router& router, const Front& front) {
+  front.add(router, {"GET", "/api/v1/history", {"limit", "who", "waiting"}},
+            [](const Front& via, const Call& call, const web::Reply& reply) {
+              via.show(Choice(call, *via.names), reply);
+            });
+  front.add(router, {"GET", "/api/v1/history/{id}"}, show_one);
+  front.add(router, {"POST", "/api/v1/undo"}, undo);
+}
+
+}  // namespace fabric::api

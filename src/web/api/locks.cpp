@@ -1,0 +1,146 @@
+#include "control/codec.h"
+#include "web/api/fields.h"
+#include "web/api/front.h"
+#include "web/api/operations_json.h"
+#include "web/api/words.h"
+#include "web/http/error.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::string_view kLockKeys[] = {"id", "destinations", "reason", "override"};
+constexpr std::string_view kUnlockKeys[] = {"id", "destinations", "override"};
+
+void check_list(std::string_view key, const boost::json::value& value) {
+  if (!value.is_array()) wrong_type(quote(key), "a list of destinations' names", value);
+  if (value.get_array().empty()) throw BadRequest(quote(key) + " is empty");
+}
+
+// Only the leader can tell whether a name that the plant file lacks is a third-party receiver's.
+std::vector<RouteRequest> read_lockable(const boost::json::value& list, const Names& names) {
+  check_list("destinations", list);
+  std::set<DestinationId> ids;
+  std::set<std::string> others;
+  for (const boost::json::value& each : list.get_array()) {
+    const std::string_view name = read_text("destinations", each);
+    if (const auto id = names.destinations().find(name)) {
+      ids.insert(*id);
+    } else {
+      others.emplace(name);
+    }
+  }
+  std::vector<RouteRequest> routes;
+  routes.reserve(ids.size() + others.size());
+  for (const DestinationId id : ids) routes.push_back({.destination = id});
+  for (const std::string& name : others)
+    routes.push_back(
+        {.refusal = names.destinations().unknown(name, routes.size() == ids.size()), .name = name});
+  return routes;
+}
+
+web::Response write_lock_reply(const SalvoResult& result, const Names& names) {
+  if (result.refusal == Refusal::invalid && result.routes.empty())
+    return http::error_response(400, result.reason);
+  return write_salvo(result, SalvoVerb::submit, names);
+}
+
+template <Verb verb>
+void change_locks(const Front& front, const Call& call, const web::Reply& reply) {
+  Body body = read_body(call, *front.names, verb,
+                        verb == Verb::lock ? std::span<const std::string_view>(kLockKeys) : kUnlockKeys);
+  body.request.routes = read_lockable(body.members["destinations"], *front.names);
+  if (verb == Verb::lock) {
+    const boost::json::value& reason = body.members["reason"];
+    if (!reason.is_null()) body.request.intent.note = read_text("reason", reason);
+    if (body.request.intent.note.empty()) throw BadRequest("a lock needs a \"reason\", for whoever meets it");
+  }
+  front.submit(std::move(body.request), reply, write_lock_reply);
+}
+
+void list_locks(const Front& front, const Call&, const web::Reply& reply) {
+  front.show(
+      [&names = *front.names](const StatusSnapshot& status) {
+        JsonText json;
+        return finish(write_locks(json, names, status), status);
+      },
+      reply);
+}
+
+web::Response write_overrides(const StatusSnapshot& status) {
+  const registry::Overrides& overrides = status.contents().overrides;
+  JsonText json;
+  json.open('[');
+  for (std::size_t at = overrides.end(); at-- > overrides.first();) {
+    const pb::Override& each = *overrides[at];
+    json.open('{').key("time").plain(time_text(decode_time(each.time()))).key("who").text(each.who());
+    json.key("salvo").text(each.salvo()).key("action").plain(word(decode_enum(each.verb(), kLastVerb)));
+    write_lock(json.key("destination").text(each.destination()), each.lock()).close('}');
+  }
+  return finish(json.close(']'), status);
+}
+
+}  // namespace
+
+JsonText& write_lock(JsonText& json, const pb::Lock& lock) {
+  json.key("owner").text(lock.owner()).key("reason").text(lock.reason());
+  return json.key("since").plain(time_text(decode_time(lock.since())));
+}
+
+JsonText& write_locks(JsonText& json, const Names& names, const StatusSnapshot& status) {
+  const registry::Timelines& timelines = status.contents().timelines;
+  json.open('[');
+  for (DestinationId id = 0; id < timelines.size(); ++id) {
+    if (!timelines[id]->lock) continue;
+    write_lock(json.open('{').key("destination").raw(names.quoted_destination(id)), *timelines[id]->lock)
+        .close('}');
+  }
+  for (const auto& [id, held] : *status.contents().third_party_locks) {
+    write_lock(json.open('{').key("destination").text(held->name()).key("receiver_id").text(id), held->lock())
+        .close('}');
+  }
+  return json.close(']');
+}
+
+std::vector<DestinationId> read_destinations(std::string_view key, const boost::json::value& value,
+                                             const Names& names) {
+  check_list(key, value);
+  std::set<DestinationId> ids;
+  for (const boost::json::value& each : value.get_array()) {
+    const std::string_view name = read_text(key, each);
+    const auto id = names.destinations().find(name);
+    if (!id) throw NotInPlant(names.destinations().unknown(name, true));
+    ids.insert(*id);
+  }
+  return {ids.begin(), ids.end()};
+}
+
+void read_locks(const boost::json::value& list, const Names& names, registry::Restored& into,
+                std::vector<std::string>& skipped) {
+  if (!list.is_array()) wrong_type("\"locks\"", "an array", list);
+  into.locks.emplace();
+  for (const boost::json::value& each : list.get_array()) {
+    const auto text = [&](std::string_view key) { return std::string(read_text(key, member(each, key))); };
+    pb::Lock lock;
+    lock.set_owner(text("owner"));
+    lock.set_reason(text("reason"));
+    lock.set_since(read_time_ns("since", text("since")));
+    if (each.as_object().contains("receiver_id")) {
+      into.third_party_locks[text("receiver_id")] =
+          registry::third_party_lock(text("receiver_id"), text("destination"), std::move(lock));
+    } else if (const auto id = names.destinations().find(text("destination"))) {
+      (*into.locks)[*id] = std::make_shared<const pb::Lock>(std::move(lock));
+    } else {
+      skipped.push_back("a lock: " + names.destinations().unknown(text("destination"), false));
+    }
+  }
+}
+
+void add_lock_routes(Router& router, const Front& front) {
+  front.add(router, {"GET", "/api/v1/locks"}, list_locks);
+  front.add(router, {"POST", "/api/v1/locks"}, change_locks<Verb::lock>);
+  front.add(router, {"POST", "/api/v1/unlock"}, change_locks<Verb::unlock>);
+  front.add(router, {"GET", "/api/v1/overrides"},
+            [](const Front& via, const Call&, const web::Reply& reply) { via.show(write_overrides, reply); });
+}
+
+}  // namespace fabric::api

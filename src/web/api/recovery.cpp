@@ -1,0 +1,167 @@
+#include "web/api/recovery.h"
+
+#include <fmt/format.h>
+
+#include "control/timeline.h"
+#include "registry/core/registry.h"
+#include "web/api/backup_json.h"
+#include "web/api/json_text.h"
+#include "web/api/settings_json.h"
+#include "web/http/error.h"
+
+namespace fabric::api {
+namespace {
+
+using Snapshot = std::shared_ptr<const StatusSnapshot>;
+
+// What a new epoch would do, and then what it did.
+struct Plan {
+  std::optional<Backup> backup;
+  std::optional<std::string> confirm;  // the epoch that the operator was shown
+  web::Reply reply;
+
+  log::Status before;
+  Snapshot status;
+  std::vector<Route> routes;
+  std::vector<SettingPtr> settings;  // before
+};
+
+class Recovery : public std::enable_shared_from_this<Recovery> {
+ public:
+  Recovery(Io& io, Registry& registry, std::shared_ptr<const Names> names)
+      : io_(io), registry_(registry), names_(std::move(names)) {}
+
+  void show_log(const Call&, web::Reply reply) {
+    io_.post([self = shared_from_this(), reply = std::move(reply)](LocalTime) {
+      JsonText json;
+      write_log(json, self->names_->plant(), self->registry_.log().status());
+      reply(web::Ready{json.finish()});
+    });
+  }
+
+  void back_up(const Call&, web::Reply reply) {
+    with_status([self = shared_from_this(), reply = std::move(reply)](LocalTime, Snapshot status) {
+      if (!status->confirmed()) {
+        return reply(
+            web::Ready{http::error_response(503, "it has no quorum, so its routes may be out of date")});
+      }
+      reply([self, status = std::move(status), settings = self->all_settings()] {
+        return write_backup(*self->names_, *status, settings);
+      });
+    });
+  }
+
+  void recover(const Call& call, web::Reply reply) {
+    begin({.confirm = call.find("confirm"), .reply = std::move(reply)});
+  }
+
+  void restore(const Call& call, web::Reply reply) {
+    begin({read_backup(call.request.body, *names_), call.find("confirm"), std::move(reply)});
+  }
+
+ private:
+  std::vector<SettingPtr> all_settings() const {
+    std::vector<SettingPtr> all;
+    for (ProcessId node = 0; node < names_->plant().processes.size(); ++node) {
+      for (const auto& [key, setting] : registry_.settings(node)) all.push_back(setting);
+    }
+    return all;
+  }
+
+  void with_status(std::function<void(LocalTime, Snapshot)> use) {
+    io_.post([self = shared_from_this(), use = std::move(use)](LocalTime now) {
+      self->registry_.read_status(now, [self, use](Snapshot status) {
+        // Afresh, so that the registry is not called from inside itself.
+        self->io_.post([use, status = std::move(status)](LocalTime later) { use(later, status); });
+      });
+    });
+  }
+
+  void begin(Plan asked) {
+    with_status([self = shared_from_this(), plan = std::make_shared<Plan>(std::move(asked))](
+                    LocalTime now, Snapshot status) {
+      plan->status = std::move(status);
+      plan->before = self->registry_.log().status();
+      self->decide(now, plan);
+    });
+  }
+
+  std::string objection(const Plan& plan) const {
+    if (plan.status->time() == PlantTime{})
+      return "it does not know plant time; it needs a link to a running router";
+    if (!plan.backup && plan.status->confirmed() && !registry_.nodes_are_estranged())
+      return "it has a quorum, so there is nothing to recover";
+    if (!plan.confirm) return {};
+    if (*plan.confirm != std::to_string(plan.before.epoch)) {
+      return fmt::format("\"confirm\" must be its present epoch, {}; look at the differences again",
+                         plan.before.epoch);
+    }
+    return plan.before.disk_error.empty() ? "" : "its disk cannot be written: " + plan.before.disk_error;
+  }
+
+  void decide(LocalTime now, const std::shared_ptr<Plan>& plan) {
+    const auto answer = [self = shared_from_this(), plan](std::string_view outcome, int status) {
+      plan->reply([self, plan, outcome, status, after = self->registry_.log().status()] {
+        return self->write_plan(*plan, after, outcome).finish(status);
+      });
+    };
+    if (const std::string cause = objection(*plan); !cause.empty()) {
+      return plan->reply(web::Ready{http::error_response(409, cause)});
+    }
+    plan->routes = registry_.held_routes(now);
+    plan->settings = all_settings();
+    if (plan->backup) {
+      for (const RouteRequest& route : plan->backup->routes)
+        overlay(plan->routes[route.destination], route.flows);
+    }
+    if (!plan->confirm) return answer("preview", 200);
+    if (plan->backup) plan->backup->rest.routes = plan->routes;
+    registry_.start_epoch(now, plan->backup ? &plan->backup->rest : nullptr, [answer](bool durable) {
+      answer(durable ? "accepted" : "unknown", durable ? 201 : 504);
+    });
+  }
+
+  JsonText write_plan(const Plan& plan, const log::Status& log, std::string_view outcome) const {
+    JsonText json;
+    json.open('{').key("outcome").plain(outcome);
+    write_log(json.key("log"), names_->plant(), log);
+    json.key("may_lose").open('[');
+    if (plan.backup) {
+      json.text(
+          "every change to routes, locks, saved salvos and settings since the backup, and every scheduled "
+          "take");
+    }
+    json.text(fmt::format(
+        "salvos and cancels after its entry {}: a lookup will not find them, a resend will cut again, "
+        "and those not yet fired never will",
+        plan.before.last));
+    if (!plan.status->confirmed())
+      json.text("whatever the other replicas accept until they hear from this one");
+    json.close(']').key("skipped").open('[');
+    if (plan.backup)
+      std::ranges::for_each(plan.backup->skipped, [&](const auto& cause) { json.text(cause); });
+    write_differences(json.close(']').key("differences"), *names_, *plan.status, plan.routes);
+    if (plan.backup && plan.backup->rest.settings)
+      write_setting_differences(json.key("settings"), plan.status->time(), plan.settings,
+                                *plan.backup->rest.settings);
+    json.close('}');
+    return json;
+  }
+
+  Io& io_;
+  Registry& registry_;
+  std::shared_ptr<const Names> names_;
+};
+
+}  // namespace
+
+void add_recovery_routes(Router& router, Io& io, Registry& registry,
+                         const std::shared_ptr<const Names>& names) {
+  const auto recovery = std::make_shared<Recovery>(io, registry, names);
+  router.add({"GET", "/api/v1/admin/log"}, std::bind_front(&Recovery::show_log, recovery));
+  router.add({"GET", "/api/v1/admin/backup"}, std::bind_front(&Recovery::back_up, recovery));
+  router.add({"POST", "/api/v1/admin/recover", {"confirm"}}, std::bind_front(&Recovery::recover, recovery));
+  router.add({"POST", "/api/v1/admin/restore", {"confirm"}}, std::bind_front(&Recovery::restore, recovery));
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,42 @@
+// Salvos as the API takes and shows them.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <span>
+
+#include "base/io/web.h"
+#include "control/salvo.h"
+#include "web/api/json_text.h"
+#include "web/api/names.h"
+#include "web/api/router.h"
+
+namespace fabric::api {
+
+// Throws BadRequest if the body has the wrong shape. A name that is unknown refuses only its own route.
+SalvoRequest read_salvo(std::string_view body, const Names& names);
+
+// A request of another kind, which takes these keys. Those that a salvo has too are already read.
+struct Body {
+  SalvoRequest request;
+  boost::json::object members;
+};
+Body read_body(const Call& call, const Names& names, Verb verb, std::span<const std::string_view> keys);
+
+std::vector<RouteRequest> read_routes(const boost::json::value& value, const Names& names);
+
+// Throws BadRequest unless `id` can be a salvo's.
+std::string checked_id(std::string_view id, std::string_view what = "\"id\"");
+
+// For the record: the client's address, its token's rank, and the name that it gives in a From header.
+std::string who_asks(const web::Request& request);
+
+// Each writes members into an object that is open.
+JsonText& write_heading(JsonText& json, const SalvoResult& result);
+JsonText& write_destination_of(JsonText& json, const RouteResult& route, const Names& names);
+JsonText& write_route(JsonText& json, const RouteResult& route, const Names& names);
+
+enum class SalvoVerb : std::uint8_t { submit, look_up, cancel };
+
+web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names);
+
+}  // namespace fabric::api

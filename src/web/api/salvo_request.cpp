@@ -1,0 +1,236 @@
+#include <fmt/format.h>
+
+#include <boost/json/monotonic_resource.hpp>
+#include <boost/json/serialize.hpp>
+#include <regex>
+
+#include "control/digest.h"
+#include "plant/describe.h"
+#include "plant/level_names.h"
+#include "web/api/fields.h"
+#include "web/api/json_text.h"
+#include "web/api/router.h"
+#include "web/api/salvo_json.h"
+
+namespace fabric::api {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::size_t kMaxWhoBytes = 64;
+constexpr int kMaxSuggestions = 8;  // each visits every name, while other requests wait
+constexpr std::int64_t kLastSecond = std::int64_t{1} << 33;  // in 2242: nanoseconds still fit 64 bits
+
+constexpr std::string_view kSalvoKeys[] = {"id",    "frame",   "timecode", "require",
+                                           "force", "dry_run", "override", "routes"};
+constexpr std::string_view kRouteKeys[] = {"destination", "source", "video", "audio", "data"};
+
+FrameNumber read_frame(const json::value& value, Rate rate) {
+  if (!value.is_number()) wrong_type("\"frame\"", "a number", value);
+  const std::int64_t last = scale_floor(kLastSecond, rate.num, rate.den);
+  json::error_code error;
+  const auto frame = value.to_number<std::int64_t>(error);
+  if (error || frame < 0 || frame > last)
+    throw BadRequest(fmt::format("\"frame\" must be a whole number from 0 to {}", last));
+  return {frame};
+}
+
+// Frames since midnight.
+std::int64_t read_timecode(const json::value& value, Rate rate) {
+  static const std::regex kTimecode("([01]?[0-9]|2[0-3]):([0-5][0-9]):([0-5][0-9])(:([0-9]{1,3}))?");
+  const std::int64_t per_second = whole_frames_per_second(rate);
+  const std::string text(read_text("timecode", value));
+  std::smatch parts;
+  const auto part = [&](int i) { return parts[i].matched ? std::stoll(parts[i]) : 0; };
+  if (!std::regex_match(text, parts, kTimecode) || part(5) >= per_second)
+    throw BadRequest(fmt::format("\"timecode\" must be HH:MM:SS:FF, with FF below {}", per_second));
+  return ((part(1) * 60 + part(2)) * 60 + part(3)) * per_second + part(5);
+}
+
+bool read_require_all(const json::value& value) {
+  const std::string_view word = read_text("require", value);
+  if (word != "all" && word != "any") throw BadRequest(R"("require" must be "all" or "any")");
+  return word == "all";
+}
+
+// Throws unless the route has the right shape. Its names are not looked at.
+const json::object& checked_route(const json::value& value) {
+  if (!value.is_object()) wrong_type("a route", "an object", value);
+  const json::object& route = value.get_object();
+  for (const auto& [key, name] : route) {
+    if (key != "destination" && key != "source" && !is_level(key)) unknown_key(key, kRouteKeys);
+    if (key == "destination" || !name.is_null()) read_text(key, name);
+  }
+  if (!route.contains("destination")) throw BadRequest("\"destination\" is missing");
+  return route;
+}
+
+// Each step returns why the route is refused, or nothing.
+class Resolver {
+ public:
+  explicit Resolver(const Names& names) : names_(names) {}
+
+  RouteRequest resolve(const json::object& route) {
+    const std::string_view name = route.at("destination").get_string();
+    const auto id = names_.destinations().find(name);
+    if (!id)
+      return {.refusal = unknown(names_.destinations(), name),
+              .name = std::string(name),
+              .asked = json::serialize(route)};
+
+    RouteRequest request{.destination = *id, .flows = Route(names_.levels_of(*id).size(), kKeepFlow)};
+    request.refusal = set_flows(route, *id, request.flows);
+    if (!request.refusal.empty()) std::ranges::fill(request.flows, kKeepFlow);
+    return request;
+  }
+
+ private:
+  std::string set_flows(const json::object& route, DestinationId destination, Route& flows) {
+    if (route.size() == 1) return "the route names no source, video, audio or data";
+    std::string refusal;
+    if (const json::value* source = route.if_contains("source"))
+      refusal = set_all(*source, destination, flows);
+    for (const auto& [key, name] : route) {
+      if (!refusal.empty() || key == "destination" || key == "source") continue;
+      const auto levels = names_.levels_of(destination);
+      const auto level = std::ranges::find(levels, std::string_view(key));
+      if (level == levels.end()) {
+        if (!name.is_null())
+          refusal = fmt::format("\"{}\" has no {} level", name_of(destination), std::string_view(key));
+      } else {
+        refusal = set_one(name, key, flows[level - levels.begin()]);
+      }
+    }
+    return refusal;
+  }
+
+  // A level that the source lacks is cleared: nothing of the old source is left playing beside the new.
+  std::string set_all(const json::value& name, DestinationId destination, Route& flows) {
+    std::ranges::fill(flows, kNoFlow);
+    if (name.is_null()) return {};
+    const auto source = names_.sources().find(name.get_string());
+    if (!source) return unknown(names_.sources(), name.get_string());
+    for (std::size_t i = 0; i < flows.size(); ++i)
+      flows[i] = flow_on_level(names_.plant(), *source, names_.levels_of(destination)[i]);
+    if (std::ranges::count(flows, kNoFlow) < std::ssize(flows)) return {};
+    return fmt::format(R"("{}" and "{}" share no level)", names_.plant().sources[*source].name,
+                       name_of(destination));
+  }
+
+  std::string set_one(const json::value& given, std::string_view level, FlowId& flow) {
+    flow = kNoFlow;
+    if (given.is_null()) return {};
+    std::string_view name = given.get_string();
+    auto source = names_.sources().find(name);
+    const std::size_t colon = name.rfind(':');
+    const bool names_level = !source && colon != std::string_view::npos && is_level(name.substr(colon + 1));
+    if (names_level) {
+      level = name.substr(colon + 1);
+      name = name.substr(0, colon);
+      source = names_.sources().find(name);
+    }
+    if (!source) return unknown(names_.sources(), name);
+    flow = names_level ? flow_on_level(names_.plant(), *source, level) : names_.flow_for(*source, level);
+    return flow == kNoFlow ? fmt::format("\"{}\" sends no {}", name, level) : "";
+  }
+
+  const std::string& name_of(DestinationId id) const { return names_.plant().destinations[id].name; }
+
+  // One misspelt source is often on many routes, and costs one search.
+  std::string unknown(const NameIndex& index, std::string_view name) {
+    std::string plain = index.unknown(name, false);
+    if (const auto found = suggested_.find(plain); found != suggested_.end()) return found->second;
+    if (suggested_.size() == kMaxSuggestions) return plain;
+    return suggested_[std::move(plain)] = index.unknown(name, true);
+  }
+
+  const Names& names_;
+  std::map<std::string, std::string> suggested_;
+};
+
+void read_member(std::string_view key, const json::value& value, const Names& names, SalvoRequest& request) {
+  if (value.is_null()) return;
+  if (key == "id") request.id = checked_id(read_text(key, value));
+  if (key == "frame") request.frame = read_frame(value, names.plant().house_rate);
+  if (key == "require") request.require_all = read_require_all(value);
+  if (key == "force") request.force = read_flag(key, value);
+  if (key == "dry_run") request.dry_run = read_flag(key, value);
+  if (key == "routes") request.routes = read_routes(value, names);
+  if (key == "override") request.intent.override_locks = read_flag(key, value);
+  if (key == "revision") request.intent.revision = read_count(key, value);
+  if (key == "timecode") request.intent.timecode = read_timecode(value, names.plant().house_rate);
+}
+
+SalvoRequest read_members(const json::value& root, const Names& names,
+                          std::span<const std::string_view> keys) {
+  if (!root.is_object()) wrong_type("a salvo", "an object", root);
+  SalvoRequest request;
+  for (const auto& [key, value] : root.get_object()) {
+    if (std::ranges::count(keys, std::string_view(key)) == 0) unknown_key(key, keys);
+    read_member(key, value, names, request);
+  }
+  if (request.id.empty())
+    throw BadRequest("\"id\" is missing; choose a new one for each salvo, and keep it for a resend");
+  if (request.frame && request.intent.timecode) throw BadRequest(R"(give "frame" or "timecode", not both)");
+  return request;
+}
+
+}  // namespace
+
+std::vector<RouteRequest> read_routes(const json::value& value, const Names& names) {
+  if (!value.is_array()) wrong_type("\"routes\"", "an array", value);
+  const json::array& given = value.get_array();
+  if (given.size() > kMaxSalvoRoutes)
+    throw BadRequest(fmt::format("a salvo has at most {} routes", kMaxSalvoRoutes));
+  Resolver resolver(names);
+  std::vector<RouteRequest> routes;
+  routes.reserve(given.size());
+  try {
+    for (const json::value& route : given) routes.push_back(resolver.resolve(checked_route(route)));
+  } catch (const BadRequest& error) {
+    throw BadRequest(fmt::format("routes[{}]: {}", routes.size(), error.what()));
+  }
+  return routes;
+}
+
+SalvoRequest read_salvo(std::string_view body, const Names& names) {
+  json::monotonic_resource memory(4 * body.size());
+  const json::value root = parse_json(body, &memory);
+  SalvoRequest request = read_members(root, names, kSalvoKeys);
+  if (request.routes.empty()) throw BadRequest("\"routes\" is missing or empty");
+  if (request.intent.timecode) request.intent.fingerprint = digest(json::serialize(root));
+  return request;
+}
+
+Body read_body(const Call& call, const Names& names, Verb verb, std::span<const std::string_view> keys) {
+  json::value root = parse_json(call.request.body);
+  SalvoRequest request = read_members(root, names, keys);
+  request.who = who_asks(call.request);
+  request.intent.verb = verb;
+  request.intent.fingerprint = digest(
+      fmt::format("{} {} {}", static_cast<int>(verb), call.find("name").value_or(""), json::serialize(root)));
+  return {std::move(request), std::move(root.get_object())};
+}
+
+std::string checked_id(std::string_view id, std::string_view what) {
+  if (id.empty() || id.size() > kMaxSalvoIdBytes || !is_plain_text(id)) {
+    throw BadRequest(
+        fmt::format("{} must have 1 to {} bytes and no control characters", what, kMaxSalvoIdBytes));
+  }
+  if (id == "." || id == "..")
+    throw BadRequest(fmt::format("{} cannot be . or .., which no URL could look up", what));
+  return std::string(id);
+}
+
+std::string who_asks(const web::Request& request) {
+  const auto from = request.headers.find("from");
+  std::string known =
+      request.rank.empty() ? request.peer : fmt::format("{} ({})", request.peer, request.rank);
+  if (from == request.headers.end()) return known;
+  if (from->second.size() > kMaxWhoBytes || !is_plain_text(from->second)) {
+    throw BadRequest(fmt::format("the From header must be UTF-8 text of at most {} bytes", kMaxWhoBytes));
+  }
+  return fmt::format("{} at {}", from->second, known);
+}
+
+}  // namespace fabric::api

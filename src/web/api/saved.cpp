@@ -1,0 +1,168 @@
+// Saved salvos.
+#include <boost/json/serialize.hpp>
+
+#include "control/codec.h"
+#include "control/digest.h"
+#include "web/api/backup_json.h"
+#include "web/api/fields.h"
+#include "web/api/front.h"
+#include "web/api/operations_json.h"
+#include "web/api/words.h"
+#include "web/http/error.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::string_view kSaveKeys[] = {"id", "routes", "current", "description", "require", "revision"};
+constexpr std::string_view kFireKeys[] = {"id",    "frame",   "timecode", "require",
+                                          "force", "dry_run", "override", "revision"};
+
+std::string name_in(const Call& call) {
+  return checked_id(call.arguments.at("name"), "a saved salvo's name");
+}
+
+// A misspelt name is caught now, and not when the salvo is needed.
+void keep_given_routes(const boost::json::value& given, SalvoRequest& request) {
+  for (std::size_t i = 0; i < request.routes.size(); ++i) {
+    if (!request.routes[i].refusal.empty())
+      throw NotInPlant(fmt::format("routes[{}]: {}", i, request.routes[i].refusal));
+  }
+  request.intent.routes = boost::json::serialize(given);
+  request.intent.count = std::exchange(request.routes, {}).size();
+}
+
+std::vector<DestinationId> chosen_destinations(const boost::json::value& current, const Names& names) {
+  if (current != true) return read_destinations("current", current, names);
+  return present(names.plant().destinations);
+}
+
+void save_current(const Front& front, SalvoRequest request, std::vector<DestinationId> destinations,
+                  const web::Reply& reply) {
+  request.intent.count = destinations.size();
+  auto save = [front, request = std::move(request), destinations = std::move(destinations),
+               reply](const std::shared_ptr<const StatusSnapshot>& status) mutable {
+    if (!status->confirmed())
+      return reply(
+          web::Ready{http::error_response(503, "it has no quorum, so its routes may be out of date")});
+    JsonText json;
+    json.open('[');
+    for (DestinationId id : destinations) write_route(json, *front.names, id, status->destination(id).wanted);
+    request.intent.routes = json.close(']').take();
+    front.submit(std::move(request), reply);
+  };
+  front.with_status([post = front.in_background, save = std::move(save)](auto status) mutable {
+    post(std::bind_front(std::move(save), std::move(status)));
+  });
+}
+
+void save(const Front& front, const Call& call, const web::Reply& reply) {
+  Body body = read_body(call, *front.names, Verb::save, kSaveKeys);
+  SalvoRequest& request = body.request;
+  request.intent.subject = name_in(call);
+  request.require_all = request.require_all || body.members["require"].is_null();
+  if (const auto& text = body.members["description"]; !text.is_null())
+    request.intent.note = read_text("description", text);
+  const boost::json::value current = body.members["current"];
+  if (current.is_null() == request.routes.empty()) throw BadRequest(R"(give either "routes" or "current")");
+  if (!current.is_null())
+    return save_current(front, std::move(request), chosen_destinations(current, *front.names), reply);
+  keep_given_routes(body.members["routes"], request);
+  front.submit(std::move(request), reply);
+}
+
+void erase(const Front& front, const Call& call, const web::Reply& reply) {
+  const std::string name = name_in(call);
+  front.submit({.id = checked_id(call.find("id").value_or("")),
+                .who = who_asks(call.request),
+                .intent = {.verb = Verb::erase, .subject = name, .fingerprint = digest("delete " + name)}},
+               reply);
+}
+
+// It asks no quorum first, so it is as quick as any salvo. The leader checks that these routes are the
+// latest.
+void fire(const Front& front, const Call& call, const web::Reply& reply) {
+  Body body = read_body(call, *front.names, Verb::fire, kFireKeys);
+  SalvoRequest& request = body.request;
+  request.intent.subject = name_in(call);
+  const auto library = front.registry.library();
+  const pb::Saved* saved = library->find(request.intent.subject);
+  const bool known =
+      saved != nullptr && request.intent.revision.value_or(saved->revision()) == saved->revision();
+  if (known) request.routes = read_routes(parse_json(saved->routes()), *front.names);
+  if (known && body.members["require"].is_null()) request.require_all = saved->require_all();
+  request.intent.revision = known ? saved->revision() : 0;
+  front.submit(std::move(request), reply);
+}
+
+web::Response write_list(const StatusSnapshot& status) {
+  JsonText json;
+  return finish(write_library(json, *status.contents().library, false), status);
+}
+
+void show_saved(const Front& front, const Call& call, const web::Reply& reply) {
+  front.show(
+      [name = name_in(call)](const StatusSnapshot& status) {
+        const registry::Library& library = *status.contents().library;
+        const pb::Saved* saved = library.find(name);
+        if (saved == nullptr) {
+          return status.confirmed() ? http::error_response(404, library.check(name, std::nullopt))
+                                    : http::error_response(503, "this replica has no quorum");
+        }
+        JsonText json;
+        return finish(write_saved(json.open('{'), *saved).key("routes").raw(saved->routes()).close('}'),
+                      status);
+      },
+      reply);
+}
+
+}  // namespace
+
+JsonText& write_saved(JsonText& json, const pb::Saved& saved) {
+  json.key("name").text(saved.name()).key("description").text(saved.description());
+  json.key("require").plain(saved.require_all() ? "all" : "any").key("count").number(saved.count());
+  json.key("revision").number(static_cast<std::int64_t>(saved.revision())).key("who").text(saved.who());
+  return json.key("time").plain(time_text(decode_time(saved.time())));
+}
+
+JsonText& write_library(JsonText& json, const registry::Library& library, bool with_routes) {
+  json.open('[');
+  for (const auto& [name, saved] : library.salvos()) {
+    write_saved(json.open('{'), *saved);
+    if (with_routes) json.key("routes").raw(saved->routes());
+    json.close('}');
+  }
+  return json.close(']');
+}
+
+registry::Library read_library(const boost::json::value& list) {
+  if (!list.is_array()) wrong_type("\"saved\"", "an array", list);
+  registry::Library library;
+  for (const boost::json::value& each : list.get_array()) {
+    const auto text = [&](std::string_view key) { return std::string(read_text(key, member(each, key))); };
+    const boost::json::value& routes = member(each, "routes");
+    if (!routes.is_array()) wrong_type("\"routes\"", "an array", routes);
+    pb::Saved saved;
+    saved.set_name(checked_id(text("name"), "a saved salvo's name"));
+    saved.set_description(text("description"));
+    saved.set_require_all(text("require") != "any");
+    saved.set_routes(boost::json::serialize(routes));
+    saved.set_count(routes.get_array().size());
+    saved.set_revision(std::max<std::uint64_t>(read_count("revision", member(each, "revision")), 1));
+    saved.set_who(text("who"));
+    saved.set_time(read_time_ns("time", text("time")));
+    if (const std::string refusal = library.put(std::move(saved)); !refusal.empty())
+      throw BadRequest(refusal);
+  }
+  return library;
+}
+
+void add_saved_routes(Router& router, const Front& front) {
+  front.add(router, {"GET", "/api/v1/saved"},
+            [](const Front& via, const Call&, const web::Reply& reply) { via.show(write_list, reply); });
+  front.add(router, {"GET", "/api/v1/saved/{name}"}, show_saved);
+  front.add(router, {"PUT", "/api/v1/saved/{name}"}, save);
+  front.add(router, {"DELETE", "/api/v1/saved/{name}", {"id"}}, erase);
+  front.add(router, {"POST", "/api/v1/saved/{name}/fire"}, fire);
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,114 @@
+#include "web/api/settings_json.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/hex.hpp>
+
+#include "control/codec.h"
+#include "control/digest.h"
+#include "web/api/fields.h"
+#include "web/api/words.h"
+
+namespace fabric::api {
+namespace {
+
+// A setting that was asked for at once is acknowledged a little before its instant.
+constexpr Nanos kAtOnce = 2s;
+
+std::set<SalvoKey> scheduled_salvos(const Plant& plant, const StatusSnapshot& status) {
+  const registry::Timelines& timelines = status.contents().timelines;
+  std::set<SalvoKey> keys;
+  for (DestinationId id = 0; id < timelines.size(); ++id) {
+    for (const Take& take : timelines[id]->takes) {
+      if (!take.immediate && due_at(plant.destinations[id], take.place) > status.time())
+        keys.insert(take.key);
+    }
+  }
+  return keys;
+}
+
+// Whether this is the value in force, and no other is scheduled.
+bool stays_at(const pb::Setting& setting, PlantTime now, const std::string& content) {
+  for (auto value = setting.values().rbegin(); value != setting.values().rend(); ++value) {
+    if (value->content() != content) return false;
+    if (decode_time(value->time()) <= now) return true;
+  }
+  return false;
+}
+
+std::string read_string(const boost::json::value& setting, std::string_view key) {
+  const boost::json::value& value = member(setting, key);
+  if (!value.is_string()) wrong_type(quote(key), "a string", value);
+  if (value.get_string().size() > 2 * kMaxSettingBytes) throw BadRequest(quote(key) + " is too long");
+  return std::string(value.get_string());
+}
+
+pb::Setting read_setting(const boost::json::value& given) try {
+  pb::Setting setting;
+  setting.set_node(read_string(given, "node"));
+  setting.set_key(read_string(given, "key"));
+  pb::Setting::Value& value = *setting.add_values();
+  value.set_time(read_time_ns("since", std::string(read_text("since", member(given, "since")))));
+  value.set_content(boost::algorithm::unhex(read_string(given, "value")));
+  value.set_salvo(digest(value.SerializeAsString()));  // a node tells values apart by this
+  return setting;
+} catch (const boost::algorithm::hex_decode_error&) {
+  throw BadRequest("a setting's \"value\" must be hexadecimal");
+}
+
+}  // namespace
+
+JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapshot& status,
+                         const std::vector<SettingPtr>& settings) {
+  const std::set<SalvoKey> scheduled = scheduled_salvos(plant, status);
+  const auto in_force = [&](const pb::Setting::Value& value) {
+    return decode_time(value.time()) <= status.time() + kAtOnce && !scheduled.contains(value.salvo());
+  };
+  json.open('[');
+  for (const SettingPtr& setting : settings) {
+    const auto& values = setting->values();
+    const auto value =
+        is_input(*setting) ? values.rbegin() : std::find_if(values.rbegin(), values.rend(), in_force);
+    if (value == values.rend()) continue;
+    json.open('{').key("node").text(setting->node()).key("key").text(setting->key());
+    json.key("since").plain(time_text(decode_time(value->time())));
+    json.key("value").plain(boost::algorithm::hex(value->content())).close('}');
+  }
+  return json.close(']');
+}
+
+std::vector<pb::Setting> read_settings(const boost::json::value& list, const Plant& plant,
+                                       std::vector<std::string>& skipped) {
+  if (!list.is_array()) wrong_type("\"settings\"", "an array", list);
+  std::vector<pb::Setting> settings;
+  for (const boost::json::value& each : list.get_array()) {
+    pb::Setting setting = read_setting(each);
+    if (plant.process_ids.contains(setting.node())) {
+      settings.push_back(std::move(setting));
+    } else {
+      skipped.push_back(
+          fmt::format("the setting {}: there is no node {}", quote(setting.key()), quote(setting.node())));
+    }
+  }
+  return settings;
+}
+
+JsonText& write_setting_differences(JsonText& json, PlantTime now, const std::vector<SettingPtr>& before,
+                                    const std::vector<pb::Setting>& after) {
+  std::map<std::pair<std::string_view, std::string_view>, std::pair<const pb::Setting*, const pb::Setting*>>
+      all;
+  for (const SettingPtr& setting : before) {
+    if (setting->values_size() > 0) all[{setting->node(), setting->key()}].first = setting.get();
+  }
+  for (const pb::Setting& setting : after) all[{setting.node(), setting.key()}].second = &setting;
+  json.open('[');
+  for (const auto& [name, pair] : all) {
+    const auto [was, restored] = pair;
+    if (was != nullptr && restored != nullptr && stays_at(*was, now, restored->values(0).content())) continue;
+    json.open('{').key("node").text(name.first).key("key").text(name.second).key("change");
+    json.plain(was == nullptr ? "added" : restored == nullptr ? "removed" : "changed").close('}');
+  }
+  return json.close(']');
+}
+
+}  // namespace fabric::api

@@ -1,0 +1,241 @@
+#include "web/api/status_json.h"
+
+#include <fmt/format.h>
+
+#include "web/api/json_text.h"
+#include "web/api/operations_json.h"
+#include "web/api/patterns.h"
+#include "web/api/words.h"
+#include "web/http/error.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::string_view kProcessWords[] = {"alive", "stale"};
+constexpr std::size_t kMaxPatterns = 64;
+constexpr std::size_t kUsualRowBytes = 320;
+
+// Keeps the rows that match every parameter given. A parameter is a list of shell patterns, any of which will
+// do.
+class Filter {
+ public:
+  Filter(const Call& call, std::span<const std::string_view> statuses)
+      : name_(patterns(call, "name")),
+        site_(patterns(call, "site")),
+        node_(patterns(call, "node")),
+        status_(patterns(call, "status")) {
+    for (const std::string& status : status_) {
+      if (std::ranges::count(statuses, status) > 0) continue;
+      throw BadRequest(
+          fmt::format("unknown status \"{}\"; it is one of {}", status, fmt::join(statuses, ", ")));
+    }
+  }
+
+  bool keeps(const std::string& name, const Process& node, std::string_view status) const {
+    return matches_any(name_, name) && matches_any(site_, node.site) && matches_any(node_, node.name) &&
+           (status_.empty() || std::ranges::count(status_, status) > 0);
+  }
+
+ private:
+  static Patterns patterns(const Call& call, std::string_view parameter) {
+    Patterns list;
+    if (const auto value = call.find(parameter)) list = split_patterns(*value);
+    if (list.size() > kMaxPatterns) {
+      throw BadRequest(fmt::format("\"{}\" has more than {} values", parameter, kMaxPatterns));
+    }
+    return list;
+  }
+
+  Patterns name_, site_, node_, status_;
+};
+
+// A row's parts lie all over memory, and waiting for each in turn would be most of a long list's time.
+void expect_rows(const Names& names, const StatusSnapshot& status, DestinationId id) {
+  const DestinationId ahead = id + 16;
+  if (ahead >= names.plant().destinations.size()) return;
+  status.expect(ahead);
+  prefetch(&names.plant().destinations[ahead], sizeof(Destination));
+  const std::string_view fields = names.destination_fields(ahead);
+  prefetch(fields.data(), fields.size());
+}
+
+}  // namespace
+
+void write_destination(JsonText& json, const Names& names, DestinationId id,
+                       const DestinationStatus& status) {
+  const Destination& destination = names.plant().destinations[id];
+  json.open('{').raw(names.destination_fields(id));
+  const std::string_view whole =
+      std::ranges::equal(status.wanted, status.active) ? names.whole_route(id, status.wanted) : "";
+  if (whole.empty()) {
+    write_levels(json.key("wanted").open('{'), names, destination, status.wanted).close('}');
+    write_levels(json.key("active").open('{'), names, destination, status.active).close('}');
+  } else {
+    json.joined(R"("wanted":)", whole, R"(,"active":)", whole);
+  }
+  json.joined(R"("status":")", word(status.status), R"(","alignment":")", word(status.alignment),
+              R"(","protection":")", word(status.protection), "\"");
+  if (!status.reason.empty()) json.key("reason").text(status.reason);
+  if (!status.alarm.empty()) json.key("alarm").text(status.alarm);
+  if (status.lock != nullptr) write_lock(json.key("lock").open('{'), *status.lock).close('}');
+  json.close('}');
+}
+
+void write_third_party(JsonText& json, const ThirdParty& row) {
+  const auto write_level = [&](std::string_view key, const std::string& source) {
+    json.key(key).open('{').key(row.level);
+    (source.empty() ? json.null() : json.text(source)).close('}');
+  };
+  json.open('{')
+      .key("name")
+      .text(row.name)
+      .key("label")
+      .text(row.id)
+      .key("node")
+      .text(row.node)
+      .key("site")
+      .plain("");
+  write_level("wanted", row.wanted);
+  write_level("active", row.active);
+  json.key("status").plain(word(Liveness::unverified)).key("reason").text(kUnverifiable);
+  json.key("alignment").plain(word(Alignment::none)).key("protection").plain(word(Protection::none));
+  if (!row.alarm.empty()) json.key("alarm").text(row.alarm);
+  if (row.lock != nullptr) write_lock(json.key("lock").open('{'), *row.lock).close('}');
+  json.close('}');
+}
+
+JsonText& write_moment(JsonText& json, const Plant& plant, const StatusSnapshot& status) {
+  json.key("frame").number(frame_at(status.time(), plant.house_rate).value);
+  json.key("time").plain(time_text(status.time()));
+  json.key("confirmed").flag(status.confirmed()).key("revision").number(status.revision());
+  return json;
+}
+
+void write_source(JsonText& json, const Names& names, SourceId id, const StatusSnapshot& status) {
+  const Plant& plant = names.plant();
+  json.open('{').raw(names.source_fields(id)).key("levels").open('[');
+  for (const FlowId flow : plant.sources[id].flows) json.plain(plant.flows[flow].level);
+  json.close(']').key("status").plain(word(status.source(id))).close('}');
+}
+
+void write_process(JsonText& json, const Plant& plant, ProcessId id, const StatusSnapshot& status) {
+  const Process& process = plant.processes[id];
+  const ProcessStatus row = status.process(id);
+  json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
+  json.key("site").text(process.site).key("status").plain(kProcessWords[row.alive ? 0 : 1]);
+  if (process.role == Role::registry) json.key("leader").flag(row.leader);
+  if (row.drain != Drain::none) json.key("drain").plain(word(row.drain));
+  json.close('}');
+}
+
+web::Response finish(JsonText& json, const StatusSnapshot& status) {
+  web::Response response = json.finish();
+  response.headers["fabric-confirmed"] = status.confirmed() ? "true" : "false";
+  response.headers["fabric-revision"] = std::to_string(status.revision());
+  return response;
+}
+
+web::Response not_in_plant(const NotInPlant& error, const StatusSnapshot& status) {
+  if (status.confirmed()) return http::error_response(error.status, error.what());
+  return http::error_response(
+      503, fmt::format("this replica cannot confirm that its plant is current; in it, {}", error.what()));
+}
+
+JsonText& write_levels(JsonText& json, const Names& names, const Destination& destination,
+                       std::span<const FlowId> flows) {
+  for (std::size_t i = 0; i < destination.levels.size(); ++i) {
+    const std::string& level = destination.levels[i].name;
+    json.key(level);
+    i < flows.size() && flows[i] != kNoFlow ? json.raw(names.quoted_flow(flows[i], level)) : json.null();
+  }
+  return json;
+}
+
+StatusView plant_view(const Call&, const Names& names) {
+  return [&plant = names.plant()](const StatusSnapshot& status) {
+    JsonText json;
+    json.open('{').key("name").text(plant.name);
+    json.key("rate").open('{').key("numerator").number(plant.house_rate.num);
+    json.key("denominator").number(plant.house_rate.den).close('}');
+    write_moment(json, plant, status);
+    json.key("sources")
+        .number(plant.source_ids.size())
+        .key("destinations")
+        .number(plant.destination_ids.size());
+    json.key("edition").number(plant.edition.number());
+    return finish(json.close('}'), status);
+  };
+}
+
+StatusView destinations_view(const Call& call, const Names& names) {
+  return [&names, filter = Filter(call, kLivenessWords)](const StatusSnapshot& status) {
+    const Plant& plant = names.plant();
+    JsonText json;
+    json.reserve(kUsualRowBytes * plant.destinations.size());
+    names.expect_routes();
+    json.open('[');
+    for (const DestinationId id : present(plant.destinations)) {
+      expect_rows(names, status, id);
+      const Destination& destination = plant.destinations[id];
+      const DestinationStatus row = status.destination(id);
+      if (filter.keeps(destination.name, plant.processes[destination.node], word(row.status))) {
+        write_destination(json, names, id, row);
+      }
+    }
+    for (const ThirdParty& row : status.third_parties()) {
+      if (filter.keeps(row.name, {.name = row.node}, word(Liveness::unverified)))
+        write_third_party(json, row);
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+StatusView destination_view(const Call& call, const Names& names) {
+  const std::string& name = call.arguments.at("name");
+  const auto id = names.destinations().find(name);
+  return [&names, name, id](const StatusSnapshot& status) {
+    JsonText json;
+    if (id) {
+      write_destination(json, names, *id, status.destination(*id));
+      return finish(json, status);
+    }
+    for (const ThirdParty& row : status.third_parties()) {
+      if (row.name != name && row.id != name) continue;
+      write_third_party(json, row);
+      return finish(json, status);
+    }
+    return not_in_plant(NotInPlant(names.destinations().unknown(name, true), 404), status);
+  };
+}
+
+StatusView sources_view(const Call& call, const Names& names) {
+  return [&names, filter = Filter(call, kPresenceWords)](const StatusSnapshot& status) {
+    const Plant& plant = names.plant();
+    JsonText json;
+    json.open('[');
+    for (const SourceId id : present(plant.sources)) {
+      const Source& source = plant.sources[id];
+      const std::string_view presence = word(status.source(id));
+      if (!filter.keeps(source.name, plant.processes[source.node], presence)) continue;
+      write_source(json, names, id, status);
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+StatusView nodes_view(const Call& call, const Names& names) {
+  return [&plant = names.plant(), filter = Filter(call, kProcessWords)](const StatusSnapshot& status) {
+    JsonText json;
+    json.open('[');
+    for (const ProcessId id : present(plant.processes)) {
+      const Process& process = plant.processes[id];
+      const ProcessStatus row = status.process(id);
+      const std::string_view state = kProcessWords[row.alive ? 0 : 1];
+      if (!filter.keeps(process.name, process, state)) continue;
+      write_process(json, plant, id, status);
+    }
+    return finish(json.close(']'), status);
+  };
+}
+
+}  // namespace fabric::api

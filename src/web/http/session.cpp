@@ -1,0 +1,337 @@
+#include "web/http/session.h"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/bind_handler.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+
+#include "web/http/error.h"
+#include "web/http/message.h"
+#include "web/http/streams.h"
+
+namespace fabric::http {
+namespace {
+
+using beast::http::verb;
+using boost::system::error_code;
+
+constexpr std::size_t kReadBytes = 64 << 10;
+constexpr std::size_t kLargeBytes = 64 << 10;  // a smaller body or reply counts toward no quota
+constexpr char kTlsHandshake = 22;             // the type of a client's first record
+constexpr std::chrono::seconds kLinger{1};
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+
+web::Response too_many_requests(const Limits& limits) {
+  web::Response response = error_response(
+      429, fmt::format("more than {} requests a second came from your address; this one was not looked at",
+                       limits.requests_per_second));
+  response.headers["retry-after"] = "1";
+  return response;
+}
+
+web::Response too_much_in_transit(const Limits& limits) {
+  web::Response response = error_response(
+      503, fmt::format("the limit is reached: {} bytes on their way for one address, and {} in all",
+                       limits.bytes_in_transit, limits.bytes_in_transit * limits.full_clients));
+  response.headers["retry-after"] = "1";
+  return response;
+}
+
+class Session : public Connection {
+  auto then(void (Session::*step)(error_code, std::size_t)) {
+    return beast::bind_front_handler(step, shared_as<Session>());
+  }
+
+ public:
+  Session(std::shared_ptr<Service> service, TcpSocket socket, std::string peer, Quota::Share place,
+          bool over_limit)
+      : Connection(std::move(service), socket.get_executor(), std::move(place)),
+        limits_(service_->limits()),
+        descriptor_(socket.native_handle()),
+        socket_(std::move(socket), nullptr),
+        timer_(strand()),
+        peer_(std::move(peer)),
+        buffer_(limits_.header_bytes + kReadBytes),  // Beast sets no limit on a chunk's own header or trailer
+        over_limit_(over_limit) {}
+
+  void start() {
+    error_code ignored;
+    socket_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored);
+    set_deadline(limits_.transfer, &Session::disconnect);
+    const ServerOptions& options = service_->options();
+    if (!options.tls) return on_secured({});
+    if (!options.plain.admits || !options.plain.admits(peer_)) return shake_hands();
+    socket_.next_layer().async_receive(asio::buffer(&first_byte_, 1), TcpSocket::message_peek,
+                                       then(&Session::on_peek));
+  }
+
+  void disconnect() override {
+    clear_deadline();
+    error_code ignored;
+    if (shaking_hands_) {
+      ::shutdown(descriptor_, SHUT_RDWR);  // the socket is another thread's, which this makes give it back
+    } else {
+      socket_.next_layer().close(ignored);
+    }
+  }
+
+ private:
+  void on_peek(error_code error, std::size_t) {
+    in_clear_ = first_byte_ != kTlsHandshake;
+    error || in_clear_ ? on_secured(error) : shake_hands();
+  }
+
+  void shake_hands() {
+    socket_.start_tls(service_->options().tls);
+    shaking_hands_ = true;
+    socket_.handshake_as_server(
+        [self = shared_as<Session>()](error_code error) {
+          asio::post(self->strand(), [self, error] { self->on_secured(error); });
+        },
+        [service = service_, peer = peer_](Handshakes::Step step) {
+          service->handshakes().post(peer, std::move(step));
+        });
+  }
+
+  void on_secured(error_code error) {
+    shaking_hands_ = false;
+    if (error) return disconnect();
+    if (!over_limit_) return await_request();
+    refuse(503, fmt::format("the limit is reached: {} connections from one address, and {} in all",
+                            limits_.connections, limits_.connections * limits_.full_clients));
+  }
+
+  // Setting the timer is a system call, and each request moves the deadline several times. So a timer that is
+  // early is left alone, and set again when it runs out.
+  void set_deadline(std::chrono::milliseconds after, void (Session::*expired)()) {
+    const bool waiting = std::exchange(expired_, expired) != nullptr;
+    deadline_ = std::chrono::steady_clock::now() + after;
+    if (!waiting || deadline_ < timer_.expiry()) await_deadline();
+  }
+
+  // The count tells a wait that was replaced from one that is current, even if both have expired.
+  void await_deadline() {
+    timer_.expires_at(deadline_);
+    timer_.async_wait([self = shared_as<Session>(), wait = ++waits_](error_code) {
+      if (wait != self->waits_) return;
+      if (self->timer_.expiry() < self->deadline_) return self->await_deadline();
+      (*self.*std::exchange(self->expired_, nullptr))();
+    });
+  }
+
+  void clear_deadline() {
+    ++waits_;
+    expired_ = nullptr;
+    timer_.cancel();
+  }
+
+  void await_request() {
+    parser_.emplace();
+    parser_->header_limit(limits_.header_bytes);
+    body_limit_ = limits_.admin_body_bytes;
+    parser_->body_limit(body_limit_);
+    head_ = false;
+    if (buffer_.size() > 0) return on_first_bytes({}, 0);
+    set_deadline(limits_.idle, &Session::disconnect);
+    socket_.async_read_some(buffer_.prepare(kReadBytes), then(&Session::on_first_bytes));
+  }
+
+  void on_first_bytes(error_code error, std::size_t size) {
+    if (error) return disconnect();
+    buffer_.commit(size);
+    set_deadline(limits_.transfer, &Session::interrupt_read);
+    beast::http::async_read_header(socket_, buffer_, *parser_, then(&Session::on_header));
+  }
+
+  // Ending the input also stops a read that is between two of its steps, which cancelling would miss.
+  void interrupt_read() {
+    too_slow_ = true;
+    error_code ignored;
+    socket_.next_layer().shutdown(TcpSocket::shutdown_receive, ignored);
+    set_deadline(kLinger, &Session::disconnect);
+  }
+
+  void on_header(error_code error, std::size_t) {
+    const BeastRequest& head = parser_->get();
+    if (!head.target().starts_with("/api/v1/admin/")) body_limit_ = limits_.body_bytes;
+    parser_->body_limit(body_limit_);
+    if (!error && parser_->content_length().value_or(0) > body_limit_) error = beast::http::error::body_limit;
+    if (!error && head.count(beast::http::field::transfer_encoding) != 0 && !parser_->chunked())
+      error = beast::http::error::bad_transfer_encoding;
+    if (error) return refuse_request(error);
+    head_ = head.method() == verb::head;
+    if (const std::string& prefix = service_->options().plain.prefix;
+        in_clear_ && !head.target().starts_with(prefix))
+      return refuse(403, fmt::format("only {} is served without TLS", prefix));
+    headers_ = headers_of(head);  // now, since Beast would add a trailer's fields to them
+    if (parser_->is_done()) return on_request(error, 0);
+    if (!has_room(service_->bodies(), parser_->content_length().value_or(body_limit_))) {
+      keep_alive_ = false;
+      return respond(too_much_in_transit(limits_));
+    }
+    if (head.version() < 11 || !beast::iequals(head[beast::http::field::expect], "100-continue"))
+      return read_body({}, 0);
+    asio::async_write(socket_, asio::buffer(kContinue), then(&Session::read_body));
+  }
+
+  bool has_room(Quota& quota, std::size_t bytes) {
+    return bytes <= kLargeBytes || (in_transit_ = quota.take(peer_, bytes)) != nullptr;
+  }
+
+  void read_body(error_code error, std::size_t) {
+    if (error) return disconnect();
+    beast::http::async_read(socket_, buffer_, *parser_, then(&Session::on_request));
+  }
+
+  void on_request(error_code error, std::size_t) {
+    if (error || too_slow_) return refuse_request(error);
+    request_ = parser_->release();
+    keep_alive_ = request_.keep_alive();
+    web::Request request{.method = head_ ? "GET" : std::string(request_.method_string()),
+                         .target = std::string(request_.target()),
+                         .body = std::move(request_.body()),
+                         .headers = std::move(headers_),
+                         .peer = peer_};
+    set_deadline(limits_.reply, &Session::give_up_on_handler);
+    const web::Reply reply = make_reply(request.method == "GET");
+    if (!service_->rate_of(request.method == "GET").admit(peer_, std::chrono::steady_clock::now()))
+      return reply(web::Ready{too_many_requests(limits_)});
+    try {
+      service_->unless_stopped([&](const web::Handler& handler) { handler(std::move(request), reply); });
+    } catch (const std::exception& failure) {
+      refuse(500, failure.what());
+    }
+  }
+
+  void refuse_request(error_code error) {
+    if (too_slow_)
+      return refuse(408, fmt::format("the request took more than {} ms to arrive", limits_.transfer.count()));
+    if (error == beast::http::error::body_limit) {
+      return refuse(413, fmt::format("the body is larger than {} bytes", body_limit_));
+    }
+    if (error == beast::http::error::header_limit || error == beast::http::error::buffer_overflow) {
+      return refuse(431, fmt::format("the headers are larger than {} bytes", limits_.header_bytes));
+    }
+    refuse(400, "the request is not valid HTTP: " + error.message());
+  }
+
+  void give_up_on_handler() { refuse(504, "no answer in time; a change may still have been made"); }
+
+  web::Reply make_reply(bool query) {
+    return [service = service_, weak = std::weak_ptr(shared_as<Session>()), turn = turn_,
+            query](std::function<web::Response()> build) {
+      const auto deliver = [service, weak, turn](std::function<web::Response()> finish) {
+        service->post(
+            weak, [turn, finish = std::move(finish)](Session& session) { session.on_reply(turn, finish); });
+      };
+      if (!query || build.target<web::Ready>() != nullptr) return deliver(std::move(build));
+      service->build_query(std::move(build),
+                           [deliver](web::Response built) { deliver(web::Ready{std::move(built)}); });
+    };
+  }
+
+  void on_reply(std::uint64_t turn, const std::function<web::Response()>& build) {
+    if (turn != turn_) return;
+    std::optional<web::Response> response;
+    service_->unless_stopped([&](const web::Handler&) { response = build_safely(build); });
+    if (!response) return disconnect();
+    if (!fits_in_beast(response->headers)) return refuse(500, "a header of the reply would be too long");
+    if (request_.method() == verb::get && !response->on_stream &&
+        !has_room(service_->replies(), response->body.size()))
+      return respond(too_much_in_transit(limits_));
+    if (!response->on_stream || head_) return respond(std::move(*response));
+    ++turn_;
+    clear_deadline();
+    start_stream(service_, std::move(socket_), place_, request_, std::move(*response));
+  }
+
+  void refuse(int status, std::string_view cause) {
+    keep_alive_ = false;
+    respond(error_response(status, cause));
+  }
+
+  void respond(web::Response response) {
+    ++turn_;
+    response_ = {};
+    response_.result(response.status);
+    response_.keep_alive(keep_alive_);
+    if (keep_alive_ && request_.version() < 11) response_.set(beast::http::field::connection, "keep-alive");
+    set_headers(response_, response.headers);
+    if (response.status != 204 && response.status != 304) {
+      response_.set(beast::http::field::content_type, response.content_type);
+      response_.set("x-content-type-options", "nosniff");
+      response_.content_length(response.body.size());
+      if (!head_) response_.body() = std::move(response.body);
+    }
+    set_deadline(limits_.transfer, &Session::disconnect);
+    beast::http::async_write(socket_, response_, then(&Session::on_written));
+  }
+
+  void on_written(error_code error, std::size_t) {
+    std::string().swap(response_.body());
+    parser_.reset();
+    in_transit_ = nullptr;
+    if (error) return disconnect();
+    if (keep_alive_) return await_request();
+    set_deadline(kLinger, &Session::disconnect);
+    socket_.finish_sending([self = shared_as<Session>()](error_code) {
+      error_code ignored;
+      self->socket_.next_layer().shutdown(TcpSocket::shutdown_send, ignored);
+      self->drain({}, 0);
+    });
+  }
+
+  // Closing with input unread would reset the connection, and the client might never see why.
+  void drain(error_code error, std::size_t) {
+    if (error) return disconnect();
+    buffer_.clear();
+    socket_.next_layer().async_read_some(buffer_.prepare(kReadBytes), then(&Session::drain));
+  }
+
+  const Limits& limits_;
+  const int descriptor_;
+  Socket socket_;
+  asio::steady_timer timer_;
+  const std::string peer_;
+  beast::flat_buffer buffer_;
+  std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
+  web::Headers headers_;
+  Quota::Share in_transit_;
+  BeastRequest request_;
+  BeastResponse response_;
+  std::uint64_t turn_ = 0;  // replies made so far: one that comes for an earlier request is dropped
+  std::chrono::steady_clock::time_point deadline_;
+  void (Session::*expired_)() = nullptr;
+  std::uint64_t waits_ = 0;
+  std::size_t body_limit_ = 0;
+  const bool over_limit_;
+  char first_byte_ = 0;
+  bool in_clear_ = false;  // on a server with TLS
+  bool shaking_hands_ = false;
+  bool head_ = false;
+  bool keep_alive_ = false;
+  bool too_slow_ = false;
+};
+
+}  // namespace
+
+void serve(const std::shared_ptr<Service>& service, TcpSocket socket) {
+  error_code gone;
+  const std::string peer = socket.remote_endpoint(gone).address().to_string();
+  if (gone) return;
+  Quota::Share place = service->places().take(peer, 1);
+  const bool over_limit = !place;
+  if (over_limit) place = service->refusals().take(peer, 1);
+  if (!place) return;
+  const auto session =
+      std::make_shared<Session>(service, std::move(socket), peer, std::move(place), over_limit);
+  if (service->admit(session)) asio::post(session->strand(), [session] { session->start(); });
+}
+
+}  // namespace fabric::http

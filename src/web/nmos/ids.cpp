@@ -1,0 +1,62 @@
+#include "web/nmos/ids.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <boost/uuid/name_generator_sha1.hpp>
+#include <boost/uuid/uuid_io.hpp>
+#include <charconv>
+
+#include "base/time/rate.h"
+
+namespace fabric::nmos {
+namespace {
+
+constexpr std::string_view kPlurals[] = {"nodes", "devices", "sources", "flows", "senders", "receivers"};
+constexpr std::uint64_t kMaxSeconds = Nanos::max() / 1s - 1;
+
+std::optional<Kind> find_kind(std::string_view word, std::string_view (*spell)(Kind)) {
+  const auto* const found = std::ranges::find(kKinds, word, spell);
+  return found == kKinds.end() ? std::nullopt : std::optional(*found);
+}
+
+std::optional<std::uint64_t> whole_number(std::string_view text) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+}  // namespace
+
+std::string_view plural(Kind kind) { return kPlurals[static_cast<std::size_t>(kind)]; }
+std::string_view singular(Kind kind) { return plural(kind).substr(0, plural(kind).size() - 1); }
+std::optional<Kind> kind_of_singular(std::string_view word) { return find_kind(word, singular); }
+std::optional<Kind> kind_of_plural(std::string_view word) { return find_kind(word, plural); }
+
+bool is_uuid(std::string_view text) {
+  return std::ranges::equal(text, std::string_view("xxxxxxxx-xxxx-Vxxx-Nxxx-xxxxxxxxxxxx"),
+                            [](char c, char shape) {
+                              if (shape == 'x') return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'f');
+                              if (shape == 'V') return c >= '1' && c <= '5';
+                              return shape == 'N' ? c == '8' || c == '9' || c == 'a' || c == 'b' : c == shape;
+                            });
+}
+
+std::string name_uuid(std::string_view name) {
+  return to_string(boost::uuids::name_generator_sha1(boost::uuids::ns::url())(name.data(), name.size()));
+}
+
+std::optional<PlantTime> parse_tai(std::string_view text) {
+  const std::size_t colon = text.find(':');
+  if (colon == std::string_view::npos) return std::nullopt;
+  const auto seconds = whole_number(text.substr(0, colon));
+  const auto nanos = whole_number(text.substr(colon + 1));
+  if (!seconds || !nanos || *seconds > kMaxSeconds || *nanos >= kNanosPerSecond) return std::nullopt;
+  return PlantTime{std::chrono::seconds(*seconds) + Nanos(*nanos)};
+}
+
+std::string tai_text(PlantTime time) {
+  return fmt::format("{}:{}", epoch_ns(time) / kNanosPerSecond, epoch_ns(time) % kNanosPerSecond);
+}
+
+}  // namespace fabric::nmos

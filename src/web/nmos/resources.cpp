@@ -1,0 +1,270 @@
+#include "web/nmos/resources.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <boost/url/parse.hpp>
+
+#include "plant/describe.h"
+
+namespace fabric::nmos {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::string_view kTransport = "urn:x-nmos:transport:rtp";
+
+json::object core(std::string_view id, PlantTime version, std::string_view label,
+                  std::string_view description) {
+  return {{"id", id},
+          {"version", tai_text(version)},
+          {"label", label},
+          {"description", description},
+          {"tags", json::object{}}};
+}
+
+// BCP-002-01. A colon would end the group's name.
+void add_group_hint(json::object& resource, std::string group, std::string_view role) {
+  std::ranges::replace(group, ':', '_');
+  resource["tags"].as_object()[kGroupHintTag] = json::array{fmt::format("{}:{}", group, role)};
+}
+
+// BCP-002-02.
+void add_asset_tag(json::object& resource, std::string_view name, std::string_view value) {
+  resource["tags"].as_object()[fmt::format("urn:x-nmos:tag:asset:{}/v1.0", name)] = json::array{value};
+}
+
+void add_asset_tags(json::object& resource, const Plant& plant, const Process& node) {
+  add_asset_tag(resource, "manufacturer", "fabric");
+  add_asset_tag(resource, "product", "fabric node");
+  add_asset_tag(resource, "instance-id", plant.name + '/' + node.name);
+}
+
+json::object rational(Rate rate) { return {{"numerator", rate.num}, {"denominator", rate.den}}; }
+std::string_view interlace_mode(const Format& format) {
+  return format.interlaced ? "interlaced_tff" : "progressive";
+}
+
+json::object subscription_json(std::string_view peer_key, const Subscription& subscription) {
+  const bool named = subscription.active && !subscription.peer.empty();
+  return {{peer_key, named ? json::value(subscription.peer) : json::value()},
+          {"active", subscription.active}};
+}
+
+void add_video(json::object& flow, const Format& format) {
+  flow["frame_width"] = format.width;
+  flow["frame_height"] = format.height;
+  flow["interlace_mode"] = interlace_mode(format);
+  flow["colorspace"] = "BT709";
+  flow["transfer_characteristic"] = "SDR";
+  json::array& components = flow["components"].emplace_array();
+  for (const std::string_view name : {"Y", "Cb", "Cr"}) {
+    components.push_back({{"name", name},
+                          {"width", name == "Y" ? format.width : format.width / 2},
+                          {"height", format.height},
+                          {"bit_depth", format.depth}});
+  }
+}
+
+// BCP-004-01.
+json::object constraint_set(const Format& format) {
+  json::object set{{"urn:x-nmos:cap:meta:label", describe(format)}, {"urn:x-nmos:cap:meta:enabled", true}};
+  const auto only = [&set](std::string_view name, json::value value) {
+    set[fmt::format("urn:x-nmos:cap:format:{}", name)].emplace_object()["enum"].emplace_array().push_back(
+        std::move(value));
+  };
+  if (format.essence == Essence::audio) {
+    only("channel_count", format.channels);
+    only("sample_rate", rational({kSampleRate, 1}));
+    only("sample_depth", format.sample_bytes * 8);
+    return set;
+  }
+  only("grain_rate", rational(format.rate));
+  if (format.essence == Essence::data) return set;
+  only("frame_width", format.width);
+  only("frame_height", format.height);
+  only("interlace_mode", json::value(interlace_mode(format)));
+  only("color_sampling", "YCbCr-4:2:2");
+  only("component_depth", format.depth);
+  return set;
+}
+
+std::vector<std::string_view> legs_of(PlaneSet planes) {
+  std::vector<std::string_view> legs;
+  if (planes.red) legs.emplace_back("red");
+  if (planes.blue) legs.emplace_back("blue");
+  return legs;
+}
+
+}  // namespace
+
+std::string port_id(ProcessId node, std::string_view interface) {
+  return fmt::format("02-00-00-{:02x}-{:02x}-{:02x}", interface == "red" ? 0 : 1, node >> 8U & 0xFFU,
+                     node & 0xFFU);
+}
+
+std::string_view format_urn(Essence essence) {
+  if (essence == Essence::video) return "urn:x-nmos:format:video";
+  return essence == Essence::audio ? "urn:x-nmos:format:audio" : "urn:x-nmos:format:data";
+}
+
+std::string_view media_type(const Format& format) {
+  if (format.essence == Essence::audio) return format.sample_bytes == 2 ? "audio/L16" : "audio/L24";
+  return format.essence == Essence::video ? "video/raw" : "video/smpte291";
+}
+
+std::string Resources::id_of(Kind kind, std::string_view name, std::string_view level) const {
+  std::string id =
+      name_uuid(fmt::format("fabric\n{}\n{}\n{}\n{}", plant_->name, singular(kind), name, level));
+  return id.replace(id.size() - mark_.size(), mark_.size(), mark_);
+}
+
+std::string Resources::id_of(Kind kind, FlowId flow) const {
+  return id_of(kind, plant_->source_of(flow).name, plant_->flows[flow].level);
+}
+
+std::string Resources::node_id(ProcessId node) const {
+  return id_of(Kind::node, plant_->processes[node].name, "");
+}
+
+std::string Resources::device_id(ProcessId node) const {
+  return id_of(Kind::device, plant_->processes[node].name, "");
+}
+
+std::string Resources::receiver_id(ReceiverRef receiver) const {
+  const Destination& destination = plant_->destinations[receiver.destination];
+  return id_of(Kind::receiver, destination.name, destination.levels[receiver.level].name);
+}
+
+std::string Resources::manifest_href(FlowId flow) const {
+  return fmt::format("{}/x-nmos/connection/v1.1/single/senders/{}/transportfile",
+                     url_of_(plant_->flows[flow].node), sender_id(flow));
+}
+
+std::vector<std::string_view> Resources::sender_legs(FlowId flow) const {
+  PlaneSet planes{false, false};
+  for (const Port& port : plant_->processes[plant_->flows[flow].node].ports) {
+    const Link& link = plant_->links[port.link];
+    if (link.media) planes = {planes.red || link.planes.red, planes.blue || link.planes.blue};
+  }
+  return legs_of({planes.red || !planes.blue, planes.blue});
+}
+
+std::vector<std::string_view> Resources::receiver_legs(DestinationId destination) const {
+  return legs_of(plant_->destinations[destination].planes);
+}
+
+json::object Resources::node(ProcessId node, PlantTime version) const {
+  const Process& process = plant_->processes[node];
+  const std::string href = url_of_(node) + '/';
+  const boost::urls::url_view url = boost::urls::parse_uri(href).value();
+  json::object resource =
+      core(node_id(node), std::max(version, plant_->edition.made), process.name, process.site);
+  add_asset_tags(resource, *plant_, process);
+  resource["href"] = href;
+  resource["caps"].emplace_object();
+  resource["services"].emplace_array();
+  json::object& api = resource["api"].emplace_object();
+  api["versions"] = json::array{"v1.3"};
+  api["endpoints"].emplace_array().push_back({{"host", url.host_address()},
+                                              {"port", url.port_number()},
+                                              {"protocol", std::string(url.scheme())},
+                                              {"authorization", false}});
+  // Other devices cannot follow the plant's PTP, which stays on its links.
+  resource["clocks"].emplace_array().push_back({{"name", "clk0"}, {"ref_type", "internal"}});
+  json::array& interfaces = resource["interfaces"].emplace_array();
+  for (const std::string_view name : legs_of({})) {
+    interfaces.push_back({{"name", name}, {"chassis_id", nullptr}, {"port_id", port_id(node, name)}});
+  }
+  return resource;
+}
+
+json::object Resources::device(ProcessId node, PlantTime version) const {
+  const Process& process = plant_->processes[node];
+  json::object resource =
+      core(device_id(node), std::max(version, plant_->edition.made), process.name, process.site);
+  add_asset_tags(resource, *plant_, process);
+  add_asset_tag(resource, "function", "Router");
+  resource["type"] = "urn:x-nmos:device:generic";
+  resource["node_id"] = node_id(node);
+  resource["senders"].emplace_array();  // deprecated in favour of device_id
+  resource["receivers"].emplace_array();
+  resource["controls"].emplace_array().push_back({{"href", url_of_(node) + "/x-nmos/connection/v1.1/"},
+                                                  {"type", kConnectionControl},
+                                                  {"authorization", false}});
+  return resource;
+}
+
+json::object Resources::flow_core(Kind kind, FlowId id, PlantTime version) const {
+  const Flow& flow = plant_->flows[id];
+  const Source& source = plant_->source_of(id);
+  json::object resource = core(id_of(kind, id), std::max(version, plant_->edition.made),
+                               source.name + ' ' + flow.level, source.label);
+  resource["device_id"] = device_id(flow.node);
+  if (kind == Kind::sender) return resource;
+  resource["parents"].emplace_array();
+  resource["format"] = format_urn(flow.format.essence);
+  resource["grain_rate"] = rational(flow.format.rate);
+  return resource;
+}
+
+json::object Resources::source(FlowId flow, PlantTime version) const {
+  const Format& format = plant_->flows[flow].format;
+  json::object resource = flow_core(Kind::source, flow, version);
+  resource["caps"].emplace_object();
+  resource["clock_name"] = "clk0";
+  if (format.essence != Essence::audio) return resource;
+  json::array& channels = resource["channels"].emplace_array();
+  for (std::uint32_t channel = 1; channel <= format.channels; ++channel) {
+    const std::string named = format.channels == 1 ? "M1" : channel == 1 ? "L" : "R";  // as the SDP has them
+    channels.push_back({{"label", std::to_string(channel)},
+                        {"symbol", format.channels > 2 ? fmt::format("U{:02}", channel) : named}});
+  }
+  return resource;
+}
+
+json::object Resources::flow(FlowId flow, PlantTime version) const {
+  const Format& format = plant_->flows[flow].format;
+  json::object resource = flow_core(Kind::flow, flow, version);
+  resource["source_id"] = source_id(flow);
+  resource["media_type"] = media_type(format);
+  if (format.essence == Essence::video) add_video(resource, format);
+  if (format.essence == Essence::audio) {
+    resource["sample_rate"] = rational({kSampleRate, 1});
+    resource["bit_depth"] = format.sample_bytes * 8;
+  }
+  return resource;
+}
+
+json::object Resources::sender(FlowId id, PlantTime version, const Subscription& subscription) const {
+  const Flow& flow = plant_->flows[id];
+  json::object resource = flow_core(Kind::sender, id, version);
+  add_group_hint(resource, plant_->source_of(id).name, flow.level);
+  resource["flow_id"] = flow_id(id);
+  resource["transport"] = kTransport;
+  resource["manifest_href"] = manifest_href(id);
+  resource["interface_bindings"] = json::value_from(sender_legs(id));
+  resource["subscription"] = subscription_json("receiver_id", subscription);
+  return resource;
+}
+
+json::object Resources::receiver(ReceiverRef receiver, PlantTime version,
+                                 const Subscription& subscription) const {
+  const Destination& destination = plant_->destinations[receiver.destination];
+  const Level& level = destination.levels[receiver.level];
+  json::object resource = core(receiver_id(receiver), std::max(version, plant_->edition.made),
+                               destination.name + ' ' + level.name, destination.label);
+  add_group_hint(resource, destination.name, level.name);
+  resource["device_id"] = device_id(destination.node);
+  resource["transport"] = kTransport;
+  resource["interface_bindings"] = json::value_from(receiver_legs(receiver.destination));
+  resource["subscription"] = subscription_json("sender_id", subscription);
+  resource["format"] = format_urn(level.format.essence);
+  json::object& caps = resource["caps"].emplace_object();
+  caps["media_types"] = json::array{media_type(level.format)};
+  caps["constraint_sets"].emplace_array().push_back(constraint_set(level.format));
+  caps["version"] = tai_text(plant_->edition.made);
+  return resource;
+}
+
+}  // namespace fabric::nmos

@@ -1,0 +1,236 @@
+#include "web/nmos_node/activation.h"
+
+#include <fmt/format.h>
+
+#include "control/digest.h"
+#include "web/api/router.h"
+#include "web/nmos_node/salvo_builder.h"
+#include "web/nmos_node/staging.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+using api::BadRequest;
+using Result = std::shared_ptr<const SalvoResult>;
+
+constexpr Nanos kPatience = 3s;  // from the log's answer until this node shows the change
+constexpr Nanos kDoubt = 60s;
+
+struct Item : PatchOutcome {
+  End* target = nullptr;
+  Patched patched;
+  pb::Connection connection;
+  Choice choice;
+  SalvoKey salvo = 0;
+  std::size_t route = 0;
+  bool locks = false;  // it has made its end busy
+  std::optional<std::multimap<FlowId, edge::Binding>::iterator> claim;
+
+  bool failed() const { return code >= 400; }
+  bool activates() const { return !failed() && !patched.activation.mode.empty(); }
+  void fail(int status, std::string cause) { std::tie(code, error) = std::pair(status, std::move(cause)); }
+};
+using Items = std::vector<Item*>;
+
+void fail_with(const SalvoResult& result, Item& item) {
+  if (result.outcome == Outcome::unknown)
+    return item.fail(504, fmt::format("{}; it may yet happen, as the salvo {}", result.reason, result.id));
+  if (result.refusal == Refusal::unavailable) return item.fail(503, result.reason);
+  const bool has_route = item.route < result.routes.size() && item.activates();
+  if (has_route && result.routes[item.route].state == RouteState::rejected)
+    return item.fail(result.routes[item.route].locked ? 423 : 500, result.routes[item.route].reason);
+  if (result.outcome != Outcome::accepted) item.fail(500, result.reason);
+}
+
+class Job : public std::enable_shared_from_this<Job> {
+ public:
+  Job(Service& service, std::string who, std::function<void(const std::vector<PatchOutcome>&)> done)
+      : service_(service), who_(std::move(who)), done_(std::move(done)) {}
+
+  void start(nmos::Kind kind, const std::vector<Patch>& patches) {
+    items_.resize(patches.size());
+    for (std::size_t i = 0; i < patches.size(); ++i) {
+      try {
+        items_[i].end = items_[i].target = &service_.mirror().find(kind, patches[i].id);
+        prepare(items_[i], patches[i].params);
+      } catch (const BadRequest& error) {
+        items_[i].fail(error.status, error.what());
+      }
+    }
+    if (kind == nmos::Kind::receiver) keep_destinations_whole();
+
+    std::map<std::pair<std::string, PlantTime>, Items> salvos;
+    std::map<std::string, Items> cancels;
+    for (Item& item : items_) {
+      const Activation& activation = item.patched.activation;
+      if (item.activates()) {
+        salvos[{activation.mode, activation.scheduled() ? activation.time : PlantTime{}}].push_back(&item);
+      } else if (!item.failed() && item.target->pending) {
+        cancels[item.target->pending->connection.salvo()].push_back(&item);
+      } else if (!item.failed()) {
+        stage(item, 0);
+      }
+    }
+    open_ = 1 + salvos.size() + cancels.size();
+    for (const auto& [when, items] : salvos) activate(items);
+    for (const auto& [id, items] : cancels) cancel(id, items);
+    finish_step();
+  }
+
+ private:
+  void prepare(Item& item, const boost::json::value& params) {
+    End& end = *item.target;
+    if (end.busy) throw BadRequest("another change is on its way to it", 423);
+    item.patched = apply_patch(service_.mirror(), end, params);
+    if (end.pending && (!item.patched.activation.given || item.activates()))
+      throw BadRequest("an activation is scheduled; cancel it first, with an activation mode of null", 423);
+    item.locks = end.busy = true;
+    if (!item.activates()) return;
+    item.connection = resolve(service_.mirror(), end, item.patched);
+    if (end.is_sender()) return check_networks(service_.plant(), item.connection);
+
+    std::optional<SourceId>& beside = spare_sources_[end.receiver.destination];
+    item.choice = choose_flow(service_, end, item.connection, beside);
+    if (!item.choice.binding) return;
+    item.claim = service_.claimed.emplace(item.choice.flow, *item.choice.binding);
+    beside = service_.plant().flow_sources[item.choice.flow];
+  }
+
+  void keep_destinations_whole() {
+    std::map<DestinationId, std::string> causes;
+    for (const Item& item : items_) {
+      if (item.failed() && item.end != nullptr) causes.emplace(item.end->receiver.destination, item.error);
+    }
+    for (Item& item : items_) {
+      const auto cause = item.activates() ? causes.find(item.end->receiver.destination) : causes.end();
+      if (cause != causes.end())
+        item.fail(400, "another receiver of its destination was refused: " + cause->second);
+    }
+  }
+
+  static void stage(Item& item, SalvoKey salvo) {
+    item.target->staged = std::move(item.patched.staged);
+    item.target->staged_salvo = salvo;
+  }
+
+  void activate(const Items& items) {
+    SalvoBuilder salvo(service_, who_);
+    for (Item* item : items) item->route = salvo.add(*item->end, std::move(item->connection), item->choice);
+    const Activation& when = items.front()->patched.activation;
+    if (when.mode == kAbsolute) salvo.order.at = when.time;
+    if (when.mode == kRelative) salvo.order.after = when.time.time_since_epoch();
+    if (when.mode == kImmediate && salvo.lead() > 0ns) salvo.order.after = salvo.lead();
+    service_.submit(std::move(salvo.order), [self = shared_from_this(), items,
+                                             patience = kPatience + salvo.lead()](const Result& result) {
+      for (Item* item : items) fail_with(*result, *item);
+      const SalvoKey key = digest(result->id);
+      for (Item* item : items) item->salvo = key;
+      self->service_.await(
+          [items, key] { return std::ranges::all_of(items, std::bind_front(has_arrived, key)); }, patience,
+          [self, items, key] { self->conclude(items, key); });
+    });
+  }
+
+  // An immediate activation is answered once it plays.
+  static bool has_arrived(SalvoKey key, const Item* item) {
+    const End& end = *item->end;
+    const bool waits = end.pending && end.pending->salvo == key;
+    return item->failed() || (end.has_record(key) && (!waits || item->patched.activation.scheduled()));
+  }
+
+  void conclude(const Items& items, SalvoKey key) {
+    for (Item* item : items) {
+      if (item->failed()) continue;
+      const End& end = *item->end;
+      if (!has_arrived(key, item)) {
+        item->fail(504, "the registry has accepted it, but it has not yet taken effect here");
+      } else if (end.active.salvo != key && !(end.pending && end.pending->salvo == key)) {
+        item->fail(500, "it did not take effect: its source went absent, or a later salvo replaced it");
+      } else {
+        item->code = item->patched.activation.scheduled() ? 202 : 200;
+        item->activated = end.active.salvo == key;
+        stage(*item, key);
+      }
+    }
+    finish_step();
+  }
+
+  // The log cancels whole salvos, so what is to remain of this one is first asked for again.
+  void cancel(const std::string& id, const Items& items) {
+    const Record withdrawn = *items.front()->end->pending;
+    SalvoBuilder rest(service_, who_);
+    rest.order.at = withdrawn.time;
+    for (End& end : service_.mirror().ends()) {
+      if (end.removed) continue;
+      if (!end.pending || end.pending->salvo != withdrawn.salvo ||
+          std::ranges::count(items, &end, &Item::end) != 0)
+        continue;
+      if (std::exchange(end.busy, true))
+        return refuse(items, 423, "another change to its bulk request is on its way");
+      borrowed_.push_back(&end);
+      rest.add(end, end.pending->connection, choice_of(service_, end.pending->connection));
+    }
+    if (rest.order.request.settings.empty()) return withdraw(id, items);
+    rest.order.or_at_once = false;
+    rest.order.request.require_all = true;
+    service_.submit(std::move(rest.order), [self = shared_from_this(), id, items](const Result& result) {
+      if (result->outcome == Outcome::accepted) return self->withdraw(id, items);
+      for (Item* item : items) fail_with(*result, *item);
+      self->finish_step();
+    });
+  }
+
+  void withdraw(const std::string& id, const Items& items) {
+    service_.cancel(id, who_, [self = shared_from_this(), items, key = digest(id)](const Result& result) {
+      for (Item* item : items) fail_with(*result, *item);
+      const Item& first = *items.front();
+      self->service_.await([&first, key] { return first.failed() || !first.end->has_record(key); }, kPatience,
+                           [self, items] {
+                             for (Item* item : items) {
+                               if (!item->failed()) stage(*item, 0);
+                             }
+                             self->finish_step();
+                           });
+    });
+  }
+
+  void refuse(const Items& items, int status, const std::string& cause) {
+    for (Item* item : items) item->fail(status, cause);
+    finish_step();
+  }
+
+  // An activation with no verdict may yet fire, and must not then find another stream on its spare.
+  void release_spare(const Item& item) {
+    if (!item.claim) return;
+    service_.await([end = item.end, known = item.code != 504,
+                    key = item.salvo] { return known || end->has_record(key); },
+                   kDoubt, [&service = service_, claim = *item.claim] { service.claimed.erase(claim); });
+  }
+
+  void finish_step() {
+    if (--open_ > 0) return;
+    for (End* end : borrowed_) end->busy = false;
+    for (Item& item : items_) {
+      if (item.locks) item.target->busy = false;
+      release_spare(item);
+    }
+    done_({items_.begin(), items_.end()});
+  }
+
+  Service& service_;
+  std::string who_;
+  std::function<void(const std::vector<PatchOutcome>&)> done_;
+  std::vector<Item> items_;
+  std::map<DestinationId, std::optional<SourceId>> spare_sources_;
+  std::vector<End*> borrowed_;  // the rest of a salvo that is being cancelled
+  std::size_t open_ = 0;
+};
+
+}  // namespace
+
+void patch_ends(Service& service, nmos::Kind kind, const std::vector<Patch>& patches, std::string who,
+                std::function<void(const std::vector<PatchOutcome>&)> done) {
+  std::make_shared<Job>(service, std::move(who), std::move(done))->start(kind, patches);
+}
+
+}  // namespace fabric::nmos_node

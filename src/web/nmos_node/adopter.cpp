@@ -1,0 +1,161 @@
+#include "web/nmos_node/adopter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "web/api/json_text.h"
+#include "web/api/router.h"
+#include "web/nmos_node/staging.h"
+#include "web/nmos_node/transport_file.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+constexpr std::size_t kMaxFetches = 32;
+constexpr std::size_t kMaxLabelBytes = 256;
+
+bool is_named(const RegisteredSender& sender, const std::string& name) {
+  return sender.id == name || sender.label == name || sender.group_name == name;
+}
+
+}  // namespace
+
+Adopter::Adopter(Service& service)
+    : service_(service), watch_(service, std::bind_front(&Adopter::on_round, this)) {}
+
+bool Adopter::has_work(const Plant& plant, ProcessId self) {
+  return std::ranges::any_of(
+      plant.sources, [self](const Source& source) { return source.node == self && !source.sender.empty(); });
+}
+
+std::string Adopter::group_of(const Source& source) {
+  for (const FlowId flow : source.flows) {
+    if (const std::string& group = service_.mirror().input(flow).group(); !group.empty()) return group;
+  }
+  return "";
+}
+
+// Whoever routed it meant the device that it had, and must not be given the next one.
+bool Adopter::is_released_but_routed(const Source& source) {
+  const Mirror& mirror = service_.mirror();
+  return std::ranges::any_of(source.flows, [&](FlowId flow) {
+    return mirror.was_released(flow) && (mirror.plays(flow) || mirror.awaits(flow));
+  });
+}
+
+void Adopter::on_round(const SenderWatch::Senders& senders) {
+  if (submitting_ || !service_.mirror().current()) return;
+  std::erase_if(manifests_,
+                [&](const auto& each) { return !each.second.fetching && !senders.contains(each.first); });
+  std::set<std::string> held;  // the groups that a source has, or asks for by name
+  for (const Source& source : service_.plant().sources) {
+    if (source.sender.empty()) continue;
+    held.insert(group_of(source));
+    for (const auto& [id, sender] : senders) {
+      if (source.sender != kAnySender && is_named(sender, source.sender)) held.insert(sender.group);
+    }
+  }
+  Order order{{.id = service_.new_salvo_id(), .who = "a registered sender"}};
+  for (const Source& source : service_.plant().sources) {
+    if (source.node == service_.mirror().self() && !source.sender.empty()) fill(source, senders, held, order);
+  }
+  if (order.request.settings.empty()) return;
+  if (!watch_.has_just_scanned()) return watch_.scan_now();  // the sender may have gone since it was seen
+  submitting_ = true;
+  service_.submit(std::move(order), [this](const auto& /*result*/) { submitting_ = false; });
+}
+
+void Adopter::fill(const Source& source, const SenderWatch::Senders& senders, std::set<std::string>& held,
+                   Order& order) {
+  const bool any = source.sender == kAnySender;
+  const std::string own = group_of(source);
+  if (any && own.empty() && is_released_but_routed(source)) return;
+  std::map<std::string, Group> groups;
+  for (const auto& [id, sender] : senders) {
+    const bool open = own.empty() ? !held.contains(sender.group) : sender.group == own;
+    if (any ? open : is_named(sender, source.sender)) groups[sender.group].push_back(&sender);
+  }
+  if (groups.contains(own)) std::erase_if(groups, [&](const auto& each) { return each.first != own; });
+  for (const auto& [name, group] : groups) {
+    if (!take(source, group, order)) continue;
+    held.insert(name);
+    return;
+  }
+}
+
+// A level keeps the sender that it has. The others are dealt out in the order of their roles.
+bool Adopter::take(const Source& source, Group group, Order& order) {
+  const auto known = [&](const RegisteredSender* sender) { return sdp_of(*sender) != nullptr; };
+  if (std::cmp_less(std::ranges::count_if(group, known), group.size())) return false;
+  std::ranges::sort(group, {}, [](const RegisteredSender* sender) {
+    return std::tuple(sender->role.size(), sender->role, sender->id);
+  });
+  Mirror& mirror = service_.mirror();
+  std::map<FlowId, pb::Connection> chosen;
+  for (const bool keeping : {true, false}) {
+    for (const FlowId flow : source.flows) {
+      for (auto sender = group.begin(); sender != group.end() && !chosen.contains(flow);) {
+        const pb::Connection& now = mirror.input(flow);
+        const bool eligible = !keeping || now.peer() == (*sender)->id;
+        const auto connection =
+            eligible ? connection_to(**sender, mirror.plant().flows[flow].format) : std::nullopt;
+        if (connection) chosen[flow] = *connection;
+        sender = connection ? group.erase(sender) : sender + 1;
+      }
+    }
+  }
+  for (const RegisteredSender* left : group)
+    complain(*left,
+             fmt::format("it fits no free level of {}; {}", source.name, manifests_[left->id].refusal));
+  for (const auto& [flow, connection] : chosen) {
+    if (std::string value = connection.SerializeAsString(); value != mirror.input(flow).SerializeAsString())
+      order.request.settings.push_back(
+          {mirror.node().name, input_key(mirror.plant(), flow), std::move(value)});
+  }
+  return !chosen.empty();
+}
+
+std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sender,
+                                                     const Format& format) try {
+  // On the port of a stream that goes elsewhere, this node could only hear some other sender.
+  pb::Connection connection =
+      read_transport_file(manifests_[sender.id].sdp.value_or(""), format, service_.mirror().node().address);
+  connection.set_enabled(true);
+  connection.set_peer(sender.id);
+  connection.set_label(sender.label.size() > kMaxLabelBytes ? sender.id : sender.label);
+  connection.set_group(sender.group);
+  check_networks(service_.plant(), connection);
+  return connection;
+} catch (const api::BadRequest& error) {
+  manifests_[sender.id].refusal = error.what();
+  return std::nullopt;
+}
+
+// Null until it has been fetched, or that has failed. A failure is tried again in the next round.
+const std::string* Adopter::sdp_of(const RegisteredSender& sender) {
+  Manifest& manifest = manifests_[sender.id];
+  if (!manifest.fetching && fetching_ < kMaxFetches && manifest.version != sender.version) {
+    manifest.fetching = true;
+    ++fetching_;
+    service_.call_device(sender.manifest, {.method = "GET"},
+                         [this, &manifest, sender](const http::Result& result) {
+                           --fetching_;
+                           manifest.fetching = false;
+                           const std::string failure = failure_of(result);
+                           if (!failure.empty() || !result.response) {
+                             manifest.sdp = manifest.sdp.value_or("");
+                             return complain(sender, "its manifest_href cannot be read: " + failure);
+                           }
+                           manifest.version = sender.version;
+                           manifest.sdp = result.response->body.substr(0, kMaxSettingBytes);
+                         });
+  }
+  return manifest.sdp ? &*manifest.sdp : nullptr;
+}
+
+void Adopter::complain(const RegisteredSender& sender, const std::string& cause) {
+  if (std::exchange(manifests_[sender.id].complained_of, sender.version) != sender.version)
+    spdlog::warn("the sender {} is not taken: {}", sender.id,
+                 api::is_utf8(cause) ? api::quote(cause) : "its SDP is not text");
+}
+
+}  // namespace fabric::nmos_node

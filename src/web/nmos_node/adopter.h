@@ -1,0 +1,44 @@
+// Binds the node's sources that name a `sender` to the registered senders that match, and follows their SDP.
+#pragma once
+
+#include "web/nmos_node/sender_watch.h"
+
+namespace fabric::nmos_node {
+
+// A source keeps its senders when they leave the registry, so no other device can turn up under its name.
+class Adopter {
+ public:
+  explicit Adopter(Service& service);
+
+  static bool has_work(const Plant& plant, ProcessId self);
+  void start() { watch_.start(); }
+
+ private:
+  using Group = std::vector<const RegisteredSender*>;
+
+  struct Manifest {
+    std::string version;
+    std::optional<std::string> sdp;  // empty if it could not be fetched
+    bool fetching = false;
+    std::string refusal;        // why a level last declined it
+    std::string complained_of;  // the version that the log has been told about
+  };
+
+  void on_round(const SenderWatch::Senders& senders);
+  void fill(const Source& source, const SenderWatch::Senders& senders, std::set<std::string>& held,
+            Order& order);
+  bool take(const Source& source, Group group, Order& order);
+  std::optional<pb::Connection> connection_to(const RegisteredSender& sender, const Format& format);
+  const std::string* sdp_of(const RegisteredSender& sender);
+  void complain(const RegisteredSender& sender, const std::string& cause);
+  std::string group_of(const Source& source);
+  bool is_released_but_routed(const Source& source);
+
+  Service& service_;
+  SenderWatch watch_;
+  std::map<std::string, Manifest> manifests_;  // by sender
+  std::size_t fetching_ = 0;
+  bool submitting_ = false;
+};
+
+}  // namespace fabric::nmos_node

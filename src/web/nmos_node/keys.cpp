@@ -1,0 +1,65 @@
+#include "web/nmos_node/keys.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "plant/describe.h"
+
+namespace fabric::nmos_node {
+
+std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver) {
+  const Destination& destination = plant.destinations[receiver.destination];
+  return fmt::format("receiver {} {}", destination.levels[receiver.level].name, destination.name);
+}
+
+std::string sender_key(const Plant& plant, FlowId flow) {
+  return fmt::format("sender {} {}", plant.flows[flow].level, plant.source_of(flow).name);
+}
+
+std::string delay_key(const Plant& plant, SourceId source) { return "delay " + plant.sources[source].name; }
+
+pb::Connection connection_of(const pb::Setting::Value& value) {
+  pb::Connection connection;
+  if (!connection.ParseFromString(value.content())) connection.Clear();
+  return connection;
+}
+
+std::int64_t delay_of(const pb::Setting::Value& value) {
+  std::uint16_t samples = 0;
+  std::from_chars(value.content().data(), value.content().data() + value.content().size(), samples);
+  return samples;
+}
+
+pb::Connection latest_connection(const SettingPtr& setting) {
+  return setting && setting->values_size() > 0 ? connection_of(*setting->values().rbegin())
+                                               : pb::Connection{};
+}
+
+FlowId flow_of(const Plant& plant, const pb::Connection& connection) {
+  const auto source = plant.source_ids.find(connection.source());
+  return source == plant.source_ids.end() ? kNoFlow
+                                          : flow_on_level(plant, source->second, connection.level());
+}
+
+bool still_holds(const nmos::Resources& resources, const Process& node, const pb::Connection& connection,
+                 FlowId flow, const pb::Connection& input) {
+  if (flow_of(resources.plant(), connection) != flow) return false;
+  if (flow == kNoFlow || !resources.plant().flows[flow].spare) return true;
+  return connection.peer() == resources.sender_id(flow) ||
+         binding_of(connection, node) == binding_of(input, node);
+}
+
+edge::Binding binding_of(const pb::Connection& connection, const Process& node) {
+  edge::Binding binding{.payload_type = static_cast<std::uint8_t>(connection.payload_type()),
+                        .epoch_timestamp = connection.epoch_timestamp()};
+  for (const pb::Connection::Leg& leg : connection.legs()) {
+    if (!connection.enabled() || !leg.enabled()) continue;
+    const auto port = static_cast<std::uint16_t>(leg.port());
+    binding.legs.push_back(leg.address().empty() ? EdgePort{node.address, port}
+                                                 : EdgePort{leg.address(), port, leg.source()});
+  }
+  return binding;
+}
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,35 @@
+// The names of a node's settings, and what their values mean.
+#pragma once
+
+#include "control/setting.h"
+#include "node/edge/inputs.h"
+#include "web/nmos/resources.h"
+#include "web/nmos_node/connection.pb.h"
+
+namespace fabric::nmos_node {
+
+// The last holds a count of samples. The others, like input_key, hold a pb::Connection.
+std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver);
+std::string sender_key(const Plant& plant, FlowId flow);
+std::string delay_key(const Plant& plant, SourceId source);
+
+// Nothing is enabled in one that cannot be read.
+pb::Connection connection_of(const pb::Setting::Value& value);
+
+std::int64_t delay_of(const pb::Setting::Value& value);
+
+// The newest value, which is the only one that counts for a spare input.
+pb::Connection latest_connection(const SettingPtr& setting);
+
+// The flow that a receiver's activation plays, or kNoFlow.
+FlowId flow_of(const Plant& plant, const pb::Connection& connection);
+
+// Whether a receiver of `node` that plays `flow` does so as `connection` asked. `input` is that flow's
+// stream.
+bool still_holds(const nmos::Resources& resources, const Process& node, const pb::Connection& connection,
+                 FlowId flow, const pb::Connection& input);
+
+// Where `node` listens for a receiver's stream.
+edge::Binding binding_of(const pb::Connection& connection, const Process& node);
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,225 @@
+#include "web/nmos_node/mirror.h"
+
+#include <fmt/format.h>
+
+#include "control/codec.h"
+#include "plant/networks.h"
+#include "web/api/router.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+using nmos::Kind;
+
+constexpr std::uint32_t kUsualPort = 5004;
+
+}  // namespace
+
+Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move(resources)), self_(self) {
+  add_ends(0, 0);
+}
+
+std::vector<std::pair<Kind, std::string>> Mirror::replant(nmos::Resources resources) {
+  const nmos::Resources before = std::exchange(resources_, std::move(resources));
+  std::vector<std::pair<Kind, std::string>> gone;
+  for (End& end : ends_) {
+    const bool removed = end.is_sender() ? plant().flows[end.flow].removed
+                                         : plant().destinations[end.receiver.destination].removed;
+    if (std::exchange(end.removed, removed) || !removed) continue;
+    by_id_.erase(end.id);
+    by_key_.erase(end.key);
+    gone.emplace_back(end.kind, end.id);
+    if (end.is_sender()) {
+      gone.insert(gone.end(),
+                  {{Kind::flow, before.flow_id(end.flow)}, {Kind::source, before.source_id(end.flow)}});
+    } else {
+      by_destination_.erase(end.receiver.destination);
+      views_.erase(end.receiver.destination);
+    }
+  }
+  std::erase_if(input_keys_, [&](const auto& each) { return plant().flows[each.second].removed; });
+  senders_.clear();
+  add_ends(before.plant().flows.size(), before.plant().destinations.size());
+  return gone;
+}
+
+void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
+  for (const FlowId flow : node().flows) {
+    if (flow < known_flows) continue;
+    add({.id = resources_.sender_id(flow),
+         .key = sender_key(plant(), flow),
+         .flow = flow,
+         .format = plant().flows[flow].format,
+         .legs = resources_.sender_legs(flow).size()});
+    if (plant().flows[flow].spare) input_keys_[input_key(plant(), flow)] = flow;
+  }
+  for (const DestinationId id : node().destinations) {
+    if (id < known_destinations) continue;
+    const Destination& destination = plant().destinations[id];
+    for (std::size_t level = 0; level < destination.levels.size(); ++level) {
+      add({.kind = Kind::receiver,
+           .id = resources_.receiver_id({id, level}),
+           .key = receiver_key(plant(), {id, level}),
+           .receiver = {id, level},
+           .flow = destination.first_route[level],
+           .format = destination.levels[level].format,
+           .legs = resources_.receiver_legs(id).size()});
+      by_destination_.emplace(id, &ends_.back());
+    }
+  }
+}
+
+void Mirror::add(End end) {
+  End& kept = ends_.emplace_back(std::move(end));
+  kept.active = made_up(kept);
+  by_id_[kept.id] = by_key_[kept.key] = &kept;
+}
+
+std::vector<const End*> Mirror::apply(const Update& update) {
+  source_port_ = update.source_port;
+  current_ = update.current;
+  lent_ = update.lent;
+  std::set<End*> touched;
+  for (const auto& [key, setting] : update.settings) take_setting(key, setting, touched);
+  for (const DestinationView& view : update.destinations) {
+    views_[view.id] = view;
+    for (auto [each, end] = by_destination_.equal_range(view.id); each != end; ++each)
+      touched.insert(each->second);
+  }
+  std::vector<const End*> changed;
+  for (End* end : touched) {
+    if (judge(*end, update.now)) changed.push_back(end);
+  }
+  return changed;
+}
+
+void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched) {
+  if (const auto spare = input_keys_.find(key); spare != input_keys_.end()) {
+    if (setting) inputs_[spare->second] = latest_connection(setting);
+    if (!setting) inputs_.erase(spare->second);
+  }
+  const auto found = by_key_.find(key);
+  if (found == by_key_.end()) return;
+  End& end = *found->second;
+  touched.insert(&end);
+  end.records.clear();
+  if (!setting) return;
+  for (const pb::Setting::Value& value : setting->values()) {
+    Record record{value.salvo(), decode_time(value.time()), connection_of(value)};
+    // The plant file may have given it other legs since.
+    auto& legs = *record.connection.mutable_legs();
+    while (std::cmp_greater(legs.size(), end.legs)) legs.RemoveLast();
+    while (std::cmp_less(legs.size(), end.legs)) {
+      pb::Connection::Leg added = usual_leg(end, legs.size());
+      added.set_enabled(false);
+      legs.Add(std::move(added));
+    }
+    end.records.push_back(std::move(record));
+  }
+}
+
+// A receiver's record counts only while the destination really plays what it asked for.
+bool Mirror::judge(End& end, PlantTime now) {
+  static const DestinationView none;
+  const auto found = end.is_sender() ? views_.end() : views_.find(end.receiver.destination);
+  const DestinationView& view = found == views_.end() ? none : found->second;
+  const FlowId before = end.flow;
+  if (!view.active.empty()) end.flow = view.active[end.receiver.level];
+
+  const Record* latest = nullptr;
+  end.pending.reset();
+  for (const Record& record : end.records) {
+    const auto take = std::ranges::find(view.takes, record.salvo, &TakeView::key);
+    if (end.is_sender() ? record.time > now : take != view.takes.end() && !take->fired) {
+      end.pending = record;
+    } else if (end.is_sender() ||
+               still_holds(resources_, node(), record.connection, end.flow, input(end.flow))) {
+      latest = &record;
+    }
+  }
+  // The version follows from the log alone, so that the replicas show the same one.
+  const PlantTime version = end.is_sender() && latest != nullptr ? latest->time : view.cut;
+  const bool renewed = std::exchange(end.version, version) != version;
+  if (end.flow == before && end.active.salvo == (latest != nullptr ? latest->salvo : 0)) return renewed;
+
+  end.active = latest != nullptr ? *latest : made_up(end);
+  if (latest == nullptr) end.active.time = version;
+  for (const TakeView& take : view.takes) {
+    if (take.fired && take.flows[end.receiver.level] != kKeepFlow) end.active.time = take.due;
+  }
+  if (end.staged_salvo != 0 && end.staged_salvo != end.active.salvo && !end.pending) end.staged.reset();
+  return true;
+}
+
+Record Mirror::made_up(const End& end) {
+  Record record;
+  for (std::size_t leg = 0; leg < end.legs; ++leg) *record.connection.add_legs() = usual_leg(end, leg);
+  if (end.is_sender() || end.flow == kNoFlow) return record;
+  record.connection.set_enabled(true);
+  record.connection.set_peer(resources_.sender_id(end.flow));
+  return record;
+}
+
+pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
+  pb::Connection::Leg usual;
+  usual.set_enabled(true);
+  usual.set_port(kUsualPort + 2 * leg);
+  if (!end.is_sender()) return usual;
+  const std::string group = fmt::format("239.{}.{}.{}", 192 + 8 * leg + (end.flow >> 16U),
+                                        end.flow >> 8U & 0xFFU, end.flow & 0xFFU);
+  usual.set_address(may_reach(plant(), group) ? group : node().address);
+  return usual;
+}
+
+End& Mirror::find(Kind kind, const std::string& id) {
+  const auto found = by_id_.find(id);
+  if (found == by_id_.end() || found->second->kind != kind)
+    throw api::BadRequest(fmt::format("this node has no {} with that id", nmos::singular(kind)), 404);
+  return *found->second;
+}
+
+FlowId Mirror::flow_of(const std::string& sender_id) {
+  if (senders_.empty()) {
+    for (const FlowId flow : present(plant().flows)) senders_[resources_.sender_id(flow)] = flow;
+  }
+  const auto found = senders_.find(sender_id);
+  return found == senders_.end() ? kNoFlow : found->second;
+}
+
+const pb::Connection& Mirror::input(FlowId spare) const {
+  const auto found = inputs_.find(spare);
+  return found == inputs_.end() ? pb::Connection::default_instance() : found->second;
+}
+
+bool Mirror::plays(FlowId flow) const {
+  if (std::ranges::count(lent_, flow) != 0) return true;
+  return std::ranges::any_of(
+      views_, [&](const auto& each) { return std::ranges::count(each.second.active, flow) != 0; });
+}
+
+bool Mirror::awaits(FlowId flow) const {
+  const auto needs = [&](const TakeView& take) {
+    return !take.fired && std::ranges::count(take.flows, flow) != 0;
+  };
+  return std::ranges::any_of(views_,
+                             [&](const auto& each) { return std::ranges::any_of(each.second.takes, needs); });
+}
+
+boost::json::object Mirror::resource(const End& end) const {
+  const nmos::Subscription subscription{end.active.connection.enabled(), end.active.connection.peer()};
+  return end.is_sender() ? resources_.sender(end.flow, end.version, subscription)
+                         : resources_.receiver(end.receiver, end.version, subscription);
+}
+
+void Mirror::each_resource(Kind kind, const std::function<void(boost::json::object)>& use) const {
+  if (kind == Kind::node) return use(resources_.node(self_, {}));
+  if (kind == Kind::device) return use(resources_.device(self_, {}));
+  for (const End& end : ends_) {
+    if (end.removed) continue;
+    if (end.kind == kind) use(resource(end));
+    if (end.is_sender() && kind == Kind::source) use(resources_.source(end.flow, {}));
+    if (end.is_sender() && kind == Kind::flow) use(resources_.flow(end.flow, {}));
+  }
+}
+
+}  // namespace fabric::nmos_node

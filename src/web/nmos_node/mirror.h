@@ -1,0 +1,103 @@
+// The web side's copy of what the node's senders and receivers are doing. It lives on the web thread.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <deque>
+#include <unordered_map>
+
+#include "web/nmos_node/keys.h"
+#include "web/nmos_node/panel.h"
+
+namespace fabric::nmos_node {
+
+// An activation that the log holds.
+struct Record {
+  SalvoKey salvo = 0;
+  PlantTime time;
+  pb::Connection connection;
+};
+
+// A sender or a receiver.
+struct End {
+  nmos::Kind kind = nmos::Kind::sender;
+  std::string id;
+  std::string key;
+  nmos::ReceiverRef receiver;
+  FlowId flow = kNoFlow;  // a sender's own, or the one that a receiver plays
+  Format format;
+  std::size_t legs = 1;
+  bool removed = false;  // it stays, for whatever is still on its way
+
+  std::vector<Record> records;
+  Record active;  // made up, with no salvo, for a state that IS-05 did not ask for
+  std::optional<Record> pending;
+  PlantTime version;
+
+  std::optional<boost::json::object> staged;  // once it has been patched
+  SalvoKey staged_salvo = 0;                  // which activated it, unless it was patched since
+  bool busy = false;                          // an activation or a cancel is on its way
+
+  bool is_sender() const { return kind == nmos::Kind::sender; }
+  bool has_record(SalvoKey salvo) const { return std::ranges::count(records, salvo, &Record::salvo) != 0; }
+};
+
+class Mirror {
+ public:
+  Mirror(nmos::Resources resources, ProcessId self);
+  Mirror(const Mirror&) = delete;
+
+  // Returns the resources that are gone, children first.
+  std::vector<std::pair<nmos::Kind, std::string>> replant(nmos::Resources resources);
+
+  // Returns the ends whose active state has changed.
+  std::vector<const End*> apply(const Update& update);
+
+  const Plant& plant() const { return resources_.plant(); }
+  const nmos::Resources& resources() const { return resources_; }
+  ProcessId self() const { return self_; }
+  const Process& node() const { return plant().processes[self_]; }
+  bool current() const { return current_; }
+  std::uint16_t source_port() const { return source_port_; }
+
+  std::deque<End>& ends() { return ends_; }
+  End& find(nmos::Kind kind, const std::string& id);  // throws BadRequest
+
+  // The flow behind any sender of the plant, or kNoFlow.
+  FlowId flow_of(const std::string& sender_id);
+
+  // What a spare input is bound to, and what has a use for it.
+  const pb::Connection& input(FlowId spare) const;
+  bool was_released(FlowId spare) const { return inputs_.contains(spare) && !input(spare).enabled(); }
+  bool plays(FlowId flow) const;
+  bool awaits(FlowId flow) const;
+
+  // What "auto" stands for on a leg.
+  pb::Connection::Leg usual_leg(const End& end, std::size_t leg) const;
+
+  // IS-04.
+  boost::json::object resource(const End& end) const;
+  void each_resource(nmos::Kind kind, const std::function<void(boost::json::object)>& use) const;
+
+ private:
+  void add_ends(std::size_t known_flows, std::size_t known_destinations);
+  void add(End end);
+  void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
+  bool judge(End& end, PlantTime now);
+  Record made_up(const End& end);
+
+  nmos::Resources resources_;
+  ProcessId self_;
+  std::uint16_t source_port_ = 0;
+  bool current_ = false;
+  std::deque<End> ends_;
+  std::unordered_map<std::string, End*> by_id_;
+  std::unordered_map<std::string, End*> by_key_;
+  std::multimap<DestinationId, End*> by_destination_;
+  std::map<DestinationId, DestinationView> views_;
+  std::map<std::string, FlowId> input_keys_;
+  std::map<FlowId, pb::Connection> inputs_;
+  std::vector<FlowId> lent_;
+  std::unordered_map<std::string, FlowId> senders_;
+};
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,211 @@
+#include "web/nmos_node/panel.h"
+
+#include <system_error>
+
+#include "control/codec.h"
+#include "plant/networks.h"
+#include "web/nmos_node/keys.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+constexpr Nanos kBindAgain = 1s;
+constexpr Nanos kCatchUp = 1s;
+
+DestinationView view_of(const Crosspoint& crosspoint, const Destination& destination) {
+  DestinationView view{crosspoint.id(), *crosspoint.active(), crosspoint.timeline().cut};
+  for (const Take& take : crosspoint.timeline().takes) {
+    view.takes.push_back(
+        {take.key, take.flows, due_at(destination, take.frame), crosspoint.has_fired(view.takes.size())});
+    if (view.takes.back().fired) view.cut = std::max(view.cut, view.takes.back().due);
+  }
+  return view;
+}
+
+}  // namespace
+
+Panel::Panel(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Agent& agent, Edges& edges,
+             Capture& capture)
+    : plant_(&plant),
+      node_(&plant.processes[self]),
+      io_(io),
+      clock_(clock),
+      agent_(agent),
+      edges_(edges),
+      capture_(capture) {
+  agent.watch(*this);
+}
+
+void Panel::replant(const Plant& plant, ProcessId self) {
+  plant_ = &plant;
+  node_ = &plant.processes[self];
+  const auto removed = [&](const auto& each) { return plant.flows[each.first].removed; };
+  std::erase_if(outputs_, removed);
+  std::erase_if(delays_, removed);
+  std::erase_if(spares_, removed);
+  std::erase_if(changed_destinations_, [&](DestinationId id) { return plant.destinations[id].removed; });
+  uses_.clear();
+  for (const auto& [key, value] : agent_.settings()) changed_settings_.insert(key);
+  publish_due_ = true;
+  const auto adopts = [&](FlowId flow) { return !plant.source_of(flow).sender.empty(); };
+  if (on_sender_added && std::ranges::any_of(node_->flows, adopts)) on_sender_added();
+}
+
+void Panel::on_takes(DestinationId destination) {
+  if (publish_) changed_destinations_.insert(destination);
+  if (!spares_.empty()) next_binding_ = {};
+}
+
+void Panel::on_loans() {
+  publish_due_ = true;
+  next_binding_ = {};
+}
+
+void Panel::poll(LocalTime now) {
+  if (!publish_ && uses_.empty() && changed_settings_.empty()) return;
+  const PlantTime time = clock_.locked() ? clock_.plant_time(now) : PlantTime{};
+  for (const std::string& key : changed_settings_) apply(key, time);
+  if (time >= next_binding_) bind_spares(time);
+  for (; !coming_.empty() && coming_.begin()->first <= time; coming_.erase(coming_.begin()))
+    changed_settings_.insert(coming_.begin()->second);
+  if (!current_ && agent_.has_lease(now)) {
+    if (!first_lease_) first_lease_ = now;
+    current_ = now - *first_lease_ > kCatchUp;
+    publish_due_ = publish_due_ || current_;
+  }
+  if (publish_ && (publish_due_ || !changed_settings_.empty() || !changed_destinations_.empty()))
+    publish(time);
+  changed_settings_.clear();
+}
+
+void Panel::apply(const std::string& key, PlantTime now) {
+  if (uses_.empty()) {
+    for (const FlowId id : node_->flows) {
+      const Flow& flow = plant_->flows[id];
+      uses_.emplace(sender_key(*plant_, id), std::pair(Use::sender, id));
+      if (flow.spare) uses_.emplace(input_key(*plant_, id), std::pair(Use::input, id));
+      if (flow.format.essence == Essence::audio)
+        uses_.emplace(delay_key(*plant_, plant_->flow_sources[id]), std::pair(Use::delay, id));
+    }
+  }
+  for (auto [each, end] = uses_.equal_range(key); each != end; ++each) {
+    const auto [use, flow] = each->second;
+    const SettingPtr found = setting(key);
+    const pb::Setting& values = found ? *found : pb::Setting::default_instance();
+    if (use == Use::sender) set_sender(flow, values, now);
+    if (use == Use::delay) set_delay(flow, values);
+    if (use != Use::input) continue;
+    spares_[flow] = binding_of(latest_connection(found), *node_);
+    std::erase_if(spares_[flow].legs, [&](const EdgePort& leg) {
+      return leg.address != node_->address && !may_reach(*plant_, leg.address);
+    });
+    next_binding_ = {};
+  }
+}
+
+// Addresses are checked again, because the plant file may have changed since they were stored.
+void Panel::set_sender(FlowId flow, const pb::Setting& setting, PlantTime now) {
+  edge::Schedule<edge::FlowOutput::Legs> schedule;
+  std::erase_if(coming_, [&](const auto& each) { return each.second == setting.key(); });
+  for (const pb::Setting::Value& value : setting.values()) {
+    const PlantTime time = decode_time(value.time());
+    if (time > now) coming_.emplace(time, setting.key());
+    const pb::Connection connection = connection_of(value);
+    edge::FlowOutput::Legs& legs = schedule[time] = {};
+    for (const pb::Connection::Leg& leg : connection.legs()) {
+      if (!connection.enabled() || !leg.enabled() || !may_reach(*plant_, leg.address())) continue;
+      legs.push_back({leg.address(), static_cast<std::uint16_t>(leg.port()),
+                      usual_payload_type(plant_->flows[flow].format.essence)});
+    }
+  }
+  edge::FlowOutput& output = outputs_.try_emplace(flow, edges_.make_output()).first->second;
+  output.set(std::move(schedule));
+  capture_.set_tap(flow, output);
+}
+
+void Panel::set_delay(FlowId flow, const pb::Setting& setting) {
+  edge::Schedule<std::int64_t> schedule;
+  for (const pb::Setting::Value& value : setting.values())
+    schedule[decode_time(value.time())] = delay_of(value);
+  edge::AudioDelay& delay =
+      delays_.try_emplace(flow, capture_.input(flow), plant_->flows[flow].format).first->second;
+  delay.set(std::move(schedule));
+  capture_.set_input(flow, delay);
+}
+
+// A receiver's stream is left when nothing plays it. A source that takes a registered sender keeps it.
+void Panel::bind_spares(PlantTime now) {
+  next_binding_ = PlantTime::max();
+  for (const auto& [flow, binding] : spares_) {
+    const bool wanted = !plant_->source_of(flow).sender.empty() || is_routed(flow);
+    try {
+      edges_.inputs().bind(flow, wanted ? binding : edge::Binding{});
+    } catch (const std::system_error&) {
+      ++binds_failed_;
+      next_binding_ = now + kBindAgain;
+    }
+  }
+}
+
+bool Panel::is_routed(FlowId flow) const {
+  const auto has_flow = [flow](const auto& flows) { return std::ranges::count(flows, flow) != 0; };
+  if (has_flow(agent_.lent())) return true;
+  return std::ranges::any_of(node_->destinations, [&](DestinationId destination) {
+    const Crosspoint& crosspoint = agent_.crosspoint(destination);
+    const auto& takes = crosspoint.timeline().takes;
+    for (std::size_t take = 0; take < takes.size(); ++take) {
+      if (!crosspoint.has_fired(take) && has_flow(takes[take].flows)) return true;
+    }
+    return crosspoint.active() != nullptr && has_flow(*crosspoint.active());
+  });
+}
+
+void Panel::subscribe(std::function<void(Update)> publish) {
+  publish_ = std::move(publish);
+  publish_due_ = true;
+  changed_destinations_.insert(node_->destinations.begin(), node_->destinations.end());
+  for (const auto& [key, value] : agent_.settings()) changed_settings_.insert(key);
+}
+
+void Panel::publish(PlantTime now) {
+  if (std::exchange(publish_due_, false)) source_port_ = io_.edge_port(edges_.sending_socket());
+  Update update{now, source_port_, current_};
+  for (const DestinationId id : std::exchange(changed_destinations_, {})) {
+    if (agent_.active(id) != nullptr)
+      update.destinations.push_back(view_of(agent_.crosspoint(id), plant_->destinations[id]));
+  }
+  for (const std::string& key : changed_settings_) update.settings.emplace(key, setting(key));
+  update.lent = agent_.lent();
+  update.plant = keep_alive(*plant_);
+  publish_(std::move(update));
+}
+
+void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
+  SalvoRequest& request = order.request;
+  for (const Order::Probe& probe : order.probes) {
+    try {
+      edges_.inputs().probe(probe.binding);
+    } catch (const std::system_error& error) {
+      request.routes[probe.route].refusal = error.what();
+    }
+  }
+  if (order.after && clock_.locked())
+    order.at =
+        frame_start(frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate), plant_->house_rate);
+  if (order.at) request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;
+  if (!order.at || !order.or_at_once) return agent_.submit(now, request, done);
+
+  const auto kept = std::make_shared<SalvoRequest>(std::move(request));
+  agent_.submit(now, *kept, [this, kept, done](std::shared_ptr<const SalvoResult> result) {
+    if (result->refusal != Refusal::too_late) return done(std::move(result));
+    kept->frame.reset();
+    kept->id += "-now";
+    io_.post([this, kept, done](LocalTime later) { agent_.submit(later, *kept, done); });
+  });
+}
+
+void Panel::cancel(LocalTime now, std::string id, std::string who, SalvoCallback done) {
+  agent_.cancel(now, std::move(id), std::move(who), std::move(done));
+}
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,109 @@
+// The part that runs on the machine's thread: it makes the edges follow the node's settings, and tells the
+// web side what changes. It does nothing until the node has a setting or a subscriber.
+#pragma once
+
+#include <set>
+
+#include "node/agent/agent.h"
+#include "node/core/capture.h"
+#include "node/edge/audio_delay.h"
+#include "node/edge/edges.h"
+
+namespace fabric::nmos_node {
+
+struct TakeView {
+  SalvoKey key = 0;
+  Flows flows;
+  PlantTime due;
+  bool fired = false;
+};
+
+struct DestinationView {
+  DestinationId id = 0;
+  Route active;
+  PlantTime cut;  // of the last take that has fired
+  std::vector<TakeView> takes;
+};
+
+// What changed in one wake-up. The first has everything.
+struct Update {
+  PlantTime now;
+  std::uint16_t source_port = 0;
+  bool current = false;  // the node has had a lease for long enough to have been sent its settings
+  std::vector<DestinationView> destinations;
+  SettingsByKey settings;              // null where one is gone
+  std::vector<FlowId> lent;            // always all of them
+  std::shared_ptr<const Plant> plant;  // as keep_alive gives it
+};
+
+// A salvo as the web side asks for it, which knows no time.
+struct Order {
+  struct Probe {
+    std::size_t route = 0;
+    edge::Binding binding;
+  };
+
+  SalvoRequest request;
+  std::optional<PlantTime> at;  // the first frame that starts then or later
+  std::optional<Nanos> after;   // the frame in which this time runs out
+  bool or_at_once = true;       // if that time is past, or too near
+  std::vector<Probe> probes;    // a route is refused if its ports cannot be had
+};
+
+class Panel final : private AgentWatcher {
+ public:
+  Panel(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Agent& agent, Edges& edges,
+        Capture& capture);
+
+  void replant(const Plant& plant, ProcessId self);  // after the agent, the capture and the edges
+
+  void poll(LocalTime now);
+  void count(const CounterSink& sink) const { sink("edge_binds_failed", binds_failed_); }
+
+  std::function<void()> on_sender_added;  // a source that takes a registered sender, which needs a subscriber
+  void subscribe(std::function<void(Update)> publish);
+
+  void submit(LocalTime now, Order order, const SalvoCallback& done);
+  void cancel(LocalTime now, std::string id, std::string who, SalvoCallback done);
+
+ private:
+  enum class Use : std::uint8_t { sender, input, delay };
+
+  void on_setting(const std::string& key) override { changed_settings_.insert(key); }
+  void on_takes(DestinationId destination) override;
+  void on_loans() override;
+
+  void apply(const std::string& key, PlantTime now);
+  void set_sender(FlowId flow, const pb::Setting& setting, PlantTime now);
+  void set_delay(FlowId flow, const pb::Setting& setting);
+  void bind_spares(PlantTime now);
+  bool is_routed(FlowId flow) const;
+  SettingPtr setting(const std::string& key) const { return find_setting(agent_.settings(), key); }
+  void publish(PlantTime now);
+
+  const Plant* plant_;
+  const Process* node_;
+  Io& io_;
+  const Clock& clock_;
+  Agent& agent_;
+  Edges& edges_;
+  Capture& capture_;
+
+  std::multimap<std::string, std::pair<Use, FlowId>> uses_;  // by key
+  std::map<FlowId, edge::FlowOutput> outputs_;
+  std::map<FlowId, edge::AudioDelay> delays_;
+  std::map<FlowId, edge::Binding> spares_;
+  PlantTime next_binding_ = PlantTime::max();
+  std::uint64_t binds_failed_ = 0;
+
+  std::function<void(Update)> publish_;
+  bool publish_due_ = false;
+  std::optional<LocalTime> first_lease_;
+  bool current_ = false;
+  std::uint16_t source_port_ = 0;
+  std::set<std::string> changed_settings_;
+  std::set<DestinationId> changed_destinations_;
+  std::multimap<PlantTime, std::string> coming_;  // senders' settings that are not yet in force
+};
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,170 @@
+#include "web/nmos_node/registrar.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/json.hpp>
+
+#include "web/nmos/discovery.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+using nmos::Kind;
+
+constexpr Nanos kHeartbeat = 5s;
+constexpr auto kTimeout = 3s;
+constexpr Nanos kBackOff = 2s;  // once every registry has failed
+constexpr std::string_view kRoot = "/x-nmos/registration/v1.3";
+
+}  // namespace
+
+Registrar::Registrar(Service& service) : service_(service), timer_(service.surroundings().context) {}
+
+void Registrar::start() {
+  service_.on_change(std::bind_front(&Registrar::on_change, this));
+  service_.on_edition([this](const auto& gone) {
+    if (!registered_) return;
+    gone_.insert(gone_.end(), gone.begin(), gone.end());
+    list_all();
+    if (!sending_ && client_) send_next(200);
+  });
+  on_found({});
+  if (!service_.plant().dns_sd.browse) return;
+  browser_ = dns_sd::browse(nmos::kRegistrationService, [this](std::vector<dns_sd::Service> found) {
+    boost::asio::post(service_.surroundings().context, [this, found = std::move(found)] {
+      on_found(nmos::usable_registries(service_.mirror().resources(), service_.mirror().self(), found));
+    });
+  });
+}
+
+void Registrar::on_change(const End& end) {
+  changed_.insert(&end);
+  if (!registered_) return;
+  // A restore can turn a version back, which a registry takes only from a node that starts again.
+  if (end.version < versions_[&end]) return register_node();
+  if (!sending_ && client_) send_next(200);
+}
+
+// A registry that works is kept, even when a better one turns up.
+void Registrar::on_found(const std::vector<std::string>& urls) {
+  registries_ = service_.plant().nmos_registries;
+  registries_.insert(registries_.end(), urls.begin(), urls.end());
+  if (url_.empty()) move_on(0ns);
+}
+
+void Registrar::call(web::Request request, Step next) {
+  request.target.insert(0, kRoot);
+  const auto on_result = [this, next, round = round_](const http::Result& result) {
+    if (round != round_) return;
+    if (!result.response || result.response->status >= 500) return fail_over();
+    failures_ = 0;
+    (this->*next)(result.response->status);
+  };
+  if (client_) client_->send(std::move(request), on_result, kTimeout);
+}
+
+void Registrar::post(Kind kind, boost::json::object resource, Step next) {
+  const boost::json::object body{{"type", nmos::singular(kind)}, {"data", std::move(resource)}};
+  call({"POST", "/resource", boost::json::serialize(body), {{"content-type", "application/json"}}}, next);
+}
+
+void Registrar::register_node() {
+  ++round_;
+  registered_ = sending_ = false;
+  service_.mirror().each_resource(Kind::node,
+                                  [&](auto node) { post(Kind::node, std::move(node), &Registrar::on_node); });
+}
+
+void Registrar::on_node(int status) {
+  const Mirror& mirror = service_.mirror();
+  if (status == 200 && !std::exchange(deleted_, true))
+    return call({"DELETE", "/resource/nodes/" + mirror.resources().node_id(mirror.self())},
+                &Registrar::on_deleted);
+  if (status / 100 != 2) {
+    spdlog::warn("the NMOS registry {} refuses this node with {}", url_, status);
+    return move_on(kHeartbeat);
+  }
+  registered_ = true;
+  deleted_ = false;
+  fixed_.clear();
+  versions_.clear();
+  gone_.clear();
+  list_all();
+  beat();
+  send_next(status);
+}
+
+void Registrar::list_all() {
+  for (const Kind kind : {Kind::device, Kind::source, Kind::flow})
+    service_.mirror().each_resource(kind,
+                                    [&](auto resource) { fixed_.emplace_back(kind, std::move(resource)); });
+  for (const End& end : service_.mirror().ends()) changed_.insert(&end);
+}
+
+void Registrar::on_gone(int /*status*/) {
+  gone_.pop_front();
+  sending_ = false;
+  send_next(200);
+}
+
+void Registrar::on_deleted(int /*status*/) { register_node(); }
+
+// Whatever was on its way has had this answer.
+void Registrar::send_next(int status) {
+  if (status / 100 != 2) spdlog::warn("the NMOS registry refuses a resource with {}", status);
+  if (sending_ && on_its_way_ == nullptr) fixed_.pop_front();
+  on_its_way_ = nullptr;
+  std::erase_if(changed_, [](const End* end) { return end->removed; });
+  sending_ = !gone_.empty() || !fixed_.empty() || !changed_.empty();
+  if (!gone_.empty()) {
+    const auto& [kind, id] = gone_.front();
+    return call({"DELETE", fmt::format("/resource/{}/{}", nmos::plural(kind), id)}, &Registrar::on_gone);
+  }
+  if (!fixed_.empty()) return post(fixed_.front().first, fixed_.front().second, &Registrar::send_next);
+  if (changed_.empty()) return;
+  on_its_way_ = changed_.extract(changed_.begin()).value();
+  versions_[on_its_way_] = on_its_way_->version;
+  post(on_its_way_->kind, service_.mirror().resource(*on_its_way_), &Registrar::send_next);
+}
+
+void Registrar::beat() {
+  const Mirror& mirror = service_.mirror();
+  after(kHeartbeat, &Registrar::beat);
+  call({"POST", "/health/nodes/" + mirror.resources().node_id(mirror.self())}, &Registrar::on_beat);
+}
+
+void Registrar::on_beat(int status) {
+  if (status != 200) return register_node();
+  if (!sending_) send_next(status);
+}
+
+void Registrar::fail_over() {
+  move_on(++failures_ % std::max<std::size_t>(registries_.size(), 1) == 0 ? kBackOff : 0ns);
+}
+
+// The next registry may share this one's store, so a heartbeat goes first.
+void Registrar::move_on(Nanos pause) {
+  ++round_;
+  sending_ = false;
+  if (on_its_way_ != nullptr) changed_.insert(std::exchange(on_its_way_, nullptr));
+  url_.clear();
+  client_.reset();
+  if (registries_.empty()) return;
+  const auto is_tried = [this](const std::string& url) { return tried_.contains(url); };
+  if (std::ranges::all_of(registries_, is_tried)) tried_.clear();
+  url_ = *std::ranges::find_if_not(registries_, is_tried);
+  tried_.insert(url_);
+  client_.emplace(service_.surroundings().context, url_, http::kStranger);
+  after(pause, registered_ ? &Registrar::beat : &Registrar::register_node);
+}
+
+void Registrar::after(Nanos time, void (Registrar::*step)()) {
+  timer_.expires_after(time);
+  timer_.async_wait([this, step, round = round_](boost::system::error_code error) {
+    if (!error && round == round_) (this->*step)();
+  });
+}
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,36 @@
+#include "web/nmos_node/salvo_builder.h"
+
+namespace fabric::nmos_node {
+
+constexpr Nanos kJoinTime = 60ms;  // for the entry to come back, and the stream to start
+
+SalvoBuilder::SalvoBuilder(Service& service, std::string who)
+    : order{{.id = service.new_salvo_id(), .who = std::move(who)}},
+      plant_(service.plant()),
+      node_(service.mirror().node()) {}
+
+std::size_t SalvoBuilder::add(const End& end, pb::Connection connection, const Choice& choice) {
+  SalvoRequest& request = order.request;
+  connection.set_salvo(request.id);
+  request.settings.push_back({node_.name, end.key, connection.SerializeAsString()});
+  if (end.is_sender()) return 0;
+
+  const DestinationId id = end.receiver.destination;
+  const Destination& destination = plant_.destinations[id];
+  const auto [route, is_new] = routes_.try_emplace(id, request.routes.size());
+  if (is_new) request.routes.push_back({id, Route(destination.levels.size(), kKeepFlow)});
+  request.routes[route->second].flows[end.receiver.level] = choice.flow;
+  request.settings.back().route = route->second;
+  if (!choice.binding) return route->second;
+
+  request.force = true;  // a receiver is connected whether or not its stream has begun
+  if (choice.running) return route->second;
+  request.settings.push_back(
+      {node_.name, input_key(plant_, choice.flow), request.settings.back().value, route->second});
+  order.probes.push_back({route->second, *choice.binding});
+  lead_ = std::max(lead_, kJoinTime + plant_.flows[choice.flow].input_buffer +
+                              3 * frame_period(destination.rate) + destination.link_offset);
+  return route->second;
+}
+
+}  // namespace fabric::nmos_node

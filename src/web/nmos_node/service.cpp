@@ -1,0 +1,100 @@
+#include "web/nmos_node/service.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/url/parse.hpp>
+#include <random>
+
+#include "plant/networks.h"
+
+namespace fabric::nmos_node {
+
+namespace asio = boost::asio;
+
+void Service::when_ready(std::function<void()> task) {
+  if (mirror_) return task();
+  early_.push_back(std::move(task));
+  if (early_.size() > 1) return;
+  with_.io.post([this](LocalTime) {
+    with_.panel.subscribe([this](Update update) {
+      asio::post(with_.context, [this, update = std::move(update)] { on_update(update); });
+    });
+  });
+}
+
+void Service::replant(const Plant& edition) {
+  with_.resources = with_.resources.of_edition(edition);
+  std::vector<std::pair<nmos::Kind, std::string>> gone;
+  if (mirror_) gone = mirror_->replant(with_.resources);
+  for (const OnEdition& listener : edition_listeners_) listener(gone);
+}
+
+void Service::on_update(const Update& update) {
+  if (update.plant && update.plant.get() != &plant()) replant(*update.plant);
+  if (!mirror_) mirror_ = std::make_unique<Mirror>(with_.resources, with_.self);
+  for (const End* end : mirror_->apply(update)) {
+    if (listener_) listener_(*end);
+  }
+  for (const auto& task : std::exchange(early_, {})) task();
+  for (Waiter& waiter : waiters_) {
+    if (waiter.condition()) waiter.timer.cancel();
+  }
+}
+
+void Service::await(std::function<bool()> condition, Nanos patience, std::function<void()> done) {
+  if (condition()) return done();
+  const auto waiter =
+      waiters_.insert(waiters_.end(), {std::move(condition), asio::steady_timer(with_.context, patience)});
+  waiter->timer.async_wait([this, waiter, done = std::move(done)](boost::system::error_code) {
+    waiters_.erase(waiter);
+    done();
+  });
+}
+
+std::string Service::new_salvo_id() const {
+  std::random_device device;
+  return fmt::format("nmos-{:08x}{:08x}{:08x}", device(), device(), device());
+}
+
+SalvoCallback Service::back_here(SalvoCallback done) {
+  return [this, done = std::move(done)](std::shared_ptr<const SalvoResult> result) {
+    asio::post(with_.context, [done, result = std::move(result)] { done(result); });
+  };
+}
+
+void Service::submit(Order order, SalvoCallback done) {
+  with_.io.post([this, order = std::move(order), done = back_here(std::move(done))](LocalTime now) mutable {
+    with_.panel.submit(now, std::move(order), done);
+  });
+}
+
+void Service::cancel(std::string id, std::string who, SalvoCallback done) {
+  with_.io.post([this, id = std::move(id), who = std::move(who), done = back_here(std::move(done))](
+                    LocalTime now) { with_.panel.cancel(now, id, who, done); });
+}
+
+void Service::call_device(const std::string& url, web::Request request,
+                          const std::function<void(http::Result)>& done) {
+  const auto parts = boost::urls::parse_uri(url);
+  if (!parts || (parts->scheme() != "http" && parts->scheme() != "https"))
+    return done({.error = "it is not an http or https address"});
+  if (!may_reach(plant(), parts->host_address()))
+    return done({.error = "it is outside the plant file's allowed_networks"});
+  request.target = parts->encoded_path().empty() ? "/" : std::string(parts->encoded_target());
+  const std::string origin =
+      fmt::format("{}://{}", std::string(parts->scheme()), std::string(parts->encoded_host_and_port()));
+  try {
+    http::Client(with_.context, origin, http::kStranger).send(std::move(request), done, 2s);
+  } catch (const std::invalid_argument& error) {
+    done({.error = error.what()});
+  }
+}
+
+std::string failure_of(const http::Result& result) {
+  if (!result.response) return result.error;
+  return result.response->status / 100 == 2 ? "" : fmt::format("it answered {}", result.response->status);
+}
+
+}  // namespace fabric::nmos_node

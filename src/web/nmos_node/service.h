@@ -1,0 +1,74 @@
+// The web side of a node's NMOS: its mirror, and its ways to the machine's thread and to other servers. All
+// of it runs on the web thread.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+
+#include "web/http/client.h"
+#include "web/nmos_node/mirror.h"
+
+namespace fabric::nmos_node {
+
+// All that is named here must outlive the service, and `context` must stop first.
+struct Surroundings {
+  nmos::Resources resources;
+  ProcessId self;
+  Io& io;
+  Panel& panel;
+  boost::asio::io_context& context;  // one thread, which also calls the handlers
+  http::Access access;               // to the plant's own replicas
+};
+
+class Service {
+ public:
+  explicit Service(Surroundings surroundings) : with_(std::move(surroundings)) {}
+
+  const Plant& plant() const { return with_.resources.plant(); }
+  const Surroundings& surroundings() const { return with_; }
+
+  // Runs `task` once there is a mirror. The first call asks for one.
+  void when_ready(std::function<void()> task);
+  Mirror& mirror() { return *mirror_; }
+  void on_change(std::function<void(const End&)> listener) { listener_ = std::move(listener); }
+
+  // After each later edition of the plant, with the resources that it removed.
+  using OnEdition = std::function<void(const std::vector<std::pair<nmos::Kind, std::string>>& gone)>;
+  void on_edition(OnEdition listener) { edition_listeners_.push_back(std::move(listener)); }
+
+  // Calls `done` once the mirror makes `condition` true, or patience has run out.
+  void await(std::function<bool()> condition, Nanos patience, std::function<void()> done);
+
+  std::string new_salvo_id() const;
+  void submit(Order order, SalvoCallback done);
+  void cancel(std::string id, std::string who, SalvoCallback done);
+
+  // To an address that a device has named, and so only within the allowed networks. `url` includes the path.
+  void call_device(const std::string& url, web::Request request,
+                   const std::function<void(http::Result)>& done);
+
+  // Spare inputs that activations on their way have taken.
+  std::multimap<FlowId, edge::Binding> claimed;
+
+ private:
+  struct Waiter {
+    std::function<bool()> condition;
+    boost::asio::steady_timer timer;
+  };
+
+  void on_update(const Update& update);
+  void replant(const Plant& edition);
+  SalvoCallback back_here(SalvoCallback done);
+
+  Surroundings with_;
+  std::unique_ptr<Mirror> mirror_;
+  std::vector<std::function<void()>> early_;
+  std::function<void(const End&)> listener_;
+  std::vector<OnEdition> edition_listeners_;
+  std::list<Waiter> waiters_;
+};
+
+// Why a call gave no reply of 200 to 299, or nothing.
+std::string failure_of(const http::Result& result);
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,92 @@
+#include "web/nmos_node/spares.h"
+
+#include <fmt/format.h>
+
+#include "plant/describe.h"
+#include "web/api/router.h"
+#include "web/nmos_node/staging.h"
+#include "web/nmos_node/transport_file.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+// Lower is better.
+enum class Fit : std::uint8_t { running, coming, beside, whole_source_free, free, none };
+
+bool is_free(Service& service, FlowId flow) {
+  return !service.claimed.contains(flow) && !service.mirror().plays(flow) && !service.mirror().awaits(flow);
+}
+
+Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, std::optional<SourceId> beside) {
+  Mirror& mirror = service.mirror();
+  if (const auto claim = service.claimed.find(flow); claim != service.claimed.end())
+    return claim->second == binding ? Fit::coming : Fit::none;
+  const SourceId id = mirror.plant().flow_sources[flow];
+  const Source& source = mirror.plant().sources[id];
+  const bool same = binding_of(mirror.input(flow), mirror.node()) == binding;
+  if (!source.sender.empty() || mirror.plays(flow)) return same ? Fit::running : Fit::none;
+  if (mirror.awaits(flow)) return same ? Fit::coming : Fit::none;
+  if (id == beside) return Fit::beside;
+  return std::ranges::all_of(source.flows, std::bind_front(is_free, std::ref(service)))
+             ? Fit::whole_source_free
+             : Fit::free;
+}
+
+Choice choose_spare(Service& service, const End& receiver, pb::Connection& connection,
+                    std::optional<SourceId> beside) {
+  const Plant& plant = service.plant();
+  const Format& format = receiver.format;
+  check_networks(plant, connection);
+  connection.set_payload_type(usual_payload_type(format.essence));
+  if (!connection.sdp().empty()) {
+    const pb::Connection offered = read_transport_file(connection.sdp(), format);
+    connection.set_payload_type(offered.payload_type());
+    connection.set_epoch_timestamp(offered.epoch_timestamp());
+  }
+  Choice choice{.binding = binding_of(connection, service.mirror().node())};
+  Fit best = Fit::none;
+  for (const FlowId flow : service.mirror().node().flows) {
+    if (!plant.flows[flow].spare || !can_feed(plant.flows[flow].format, format)) continue;
+    const Fit fit = fit_of(service, flow, *choice.binding, beside);
+    if (fit < best) std::tie(best, choice.flow) = std::pair(fit, flow);
+  }
+  if (best == Fit::none) {
+    throw api::BadRequest(
+        fmt::format(
+            "a stream from outside the fabric needs a spare input for {}, and node \"{}\" has none free",
+            describe(format), service.mirror().node().name),
+        500);
+  }
+  choice.running = best == Fit::running;
+  return choice;
+}
+
+}  // namespace
+
+Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection,
+                   std::optional<SourceId> beside) {
+  if (!connection.enabled() || std::ranges::none_of(connection.legs(), &pb::Connection::Leg::enabled))
+    return {};
+  const Plant& plant = service.plant();
+  Choice choice{service.mirror().flow_of(connection.peer())};
+  if (choice.flow == kNoFlow) choice = choose_spare(service, receiver, connection, beside);
+  const Flow& flow = plant.flows[choice.flow];
+  if (!can_feed(flow.format, receiver.format)) {
+    throw api::BadRequest(fmt::format("{} is {}, but this receiver takes {}",
+                                      describe_flow(plant, choice.flow), describe(flow.format),
+                                      describe(receiver.format)));
+  }
+  connection.set_source(plant.source_of(choice.flow).name);
+  connection.set_level(flow.level);
+  return choice;
+}
+
+Choice choice_of(Service& service, const pb::Connection& connection) {
+  Mirror& mirror = service.mirror();
+  const FlowId flow = flow_of(mirror.plant(), connection);
+  if (flow == kNoFlow || mirror.flow_of(connection.peer()) != kNoFlow) return {flow};
+  const edge::Binding binding = binding_of(connection, mirror.node());
+  return {flow, binding, fit_of(service, flow, binding, {}) == Fit::running};
+}
+
+}  // namespace fabric::nmos_node

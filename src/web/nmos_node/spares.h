@@ -1,0 +1,22 @@
+// Choosing the flow that a receiver's activation plays.
+#pragma once
+
+#include "web/nmos_node/service.h"
+
+namespace fabric::nmos_node {
+
+struct Choice {
+  FlowId flow = kNoFlow;
+  std::optional<edge::Binding> binding;  // of a foreign stream
+  bool running = false;                  // the spare has that stream already, and will keep it
+};
+
+// Names the flow in `connection`. A foreign stream needs a spare input of this node, and one of the source
+// `beside` is best, since the streams of one source are kept in step. Throws BadRequest.
+Choice choose_flow(Service& service, const End& receiver, pb::Connection& connection,
+                   std::optional<SourceId> beside);
+
+// The choice that was made for a stored activation.
+Choice choice_of(Service& service, const pb::Connection& connection);
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,189 @@
+#include "web/nmos_node/staging.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "plant/networks.h"
+#include "plant/units.h"
+#include "web/api/router.h"
+#include "web/nmos_node/transport_file.h"
+
+namespace fabric::nmos_node {
+namespace {
+
+namespace json = boost::json;
+using api::BadRequest;
+
+constexpr Nanos kFurthest = 24h * 365 * 100;  // so that no arithmetic on a time overflows
+
+void require(bool good, std::string_view name, std::string_view what) {
+  if (!good) throw BadRequest(fmt::format("{} must be {}", name, what));
+}
+
+[[noreturn]] void refuse_key(std::string_view key, std::string_view where) {
+  throw BadRequest(fmt::format("{} has no \"{}\"", where, key));
+}
+
+const json::object& object_of(const json::value& value, std::string_view name) {
+  require(value.is_object(), name, "an object");
+  return value.get_object();
+}
+
+std::string text_of(const json::value& value) {
+  return value.is_string() ? std::string(value.get_string()) : "";
+}
+
+void check_param(const Mirror& mirror, const End& end, std::string_view name, const json::value& value) {
+  const bool automatic = value == "auto";
+  const std::string text = text_of(value);
+  if (name == "rtp_enabled") {
+    require(value.is_bool(), name, "true or false");
+  } else if (name == "destination_port") {
+    require(automatic || (value.is_int64() && value.get_int64() > 0 && value.get_int64() <= 65'535), name,
+            "1 to 65535, or \"auto\"");
+  } else if (name == "source_port") {
+    require(automatic || value == mirror.source_port(), name, "the one in the constraints, or \"auto\"");
+  } else if (name == (end.is_sender() ? "source_ip" : "interface_ip")) {
+    require(automatic || text == mirror.node().address, name, "the one in the constraints, or \"auto\"");
+  } else if (name == "destination_ip") {
+    require(automatic || is_ipv4(text), name, "an IPv4 address, or \"auto\"");
+  } else if (name == "multicast_ip") {
+    require(value.is_null() || is_multicast(text), name, "an IPv4 multicast address, or null");
+  } else {
+    require(value.is_null() || is_ipv4(text), name, "an IPv4 address, or null");
+  }
+}
+
+void merge_leg(const Mirror& mirror, const End& end, const json::object& changes, json::object& leg) {
+  for (const auto& change : changes) {
+    json::value* param = leg.if_contains(change.key());
+    if (param == nullptr) refuse_key(change.key(), "a leg of transport_params");
+    check_param(mirror, end, change.key(), change.value());
+    *param = change.value();
+  }
+}
+
+void merge_legs(const Mirror& mirror, const End& end, const json::value& changes, json::array& legs) {
+  if (!changes.is_array() || changes.get_array().size() != end.legs)
+    throw BadRequest(fmt::format("transport_params must list {} legs; use {{}} to leave one", end.legs));
+  for (std::size_t i = 0; i < end.legs; ++i)
+    merge_leg(mirror, end, object_of(changes.get_array()[i], "a leg"), legs[i].get_object());
+}
+
+// Legs that the file lacks are turned off, and legs that the receiver lacks are left out.
+void merge_file(const Mirror& mirror, const End& end, const json::object& file, json::object& staged) {
+  const json::value* data = file.if_contains("data");
+  const json::value* type = file.if_contains("type");
+  require(data != nullptr && type != nullptr && file.size() == 2, "transport_file", "a data and a type");
+  require((data->is_null() && type->is_null()) || (data->is_string() && *type == "application/sdp"),
+          "transport_file", "two nulls, or text of the type application/sdp");
+  staged["transport_file"] = file;
+  if (data->is_null()) return;
+  const pb::Connection offered = read_transport_file(data->get_string(), end.format);
+  int index = 0;
+  for (json::value& params : staged["transport_params"].get_array()) {
+    params.get_object()["rtp_enabled"] = index < offered.legs_size();
+    if (index == offered.legs_size()) break;
+    const pb::Connection::Leg& leg = offered.legs(index++);
+    merge_leg(mirror, end,
+              {{"source_ip", leg.source().empty() ? json::value() : json::value(leg.source())},
+               {"multicast_ip", leg.address().empty() ? json::value() : json::value(leg.address())},
+               {"destination_port", static_cast<std::int64_t>(leg.port())}},
+              params.get_object());
+  }
+}
+
+Activation read_activation(const json::object& given) {
+  Activation activation{.given = true};
+  for (const auto& field : given) {
+    if (field.key() != "mode" && field.key() != "requested_time") refuse_key(field.key(), "activation");
+  }
+  const json::value* mode = given.if_contains("mode");
+  require(mode != nullptr, "activation.mode", "given");
+  activation.mode = text_of(*mode);
+  require(mode->is_null() || activation.mode == kImmediate || activation.mode == kAbsolute ||
+              activation.mode == kRelative,
+          "activation.mode",
+          "null, activate_immediate, activate_scheduled_absolute or activate_scheduled_relative");
+  const json::value* requested = given.if_contains("requested_time");
+  const bool timed = requested != nullptr && !requested->is_null();
+  if (!timed && !activation.scheduled()) return activation;
+  const std::string text = timed ? text_of(*requested) : "";
+  const std::optional<PlantTime> time = nmos::parse_tai(text);
+  if (!time || time->time_since_epoch() > kFurthest || text.size() > 32)
+    throw BadRequest("activation.requested_time must be SECONDS:NANOSECONDS, and under 100 years");
+  if (activation.scheduled()) activation.requested_time = text;
+  activation.time = *time;
+  return activation;
+}
+
+// A sender of the fabric is routed by its id, whatever the file says. So when only one of the two is
+// replaced, the one that is left over from the last connection has to go.
+void drop_leftover(Mirror& mirror, const json::object& patch, json::object& staged) {
+  const std::string sender = text_of(staged["sender_id"]);
+  const std::string file = text_of(staged["transport_file"].at("data"));
+  if (file.empty() || file.find(sender) != std::string::npos || mirror.flow_of(sender) == kNoFlow) return;
+  if (!patch.contains("transport_file") && patch.contains("sender_id"))
+    staged["transport_file"] = {{"data", nullptr}, {"type", nullptr}};
+  if (patch.contains("transport_file") && !patch.contains("sender_id")) staged["sender_id"] = nullptr;
+}
+
+}  // namespace
+
+Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
+  const json::object& changes = object_of(patch, "a patch");
+  Patched patched{staged_json(mirror, end)};
+  for (const auto& change : changes) {
+    const std::string_view key = change.key();
+    const json::value& value = change.value();
+    if (!patched.staged.contains(key)) refuse_key(key, fmt::format("a {}", nmos::singular(end.kind)));
+    if (key == "activation") {
+      patched.activation = read_activation(object_of(value, key));
+    } else if (key == "transport_file") {
+      merge_file(mirror, end, object_of(value, key), patched.staged);
+    } else if (key == "master_enable") {
+      require(value.is_bool(), key, "true or false");
+      patched.staged[key] = value;
+    } else if (key != "transport_params") {
+      require(value.is_null() || nmos::is_uuid(text_of(value)), key, "a UUID in lower case, or null");
+      patched.staged[key] = value;
+    }
+  }
+  if (const json::value* legs = changes.if_contains("transport_params"))  // last, since they beat the file
+    merge_legs(mirror, end, *legs, patched.staged["transport_params"].get_array());
+  if (!end.is_sender()) drop_leftover(mirror, changes, patched.staged);
+  patched.staged.erase("activation");
+  return patched;
+}
+
+pb::Connection resolve(const Mirror& mirror, const End& end, const Patched& patched) {
+  const json::object& staged = patched.staged;
+  pb::Connection connection;
+  connection.set_enabled(staged.at("master_enable").get_bool());
+  connection.set_peer(text_of(staged.at(end.is_sender() ? "receiver_id" : "sender_id")));
+  connection.set_mode(patched.activation.mode);
+  connection.set_requested_time(patched.activation.requested_time);
+  if (!end.is_sender()) connection.set_sdp(text_of(staged.at("transport_file").at("data")));
+  for (const json::value& params : staged.at("transport_params").get_array()) {
+    pb::Connection::Leg leg = mirror.usual_leg(end, connection.legs_size());
+    leg.set_enabled(params.at("rtp_enabled").get_bool());
+    if (const json::value& port = params.at("destination_port"); port.is_int64())
+      leg.set_port(port.get_int64());
+    const std::string address = text_of(params.at(end.is_sender() ? "destination_ip" : "multicast_ip"));
+    if (address != "auto") leg.set_address(address);
+    if (!end.is_sender()) leg.set_source(text_of(params.at("source_ip")));
+    *connection.add_legs() = std::move(leg);
+  }
+  return connection;
+}
+
+void check_networks(const Plant& plant, const pb::Connection& connection) {
+  for (const pb::Connection::Leg& leg : connection.legs()) {
+    if (!connection.enabled() || !leg.enabled() || leg.address().empty() || may_reach(plant, leg.address()))
+      continue;
+    throw BadRequest(fmt::format("{} is outside the plant file's allowed_networks", leg.address()));
+  }
+}
+
+}  // namespace fabric::nmos_node

@@ -1,0 +1,123 @@
+#include "web/nmos_registry/caller.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/json.hpp>
+#include <boost/url/parse.hpp>
+
+#include "plant/sdp.h"
+#include "web/api/json_text.h"
+#include "web/nmos/ids.h"
+
+namespace fabric::nmos {
+namespace {
+
+namespace json = boost::json;
+
+constexpr auto kTimeout = 700ms;
+constexpr std::size_t kMaxSdpBytes = 64 << 10;
+constexpr std::size_t kMaxQuotedBytes = 200;
+constexpr int kLocked = 423;
+
+bool succeeded(const http::Result& result) { return result.response && result.response->status / 100 == 2; }
+
+// Null unless the reply is a JSON object that has it.
+json::value member(const http::Result& result, std::string_view key) {
+  if (!result.response) return nullptr;
+  json::error_code error;
+  const json::value body = json::parse(result.response->body, error);
+  return body.is_object() && body.get_object().contains(key) ? body.at(key) : nullptr;
+}
+
+// Only an NMOS error's own words are passed on, never whatever else may answer at that address.
+Called failure_of(std::string_view whom, const http::Result& result) {
+  if (!result.response) return {fmt::format("{} did not answer: {}", whom, result.error), true};
+  const int status = result.response->status;
+  Called called{fmt::format("{} answered {}", whom, status), status >= 500 || status == kLocked};
+  const json::value cause = member(result, "error");
+  if (member(result, "code") == status && cause.is_string() && cause.get_string().size() <= kMaxQuotedBytes)
+    called.failure.append(": ").append(cause.get_string());
+  return called;
+}
+
+// Or else a device could have the fabric read any page within reach, and hand it over.
+bool is_sdp(const std::string& text) try {
+  return text.size() <= kMaxSdpBytes && text.starts_with("v=0") && api::is_utf8(text) &&
+         !parse_sdp(text).empty();
+} catch (const SdpError&) {
+  return false;
+}
+
+web::Request patch(const json::object& body) {
+  return {
+      .method = "PATCH", .body = json::serialize(body), .headers = {{"content-type", "application/json"}}};
+}
+
+}  // namespace
+
+void Caller::call(const std::string& api, const stored::Order& order, Done done) {
+  boost::asio::post(worker_.context(), [this, api, order, done = std::move(done)] {
+    if (order.sender().empty()) return activate(api, order, "", done);
+    order.own_sender() ? start_sender(api, order, done) : fetch_sdp(api, order, done);
+  });
+}
+
+// The plant's senders put out no plain RTP until they are enabled. One that already does is left as it is.
+void Caller::start_sender(const std::string& api, const stored::Order& order, const Done& done) {
+  const std::string sender = order.manifest().substr(0, order.manifest().rfind('/'));
+  const auto go_on = [this, api, order, done](const http::Result& result) {
+    succeeded(result) ? fetch_sdp(api, order, done) : done(failure_of("the source's node", result));
+  };
+  send(sender + "/active", {.method = "GET"}, true, [this, sender, go_on](const http::Result& result) {
+    if (!succeeded(result) || member(result, "master_enable") == true) return go_on(result);
+    send(sender + "/staged",
+         patch({{"master_enable", true}, {"activation", json::object{{"mode", "activate_immediate"}}}}), true,
+         go_on);
+  });
+}
+
+void Caller::fetch_sdp(const std::string& api, const stored::Order& order, const Done& done) {
+  send(order.manifest(), {.method = "GET"}, order.own_sender(),
+       [this, api, order, done](const http::Result& result) {
+         if (!result.response || !succeeded(result))
+           return done(failure_of("asked for its SDP, the sender", result));
+         if (!is_sdp(result.response->body)) return done({"the sender's manifest is not SDP"});
+         activate(api, order, result.response->body, done);
+       });
+}
+
+void Caller::activate(const std::string& api, const stored::Order& order, const std::string& sdp,
+                      const Done& done) {
+  json::object body{{"master_enable", !sdp.empty()}, {"sender_id", nullptr}};
+  body["activation"] = {{"mode", "activate_scheduled_absolute"},
+                        {"requested_time", tai_text(PlantTime{Nanos{order.time()}})}};
+  if (!sdp.empty()) {
+    body["sender_id"] = order.sender();
+    body["transport_file"] = {{"data", sdp}, {"type", "application/sdp"}};
+  }
+  const std::string staged = fmt::format("{}single/receivers/{}/staged", api, order.receiver());
+  send(staged, patch(body), false, [this, staged, done](const http::Result& result) {
+    if (succeeded(result)) return done({});
+    const Called failed = failure_of("the receiver", result);
+    if (!result.response || result.response->status != kLocked) return done(failed);
+    // The lock has no owner. It may be a former leader's, and in any case the salvo is the later word.
+    send(staged, patch({{"activation", json::object{{"mode", nullptr}}}}), false,
+         [done, failed](const http::Result&) { done(failed); });
+  });
+}
+
+void Caller::send(const std::string& href, web::Request request, bool own,
+                  std::function<void(http::Result)> done) {
+  std::optional<http::Client> client;
+  try {
+    const boost::urls::url_view url = boost::urls::parse_absolute_uri(href).value();
+    request.target = url.encoded_path().empty() ? "/" : std::string(url.encoded_target());
+    client.emplace(worker_.context(), std::string(url.encoded_origin()), own ? own_access_ : http::kStranger);
+  } catch (const std::exception& error) {
+    return done({.error = error.what()});
+  }
+  client->send(std::move(request), std::move(done), kTimeout);
+}
+
+}  // namespace fabric::nmos

@@ -1,0 +1,44 @@
+// On the leader: hands each committed take for a third-party receiver to its device, and records how it went.
+// A new leader starts from the log, and hands over again whatever has no record.
+#pragma once
+
+#include "web/nmos_registry/caller.h"
+#include "web/nmos_registry/outbox.h"
+
+namespace fabric::nmos {
+
+class Dispatcher {
+ public:
+  using OnMachine = std::function<void(std::function<void()>)>;
+
+  Dispatcher(registry::Context& context, const Ledger& ledger, Outbox& outbox, http::Access own_access,
+             OnMachine on_machine)
+      : context_(context),
+        ledger_(ledger),
+        outbox_(outbox),
+        own_access_(std::move(own_access)),
+        on_machine_(std::move(on_machine)) {}
+
+  void look_again() { next_look_ = {}; }
+  SteadyTime poll();
+  void count(const CounterSink& sink) const;
+
+ private:
+  void consider(const stored::Resource& receiver);
+  void on_called(const stored::Order& order, const Called& called);
+  void record(const stored::Order& order, const std::string& failure);
+
+  registry::Context& context_;
+  const Ledger& ledger_;
+  Outbox& outbox_;
+  const http::Access own_access_;
+  const OnMachine on_machine_;
+  std::set<std::string> busy_;  // receivers
+  std::size_t calls_ = 0;
+  SteadyTime next_look_;
+  std::uint64_t delivered_ = 0;
+  std::uint64_t failed_ = 0;
+  std::unique_ptr<Caller> caller_;  // from the first take on
+};
+
+}  // namespace fabric::nmos

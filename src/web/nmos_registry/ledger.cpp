@@ -1,0 +1,271 @@
+#include "web/nmos_registry/ledger.h"
+
+#include <fmt/core.h>
+
+#include "registry/core/state.h"
+
+namespace fabric::nmos {
+namespace {
+
+constexpr int kRunsRemembered = 16;
+
+Verdict other_version(const Record& held) {
+  return {409, fmt::format("it is registered under {}", version_name(held->minor())), held};
+}
+
+std::optional<stored::Order> take_order(stored::Routing& routing, SalvoKey salvo) {
+  auto& waiting = *routing.mutable_waiting();
+  const auto found =
+      std::find_if(waiting.begin(), waiting.end(), [&](const auto& order) { return order.salvo() == salvo; });
+  if (found == waiting.end()) return std::nullopt;
+  stored::Order order = std::move(*found);
+  waiting.erase(found);
+  return order;
+}
+
+}  // namespace
+
+bool is_sound(const stored::Batch& batch) {
+  return std::all_of(batch.changes().begin(), batch.changes().end(), [](const stored::Change& change) {
+    return change.kind_case() != stored::Change::KIND_NOT_SET && change.sender().flow() < kMaxFlows &&
+           std::max(change.put().kind(), change.remove().kind()) < kKinds.size();
+  });
+}
+
+std::vector<Verdict> Ledger::apply(stored::Batch& batch, Stamp time) {
+  if (!is_sound(batch)) throw registry::FormatError();
+  std::vector<Verdict> verdicts;
+  if (!is_new(batch)) return verdicts;
+  verdicts.reserve(batch.changes_size());
+  for (stored::Change& change : *batch.mutable_changes()) verdicts.push_back(apply(change, time));
+  return verdicts;
+}
+
+bool Ledger::is_new(const stored::Batch& batch) {
+  auto& last = *contents_.head.mutable_last_batches();
+  const auto known =
+      std::find_if(last.begin(), last.end(), [&](const auto& each) { return each.run() == batch.run(); });
+  if (known != last.end()) {
+    if (known->number() >= batch.number()) return false;
+    last.erase(known);
+  }
+  if (last.size() == kRunsRemembered) last.erase(last.begin());
+  stored::Batch& mark = *last.Add();
+  mark.set_run(batch.run());
+  mark.set_number(batch.number());
+  return true;
+}
+
+Verdict Ledger::apply(stored::Change& change, Stamp time) {
+  if (trespasses(change)) return not_its_own();
+  switch (change.kind_case()) {
+    case stored::Change::kPut:
+      return put(std::move(*change.mutable_put()), time);
+    case stored::Change::kRemove:
+      return remove(change.remove());
+    case stored::Change::kDescribe:
+      describe(change.describe(), time);
+      return {};
+    case stored::Change::kDelivery:
+      deliver(change.delivery());
+      return {};
+    case stored::Change::kSender:
+      if (sender_version(change.sender().flow()) >= change.sender().version()) return {};
+      change.mutable_sender()->set_updated(take_stamps(time, 1));
+      keep_sender(change.sender());
+      return {};
+    case stored::Change::KIND_NOT_SET:
+      break;
+  }
+  throw registry::FormatError();
+}
+
+Verdict Ledger::put(stored::Resource resource, Stamp time) {
+  const Kind kind = kind_of(resource);
+  const Record held = find(resource.id());
+  if (held) {
+    if (kind_of(*held) != kind) return {400, fmt::format("the id belongs to a {}", singular(kind_of(*held)))};
+    if (held->minor() != resource.minor()) return other_version(held);
+    if (held->parent() != resource.parent()) return {400, "a resource cannot change its parent"};
+    if (held->version() > resource.version()) return {400, "the version is older than the registered one"};
+    if (!held->owner().empty()) resource.set_owner(held->owner());
+    if (held->json() == resource.json() && held->owner() == resource.owner()) return {200, "", held};
+    if (held->has_routing()) *resource.mutable_routing() = held->routing();
+  } else if (kind != Kind::node) {
+    const Kind wanted = kind == Kind::device ? Kind::node : Kind::device;
+    const Record parent = find(resource.parent());
+    if (!parent || kind_of(*parent) != wanted)
+      return {400, fmt::format("its {}, {}, is not registered", singular(wanted), resource.parent())};
+    if (parent->minor() != resource.minor())
+      return {400,
+              fmt::format("its {} is registered under {}", singular(wanted), version_name(parent->minor()))};
+  }
+  if ((!held && size() >= limits_.resources) ||
+      bytes_ + resource.json().size() > limits_.bytes + (held ? held->json().size() : 0)) {
+    return {507, fmt::format("the registry holds {} resources and {} bytes at most", limits_.resources,
+                             limits_.bytes)};
+  }
+  resource.set_updated(take_stamps(time, 1));
+  resource.set_created(held ? held->created() : resource.updated());
+  const auto record = std::make_shared<const stored::Resource>(std::move(resource));
+  store(record);
+  if (!held && kind != Kind::node) places_.at(record->parent()).children.insert(record->id());
+  on_change_(record, false);
+  return {held ? 200 : 201, "", record};
+}
+
+Verdict Ledger::remove(const stored::Resource& named) {
+  Verdict found = look_up(kind_of(named), named.minor(), named.id());
+  if (found.status != 200) return found;
+  const Record& held = found.record;
+  if (kind_of(*held) != Kind::node) places_.at(held->parent()).children.erase(held->id());
+  std::vector<Record> family{held};
+  for (std::size_t i = 0; i < family.size(); ++i) {
+    for (const std::string& child : places_.at(family[i]->id()).children) family.push_back(find(child));
+  }
+  std::for_each(family.rbegin(), family.rend(), [this](const Record& record) { erase(record); });
+  return {204};
+}
+
+void Ledger::describe(std::uint64_t description, Stamp time) {
+  if (head().described() != 0 && head().description() == description) return;
+  contents_.head.set_description(description);
+  take_stamps(time - kOwnStamps, kOwnStamps);
+  contents_.head.set_described(head().clock());
+  contents_.switched = {};
+  contents_.senders = {};
+}
+
+void Ledger::keep_sender(stored::OwnSender sender) {
+  const FlowId flow = sender.flow();
+  if (flow >= kMaxFlows) throw registry::FormatError();
+  while (contents_.senders.size() <= flow) contents_.senders.push_back(nullptr);
+  contents_.senders.set(flow, std::make_shared<const stored::OwnSender>(std::move(sender)));
+}
+
+void Ledger::forget_description() { contents_.head.set_described(0); }
+
+Stamp Ledger::note_switch(DestinationId destination, Stamp time) {
+  while (contents_.switched.size() <= destination) contents_.switched.push_back(0);
+  contents_.switched.set(destination, take_stamps(time, kMaxLevels));
+  return contents_.switched[destination];
+}
+
+Stamp Ledger::take_stamps(Stamp time, Stamp count) {
+  const Stamp first = std::max(head().clock() + 1, time);
+  contents_.head.set_clock(first + count - 1);
+  return first;
+}
+
+void Ledger::add_order(const stored::Order& order) {
+  change_routing(order.receiver(), [&](stored::Routing& routing) {
+    auto& waiting = *routing.mutable_waiting();
+    // On one frame the later take wins. A repeat within one salvo is a correction.
+    if (!waiting.empty() && waiting.rbegin()->salvo() == order.salvo()) waiting.RemoveLast();
+    *waiting.Add() = order;
+    std::stable_sort(waiting.begin(), waiting.end(),
+                     [](const auto& a, const auto& b) { return a.time() < b.time(); });
+    routing.clear_alarm();
+  });
+}
+
+void Ledger::drop_orders(const std::function<bool(const stored::Order&)>& unwanted) {
+  for (const std::string& receiver : std::set(awaiting_orders_)) {
+    change_routing(receiver, [&](stored::Routing& routing) {
+      auto& waiting = *routing.mutable_waiting();
+      waiting.erase(std::remove_if(waiting.begin(), waiting.end(), unwanted), waiting.end());
+    });
+  }
+}
+
+void Ledger::deliver(const stored::Delivery& delivery) {
+  change_routing(delivery.receiver(), [&](stored::Routing& routing) {
+    auto order = take_order(routing, delivery.salvo());
+    if (!order) return;
+    routing.set_alarm(delivery.failure());
+    if (delivery.failure().empty()) *routing.mutable_delivered() = std::move(*order);
+  });
+}
+
+// Queries do not show routing, so this takes no stamp.
+void Ledger::change_routing(const std::string& receiver,
+                            const std::function<void(stored::Routing&)>& change) {
+  const Record held = find(receiver);
+  if (!held) return;
+  auto changed = std::make_shared<stored::Resource>(*held);
+  change(*changed->mutable_routing());
+  store(changed);
+}
+
+Record Ledger::find(const std::string& id) const {
+  const auto place = places_.find(id);
+  return place == places_.end() ? nullptr : contents_.records[place->second.slot];
+}
+
+Verdict Ledger::look_up(Kind kind, Minor minor, const std::string& id) const {
+  const Record held = find(id);
+  if (!held || kind_of(*held) != kind) return {404, fmt::format("no such {} is registered", singular(kind))};
+  return held->minor() == minor ? Verdict{200, "", held} : other_version(held);
+}
+
+Record Ledger::node_of(Record record) const {
+  while (record && kind_of(*record) != Kind::node) record = find(record->parent());
+  return record;
+}
+
+bool Ledger::trespasses(const std::string& device, const std::string& id) const {
+  const Record node = device.empty() ? nullptr : node_of(find(id));
+  return node && !node->owner().empty() && node->owner() != device;
+}
+
+bool Ledger::trespasses(const stored::Change& change) const {
+  const stored::Resource& named = change.has_put() ? change.put() : change.remove();
+  return trespasses(change.device(), named.id()) || trespasses(change.device(), named.parent());
+}
+
+Record Ledger::named(Kind kind, const std::string& name) const {
+  if (Record record = find(name); record && kind_of(*record) == kind) return record;
+  const auto bears = [&](auto at) {
+    return at != labels_.end() && get<0>(*at) == kind && get<1>(*at) == name;
+  };
+  const auto first = labels_.lower_bound({kind, name, ""});
+  return !name.empty() && bears(first) && !bears(std::next(first)) ? find(get<2>(*first)) : nullptr;
+}
+
+void Ledger::store(const Record& record) {
+  const auto [place, fresh] = places_.try_emplace(record->id());
+  std::size_t& slot = place->second.slot;
+  if (!fresh) {
+    tally(*contents_.records[slot], false);
+  } else if (gaps_.empty()) {
+    slot = contents_.records.size();
+    contents_.records.push_back(nullptr);
+  } else {
+    slot = gaps_.back();
+    gaps_.pop_back();
+  }
+  contents_.records.set(slot, record);
+  tally(*record, true);
+}
+
+void Ledger::erase(const Record& record) {
+  gaps_.push_back(places_.extract(record->id()).mapped().slot);
+  contents_.records.set(gaps_.back(), nullptr);
+  tally(*record, false);
+  on_change_(record, true);
+}
+
+void Ledger::tally(const stored::Resource& resource, bool held) {
+  bytes_ = held ? bytes_ + resource.json().size() : bytes_ - resource.json().size();
+  const Kind kind = kind_of(resource);
+  if (kind != Kind::sender && kind != Kind::receiver) return;
+  if (held) {
+    labels_.emplace(kind, resource.label(), resource.id());
+    if (resource.routing().waiting_size() > 0) awaiting_orders_.insert(resource.id());
+  } else {
+    labels_.erase({kind, resource.label(), resource.id()});
+    awaiting_orders_.erase(resource.id());
+  }
+}
+
+}  // namespace fabric::nmos

@@ -1,0 +1,118 @@
+// The registered resources, as the log's entries leave them. It is the same on every replica.
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "control/timeline.h"
+#include "registry/core/paged.h"
+#include "registry/log/log.h"
+#include "web/nmos_registry/schema.h"
+
+namespace fabric::nmos {
+
+using Record = std::shared_ptr<const stored::Resource>;
+using OwnSender = std::shared_ptr<const stored::OwnSender>;
+using Stamp = std::int64_t;  // plant time, made unique: the order that queries are paged in
+
+// The plant's own resources take their first stamps from this many, up to Contents::described.
+inline constexpr Stamp kOwnStamps = 1 << 22;
+
+struct LedgerLimits {
+  std::size_t resources = 100'000;
+  std::size_t bytes = 96 << 20;
+};
+
+// As HTTP would put it.
+struct Verdict {
+  int status = 200;
+  std::string cause;
+  Record record;  // as now held; with 409, the one in the way
+};
+
+inline Verdict not_its_own() { return {403, "it was registered from another device, or with a token"}; }
+
+// Whether a ledger can apply it.
+bool is_sound(const stored::Batch& batch);
+
+class Ledger {
+ public:
+  // Cheap to freeze, for other threads.
+  struct Contents {
+    stored::Head head;
+    registry::Paged<Record> records;  // with gaps
+    registry::Paged<Stamp> switched;  // when each destination last changed, or 0; its levels count on from it
+    registry::Paged<OwnSender> senders;  // by flow, with gaps
+  };
+
+  // Told of each change: the record as it is now, or as it was if it is `gone`.
+  using OnChange = std::function<void(const Record& record, bool gone)>;
+
+  explicit Ledger(OnChange on_change, LedgerLimits limits = {})
+      : on_change_(std::move(on_change)), limits_(limits) {}
+
+  // One verdict for each change, or none if the batch was applied before.
+  std::vector<Verdict> apply(stored::Batch& batch, Stamp time);
+
+  void add_order(const stored::Order& order);
+  void drop_orders(const std::function<bool(const stored::Order&)>& unwanted);
+
+  // Once the plant is described, a switch gives the destination's receivers new stamps. Returns the first.
+  Stamp note_switch(DestinationId destination, Stamp time);
+  void forget_description();
+
+  Contents freeze();
+  log::SnapshotPieces snapshot();
+  void restore(std::span<const std::string> pieces);
+
+  const stored::Head& head() const { return contents_.head; }
+  std::size_t size() const { return places_.size(); }
+  OwnSender sender(FlowId flow) const {
+    return flow < contents_.senders.size() ? contents_.senders[flow] : nullptr;
+  }
+  Stamp sender_version(FlowId flow) const { return sender(flow) ? sender(flow)->version() : 0; }
+  Record find(const std::string& id) const;
+  Verdict look_up(Kind kind, Minor minor, const std::string& id) const;
+  Record node_of(Record record) const;
+
+  // Whether a device, if one is named, reaches for what another owns. A node with no owner was registered
+  // without credentials, or before 0.3.0.
+  bool trespasses(const std::string& device, const std::string& id) const;
+  bool trespasses(const stored::Change& change) const;
+
+  // By id, or by a label that no other of that kind has. Senders and receivers only.
+  Record named(Kind kind, const std::string& name) const;
+
+  const std::set<std::string>& awaiting_orders() const { return awaiting_orders_; }
+
+ private:
+  struct Place {
+    std::size_t slot = 0;
+    std::set<std::string> children;
+  };
+
+  bool is_new(const stored::Batch& batch);
+  Verdict apply(stored::Change& change, Stamp time);
+  Verdict put(stored::Resource resource, Stamp time);
+  Verdict remove(const stored::Resource& named);
+  void describe(std::uint64_t description, Stamp time);
+  void keep_sender(stored::OwnSender sender);
+  void deliver(const stored::Delivery& delivery);
+  void change_routing(const std::string& receiver, const std::function<void(stored::Routing&)>& change);
+
+  Stamp take_stamps(Stamp time, Stamp count);
+  void store(const Record& record);
+  void erase(const Record& record);
+  void tally(const stored::Resource& resource, bool held);
+
+  OnChange on_change_;
+  LedgerLimits limits_;
+  Contents contents_;
+  std::unordered_map<std::string, Place> places_;
+  std::vector<std::size_t> gaps_;
+  std::set<std::tuple<Kind, std::string, std::string>> labels_;  // and ids
+  std::set<std::string> awaiting_orders_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace fabric::nmos

@@ -1,0 +1,124 @@
+#include "web/nmos_registry/own_resources.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "control/digest.h"
+#include "web/nmos_node/keys.h"
+
+namespace fabric::nmos {
+namespace {
+
+Record make_record(Kind kind, const boost::json::object& json, Stamp created, Stamp updated) {
+  auto record = std::make_shared<stored::Resource>();
+  record->set_kind(static_cast<std::uint32_t>(kind));
+  record->set_minor(kNewestMinor);
+  record->set_id(json.at("id").as_string().c_str());
+  record->set_json(boost::json::serialize(json).c_str());  // a copy, which has no spare room
+  record->set_created(created);
+  record->set_updated(updated);
+  return record;
+}
+
+PlantTime version(Stamp stamp) { return PlantTime{Nanos{stamp}}; }
+
+// As its node shows it: by the last IS-05 activation that still holds, or else by the flow alone.
+Subscription subscription_of(const Resources& resources, const Switched& switched, std::size_t level) {
+  const Plant& plant = resources.plant();
+  const FlowId flow = switched.timeline.base[level];
+  Subscription shown{is_flow(flow), is_flow(flow) ? resources.sender_id(flow) : ""};
+  if (switched.settings.empty()) return shown;
+  const SettingPtr own =
+      find_setting(switched.settings, nmos_node::receiver_key(plant, {switched.destination, level}));
+  if (!own) return shown;
+  const Process& node = plant.processes[plant.destinations[switched.destination].node];
+  const pb::Connection input = nmos_node::latest_connection(
+      is_flow(flow) ? find_setting(switched.settings, input_key(plant, flow)) : nullptr);
+  for (const pb::Setting::Value& value : own->values()) {
+    if (std::ranges::count(switched.timeline.takes, value.salvo(), &Take::key) != 0) continue;
+    const pb::Connection connection = nmos_node::connection_of(value);
+    if (nmos_node::still_holds(resources, node, connection, flow, input))
+      shown = {connection.enabled(), connection.peer()};
+  }
+  return shown;
+}
+
+}  // namespace
+
+Switched switch_of(const Plant& plant, DestinationId destination, const Timeline& timeline,
+                   const registry::Settings& settings, Stamp stamp) {
+  Switched switched{destination, timeline, {}, stamp};
+  const SettingsByKey& all = settings.of(plant.processes[plant.destinations[destination].node].name).by_key;
+  const auto keep = [&](const std::string& key) {
+    if (const auto found = all.find(key); found != all.end()) switched.settings.insert(*found);
+  };
+  for (std::size_t level = 0; level < timeline.base.size() && !all.empty(); ++level) {
+    keep(nmos_node::receiver_key(plant, {destination, level}));
+    const FlowId flow = timeline.base[level];
+    if (is_flow(flow) && plant.flows[flow].spare) keep(input_key(plant, flow));
+  }
+  return switched;
+}
+
+std::uint64_t description_of(const Resources& resources) {
+  const Plant& plant = resources.plant();
+  std::string text = plant.name;
+  for (ProcessId id = 0; id < plant.processes.size(); ++id)
+    text += resources.url_of(id) + plant.processes[id].site;
+  for (const Source& source : plant.sources) text.append(source.label) += '\n';
+  for (const Destination& destination : plant.destinations) text.append(destination.label) += '\n';
+  return digest(text);
+}
+
+// Stamps need only be unique within a kind.
+void OwnResources::list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
+                        const registry::Settings& settings, const RecordSink& sink) {
+  const Plant& plant = resources_.plant();
+  first_ = ledger.head.described() - kOwnStamps + 1;
+  const auto add = [&](Kind kind, Stamp number, const boost::json::object& json) {
+    sink(make_record(kind, json, first_ + number, first_ + number));
+  };
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    if (plant.processes[id].role != Role::node) continue;
+    add(Kind::node, id, resources_.node(id, {}));
+    add(Kind::device, id, resources_.device(id, {}));
+  }
+  for (const FlowId id : present(plant.flows)) {
+    add(Kind::source, id, resources_.source(id, {}));
+    add(Kind::flow, id, resources_.flow(id, {}));
+    if (id < ledger.senders.size() && ledger.senders[id]) {
+      list_sender(*ledger.senders[id], sink);
+    } else {
+      add(Kind::sender, id, resources_.sender(id, {}, {}));
+    }
+  }
+  first_receivers_.clear();
+  Stamp next = first_;
+  for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
+    first_receivers_.push_back(next);
+    const Stamp switched = id < ledger.switched.size() ? ledger.switched[id] : 0;
+    list_receivers(switch_of(plant, id, *timelines[id], settings, switched != 0 ? switched : next), sink);
+    next += std::ssize(plant.destinations[id].levels);
+  }
+}
+
+void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink& sink) const {
+  if (sender.flow() >= resources_.plant().flows.size() || resources_.plant().flows[sender.flow()].removed)
+    return;
+  sink(make_record(
+      Kind::sender,
+      resources_.sender(sender.flow(), version(sender.version()), {sender.active(), sender.peer()}),
+      first_ + sender.flow(), sender.updated()));
+}
+
+void OwnResources::list_receivers(const Switched& switched, const RecordSink& sink) const {
+  for (std::size_t level = 0; level < switched.timeline.base.size(); ++level) {
+    const Stamp created = first_receivers_[switched.destination] + static_cast<Stamp>(level);
+    const Stamp updated = switched.stamp + static_cast<Stamp>(level);
+    sink(make_record(Kind::receiver,
+                     resources_.receiver({switched.destination, level}, switched.timeline.cut,
+                                         subscription_of(resources_, switched, level)),
+                     created, updated));
+  }
+}
+
+}  // namespace fabric::nmos

@@ -1,0 +1,41 @@
+// The plant's own resources as records, with stamps that follow from the log alone.
+#pragma once
+
+#include "registry/core/state.h"
+#include "web/nmos/resources.h"
+#include "web/nmos_registry/ledger.h"
+
+namespace fabric::nmos {
+
+using RecordSink = std::function<void(Record)>;
+
+// A destination has cut. Its levels are stamped from `stamp` on.
+struct Switched {
+  DestinationId destination = 0;
+  Timeline timeline;
+  SettingsByKey settings;  // those of its node that bear on it
+  Stamp stamp = 0;
+};
+
+Switched switch_of(const Plant& plant, DestinationId destination, const Timeline& timeline,
+                   const registry::Settings& settings, Stamp stamp);
+
+// A digest of what the resources show beyond the registry's catalog.
+std::uint64_t description_of(const Resources& resources);
+
+class OwnResources {
+ public:
+  explicit OwnResources(Resources resources) : resources_(std::move(resources)) {}
+
+  void list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
+            const registry::Settings& settings, const RecordSink& sink);
+  void list_receivers(const Switched& switched, const RecordSink& sink) const;
+  void list_sender(const stored::OwnSender& sender, const RecordSink& sink) const;
+
+ private:
+  Resources resources_;
+  Stamp first_ = 0;
+  std::vector<Stamp> first_receivers_;  // by destination
+};
+
+}  // namespace fabric::nmos

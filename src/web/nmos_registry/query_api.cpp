@@ -1,0 +1,191 @@
+#include <fmt/core.h>
+
+#include <boost/json.hpp>
+#include <boost/url/parse.hpp>
+
+#include "web/nmos/web.h"
+#include "web/nmos_registry/apis.h"
+
+namespace fabric::nmos {
+namespace {
+
+using api::Call;
+using Entry = Subscriptions::Entry;
+
+std::string stamp_text(Stamp stamp) { return tai_text(PlantTime{Nanos{stamp}}); }
+
+web::Response write_page(const Page& page, const Query& query, const std::string& url) {
+  web::Response response;
+  std::size_t bytes = 2;
+  for (const Item* item : page.items) bytes += item->record->json().size() + 1;
+  response.body.reserve(bytes);
+  for (const Item* item : page.items)
+    item->append_to(response.body += response.body.empty() ? '[' : ',', query.minor);
+  response.body += page.items.empty() ? "[]" : "]";
+  response.headers = {
+      {"x-paging-limit", std::to_string(query.paging.limit)},
+      {"x-paging-since", stamp_text(page.since)},
+      {"x-paging-until", stamp_text(page.until)},
+      {"link", fmt::format(R"(<{0}&paging.until={1}>; rel="prev", <{0}&paging.since={2}>; rel="next", )"
+                           R"(<{0}&paging.since=0:0>; rel="first", <{0}>; rel="last")",
+                           fmt::format("{}/{}?{}paging.limit={}", url, plural(query.kind), query.lasting,
+                                       query.paging.limit),
+                           stamp_text(page.since), stamp_text(page.until))}};
+  return response;
+}
+
+std::string base_of(Minor minor) { return "/x-nmos/query/" + version_name(minor); }
+
+web::Response write_item(const ItemPtr& item, const Query& query) {
+  if (!item || kind_of(*item->record) != query.kind)
+    return error_response(404, fmt::format("there is no such {}", singular(query.kind)));
+  const stored::Resource& held = *item->record;
+  web::Response response;
+  if (held.minor() < query.oldest) {
+    response = error_response(
+        409, fmt::format("it is registered under {}; add query.downgrade", version_name(held.minor())));
+    response.headers["location"] =
+        fmt::format("{}/{}/{}", base_of(held.minor()), plural(query.kind), held.id());
+  } else {
+    item->append_to(response.body, query.minor);
+  }
+  return response;
+}
+
+boost::json::value describe(const Entry& entry, const std::string& url) {
+  boost::json::object json = entry.terms.asked;
+  json["id"] = entry.id;
+  json["ws_href"] = fmt::format("ws{}/subscriptions/{}/socket", url.substr(std::strlen("http")), entry.id);
+  json["secure"] = url.starts_with("https");
+  if (entry.terms.query.minor >= 3) json["authorization"] = false;
+  return json;
+}
+
+web::Response no_subscription() { return error_response(404, "this replica has no such subscription"); }
+
+// The server keeps `on_message` for as long as the socket is open, and so the token that it holds.
+web::Response open_socket(Library& library, const std::string& id) {
+  const auto token = std::make_shared<bool>();
+  return {.status = web::kWebSocket,
+          .on_stream =
+              [&library, id, open = std::weak_ptr(token)](const std::shared_ptr<web::Stream>& stream) {
+                library.consult([id, open, stream](Library& inside) {
+                  inside.subscriptions().connect(id, {stream, open}, inside.index());
+                });
+              },
+          .on_message = [token](const std::string&) {}};
+}
+
+// Each action reads its request on the server's thread, and answers on the library's.
+class QueryApi {
+ public:
+  QueryApi(Registrar& registrar, Minor minor) : registrar_(registrar), minor_(minor) {}
+
+  void list(Kind kind, const Call& call, const web::Reply& reply) const {
+    answer(reply, [query = read_query(kind, minor_, call.request.target), url = url_for(call)](
+                      Library& library) { return write_page(library.index().page(query), query, url); });
+  }
+
+  void show(Kind kind, const Call& call, const web::Reply& reply) const {
+    answer(reply, [query = read_query(kind, minor_, call.request.target), id = call.arguments.at("id")](
+                      Library& library) { return write_item(library.index().find(id), query); });
+  }
+
+  void subscribe(const Call& call, const web::Reply& reply) const {
+    const std::string url = url_for(call);
+    answer(reply,
+           [terms = read_terms(call.request.body, minor_, url.starts_with("https")), url](Library& library) {
+             const auto [entry, fresh] = library.subscriptions().add(terms, Ticks::now());
+             if (entry == nullptr)
+               return error_response(503, "this replica has as many subscriptions as it can hold");
+             web::Response response = json_response(describe(*entry, url), fresh ? 201 : 200);
+             response.headers["location"] =
+                 fmt::format("{}/subscriptions/{}", base_of(terms.query.minor), entry->id);
+             return response;
+           });
+  }
+
+  void list_subscriptions(const Call& call, const web::Reply& reply) const {
+    answer(reply, [minor = minor_, url = url_for(call)](Library& library) {
+      boost::json::array list;
+      for (const Entry& entry : library.subscriptions().all()) {
+        if (entry.terms.query.minor == minor) list.push_back(describe(entry, url));
+      }
+      return json_response(list);
+    });
+  }
+
+  void show_subscription(const Call& call, const web::Reply& reply) const {
+    with_subscription(call, reply, [url = url_for(call)](Library&, const Entry& entry) {
+      return json_response(describe(entry, url));
+    });
+  }
+
+  void unsubscribe(const Call& call, const web::Reply& reply) const {
+    with_subscription(call, reply, [](Library& library, const Entry& entry) {
+      if (!entry.terms.persist)
+        return error_response(403, "a subscription that does not persist goes by itself");
+      library.subscriptions().remove(std::string(entry.id));
+      return web::Response{204};
+    });
+  }
+
+  void connect(const Call& call, const web::Reply& reply) const {
+    with_subscription(call, reply, [](Library& library, const Entry& entry) {
+      return library.subscriptions().has_room_for_socket()
+                 ? open_socket(library, entry.id)
+                 : error_response(503, "this replica has as many sockets as it can feed");
+    });
+  }
+
+ private:
+  template <class Build>
+  void answer(const web::Reply& reply, Build build) const {
+    registrar_.consult(
+        [reply, build = std::move(build)](Library& library) { reply(web::Ready{build(library)}); },
+        [reply](const Verdict& verdict) {
+          reply(web::Ready{error_response(verdict.status, verdict.cause)});
+        });
+  }
+
+  template <class Build>
+  void with_subscription(const Call& call, const web::Reply& reply, Build build) const {
+    answer(reply, [minor = minor_, id = call.arguments.at("id"), build = std::move(build)](Library& library) {
+      const Entry* entry = library.subscriptions().find(id, minor);
+      return entry != nullptr ? build(library, *entry) : no_subscription();
+    });
+  }
+
+  // Links use the name by which the client came.
+  std::string url_for(const Call& call) const {
+    const std::string& own = registrar_.url();
+    const auto host = call.request.headers.find("host");
+    const bool named = host != call.request.headers.end() && !host->second.empty() &&
+                       boost::urls::parse_authority(host->second);
+    return (named ? own.substr(0, own.rfind('/') + 1) + host->second : own) + base_of(minor_);
+  }
+
+  Registrar& registrar_;
+  Minor minor_;
+};
+
+}  // namespace
+
+void add_query_api(api::Router& router, Registrar& registrar, Minor minor) {
+  const QueryApi api(registrar, minor);
+  std::vector<std::string> children{"subscriptions"};
+  for (const Kind kind : kKinds) {
+    const std::string path = base_of(minor) + '/' + children.emplace_back(plural(kind));
+    router.add({"GET", path, {"*"}}, std::bind_front(&QueryApi::list, api, kind));
+    router.add({"GET", path + "/{id}", {"query.downgrade"}}, std::bind_front(&QueryApi::show, api, kind));
+  }
+  add_listing(router, base_of(minor), children);
+  const std::string path = base_of(minor) + "/subscriptions";
+  router.add({"POST", path}, std::bind_front(&QueryApi::subscribe, api));
+  router.add({"GET", path, {"query.downgrade"}}, std::bind_front(&QueryApi::list_subscriptions, api));
+  router.add({"GET", path + "/{id}"}, std::bind_front(&QueryApi::show_subscription, api));
+  router.add({"DELETE", path + "/{id}"}, std::bind_front(&QueryApi::unsubscribe, api));
+  router.add({"GET", path + "/{id}/socket"}, std::bind_front(&QueryApi::connect, api));
+}
+
+}  // namespace fabric::nmos

@@ -1,0 +1,304 @@
+#include "web/nmos_registry/registrar.h"
+
+#include "control/digest.h"
+#include "control/timing.h"
+#include "web/nmos_registry/third_parties.h"
+
+namespace fabric::nmos {
+namespace {
+
+constexpr Nanos kRound = 100ms;  // of gossip and collection
+constexpr Nanos kDeaf = 1s;      // longer than an election
+
+}  // namespace
+
+Registrar::Registrar(Registry& registry, LocalTime now, UrlOf url_of, http::Access own_access)
+    : registry_(registry),
+      context_(registry.wake(now)),
+      first_resources_(*context_.shared_plant, std::move(url_of)),
+      url_(resources_.url_of(context_.self)),
+      ledger_(std::bind_front(&Registrar::on_change, this)),
+      outbox_(context_),
+      dispatcher_(context_, ledger_, outbox_, std::move(own_access),
+                  std::bind_front(&Registrar::on_machine, this)) {
+  context_.annex = this;
+}
+
+// Subscribers must hear of it, so the next description does not wait for a query.
+void Registrar::replant() {
+  resources_ = resources_.of_edition(*context_.shared_plant);
+  described_ = false;
+  briefed_ = 0;
+}
+
+void Registrar::on_machine(std::function<void()> task) {
+  context_.io.post([this, task = std::move(task)](LocalTime now) {
+    registry_.wake(now);
+    task();
+  });
+}
+
+// A trespass is kept out of the log, where a replica of 0.2.0 would apply it.
+void Registrar::change(stored::Change change, OnVerdict done) {
+  on_machine([this, change = std::move(change), done = std::move(done)]() mutable {
+    if (!ledger_.trespasses(change)) return outbox_.submit(std::move(change), std::move(done));
+    registry_.confirm([this, change = std::move(change), done = std::move(done)](bool current) {
+      if (!current) return done(no_quorum());
+      ledger_.trespasses(change) ? done(not_its_own()) : outbox_.submit(change, done);
+    });
+  });
+}
+
+void Registrar::find(Kind kind, Minor minor, std::string id, OnVerdict done) {
+  on_machine(
+      [this, kind, minor, id = std::move(id), done = std::move(done)] { look_up(kind, minor, id, done); });
+}
+
+void Registrar::look_up(Kind kind, Minor minor, std::string id, OnVerdict done) {
+  registry_.confirm([this, kind, minor, id = std::move(id), done = std::move(done)](bool current) {
+    done(current ? ledger_.look_up(kind, minor, id) : no_quorum());
+  });
+}
+
+// A known node is answered at once. A 404 makes a node register everything again, so it needs a quorum.
+void Registrar::health(Minor minor, std::string node, bool beat, std::string device,
+                       std::function<void(const Verdict&, PlantTime heard)> done) {
+  on_machine([this, minor, node = std::move(node), beat, device = std::move(device), done = std::move(done)] {
+    auto answer = [this, node, beat, device, done](const Verdict& verdict) {
+      if (verdict.status != 200) return done(verdict, {});
+      if (beat && ledger_.trespasses(device, node)) return done(not_its_own(), {});
+      if (beat && !device.empty() && verdict.record->owner().empty()) claim(*verdict.record, device);
+      if (beat) hear(node);
+      done(verdict, context_.time() - leases_.age(node, context_.steady()));
+    };
+    const Verdict held = ledger_.look_up(Kind::node, minor, node);
+    const bool sure = held.status == 200 && context_.in_service() &&
+                      context_.log->has_quorum(context_.now, timing::kQuorumAge);
+    sure ? answer(held) : look_up(Kind::node, minor, node, std::move(answer));
+  });
+}
+
+void Registrar::hear(const std::string& node) {
+  leases_.hear(node, context_.steady());
+  untold_.insert(node);
+}
+
+void Registrar::claim(const stored::Resource& node, const std::string& device) {
+  stored::Change change;
+  *change.mutable_put() = node;
+  change.mutable_put()->set_owner(device);
+  change.set_device(device);
+  outbox_.submit(std::move(change), [](const Verdict&) {});
+}
+
+void Registrar::consult(Library::Work work, OnVerdict refuse) {
+  on_machine([this, work = std::move(work), refuse = std::move(refuse)] {
+    auto pass_on = [this, work, refuse](const Verdict& verdict) {
+      if (verdict.status != 200) return refuse(verdict);
+      if (!context_.same_plant() || ledger_.head().described() == 0) return refuse(no_quorum());
+      if (!library_) library_ = std::make_unique<Library>(resources_, context_.io.random());
+      brief_library();
+      if (briefed_ == 0 || !library_->consult(work))
+        refuse({503, "too many queries are waiting; ask again shortly"});
+    };
+    registry_.confirm([this, pass_on = std::move(pass_on)](bool current) {
+      current ? describe(pass_on) : pass_on(no_quorum());
+    });
+  });
+}
+
+// The first query puts the plant's own resources on record, so that a plant that nobody asks pays nothing.
+void Registrar::describe(const OnVerdict& done) {
+  if (described_ && ledger_.head().described() != 0) return done({});
+  stored::Change change;
+  change.set_describe(description_of(resources_) ^ context_.catalog);
+  outbox_.submit(std::move(change), [this, done](const Verdict& verdict) {
+    described_ = described_ || verdict.status == 200;
+    done(verdict);
+  });
+}
+
+void Registrar::brief_library() {
+  const Stamp described = ledger_.head().described();
+  if (!library_ || !described_ || described == 0 || !context_.same_plant()) return;
+  if (library_->overwhelmed()) {
+    briefed_ = 0;  // it is sent everything, once it has caught up
+  } else if (briefed_ != described) {
+    library_->replace(resources_, ledger_.freeze(), context_.state.freeze_timelines(),
+                      context_.state.settings());
+    briefed_ = described;
+  } else if (!news_.empty()) {
+    library_->update(std::move(news_), ledger_.head().clock());
+  }
+  news_.clear();
+}
+
+void Registrar::on_change(const Record& record, bool gone) {
+  if (briefed_ != 0) news_.emplace_back(Registered{record, gone});
+  if (gone && kind_of(*record) == Kind::node) leases_.forget(record->id());
+}
+
+void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> changed) {
+  if (entry.has_annex()) apply_batch(entry);
+  if (entry.salvo().orders_size() > 0) apply_orders(entry.salvo());
+  if (entry.salvo().settings_size() > 0) senders_.look_again();
+  if (entry.has_cancel() && !entry.cancel().too_late())
+    ledger_.drop_orders([&](const stored::Order& order) { return order.salvo() == entry.cancel().key(); });
+  if (entry.salvo().has_intent())
+    ledger_.drop_orders(std::bind_front(&Registrar::is_cancelled, this));  // by a lock
+  if (entry.has_catalog()) {
+    ledger_.forget_description();
+    briefed_ = 0;
+  }
+  if (!entry.has_settle() || ledger_.head().described() == 0) return;
+  for (const DestinationId destination : changed) {
+    const Stamp stamp = ledger_.note_switch(destination, entry.made());
+    if (briefed_ == 0 || !context_.same_plant()) continue;
+    news_.emplace_back(switch_of(context_.plant, destination, context_.state.timeline(destination),
+                                 context_.state.settings(), stamp));
+  }
+}
+
+// A node that is busy registering is alive, even if its heartbeats wait behind its own registrations.
+void Registrar::apply_batch(const pb::Entry& entry) {
+  stored::Batch batch;
+  if (!batch.ParseFromString(entry.annex())) throw registry::FormatError();
+  const std::vector<Verdict> verdicts = ledger_.apply(batch, entry.made());
+  for (const Verdict& verdict : verdicts) {
+    if (verdict.status >= 300) continue;
+    if (const Record node = ledger_.node_of(verdict.record)) leases_.hear(node->id(), context_.steady());
+  }
+  for (const stored::Change& change : batch.changes()) {
+    const OwnSender sender = change.has_sender() ? ledger_.sender(change.sender().flow()) : nullptr;
+    if (sender && briefed_ != 0) news_.emplace_back(sender);
+  }
+  outbox_.on_applied(batch, verdicts);
+}
+
+void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
+  const SalvoKey key = digest(salvo.result().id());
+  const auto record = context_.state.history().record(key);
+  if (!record || record->entry != context_.state.revision()) return;  // an earlier entry decided this id
+  for (const std::string& bytes : salvo.orders()) {
+    stored::Order order;
+    if (!order.ParseFromString(bytes)) throw registry::FormatError();
+    order.set_salvo(key);
+    order.set_time(salvo.result().time());
+    ledger_.add_order(order);
+  }
+  dispatcher_.look_again();
+}
+
+bool Registrar::is_cancelled(const stored::Order& order) const {
+  const auto record = context_.state.history().record(order.salvo());
+  return record && std::ranges::any_of(record->result.routes, [&](const RouteResult& route) {
+           return route.state == RouteState::cancelled && route.name == order.name();
+         });
+}
+
+void Registrar::restore(std::span<const std::string> pieces) {
+  ledger_.restore(pieces);
+  briefed_ = 0;
+  leases_.clear();
+  const auto records = ledger_.freeze().records;
+  for (std::size_t i = 0; i < records.size(); ++i) {
+    if (records[i] && kind_of(*records[i]) == Kind::node) leases_.hear(records[i]->id(), context_.steady());
+  }
+}
+
+void Registrar::on_message(std::string_view message) {
+  stored::Gossip gossip;
+  stored::Batch batch;
+  if (!gossip.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+      !batch.ParseFromString(gossip.batch()) || !is_sound(batch)) {
+    ++context_.counts.malformed;
+    return;
+  }
+  if (batch.changes_size() > 0) outbox_.propose(gossip.batch());
+  for (const std::string& node : gossip.heard()) {
+    if (ledger_.look_up(Kind::node, 0, node).record) leases_.hear(node, context_.steady());
+  }
+}
+
+SteadyTime Registrar::poll() {
+  const bool described = ledger_.head().described() != 0;
+  if (context_.steady() >= next_round_ && (described || library_ || !leases_.empty())) {
+    next_round_ = context_.steady() + kRound;
+    watch_quorum();
+    if (library_ && !described_ && context_.in_service() && !std::exchange(describing_, true))
+      describe([this](const Verdict&) { describing_ = false; });
+    tell_others();
+    if (context_.log->leading()) collect();
+    if (context_.log->leading() && described) senders_.poll();
+  }
+  brief_library();
+  const SteadyTime next_order = dispatcher_.poll();
+  return std::min(outbox_.poll(), next_order);
+}
+
+// Subscribers are sent away by a replica that may be behind, so that they find one that is not.
+void Registrar::watch_quorum() {
+  const SteadyTime now = context_.steady();
+  if (now - last_quorum_ > kDeaf) leases_.note_deafness(now);
+  if (context_.log->has_quorum(context_.now, timing::kQuorumAge)) {
+    last_quorum_ = now;
+  } else if (library_ && now - last_quorum_ > kDeaf) {
+    library_->consult([](Library& library) { library.subscriptions().hang_up(); });
+  }
+}
+
+void Registrar::tell_others() {
+  if (untold_.empty()) return;
+  stored::Gossip gossip;
+  for (const std::string& node : std::exchange(untold_, {})) gossip.add_heard(node);
+  for (const ProcessId replica : context_.plant.replicas) {
+    if (replica != context_.self) send_gossip(context_, replica, gossip);
+  }
+}
+
+void Registrar::collect() {
+  for (const std::string& id : leases_.lapsed(context_.steady())) {
+    if (!collecting_.insert(id).second) continue;
+    stored::Change change;
+    change.mutable_remove()->set_id(id);
+    change.mutable_remove()->set_minor(ledger_.find(id)->minor());
+    outbox_.submit(std::move(change), [this, id](const Verdict& verdict) {
+      collecting_.erase(id);
+      if (verdict.status == 204) ++collected_;
+    });
+  }
+}
+
+void Registrar::count(const CounterSink& sink) const {
+  sink("nmos_nodes_collected", collected_);
+  dispatcher_.count(sink);
+}
+
+std::optional<registry::Relay> Registrar::check(const RouteRequest& route) const {
+  return check_order(ledger_, resources_, route, context_.time());
+}
+
+std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& name) const {
+  const Record receiver = ledger_.named(Kind::receiver, name);
+  if (!receiver) return std::nullopt;
+  pb::ThirdPartyTarget target;
+  target.set_id(receiver->id());
+  for (const stored::Order& order : receiver->routing().waiting()) {
+    target.add_salvos(order.salvo());
+    target.add_names(order.name());
+  }
+  if (const stored::Order& handed_over = receiver->routing().delivered(); handed_over.salvo() != 0) {
+    target.add_salvos(handed_over.salvo());
+    target.add_names(handed_over.name());
+  }
+  return target;
+}
+
+ListThirdParties Registrar::freeze_destinations() {
+  if (ledger_.size() == 0) return nullptr;
+  return [&plant = *context_.shared_plant, edition = keep_alive(context_.plant),
+          records = ledger_.freeze().records,
+          now = context_.time()] { return list_receivers(plant, records, now); };
+}
+
+}  // namespace fabric::nmos

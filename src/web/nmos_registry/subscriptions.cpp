@@ -1,0 +1,152 @@
+#include "web/nmos_registry/subscriptions.h"
+
+#include <fmt/core.h>
+
+#include "web/api/json_text.h"
+#include "web/api/router.h"
+#include "web/nmos_registry/field.h"
+
+namespace fabric::nmos {
+namespace {
+
+constexpr std::size_t kMaxSubscriptions = 1024;
+constexpr std::size_t kMaxSockets = 128;
+constexpr std::size_t kMaxTermsBytes = 16 << 10;
+constexpr std::size_t kGrainBytes = 4 << 20;
+constexpr std::int64_t kLongestPeriodMs = 3'600'000;
+constexpr auto kUnusedLife = 30s;
+constexpr auto kLookAgain = 5ms;
+
+}  // namespace
+
+void Subscriber::note(const ItemPtr& before, const ItemPtr& after) {
+  const std::string& id = (after ? after : before)->record->id();
+  const auto known = by_id_.find(id);
+  if (known == by_id_.end()) {
+    const auto change = changes_.insert(changes_.end(), {id, before, after});
+    by_id_.emplace(change->id, change);
+    return;
+  }
+  const auto change = known->second;
+  if (change->before == change->after) change->before = after;  // the client has yet to see it at all
+  change->after = after;
+  if (change->before || change->after) return;
+  by_id_.erase(known);
+  changes_.erase(change);
+}
+
+void Subscriber::send(std::string grain, Minor minor, Ticks::time_point next) {
+  for (; !changes_.empty() && grain.size() < kGrainBytes; changes_.pop_front()) {
+    const Change& change = changes_.front();
+    grain.append(R"({"path":")").append(change.id) += '"';
+    if (change.before) change.before->append_to(grain += R"(,"pre":)", minor);
+    if (change.after) change.after->append_to(grain += R"(,"post":)", minor);
+    grain += "},";
+    by_id_.erase(change.id);
+  }
+  grain.pop_back();
+  const auto message = std::make_shared<const std::string>(std::move(grain += "]}}"));
+  sent_ = message;
+  next_ = next;
+  if (!stream_->send(message)) stream_.reset();
+}
+
+Terms read_terms(std::string_view body, Minor minor, bool secure) {
+  if (body.size() > kMaxTermsBytes) throw api::BadRequest("a subscription may have 16 KiB at most", 413);
+  const boost::json::value parsed = api::parse_json(body);
+  const Field root(parsed, "the body");
+  const std::string_view path = root["resource_path"].text();
+  const auto kind = path.starts_with('/') ? kind_of_plural(path.substr(1)) : std::nullopt;
+  root["resource_path"].require(kind.has_value(), "such as /receivers");
+  const std::int64_t period = root["max_update_rate_ms"].integer();
+  root["max_update_rate_ms"].require(period >= 0 && period <= kLongestPeriodMs, "from 0 to an hour");
+  if (const auto asked = root.find("secure"))
+    asked->require(asked->flag() == secure, "as secure as this API is");
+  if (const auto asked = root.find("authorization")) asked->require(!asked->flag(), "false");
+  const bool persist = root["persist"].flag();
+  return {.query = read_params(kind.value_or(Kind::node), minor, root["params"].object()),
+          .asked = {{"resource_path", path},
+                    {"params", root["params"].object()},
+                    {"persist", persist},
+                    {"max_update_rate_ms", period}},
+          .period = std::chrono::milliseconds(period),
+          .persist = persist};
+}
+
+std::pair<const Subscriptions::Entry*, bool> Subscriptions::add(Terms terms, Ticks::time_point now) {
+  for (Entry& entry : entries_) {
+    if (entry.terms.query.minor != terms.query.minor || entry.terms.asked != terms.asked) continue;
+    entry.wanted = now;
+    return {&entry, false};
+  }
+  if (entries_.size() == kMaxSubscriptions) return {nullptr, false};
+  entries_.push_back({name_uuid(source_id_ + std::to_string(++made_)), std::move(terms), now});
+  return {&entries_.back(), true};
+}
+
+void Subscriptions::remove(const std::string& id) {
+  entries_.remove_if([&](const Entry& entry) { return entry.id == id; });
+}
+
+const Subscriptions::Entry* Subscriptions::find(const std::string& id, Minor minor) const {
+  const auto found = std::ranges::find(entries_, id, &Entry::id);
+  return found == entries_.end() || found->terms.query.minor != minor ? nullptr : &*found;
+}
+
+bool Subscriptions::has_room_for_socket() const {
+  std::size_t sockets = 0;
+  for (const Entry& entry : entries_) sockets += entry.subscribers.size();
+  return sockets < kMaxSockets;
+}
+
+void Subscriptions::connect(const std::string& id, Subscriber subscriber, const Index& index) {
+  const auto entry = std::ranges::find(entries_, id, &Entry::id);
+  if (entry == entries_.end() || !has_room_for_socket()) return;
+  Subscriber& added = entry->subscribers.emplace_back(std::move(subscriber));
+  for (const auto& [stamp, item] : index.all(entry->terms.query.kind)) {
+    if (item->fits(entry->terms.query)) added.note(item, item);
+  }
+}
+
+void Subscriptions::hang_up() {
+  for (Entry& entry : entries_) entry.subscribers.clear();
+}
+
+// Entering or leaving a filter looks like being added or removed.
+void Subscriptions::on_change(const ItemPtr& before, const ItemPtr& after) {
+  for (Entry& entry : entries_) {
+    const Query& query = entry.terms.query;
+    if (entry.subscribers.empty() || query.kind != kind_of(*(after ? after : before)->record)) continue;
+    const ItemPtr was = before && before->fits(query) ? before : nullptr;
+    const ItemPtr is = after && after->fits(query) ? after : nullptr;
+    if (!was && !is) continue;
+    for (Subscriber& subscriber : entry.subscribers) subscriber.note(was, is);
+  }
+}
+
+std::optional<Ticks::time_point> Subscriptions::flush(Ticks::time_point now, Stamp clock) {
+  bool waiting = false;
+  for (Entry& entry : entries_) {
+    if (!entry.subscribers.empty()) entry.wanted = now;
+    entry.subscribers.remove_if([](const Subscriber& subscriber) { return subscriber.closed(); });
+    for (Subscriber& subscriber : entry.subscribers) {
+      if (subscriber.ready(now))
+        subscriber.send(open_grain(entry, clock), entry.terms.query.minor, now + entry.terms.period);
+      waiting = waiting || subscriber.waiting();
+    }
+  }
+  entries_.remove_if(
+      [now](const Entry& entry) { return !entry.terms.persist && now - entry.wanted > kUnusedLife; });
+  if (entries_.empty()) return std::nullopt;
+  return now + (waiting ? kLookAgain : 1000ms);
+}
+
+std::string Subscriptions::open_grain(const Entry& entry, Stamp clock) const {
+  return fmt::format(
+      R"({{"grain_type":"event","source_id":"{0}","flow_id":"{1}","origin_timestamp":"{2}","sync_timestamp":"{2}",)"
+      R"("creation_timestamp":"{2}","rate":{{"numerator":0,"denominator":1}},"duration":{{"numerator":0,"denominator":1}},)"
+      R"("grain":{{"type":"urn:x-nmos:format:data.event","topic":"/{3}/","data":[)",
+      source_id_, entry.id, tai_text(PlantTime{Nanos{clock}}), plural(entry.terms.query.kind));
+}
+
+}  // namespace fabric::nmos

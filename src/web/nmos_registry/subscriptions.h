@@ -1,0 +1,91 @@
+// WebSocket subscriptions. They belong to one replica, as their sockets do.
+#pragma once
+
+#include <list>
+
+#include "base/io/web.h"
+#include "web/nmos_registry/index.h"
+
+namespace fabric::nmos {
+
+using Ticks = std::chrono::steady_clock;
+
+// One socket. It is sent a grain only when the last has left. Meanwhile changes to one resource merge, so a
+// client may be as slow as it likes, and never costs more than one entry a resource.
+class Subscriber {
+ public:
+  // The socket is open while `open` lives.
+  Subscriber(std::shared_ptr<web::Stream> stream, std::weak_ptr<void> open)
+      : stream_(std::move(stream)), open_(std::move(open)) {}
+
+  // Equal for the first sync.
+  void note(const ItemPtr& before, const ItemPtr& after);
+
+  bool closed() const { return !stream_ || open_.expired(); }
+  bool waiting() const { return !changes_.empty(); }
+  std::size_t backlog() const { return changes_.size(); }
+  bool ready(Ticks::time_point now) const { return waiting() && now >= next_ && sent_.expired(); }
+
+  // `grain` lacks only its data and closing brackets.
+  void send(std::string grain, Minor minor, Ticks::time_point next);
+
+ private:
+  struct Change {
+    std::string id;
+    ItemPtr before;
+    ItemPtr after;
+  };
+
+  std::shared_ptr<web::Stream> stream_;
+  std::weak_ptr<void> open_;
+  std::weak_ptr<const std::string> sent_;
+  Ticks::time_point next_;
+  std::list<Change> changes_;
+  std::unordered_map<std::string_view, std::list<Change>::iterator> by_id_;
+};
+
+struct Terms {
+  Query query;
+  boost::json::object asked;  // resource_path, params, persist and max_update_rate_ms
+  std::chrono::milliseconds period{0};
+  bool persist = false;
+};
+
+// From the body of POST /subscriptions. Throws api::BadRequest.
+Terms read_terms(std::string_view body, Minor minor, bool secure);
+
+class Subscriptions {
+ public:
+  struct Entry {
+    std::string id;
+    Terms terms;
+    Ticks::time_point wanted;  // one that does not persist goes a while after this, unless it has sockets
+    std::list<Subscriber> subscribers;
+  };
+
+  explicit Subscriptions(std::uint64_t seed) : source_id_(name_uuid(std::to_string(seed))) {}
+
+  // An equal one is used again. Null at the limit.
+  std::pair<const Entry*, bool> add(Terms terms, Ticks::time_point now);
+  void remove(const std::string& id);
+  const Entry* find(const std::string& id, Minor minor) const;
+  const std::list<Entry>& all() const { return entries_; }
+
+  bool has_room_for_socket() const;
+  void connect(const std::string& id, Subscriber subscriber, const Index& index);
+  void hang_up();
+
+  void on_change(const ItemPtr& before, const ItemPtr& after);
+
+  // Sends what is due, and returns when to call again.
+  std::optional<Ticks::time_point> flush(Ticks::time_point now, Stamp clock);
+
+ private:
+  std::string open_grain(const Entry& entry, Stamp clock) const;
+
+  const std::string source_id_;
+  std::list<Entry> entries_;
+  std::uint64_t made_ = 0;
+};
+
+}  // namespace fabric::nmos

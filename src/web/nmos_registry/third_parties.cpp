@@ -1,0 +1,174 @@
+#include "web/nmos_registry/third_parties.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/json.hpp>
+#include <boost/url/parse.hpp>
+
+#include "plant/networks.h"
+
+namespace fabric::nmos {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kMaxOrders = 16;
+
+struct Refused : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// A receiver has one level, which is named after its essence. Null disconnects it.
+std::string wanted_source(const std::string& asked, const std::string& level) {
+  json::error_code error;
+  const json::value route = json::parse(asked, error);
+  if (!route.is_object()) throw Refused("the route cannot be read");
+  const json::value* source = nullptr;
+  for (const auto& [key, name] : route.get_object()) {
+    if (key == level || (key == "source" && source == nullptr)) source = &name;
+    if (key != level && key != "source" && key != "destination" && !name.is_null())
+      throw Refused(fmt::format("the receiver takes {} only", level));
+  }
+  if (source == nullptr) throw Refused(fmt::format("the route names no source or {}", level));
+  if (*source == "") throw Refused("the source's name is empty");
+  return source->is_string() ? std::string(source->get_string()) : "";
+}
+
+// A device would refuse it only when it is handed over, and seldom says why.
+void check_media_type(const stored::Resource& receiver, std::string_view offered, const std::string& source) {
+  const auto& taken = receiver.media_types();
+  if (taken.empty() ||
+      std::ranges::any_of(taken, [&](const auto& type) { return boost::iequals(type, offered); }))
+    return;
+  throw Refused(
+      fmt::format("\"{}\" sends {}, but the receiver takes {}", source, offered, fmt::join(taken, ", ")));
+}
+
+// "cam1" stands for its first flow of that essence, and "cam1:audio2" for that level.
+bool choose_own_sender(const Resources& resources, const stored::Resource& receiver, stored::Order& order) {
+  const std::string& essence = receiver.essence();
+  const Plant& plant = resources.plant();
+  const std::string& name = order.source();
+  const std::size_t colon = plant.source_ids.contains(name) ? std::string::npos : name.rfind(':');
+  const auto source = plant.source_ids.find(name.substr(0, colon));
+  if (source == plant.source_ids.end()) return false;
+  for (const FlowId flow : plant.sources[source->second].flows) {
+    const std::string& level = plant.flows[flow].level;
+    if (!level.starts_with(essence) || (colon != std::string::npos && level != name.substr(colon + 1)))
+      continue;
+    check_media_type(receiver, media_type(plant.flows[flow].format), name);
+    order.set_sender(resources.sender_id(flow));
+    order.set_manifest(resources.manifest_href(flow));
+    order.set_own_sender(true);
+    return true;
+  }
+  throw Refused(fmt::format("\"{}\" sends no {}", name, essence));
+}
+
+void choose_registered_sender(const Plant& plant, const Ledger& ledger, const stored::Resource& receiver,
+                              stored::Order& order) {
+  const std::string& essence = receiver.essence();
+  const Record sender = ledger.named(Kind::sender, order.source());
+  if (!sender)
+    throw Refused(fmt::format("no source, and no one registered sender, is called \"{}\"", order.source()));
+  const Record flow = ledger.find(sender->peer());
+  if (!sender->rtp() || !flow || flow->essence() != essence)
+    throw Refused(fmt::format("\"{}\" sends no {} over RTP", order.source(), essence));
+  if (sender->hrefs_size() == 0 || !may_call(plant, sender->hrefs(0)))
+    throw Refused(fmt::format("\"{}\" has no manifest_href within allowed_networks", order.source()));
+  for (const std::string& offered : flow->media_types()) check_media_type(receiver, offered, order.source());
+  order.set_sender(sender->id());
+  order.set_manifest(sender->hrefs(0));
+}
+
+// A device holds one scheduled activation, so a take must follow any that it may have been handed.
+PlantTime earliest_for(const stored::Routing& routing, PlantTime now) {
+  PlantTime free = std::max(now, PlantTime{Nanos{routing.delivered().time()}});
+  for (const stored::Order& order : routing.waiting()) {
+    const PlantTime time{Nanos{order.time()}};
+    if (time < free + registry::kRelayLead + kDeliveryTime) free = std::max(free, time);
+  }
+  return free + kDeliveryTime;
+}
+
+registry::Relay make_order(const Ledger& ledger, const Resources& resources, const stored::Resource& receiver,
+                           const RouteRequest& route, PlantTime now) {
+  if (!receiver.rtp()) throw Refused("the receiver does not take RTP");
+  if (connection_api(resources.plant(), ledger, receiver).empty())
+    throw Refused("its device has no IS-05 Connection API at an address within allowed_networks");
+  if (receiver.routing().waiting_size() >= kMaxOrders)
+    throw Refused(fmt::format("the destination already has {} takes waiting", kMaxOrders));
+  stored::Order order;
+  order.set_receiver(receiver.id());
+  order.set_name(route.name);
+  order.set_source(wanted_source(route.asked, receiver.essence()));
+  if (!order.source().empty() && !choose_own_sender(resources, receiver, order))
+    choose_registered_sender(resources.plant(), ledger, receiver, order);
+  return {.earliest = earliest_for(receiver.routing(), now),
+          .order = order.SerializeAsString(),
+          .id = receiver.id()};
+}
+
+}  // namespace
+
+bool may_call(const Plant& plant, std::string_view href) {
+  const auto url = boost::urls::parse_absolute_uri(href);
+  return url && (url->scheme() == "http" || url->scheme() == "https") && !url->has_userinfo() &&
+         url->host_type() == boost::urls::host_type::ipv4 && may_reach(plant, url->host_address());
+}
+
+std::string connection_api(const Plant& plant, const Ledger& ledger, const stored::Resource& receiver) {
+  const Record device = ledger.find(receiver.parent());
+  for (const std::string& href : device->hrefs()) {
+    if (may_call(plant, href) && href.find('?') == std::string::npos)
+      return href.ends_with('/') ? href : href + '/';
+  }
+  return "";
+}
+
+std::optional<registry::Relay> check_order(const Ledger& ledger, const Resources& resources,
+                                           const RouteRequest& route, PlantTime now) try {
+  const Record receiver = ledger.named(Kind::receiver, route.name);
+  if (!receiver) return std::nullopt;
+  return make_order(ledger, resources, *receiver, route, now);
+} catch (const Refused& refused) {
+  return registry::Relay{.refusal = refused.what()};
+}
+
+std::vector<ThirdParty> list_receivers(const Plant& plant, const registry::Paged<Record>& records,
+                                       PlantTime now) {
+  std::unordered_map<std::string_view, const stored::Resource*> by_id;
+  std::unordered_map<std::string_view, int> labels;
+  std::vector<const stored::Resource*> receivers;
+  for (std::size_t i = 0; i < records.size(); ++i) {
+    if (!records[i]) continue;
+    by_id[records[i]->id()] = records[i].get();
+    if (kind_of(*records[i]) != Kind::receiver) continue;
+    ++labels[records[i]->label()];
+    if (records[i]->rtp() && records[i]->essence() != "mux") receivers.push_back(records[i].get());
+  }
+  std::ranges::sort(receivers, {}, &stored::Resource::created);
+
+  std::vector<ThirdParty> rows;
+  for (const stored::Resource* receiver : receivers) {
+    const std::string& label = receiver->label();
+    const stored::Routing& routing = receiver->routing();
+    const stored::Order* wanted = &routing.delivered();
+    for (const stored::Order& order : routing.waiting()) {
+      if (PlantTime{Nanos{order.time()}} <= now + kDeliveryTime) wanted = &order;
+    }
+    const bool nameable = !label.empty() && labels[label] == 1 && !plant.destination_ids.contains(label);
+    rows.push_back({.name = nameable ? label : receiver->id(),
+                    .id = receiver->id(),
+                    .node = by_id.at(by_id.at(receiver->parent())->parent())->label(),
+                    .level = receiver->essence(),
+                    .wanted = wanted->source(),
+                    .active = receiver->peer() == routing.delivered().sender() ? routing.delivered().source()
+                                                                               : receiver->peer(),
+                    .alarm = routing.alarm()});
+  }
+  return rows;
+}
+
+}  // namespace fabric::nmos

@@ -1,0 +1,90 @@
+#include "web/replant/editions.h"
+
+#include <spdlog/spdlog.h>
+
+#include "plant/change.h"
+
+namespace fabric::replant {
+
+Editions::Editions(const Plant& first, ProcessId self, Io& io, Hooks hooks)
+    : self_(self), io_(io), hooks_(std::move(hooks)), latest_(std::shared_ptr<void>(), &first) {}
+
+std::shared_ptr<const Plant> Editions::latest() const {
+  const std::lock_guard lock(mutex_);
+  return latest_;
+}
+
+void Editions::offer(std::string record) {
+  if (std::exchange(busy_, true)) return;
+  const auto built = std::make_shared<Built>();
+  io_.aside([this, built, record = std::move(record)] { *built = build(record); },
+            [this, built](LocalTime now) {
+              busy_ = false;
+              take_up(now, std::move(*built));
+            });
+}
+
+void Editions::adopt(LocalTime now, const std::string& record) { take_up(now, build(record)); }
+
+Editions::Built Editions::build(const std::string& record) const try {
+  const std::shared_ptr<const Plant> running = latest();
+  const std::vector<std::uint64_t> digests = digests_in(record);
+  if (digests.size() <= running->edition.digests.size()) return {};  // every replica offers it
+  if (!follows(digests, running->edition))
+    return {.failure = "this process was started from a plant file that the plant never ran"};
+  const std::shared_ptr<Plant> plant = read_record(record, running->edition.seed);
+  if (hooks_.finish) hooks_.finish(*plant);
+  if (steps_.prepare) steps_.prepare(*plant);
+  return {plant};
+} catch (const std::exception& error) {
+  return {.failure = error.what()};
+}
+
+void Editions::take_up(LocalTime now, Built built) {
+  const bool removed = built.plant && built.plant->processes[self_].removed;
+  try {
+    if (built.plant && !removed) io_.replant(*built.plant);
+  } catch (const std::exception& error) {
+    built = {.failure = error.what()};
+  }
+  if (!built.failure.empty() && std::exchange(last_failure_, built.failure) != built.failure)
+    spdlog::error("cannot take up the changed plant: {}", built.failure);
+  if (!built.plant) return;
+
+  if (hooks_.keep) io_.aside([this, plant = built.plant] { keep(*plant); }, {});
+  if (removed) {
+    busy_ = true;
+    spdlog::info("edition {} of the plant removes this process", built.plant->edition.number());
+    if (hooks_.on_removed) hooks_.on_removed();
+    return;
+  }
+  steps_.take_up(now, *built.plant);
+  spdlog::info("runs edition {} of the plant", built.plant->edition.number());
+  {
+    const std::lock_guard lock(mutex_);
+    latest_.swap(built.plant);
+  }
+  clear_away(std::move(built.plant));
+}
+
+// Without it a restart begins with an earlier edition, and is then offered this one again.
+void Editions::keep(const Plant& plant) const try {
+  hooks_.keep(plant);
+} catch (const std::exception& error) {
+  spdlog::warn("cannot keep the changed plant on disk: {}", error.what());
+}
+
+// Freeing a large plant takes milliseconds, as does unmapping a large ring.
+void Editions::clear_away(std::shared_ptr<const Plant> before) {
+  io_.aside(
+      [this, before = std::move(before), after = latest_] {
+        for (const DestinationId id : before->processes[self_].destinations) {
+          if (after->destinations[id].removed && id >= after->edition.first.destinations)
+            io_.drop_added_ring(id);
+        }
+      },
+      {});
+  if (hooks_.tidy) io_.aside(hooks_.tidy, {});
+}
+
+}  // namespace fabric::replant

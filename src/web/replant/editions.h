@@ -1,0 +1,73 @@
+// The editions of the plant that one process runs, one after another.
+#pragma once
+
+#include <mutex>
+
+#include "base/io/io.h"
+#include "base/io/web.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace fabric::replant {
+
+// What a runtime adds to each change. Any may be unset.
+struct Hooks {
+  std::function<void(Plant&)> finish;      // before anything else sees the edition
+  std::function<void(const Plant&)> keep;  // off the machine's thread, once it is known to be in the log
+  std::function<void()> tidy;              // off it too, once the edition before is let go
+  std::function<void()> on_removed;        // this process is no longer in the plant
+
+  // For a replica, off its thread: why the processes of `next` could not run, or nothing.
+  std::function<std::string(const Plant& running, const Plant& next)> vet;
+};
+
+// All but `latest` run on the machine's thread.
+class Editions {
+ public:
+  // What a role does with an edition. `prepare` is for slow work, and may throw. `take_up` may not.
+  struct Steps {
+    std::function<void(const Plant&)> prepare;
+    std::function<void(LocalTime now, const Plant&)> take_up;
+  };
+
+  // `first` must outlive the process.
+  Editions(const Plant& first, ProcessId self, Io& io, Hooks hooks);
+
+  void follow_with(Steps steps) { steps_ = std::move(steps); }
+
+  // Takes the edition up, if it follows this one. `offer` builds it off the machine's thread. One that fails
+  // is logged, and may be offered again.
+  void offer(std::string record);
+  void adopt(LocalTime now, const std::string& record);
+
+  std::shared_ptr<const Plant> latest() const;
+
+ private:
+  struct Built {
+    std::shared_ptr<const Plant> plant;
+    std::string failure;
+  };
+
+  Built build(const std::string& record) const;
+  void take_up(LocalTime now, Built built);
+  void keep(const Plant& plant) const;
+  void clear_away(std::shared_ptr<const Plant> before);
+
+  ProcessId self_;
+  Io& io_;
+  Hooks hooks_;
+  Steps steps_;
+  mutable std::mutex mutex_;  // for others to read the next
+  std::shared_ptr<const Plant> latest_;
+  bool busy_ = false;  // for good, once this process is removed
+  std::string last_failure_;
+};
+
+// A handler that `make` builds afresh for each edition, at its first request. A reading that the next edition
+// overtakes is begun again, on `context` if there is one, so that no reply mixes two.
+web::Handler per_edition(const Editions& editions, boost::asio::io_context* context,
+                         std::function<web::Handler(const Plant&)> make);
+
+}  // namespace fabric::replant

@@ -1,0 +1,73 @@
+#include "web/replant/proposal.h"
+
+#include <fmt/format.h>
+
+#include "clock/assumptions.h"
+#include "control/catalog.h"
+#include "plant/change.h"
+#include "plant/describe.h"
+#include "registry/core/removals.h"
+#include "registry/diagnosis/change.h"
+#include "web/nmos_node/keys.h"
+
+namespace fabric::replant {
+namespace {
+
+constexpr std::size_t kMaxCatalogBytes = log::kMaxEntryBytes - 65'536;
+
+std::vector<std::string> restart_causes(const Plant& running, const Plant& next) {
+  std::vector<std::string> causes = needs_restart(running, next);
+  const clock::Assumptions assumed(running);
+  const clock::Assumptions needed(next);
+  if (needed.drift > assumed.drift || needed.wander > assumed.wander)
+    causes.emplace_back("an added clock drifts or wanders more than the running clocks allow for");
+  for (std::string& cause : causes) cause += ", which needs a restart of the whole plant";
+  return causes;
+}
+
+// Such a stream leaves the fabric without passing any destination.
+std::string sender_in_use(const Plant& running, const Plant& next, const Situation& now) {
+  for (const FlowId flow : delta(running.flows, next.flows).removed) {
+    const auto settings = now.settings.find(running.flows[flow].node);
+    if (settings == now.settings.end()) continue;
+    if (nmos_node::latest_connection(find_setting(settings->second, nmos_node::sender_key(running, flow)))
+            .enabled())
+      return fmt::format("{} is in use: its IS-05 sender is enabled", describe_flow(running, flow));
+  }
+  return {};
+}
+
+}  // namespace
+
+Proposal propose(const Plant& running, const Situation& now, const PlantText& text, bool force,
+                 const Hooks& hooks) {
+  const pb::Catalog before = make_catalog(running);
+  Proposal proposal{.edition = running.edition.number(), .running_catalog = catalog_digest(before)};
+  const auto next = next_edition(running, first_catalog_digest(running), text, now.status->time());
+  if (next->edition.digests.back() == running.edition.digests.back()) return proposal;
+
+  ++proposal.edition;
+  proposal.differences = differences(running, *next);
+  proposal.objections = restart_causes(running, *next);
+  if (!proposal.objections.empty()) return proposal;
+  const auto object = [&](const std::string& cause) {
+    if (!cause.empty()) proposal.objections.push_back(cause);
+  };
+
+  const pb::Catalog after = make_catalog(*next);
+  const registry::InUse use =
+      registry::removals_in_use(before, after, now.status->contents().timelines, force);
+  const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
+  object(use.cause);
+  if (!force) object(sender_in_use(running, *next, now));
+  object(harm.objection);
+  if (hooks.vet) object(hooks.vet(running, *next));
+  if (after.ByteSizeLong() > kMaxCatalogBytes)
+    object("the plant file and its names are too large for the registry to store");
+  proposal.unprotected = harm.unprotected;
+  proposal.settling = use.settling && proposal.objections.size() == 1;
+  if (proposal.objections.empty()) proposal.catalog = after.SerializeAsString();
+  return proposal;
+}
+
+}  // namespace fabric::replant

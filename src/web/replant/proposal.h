@@ -1,0 +1,33 @@
+// An edited plant file, judged against the plant as it runs now. Too slow for a replica's own thread.
+#pragma once
+
+#include "registry/core/status.h"
+#include "web/replant/editions.h"
+#include "web/replant/summary.h"
+
+namespace fabric::replant {
+
+// What one replica knew at one moment.
+struct Situation {
+  std::shared_ptr<const StatusSnapshot> status;
+  std::vector<std::int64_t> links_up;
+  std::map<ProcessId, SettingsByKey> settings;  // by node
+};
+
+struct Proposal {
+  std::uint32_t edition = 0;  // that the plant would then run
+  std::vector<Difference> differences;
+  std::vector<std::string> objections;
+  bool settling = false;        // the only objection will pass in a moment
+  std::size_t unprotected = 0;  // destinations that would be left on one plane
+
+  std::uint64_t running_catalog = 0;
+  std::string catalog;  // for the log; empty if the file says nothing new, or is objected to
+};
+
+// `force` is as for removals_in_use, and stops IS-05 senders too. Throws PlantError for a mistake in the
+// file.
+Proposal propose(const Plant& running, const Situation& now, const PlantText& text, bool force,
+                 const Hooks& hooks);
+
+}  // namespace fabric::replant

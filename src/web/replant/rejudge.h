@@ -1,0 +1,10 @@
+// The leader's second look at a drain or a change to the plant, for the takes that came after its replica's.
+#pragma once
+
+#include "registry/core/registry.h"
+
+namespace fabric::replant {
+
+void rejudge_changes(Registry& registry, Io& io, LocalTime now);
+
+}  // namespace fabric::replant

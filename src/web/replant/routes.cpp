@@ -1,0 +1,164 @@
+#include "web/replant/routes.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "plant/record.h"
+#include "web/api/fields.h"
+#include "web/api/plant_text.h"
+#include "web/api/words.h"
+#include "web/http/error.h"
+#include "web/replant/proposal.h"
+
+namespace fabric::replant {
+namespace {
+
+using api::Call;
+using api::Front;
+using api::JsonText;
+
+constexpr std::string_view kKeys[] = {"id", "toml", "file_name", "files", "dry_run", "force"};
+
+struct Order {
+  SalvoRequest request;
+  PlantText text;
+};
+
+Order read_order(const Call& call, const api::Names& names) {
+  auto [request, body] = api::read_body(call, names, Verb::replant, kKeys);
+  const auto* toml = body.if_contains("toml");
+  if (toml == nullptr) throw api::BadRequest("\"toml\" is missing");
+  const auto content = [](std::string_view key, const boost::json::value& value) {
+    if (!value.is_string()) api::wrong_type(api::quote(key), "a string", value);
+    return std::string(value.get_string());
+  };
+  PlantText text{"plant.toml", content("toml", *toml)};
+  if (const auto* name = body.if_contains("file_name")) text.file_name = api::read_text("file_name", *name);
+  if (const auto* files = body.if_contains("files")) {
+    if (!files->is_object()) api::wrong_type("\"files\"", "an object", *files);
+    for (const auto& [name, value] : files->get_object()) text.files[name] = content(name, value);
+  }
+  return {std::move(request), std::move(text)};
+}
+
+web::Response write_outcome(const SalvoResult& result, const Proposal& proposal, const api::Names& names) {
+  JsonText json;
+  api::write_heading(json.open('{'), result).key("rejected").number(0).key("routes").raw("[]");
+  json.key("edition").number(proposal.edition).key("changes").open('[');
+  for (const Difference& each : proposal.differences)
+    json.open('{')
+        .key("change")
+        .plain(each.change)
+        .key("kind")
+        .plain(each.kind)
+        .key("name")
+        .text(each.name)
+        .close('}');
+  json.close(']').key("objections").open('[');
+  for (const std::string& objection : proposal.objections) json.text(objection);
+  json.close(']').key("unprotected").number(static_cast<std::int64_t>(proposal.unprotected));
+  if (proposal.settling) json.key("settling").flag(true);
+  return json.close('}').finish(api::write_salvo(result, api::SalvoVerb::submit, names).status);
+}
+
+// A refusal goes through the log too, so that its id is decided once.
+void decide(const Front& front, SalvoRequest request, const StatusSnapshot& status, Proposal proposal,
+            const web::Reply& reply) {
+  Intent& intent = request.intent;
+  intent.subject = summarise(proposal.differences);
+  intent.note = fmt::to_string(fmt::join(proposal.objections, "; "));
+  intent.routes = std::move(proposal.catalog);
+  intent.revision = proposal.running_catalog;
+  intent.judged_at = status.revision();
+  SalvoCallback done = [names = front.names, proposal = std::move(proposal), reply](const auto& result) {
+    reply([names, proposal, result] { return write_outcome(*result, proposal, *names); });
+  };
+  if (!request.dry_run) {
+    return front.io.post(
+        [&registry = front.registry, request, done](LocalTime now) { registry.submit(now, request, done); });
+  }
+  SalvoResult result{.id = request.id, .outcome = Outcome::accepted, .reason = intent.note};
+  result.dry_run = true;
+  result.verb = Verb::replant;
+  result.subject = intent.subject;
+  if (!intent.note.empty())
+    std::tie(result.outcome, result.refusal) = std::pair(Outcome::rejected, Refusal::invalid);
+  done(std::make_shared<const SalvoResult>(std::move(result)));
+}
+
+Situation situation(const Front& front, std::shared_ptr<const StatusSnapshot> status) {
+  Situation now{std::move(status),
+                front.registry.annals().values_at(registry::Topic::link, PlantTime::max())};
+  for (const ProcessId id : present(front.names->plant().processes)) {
+    if (!front.registry.settings(id).empty()) now.settings[id] = front.registry.settings(id);
+  }
+  return now;
+}
+
+void change(const Front& front, const Hooks& hooks, const Call& call, const web::Reply& reply) {
+  front.with_status([front, hooks, order = read_order(call, *front.names), reply](auto status) {
+    if (status->contents().overtaken)
+      return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
+    if (!status->confirmed())
+      return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
+    front.in_background([front, hooks, order, reply, now = situation(front, status)] {
+      try {
+        decide(front, order.request, *now.status,
+               propose(front.names->plant(), now, order.text, order.request.force, hooks), reply);
+      } catch (const PlantError& error) {
+        reply(web::Ready{http::error_response(400, error.what())});
+      }
+    });
+  });
+}
+
+web::Response write_file(const Plant& plant) {
+  const PlantText& text = plant.edition.text;
+  JsonText json;
+  json.open('{').key("edition").number(plant.edition.number()).key("file_name").text(text.file_name);
+  json.key("toml").text(text.toml).key("files").raw(serialize(api::files_of(text)));
+  return json.key("record").plain(boost::algorithm::hex(record_of(plant))).close('}').finish();
+}
+
+void write_ids(JsonText& json, std::string_view key, const auto& table) {
+  json.key(key).open('[');
+  for (const auto& row : table) row.removed ? json.null() : json.text(row.name);
+  json.close(']');
+}
+
+web::Response write_edition(const Plant& plant, const StatusSnapshot& status) {
+  const std::uint32_t edition = plant.edition.number();
+  JsonText json;
+  json.open('{').key("edition").number(edition).key("made");
+  edition > 0 ? json.plain(api::time_text(plant.edition.made)) : json.null();
+  json.key("behind").open('[');
+  for (const ProcessId id : present(plant.processes)) {
+    if (id == status.contents().self || status.contents().testimony[id].edition >= edition) continue;
+    json.open('{')
+        .key("name")
+        .text(plant.processes[id].name)
+        .key("alive")
+        .flag(status.process(id).alive)
+        .close('}');
+  }
+  write_ids(json.close(']'), "sources", plant.sources);
+  write_ids(json, "destinations", plant.destinations);
+  return api::finish(json.close('}'), status);
+}
+
+}  // namespace
+
+void add_routes(api::Router& router, const Front& front, const Hooks& hooks) {
+  const Plant& plant = front.names->plant();
+  router.add({"POST", api::kPlantFilePath}, std::bind_front(change, front, hooks));
+  router.add({"GET", api::kPlantFilePath}, [&plant](const Call&, const web::Reply& reply) {
+    reply([&plant] { return write_file(plant); });
+  });
+  router.add({"GET", "/api/v1/plant/edition"}, [front, &plant](const Call&, const web::Reply& reply) {
+    front.show(std::bind_front(write_edition, std::cref(plant)), reply);
+  });
+}
+
+}  // namespace fabric::replant

@@ -1,0 +1,135 @@
+#include "web/sheet/sheet.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/json/value.hpp>
+
+#include "plant/level_names.h"
+#include "plant/names.h"
+#include "web/api/json_text.h"
+#include "web/sheet/cells.h"
+
+namespace fabric::sheet {
+namespace {
+
+namespace json = boost::json;
+
+constexpr char kSeparators[] = {',', ';', '\t', '|'};
+constexpr std::string_view kMainColumns[] = {"destination", "source", "video", "audio", "data"};
+constexpr std::string_view kRemarkColumns[] = {"note",   "notes",   "comment", "comments",
+                                               "remark", "remarks", "label",   "description"};
+
+[[noreturn]] void fail(std::size_t row_index, std::string_view cause) {
+  throw SheetError(fmt::format("row {}: {}", row_index + 1, cause));
+}
+
+// "Audio 2" is the key audio2, and "Audio 1" is audio.
+std::string key_of(std::string heading) {
+  boost::to_lower(heading, std::locale::classic());
+  std::erase_if(heading, [](char c) { return c == ' ' || c == '_' || c == '-'; });
+  return heading == "audio1" ? "audio" : heading;
+}
+
+Row keys_of(Row headings) {
+  for (std::string& heading : headings) heading = key_of(std::move(heading));
+  return headings;
+}
+
+bool names_source(std::string_view key) { return key == "source" || is_level(key); }
+
+bool is_header(const Row& row) {
+  const Row keys = keys_of(row);
+  return std::ranges::count(keys, "destination") > 0 && std::ranges::any_of(keys, names_source);
+}
+
+// A misspelt column that was skipped would leave an essence on its old source, so it is an error.
+Row checked_keys(const Row& headings, std::size_t index) {
+  Row keys = keys_of(headings);
+  for (std::size_t column = 0; column < keys.size(); ++column) {
+    const std::string& key = keys[column];
+    if (key.empty() || std::ranges::count(kRemarkColumns, key) > 0) continue;
+    if (key != "destination" && !names_source(key)) {
+      fail(index, unknown_name("column", headings[column], kMainColumns) +
+                      "; head a column \"notes\" to have it skipped");
+    }
+    if (std::ranges::count(keys, key) > 1) fail(index, fmt::format("two columns are headed \"{}\"", key));
+  }
+  return keys;
+}
+
+json::object read_route(const Row& keys, const Row& row, std::size_t index) {
+  json::object route;
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    const std::string& cell = row[column];
+    if (cell.empty()) continue;
+    if (column >= keys.size() || keys[column].empty()) {
+      fail(index, fmt::format("column {} has a value but no heading", column + 1));
+    }
+    const std::string& key = keys[column];
+    if (std::ranges::count(kRemarkColumns, key) > 0) continue;
+    if (!api::is_utf8(cell)) fail(index, "the text is not UTF-8; save the sheet as CSV UTF-8");
+    route[key] = key != "destination" && key_of(cell) == kNothing ? json::value() : json::value(cell);
+  }
+  return route;
+}
+
+Sheet read_table(const Table& table, std::size_t header) {
+  if (table.open_quote) fail(table.rows.size(), "a quotation mark is never closed");
+  const Row keys = checked_keys(table.rows[header], header);
+  Sheet sheet;
+  for (std::size_t index = header + 1; index < table.rows.size(); ++index) {
+    if (table.rows[index] == table.rows[header]) continue;
+    json::object route = read_route(keys, table.rows[index], index);
+    if (route.empty()) continue;
+    if (!route.contains("destination")) fail(index, "it has no destination");
+    if (route.size() == 1) {
+      fail(index, fmt::format("{} has no source; name one, write {} to disconnect it, or remove the row",
+                              api::quote(route.at("destination").get_string()), kNothing));
+    }
+    sheet.routes.emplace_back(std::move(route));
+    sheet.rows.push_back(index + 1);
+  }
+  if (sheet.routes.empty()) fail(header, "no routes follow the header");
+  return sheet;
+}
+
+std::string level_cell(const json::object& wanted, std::string_view level) {
+  const json::value* source = wanted.if_contains(level);
+  if (source == nullptr) return {};
+  return write_cell(source->is_null() ? kNothing : std::string_view(source->as_string()));
+}
+
+}  // namespace
+
+// The separator is the one under which a header appears.
+Sheet read_sheet(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos) {
+    throw SheetError("it is not UTF-8 text; save the sheet as CSV UTF-8");
+  }
+  for (const char separator : kSeparators) {
+    const Table table = split_cells(api::without_byte_order_mark(text), separator);
+    const auto header = std::ranges::find_if(table.rows, is_header);
+    if (header != table.rows.end()) return read_table(table, header - table.rows.begin());
+  }
+  throw SheetError(
+      "no row is a header: one must have \"destination\", and \"source\", \"video\", \"audio\" or \"data\"");
+}
+
+std::string write_sheet(const json::array& routes) {
+  std::vector<std::string_view> levels{"source"};
+  std::ranges::copy(kLevelNames, std::back_inserter(levels));
+  std::erase_if(levels, [&](std::string_view level) {
+    return std::ranges::none_of(routes,
+                                [&](const json::value& row) { return row.as_object().contains(level); });
+  });
+  std::string text = fmt::format("destination,{}\r\n", fmt::join(levels, ","));
+  for (const json::value& route : routes) {
+    text += write_cell(route.at("destination").as_string());
+    for (const std::string_view level : levels) text += ',' + level_cell(route.as_object(), level);
+    text += "\r\n";
+  }
+  return text;
+}
+
+}  // namespace fabric::sheet

@@ -1,0 +1,223 @@
+"""Replacing a replica, forced recovery, backup and restore, on a running plant of real processes."""
+import json
+import os
+import shutil
+import signal
+import subprocess
+import unittest
+from typing import Any
+
+from running_plant import ROOT, RunningPlant, wait_until
+
+REPLICAS = ("reg1", "reg2", "reg3")
+
+
+class Recovery(unittest.TestCase):
+    def setUp(self) -> None:
+        self.plant = RunningPlant()
+        self.addCleanup(self.plant.stop)
+        self.backup = str(self.plant.dir / "backup.json")
+
+    def run_fabric(self, code: int, *arguments: str, says: str = "") -> str:
+        run = self.plant.fabric(*arguments)
+        self.assertEqual(run.returncode, code, run.stdout + run.stderr)
+        self.assertIn(says, run.stdout + run.stderr)
+        return run.stdout
+
+    def log(self, name: str) -> Any:
+        try:
+            return self.plant.get("/api/v1/admin/log", url=self.plant.processes[name]["url"])
+        except ConnectionError:
+            return {}
+
+    def kill(self, *names: str, wipe: bool = False) -> None:
+        for name in names:
+            process = self.plant.processes[name]
+            os.kill(process["pid"], signal.SIGKILL)
+            wait_until(lambda: not self.log(name), f"{name} is gone")
+            if wipe:
+                shutil.rmtree(process["data_dir"])
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            child = subprocess.Popen(self.plant.processes[name]["argv"], stderr=subprocess.DEVNULL)
+            self.addCleanup(child.wait)
+            self.addCleanup(child.kill)
+            self.plant.processes[name]["pid"] = child.pid
+            wait_until(lambda: self.log(name), f"{name} answers")
+
+    def wait_for_all(self) -> None:
+        def caught_up() -> bool:
+            logs = [self.log(name) for name in REPLICAS]
+            return all(log["serving"] and log["epoch"] == logs[0]["epoch"] for log in logs)
+
+        wait_until(caught_up, "every replica serves")
+
+    def take(self, name: str, destination: str, source: str, **options: Any) -> None:
+        route = {"destination": destination, "source": source}
+        status, reply = self.plant.post({"id": name, "routes": [route], **options})
+        self.assertEqual(reply["outcome"], "accepted", reply)
+        if "frame" not in options:
+            self.plant.wait_for(destination, video=source)
+
+    def playing(self) -> dict[str, str]:
+        return {each["name"]: each["active"]["video"] for each in self.plant.get("/api/v1/destinations")}
+
+    def preview(self, *arguments: str) -> Any:
+        """Once the replica has locked its clock and heard from the nodes."""
+        plans: list[Any] = []
+
+        def known() -> bool:
+            plans.append(json.loads(self.plant.fabric(*arguments, "--json").stdout))
+            return "error" not in plans[-1] and all(row["now"] for row in plans[-1]["differences"])
+
+        wait_until(known, "there is a preview")
+        return plans[-1]
+
+    def test_a_dead_replica_is_replaced_by_an_empty_one(self) -> None:
+        self.wait_for_all()
+        self.kill("reg3", wipe=True)
+        self.take("first", "mon1", "cam2")
+        self.start("reg3")
+        self.wait_for_all()
+        self.kill("reg1")
+        self.plant.url = self.plant.processes["reg3"]["url"]
+        self.take("second", "mon2", "cam3")
+        self.assertEqual(self.plant.get("/api/v1/salvos/first")["outcome"], "accepted")
+
+    def test_only_a_replica_with_a_quorum_calls_a_name_unknown(self) -> None:
+        self.wait_for_all()
+        routes = [{"destination": "added", "source": "cam2"}]
+
+        def statuses() -> list[int]:
+            return [
+                self.plant.call("GET", "/api/v1/destinations/added")[0],
+                self.plant.call("POST", "/api/v1/nodes/added/drain", {"id": "d"})[0],
+                self.plant.call("PUT", "/api/v1/saved/x", {"id": "s", "routes": routes})[0],
+                self.plant.call("GET", "/api/v1/destinations/added/sdp")[0],
+                self.plant.call("PUT", "/api/v1/sources/added/audio-delay", {"delay": "1ms"})[0],
+                self.plant.call("DELETE", "/api/v1/inputs/added")[0],
+            ]
+
+        self.plant.url = self.plant.processes["reg1"]["url"]
+        self.assertEqual(statuses(), [404, 404, 400, 404, 404, 404])
+        self.kill("reg2", "reg3")
+        self.assertEqual(statuses(), [503] * 6)
+
+    def test_a_lagging_replica_recovers_alone_and_switches_nothing_back(self) -> None:
+        self.wait_for_all()
+        self.run_fabric(1, "recover", "--confirm", says="nothing to recover")
+        self.take("kept", "mon1", "cam2")
+        self.kill("reg1")
+        self.plant.url = self.plant.processes["reg2"]["url"]
+        self.take("lost", "mon2", "cam3")
+        self.kill("reg2", "reg3")
+        self.start("reg1")
+        self.plant.url = self.plant.processes["reg1"]["url"]
+
+        plan = self.preview("recover")
+        self.assertEqual((plan["log"]["awaited"], plan["differences"]), (["reg2", "reg3"], []))
+        self.run_fabric(0, "recover", says="May be lost")
+        self.assertFalse(self.log("reg1")["serving"])
+        self.run_fabric(0, "recover", "--confirm", says="reg1 leads epoch")
+        self.plant.wait_for("mon2", video="cam3")
+        self.take("alone", "mon3", "cam4")
+        self.assertEqual(self.plant.call("GET", "/api/v1/salvos/kept")[0], 200)
+        self.assertEqual(self.plant.call("GET", "/api/v1/salvos/lost")[0], 404)
+
+        self.start("reg2", "reg3")
+        self.wait_for_all()
+        self.kill("reg1")
+        self.plant.url = self.plant.processes["reg2"]["url"]
+        self.take("after", "mon4", "cam2")
+        self.assertEqual(list(self.playing().values())[:4], ["cam2", "cam3", "cam4", "cam2"])
+
+    def test_a_restore_shows_its_differences_and_waits_to_be_confirmed(self) -> None:
+        self.take("saved", "mon1", "cam2")
+        self.run_fabric(0, "backup", self.backup, says="5 routes")
+        self.take("later", "mon1", "cam3")
+        self.take("scheduled", "mon2", "cam4", frame=self.plant.get("/api/v1/plant")["frame"] + 90_000)
+
+        rows = self.preview("restore", self.backup)["differences"]
+        changes = [(row["destination"], row["now"]["video"], row["after"]["video"]) for row in rows]
+        self.assertEqual(changes, [("mon1", "cam3", "cam2")])
+        self.run_fabric(0, "restore", self.backup, says="Nothing has changed")
+        with open(self.backup, "rb") as file:
+            self.assertEqual(self.plant.call("POST", "/api/v1/admin/restore?confirm=7", file.read())[0], 409)
+        self.assertEqual((self.playing()["mon1"], self.log("reg1")["epoch"]), ("cam3", 0))
+
+        self.run_fabric(0, "restore", self.backup, "--confirm")
+        self.plant.wait_for("mon1", video="cam2")
+        self.wait_for_all()
+        self.assertEqual(self.plant.get("/api/v1/salvos/scheduled")["routes"][0]["state"], "cancelled")
+        self.take("after", "mon1", "cam4")
+
+    def test_replicas_that_all_come_back_empty_switch_nothing_until_told(self) -> None:
+        self.take("saved", "mon1", "cam2")
+        self.run_fabric(0, "backup", self.backup)
+        self.take("later", "mon1", "cam3")
+        self.kill(*REPLICAS, wipe=True)
+        self.start(*REPLICAS)
+        wait_until(
+            lambda: "fabric recover" in self.plant.get("/api/v1/destinations/mon1").get("reason", ""),
+            "status gives the cause",
+        )
+        self.run_fabric(4, "take", "mon1", "cam4", says="fabric recover")
+        self.assertEqual(self.playing()["mon1"], "cam3")
+        self.assertEqual(self.preview("recover")["differences"], [])
+        self.run_fabric(0, "restore", self.backup, "--confirm")
+        self.plant.wait_for("mon1", video="cam2")
+
+    def test_bad_backups_are_refused_or_their_bad_routes_named(self) -> None:
+        self.run_fabric(1, "backup", str(self.plant.dir / "missing/backup.json"), says="cannot write")
+        self.run_fabric(0, "backup", self.backup)
+        with open(self.backup) as file:
+            sound = file.read()
+        for text, code, says in (
+            (sound[:100], 1, "line 1"),
+            ('{"routes": []}', 1, "not a backup"),
+            (sound.replace('"fabric_backup":1', '"fabric_backup":2'), 1, "format 1"),
+            (sound.replace('"mon2"', '"gone"'), 0, 'unknown destination "gone"'),
+            ("\ufeff" + sound.replace("\n", "\r\n"), 0, "0 destinations to change"),
+        ):
+            with self.subTest(says), open(self.backup, "w") as file:
+                file.write(text)
+                file.flush()
+                self.run_fabric(code, "restore", self.backup, says=says)
+
+
+class KeptFolder(unittest.TestCase):
+    def test_format_1_still_opens(self) -> None:
+        folder = ROOT / "tests/app/cli/format-1"
+        plant = RunningPlant(folder / "plant.toml", stored=folder)
+        self.addCleanup(plant.stop)
+        plant.wait_for("mon1", video="cam2", audio="cam2")
+        plant.wait_for("mon2", video="cam1", audio="cam4")
+        plant.wait_for("mon3", video="cam1")
+        for name in ("in-the-snapshot", "breakaway", "rejected", "cancelled"):
+            state = plant.get(f"/api/v1/salvos/{name}")["routes"][0]["state"]
+            self.assertEqual(state, name if name in ("rejected", "cancelled") else "accepted")
+        resent = {"id": "undone", "routes": [{"destination": "mon1", "source": "cam3"}]}
+        self.assertEqual(plant.post(resent)[0], 200)
+        self.assertEqual(plant.wanted()["mon1"]["video"], "cam2")
+
+    def test_locks_saved_salvos_and_an_edition_of_0_2_0_still_open(self) -> None:
+        folder = ROOT / "tests/app/cli/stored-by-0.2.0"
+        plant = RunningPlant(folder / "plant.toml", stored=folder)
+        self.addCleanup(plant.stop)
+        plant.wait_for("mon1", video="cam2")
+        plant.wait_for("mon3", video="cam3")
+        plant.wait_for("mon4", video="cam5", audio="cam3")
+        self.assertEqual(plant.get("/api/v1/plant")["edition"], 1)
+        locks = [(each["destination"], each["owner"], each["reason"]) for each in plant.get("/api/v1/locks")]
+        self.assertEqual(locks, [("mon1", "ada", "in the snapshot"), ("mon4", "ada", "in the log")])
+        self.assertEqual(plant.get("/api/v1/salvos/cancelled")["routes"][0]["state"], "cancelled")
+        barred = plant.post({"id": "barred", "routes": [{"destination": "mon4", "source": "cam2"}]})[1]
+        self.assertEqual(barred["outcome"], "rejected")
+        for name, destination, source in (("early", "mon2", "cam4"), ("late", "mon3", "cam5")):
+            self.assertEqual(plant.fabric("fire", name).returncode, 0)
+            plant.wait_for(destination, video=source)
+
+
+if __name__ == "__main__":
+    unittest.main()

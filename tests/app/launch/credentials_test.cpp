@@ -1,0 +1,109 @@
+#include "host/security/credentials.h"
+
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/beast/core/detail/base64.hpp>
+
+#include "tests/app/launch/plant_fixture.h"
+
+namespace fabric {
+namespace {
+
+class Credentials : public SmallPlant {
+ protected:
+  void SetUp() override { ASSERT_EQ(finish(start({"credentials", plant_file, secrets})), 0); }
+
+  void act_as(const std::string& rank) {
+    access = {secrets / "authority.pem", security::read_secret(secrets / (rank + ".token"))};
+  }
+
+  const fs::path secrets = folder / "secrets";
+};
+
+TEST_F(Credentials, AreNeededToListenBeyondLoopback) {
+  const std::string text = boost::replace_first_copy(contents(plant_file), R"(name = "hub")",
+                                                     R"(name = "hub", address = "192.0.2.1")");
+  std::ofstream(plant_file) << text;
+  for (const Words& command :
+       {Words{"up", plant_file, "--dir", dir}, Words{"router", plant_file, "--dir", dir, "--name", "hub"}}) {
+    fs::remove(folder / "output");
+    EXPECT_EQ(finish(start(command)), 1);
+    EXPECT_THAT(output(), HasSubstr("hub would listen on 192.0.2.1, beyond loopback"));
+  }
+}
+
+TEST_F(Credentials, AreNeitherOverwrittenNorUsedFromAnOpenFolder) {
+  const std::string key = contents(secrets / "plant.key");
+  EXPECT_EQ(finish(start({"credentials", plant_file, secrets})), 1);
+  EXPECT_EQ(contents(secrets / "plant.key"), key);
+
+  fs::permissions(secrets, fs::perms::others_exec, fs::perm_options::add);
+  EXPECT_EQ(finish(up({"--credentials", secrets})), 1);
+  EXPECT_THAT(output(), HasSubstr("chmod 700"));
+}
+
+TEST_F(Credentials, EachTokenMayDoWhatItsRankAllows) {
+  write_plant("allow_faults = true");
+  play({"--credentials", secrets});
+  const web::Request read{"GET", "/metrics"};
+  const web::Request no_faults{"POST", "/debug/faults", "[]"};
+
+  EXPECT_EQ(ask("reg1", read).status, 0) << "the certificate is not trusted without its authority";
+  for (const std::string& token : {std::string(), std::string(64, 'a')}) {
+    access = {secrets / "authority.pem", token};
+    for (const char* name : {"reg1", "hub", "out"}) EXPECT_EQ(ask(name, read).status, 401);
+  }
+  act_as("viewer");
+  EXPECT_EQ(ask("hub", read).status, 200);
+  EXPECT_EQ(ask("reg1", take("cam2")).status, 403);
+  act_as("operator");
+  EXPECT_TRUE(switches_to("cam2"));
+  EXPECT_EQ(ask("hub", no_faults).status, 403);
+  EXPECT_EQ(ask("reg1", {"GET", "/api/v1/%61dmin/backup"}).status, 403);
+  EXPECT_EQ(ask("reg1", {"GET", "/./api/v1/admin/backup"}).status, 403);
+  act_as("admin");
+  EXPECT_EQ(ask("hub", no_faults).status, 200);
+
+  namespace base64 = boost::beast::detail::base64;
+  const std::string login = "anyone:" + std::exchange(access.token, "");
+  std::string encoded(base64::encoded_size(login.size()), '\0');
+  base64::encode(encoded.data(), login.data(), login.size());
+  EXPECT_EQ(ask("hub", {"GET", "/metrics", "", {{"authorization", "Basic " + encoded}}}).status, 200);
+
+  http::BlockingClient plain("http://127.0.0.1:" + std::to_string(base_port));
+  EXPECT_FALSE(plain.send(read).response);
+}
+
+TEST_F(Credentials, AListedDeviceMayRegisterWithoutATokenAndDoNothingElse) {
+  const web::Request registration{"GET", "/x-nmos/registration/v1.3/"};
+  access.authority_file = secrets / "authority.pem";
+  for (const std::string address : {"127.0.0.2", "127.0.0.1"}) {
+    std::ofstream(secrets / "devices.txt") << address << "\r\n";
+    boost::process::child& supervisor = play({"--credentials", secrets});
+    const int status = ask("reg1", registration).status;
+    EXPECT_NE(status, 0);
+    EXPECT_EQ(status == 401, address != "127.0.0.1");
+    EXPECT_EQ(ask("reg1", {"GET", "/x-nmos/query/v1.3/"}).status, 401);
+    EXPECT_EQ(ask("reg1", take("cam2")).status, 401);
+    finish(supervisor, SIGTERM);
+  }
+  std::ofstream(secrets / "devices.txt") << "camera.example";
+  EXPECT_EQ(finish(up({"--credentials", secrets})), 1);
+  EXPECT_THAT(output(), HasSubstr(R"("camera.example" is not an IPv4 address)"));
+}
+
+TEST_F(Credentials, NoSecretReachesThePlantsFolderOrTheTerminal) {
+  play({"--credentials", secrets});
+  act_as("operator");
+  ASSERT_TRUE(switches_to("cam2"));
+  std::string written = output();
+  for (const auto& entry : fs::recursive_directory_iterator(dir))
+    written += entry.is_directory() ? "" : contents(entry);
+  ASSERT_THAT(written, HasSubstr("--credentials"));
+  for (const char* file : {"link.key", "viewer.token", "operator.token", "admin.token"}) {
+    EXPECT_EQ(written.find(security::read_secret(secrets / file)), std::string::npos) << file;
+  }
+  EXPECT_EQ(written.find("PRIVATE KEY"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace fabric

@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/wire/trunk.h"
+#include "base/wire/video.h"
+
+namespace fabric::wire {
+namespace {
+
+using Buffer = std::vector<std::uint8_t>;
+
+TEST(Rtp, RoundTripsAHeaderWithAStampAndRefusesEveryTruncation) {
+  const Buffer stamp{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  Buffer bytes(rtp_header_bytes(stamp.size()) + 3, 7);
+  const std::size_t size = write_rtp_header(bytes.data(), {true, 97, 65535, 0xFFFFFFFE, 42}, stamp);
+  ASSERT_EQ(size, 28);
+  const RtpPacket packet = parse_rtp(bytes).value_or(RtpPacket{});
+  EXPECT_TRUE(packet.header.marker);
+  EXPECT_EQ(packet.header.payload_type, 97);
+  EXPECT_EQ(packet.header.sequence, 65535);
+  EXPECT_EQ(packet.header.timestamp, 0xFFFFFFFE);
+  EXPECT_EQ(packet.payload.size(), 3);
+  EXPECT_TRUE(std::ranges::equal(find_element(packet.elements, kStampElement), stamp));
+  EXPECT_TRUE(find_element(packet.elements, 2).empty());
+  for (std::size_t cut = 0; cut < size; ++cut) EXPECT_FALSE(parse_rtp(Bytes(bytes).first(cut)));
+}
+
+TEST(Rtp, ElementsEndAtAReservedIdButNotAtPadding) {
+  EXPECT_EQ(find_element(Buffer{0, 0, 0x10, 7}, 1).size(), 1);
+  EXPECT_TRUE(find_element(Buffer{0xF0, 0, 0x10, 7}, 1).empty());
+  EXPECT_TRUE(find_element(Buffer{0x01, 0, 0, 0x10, 7}, 1).empty());
+}
+
+TEST(Video, PacketsRebuildThePicture) {
+  for (const Format& format :
+       {Format{.width = 32, .height = 18}, Format{.width = 50, .height = 7, .depth = 10},
+        Format{.width = 64, .height = 36, .depth = 10, .interlaced = true}}) {
+    Buffer picture(format.max_frame_bytes());
+    std::iota(picture.begin(), picture.end(), 0);
+    Buffer rebuilt(picture.size());
+    const VideoPacker packer(format, 6);
+    std::size_t total = 0;
+    for (std::size_t packet = 0; packet < 6; ++packet) {
+      Buffer payload(kMaxRtpBytes);
+      payload.resize(packer.pack(packet, picture, 0, payload.data()));
+      EXPECT_FALSE(unpack_video(format, Bytes(payload).first(payload.size() - 1), rebuilt));
+      total += unpack_video(format, payload, rebuilt);
+      EXPECT_EQ(packer.ends_field(packet), packet == 5 || (format.interlaced && packet == 2));
+    }
+    EXPECT_EQ(total, picture.size());
+    EXPECT_EQ(rebuilt, picture);
+  }
+}
+
+TEST(Video, ARowOutsideThePictureChangesNothing) {
+  const Format format{.width = 2, .height = 2};
+  Buffer picture(8);
+  const Buffer payload{0, 0, 0, 4, 0, 0, 0x80, 0, 0, 4, 0, 2, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2};
+  EXPECT_FALSE(unpack_video(format, payload, picture));
+  EXPECT_EQ(picture, Buffer(8));
+}
+
+TEST(Video, OnlyAnInterlacedPictureHasASecondField) {
+  Buffer picture(8);
+  const Buffer payload{0, 0, 0, 4, 0x80, 0, 0, 0, 1, 1, 1, 1};
+  EXPECT_FALSE(unpack_video({.width = 2, .height = 2}, payload, picture));
+  EXPECT_TRUE(unpack_video({.width = 2, .height = 2, .interlaced = true}, payload, picture));
+}
+
+TEST(Trunk, StopsAtALabelThatDoesNotFit) {
+  Buffer body(40);
+  write_label(body.data(), 3, 12);
+  int seen = 0;
+  const auto visit = [&](StreamId, Bytes) { ++seen; };
+  EXPECT_TRUE(for_each_packet(body, 4, visit));
+  EXPECT_FALSE(for_each_packet(body, 3, visit));
+  write_label(&body[16], 1, 21);
+  EXPECT_FALSE(for_each_packet(body, 4, visit));
+  EXPECT_EQ(seen, 2);
+}
+
+}  // namespace
+}  // namespace fabric::wire

@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include "host/runtime/chunk_pool.h"
+#include "host/runtime/huge_pages.h"
+#include "host/runtime/layout.h"
+#include "host/runtime/shared_memory.h"
+
+namespace fabric::runtime {
+namespace {
+
+TEST(ChunkPool, PacksWhatIsHeldAndRewindsWhenNothingIs) {
+  ChunkPool pool(ChunkPool::kChunkBytes);
+  std::uint8_t* const start = pool.space().data();
+  BufferHold hold = pool.keep(128);
+  EXPECT_EQ(pool.space().data(), start + 128);
+  hold.reset();
+  EXPECT_EQ(pool.space().data(), start);
+}
+
+TEST(ChunkPool, IsBoundedAndReusesTheLastFreedFirst) {
+  ChunkPool pool(3 * ChunkPool::kChunkBytes);
+  std::vector<BufferHold> chunks;
+  while (!pool.space().empty()) {
+    const BufferHold& hold = pool.keep(60'000);
+    if (chunks.empty() || chunks.back() != hold) chunks.push_back(hold);
+  }
+  ASSERT_EQ(chunks.size(), 3U);
+  const void* const middle = chunks[1].get();
+  chunks[0].reset();
+  chunks[1].reset();
+  EXPECT_EQ(pool.space().data(), middle);
+}
+
+TEST(HugePages, WhatATableHasOutgrownIsUsedAgain) {
+  const HugePages memory;
+  Table<std::uint8_t> growing(1 << 20);
+  const std::uint8_t* const first = growing.data();
+  growing.resize(2 << 20);
+  const Table<std::uint8_t> one(1 << 19);
+  const Table<std::uint8_t> two(1 << 19);
+  const Table<std::uint8_t> three(1 << 19);
+  EXPECT_EQ(one.data(), first);
+  EXPECT_EQ(two.data(), first + (1 << 19));
+  EXPECT_EQ(three.data(), growing.data() + growing.size());
+}
+
+TEST(HugePages, WhatIsExpectedIsMadeReadyAndNotRoundedUpToAHugePage) {
+  constexpr std::size_t kExpected = 5 << 20;
+  HugePages memory;
+  memory.expect(kExpected);
+  Table<std::uint8_t> first(1);
+  std::vector<unsigned char> pages(2 * kExpected / getpagesize());
+  const auto resident = [&] {
+    checked(mincore(first.data(), 2 * kExpected, pages.data()), "cannot examine memory");
+    return static_cast<std::size_t>(std::ranges::count(pages, 1)) * getpagesize();
+  };
+  while (resident() < kExpected) std::this_thread::yield();
+  EXPECT_EQ(resident(), kExpected);
+}
+
+TEST(RingFile, IsKeptAtTheSameSizeAndReplacedAtAnother) {
+  const auto dir = std::filesystem::path(testing::TempDir()) / ("fabric-ring-" + std::to_string(getpid()));
+  open_ring(dir, "node", 4096)->bytes()[7] = 42;
+  const auto again = open_ring(dir, "node", 4096);
+  EXPECT_EQ(again->bytes()[7], 42);
+
+  EXPECT_EQ(open_ring(dir, "node", 8192)->bytes()[7], 0);
+  EXPECT_EQ(again->bytes()[7], 42) << "a reader of the old ring is not disturbed";
+
+  const auto memory = std::filesystem::read_symlink(ring_path(dir, "node"));
+  EXPECT_EQ(std::filesystem::file_size(memory), 8192U);
+  remove_ring(dir, "node");
+  EXPECT_FALSE(std::filesystem::exists(memory));
+  std::filesystem::remove_all(dir);
+}
+
+}  // namespace
+}  // namespace fabric::runtime

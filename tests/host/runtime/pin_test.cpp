@@ -1,0 +1,41 @@
+#include "host/runtime/pin.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+namespace fabric::runtime {
+namespace {
+
+TEST(Pin, OtherThreadsKeepToTheSpareCpusWhileOneHasItsOwn) {
+  const std::vector<int> all = allowed_cpus();
+  const std::vector spare{all.back()};
+  std::promise<void> moved;
+  auto other = std::async(std::launch::async, [&] {
+    moved.get_future().wait();
+    return allowed_cpus();
+  });
+  Pin pin(all.front());
+  keep_to(spare);
+  pin.woke(TrueTime{}, 0ns);
+  moved.set_value();
+  EXPECT_EQ(other.get(), spare);
+  EXPECT_EQ(allowed_cpus(), std::vector{all.front()});
+
+  pin.woke(TrueTime{}, 7ms);
+  EXPECT_EQ(allowed_cpus(), all);
+  EXPECT_EQ(pin.releases(), 1);
+  pin.woke(TrueTime{} + 1s, 0ns);
+  EXPECT_EQ(allowed_cpus(), std::vector{all.front()});
+  keep_to(all);
+}
+
+TEST(Pin, ThreadsOnOneCpuFindOneBeatAndKeepToIt) {
+  const auto beat = [](int cpu, TrueTime time) { return time - Pin(cpu).past_beat(time, 2ms); };
+  const TrueTime first = beat(3, TrueTime{100s});
+  for (const Nanos off : {-40ns, 0ns, 40ns, Nanos(1ms)}) EXPECT_EQ(beat(3, first + 2ms + off), first + 2ms);
+  EXPECT_NE(beat(4, first), first);
+}
+
+}  // namespace
+}  // namespace fabric::runtime

@@ -1,0 +1,80 @@
+// What is synced, and when. This program's own fsync and fdatasync take the C library's place, for SQLite
+// too.
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "host/store/store.h"
+
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<fs::path> synced;
+
+int note_sync(long call, int descriptor) {
+  synced.push_back(fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor)));
+  return static_cast<int>(syscall(call, descriptor));
+}
+
+}  // namespace
+
+extern "C" int fsync(int descriptor) { return note_sync(SYS_fsync, descriptor); }
+extern "C" int fdatasync(int descriptor) { return note_sync(SYS_fdatasync, descriptor); }
+
+namespace fabric::store {
+namespace {
+
+using testing::Contains;
+
+struct Syncs : testing::Test {
+  fs::path top = fs::canonical(fs::temp_directory_path()) / ("fabric-syncs-" + std::to_string(::getpid()));
+  fs::path folder = top / "data" / "reg1";
+
+  void SetUp() override { synced.clear(); }
+  void TearDown() override { fs::remove_all(top); }
+};
+
+TEST_F(Syncs, ANewFolderCanBeFoundAfterAPowerCut) {
+  const auto store = open(folder);
+  EXPECT_THAT(synced, testing::IsSupersetOf({folder, top / "data", top, top.parent_path()}));
+}
+
+TEST_F(Syncs, AWriteTakesExactlyOne) {
+  const auto store = open(folder);
+  synced.clear();
+  store->write({.ballot = log::Ballot{0, 1}});
+  EXPECT_THAT(synced, testing::ElementsAre(folder / "log.sqlite-wal"));
+}
+
+TEST_F(Syncs, NoSmallWriteLengthensTheFileThatItSyncs) {
+  const auto store = open(folder);
+  const auto size = fs::file_size(folder / "log.sqlite-wal");
+  const log::Entry entry{0, std::make_shared<const std::string>(100, 'e')};
+  for (log::Index index = 1; index <= 1200; ++index) store->write({.first = index, .entries = {entry}});
+  EXPECT_EQ(fs::file_size(folder / "log.sqlite-wal"), size);
+}
+
+// A copy of an open log is what a process leaves if it is killed between writing a commit and syncing it.
+TEST_F(Syncs, WhatAKilledProcessLeftIsSyncedBeforeItIsBelieved) {
+  const auto killed = open(folder);
+  killed->write({.ballot = log::Ballot{0, 9}});
+  fs::copy(folder, top / "left");
+  const auto store = open(top / "left");
+  EXPECT_EQ(store->load().ballot.term, 9U);
+  EXPECT_THAT(synced, Contains(top / "left" / "log.sqlite-wal"));
+}
+
+TEST_F(Syncs, ACorruptLogIsOutOfTheWayBeforeANewOneIsWritten) {
+  fs::create_directories(folder);
+  std::ofstream(folder / "log.sqlite") << std::string(4096, 'x');
+  const auto store = open(folder);
+  const auto aside = std::ranges::find(synced, folder / "corrupt.sqlite");
+  ASSERT_NE(aside, synced.end());
+  EXPECT_EQ(*std::next(aside), folder);
+}
+
+}  // namespace
+}  // namespace fabric::store

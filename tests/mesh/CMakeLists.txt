@@ -1,0 +1,1 @@
+fabric_test(mesh fabric_mesh)

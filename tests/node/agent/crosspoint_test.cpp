@@ -1,0 +1,211 @@
+#include "node/agent/crosspoint.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+namespace fabric {
+namespace {
+
+constexpr FlowId kKeep = kKeepFlow;
+using Held = std::map<FlowId, int>;
+
+// A destination with two levels, which starts on flows 0 and 1 at frame 100.
+class Takes : public testing::Test, private MediaAccess {
+ protected:
+  Takes() { push({}); }
+
+  static Take take(Revision entry, std::int64_t frame, Flows flows) {
+    return {.key = entry,
+            .entry = entry,
+            .place = {frame},
+            .frame = {frame},
+            .named_by = entry,
+            .flows = std::move(flows)};
+  }
+
+  static Take renamed(Take take, std::int64_t frame) {
+    take.frame = {frame};
+    take.named_by += 100;
+    return take;
+  }
+
+  void push(std::initializer_list<Take> takes, Revision revision = 0) {
+    crosspoint.update({.revision = revision != 0 ? revision : ++revision_, .base = {0, 1}, .takes = takes});
+    crosspoint.adjust_holds();
+  }
+
+  // Plays as a node does, and returns the route of the last frame.
+  Route play_through(std::int64_t last) {
+    Route route;
+    for (FrameNumber attention = crosspoint.attention(); next.value <= last;) {
+      const FrameNumber frame = next;
+      route = *crosspoint.active();
+      if (frame >= attention) {
+        const RouteChoice choice = crosspoint.choose(frame, false);
+        route = *(choice.wait ? crosspoint.choose(frame, true) : choice).route;
+      }
+      ++next;
+      if (frame < attention) continue;
+      crosspoint.played(frame);
+      crosspoint.adjust_holds();
+      attention = crosspoint.attention();
+    }
+    return route;
+  }
+
+  pb::Report report() const {
+    pb::Report report;
+    crosspoint.report(report);
+    return report;
+  }
+
+  FrameNumber next{100};
+  Held held;
+  std::set<FlowId> absent;
+  Destination spec{.link_offset = 40ms};
+  TakeCounts counts;
+  Crosspoint crosspoint{0, spec, *this, counts};
+
+ private:
+  void hold(DestinationId, FlowId flow, FrameNumber) override { ++held[flow]; }
+  void release(DestinationId, FlowId flow) override {
+    if (--held[flow] == 0) held.erase(flow);
+  }
+  bool complete(DestinationId, FlowId flow, FrameNumber) const override {
+    return held.contains(flow) && !absent.contains(flow);
+  }
+  FrameNumber next_frame(DestinationId) const override { return next; }
+  Protection protection(DestinationId, FlowId) const override { return Protection::both; }
+  bool capturing(FlowId) const override { return true; }
+
+  Revision revision_ = 0;
+};
+
+TEST_F(Takes, HoldsAScheduledTakeOnlyShortlyBeforeItsFrameAndThenReleasesTheOldFlows) {
+  push({take(1, 200, {2, 3})});
+  play_through(150);
+  EXPECT_EQ(held, (Held{{0, 1}, {1, 1}}));
+  EXPECT_EQ(play_through(199), (Route{0, 1}));
+  EXPECT_EQ(held.size(), 4);
+  EXPECT_EQ(play_through(200), (Route{2, 3}));
+  EXPECT_EQ(held, (Held{{2, 1}, {3, 1}}));
+}
+
+TEST_F(Takes, OnOneFrameTheLaterEntryWins) {
+  absent = {2};
+  push({take(1, 105, {2, 3}), take(2, 105, {4, kKeep})});
+  EXPECT_EQ(play_through(105), (Route{4, 3}));
+}
+
+TEST_F(Takes, WithoutEveryEssenceItStaysWhollyOldAndNeverFiresLate) {
+  absent = {3};
+  const Take first = take(1, 105, {2, 3});
+  push({first});
+  EXPECT_EQ(play_through(105), (Route{0, 1}));
+  push({renamed(first, 160)});
+  play_through(160);
+  EXPECT_EQ(Nanos{report().misses(0).starved()}, 1100ms);
+
+  absent.clear();
+  EXPECT_EQ(play_through(170), (Route{0, 1}));
+  push({renamed(first, 175)});
+  EXPECT_EQ(report().misses_size(), 0);
+  EXPECT_EQ(play_through(175), (Route{2, 3}));
+}
+
+TEST_F(Takes, AForcedTakeWaitsForItsMediaButCutsWithoutIt) {
+  absent = {2};
+  Take forced = take(1, 100, {2, 3});
+  forced.force = true;
+  push({forced});
+  EXPECT_TRUE(crosspoint.choose(next, false).wait);
+  EXPECT_EQ(play_through(100), (Route{2, 3}));
+}
+
+TEST_F(Takes, ALatePushFiresNothingButATimelyOneWinsInEitherOrder) {
+  Take late = take(1, 105, {2, 3});
+  late.late = true;
+  push({late}, 10);
+  EXPECT_EQ(play_through(105), (Route{0, 1}));
+  EXPECT_EQ(report().misses_size(), 1);
+
+  push({renamed(late, 110)}, 12);
+  push({renamed(take(1, 105, {2, 3}), 110)}, 11);
+  push({renamed(late, 110)}, 13);
+  EXPECT_EQ(play_through(110), (Route{2, 3}));
+}
+
+TEST_F(Takes, ARenamedTakeSkipsWhatALaterOneHasSet) {
+  const Take missed = take(1, 90, {2, 3});
+  push({missed, take(2, 105, {kKeep, 5})});
+  EXPECT_EQ(play_through(105), (Route{0, 5}));
+  push({renamed(missed, 110), take(2, 105, {kKeep, 5})});
+  EXPECT_EQ(play_through(110), (Route{2, 5}));
+  EXPECT_FALSE(crosspoint.needs_new_frame());
+}
+
+TEST_F(Takes, OneThatIsRenamedOntoAnothersFrameAndStillStarvesMissesAlone) {
+  absent = {2};
+  const Take starving = take(1, 103, {2, kKeep});
+  push({starving, take(2, 110, {kKeep, 5})});
+  play_through(105);
+  push({renamed(starving, 110), take(2, 110, {kKeep, 5})});
+  EXPECT_EQ(play_through(110), (Route{0, 5}));
+  ASSERT_EQ(report().misses_size(), 1);
+  EXPECT_EQ(report().misses(0).entry(), 1);
+  EXPECT_EQ(Nanos{report().misses(0).starved()}, 140ms);
+}
+
+TEST_F(Takes, OfSeveralMissedTakesOnlyTheLastAsksForAFrameUnlessItFails) {
+  push({take(1, 90, {2, 3}), take(2, 95, {4, 5})});
+  ASSERT_EQ(report().misses_size(), 1);
+  EXPECT_EQ(report().misses(0).entry(), 2);
+  push({take(1, 90, {2, 3})});
+  ASSERT_EQ(report().misses_size(), 1);
+  EXPECT_EQ(report().misses(0).entry(), 1);
+}
+
+TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
+  push({take(1, 105, {2, 3})});
+  play_through(105);
+  push({});
+  EXPECT_EQ(play_through(120), (Route{2, 3}));
+  EXPECT_EQ(report().strays_size(), 1);
+
+  Take back = take(2, 125, {kKeep, kKeep});
+  back.put_back = true;
+  push({back});
+  EXPECT_EQ(report().strays_size(), 0);
+  EXPECT_EQ(play_through(124), (Route{2, 3}));
+  EXPECT_EQ(play_through(125), (Route{0, 1}));
+  EXPECT_EQ(held, (Held{{0, 1}, {1, 1}}));
+}
+
+TEST_F(Takes, AReplacedTakeIsWantedAgainIfWhatReplacedItIsCancelled) {
+  const Take missed = take(1, 90, {2, 3});
+  push({missed, take(2, 105, {4, 5})});
+  EXPECT_EQ(play_through(105), (Route{4, 5}));
+  EXPECT_EQ(report().overtaken_size(), 1);
+  push({missed});
+  EXPECT_EQ(report().overtaken_size(), 0);
+  EXPECT_EQ(report().misses_size(), 1);
+  push({renamed(missed, 110)});
+  EXPECT_EQ(play_through(110), (Route{2, 3}));
+  EXPECT_FALSE(crosspoint.needs_new_frame());
+}
+
+TEST_F(Takes, AHintJoinsAndHoldsFramesBackButCutsNothingAndExpires) {
+  const PlantTime now = due_at(spec, next) - 10ms;
+  crosspoint.hint(9, {2, kKeep}, now, now);
+  crosspoint.adjust_holds();
+  EXPECT_TRUE(held.contains(2));
+  EXPECT_TRUE(crosspoint.choose(next, false).wait);
+  EXPECT_EQ(play_through(130), (Route{0, 1}));
+  EXPECT_EQ(held, (Held{{0, 1}, {1, 1}}));
+  EXPECT_EQ(crosspoint.attention(), Crosspoint::kNever);
+}
+
+}  // namespace
+}  // namespace fabric

@@ -1,0 +1,108 @@
+// A registry that is asked for more than it can do.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "tests/registry/core/rig.h"
+
+namespace fabric::test {
+namespace {
+
+struct Flood : testing::Test, Rig {
+  Flood()
+      : Rig(R"(source = [{ name = "cam{1..4}" }]
+                   destination = [{ name = "mon{1..200}", node = "out1", route = "cam1" }])") {
+    start();
+    via = follower();
+  }
+
+  void send_for(Nanos time, Nanos interval) {
+    for (const TrueTime end = sim.now() + time; sim.now() < end; run(interval), ++sent) {
+      const SalvoRequest request{.id = std::to_string(sent),
+                                 .routes = {route(fmt::format("mon{}", 1 + sent % 200), "cam2")}};
+      on(via, [=, this, asked = sim.now()](LocalTime now) {
+        registry(via).submit(now, request, [=, this](const Answer& answer) {
+          if (answer->outcome == Outcome::accepted) return void(++accepted);
+          EXPECT_EQ(answer->refusal, Refusal::unavailable);
+          EXPECT_THAT(answer->reason, testing::HasSubstr("overloaded"));
+          EXPECT_LT(sim.now() - asked, 1ms);
+          refused.push_back(answer->id);
+        });
+      });
+    }
+  }
+
+  void slow_disks(Nanos time) {
+    sim.inject({.kind = FaultKind::disk_slow,
+                .start = sim.now(),
+                .end = sim.now() + time,
+                .targets = plant.replicas,
+                .amount = 100ms});
+  }
+
+  ProcessId via = 0;
+  std::size_t sent = 0;
+  std::size_t accepted = 0;
+  std::vector<std::string> refused;
+};
+
+TEST_F(Flood, IsRefusedAtOnceWhileAnswersAreLateAndNeverFires) {
+  slow_disks(1s);
+  send_for(1300ms, 1ms);
+  const std::size_t meanwhile = refused.size();
+  send_for(300ms, 1ms);
+  run(1s);
+  EXPECT_GT(meanwhile, 300U);
+  EXPECT_EQ(refused.size(), meanwhile);
+  EXPECT_EQ(accepted + refused.size(), sent);
+  EXPECT_EQ(counter(via, "requests_shed"), refused.size());
+  EXPECT_EQ(counter(leader(), "salvos"), accepted);
+  EXPECT_EQ(submit({.id = refused.at(0), .routes = {route("mon1", "cam3")}})->outcome, Outcome::accepted);
+}
+
+TEST_F(Flood, TheResendOfAWaitingRequestIsNotCalledRejected) {
+  slow_disks(2s);
+  while (refused.empty() && sent < 1000) send_for(1ms, 1ms);
+  const std::size_t last_taken = std::stoul(refused.at(0)) - 1;
+  const SalvoRequest again{.id = std::to_string(last_taken),
+                           .routes = {route(fmt::format("mon{}", 1 + last_taken % 200), "cam2")}};
+  EXPECT_EQ(submit(via, again)->outcome, Outcome::unknown);
+  run(3s);
+  EXPECT_EQ(lookup(again.id)->outcome, Outcome::accepted);
+}
+
+// The network may deliver it again, when it could be passed on.
+TEST_F(Flood, ANodesRequestThatIsShedIsNotCalledRejected) {
+  slow_disks(2s);
+  std::map<Outcome, int> outcomes;
+  for (std::size_t turn = 0; turn < 3000; ++turn) {
+    via = plant.replicas[turn % 3];
+    send_for(300us, 300us);
+    if (turn % 100 != 0) continue;
+    on(process("out1"), [&, turn](LocalTime now) {
+      agent(process("out1"))
+          .submit(now, {.id = fmt::format("node-{}", turn), .routes = {route("mon1", "cam3")}},
+                  [&](const Answer& answer) { ++outcomes[answer->outcome]; });
+    });
+  }
+  run(3s);
+  EXPECT_GT(outcomes[Outcome::unknown], 0);
+  EXPECT_EQ(outcomes[Outcome::unknown] + outcomes[Outcome::accepted], 30);
+}
+
+TEST_F(Flood, LightTrafficWaitsForSlowDisks) {
+  slow_disks(2s);
+  send_for(2s, 10ms);
+  run(1s);
+  EXPECT_EQ(accepted, sent);
+}
+
+TEST_F(Flood, AnElectionRefusesNothing) {
+  send_for(100ms, 500us);
+  sim.kill(leader(), false);
+  send_for(500ms, 500us);
+  run(1s);
+  EXPECT_EQ(accepted, sent);
+}
+
+}  // namespace
+}  // namespace fabric::test

@@ -1,0 +1,145 @@
+#include "registry/diagnosis/drain.h"
+
+#include "tests/registry/diagnosis/two_planes.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Draining : public TwoPlanes {
+ protected:
+  SalvoRequest judged(const std::string& name) {
+    const auto snapshot = status(follower());
+    const auto links = registry(follower()).annals().values_at(registry::Topic::link, PlantTime::max());
+    const std::string objection = diagnosis::judge_drain(plant, *snapshot, links, process(name)).objection;
+    return {.id = std::to_string(++ids_),
+            .intent = {
+                .verb = Verb::drain, .subject = name, .note = objection, .revision = snapshot->revision()}};
+  }
+
+  // Returns why it was refused.
+  std::string drain(const std::string& name) {
+    const Answer answer = submit(judged(name));
+    run(1s);
+    if (answer->outcome == Outcome::accepted) {
+      EXPECT_EQ(status(follower())->process(process(name)).drain, Drain::drained) << name;
+    }
+    return answer->reason;
+  }
+
+  void undrain(const std::string& name) {
+    submit({.id = std::to_string(++ids_), .intent = {.verb = Verb::undrain, .subject = name}});
+    run(1s);
+  }
+
+  bool forwards(const std::string& router) {
+    const std::uint64_t before = counter(process(router), "packets_received");
+    run(200ms);
+    return counter(process(router), "packets_received") > before;
+  }
+
+ private:
+  int ids_ = 0;
+};
+
+TEST_F(Draining, ARouterCarriesNothingUntilItIsUndrainedEvenIfItRestarts) {
+  const PlantTime began = now();
+  ASSERT_TRUE(forwards("red1"));
+  EXPECT_EQ(drain("blue"), "");
+  EXPECT_EQ(drain("red1"), "");
+  EXPECT_FALSE(forwards("red1"));
+  EXPECT_THAT(drain("red2"), HasSubstr("quorum"));
+
+  sim.kill(process("red1"), true);
+  run(1s);
+  sim.start(process("red1"));
+  run(3s);
+  EXPECT_EQ(counter(process("red1"), "packets_received"), 0);
+  undrain("red1");
+  EXPECT_TRUE(forwards("red1"));
+
+  const registry::Annals annals = registry(follower()).annals();
+  const auto& blemishes = annals.of(registry::Topic::blemish);
+  for (std::size_t at = 0; at < blemishes.end(); ++at)
+    EXPECT_LT(blemishes[at].time, began) << blemishes[at].id;
+}
+
+TEST_F(Draining, RefusesTheLastPathOfAnOutput) {
+  inject({.kind = FaultKind::link_cut, .targets = {process("in")}, .peers = {process("red1")}});
+  inject({.kind = FaultKind::link_cut, .targets = {process("out")}, .peers = {process("red2")}});
+  run(1s);
+  EXPECT_THAT(drain("blue"), HasSubstr("\"mon1\" would lose its output"));
+  EXPECT_TRUE(forwards("blue"));
+}
+
+TEST_F(Draining, RefusesWhatAnOutputThatIsCutOffWillNeedAgain) {
+  inject({.kind = FaultKind::partition, .targets = {process("out")}});
+  run(13s);
+  EXPECT_THAT(drain("desk"), HasSubstr("its source \"split\""));
+  EXPECT_THAT(drain("out"), HasSubstr("an output of that node"));
+  EXPECT_EQ(drain("blue"), "");
+}
+
+TEST_F(Draining, ALeaderHandsOverAndASecondReplicaIsRefused) {
+  const ProcessId old = leader();
+  EXPECT_EQ(drain(plant.processes[old].name), "");
+  EXPECT_NE(leader(), old);
+  EXPECT_EQ(drain(plant.processes[leader()].name), "the registry would lose its quorum");
+}
+
+TEST_F(Draining, OfTwoThatAreJudgedTogetherOnlyOneIsAccepted) {
+  const SalvoRequest first = judged("reg1");
+  const SalvoRequest second = judged("reg2");
+  EXPECT_EQ(submit(first)->outcome, Outcome::accepted);
+  EXPECT_THAT(submit(second)->reason, HasSubstr("same moment"));
+}
+
+TEST_F(Draining, ANodeMustBeUnusedAndThenTakesNoRoute) {
+  EXPECT_THAT(drain("out"), HasSubstr("an output of that node; so would 4 more"));
+  EXPECT_THAT(drain("desk"), HasSubstr("its source \"split\""));
+  submit({.id = "later", .frame = frame_in(60s), .routes = {route("unused", "cam1")}});
+  EXPECT_THAT(drain("spare"), HasSubstr("\"unused\""));
+  cancel("later");
+  EXPECT_EQ(drain("spare"), "");
+  EXPECT_THAT(submit({.id = "now", .routes = {route("unused", "cam1")}})->routes.at(0).reason,
+              HasSubstr("is drained"));
+}
+
+// Only blue leads from "in" to "spare", and nothing plays there yet.
+TEST(DrainRace, ATakeAndADrainOfWhatItNeedsNeverBothSucceed) {
+  struct Race : Draining {
+    void TestBody() override {}
+    bool take_wins(const std::string& name, Nanos lead) {
+      SetUp();
+      inject({.kind = FaultKind::link_cut, .targets = {process("in")}, .peers = {process("red1")}});
+      inject({.kind = FaultKind::link_cut, .targets = {process("spare")}, .peers = {process("red2")}});
+      run(1s);
+      Answer drained;
+      Answer taken;
+      const auto send = [&](Nanos after, const SalvoRequest& request, Answer& answer) {
+        sim.at(sim.now() + after, [&, request] {
+          on(follower(), [&, request](LocalTime now) {
+            registry(follower()).submit(now, request, [&](Answer got) { answer = std::move(got); });
+          });
+        });
+      };
+      send(30ms, judged(name), drained);
+      send(30ms - lead, {.id = "take", .routes = {route("unused", "cam1")}}, taken);
+      run(2s);
+      const bool won = taken->outcome == Outcome::accepted;
+      EXPECT_NE(won, drained->outcome == Outcome::accepted) << name << " " << lead.count();
+      EXPECT_THAT(drained->reason, HasSubstr(won ? "\"unused\" would lose its output" : ""));
+      return won;
+    }
+  };
+  for (const std::string name : {"spare", "blue"}) {
+    std::set<bool> outcomes;
+    for (const Nanos lead : {20ms, 0ms, -3ms, -6ms, -9ms, -12ms, -15ms, -18ms})
+      outcomes.insert(Race().take_wins(name, lead));
+    EXPECT_EQ(outcomes.size(), 2);
+  }
+}
+
+}  // namespace
+}  // namespace fabric::test

@@ -1,0 +1,214 @@
+// The start-up rule, the two losses that packaged engines showed, and forced recovery.
+#include <gmock/gmock.h>
+
+#include "registry/log/peer.pb.h"
+#include "tests/registry/log/cluster.h"
+
+namespace fabric::log {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// `a` leads at first.
+struct BadDisk : testing::Test {
+  Cluster cluster{1, {.snapshot_entries = 120}};
+  Replica a = cluster.await_leader();
+  Replica b = (a + 1) % 3;
+  Replica c = (a + 2) % 3;
+
+  void expect_nothing_lost() {
+    ASSERT_TRUE(cluster.settle());
+    for (const Replica id : {a, b, c}) EXPECT_THAT(cluster.violations(id), IsEmpty());
+  }
+
+  void stop_all() {
+    for (const Replica id : {a, b, c}) cluster.stop(id);
+  }
+
+  void start_all() {
+    for (const Replica id : {a, b, c}) cluster.start(id);
+  }
+};
+
+struct OldDisk : BadDisk, testing::WithParamInterface<std::string> {};
+
+TEST_P(OldDisk, BesideALaggingPeerWaitsForTheThird) {
+  cluster.commit(a, 10);
+  const MemoryStorage old = cluster.disk(b);
+  cluster.stop(c);
+  cluster.commit(a, 300);
+  stop_all();
+  if (GetParam() == "old") cluster.disk(b) = old;
+  if (GetParam() == "empty") cluster.disk(b).erase();
+  if (GetParam() == "corrupt") cluster.disk(b).corrupt();
+  cluster.start(b);
+  cluster.start(c);
+  cluster.read(b);
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.log(b).serving() || cluster.log(c).serving(); }, 5s));
+  EXPECT_EQ(cluster.reads_confirmed, 0);
+  EXPECT_THAT(cluster.log(b).status().awaited, ElementsAre(a));
+  cluster.start(a);
+  EXPECT_EQ(cluster.await_leader(), a);
+  expect_nothing_lost();
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, OldDisk, testing::Values("old", "empty", "corrupt"),
+                         [](const auto& test) { return test.param; });
+
+TEST_F(BadDisk, AnEmptyDiskCannotElectALaggingPeerThatNeverStopped) {
+  cluster.isolate(c);
+  cluster.commit(a, 300);
+  cluster.stop(b);
+  cluster.disk(b).erase();
+  cluster.heal();
+  cluster.isolate(a);
+  cluster.start(b);
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.log(b).serving() || cluster.log(c).leading(); }, 5s));
+  cluster.heal();
+  expect_nothing_lost();
+}
+
+TEST_F(BadDisk, ARestartedReplicaCannotHelpToProveItself) {
+  cluster.stop(c);
+  cluster.stop(b);
+  cluster.start(b);
+  ASSERT_TRUE(cluster.propose(a));
+  cluster.run(1s);
+  EXPECT_GT(cluster.log(b).status().last, cluster.log(a).applied());
+  EXPECT_FALSE(cluster.log(b).serving());
+  EXPECT_THAT(cluster.acknowledged, IsEmpty());
+  cluster.start(c);
+  expect_nothing_lost();
+}
+
+// The third replica could still win with a later term, and overwrite it.
+TEST_F(BadDisk, TwoCopiesOfAnEarlierTermsEntryDoNotCommitIt) {
+  cluster.isolate(a);
+  cluster.isolate(b);
+  ASSERT_TRUE(cluster.propose(a, 300'000));  // large enough to travel alone
+  const Status before = cluster.log(a).status();
+  cluster.run(500ms);
+  cluster.heal();
+  cluster.isolate(b);
+  cluster.lose = [&](Replica, Replica, const std::string& bytes) {
+    pb::Message message;
+    const auto later = [&](const pb::Entry& entry) { return entry.term() > before.term; };
+    return message.ParseFromString(bytes) && std::ranges::any_of(message.append().entries(), later);
+  };
+  cluster.run(1s);
+  EXPECT_EQ(cluster.log(c).status().last, before.last);
+  EXPECT_THAT(cluster.state(c), IsEmpty());
+  EXPECT_THAT(cluster.state(a), IsEmpty());
+}
+
+TEST_F(BadDisk, AStaleTailIsNoCopyOfANewEntry) {
+  cluster.isolate(a);
+  for (int count = 0; count < 5; ++count) ASSERT_TRUE(cluster.propose(a));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.leader().value_or(a) != a; }));
+  const Replica second = cluster.leader().value_or(a);
+  const Replica third = second == b ? c : b;
+
+  // The deposed leader, whose log is the longer, gets heartbeats and no entries.
+  cluster.stop(third);
+  cluster.heal();
+  cluster.lose = [](Replica, Replica, const std::string& bytes) {
+    pb::Message message;
+    return message.ParseFromString(bytes) && message.append().entries_size() > 0;
+  };
+  ASSERT_TRUE(cluster.propose(second));
+  cluster.run(1s);
+  EXPECT_EQ(cluster.log(a).leader(), second);
+  EXPECT_THAT(cluster.acknowledged, IsEmpty());
+
+  cluster.lose = nullptr;
+  cluster.start(third);
+  expect_nothing_lost();
+  EXPECT_EQ(cluster.acknowledged.size(), 1);
+  EXPECT_EQ(cluster.discarded.size(), 5);
+}
+
+TEST_F(BadDisk, ALeaderWithAFullDiskStandsAsideAndComesBack) {
+  cluster.disk(a).set_full(true);
+  cluster.propose(a);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.leader().value_or(a) != a; }, 130ms));
+  EXPECT_FALSE(cluster.log(a).serving());
+  EXPECT_EQ(cluster.log(a).status().disk_error, "the disk is full");
+  cluster.commit(cluster.leader().value_or(a), 200);
+  cluster.disk(a).set_full(false);
+  expect_nothing_lost();
+}
+
+TEST_F(BadDisk, TwoCorruptDisksNeedAForcedRecovery) {
+  cluster.commit(a, 10);
+  stop_all();
+  cluster.disk(a).corrupt();
+  cluster.disk(b).corrupt();
+  start_all();
+  EXPECT_FALSE(cluster.settle(3s));
+  EXPECT_THAT(cluster.log(a).status().damage, testing::Not(IsEmpty()));
+  cluster.start_epoch(c);
+  expect_nothing_lost();
+}
+
+TEST_F(BadDisk, AForcedRecoveryWorksAloneAndTheOthersAdoptIt) {
+  cluster.commit(a, 200);
+  ASSERT_TRUE(cluster.settle());
+  const auto kept = cluster.acknowledged;
+  cluster.stop(c);
+  cluster.commit(a, 50);
+  stop_all();
+  cluster.acknowledged = kept;  // the rest is what the operator agrees to lose
+
+  cluster.start(c);
+  const Epoch epoch = cluster.start_epoch(c);
+  cluster.commit(cluster.await_leader(), 20);
+  EXPECT_TRUE(cluster.log(c).status().alone);
+  cluster.start(a);
+  cluster.start(b);
+  expect_nothing_lost();
+  EXPECT_EQ(cluster.log(a).epoch(), epoch);
+  EXPECT_EQ(cluster.state(a).size(), 220);
+  EXPECT_FALSE(cluster.log(c).status().alone);
+
+  cluster.stop(c);
+  cluster.commit(cluster.await_leader(), 5);
+  EXPECT_THAT(cluster.violations(a), IsEmpty());
+}
+
+TEST_F(BadDisk, AForcedRecoveryMayComeWhileASnapshotIsBuilt) {
+  for (std::size_t entries = 115; entries < 135; ++entries) {
+    Cluster single(1, {.replicas = 1, .snapshot_entries = 120});
+    single.await_leader();
+    for (std::size_t count = 0; count < entries; ++count, single.run(500us)) single.propose(0);
+    single.start_epoch(0);
+    single.commit(single.await_leader(), 150);
+    EXPECT_THAT(single.violations(0), IsEmpty());
+  }
+}
+
+TEST_F(BadDisk, ARestoreReplacesTheStateOnRunningReplicas) {
+  cluster.commit(a, 10);
+  cluster.acknowledged.clear();
+  cluster.start_epoch(b, {{"one\ntwo\n", "three\n"}});
+  cluster.run(1s);
+  stop_all();
+  start_all();
+  expect_nothing_lost();
+  EXPECT_THAT(cluster.state(c), ElementsAre("one", "two", "three"));
+}
+
+TEST_F(BadDisk, AnEpochThatCannotBeWrittenHarmsNobody) {
+  cluster.commit(a, 10);
+  cluster.disk(b).set_full(true);
+  cluster.start_epoch(b, {{"one\n"}});
+  cluster.run(1s);
+  cluster.stop(b);
+  cluster.disk(b).set_full(false);
+  cluster.start(b);
+  expect_nothing_lost();
+  EXPECT_EQ(cluster.log(b).epoch(), 0);
+}
+
+}  // namespace
+}  // namespace fabric::log

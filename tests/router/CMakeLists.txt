@@ -1,1 +1,0 @@
-fabric_test(router fabric_router)

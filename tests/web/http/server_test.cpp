@@ -1,0 +1,319 @@
+#include <gmock/gmock.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/websocket.hpp>
+#include <future>
+#include <latch>
+
+#include "tests/web/http/served.h"
+#include "web/http/client.h"
+
+namespace fabric::http {
+namespace {
+
+namespace asio = boost::asio;
+using namespace std::chrono_literals;
+using test::Served;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+void echo(web::Request request, const web::Reply& reply) {
+  reply([request = std::move(request)] {
+    return web::Response{.body = request.method + ' ' + request.target + ' ' + request.body};
+  });
+}
+
+auto message(std::string text) { return std::make_shared<const std::string>(std::move(text)); }
+
+// A client that sends exactly the bytes it is given.
+struct RawClient {
+  explicit RawClient(const Served& served, std::string_view bytes = "", const char* from = "127.0.0.1") {
+    socket.open(asio::ip::tcp::v4());
+    socket.bind({asio::ip::make_address(from), 0});
+    socket.connect({asio::ip::address_v4::loopback(), served.port()});
+    send(bytes);
+  }
+
+  void send(std::string_view bytes) { asio::write(socket, asio::buffer(bytes)); }
+
+  std::string read_until(std::string_view end) {
+    asio::read_until(socket, asio::dynamic_buffer(received), end);
+    return received;
+  }
+
+  std::string read_all() {
+    boost::system::error_code ended;
+    asio::read(socket, asio::dynamic_buffer(received), ended);
+    return received;
+  }
+
+  asio::io_context context;
+  asio::ip::tcp::socket socket{context};
+  std::string received;
+};
+
+// Answers with a stream, and hands it to the test.
+struct StreamSource {
+  web::Handler handler(int status) {
+    return [this, status](const web::Request&, const web::Reply& reply) {
+      reply(web::Ready{{.status = status,
+                        .on_stream = [this](auto stream) { opened.set_value(std::move(stream)); },
+                        .on_message = [this](std::string text) { heard.set_value(std::move(text)); }}});
+    };
+  }
+
+  std::promise<std::shared_ptr<web::Stream>> opened;
+  std::promise<std::string> heard;
+};
+
+TEST(Server, AnswersSeveralRequestsOnOneConnectionInOrder) {
+  const Served served(echo);
+  RawClient client(served,
+                   "POST /a HTTP/1.1\r\nContent-Length: 3\r\n\r\none"
+                   "HEAD /b HTTP/1.1\r\n\r\n"
+                   "GET /c?d HTTP/1.1\r\nConnection: close\r\n\r\n");
+  const std::string replies = client.read_all();
+  EXPECT_THAT(replies, HasSubstr("POST /a one"));
+  EXPECT_THAT(replies, HasSubstr("Content-Length: 7\r\n\r\nHTTP/1.1 200"));
+  EXPECT_THAT(replies, EndsWith("GET /c?d "));
+}
+
+TEST(Server, InvitesABodyThatWaitsForPermission) {
+  const Served served(echo);
+  RawClient client(served, "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+  EXPECT_THAT(client.read_until("\r\n\r\n"), StartsWith("HTTP/1.1 100"));
+  client.send("hi");
+  EXPECT_THAT(client.read_until("POST / hi"), HasSubstr("HTTP/1.1 200"));
+}
+
+TEST(Server, RefusesWhatPassesALimitAndSaysWhich) {
+  const Served served(echo, {.header_bytes = 200, .body_bytes = 10});
+  const std::tuple<std::string, std::string, std::string> cases[] = {
+      {"POST / HTTP/1.1\r\nContent-Length: 11\r\n\r\n", "413", "10 bytes"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nb\r\n01234567890\r\n0\r\n\r\n", "413",
+       "10 bytes"},
+      {"GET / HTTP/1.1\r\nX: " + std::string(300, 'x') + "\r\n\r\n", "431", "200 bytes"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + std::string(100'000, 'x'), "431",
+       "200 bytes"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n", "400", "Transfer-Encoding"},
+      {"hello there\r\n\r\n", "400", "not valid HTTP"}};
+  for (const auto& [request, status, cause] : cases) {
+    EXPECT_THAT(RawClient(served, request).read_all(),
+                AllOf(StartsWith("HTTP/1.1 " + status), HasSubstr(cause)));
+  }
+}
+
+TEST(Server, RefusesARequestThatNeverFinishesAndDropsAnIdleClient) {
+  const Served served(echo, {.idle = 300ms, .transfer = 300ms});
+  RawClient idle(served);
+  EXPECT_THAT(RawClient(served, "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nab").read_all(),
+              StartsWith("HTTP/1.1 408"));
+  EXPECT_EQ(idle.read_all(), "");
+}
+
+TEST(Server, RefusesAConnectionTooManyAndKeepsServingTheOthers) {
+  const Served served(echo, {.connections = 1});
+  RawClient first(served);
+  EXPECT_THAT(RawClient(served).read_all(), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("1 connections")));
+  first.send("GET /x HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(first.read_until("GET /x"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST(Server, KeepsRoomForOtherAddressesUpToItsTotal) {
+  const Served served(echo, {.connections = 1, .full_clients = 2});
+  const RawClient hog(served);
+  RawClient other(served, "GET /x HTTP/1.1\r\n\r\n", "127.0.0.2");
+  EXPECT_THAT(other.read_until("GET /x"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(RawClient(served, "", "127.0.0.3").read_all(), HasSubstr("2 in all"));
+}
+
+TEST(Server, HoldsOnlySoManyBytesForASlowClient) {
+  const auto large = [](const web::Request&, const web::Reply& reply) {
+    reply(web::Ready{{.body = std::string(16 << 20, 'x')}});
+  };
+  const Served served(large, {.bytes_in_transit = 100'000, .full_clients = 1'000});
+  const std::string post = "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 100000\r\n\r\n";
+  for (const auto& [request, begun] :
+       {std::pair(post, "HTTP/1.1 100"), {"GET / HTTP/1.0\r\n\r\n", "HTTP/1.1 200"}}) {
+    RawClient slow(served, request);
+    EXPECT_THAT(slow.read_until("\r\n\r\n"), StartsWith(begun));
+    EXPECT_THAT(RawClient(served, request).read_all(),
+                AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("100000 bytes")));
+    EXPECT_THAT(RawClient(served, request, "127.0.0.2").read_until("\r\n\r\n"), StartsWith(begun));
+  }
+}
+
+TEST(Server, TakesNoHeaderFromATrailer) {
+  const Served served([](const web::Request& request, const web::Reply& reply) {
+    reply(web::Ready{{.body = request.headers.contains("from") ? "planted" : "clean"}});
+  });
+  RawClient client(
+      served,
+      "POST / HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nFrom: x\r\n\r\n");
+  EXPECT_THAT(client.read_all(), EndsWith("clean"));
+}
+
+TEST(Server, OutlivesAReplyWithAHeaderTooLongToSend) {
+  const Served served([](const web::Request&, const web::Reply& reply) {
+    reply(web::Ready{{.headers = {{"link", std::string(70'000, 'x')}}}});
+  });
+  EXPECT_THAT(RawClient(served, "GET / HTTP/1.0\r\n\r\n").read_all(), StartsWith("HTTP/1.1 500"));
+}
+
+TEST(Server, NamesAPortInUse) {
+  const Served served(echo);
+  asio::io_context context;
+  EXPECT_THAT([&] { Server(context, {.name = "registry-a", .port = served.port()}, echo); },
+              testing::ThrowsMessage<ListenError>(AllOf(
+                  HasSubstr("registry-a"), HasSubstr(std::to_string(served.port())), HasSubstr("in use"))));
+}
+
+TEST(Server, AnswersForAHandlerThatThrowsOrStaysSilent) {
+  const Served served(
+      [](const web::Request& request, const web::Reply&) {
+        if (request.target == "/throw") throw std::runtime_error("broken");
+      },
+      {.reply = 50ms});
+  EXPECT_THAT(RawClient(served, "GET /throw HTTP/1.1\r\n\r\n").read_all(), StartsWith("HTTP/1.1 500"));
+  EXPECT_THAT(RawClient(served, "GET /silent HTTP/1.1\r\n\r\n").read_all(), StartsWith("HTTP/1.1 504"));
+}
+
+TEST(Server, KeepsAValueFromStartingAHeader) {
+  const Served served([](const web::Request&, const web::Reply& reply) {
+    reply(web::Ready{{.headers = {{"location", "/a\r\nx-planted: 1"}}}});
+  });
+  EXPECT_THAT(RawClient(served, "GET / HTTP/1.0\r\n\r\n").read_all(), Not(HasSubstr("\nx-planted")));
+}
+
+TEST(Server, AnswersAChangeWhileEveryQueryThreadIsBusy) {
+  std::latch building(2);
+  std::latch release(1);
+  const Served served([&](const web::Request& request, const web::Reply& reply) {
+    reply([&, query = request.method == "GET"] {
+      if (query) {
+        building.count_down();
+        release.wait();
+      }
+      return web::Response{.body = "done"};
+    });
+  });
+  RawClient queries[] = {RawClient(served, "GET / HTTP/1.0\r\n\r\n"),
+                         RawClient(served, "GET / HTTP/1.0\r\n\r\n")};
+  building.wait();
+  EXPECT_THAT(RawClient(served, "POST / HTTP/1.0\r\n\r\n").read_all(), EndsWith("done"));
+  release.count_down();
+  for (RawClient& query : queries) EXPECT_THAT(query.read_all(), EndsWith("done"));
+}
+
+TEST(Server, IgnoresAReplyThatComesAfterItHasGone) {
+  std::promise<web::Reply> held;
+  web::Reply late;
+  {
+    const Served served([&](const web::Request&, web::Reply reply) { held.set_value(std::move(reply)); });
+    const RawClient client(served, "GET / HTTP/1.1\r\n\r\n");
+    late = held.get_future().get();
+  }
+  late([]() -> web::Response {
+    ADD_FAILURE() << "built for nobody";
+    return {};
+  });
+}
+
+TEST(Stream, ContinuesABodyUntilItIsClosed) {
+  StreamSource source;
+  const Served served(source.handler(200));
+  RawClient client(served, "GET / HTTP/1.1\r\n\r\n");
+  const auto stream = source.opened.get_future().get();
+  EXPECT_TRUE(stream->send(message("data: 1\n\n")));
+  EXPECT_TRUE(stream->send(message("data: 2\n\n")));
+  stream->close();
+  EXPECT_FALSE(stream->send(message("data: 3\n\n")));
+  EXPECT_THAT(client.read_all(), EndsWith("\r\n\r\ndata: 1\n\ndata: 2\n\n"));
+}
+
+TEST(Stream, DisconnectsAClientThatDoesNotRead) {
+  StreamSource source;
+  const Served served(source.handler(200), {.stream_queue_bytes = 1 << 20});
+  RawClient client(served, "GET / HTTP/1.1\r\n\r\n");
+  const auto stream = source.opened.get_future().get();
+  const auto block = message(std::string(64 << 10, 'x'));
+  int taken = 0;
+  while (taken < 10'000 && stream->send(block)) ++taken;
+  EXPECT_LT(taken, 1'000);  // the limit, and what the kernel buffers
+  EXPECT_THAT(client.read_all(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST(Stream, CarriesWebSocketMessagesBothWays) {
+  StreamSource source;
+  const Served served(source.handler(web::kWebSocket));
+  RawClient raw(served);
+  boost::beast::websocket::stream<asio::ip::tcp::socket&, false> client(raw.socket);
+  client.handshake("localhost", "/");
+  const auto stream = source.opened.get_future().get();
+
+  client.write(asio::buffer(std::string_view("up")));
+  EXPECT_EQ(source.heard.get_future().get(), "up");
+
+  stream->send(message("down"));
+  stream->close();
+  boost::beast::flat_buffer buffer;
+  client.read(buffer);
+  EXPECT_EQ(boost::beast::buffers_to_string(buffer.data()), "down");
+  boost::system::error_code error;
+  client.read(buffer, error);
+  EXPECT_EQ(error, boost::beast::websocket::error::closed);
+}
+
+std::string body_of(const Result& result) { return result.response ? result.response->body : result.error; }
+
+TEST(Client, ReusesItsConnection) {
+  const Served served(echo, {.connections = 1});
+  BlockingClient client(served.url());
+  const std::string big(1 << 20, 'x');
+  EXPECT_EQ(body_of(client.send({"POST", "/a", big})), "POST /a " + big);
+  EXPECT_EQ(body_of(client.send({"HEAD", "/b"})), "");
+  EXPECT_EQ(body_of(client.send({"GET", "/c"})), "GET /c ");
+}
+
+TEST(Client, SaysWhetherTheServerCanHaveSeenTheRequest) {
+  auto served = std::make_unique<Served>([](const web::Request&, const web::Reply&) {});
+  BlockingClient client(served->url());
+  const Result unanswered = client.send({"POST", "/"}, 300ms);
+  EXPECT_THAT(unanswered.error, HasSubstr("300 ms"));
+  EXPECT_TRUE(unanswered.sent);
+
+  served.reset();
+  const Result refused = client.send({"POST", "/"});
+  EXPECT_THAT(refused.error, HasSubstr("refused"));
+  EXPECT_FALSE(refused.sent);
+}
+
+TEST(Client, ReconnectsToARestartedServer) {
+  auto served = std::make_unique<Served>(echo);
+  const std::uint16_t port = served->port();
+  BlockingClient client("http://localhost:" + std::to_string(port));
+  EXPECT_EQ(body_of(client.send({"GET", "/1"})), "GET /1 ");
+  served.reset();
+  const Served restarted(echo, {}, port);
+  EXPECT_EQ(body_of(client.send({"GET", "/2"})), "GET /2 ");
+}
+
+TEST(Client, WaitsPastAnInterimReplyAndRefusesABodyBeyondItsLimit) {
+  const Served served(echo);
+  BlockingClient client(served.url(), {.reply_bytes = 100});
+  EXPECT_EQ(body_of(client.send({"POST", "/", "hi", {{"expect", "100-continue"}}})), "POST / hi");
+  EXPECT_THAT(client.send({"POST", "/", std::string(100, 'x')}).error, HasSubstr("body limit"));
+}
+
+TEST(Client, RefusesAnAddressThatIsNotHttp) {
+  EXPECT_THROW(BlockingClient("127.0.0.1:80"), std::invalid_argument);
+  EXPECT_THROW(BlockingClient("ftp://127.0.0.1"), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace fabric::http

@@ -1,0 +1,14 @@
+fabric_test(replant fabric_sim fabric_roles)
+
+foreach(suite Changes Credentials)
+  add_test(NAME replant.EndToEnd.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/changing.py ${suite})
+  set_tests_properties(replant.EndToEnd.${suite} PROPERTIES TIMEOUT 300
+    ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
+endforeach()
+
+add_test(NAME replant.EndToEnd.Nmos COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/changing_nmos.py)
+set_tests_properties(replant.EndToEnd.Nmos PROPERTIES TIMEOUT 300 ENVIRONMENT
+  "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli:${PROJECT_SOURCE_DIR}/tests/web/nmos_node")
+
+add_test(NAME replant.real COMMAND fabric-lab drill replant --timing ignore)
+set_tests_properties(replant.real PROPERTIES PROCESSORS 2 LABELS long)

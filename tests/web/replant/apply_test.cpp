@@ -1,0 +1,249 @@
+// Changes to a plant that runs in virtual time.
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "tests/registry/core/rig.h"
+#include "web/api/plant_text.h"
+#include "web/replant/routes.h"
+
+namespace fabric::test {
+namespace {
+
+namespace json = boost::json;
+using testing::HasSubstr;
+
+class Apply : public testing::Test, public Rig {
+ protected:
+  using Edits = std::vector<std::pair<std::string_view, std::string_view>>;
+  using Reply = std::shared_ptr<json::value>;
+
+  Apply() { start(); }
+
+  Reply send(ProcessId via, const std::string& method, const std::string& target,
+             const json::value& body = {}) {
+    auto reply = std::make_shared<json::value>();
+    sim.request(
+        via, {method, target, body.is_null() ? "" : serialize(body), {{"content-type", "application/json"}}},
+        [reply](const auto& response) { *reply = json::parse(response ? response->body : "{}"); });
+    return reply;
+  }
+
+  json::value await(const Reply& reply) {
+    while (reply->is_null()) run(1ms);
+    return *reply;
+  }
+
+  json::value get(const std::string& target) { return await(send(follower(), "GET", target)); }
+
+  Reply order(ProcessId via, const Edits& edits, json::object body = {}) {
+    std::string toml = plant.edition.text.toml;
+    for (const auto& [from, to] : edits) toml.replace(toml.find(from), from.size(), to);
+    body.emplace("id", std::to_string(++ids_));
+    body["toml"] = toml;
+    return send(via, "POST", api::kPlantFilePath, body);
+  }
+
+  // The cause of a refusal, or "accepted".
+  static std::string verdict(const json::value& reply) {
+    const json::object& fields = reply.as_object();
+    return serialize(fields.contains("error")    ? fields.at("error")
+                     : fields.contains("reason") ? fields.at("reason")
+                                                 : fields.at("outcome"));
+  }
+  std::string apply(const Edits& edits, json::object body = {}) {
+    return verdict(await(order(follower(), edits, std::move(body))));
+  }
+
+  Reply take(ProcessId via, const char* destination, const char* source) {
+    const json::object route{{"destination", destination}, {"source", source}};
+    return send(via, "POST", "/api/v1/salvos",
+                json::object{{"id", std::to_string(++ids_)}, {"routes", json::array{route}}});
+  }
+
+  std::string shown(const std::string& destination) {
+    const json::value row = get("/api/v1/destinations/" + destination);
+    return row.as_object().contains("error") ? "unknown"
+                                             : fmt::format("{} {}", row.at("status").as_string().c_str(),
+                                                           serialize(row.at("active").at("video")));
+  }
+
+  int ids_ = 0;
+};
+
+constexpr std::pair<std::string_view, std::string_view> kMoreCameras{"cam{1..4}", "cam{0..4}"};
+constexpr std::pair<std::string_view, std::string_view> kFewerCameras{"cam{1..4}", "cam{1..3}"};
+constexpr std::pair<std::string_view, std::string_view> kMoreMonitors{"mon{1..4}", "mon{0..4}"};
+constexpr std::pair<std::string_view, std::string_view> kFewerMonitors{"mon{1..4}", "mon{2..4}"};
+
+TEST_F(Apply, RefusesWhatWouldLoseAnOutput) {
+  submit({.id = "later", .frame = frame_in(60s), .routes = {route("mon2", "cam4")}});
+  const std::pair<Edits, const char*> cases[] = {
+      {{kFewerMonitors}, "mon1\\\" is in use"},
+      {{kFewerCameras}, "scheduled take"},
+      {{{"cam{1..4}\" }", R"(cam{1..4}", lag = "1ms" })"}}, "cam1\\\" is in use"},
+      {{{"in,out1}", "in}"}}, "out1\\\" would be cut off"},
+      {{{"in,out1,out2", "in,out1,out2,lone"}}, "no link would lead from \\\"lone"},
+      {{{"link = [", R"(link = [{ a = "in", b = "out1", delay = "50ms" },)"}}, "would lose its output"},
+      {{{"link = [", R"(link = [{ a = "in", b = "out1", capacity = "100kbit/s" },)"}},
+       "would lose its output"},
+      {{{"destination = [",
+         R"(destination = [{ name = "x", node = "out2", link_offset = "1ms", route = "cam2" },)"}},
+       "first route"},
+      {{{"{in,out1,out2}\" }", R"({in,out1,out2}" }, { name = "x", clock.drift_ppm = 90 })"}}, "drifts"},
+      {{{"node = \"out2\"", "node = \"out3\""}}, "plant.toml:"}};
+  for (const auto& [edits, cause] : cases) EXPECT_THAT(apply(edits), HasSubstr(cause));
+  EXPECT_EQ(get("/api/v1/plant").at("edition"), 0);
+}
+
+TEST_F(Apply, AnAddedLinkIsReliedOnOnlyOnceItIsUp) {
+  const std::pair<std::string_view, std::string_view> added{"link = [",
+                                                            R"(link = [{ a = "hub", b = "out1" },)"};
+  const Edits swapped{added, {"in,out1}", "in}"}};
+  EXPECT_THAT(apply(swapped), HasSubstr("would be cut off"));
+  EXPECT_EQ(apply({added}), "\"accepted\"");
+  EXPECT_THAT(apply(swapped), HasSubstr("would be cut off"));
+  run(2s);
+  const std::uint64_t marked = counter(process("out1"), "frames_marked");
+  EXPECT_EQ(apply(swapped), "\"accepted\"");
+  run(3s);
+  EXPECT_EQ(shown("mon1"), "live \"cam1\"");
+  EXPECT_EQ(counter(process("out1"), "frames_marked"), marked);
+}
+
+TEST_F(Apply, ADryRunChangesNothingAndAResendChangesOnce) {
+  EXPECT_EQ(apply({kMoreMonitors}, {{"dry_run", true}}), "\"accepted\"");
+  EXPECT_EQ(shown("mon0"), "unknown");
+  EXPECT_EQ(apply({kMoreMonitors}, {{"id", "once"}}), "\"accepted\"");
+  EXPECT_EQ(apply({kMoreMonitors, kMoreCameras}), "\"accepted\"");
+  run(100ms);
+  EXPECT_EQ(await(order(leader(), {kMoreMonitors}, {{"id", "once"}})).at("resent"), true);
+  run(1s);
+  EXPECT_EQ(get("/api/v1/plant").at("edition"), 2);
+  EXPECT_EQ(get("/api/v1/salvos/once").at("subject"), "add destination mon0");
+  EXPECT_EQ(shown("mon0"), "live \"cam1\"");
+}
+
+TEST_F(Apply, OfTwoChangesAtOnceOnlyOneIsMade) {
+  const Reply one = order(leader(), {kMoreMonitors});
+  const Reply other = order(follower(), {kMoreCameras});
+  EXPECT_NE(await(one).at("outcome"), await(other).at("outcome"));
+  EXPECT_EQ(get("/api/v1/plant").at("edition"), 1);
+}
+
+TEST(ApplyRace, ATakeAndTheRemovalOfItsSourceNeverBothSucceed) {
+  struct Race : Apply {
+    void TestBody() override {}
+    bool take_wins(Nanos lead) {
+      Reply removal;
+      Reply taken;
+      sim.at(sim.now() + 10ms, [&] { removal = order(leader(), {kFewerCameras}); });
+      sim.at(sim.now() + 10ms - lead, [&] { taken = take(follower(), "mon1", "cam4"); });
+      run(1s);
+      const bool won = taken->at("rejected") == 0;
+      EXPECT_NE(removal->at("outcome") == "accepted", won) << *removal << *taken;
+      EXPECT_EQ(shown("mon1"), won ? "live \"cam4\"" : "live \"cam1\"");
+      return won;
+    }
+  };
+  std::set<bool> outcomes;
+  for (Nanos lead = -3ms; lead <= 5ms; lead += 1ms) outcomes.insert(Race().take_wins(lead));
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+// The new link is the shorter way to "near", and too slow for it. Only the take makes that matter.
+TEST(ApplyRace, ATakeAndAChangeThatWouldSpoilItsPathNeverBothSucceed) {
+  struct Race : Apply {
+    void TestBody() override {}
+    bool take_wins(Nanos lead, bool at_leader) {
+      const Edits near{{"destination = [", R"(destination = [{ name = "near", node = "out2" },)"},
+                       {"source = [", R"(source = [{ name = "local", node = "out1" },)"}};
+      EXPECT_EQ(apply(near), "\"accepted\"");
+      run(1s);
+      Edits slow = near;
+      slow.emplace_back("link = [", R"(link = [{ a = "out1", b = "out2", delay = "50ms" },)");
+      Reply change;
+      Reply taken;
+      sim.at(sim.now() + 10ms, [&] { change = order(at_leader ? leader() : follower(), slow); });
+      sim.at(sim.now() + 10ms - lead, [&] { taken = take(follower(), "near", "local"); });
+      run(4s);
+      const bool won = change->at("outcome") != "accepted";
+      if (won) {
+        EXPECT_THAT(verdict(*change), HasSubstr("near\\\" would lose its output"));
+        EXPECT_EQ(shown("near"), "live \"local\"");
+      } else {
+        EXPECT_EQ(taken->at("rejected"), 1) << lead.count() << *taken << shown("near");
+      }
+      return won;
+    }
+  };
+  std::set<bool> outcomes;
+  for (Nanos lead = -8ms; lead <= 6ms; lead += 2ms) {
+    for (const bool at_leader : {false, true}) outcomes.insert(Race().take_wins(lead, at_leader));
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(Apply, ForceRemovesADeadNodeButNotALockedDestination) {
+  sim.kill(process("out2"), true);
+  run(5s);
+  const Edits without{{"in,out1,out2", "in,out1"},
+                      {R"({ a = "out2", b = "hub", plane = "red", capacity = "4Mbit/s" })", ""},
+                      {R"({ name = "far{1..4}", node = "out2", route = "cam1" })", ""}};
+  const json::object lock{{"id", "lock"}, {"destinations", {"far2"}}, {"reason", "on air"}};
+  await(send(leader(), "POST", "/api/v1/locks", lock));
+  EXPECT_THAT(apply(without, {{"force", true}}), HasSubstr("on air"));
+  await(send(leader(), "POST", "/api/v1/unlock", json::object{{"id", "unlock"}, {"destinations", {"far2"}}}));
+  run(100ms);
+  EXPECT_THAT(apply(without), HasSubstr("in use"));
+  EXPECT_EQ(apply(without, {{"force", true}}), "\"accepted\"");
+  EXPECT_EQ(get("/api/v1/destinations").as_array().size(), 4);
+  EXPECT_EQ(get("/api/v1/nodes").as_array().size(), 6);
+  EXPECT_EQ(get("/api/v1/salvos/lock").at("routes").at(0).at("destination"), "far2");
+}
+
+TEST_F(Apply, ARemovalCancelsOnlyTheTakesThatCannotHaveCut) {
+  submit({.id = "later", .frame = frame_in(60s), .routes = {route("mon1", "cam3")}});
+  submit({.id = "cut", .frame = frame_in(100ms), .routes = {route("mon1", "cam2")}});
+  run(105ms);
+  EXPECT_EQ(apply({kFewerMonitors}, {{"force", true}}), "\"accepted\"");
+  const json::value cut = get("/api/v1/salvos/cut").at("routes").at(0);
+  EXPECT_EQ(cut.at("state"), "accepted");
+  EXPECT_THAT(serialize(cut), HasSubstr("before its cut was confirmed"));
+  EXPECT_EQ(get("/api/v1/salvos/later").at("routes").at(0).at("state"), "cancelled");
+}
+
+TEST_F(Apply, ReachesThoseThatWereAwayAndOutlastsAPowerCut) {
+  const ProcessId away = plant.replicas[follower() == plant.replicas[2] ? 1 : 2];
+  sim.kill(process("in"), true);
+  sim.set_paused(process("out1"), true);
+  EXPECT_EQ(apply({kMoreCameras}), "\"accepted\"");
+  EXPECT_EQ(apply({kMoreCameras, kMoreMonitors}), "\"accepted\"");
+  run(1s);
+  EXPECT_EQ(get("/api/v1/plant/edition").at("behind").as_array().size(), 2);
+  for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+  sim.disk(away).erase();
+  sim.set_paused(process("out1"), false);
+  start(5s);  // each from the first file
+
+  EXPECT_EQ(await(take(away, "mon0", "cam0")).at("rejected"), 0);
+  run(1s);
+  EXPECT_EQ(shown("mon0"), "live \"cam0\"");
+  EXPECT_EQ(get("/api/v1/plant/edition").at("behind"), json::array());
+}
+
+TEST_F(Apply, AnUndoCannotBringBackARemovedSource) {
+  await(take(leader(), "mon1", "cam4"));
+  run(1s);
+  await(take(leader(), "mon1", "cam2"));
+  EXPECT_EQ(await(order(leader(), {kFewerCameras}, {{"dry_run", true}})).at("settling"), true);
+  run(1s);
+  EXPECT_EQ(apply({kFewerCameras}), "\"accepted\"");
+  run(100ms);
+  EXPECT_THAT(serialize(await(send(leader(), "POST", "/api/v1/undo", json::object{{"id", "undo"}}))),
+              HasSubstr("removed from the plant"));
+  EXPECT_EQ(shown("mon1"), "live \"cam2\"");
+}
+
+}  // namespace
+}  // namespace fabric::test

@@ -1,0 +1,69 @@
+#include "web/sheet/sheet.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json/parse.hpp>
+
+#include "web/sheet/cells.h"
+
+namespace fabric::sheet {
+namespace {
+
+namespace json = boost::json;
+using testing::HasSubstr;
+using namespace std::string_literals;
+
+TEST(Sheet, ReadsEveryWayOfSavingAlike) {
+  const json::value expected = json::parse(
+      R"([{"destination": "mon1", "source": "cam, left"}, {"destination": "mon2", "source": "cam2", "audio": null}])");
+  const std::string sheets[] = {
+      "destination,source,audio\nmon1,\"cam, left\",\nmon2,cam2,(none)\n",
+      "destination;source;audio\r\nmon1;cam, left;\r\nmon2;cam2;(none)",
+      "destination\tsource\taudio\rmon1\tcam, left\t\rmon2\tcam2\t(None)\r",
+      "\xEF\xBB\xBF\"Destination\";SOURCE;Audio 1\r\nmon1;\"cam, left\"\r\n mon2\xC2\xA0; cam2 ;(none)\r\n",
+      "Final, 2\nsep=;\n;;\n\ndestination;source;audio\n\nmon1;cam, left\n;;\nmon2;cam2;(none)\n\n",
+      ";Audio;Notes;Source;Destination;\n;;\"two\nlines\";cam, left;mon1;\n;;spare;;;\n;(none);;cam2;mon2;\n",
+      "destination;source;audio;Remarks\nmon1;cam, left;;wide\nmon2;cam2;(none)\n",
+      "destination;source;audio\nmon1;cam, left;\ndestination;source;audio\nmon2;cam2;(none)\n"};
+  for (const std::string& text : sheets) EXPECT_EQ(json::value(read_sheet(text).routes), expected) << text;
+}
+
+TEST(Sheet, CountsRowsAsASpreadsheetDoes) {
+  EXPECT_THAT(read_sheet("Title\r\n\r\ndestination,source,notes\r\na,b,\"x\r\ny\"\r\n\r\nc,d\r\n").rows,
+              testing::ElementsAre(4, 6));
+}
+
+TEST(Sheet, NamesTheCause) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"", "no row is a header"},
+      {"mon1,cam1\n", "no row is a header"},
+      {"destination,source\n\n", "row 1: no routes"},
+      {"\ndestination,source,vidoe\n", R"(row 2: unknown column "vidoe" (did you mean "video"?))"},
+      {"destination,source,Source\n", "two columns"},
+      {"destination,source\nmon1,cam1,cam2\n", "row 2: column 3 has a value but no heading"},
+      {"destination,source\n,cam1\n", "row 2: it has no destination"},
+      {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
+      {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},
+      {"destination,source\nmon1,cam\xE9ra\n", "row 2: the text is not UTF-8"},
+      {"\xFF\xFE"
+       "d\0e\0s\0t\0"s,
+       "CSV UTF-8"}};
+  for (const auto& entry : cases) {
+    EXPECT_THAT([&] { read_sheet(entry.first); },
+                testing::ThrowsMessage<SheetError>(HasSubstr(entry.second)));
+  }
+}
+
+TEST(Sheet, ExportsNoFormulaAndReadsItsOwnExport) {
+  for (const std::string name : {"=1+1", "+a", "-a", "@SUM(A1)", "'=a", "'a", "a;=b", "a\",=b", "caméra"}) {
+    const json::array routes = {{{"destination", name}, {"video", name}, {"data", nullptr}},
+                                {{"destination", "desk"}, {"audio", "mic"}, {"audio2", "mic"}}};
+    const std::string text = write_sheet(routes);
+    EXPECT_THAT(text, testing::Not(testing::ContainsRegex("(\n|[^\"],|[^\"]\",)\"?[-=+@]"))) << name;
+    EXPECT_EQ(read_sheet(text).routes, routes) << text;
+  }
+  EXPECT_EQ(write_cell(" =1"), "\"' =1\"");
+}
+
+}  // namespace
+}  // namespace fabric::sheet
