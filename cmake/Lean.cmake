@@ -6,6 +6,7 @@ function(fabric_link_lean program)
   find_package(tomlplusplus REQUIRED)
   file(GLOB sources ${PROJECT_SOURCE_DIR}/cmake/linked/*.cpp)
   add_library(${program}_linked OBJECT ${sources})
+  set_target_properties(${program}_linked PROPERTIES UNITY_BUILD OFF)
   target_link_libraries(${program}_linked PRIVATE fmt::fmt spdlog::spdlog tomlplusplus::tomlplusplus)
   target_link_libraries(${program} PRIVATE ${program}_linked)
 

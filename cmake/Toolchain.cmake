@@ -7,6 +7,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 # Assertions stay on in every build, so NDEBUG is never defined.
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)  # so that checkouts share a compiler cache
 # GCC 12 reports these falsely inside std::string, std::optional and small_vector.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-stringop-overread;-Wno-maybe-uninitialized>")
 

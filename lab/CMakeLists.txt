@@ -8,18 +8,12 @@ target_compile_definitions(fabric_lab_main PRIVATE FABRIC_SOURCE_DIR="${PROJECT_
 add_executable(fabric-lab)
 target_link_libraries(fabric-lab PRIVATE fabric_lab_main)
 
-# The same program, with the files that include faults/sabotage.h compiled again. The linker takes these
+# The same program, with the files that include base/io/sabotage.h compiled again. The linker takes these
 # copies in preference to the libraries'. Run CMake again after adding that include to a file.
-# A unity build has no single files to replace.
-if(FABRIC_TESTS AND NOT CMAKE_UNITY_BUILD)
-  file(GLOB product_sources ${PROJECT_SOURCE_DIR}/src/*/*.cpp)
-  add_executable(fabric-lab-sabotaged)
-  foreach(source ${product_sources})
-    file(STRINGS ${source} includes REGEX "#include \"faults/sabotage.h\"")
-    if(includes)
-      target_sources(fabric-lab-sabotaged PRIVATE ${source})
-    endif()
-  endforeach()
+get_property(sabotaged GLOBAL PROPERTY FABRIC_SABOTAGED)
+if(FABRIC_TESTS AND sabotaged)
+  add_executable(fabric-lab-sabotaged ${sabotaged})
+  set_target_properties(fabric-lab-sabotaged PROPERTIES UNITY_BUILD OFF)
   target_compile_definitions(fabric-lab-sabotaged PRIVATE FABRIC_SABOTAGE_BUILD)
   target_link_libraries(fabric-lab-sabotaged PRIVATE fabric_lab_main)
 endif()

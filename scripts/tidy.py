@@ -18,13 +18,21 @@ LENIENCE = "-Wno-unknown-warning-option -Wno-error -fno-caret-diagnostics"  # th
 Unit = tuple[str, list[Path]]  # a compiler's command up to its output, and the sources that share it
 
 
+def parts_of(source: Path) -> list[Path]:
+    """The files that one of CMake's unity sources includes, or else the source itself."""
+    if source.parent.name != "Unity":
+        return [source]
+    return [Path(name) for name in re.findall(r'#include "(.*)"', source.read_text())]
+
+
 def units_in(folders: set[Path]) -> list[Unit]:
     sources: dict[tuple[str, str, Path], list[Path]] = defaultdict(list)
     for entry in json.loads((BUILD / "compile_commands.json").read_text()):
         source = Path(entry["file"])
         command, output = entry["command"].split(" -o ")
-        if source.parent in folders:
-            sources[command, output.partition(".dir/")[0], source.parent].append(source)
+        for part in parts_of(source):
+            if part.parent in folders:
+                sources[command, output.partition(".dir/")[0], part.parent].append(part)
     return [(command, files) for (command, _, _), files in sources.items()]
 
 
