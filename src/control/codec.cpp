@@ -36,19 +36,6 @@ Take decode(const pb::Take& take) {
           .awaited = take.awaited() & kAllLevels};
 }
 
-Intent decode(const pb::Intent& intent) {
-  return {.verb = decode_enum(intent.verb(), kLastVerb),
-          .subject = intent.subject(),
-          .note = intent.note(),
-          .override_locks = intent.override_locks(),
-          .revision = intent.has_revision() ? std::optional(intent.revision()) : std::nullopt,
-          .routes = intent.routes(),
-          .count = intent.count(),
-          .judged_at = intent.judged_at(),
-          .timecode = intent.has_timecode() ? std::optional(intent.timecode()) : std::nullopt,
-          .fingerprint = intent.fingerprint()};
-}
-
 }  // namespace
 
 Flows decode_flows(std::span<const std::uint32_t> wire) {
@@ -71,21 +58,12 @@ void encode(const SettingChange& change, pb::SettingChange& out) {
   if (change.route) out.set_route(*change.route);
 }
 
-void encode(const Intent& intent, pb::Intent& out) {
-  out.set_verb(static_cast<std::uint32_t>(intent.verb));
-  out.set_subject(intent.subject);
-  out.set_note(intent.note);
-  out.set_override_locks(intent.override_locks);
-  if (intent.revision) out.set_revision(*intent.revision);
-  out.set_routes(intent.routes);
-  out.set_count(intent.count);
-  if (intent.timecode) out.set_timecode(*intent.timecode);
-  out.set_judged_at(intent.judged_at);
-  out.set_fingerprint(intent.fingerprint);
-}
-
 void encode(const SalvoRequest& request, pb::Request& out) {
-  encode(request.intent, *out.mutable_intent());
+  pb::Intent& intent = *out.mutable_intent();
+  encode(request.intent, intent);
+  intent.set_override_locks(request.override_locks);
+  if (request.timecode) intent.set_timecode(*request.timecode);
+  intent.set_fingerprint(request.fingerprint);
   for (const SettingChange& change : request.settings) encode(change, *out.add_settings());
   out.set_id(request.id);
   out.set_who(request.who);
@@ -114,7 +92,10 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .force = request.force(),
                    .dry_run = request.dry_run(),
                    .who = request.who(),
-                   .intent = decode(request.intent())};
+                   .intent = decode(request.intent()),
+                   .override_locks = request.intent().override_locks(),
+                   .fingerprint = request.intent().fingerprint()};
+  if (request.intent().has_timecode()) out.timecode = request.intent().timecode();
   if (request.has_frame()) out.frame = FrameNumber{request.frame()};
 
   std::span<const std::uint32_t> flows(request.flows().data(), request.flows_size());

@@ -44,6 +44,7 @@ Era decode(const pb::Era& era);
 
 void encode(const SettingChange& change, pb::SettingChange& out);
 void encode(const Intent& intent, pb::Intent& out);
+Intent decode(const pb::Intent& intent);
 void encode(const SalvoRequest& request, pb::Request& out);
 std::optional<SalvoRequest> decode(const pb::Request& request);
 

@@ -1,42 +1,97 @@
-// What a request is for, beyond switching the routes that it lists. All kinds travel as salvos do, so each
-// has an id, survives a failover, and is on record with who asked.
+// What a request is for. All kinds travel as salvos do, so each has an id, survives a failover, and is on
+// record with who asked.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 
 namespace fabric {
+namespace ask {
 
+// Switch the request's routes.
+struct Take {};
+
+// The same, with routes that were read from this revision of a saved salvo, or 0 if there was none.
+struct Fire {
+  std::string name;
+  std::uint64_t revision = 0;
+};
+
+struct Undo {
+  std::string salvo;  // its id; if empty, the sender's last
+};
+
+// Both act on the destinations of the request's routes.
+struct Lock {
+  std::string reason;
+};
+struct Unlock {};
+
+struct Save {
+  std::string name;
+  std::string description;
+  std::string routes;  // JSON with names, so that they outlast an edit of the plant file
+  std::uint32_t count = 0;
+  std::optional<std::uint64_t> revision;  // that it must have now, or 0 if there must be none
+};
+
+struct Erase {
+  std::string name;
+};
+
+// What a replica found when it tried a change on the routes of a moment ago.
+struct Judgement {
+  std::uint64_t revision = 0;
+  std::string objection;
+};
+
+struct Drain {
+  std::string process;
+  Judgement judged;
+};
+
+struct Undrain {
+  std::string process;
+};
+
+struct Replant {
+  std::string summary;
+  std::string catalog;        // the next one; empty if nothing is to change
+  std::uint64_t running = 0;  // the digest of the one before
+  Judgement judged;
+};
+
+}  // namespace ask
+
+using Intent = std::variant<ask::Take, ask::Fire, ask::Undo, ask::Lock, ask::Unlock, ask::Save, ask::Erase,
+                            ask::Drain, ask::Undrain, ask::Replant>;
+
+// An intent's kind, in the same order. These numbers are stored.
 enum class Verb : std::uint8_t { take, fire, undo, lock, unlock, save, erase, drain, undrain, replant };
 inline constexpr Verb kLastVerb = Verb::replant;
+static_assert(std::variant_size_v<Intent> == static_cast<std::size_t>(kLastVerb) + 1);
+
+constexpr Verb verb_of(const Intent& intent) { return static_cast<Verb>(intent.index()); }
 
 // These name no frame, and their verdict is reached when the entry is applied.
 constexpr bool is_edit(Verb verb) { return verb >= Verb::lock; }
 
-struct Intent {
-  Verb verb = Verb::take;
-  std::string subject;  // a saved salvo's or a process's name, or the id to undo
-  std::string note;     // a lock's reason, a saved salvo's description, or why a drain is refused
-  bool override_locks = false;
+// What the record says that it concerned: a saved salvo, a process, the salvo undone, or a change's summary.
+std::string_view subject_of(const Intent& intent);
 
-  // That the saved salvo must have, or 0 if there must be none. For a drain, the one that it was judged at.
-  std::optional<std::uint64_t> revision;
+// Null unless it is a drain or a change to the plant.
+const ask::Judgement* judgement_of(const Intent& intent);
 
-  std::string routes;  // to save: JSON with names, so that they outlast an edit of the plant file
-  std::uint32_t count = 0;
+// The same change, refused.
+Intent with_objection(Intent change, std::string objection);
 
-  // To change the plant, `routes` holds the next catalog, `revision` the digest of the one before, `note` any
-  // objection, and this the revision that it was judged at.
-  std::uint64_t judged_at = 0;
-
-  std::optional<std::int64_t> timecode;  // frames since midnight, in place of the request's frame
-
-  // Stands for the request in telling a resend, where its routes or frame depend on when it is read.
-  std::uint64_t fingerprint = 0;
-
-  std::string refusal;  // the registry's own, of the whole request
+// For std::visit.
+template <class... Case>
+struct Cases : Case... {
+  using Case::operator()...;
 };
 
 // "ada" of "ada at 10.0.0.5 (operator)". A client that gave no name is known by the rest.

@@ -49,6 +49,13 @@ struct SalvoRequest {
   std::vector<RouteRequest> routes;
   std::vector<SettingChange> settings;
   Intent intent;
+  bool override_locks = false;
+  std::optional<std::int64_t> timecode;  // frames since midnight, in place of `frame`
+
+  // Stands for the request in telling a resend, where its routes or frame depend on when it is read.
+  std::uint64_t fingerprint = 0;
+
+  std::string refusal;  // the registry's own, of the whole request
 };
 
 enum class Outcome : std::uint8_t {

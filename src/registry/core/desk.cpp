@@ -36,7 +36,8 @@ std::string check_request(const SalvoRequest& request, bool cancel) {
   if (std::ranges::any_of(request.settings, too_long)) {
     return fmt::format("a setting must fit in {} bytes", kMaxSettingBytes);
   }
-  const bool empty = request.routes.empty() && request.settings.empty() && request.intent.verb == Verb::take;
+  const bool empty =
+      request.routes.empty() && request.settings.empty() && verb_of(request.intent) == Verb::take;
   if (!cancel && (empty || request.routes.size() > kMaxSalvoRoutes)) {
     return fmt::format("a salvo must have 1 to {} routes", kMaxSalvoRoutes);
   }
@@ -47,7 +48,7 @@ void Desk::submit(SalvoRequest request, SalvoCallback done) {
   if (std::string flaw = check_request(request, false); !flaw.empty()) {
     return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
   }
-  if (const auto timecode = request.intent.timecode) {
+  if (const auto timecode = request.timecode) {
     if (!context_.knows_time())
       return done(unavailable(request.id, "this replica does not know the time yet"));
     const Rate house = context_.plant.house_rate;
@@ -128,7 +129,7 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
 
   const Rate house = context_.plant.house_rate;
   const bool hints =
-      !errand.cancel && request.intent.verb <= Verb::fire && context_.in_service() &&
+      !errand.cancel && verb_of(request.intent) <= Verb::fire && context_.in_service() &&
       request.routes.size() <= timing::kMostHinted &&
       (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
   errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
@@ -175,7 +176,7 @@ void Desk::on_applied(const pb::Entry& entry) {
     if (entry.has_cancel()) {
       const bool too_late = entry.cancel().too_late();
       stopping_.push_back({waiting, key, too_late, !too_late && is_past_stopping(request.id)});
-    } else if (waiting.errand.call == entry.salvo().call() && request.intent.verb == Verb::lock) {
+    } else if (waiting.errand.call == entry.salvo().call() && verb_of(request.intent) == Verb::lock) {
       stopping_.push_back({waiting, key});
     } else if (waiting.errand.call == entry.salvo().call()) {
       waiting.done(on_record(request.id));

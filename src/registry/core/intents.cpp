@@ -58,7 +58,7 @@ std::shared_ptr<const Record> last_change(const History& history, std::string_vi
 std::string add_undo_routes(const Context& context, const Planner& planner, SalvoRequest& request) {
   const History& history = context.state.history();
   const std::string_view user = user_of(request.who);
-  std::string& subject = request.intent.subject;
+  std::string& subject = std::get<ask::Undo>(request.intent).salvo;
   const auto record = subject.empty() ? last_change(history, user) : history.record(digest(subject));
   if (!record)
     return subject.empty() ? fmt::format("no salvo of {} is on record", user) : "no such salvo is on record";
@@ -83,20 +83,24 @@ std::string add_undo_routes(const Context& context, const Planner& planner, Salv
 
 std::shared_ptr<const SalvoRequest> resolve(const Context& context, const Planner& planner,
                                             std::shared_ptr<const SalvoRequest> request) {
-  const Intent& intent = request->intent;
-  if (intent.verb == Verb::undo) {
+  if (verb_of(request->intent) == Verb::undo) {
     SalvoRequest undo = *request;
     undo.routes.clear();
-    undo.intent.refusal = add_undo_routes(context, planner, undo);
+    undo.refusal = add_undo_routes(context, planner, undo);
     return std::make_shared<const SalvoRequest>(std::move(undo));
   }
-  if (intent.verb != Verb::fire) return request;
+  const auto* fire = std::get_if<ask::Fire>(&request->intent);
+  if (fire == nullptr) return request;
   const Library& library = *context.state.library();
   std::string refusal =
-      library.check(intent.subject, library.find(intent.subject) ? intent.revision : std::nullopt);
+      library.check(fire->name, library.find(fire->name) ? std::optional(fire->revision) : std::nullopt);
   if (refusal.empty()) return request;
-  SalvoRequest refused{.id = request->id, .dry_run = request->dry_run, .who = request->who, .intent = intent};
-  refused.intent.refusal = std::move(refusal);
+  SalvoRequest refused{.id = request->id,
+                       .dry_run = request->dry_run,
+                       .who = request->who,
+                       .intent = *fire,
+                       .fingerprint = request->fingerprint};
+  refused.refusal = std::move(refusal);
   return std::make_shared<const SalvoRequest>(std::move(refused));
 }
 

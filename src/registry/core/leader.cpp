@@ -17,7 +17,7 @@ constexpr std::size_t kMostDeferred = 4096;
 }  // namespace
 
 std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
-  if (request.intent.fingerprint != 0) return request.intent.fingerprint;
+  if (request.fingerprint != 0) return request.fingerprint;
   std::string text = fmt::format("{} {} {}", request.frame.value_or(FrameNumber{}).value, request.require_all,
                                  request.force);
   for (const RouteRequest& route : request.routes) {
@@ -30,7 +30,7 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
     }
   }
   for (const SettingChange& change : request.settings) text.append(change.key).append(change.value);
-  if (request.intent.override_locks) text += "\noverride";
+  if (request.override_locks) text += "\noverride";
   return digest(text);
 }
 
@@ -46,11 +46,12 @@ void Leader::consider(const Errand& errand) {
 void Leader::consider_salvo(Errand errand, SalvoKey key) {
   if (proposed_.contains(key) || context_.state.history().knows(key)) return;
   const Intent& intent = errand.request->intent;
-  if (intent.verb == Verb::drain || (intent.verb == Verb::replant && !intent.routes.empty())) {
+  const auto* replant = std::get_if<ask::Replant>(&intent);
+  if (verb_of(intent) == Verb::drain || (replant != nullptr && !replant->catalog.empty())) {
     if (!judging_) hold_for(errand, std::nullopt);  // one at a time: its replica forwards it again
     return;
   }
-  if (is_edit(intent.verb)) return propose_edit(errand, key);
+  if (is_edit(verb_of(intent))) return propose_edit(errand, key);
   if (awaits_earlier(*errand.request)) return;
   errand.request = resolve(context_, planner_, errand.request);
   Plan plan = planner_.plan(*errand.request, errand.hinted);

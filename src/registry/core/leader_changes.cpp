@@ -7,18 +7,12 @@
 #include "registry/core/leader.h"
 
 namespace fabric::registry {
-namespace {
-
-Revision judged_at(const Intent& change) {
-  return change.verb == Verb::drain ? change.revision.value_or(0) : change.judged_at;
-}
-
-}  // namespace
 
 // It is refused when it is applied.
 bool Leader::is_void(const Intent& change) const {
-  return judged_at(change) < context_.state.drains()->revision ||
-         (change.verb == Verb::replant && change.revision != context_.catalog);
+  const auto* replant = std::get_if<ask::Replant>(&change);
+  return judgement_of(change)->revision < context_.state.drains()->revision ||
+         (replant != nullptr && replant->running != context_.catalog);
 }
 
 void Leader::hold_for(const Errand& errand, std::optional<Verdict> verdict) {
@@ -36,10 +30,11 @@ void Leader::advance_change() {
     return end_hold();
 
   const Intent& intent = errand.request->intent;
-  if (!context_.rejudge || !intent.note.empty() || is_void(intent)) return propose_edit(errand, key);
+  const ask::Judgement& judged = *judgement_of(intent);
+  if (!context_.rejudge || !judged.objection.empty() || is_void(intent)) return propose_edit(errand, key);
   std::vector<DestinationId> moved;
   for (DestinationId id : present(context_.plant.destinations)) {
-    if (context_.state.timeline(id).revision > (verdict ? verdict->revision : judged_at(intent)))
+    if (context_.state.timeline(id).revision > (verdict ? verdict->revision : judged.revision))
       moved.push_back(id);
   }
   if (!verdict) return moved.empty() ? propose_edit(errand, key) : judge_again(errand);
@@ -50,8 +45,7 @@ void Leader::advance_change() {
   }
   if (!verdict->objection.empty()) {
     SalvoRequest request = *errand.request;
-    request.intent.note = verdict->objection;
-    request.intent.routes.clear();
+    request.intent = with_objection(std::move(request.intent), verdict->objection);
     errand.request = std::make_shared<const SalvoRequest>(std::move(request));
   }
   propose_edit(errand, key);

@@ -57,6 +57,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   }
   encode(plan.result, *salvo.mutable_result());
   encode(request.intent, *salvo.mutable_intent());
+  salvo.mutable_intent()->set_override_locks(request.override_locks);
   salvo.set_content(content_digest(context_.plant, request));
   salvo.set_call(errand.call);
   salvo.set_force(request.force);
@@ -79,12 +80,12 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
 
 // A follower can acknowledge an entry before the leader applies it, and its client may build on that at once.
 bool Leader::awaits_earlier(const SalvoRequest& request) const {
-  const Intent& intent = request.intent;
-  if (intent.verb != Verb::fire && intent.verb != Verb::undo) return false;
+  const Verb verb = verb_of(request.intent);
+  if (verb != Verb::fire && verb != Verb::undo) return false;
   return std::ranges::any_of(proposed_, [&](const auto& each) {
     const SalvoResult& earlier = each.second->result;
-    return intent.verb == Verb::undo ? user_of(earlier.who) == user_of(request.who)
-                                     : is_edit(earlier.verb) && earlier.subject == intent.subject;
+    return verb == Verb::undo ? user_of(earlier.who) == user_of(request.who)
+                              : is_edit(earlier.verb) && earlier.subject == subject_of(request.intent);
   });
 }
 

@@ -23,8 +23,8 @@ SalvoResult blank_result(const SalvoRequest& request, PlantTime asked) {
           .dry_run = request.dry_run,
           .who = request.who,
           .asked = asked,
-          .verb = request.intent.verb,
-          .subject = request.intent.subject,
+          .verb = verb_of(request.intent),
+          .subject = std::string(subject_of(request.intent)),
           .require_all = request.require_all};
 }
 
@@ -78,8 +78,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   plan.roomy = roomy;
   const auto accepted = std::ranges::count_if(plan.result.routes, is_accepted) + std::ssize(plan.orders);
   const PlantTime now = context_.time();
-  if (!request.intent.refusal.empty()) {
-    reject_all(request, plan, Refusal::invalid, request.intent.refusal);
+  if (!request.refusal.empty()) {
+    reject_all(request, plan, Refusal::invalid, request.refusal);
   } else if (const auto cause = check_adoptions(plant_, context_.state, request); !cause.empty()) {
     reject_all(request, plan, Refusal::invalid, cause);
   } else if (accepted == 0 && !request.routes.empty()) {

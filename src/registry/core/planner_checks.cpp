@@ -90,7 +90,7 @@ std::string Planner::check_lock(const SalvoRequest& request, const pb::Lock* loc
   }
   if (lock == nullptr) return {};
   route.locked = true;
-  if (!request.intent.override_locks) return describe(*lock);
+  if (!request.override_locks) return describe(*lock);
   route.reason = "overrode: it is " + describe(*lock);
   return {};
 }

@@ -80,8 +80,14 @@ class State {
   Changed add_takes(const pb::SalvoEntry& entry, const Record& record);
   Changed apply_edit(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result);
-  void apply_drain(const pb::Intent& intent, SalvoResult& result);
-  std::string apply_replant(const pb::SalvoEntry& entry, Changed& changed);  // returns any refusal
+
+  // Each returns any refusal.
+  std::string apply_save(const ask::Save& save, const SalvoResult& result);
+  std::string apply_erase(const ask::Erase& erase);
+  std::string apply_drain(const ask::Drain& drain);
+  std::string apply_undrain(const ask::Undrain& undrain);
+  std::string apply_replant(const ask::Replant& replant, const pb::SalvoEntry& entry, Changed& changed);
+
   void forget_removed(const pb::Catalog& before, PlantTime gone_by);
   bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
                  RouteResult& route);

@@ -17,57 +17,61 @@ void reject(SalvoResult& result, std::string reason) {
 State::Changed State::apply_edit(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result) {
   if (result.outcome != Outcome::accepted) return {};
   if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, confirms, result);
-  const pb::Intent& intent = entry.intent();
-  if (result.verb == Verb::replant) {
-    Changed changed;
-    if (std::string refusal = apply_replant(entry, changed); !refusal.empty())
-      reject(result, std::move(refusal));
-    return changed;
-  }
-  if (result.verb >= Verb::drain) {
-    apply_drain(intent, result);
-    return {};
-  }
-  const auto revision = intent.has_revision() ? std::optional(intent.revision()) : std::nullopt;
+  Changed changed;
   std::string refusal =
-      revision || result.verb == Verb::erase ? library_->check(result.subject, revision) : "";
+      std::visit(Cases{[&](const ask::Save& save) { return apply_save(save, result); },
+                       [&](const ask::Erase& erase) { return apply_erase(erase); },
+                       [&](const ask::Drain& drain) { return apply_drain(drain); },
+                       [&](const ask::Undrain& undrain) { return apply_undrain(undrain); },
+                       [&](const ask::Replant& replant) { return apply_replant(replant, entry, changed); },
+                       [](const auto&) { return std::string("the entry does not say what it changes"); }},
+                 decode(entry.intent()));
+  if (!refusal.empty()) reject(result, std::move(refusal));
+  return changed;
+}
+
+std::string State::apply_save(const ask::Save& save, const SalvoResult& result) {
+  std::string refusal = save.revision ? library_->check(save.name, save.revision) : "";
+  if (!refusal.empty()) return refusal;
+  pb::Saved saved;
+  saved.set_name(save.name);
+  saved.set_description(save.description);
+  saved.set_require_all(result.require_all);
+  saved.set_routes(save.routes);
+  saved.set_count(save.count);
+  saved.set_revision(revision_);
+  saved.set_who(result.who);
+  saved.set_time(epoch_ns(result.asked));
   Library library = *library_;
-  if (refusal.empty() && result.verb == Verb::erase) library.erase(result.subject);
-  if (refusal.empty() && result.verb == Verb::save) {
-    pb::Saved saved;
-    saved.set_name(result.subject);
-    saved.set_description(intent.note());
-    saved.set_require_all(result.require_all);
-    saved.set_routes(intent.routes());
-    saved.set_count(intent.count());
-    saved.set_revision(revision_);
-    saved.set_who(result.who);
-    saved.set_time(epoch_ns(result.asked));
-    refusal = library.put(std::move(saved));
-  }
-  if (refusal.empty()) {
-    library_ = std::make_shared<const Library>(std::move(library));
-  } else {
-    reject(result, std::move(refusal));
-  }
+  refusal = library.put(std::move(saved));
+  if (refusal.empty()) set_library(std::move(library));
+  return refusal;
+}
+
+std::string State::apply_erase(const ask::Erase& erase) {
+  if (std::string refusal = library_->check(erase.name, std::nullopt); !refusal.empty()) return refusal;
+  Library library = *library_;
+  library.erase(erase.name);
+  set_library(std::move(library));
   return {};
 }
 
 // Each of two drains may be safe alone and not together, so one that was judged without the other is refused.
-void State::apply_drain(const pb::Intent& intent, SalvoResult& result) {
+std::string State::apply_drain(const ask::Drain& drain) {
+  if (!drain.judged.objection.empty()) return drain.judged.objection;
+  if (drain.judged.revision < drains_->revision)
+    return "another process was drained or undrained, or the plant changed, at the same moment; ask again";
   Drains drains{revision_, drains_->names};
-  if (result.verb == Verb::undrain) {
-    drains.names.erase(result.subject);
-  } else if (!intent.note().empty()) {
-    return reject(result, intent.note());
-  } else if (intent.revision() < drains_->revision) {
-    return reject(
-        result,
-        "another process was drained or undrained, or the plant changed, at the same moment; ask again");
-  } else {
-    drains.names.insert(result.subject);
-  }
+  drains.names.insert(drain.process);
   drains_ = std::make_shared<const Drains>(std::move(drains));
+  return {};
+}
+
+std::string State::apply_undrain(const ask::Undrain& undrain) {
+  Drains drains{revision_, drains_->names};
+  drains.names.erase(undrain.process);
+  drains_ = std::make_shared<const Drains>(std::move(drains));
+  return {};
 }
 
 // Whether `route` may change a lock that is `held`. It is told why not, or what it overrides.

@@ -6,24 +6,23 @@
 
 namespace fabric::registry {
 
-std::string State::apply_replant(const pb::SalvoEntry& entry, Changed& changed) {
-  const pb::Intent& intent = entry.intent();
-  if (!intent.note().empty()) return intent.note();
-  if (intent.revision() != catalog_digest_)
+std::string State::apply_replant(const ask::Replant& replant, const pb::SalvoEntry& entry, Changed& changed) {
+  if (!replant.judged.objection.empty()) return replant.judged.objection;
+  if (replant.running != catalog_digest_)
     return "the plant was changed by someone else at the same moment; ask again";
-  if (intent.routes().empty()) return {};
-  if (intent.judged_at() < drains_->revision)
+  if (replant.catalog.empty()) return {};
+  if (replant.judged.revision < drains_->revision)
     return "a process was drained or undrained at the same moment; ask again";
 
   const auto before = catalog_;
   pb::Catalog after;
-  if (!after.ParseFromString(intent.routes()) || after.sources_size() < before->sources_size() ||
+  if (!after.ParseFromString(replant.catalog) || after.sources_size() < before->sources_size() ||
       after.destinations_size() < before->destinations_size())
     throw FormatError();
   if (InUse use = removals_in_use(*before, after, timelines_, entry.force()); !use.cause.empty())
     return use.cause;
 
-  set_catalog(intent.routes());
+  set_catalog(replant.catalog);
   forget_removed(*before, decode_time(entry.binds_from()) + timing::kContact);
   for (int id = before->destinations_size(); id < after.destinations_size(); ++id) {
     append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});

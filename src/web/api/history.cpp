@@ -76,9 +76,9 @@ void show_one(const Front& front, const Call& call, const web::Reply& reply) {
 }
 
 void undo(const Front& front, const Call& call, const web::Reply& reply) {
-  Body body = read_body(call, *front.names, Verb::undo, kUndoKeys);
+  Body body = read_body(call, *front.names, ask::Undo{}, kUndoKeys);
   if (const auto& salvo = body.members["salvo"]; !salvo.is_null())
-    body.request.intent.subject = checked_id(read_text("salvo", salvo), "\"salvo\"");
+    body.request.intent = ask::Undo{checked_id(read_text("salvo", salvo), "\"salvo\"")};
   front.submit(std::move(body.request), reply);
 }
 

@@ -44,16 +44,19 @@ web::Response write_lock_reply(const SalvoResult& result, const Names& names) {
   return write_salvo(result, SalvoVerb::submit, names);
 }
 
-template <Verb verb>
-void change_locks(const Front& front, const Call& call, const web::Reply& reply) {
-  Body body = read_body(call, *front.names, verb,
-                        verb == Verb::lock ? std::span<const std::string_view>(kLockKeys) : kUnlockKeys);
+void lock(const Front& front, const Call& call, const web::Reply& reply) {
+  Body body = read_body(call, *front.names, ask::Lock{}, kLockKeys);
   body.request.routes = read_lockable(body.members["destinations"], *front.names);
-  if (verb == Verb::lock) {
-    const boost::json::value& reason = body.members["reason"];
-    if (!reason.is_null()) body.request.intent.note = read_text("reason", reason);
-    if (body.request.intent.note.empty()) throw BadRequest("a lock needs a \"reason\", for whoever meets it");
-  }
+  const boost::json::value& given = body.members["reason"];
+  const std::string_view reason = given.is_null() ? "" : read_text("reason", given);
+  if (reason.empty()) throw BadRequest("a lock needs a \"reason\", for whoever meets it");
+  body.request.intent = ask::Lock{std::string(reason)};
+  front.submit(std::move(body.request), reply, write_lock_reply);
+}
+
+void unlock(const Front& front, const Call& call, const web::Reply& reply) {
+  Body body = read_body(call, *front.names, ask::Unlock{}, kUnlockKeys);
+  body.request.routes = read_lockable(body.members["destinations"], *front.names);
   front.submit(std::move(body.request), reply, write_lock_reply);
 }
 
@@ -137,8 +140,8 @@ void read_locks(const boost::json::value& list, const Names& names, registry::Re
 
 void add_lock_routes(Router& router, const Front& front) {
   front.add(router, {"GET", "/api/v1/locks"}, list_locks);
-  front.add(router, {"POST", "/api/v1/locks"}, change_locks<Verb::lock>);
-  front.add(router, {"POST", "/api/v1/unlock"}, change_locks<Verb::unlock>);
+  front.add(router, {"POST", "/api/v1/locks"}, lock);
+  front.add(router, {"POST", "/api/v1/unlock"}, unlock);
   front.add(router, {"GET", "/api/v1/overrides"},
             [](const Front& via, const Call&, const web::Reply& reply) { via.show(write_overrides, reply); });
 }

@@ -20,7 +20,7 @@ struct Body {
   SalvoRequest request;
   boost::json::object members;
 };
-Body read_body(const Call& call, const Names& names, Verb verb, std::span<const std::string_view> keys);
+Body read_body(const Call& call, const Names& names, Intent intent, std::span<const std::string_view> keys);
 
 std::vector<RouteRequest> read_routes(const boost::json::value& value, const Names& names);
 

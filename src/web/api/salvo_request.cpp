@@ -156,9 +156,8 @@ void read_member(std::string_view key, const json::value& value, const Names& na
   if (key == "force") request.force = read_flag(key, value);
   if (key == "dry_run") request.dry_run = read_flag(key, value);
   if (key == "routes") request.routes = read_routes(value, names);
-  if (key == "override") request.intent.override_locks = read_flag(key, value);
-  if (key == "revision") request.intent.revision = read_count(key, value);
-  if (key == "timecode") request.intent.timecode = read_timecode(value, names.plant().house_rate);
+  if (key == "override") request.override_locks = read_flag(key, value);
+  if (key == "timecode") request.timecode = read_timecode(value, names.plant().house_rate);
 }
 
 SalvoRequest read_members(const json::value& root, const Names& names,
@@ -171,7 +170,7 @@ SalvoRequest read_members(const json::value& root, const Names& names,
   }
   if (request.id.empty())
     throw BadRequest("\"id\" is missing; choose a new one for each salvo, and keep it for a resend");
-  if (request.frame && request.intent.timecode) throw BadRequest(R"(give "frame" or "timecode", not both)");
+  if (request.frame && request.timecode) throw BadRequest(R"(give "frame" or "timecode", not both)");
   return request;
 }
 
@@ -198,17 +197,17 @@ SalvoRequest read_salvo(std::string_view body, const Names& names) {
   const json::value root = parse_json(body, &memory);
   SalvoRequest request = read_members(root, names, kSalvoKeys);
   if (request.routes.empty()) throw BadRequest("\"routes\" is missing or empty");
-  if (request.intent.timecode) request.intent.fingerprint = digest(json::serialize(root));
+  if (request.timecode) request.fingerprint = digest(json::serialize(root));
   return request;
 }
 
-Body read_body(const Call& call, const Names& names, Verb verb, std::span<const std::string_view> keys) {
+Body read_body(const Call& call, const Names& names, Intent intent, std::span<const std::string_view> keys) {
   json::value root = parse_json(call.request.body);
   SalvoRequest request = read_members(root, names, keys);
   request.who = who_asks(call.request);
-  request.intent.verb = verb;
-  request.intent.fingerprint = digest(
-      fmt::format("{} {} {}", static_cast<int>(verb), call.find("name").value_or(""), json::serialize(root)));
+  request.intent = std::move(intent);
+  request.fingerprint = digest(
+      fmt::format("{} {} {}", request.intent.index(), call.find("name").value_or(""), json::serialize(root)));
   return {std::move(request), std::move(root.get_object())};
 }
 

@@ -21,14 +21,20 @@ std::string name_in(const Call& call) {
   return checked_id(call.arguments.at("name"), "a saved salvo's name");
 }
 
+std::optional<std::uint64_t> revision_in(Body& body) {
+  const boost::json::value& given = body.members["revision"];
+  return given.is_null() ? std::nullopt : std::optional(read_count("revision", given));
+}
+
 // A misspelt name is caught now, and not when the salvo is needed.
 void keep_given_routes(const boost::json::value& given, SalvoRequest& request) {
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     if (!request.routes[i].refusal.empty())
       throw NotInPlant(fmt::format("routes[{}]: {}", i, request.routes[i].refusal));
   }
-  request.intent.routes = boost::json::serialize(given);
-  request.intent.count = std::exchange(request.routes, {}).size();
+  auto& save = std::get<ask::Save>(request.intent);
+  save.routes = boost::json::serialize(given);
+  save.count = std::exchange(request.routes, {}).size();
 }
 
 std::vector<DestinationId> chosen_destinations(const boost::json::value& current, const Names& names) {
@@ -38,7 +44,7 @@ std::vector<DestinationId> chosen_destinations(const boost::json::value& current
 
 void save_current(const Front& front, SalvoRequest request, std::vector<DestinationId> destinations,
                   const web::Reply& reply) {
-  request.intent.count = destinations.size();
+  std::get<ask::Save>(request.intent).count = destinations.size();
   auto save = [front, request = std::move(request), destinations = std::move(destinations),
                reply](const std::shared_ptr<const StatusSnapshot>& status) mutable {
     if (!status->confirmed())
@@ -47,7 +53,7 @@ void save_current(const Front& front, SalvoRequest request, std::vector<Destinat
     JsonText json;
     json.open('[');
     for (DestinationId id : destinations) write_route(json, *front.names, id, status->destination(id).wanted);
-    request.intent.routes = json.close(']').take();
+    std::get<ask::Save>(request.intent).routes = json.close(']').take();
     front.submit(std::move(request), reply);
   };
   front.with_status([post = front.in_background, save = std::move(save)](auto status) mutable {
@@ -56,12 +62,13 @@ void save_current(const Front& front, SalvoRequest request, std::vector<Destinat
 }
 
 void save(const Front& front, const Call& call, const web::Reply& reply) {
-  Body body = read_body(call, *front.names, Verb::save, kSaveKeys);
+  Body body = read_body(call, *front.names, ask::Save{name_in(call)}, kSaveKeys);
   SalvoRequest& request = body.request;
-  request.intent.subject = name_in(call);
+  auto& asked = std::get<ask::Save>(request.intent);
+  asked.revision = revision_in(body);
   request.require_all = request.require_all || body.members["require"].is_null();
   if (const auto& text = body.members["description"]; !text.is_null())
-    request.intent.note = read_text("description", text);
+    asked.description = read_text("description", text);
   const boost::json::value current = body.members["current"];
   if (current.is_null() == request.routes.empty()) throw BadRequest(R"(give either "routes" or "current")");
   if (!current.is_null())
@@ -74,23 +81,24 @@ void erase(const Front& front, const Call& call, const web::Reply& reply) {
   const std::string name = name_in(call);
   front.submit({.id = checked_id(call.find("id").value_or("")),
                 .who = who_asks(call.request),
-                .intent = {.verb = Verb::erase, .subject = name, .fingerprint = digest("delete " + name)}},
+                .intent = ask::Erase{name},
+                .fingerprint = digest("delete " + name)},
                reply);
 }
 
 // It asks no quorum first, so it is as quick as any salvo. The leader checks that these routes are the
 // latest.
 void fire(const Front& front, const Call& call, const web::Reply& reply) {
-  Body body = read_body(call, *front.names, Verb::fire, kFireKeys);
+  Body body = read_body(call, *front.names, ask::Fire{name_in(call)}, kFireKeys);
   SalvoRequest& request = body.request;
-  request.intent.subject = name_in(call);
+  auto& asked = std::get<ask::Fire>(request.intent);
+  const auto revision = revision_in(body);
   const auto library = front.registry.library();
-  const pb::Saved* saved = library->find(request.intent.subject);
-  const bool known =
-      saved != nullptr && request.intent.revision.value_or(saved->revision()) == saved->revision();
+  const pb::Saved* saved = library->find(asked.name);
+  const bool known = saved != nullptr && revision.value_or(saved->revision()) == saved->revision();
   if (known) request.routes = read_routes(parse_json(saved->routes()), *front.names);
   if (known && body.members["require"].is_null()) request.require_all = saved->require_all();
-  request.intent.revision = known ? saved->revision() : 0;
+  asked.revision = known ? saved->revision() : 0;
   front.submit(std::move(request), reply);
 }
 

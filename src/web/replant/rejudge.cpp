@@ -25,12 +25,12 @@ Verdict judge(const Intent& change, const std::shared_ptr<const StatusSnapshot>&
   const Plant& running = status->plant();
   diagnosis::Harm harm;
   std::shared_ptr<const Plant> next;
-  if (change.verb == Verb::replant) {
+  if (const auto* replant = std::get_if<ask::Replant>(&change)) {
     pb::Catalog catalog;
-    catalog.ParseFromString(change.routes);
+    catalog.ParseFromString(replant->catalog);
     next = read_record(catalog.edition(), running.edition.seed);
     if (may_harm_routes(running, *next)) harm = diagnosis::judge_change(running, *next, *status, links_up);
-  } else if (const auto process = running.process_ids.find(change.subject);
+  } else if (const auto process = running.process_ids.find(std::get<ask::Drain>(change).process);
              process != running.process_ids.end()) {
     harm = diagnosis::judge_drain(running, *status, links_up, process->second);
   }

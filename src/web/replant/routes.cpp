@@ -27,7 +27,7 @@ struct Order {
 };
 
 Order read_order(const Call& call, const api::Names& names) {
-  auto [request, body] = api::read_body(call, names, Verb::replant, kKeys);
+  auto [request, body] = api::read_body(call, names, ask::Replant{}, kKeys);
   const auto* toml = body.if_contains("toml");
   if (toml == nullptr) throw api::BadRequest("\"toml\" is missing");
   const auto content = [](std::string_view key, const boost::json::value& value) {
@@ -66,12 +66,12 @@ web::Response write_outcome(const SalvoResult& result, const Proposal& proposal,
 // A refusal goes through the log too, so that its id is decided once.
 void decide(const Front& front, SalvoRequest request, const StatusSnapshot& status, Proposal proposal,
             const web::Reply& reply) {
-  Intent& intent = request.intent;
-  intent.subject = summarise(proposal.differences);
-  intent.note = fmt::to_string(fmt::join(proposal.objections, "; "));
-  intent.routes = std::move(proposal.catalog);
-  intent.revision = proposal.running_catalog;
-  intent.judged_at = status.revision();
+  const std::string summary = summarise(proposal.differences);
+  const std::string objection = fmt::to_string(fmt::join(proposal.objections, "; "));
+  request.intent = ask::Replant{.summary = summary,
+                                .catalog = std::move(proposal.catalog),
+                                .running = proposal.running_catalog,
+                                .judged = {status.revision(), objection}};
   SalvoCallback done = [names = front.names, proposal = std::move(proposal), reply](const auto& result) {
     reply([names, proposal, result] { return write_outcome(*result, proposal, *names); });
   };
@@ -79,11 +79,11 @@ void decide(const Front& front, SalvoRequest request, const StatusSnapshot& stat
     return front.io.post(
         [&registry = front.registry, request, done](LocalTime now) { registry.submit(now, request, done); });
   }
-  SalvoResult result{.id = request.id, .outcome = Outcome::accepted, .reason = intent.note};
+  SalvoResult result{.id = request.id, .outcome = Outcome::accepted, .reason = objection};
   result.dry_run = true;
   result.verb = Verb::replant;
-  result.subject = intent.subject;
-  if (!intent.note.empty())
+  result.subject = summary;
+  if (!objection.empty())
     std::tie(result.outcome, result.refusal) = std::pair(Outcome::rejected, Refusal::invalid);
   done(std::make_shared<const SalvoResult>(std::move(result)));
 }

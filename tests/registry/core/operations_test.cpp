@@ -19,17 +19,18 @@ class Operations : public testing::Test, public Rig {
             .intent = std::move(intent)};
   }
   SalvoRequest lock(const std::string& user, const std::string& destination, Verb verb = Verb::lock) {
-    return by(user, {{plant.destination_ids.at(destination)}}, {.verb = verb, .note = "on air"});
+    return by(user, {{plant.destination_ids.at(destination)}},
+              verb == Verb::lock ? Intent(ask::Lock{"on air"}) : ask::Unlock{});
   }
   SalvoRequest later(SalvoRequest request) const {
     request.frame = frame_in(2s);
     return request;
   }
   static SalvoRequest overriding(SalvoRequest request) {
-    request.intent.override_locks = true;
+    request.override_locks = true;
     return request;
   }
-  Answer undo(const std::string& user) { return submit(by(user, {}, {.verb = Verb::undo})); }
+  Answer undo(const std::string& user) { return submit(by(user, {}, ask::Undo{})); }
 
   // Returns a replica that survives.
   ProcessId fail_over() {
@@ -229,7 +230,8 @@ TEST_F(Operations, UndoSkipsWhatOthersChangedAndWorksAfterAFailover) {
   EXPECT_EQ(progress(mine.id), Progress::cut);
 
   const ProcessId survivor = fail_over();
-  const SalvoRequest request = by("ada", {}, {.verb = Verb::undo, .fingerprint = 7});
+  SalvoRequest request = by("ada", {}, ask::Undo{});
+  request.fingerprint = 7;
   const Answer answer = submit(survivor, request);
   EXPECT_EQ(answer->subject, mine.id);
   EXPECT_THAT(answer->routes.at(1).reason, HasSubstr("changed since by bob"));
@@ -247,8 +249,7 @@ TEST_F(Operations, UndoIsOfOnesOwnSalvoAndOnlyOnceItHasFired) {
   submit(mine);
   cancel(submit(later(by("ada", {route("mon3", "cam2")})))->id);
   EXPECT_EQ(undo("ada")->subject, mine.id);
-  EXPECT_THAT(submit(by("bob", {}, {.verb = Verb::undo, .subject = mine.id}))->reason,
-              HasSubstr("only its sender"));
+  EXPECT_THAT(submit(by("bob", {}, ask::Undo{mine.id}))->reason, HasSubstr("only its sender"));
   submit(later(by("ada", {route("mon2", "cam2")})));
   EXPECT_THAT(undo("ada")->routes.at(0).reason, HasSubstr("cancel the salvo instead"));
   run(200ms);
@@ -257,12 +258,10 @@ TEST_F(Operations, UndoIsOfOnesOwnSalvoAndOnlyOnceItHasFired) {
 
 TEST_F(Operations, ASavedSalvoIsNeverFiredOrReplacedFromAnOldReading) {
   const auto save = [&](std::optional<std::uint64_t> revision) {
-    return submit(
-        by("ada", {}, {.verb = Verb::save, .subject = "wall", .revision = revision, .routes = "[]"}));
+    return submit(by("ada", {}, ask::Save{.name = "wall", .routes = "[]", .revision = revision}));
   };
   const auto fire = [&](std::uint64_t revision) {
-    return submit(
-        by("bob", {route("mon1", "cam2")}, {.verb = Verb::fire, .subject = "wall", .revision = revision}));
+    return submit(by("bob", {route("mon1", "cam2")}, ask::Fire{"wall", revision}));
   };
   EXPECT_THAT(fire(0)->reason, HasSubstr("no salvo is saved"));
   ASSERT_EQ(save(0)->outcome, Outcome::accepted);

@@ -53,20 +53,23 @@ class Stored : public testing::Test {
 };
 
 TEST_F(Stored, ASnapshotKeepsLocksOverridesSavedSalvosDrainsAndWhatUndoNeeds) {
-  const auto edit = [&](const std::string& who, Verb verb, const std::string& subject) {
+  const auto edit = [&](const std::string& who, const Intent& intent) {
+    const Verb verb = verb_of(intent);
+    const std::string subject(subject_of(intent));
     SalvoResult result{
         .id = who + subject, .outcome = Outcome::accepted, .who = who, .verb = verb, .subject = subject};
     if (verb == Verb::lock) result.routes = {{.destination = 2}};
     pb::Entry entry;
     encode(result, *entry.mutable_salvo()->mutable_result());
-    encode(Intent{.override_locks = true, .routes = "[]"}, *entry.mutable_salvo()->mutable_intent());
+    encode(intent, *entry.mutable_salvo()->mutable_intent());
+    entry.mutable_salvo()->mutable_intent()->set_override_locks(true);
     apply(entry);
   };
   fired_salvo("a", 2);
-  edit("ada", Verb::lock, "");
-  edit("bob", Verb::lock, "");
-  edit("bob", Verb::save, "wall");
-  edit("bob", Verb::drain, "hub");
+  edit("ada", ask::Lock{});
+  edit("bob", ask::Lock{});
+  edit("bob", ask::Save{.name = "wall", .routes = "[]"});
+  edit("bob", ask::Drain{"hub"});
 
   State copy;
   copy.restore(pieces(state.snapshot()));

@@ -13,9 +13,7 @@ class Draining : public TwoPlanes {
     const auto snapshot = status(follower());
     const auto links = registry(follower()).annals().values_at(registry::Topic::link, PlantTime::max());
     const std::string objection = diagnosis::judge_drain(plant, *snapshot, links, process(name)).objection;
-    return {.id = std::to_string(++ids_),
-            .intent = {
-                .verb = Verb::drain, .subject = name, .note = objection, .revision = snapshot->revision()}};
+    return {.id = std::to_string(++ids_), .intent = ask::Drain{name, {snapshot->revision(), objection}}};
   }
 
   // Returns why it was refused.
@@ -29,7 +27,7 @@ class Draining : public TwoPlanes {
   }
 
   void undrain(const std::string& name) {
-    submit({.id = std::to_string(++ids_), .intent = {.verb = Verb::undrain, .subject = name}});
+    submit({.id = std::to_string(++ids_), .intent = ask::Undrain{name}});
     run(1s);
   }
 

@@ -106,8 +106,7 @@ TEST_F(Why, LeavesOutHarmlessChangesOfAClocksBound) {
 }
 
 TEST_F(Why, NamesADeadNodeAndWhoLockedItThoughTheLeaderHasChanged) {
-  submit(
-      {.id = "l", .who = "ada at here", .routes = {{0}}, .intent = {.verb = Verb::lock, .note = "on air"}});
+  submit({.id = "l", .who = "ada at here", .routes = {{0}}, .intent = ask::Lock{"on air"}});
   stop(leader() == process("reg3") ? "reg1" : plant.processes[leader()].name);
   stop("out");
   run(4s);
