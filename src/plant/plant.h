@@ -23,6 +23,10 @@ struct HostClockSpec {
   Nanos within{0};            // of TAI, as stated
   Nanos updated_every = 10s;  // at the longest, by the daemon
 
+  // The management socket of the ptp4l behind it, which alone knows of the grandmaster. Empty: there is none.
+  std::string ptp4l = "/var/run/ptp4lro";
+  std::uint8_t ptp_domain = 127;
+
   bool operator==(const HostClockSpec&) const = default;
 };
 
@@ -59,7 +63,8 @@ struct Link {
   std::int64_t capacity = 0;  // bits a second, each way
   std::uint32_t mtu = 1500;
   Nanos max_asymmetry{0};  // declared; the real difference is in the two delays
-  bool ptp_aware = true;   // injected jitter and queueing are reported in correctionField
+  bool asymmetry_stated = true;
+  bool ptp_aware = true;  // injected jitter and queueing are reported in correctionField
   Impairment a_to_b;
   Impairment b_to_a;
 

@@ -19,15 +19,19 @@ Nanos draw_within(SeededDraws& draws, Nanos limit) {
 
 ClockSpec read_clock(const Fields& clock, SeededDraws draws) {
   clock.allow_only({"offset", "drift_ppm", "wander_ppb_per_s", "priority", "max_offset", "max_drift_ppm",
-                    "max_wander_ppb_per_s", "host_within", "host_updated_every"});
+                    "max_wander_ppb_per_s", "host_within", "host_updated_every", "ptp4l", "ptp_domain"});
   const auto priority = static_cast<std::uint8_t>(clock.integer("priority", 0, 255, 128));
   if (clock.has("host_within")) {
     return {.priority = priority,
             .host = HostClockSpec{
                 clock.duration("host_within", 1ns, 100ms, 0s),
-                clock.duration("host_updated_every", 2s, 3600s, HostClockSpec{}.updated_every)}};
+                clock.duration("host_updated_every", 2s, 3600s, HostClockSpec{}.updated_every),
+                clock.text("ptp4l", HostClockSpec{}.ptp4l),
+                static_cast<std::uint8_t>(clock.integer("ptp_domain", 0, 255, HostClockSpec{}.ptp_domain))}};
   }
-  if (clock.has("host_updated_every")) clock.fail("host_updated_every", "it needs clock.host_within");
+  for (const char* key : {"host_updated_every", "ptp4l", "ptp_domain"}) {
+    if (clock.has(key)) clock.fail(key, "it needs clock.host_within");
+  }
   const Nanos offset = draw_within(draws, clock.duration("max_offset", 0s, 3600s, 0s));
   const double drift = draws.within(clock.number("max_drift_ppm", 0, 1000, 0));
   const double wander = std::abs(draws.within(clock.number("max_wander_ppb_per_s", 0, 1000, 0)));
@@ -79,6 +83,7 @@ Link read_link(const Fields& entry, const Plant& plant, SeededDraws draws) {
             .capacity = entry.has("capacity") ? entry.parsed("capacity", parse_bit_rate) : 10'000'000'000,
             .mtu = entry.integer("mtu", 576, 60'000, 1500),
             .max_asymmetry = entry.duration("max_asymmetry", 0s, 1s, 1us),
+            .asymmetry_stated = entry.has("max_asymmetry"),
             .ptp_aware = entry.flag("ptp_aware", true),
             .a_to_b = read_direction(entry, "a_to_b"),
             .b_to_a = read_direction(entry, "b_to_a")};

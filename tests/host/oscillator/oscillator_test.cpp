@@ -6,7 +6,7 @@ namespace fabric {
 namespace {
 
 constexpr TrueTime kStart{1'800'000'000s};
-constexpr ClockSpec kSpec{.offset = 3ms, .drift_ppm = 20, .wander_ppb_per_s = 10};
+const ClockSpec kSpec{.offset = 3ms, .drift_ppm = 20, .wander_ppb_per_s = 10};
 
 std::int64_t error(const Oscillator& oscillator, TrueTime time) {
   return epoch_ns(oscillator.read(time)) - epoch_ns(time);
