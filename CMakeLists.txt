@@ -15,7 +15,8 @@ find_package(Protobuf REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 
-fabric_add_folders(src/* src/*/* lab)
+fabric_add_folders(src/* src/*/*)
+fabric_add_folders(lab)  # after src, whose files say which are to be sabotaged
 if(FABRIC_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

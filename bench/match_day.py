@@ -31,6 +31,7 @@ def describe_run(report: Any) -> str:
     return (f"seed {report['seed']}: {report['cores']:.2f} cores, {report['rss_mib']:.0f} MiB resident, "
             f"{report['pss_mib']:.0f} MiB shared once, live after {report['launch_s']:.1f} s, "
             f"{report['clean_share']:.6%} clean, worst destination {report['worst_destination_clean']:.4%}, "
+            f"{report['outcome']}, the host stalled for {report['host']['stalled_ms']:.0f} ms, "
             f"{len(report['violations'])} violations, not clean: {json.dumps(report['frames']['unclean'])}")
 
 
@@ -67,7 +68,8 @@ def main() -> int:
         print(describe_takes(kind, pool(kind, reports)))
     for kind in PLOTTED:
         print(describe_spread(kind, pool(kind, reports)))
-    return 1 if any(report["violations"] for report in reports) else 0
+    outcomes = {report["outcome"] for report in reports}
+    return 1 if "failed" in outcomes else 3 if "inconclusive" in outcomes else 0
 
 
 if __name__ == "__main__":

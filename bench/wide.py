@@ -31,6 +31,10 @@ class WrongAnswer(Exception):
     pass
 
 
+INCONCLUSIVE = 3  # the exit code
+outcomes: list[str] = []  # of the drills that the present case's figures rest on
+
+
 def check(holds: bool, what: str) -> None:
     if not holds:
         raise WrongAnswer(what)
@@ -68,10 +72,12 @@ def drill(
             if beside:
                 beside(Plant(folder / "run", lab))
             errors = lab.communicate(timeout=seconds * 1.2 + 20)[1]
-        if lab.returncode not in (0, 1):
+        if lab.returncode not in (0, 1, INCONCLUSIVE):
             raise ChildProcessError(errors.strip()[-100:])
         report = json.loads((folder / "report.json").read_text())
-    check(not report["violations"], f"{json.dumps(report['violation_counts'])} {cost(report)}")
+    broken = [each for each in report["violations"] if each["kind"] != "limit"]
+    check(not broken, f"{json.dumps(report['violation_counts'])} {cost(report)}")
+    outcomes.append(report["outcome"])
     return report
 
 
@@ -273,6 +279,7 @@ def most_pictures(seconds: float, counts: tuple[int, ...], one_node: bool) -> st
         except (ChildProcessError, subprocess.TimeoutExpired):  # it never went live
             return f"{best}; {flows} never live"
         if report["clean_share"] < 1:
+            outcomes.pop()  # the search ends on a step that is not clean
             return f"{best}; {flows} {cost(report)}"
         best = f"{flows} clean on {report['cores']:.1f}c"
     return best
@@ -351,17 +358,22 @@ def main() -> int:
     options = parser.parse_args()
     if unknown := set(options.cases) - set(every):
         parser.error(f"unknown case {min(unknown)}")
-    failed = False
+    failed = doubted = False
     for name in options.cases:
         load = os.getloadavg()[0]
+        outcomes.clear()
         try:
             result = every[name](options.seconds)
+            if "failed" in outcomes:
+                result, failed = f"FAILED a limit: {result}", True
+            elif "inconclusive" in outcomes:
+                result, doubted = f"INCONCLUSIVE: {result}", True
         except subprocess.TimeoutExpired:
             result, failed = "FAILED to go live and finish in time", True
         except (WrongAnswer, OSError, subprocess.CalledProcessError) as error:
             result, failed = f"FAILED {error}", True
         print(f"{name} (load {load:.0f}): {result}", flush=True)
-    return int(failed)
+    return 1 if failed else INCONCLUSIVE if doubted else 0
 
 
 if __name__ == "__main__":

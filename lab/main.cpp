@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr int kBroken = 1;
 constexpr int kCouldNotRun = 2;
+constexpr int kInconclusive = 3;
 
 struct DrillArguments {
   std::string name;
@@ -70,7 +71,7 @@ Drill chosen_drill(const DrillArguments& arguments) {
 int publish(const boost::json::object& report, const std::string& file) {
   if (!file.empty()) write_file(file, serialize(report) + "\n");
   fmt::print("{}", summarise(report));
-  return report.at("violations").as_array().empty() ? 0 : kBroken;
+  return report.at("outcome") == "passed" ? 0 : report.at("outcome") == "failed" ? kBroken : kInconclusive;
 }
 
 int drill_command(DrillArguments& arguments) {
@@ -112,8 +113,8 @@ void add_drill_command(CLI::App& app, int& exit_code) {
   command
       ->add_option_function<std::string>(
           "--timing", [=](const std::string& word) { arguments->real.timing = timings.at(word); },
-          "Whether frames lost to a fault, and salvos split by one, fail a real run: never, unless the host "
-          "stalled (default), or always")
+          "Whether missed limits, frames lost to a fault, and salvos split by one fail a real run: never, "
+          "unless the host stalled (default), or always")
       ->check(CLI::IsMember({"ignore", "judge", "strict"}))
       ->excludes(simulate);
   command->add_option("--readers", arguments->real.readers, "The judge's threads")->check(CLI::Range(1, 64));

@@ -36,7 +36,7 @@ struct Drill {
   bool linearizable = false;  // also check the history of routes; for small plants
   std::optional<WorkloadSpec> traffic;
   JudgeOptions judge{.strict = true};  // in real time it is never strict
-  std::vector<Limit> limits;           // asserted in simulation
+  std::vector<Limit> limits;
   std::vector<EventLine> events;
 };
 

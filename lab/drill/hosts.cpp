@@ -6,6 +6,7 @@
 #include "host/faults/json_fields.h"
 #include "host/runtime/true_clock.h"
 #include "lab/drill/errors.h"
+#include "lab/drill/outcome.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
 #include "lab/harness/files.h"
@@ -130,7 +131,9 @@ boost::json::object hear_witnesses(const Plant& plant, const Drill& drill, const
   const Nanos until = options.until_s ? from_seconds(*options.until_s) : script.length();
   if (from >= until || until > script.length())
     throw std::invalid_argument("--from-s and --until-s must give a part of the measured time");
-  Judge judge(plant, judge_options(plant, drill, true));
+  JudgeOptions judging = judge_options(plant, drill, true);
+  judging.host_unwatched = true;
+  Judge judge(plant, judging);
   std::optional<std::int64_t> began;
   std::size_t operators = 0;
   std::size_t unasked = 0;
@@ -163,6 +166,7 @@ boost::json::object hear_witnesses(const Plant& plant, const Drill& drill, const
   report.insert(findings.begin(), findings.end());
   report["hosts"] = options.records.size();
   report["clocks_within_ms"] = options.clocks_within_ms;
+  conclude(drill, Leeway::none, report);
   return report;
 }
 

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
 
 #include "host/faults/json_fields.h"
+#include "lab/drill/outcome.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
 #include "lab/judge/grid.h"
@@ -38,10 +40,6 @@ JudgeOptions judge_options(const Plant& plant, const Drill& drill, bool real) {
 }
 
 namespace {
-
-void add_violation(boost::json::object& report, const Violation& violation) {
-  report["violations"].as_array().push_back(to_json(violation));
-}
 
 bool all_live(const std::optional<web::Response>& response) {
   if (!response || response->status != 200) return false;
@@ -102,8 +100,6 @@ boost::json::object report_head(const Plant& plant, const Drill& drill, bool sim
 boost::json::object report_findings(const Verdict& verdict, const Usage& spent, Nanos length,
                                     std::size_t unasked) {
   boost::json::object report = to_json(verdict);
-  report["clean_share"] =
-      static_cast<double>(verdict.clean) / static_cast<double>(std::max(verdict.frames, 1UL));
   report["cores"] = spent.cpu_seconds / to_seconds(length);
   report["rss_mib"] = spent.peak_rss_mib;
   report["pss_mib"] = spent.pss_mib;
@@ -115,22 +111,6 @@ boost::json::object report_findings(const Verdict& verdict, const Usage& spent, 
 }
 
 namespace {
-
-void check_limits(const Drill& drill, boost::json::object& report) {
-  const boost::json::value figures = report;
-  for (const Limit& limit : drill.limits) {
-    std::string pointer = "/" + limit.field;
-    std::ranges::replace(pointer, '.', '/');
-    boost::json::error_code error;
-    const auto* found = figures.find_pointer(pointer, error);
-    const double figure = found != nullptr && found->is_number() ? found->to_number<double>() : NAN;
-    if (limit.at_most ? figure <= limit.value : figure >= limit.value) continue;
-    add_violation(report,
-                  {"drill", "limit", limit.field, 0,
-                   fmt::format("is {}, and must be at {} {}", found != nullptr ? serialize(*found) : "absent",
-                               limit.at_most ? "most" : "least", limit.value)});
-  }
-}
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
                             Judge& judge, bool watch_host) {
@@ -183,21 +163,23 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   JudgeOptions options = judge_options(script.editions().lasting(), drill, real.has_value());
   script.editions().note_stays(options);
   options.hitless = real && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();
-  if (real && real->timing == Timing::ignore) options.most_unchecked = 0.5;
+  options.host_unwatched = real && real->timing == Timing::ignore;
+  const Leeway leeway = !real || real->timing == Timing::strict ? Leeway::none
+                        : real->timing == Timing::judge         ? Leeway::stalls
+                                                                : Leeway::any;
   Judge judge(whole, options);
   const auto harness = real ? launch_plant(whole, drill.seed, *real, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
   boost::json::object report = report_head(plant, drill, !real);
   try {
-    const auto findings =
-        conduct(whole, drill, script, *harness, judge, options.hitless && real->timing == Timing::judge);
+    const auto findings = conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();
     judge.finish(harness->now());  // it must let go of the rings before the harness does
     throw;
   }
-  if (!real) check_limits(drill, report);
+  conclude(drill, leeway, report);
   return report;
 }
 
@@ -210,30 +192,20 @@ std::string describe_violation(const boost::json::value& violation) {
 std::string summarise(const boost::json::object& report) {
   const auto number = [&](std::string_view key) { return report.at(key).to_number<double>(); };
   const auto& violations = report.at("violations").as_array();
-  const auto& unproven = report.at("unproven");
-  const bool proven = unproven.at("frames") == 0 && unproven.at("salvos") == 0;
-  const auto& unchecked = report.at("frames").at("unchecked");
-  const bool conclusive = proven && unchecked == 0;
+  const std::string outcome = value_to<std::string>(report.at("outcome"));
   std::string text =
       fmt::format("{}: {}\n  {:.1f} s, {:.0f} route changes/s, {:.2f} cores, {:.0f} MiB{}\n",
                   value_to<std::string>(report.at("drill")),
-                  !violations.empty() ? "FAILED"
-                  : conclusive        ? "passed"
-                                      : "INCONCLUSIVE",
-                  number("seconds"), number("route_changes_per_s"), number("cores"), number("rss_mib"),
+                  outcome == "passed" ? outcome : boost::to_upper_copy(outcome), number("seconds"),
+                  number("route_changes_per_s"), number("cores"), number("rss_mib"),
                   report.at("simulated") == true ? " (of the simulator)" : "");
   if (report.at("control_only") == true) text += "  a test of control only: the plant carried less media\n";
-  if (unchecked != 0)
-    text += fmt::format("  the judge was held up, and could not check {} frames\n", serialize(unchecked));
-  if (!proven) {
-    text += fmt::format(
-        "  the host stalled {} times, for {:.0f} ms in all. Stalls may have caused {} frames to be lost and "
-        "{} salvos\n"
-        "  to split during faults, so this run does not show that those faults are harmless. Run it on a "
-        "quiet host.\n",
-        serialize(report.at("host").at("stalls")), report.at("host").at("stalled_ms").to_number<double>(),
-        serialize(unproven.at("frames")), serialize(unproven.at("salvos")));
+  if (const auto& host = report.at("host"); host.at("stalls") != 0) {
+    text += fmt::format("  the host stalled {} times, for {:.0f} ms in all\n", serialize(host.at("stalls")),
+                        host.at("stalled_ms").to_number<double>());
   }
+  for (const auto& doubt : report.at("doubts").as_array()) text += "  " + value_to<std::string>(doubt) + "\n";
+  if (outcome == "inconclusive") text += "  so this run shows nothing either way: run it on a quiet host\n";
   text += fmt::format("  frames {}, {:.4f}% clean, {:.4f}% at the worst destination\n",
                       serialize(report.at("frames")), 100 * number("clean_share"),
                       100 * number("worst_destination_clean"));

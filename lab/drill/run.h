@@ -6,7 +6,7 @@
 
 namespace fabric::lab {
 
-// Simulates, unless `real` is given. Returns the report: the drill has passed if `violations` is empty.
+// Simulates, unless `real` is given. Returns the report, whose `outcome` says whether the drill passed.
 boost::json::object run_drill(const Plant& plant, const Drill& drill,
                               const std::optional<RealOptions>& real = {});
 

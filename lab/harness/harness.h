@@ -74,9 +74,9 @@ class Harness {
 
 inline constexpr auto kRequestTimeout = 4s;
 
-// What a real run makes of frames lost to a fault, and of salvos split by one.
+// What a real run makes of missed limits, of frames lost to a fault, and of salvos split by one.
 enum class Timing : std::uint8_t {
-  ignore,  // it only counts them
+  ignore,  // it only counts them, and a missed limit makes it inconclusive
   judge,   // they are violations unless the host stalled
   strict,  // they are violations
 };

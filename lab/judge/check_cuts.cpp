@@ -27,7 +27,6 @@ enum class Fit : std::uint8_t {
   named,
   unresolved,
   excused,
-  unasked,
   undoes_later,
   twice,
   withdrawn,
@@ -127,9 +126,7 @@ class CutCheck {
     const Take* owner = levels_[cut.level].owner;
     const bool undoes_later = owner && !owner->withdrawn() && take.precedes(*owner);
     if (std::ranges::none_of(take.named, [&](std::int64_t frame) { return falls_on(frame, cut); })) {
-      if (take.withdrawn()) return Fit::withdrawn;
-      const bool may_be_renamed = cut.frame > take.planned && salvo.out_of_sight(cut.window.until);
-      return may_be_renamed ? Fit::unasked : Fit::unnamed;
+      return take.withdrawn() ? Fit::withdrawn : Fit::unnamed;
     }
     if (take.withdrawn())
       return put_backs_.may_have_missed_withdrawal(take, cut.window.until) ? Fit::excused : Fit::withdrawn;
@@ -194,17 +191,13 @@ class CutCheck {
   }
 
   void accuse(Fit found, const Take* take, const Cut& cut) {
-    const std::string what = fmt::format("it cut to {} on frame {}", hearing_.describe(cut.flow), cut.frame);
-    const auto blame = [&](std::string_view promise, const std::string& kind, std::string_view why) {
-      const std::string by =
-          take ? fmt::format("; salvo {} (frames [{}]) ", take->salvo->id, fmt::join(take->named, ", "))
-               : "; ";
-      hearing_.accuse(promise, kind, destination_.name, cut.window.until,
-                      fmt::format("{}{}{}", what, by, why));
+    const std::string what = fmt::format(
+        "it cut to {} on frame {}; {}", hearing_.describe(cut.flow), cut.frame,
+        take ? fmt::format("salvo {} (frames [{}]) ", take->salvo->id, fmt::join(take->named, ", ")) : "");
+    const auto blame = [&](std::string_view promise, const std::string& kind, const char* why) {
+      hearing_.accuse(promise, kind, destination_.name, cut.window.until, what + why);
     };
     switch (found) {
-      case Fit::unasked:
-        return blame("drill", "unasked", "may have named that frame, but no later lookup was answered");
       case Fit::undoes_later:
         return blame("P2", "undid_later", "undid a later take");
       case Fit::twice:
@@ -214,7 +207,8 @@ class CutCheck {
       case Fit::rejected:
         return blame("P5", "rejected_fired", "was rejected");
       case Fit::unnamed:
-        return blame("P2", "unnamed_cut", "did not name that frame");
+        return hearing_.accuse_on_record(*take, cut.window.until, "P2", "unnamed_cut", cut.window.until,
+                                         what + "did not name that frame");
       case Fit::denied:
         return blame("P1", "replaced_fired", "is on record as never played");
       default:

@@ -15,11 +15,11 @@ constexpr Nanos kLastingMute = 2s;
 
 constexpr Nanos kAftermath = 3s;  // a frame lost this soon after a fault is put down to it
 
-std::string cause_of(const Run& run) {
+std::string cause_of(Flaw flaw, Mark mark) {
   constexpr std::string_view kMarks[] = {
       "", "", "no_routes_yet", "missing", "incomplete", "clock_unconfirmed", "clock_bound"};
-  if (run.flaw != Flaw::marked) return std::string(name_of(run.flaw));
-  return fmt::format("marked_{}", kMarks[static_cast<std::size_t>(run.mark)]);
+  if (flaw != Flaw::marked) return std::string(name_of(flaw));
+  return fmt::format("marked_{}", kMarks[static_cast<std::size_t>(mark)]);
 }
 
 // An added destination has used up its time to join once it has played a clean frame.
@@ -61,44 +61,87 @@ class FrameCheck {
   void never_played() {
     const auto frames = (hearing_.measured.until - hearing_.measured.from) / tape_.grid().period();
     verdict_.unclean["skipped"] += frames;
-    add_totals(frames, 0);
+    add_totals(frames, 0, 0);
     if (hearing_.faults.any({hearing_.measured.from, hearing_.finished}, FaultNote::Kind::down,
                             destination_.node))
       return;
     accuse("P3", "muted", hearing_.measured.from, "it never output a frame");
   }
 
+  bool is_idle(const Run& run) const {
+    return std::ranges::count(tape_.route(run), kNoFlow) == std::ssize(destination_.levels);
+  }
+
+  // The start of one clock's audio is timed from its picture, so only the end tells of the audio's own
+  // timing.
+  Flaw flaw_of(const Run& run) const {
+    const bool parted = run.parts && (run.flaw == Flaw::none || run.flaw > Flaw::misaligned) &&
+                        !Excuses(hearing_, destination_, tape_, run).source_clock_may_turn();
+    return parted ? Flaw::misaligned : run.flaw;
+  }
+
+  TrueTime due_of(const Run& run, std::int64_t frame) const {
+    return run.due + (frame - run.frame) * tape_.grid().period();
+  }
+
+  Window on_its_way(TrueTime due) const {
+    return {due - destination_.link_offset - tape_.grid().period(), due + kLateAfter};
+  }
+
+  // Of these frames of the run, those that the host may have spoiled.
+  std::int64_t count_spoiled(const Run& run, std::int64_t first, std::int64_t end) const {
+    if (run.flaw == Flaw::unseen || run.flaw == Flaw::unread) return end - first;
+    if (run.flaw < Flaw::marked) return 0;
+    std::int64_t spoiled = 0;
+    for (std::int64_t frame = first; frame < end; ++frame)
+      spoiled += hearing_.faults.host_spoiled(on_its_way(due_of(run, frame))) ? 1 : 0;
+    return spoiled;
+  }
+
   void count() {
-    const std::int64_t first = tape_.first_due_at(measured_.from);
-    const std::int64_t end = tape_.first_due_at(measured_.until);
-    std::int64_t total = end - first;
+    first_ = tape_.first_due_at(measured_.from);
+    end_ = tape_.first_due_at(measured_.until);
+    std::int64_t total = end_ - first_;
     std::int64_t clean = 0;
+    std::int64_t spoiled = 0;
     std::int64_t absent = total;
-    for (const Run& run : tape_.from(first)) {
-      const std::int64_t frames = std::min(end, run.end) - std::max(first, run.frame);
+    for (const Run& run : tape_.from(first_)) {
+      const std::int64_t from = std::max(first_, run.frame);
+      const std::int64_t frames = std::min(end_, run.end) - from;
       if (frames <= 0) break;
       absent -= frames;
-      if (std::ranges::count(tape_.route(run), kNoFlow) == std::ssize(destination_.levels)) {
-        total -= frames;  // idle
+      if (is_idle(run)) {
+        total -= frames;
         continue;
       }
-      if (run.flaw != Flaw::none) verdict_.unclean[cause_of(run)] += frames;
-      if (run.flaw == Flaw::none) clean += frames;
-      if (run.marked_levels != 0) verdict_.marked += frames;
-      if (run.flaw == Flaw::misaligned) verdict_.misaligned += frames;
+      const Flaw flaw = flaw_of(run);
+      const std::int64_t by_host = flaw == run.flaw ? count_spoiled(run, from, from + frames) : 0;
+      spoiled += by_host;
+      if (flaw != Flaw::none) verdict_.unclean[cause_of(flaw, run.mark)] += frames;
+      if (flaw == Flaw::none) clean += frames;
+      if (flaw == Flaw::misaligned) verdict_.misaligned += frames;
+      if (run.marked_levels != 0) {
+        verdict_.marked += frames;
+        verdict_.spared.marked += frames - by_host;
+      }
       verdict_.worst_skew = std::max(verdict_.worst_skew, run.skew);
     }
     if (absent > 0) verdict_.unclean["skipped"] += absent;
     if (wrong_frames_ > 0) verdict_.unclean["wrong_source"] += wrong_frames_;
-    add_totals(total, std::max<std::int64_t>(0, clean - wrong_frames_));
+    add_totals(total, std::max<std::int64_t>(0, clean - wrong_frames_), spoiled);
   }
 
-  void add_totals(std::int64_t total, std::int64_t clean) {
+  void add_totals(std::int64_t total, std::int64_t clean, std::int64_t spoiled) {
+    const auto share = [&](std::int64_t frames) {
+      return total > 0 ? static_cast<double>(frames) / static_cast<double>(total) : 1;
+    };
     verdict_.frames += total;
     verdict_.clean += clean;
-    const double share = total > 0 ? static_cast<double>(clean) / static_cast<double>(total) : 1;
-    if (share >= verdict_.worst_destination_clean) return;
-    verdict_.worst_destination_clean = share;
+    Spared& spared = verdict_.spared;
+    spared.clean += clean + spoiled;
+    spared.worst_destination_clean = std::min(spared.worst_destination_clean, share(clean + spoiled));
+    if (share(clean) >= verdict_.worst_destination_clean) return;
+    verdict_.worst_destination_clean = share(clean);
     verdict_.worst_destination = destination_.name;
   }
 
@@ -109,12 +152,15 @@ class FrameCheck {
 
   void check(const Run& run) {
     if (run.flaw != Flaw::marked && run.flaw != Flaw::skipped && run.flaw != Flaw::unread) muted_ = 0ns;
-    switch (run.flaw) {
+    switch (flaw_of(run)) {
       case Flaw::corrupt:
         return accuse("P2", "corrupt", run.due, frames_of(run) + ", hold bytes that no one source sent");
       case Flaw::misaligned:
-        return accuse("P3", "misaligned", run.due,
-                      fmt::format("{}, are up to {:.1f} us apart", frames_of(run), to_ms(run.skew) * 1e3));
+        return accuse(
+            "P3", "misaligned", run.due,
+            run.flaw == Flaw::misaligned
+                ? fmt::format("{}, are up to {:.1f} us apart", frames_of(run), to_ms(run.skew) * 1e3)
+                : frames_of(run) + ", end over a sample apart on one steady clock");
       case Flaw::slipped:
         return accuse("P2", "slipped", run.due,
                       frames_of(run) + ", hold the samples or picture of another time");
@@ -146,28 +192,32 @@ class FrameCheck {
   void check_excuses(const Run& run) {
     const Excuses excuses(hearing_, destination_, tape_, run);
     std::int64_t frames = 0;
-    std::int64_t faulted = 0;  // of those, during a fault
+    std::int64_t counted = 0;  // of those, in the measured time
+    std::int64_t faulted = 0;  // during a fault
     std::int64_t stalled = 0;  // and of those, while the host stalled
     TrueTime first;
     for (std::int64_t frame = run.frame; frame < run.end; ++frame) {
-      const TrueTime due = run.due + (frame - run.frame) * tape_.grid().period();
+      const TrueTime due = due_of(run, frame);
       if (due < measured_.from || due >= stay_.until || excuses.cover(due)) continue;
       if (frames++ == 0) first = due;
+      if (frame >= first_ && frame < end_ && !is_idle(run)) {  // as for the total
+        ++counted;
+        verdict_.spared.unexcused += 1 - count_spoiled(run, frame, frame + 1);
+      }
       if (!hearing_.options.hitless || !hearing_.faults.any({due - kAftermath, due})) continue;
       ++faulted;
-      const TrueTime captured = due - destination_.link_offset - tape_.grid().period();
-      stalled += hearing_.faults.host_stalled({captured, due + kLateAfter}) ? 1 : 0;
+      stalled += hearing_.faults.host_stalled(on_its_way(due)) ? 1 : 0;
     }
     verdict_.unproven_frames += stalled;
-    verdict_.unexcused += frames;
+    verdict_.unexcused += counted;
     if (run.flaw != Flaw::late) muted_ += frames * tape_.grid().period();
     if (frames == 0) return;
-    verdict_.unexcused_by_second[(first - hearing_.measured.from) / 1s] += frames;
+    if (counted > 0) verdict_.unexcused_by_second[(first - hearing_.measured.from) / 1s] += counted;
     if (!hearing_.options.strict && muted_ < kLastingMute && faulted == stalled) return;
 
     muted_ = 0ns;
-    const std::string what =
-        fmt::format("{} frames from {} were {}", frames, tape_.first_due_at(first - 1ms), cause_of(run));
+    const std::string what = fmt::format("{} frames from {} were {}", frames, tape_.first_due_at(first - 1ms),
+                                         cause_of(run.flaw, run.mark));
     if (hearing_.faults.any({first - kAftermath, run.last_due})) {
       accuse("P6", "lost_frames", first, what + ", under faults that should have cost none");
     } else {
@@ -183,12 +233,14 @@ class FrameCheck {
   Window stay_;
   Window measured_{std::max(hearing_.measured.from, stay_.from),
                    std::min(hearing_.measured.until, stay_.until)};
+  std::int64_t first_ = 0;  // the frames that are counted
+  std::int64_t end_ = 0;
   Nanos muted_{0};
 };
 
-// A run in which the judge was blind for long, or could blame the host for much, proves too little to pass.
+// Any such frame makes the run inconclusive. With most of them so, it has not even shown that the plant
+// plays.
 void check_coverage(Hearing& hearing) {
-  constexpr std::uint64_t kFewFrames = 500;
   Verdict& verdict = hearing.verdict;
   const auto count = [&](Flaw flaw) {
     const auto found = verdict.unclean.find(std::string(name_of(flaw)));
@@ -197,7 +249,7 @@ void check_coverage(Hearing& hearing) {
   verdict.unchecked_frames = count(Flaw::unread) + (hearing.options.hitless ? count(Flaw::unseen) : 0);
   const std::uint64_t doubtful = verdict.unchecked_frames + verdict.unproven_frames;
   const double share = static_cast<double>(doubtful) / static_cast<double>(std::max(verdict.frames, 1UL));
-  if (share <= (doubtful > kFewFrames ? hearing.options.most_unchecked : 0.5)) return;
+  if (share <= 0.5) return;
   hearing.accuse(
       "drill", "unchecked", "judge", hearing.measured.until,
       fmt::format("{:.1f}% of the frames went unchecked, or were lost while the host stalled", 100 * share));

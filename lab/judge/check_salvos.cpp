@@ -61,13 +61,8 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
   if (hearing.faults.any({settled, hearing.finished}) &&
       may_have_missed(hearing, take, {hearing.finished - 1s, hearing.finished}))
     return;
-  if (take.salvo->out_of_sight(take.renamed() && !take.replaced ? settled : take.salvo->sought)) {
-    return hearing.accuse(
-        "drill", "unasked", where, due,
-        fmt::format("salvo {} was not seen to cut, and no lookup at the end was answered", take.salvo->id));
-  }
-  hearing.accuse(
-      "P1", "lost_change", where, due,
+  hearing.accuse_on_record(
+      take, std::max(take.salvo->sought, due + kRenameWithin), "P1", "lost_change", due,
       fmt::format("salvo {} was acknowledged for frames [{}] and never cut{}", take.salvo->id,
                   fmt::join(take.named, ", "), take.replaced ? "; it is on record as replaced" : ""));
 }
@@ -135,13 +130,15 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
   if (split.stragglers.empty()) return;
   ++hearing.verdict.split_salvos;
   const Window cut{split.first_cut.from, split.first_cut.until + kLateAfter};
+  const Window preparing{std::max(salvo.due, cut.from - kPreparation), cut.until};
+  hearing.verdict.spared.split_salvos += hearing.faults.host_spoiled(preparing) ? 0 : 1;
   if (!hearing.options.strict &&
       !(hearing.options.hitless && hearing.faults.any({cut.from - kLately, cut.until})))
     return;
   const auto unexcused = std::ranges::find_if(
       split.stragglers, [&](const Take* take) { return !may_have_missed(hearing, *take, cut); });
   if (unexcused == split.stragglers.end()) return;
-  if (hearing.faults.host_stalled({std::max(salvo.due, cut.from - kPreparation), cut.until})) {
+  if (hearing.faults.host_stalled(preparing)) {
     ++hearing.verdict.unproven_salvos;
     return;
   }

@@ -79,14 +79,10 @@ class RowCheck {
                       fmt::format("it had not output {} for 3 s", hearing_.describe(wanted[level])));
       }
       if (const Take* ignored = ignored_take(takes, level, wanted[level])) {
-        if (!ignored->fired && ignored->salvo->out_of_sight(answer_.asked)) {
-          return accuse("drill", "unasked",
-                        fmt::format("it was live as if salvo {} had failed, and no later lookup was answered",
-                                    ignored->salvo->id));
-        }
-        return accuse("P4", "false_live",
-                      fmt::format("it was live on {}, after salvo {} had changed that",
-                                  hearing_.describe(wanted[level]), ignored->salvo->id));
+        return hearing_.accuse_on_record(
+            *ignored, answer_.asked, "P4", "false_live", answer_.asked,
+            with_replica(fmt::format("it was live on {}, after salvo {} had changed that",
+                                     hearing_.describe(wanted[level]), ignored->salvo->id)));
       }
     }
     if (row_.protection == Protection::both && !reaches(wanted, last(kLiveWithin), false)) {
@@ -99,7 +95,7 @@ class RowCheck {
     if (row_.word == Word::live && row_.protection == Protection::both) return;
     const Window window = last(kSettleWithin);
     const Run* run = steady_run(window);
-    if (!run) return;
+    if (!run || (row_.word == Word::failed && may_have_failed())) return;
     if (row_.word != Word::live) {
       if (!hearing_.faults.any(window))
         accuse("P4", "not_live", "it had played cleanly for 5 s with no fault, and was not live");
@@ -116,9 +112,20 @@ class RowCheck {
  private:
   Window last(Nanos length) const { return {answer_.asked - length, answer_.answered}; }
 
+  std::string with_replica(const std::string& what) const {
+    return fmt::format("{} (asked of {})", what, hearing_.plant.processes[answer_.via].name);
+  }
+
   void accuse(std::string_view promise, const std::string& kind, const std::string& what) {
-    hearing_.accuse(promise, kind, destination_.name, answer_.asked,
-                    fmt::format("{} (asked of {})", what, hearing_.plant.processes[answer_.via].name));
+    hearing_.accuse(promise, kind, destination_.name, answer_.asked, with_replica(what));
+  }
+
+  // Whether one of its takes had failed by then, or may have with no lookup to show it.
+  bool may_have_failed() const {
+    return std::ranges::any_of(hearing_.ledger.takes_for(id_), [&](const Take* take) {
+      const bool unheard = !take->fired && !take->rejected() && take->salvo->out_of_sight(answer_.asked);
+      return take->salvo->due < answer_.answered && (take->state == Take::State::failed || unheard);
+    });
   }
 
   bool played(std::size_t level, FlowId flow) const {

@@ -26,8 +26,8 @@ struct JudgeOptions {
   // stalled.
   bool hitless = false;
 
-  // The share of frames that may go unchecked, or be put down to the host's stalls, in a run that passes.
-  double most_unchecked = 0.01;
+  // Whether nothing tells when a real host stalled, so that it may have done so at any time.
+  bool host_unwatched = false;
 
   // A salvo of at least this many routes is reported under `salvo`.
   std::size_t big_salvo = 500;

@@ -184,6 +184,20 @@ bool Excuses::parted_by_jump() const {
   return run_.end - run_.frame <= kPartedFrames && std::ranges::any_of(source_errors(run_.due), jumps);
 }
 
+bool Excuses::source_clock_may_turn() const {
+  const Window window{run_.due - kClockRecovery, run_.last_due + kOnset};
+  const auto stepped_unseen = [&](const FaultNote& fault) {
+    return fault.kind == Kind::clock && std::ranges::any_of(fault.processes, [&](ProcessId id) {
+             return stepped_while_cut_off(fault, id, run_.due);
+           });
+  };
+  return faults_.host_spoiled(window) || hearing_.options.host_unwatched ||
+         std::ranges::any_of(faults_.all(), [&](const FaultNote& fault) {
+           return fault.kind != Kind::essence && fault.kind != Kind::disk &&
+                  (overlaps(fault, window) || stepped_unseen(fault));
+         });
+}
+
 bool Excuses::cover_clock_mark(TrueTime due) const {
   const auto limit = hearing_.options.clock_mute_within;
   std::size_t broken = 0;

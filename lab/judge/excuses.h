@@ -15,6 +15,9 @@ class Excuses {
   // Whether the run may be the frames that hold packets from both sides of a jump in a source's clock.
   bool parted_by_jump() const;
 
+  // Whether a fault may have had the clock of one of its sources jump, or turn fast toward the right time.
+  bool source_clock_may_turn() const;
+
  private:
   struct ClockError {
     TrueTime from;

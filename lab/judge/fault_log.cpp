@@ -31,10 +31,16 @@ bool FaultLog::any(Window window, Kind kind, ProcessId process) const {
   });
 }
 
-bool FaultLog::host_stalled(Window window) const {
-  const auto stall = std::ranges::lower_bound(host_stalls_, window.from, {}, &Window::until);
-  return stall != host_stalls_.end() && stall->from <= window.until;
+// After a stall there is a backlog to work off, and after a long one the clocks are measured again.
+void FaultLog::set_host_stalls(std::vector<Window> stalls) {
+  host_stalls_ = std::move(stalls);
+  spoiled_.clear();
+  for (const Window& stall : host_stalls_)
+    add_window(spoiled_, {stall.from, stall.until + std::min<Nanos>(5 * (stall.until - stall.from), 2s)});
 }
+
+bool FaultLog::host_stalled(Window window) const { return meets(host_stalls_, window); }
+bool FaultLog::host_spoiled(Window window) const { return meets(spoiled_, window); }
 
 bool FaultLog::spoils(LinkId link, Window window, Through through) const {
   return std::ranges::any_of(faults_, [&](const FaultNote& fault) {

@@ -32,11 +32,12 @@ class FaultLog {
   const std::vector<FaultNote>& all() const { return faults_; }
 
   // In order, and apart.
-  void set_host_stalls(std::vector<Window> stalls) { host_stalls_ = std::move(stalls); }
+  void set_host_stalls(std::vector<Window> stalls);
   const std::vector<Window>& host_stalls() const { return host_stalls_; }
 
   // At any time in the window.
   bool host_stalled(Window window) const;
+  bool host_spoiled(Window window) const;  // it stalled, or the plant was still getting over that
   bool any(Window window) const;
   bool any(Window window, FaultNote::Kind kind, ProcessId process) const;
 
@@ -78,6 +79,7 @@ class FaultLog {
   const Plant& plant_;
   std::vector<FaultNote> faults_;
   std::vector<Window> host_stalls_;
+  std::vector<Window> spoiled_;
   std::map<LinkId, Window> link_stays_;
 
   // By the faults that break links, and the links that are not in the plant.

@@ -14,6 +14,17 @@ void Hearing::accuse(std::string_view promise, const std::string& kind, const st
       {std::string(promise), kind, where, to_seconds(when - measured.from), std::move(what)});
 }
 
+void Hearing::accuse_on_record(const Take& take, TrueTime by, std::string_view promise,
+                               const std::string& kind, TrueTime when, std::string what) {
+  const Tape& tape = tapes[*take.destination];
+  const std::string& where = plant.destinations[*take.destination].name;
+  const std::int64_t frame = tape.first_due_at(by - 1ms);
+  const bool overdue = take.planned < frame && take.fired.value_or(frame) >= frame;
+  if (overdue && take.salvo->out_of_sight(by))
+    return accuse("drill", "unasked", where, when, what + "; but no later lookup was answered");
+  accuse(promise, kind, where, when, std::move(what));
+}
+
 std::string Hearing::describe(FlowId flow) const {
   return flow < plant.flows.size() ? describe_flow(plant, flow) : "nothing";
 }

@@ -165,7 +165,8 @@ void Inspector::inspect_playing(Frame& frame, std::size_t level, const SlotLevel
 
 void Inspector::judge_timing(Frame& frame, Sighting sighting) {
   if (frame.decoded_levels > 1) {
-    // What one clock does later in the frame cannot part its own essences.
+    // A clock that turns or jumps moves the end of its frame, so only the faults can tell if that is a flaw.
+    frame.parts = static_cast<double>((frame.all.high - frame.all.low).count()) > kSampleNanos;
     const Range& range = frame.several_clocks ? frame.all : frame.starts;
     frame.skew = range.high - range.low;
     if (static_cast<double>(frame.skew.count()) > kSampleNanos) frame.blame(Flaw::misaligned);

@@ -245,7 +245,11 @@ void Ledger::record_status(const Exchange& exchange, const json::value& reply, b
     if (!id) continue;
     StatusAnswer::Row& row = answer.rows[*id];
     const std::string_view status = text(field(item, "status"));
-    row.word = status == "live" ? Word::live : status == "stale" ? Word::stale : Word::other;
+    row.word = status == "live"       ? Word::live
+               : status == "degraded" ? Word::degraded
+               : status == "failed"   ? Word::failed
+               : status == "stale"    ? Word::stale
+                                      : Word::other;
     if (row.word != Word::live || !destinations) continue;
 
     const std::string_view protection = text(field(item, "protection"));

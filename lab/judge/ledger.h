@@ -69,7 +69,7 @@ struct Salvo {
 
 // One answer to a request for the list of destinations or of nodes.
 struct StatusAnswer {
-  enum class Word : std::uint8_t { unlisted, live, stale, other };
+  enum class Word : std::uint8_t { unlisted, live, degraded, failed, stale, other };
 
   struct Row {
     Word word = Word::unlisted;

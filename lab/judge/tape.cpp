@@ -31,7 +31,7 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
   const bool same_route = !runs_.empty() && std::ranges::equal(route, this->route(runs_.back()));
   if (same_route) {
     Run& last = runs_.back();
-    if (last.flaw == finding.flaw && last.mark == finding.mark &&
+    if (last.flaw == finding.flaw && last.mark == finding.mark && last.parts == finding.parts &&
         last.marked_levels == finding.marked_levels && last.clock_levels == finding.clock_levels &&
         last.end - last.frame < kLongestRun) {
       ++last.end;

@@ -42,6 +42,8 @@ struct Finding {
   std::uint32_t marked_levels = 0;  // one bit a level
   std::uint32_t clock_levels = 0;   // those of them that were marked for their clock
   Nanos skew{0};
+  bool parts =
+      false;  // its essences share a clock and start together, but are over a sample apart at its end
   TrueTime due;
   TrueTime seen;
 };

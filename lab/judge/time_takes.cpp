@@ -9,6 +9,7 @@ namespace fabric::lab {
 namespace {
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
+constexpr Nanos kUnderWay = 150ms;  // a stall that comes later cannot be why a take was slow
 
 // When each flow was showing, in each site.
 class Audience {
@@ -23,8 +24,7 @@ class Audience {
   // Anywhere, or in the given site.
   bool shows(FlowId flow, TrueTime time, const std::string* site = nullptr) const {
     return flow < viewings_.size() && std::ranges::any_of(viewings_[flow], [&](const Viewings& viewings) {
-             const auto next = std::ranges::lower_bound(viewings.windows, time, {}, &Window::until);
-             return (!site || viewings.site == *site) && next != viewings.windows.end() && next->from <= time;
+             return (!site || viewings.site == *site) && meets(viewings.windows, {time, time});
            });
   }
 
@@ -115,13 +115,18 @@ void time_takes(Hearing& hearing) {
     if (salvo.asked_frame || salvo.cancel_sent) continue;
 
     const Timing timing = time_salvo(hearing, salvo);
-    if (timing.renamed && timing.ms) verdict.take_ms["renamed"].push_back(*timing.ms);
+    const bool spoiled = hearing.faults.host_spoiled({salvo.due, salvo.due + kUnderWay});
+    const auto add = [&](const char* name, double ms) {
+      verdict.take_ms[name].push_back(ms);
+      verdict.spared.take_ms[name].push_back(spoiled ? 0 : ms);
+    };
+    if (timing.renamed && timing.ms) add("renamed", *timing.ms);
     if (!timing.ms && !timing.renamed) {
       ++verdict.superseded_takes;
       continue;
     }
     for (const char* name : classes_of(hearing, audience, salvo)) {
-      verdict.take_ms[name].push_back(timing.renamed ? kNever : timing.ms.value_or(kNever));
+      add(name, timing.renamed ? kNever : timing.ms.value_or(kNever));
     }
   }
 }

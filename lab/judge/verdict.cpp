@@ -31,6 +31,31 @@ json::object summarise(TakeSamples samples) {
           {"samples", std::move(raw)}};
 }
 
+json::object summarise(const std::map<std::string, TakeSamples>& classes) {
+  json::object takes;
+  for (const char* name : {"salvo", "cold_salvo", "small_salvo", "single", "single_in_room", "renamed"}) {
+    const auto found = classes.find(name);
+    takes[name] = summarise(found == classes.end() ? TakeSamples{} : found->second);
+  }
+  return takes;
+}
+
+double share(std::uint64_t frames, const Verdict& verdict) {
+  return static_cast<double>(frames) / static_cast<double>(std::max(verdict.frames, 1UL));
+}
+
+json::object but_for_stalls(const Verdict& verdict) {
+  const Spared& spared = verdict.spared;
+  json::object takes = summarise(spared.take_ms);
+  for (auto& entry : takes) entry.value().as_object().erase("samples");
+  return {{"frames", {{"clean", spared.clean}, {"marked", spared.marked}, {"unexcused", spared.unexcused}}},
+          {"clean_share", share(spared.clean, verdict)},
+          {"unexcused_share", share(spared.unexcused, verdict)},
+          {"worst_destination_clean", spared.worst_destination_clean},
+          {"split_salvos", spared.split_salvos},
+          {"take_ms", std::move(takes)}};
+}
+
 }  // namespace
 
 json::object to_json(const Violation& violation) {
@@ -42,11 +67,6 @@ json::object to_json(const Violation& violation) {
 }
 
 json::object to_json(const Verdict& verdict) {
-  json::object takes;
-  for (const char* name : {"salvo", "cold_salvo", "small_salvo", "single", "single_in_room", "renamed"}) {
-    const auto found = verdict.take_ms.find(name);
-    takes[name] = summarise(found == verdict.take_ms.end() ? TakeSamples{} : found->second);
-  }
   json::array violations;
   for (const Violation& found : verdict.violations) violations.push_back(to_json(found));
   return {
@@ -61,6 +81,8 @@ json::object to_json(const Verdict& verdict) {
         {"unexcused", verdict.unexcused},
         {"unchecked", verdict.unchecked_frames},
         {"unclean", json::value_from(verdict.unclean)}}},
+      {"clean_share", share(verdict.clean, verdict)},
+      {"unexcused_share", share(verdict.unexcused, verdict)},
       {"unexcused_by_second", json::value_from(verdict.unexcused_by_second)},
       {"worst_destination_clean", verdict.worst_destination_clean},
       {"worst_destination", verdict.worst_destination},
@@ -72,7 +94,8 @@ json::object to_json(const Verdict& verdict) {
       {"host", {{"stalls", verdict.host_stalls}, {"stalled_ms", to_ms(verdict.host_stalled)}}},
       {"unproven", {{"frames", verdict.unproven_frames}, {"salvos", verdict.unproven_salvos}}},
       {"judge", {{"stalls", verdict.judge_stalls}, {"longest_stall_ms", to_ms(verdict.longest_judge_stall)}}},
-      {"take_ms", std::move(takes)}};
+      {"take_ms", summarise(verdict.take_ms)},
+      {"but_for_stalls", but_for_stalls(verdict)}};
 }
 
 }  // namespace fabric::lab

@@ -23,6 +23,16 @@ boost::json::object to_json(const Violation& violation);
 // Milliseconds, in no order. A failed take is infinite.
 using TakeSamples = std::vector<double>;
 
+// The figures as they would be if all that the host may have spoiled had gone well.
+struct Spared {
+  std::uint64_t clean = 0;
+  std::uint64_t marked = 0;
+  std::uint64_t unexcused = 0;
+  double worst_destination_clean = 1;
+  std::uint64_t split_salvos = 0;
+  std::map<std::string, TakeSamples> take_ms;
+};
+
 struct Verdict {
   std::vector<Violation> violations;                      // the first few of each kind
   std::map<std::string, std::uint64_t> violation_counts;  // all, by kind
@@ -49,7 +59,8 @@ struct Verdict {
   std::uint64_t host_stalls = 0;
   Nanos host_stalled{0};              // in all
   std::uint64_t unproven_frames = 0;  // lost during a fault, but the host had stalled too
-  std::uint64_t unproven_salvos = 0;  // split, likewise
+  std::uint64_t unproven_salvos = 0;  // split or refused, likewise
+  Spared spared;
 
   std::uint64_t unchecked_frames = 0;  // never read, or not timed where that could fail the run
   std::uint64_t judge_stalls = 0;      // times that the judge itself looked away for over 5 ms

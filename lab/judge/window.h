@@ -28,4 +28,10 @@ inline std::vector<Window> merged(std::vector<Window> windows) {
   return apart;
 }
 
+// For windows that are in order, and apart.
+inline bool meets(const std::vector<Window>& windows, Window other) {
+  const auto next = std::ranges::lower_bound(windows, other.from, {}, &Window::until);
+  return next != windows.end() && next->from <= other.until;
+}
+
 }  // namespace fabric::lab

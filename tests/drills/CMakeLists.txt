@@ -34,11 +34,18 @@ foreach(bug fire-late rename-goes-last trust-disk unconfirmed-status lone-push c
     ENVIRONMENT FABRIC_SABOTAGE=${bug} PASS_REGULAR_EXPRESSION "seed [0-9]+: P[1-6] ")
 endforeach()
 
-# On real processes, where only what must always hold is asserted.
-add_test(NAME drills.real COMMAND fabric-lab drill ${here}/traffic.toml --events ${here}/real.jsonl --timing ignore)
+add_test(NAME drills.audio-is-taken-late COMMAND fabric-lab-sabotaged drill --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1 --simulate)
+set_tests_properties(drills.audio-is-taken-late PROPERTIES
+  ENVIRONMENT FABRIC_SABOTAGE=audio-is-taken-late PASS_REGULAR_EXPRESSION "P3 misaligned[^\n]*one steady clock")
+
+# On real processes, where only what must always hold is asserted. An inconclusive run shows as skipped.
+add_test(NAME drills.real COMMAND fabric-lab drill ${here}/real/traffic.toml --events ${here}/real.jsonl --timing ignore)
 add_test(NAME drills.real-loss COMMAND fabric-lab drill ${here}/real/loss.toml --timing strict)
 add_test(NAME drills.real-apply COMMAND fabric-lab drill ${here}/real/apply-after-restarts.toml --timing ignore)
 set_tests_properties(drills.real drills.real-loss drills.real-apply PROPERTIES PROCESSORS 2)
+set_tests_properties(drills.real drills.real-apply PROPERTIES SKIP_RETURN_CODE 3)
+add_test(NAME drills.real-limit COMMAND fabric-lab drill ${here}/real/limit.toml)
+set_tests_properties(drills.real-limit PROPERTIES PROCESSORS 2 PASS_REGULAR_EXPRESSION "FAILED.*limit[^\n]*frames.total")
 set_tests_properties(drills.real-loss PROPERTIES PASS_REGULAR_EXPRESSION "FAILED.*P6 lost_frames")
 
 fabric_test(drill fabric_search)

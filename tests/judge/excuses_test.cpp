@@ -173,17 +173,45 @@ TEST(Excuses, AStallExcusesOnlyTheFramesThatWereOnTheirWay) {
   }
 }
 
-TEST(Excuses, StallsDoNotExcuseALargeShareOfTheFrames) {
-  for (const std::int64_t frames : {450, 900}) {
+TEST(Excuses, StallsLeaveFramesUnprovenAndDoNotExcuseMostOfThem) {
+  for (const std::int64_t lost_of_four : {1, 3}) {
     Stage stage({.hitless = true});
     stage.fault(Kind::down, {"red1"}, 0, 1'000);
     stage.judge().note_host_stalls({{stage.due(0), stage.due(1'000)}});
-    stage.play(frames, [](Shot& shot) {
-      if (shot.number % 4 == 1) lose(shot);
+    stage.play(400, [&](Shot& shot) {
+      if (shot.number % 4 >= 4 - lost_of_four) lose(shot);
     });
-    EXPECT_EQ(kinds(stage.finish()),
-              frames == 450 ? std::vector<std::string>{} : std::vector<std::string>{"unchecked"});
+    const Verdict verdict = stage.finish();
+    EXPECT_EQ(verdict.unproven_frames, 300 * lost_of_four);
+    EXPECT_EQ(kinds(verdict),
+              lost_of_four == 1 ? std::vector<std::string>{} : std::vector<std::string>{"unchecked"});
   }
+}
+
+TEST(Excuses, TheFiguresButForStallsSpareOnlyWhatAStallOverlapped) {
+  Stage stage({.strict = false});
+  stage.judge().note_host_stalls({{stage.due(20) - 10ms, stage.due(20)}});
+  stage.post("spoiled", 20, "accepted", 30, {{"mon2", "cam2"}});
+  stage.post("slow", 60, "accepted", 70, {{"mon2", "cam3"}});
+  stage.play(100, [](Shot& shot) {
+    if (shot.destination == "mon1" && (shot.number == 20 || shot.number == 50)) lose(shot);
+    if (shot.destination == "mon2" && shot.number >= 30) shot.show(shot.number < 70 ? "cam2" : "cam3");
+  });
+  Verdict verdict = stage.finish();
+  EXPECT_EQ(verdict.clean, 298U);
+  EXPECT_EQ(verdict.spared.clean, 299U);
+  EXPECT_EQ(verdict.spared.unexcused, 1U);
+  EXPECT_THAT(verdict.spared.take_ms["single"], ElementsAre(0, 250));
+}
+
+TEST(Excuses, FramesAfterTheMeasuredTimeAreJudgedButNotCounted) {
+  Stage stage;
+  stage.play(100, on("mon1", 5, 100, lose));
+  stage.judge().end(stage.due(10) - 1ms);
+  const Verdict verdict = stage.judge().finish(stage.due(100));
+  EXPECT_EQ(verdict.frames, 30U);
+  EXPECT_EQ(verdict.unexcused, 5U);
+  EXPECT_THAT(verdict.violations.at(0).what, testing::StartsWith("95 frames"));
 }
 
 // The queue outlasts the time that a node has for starting, and ends at frame 600.

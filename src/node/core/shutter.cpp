@@ -3,6 +3,8 @@
 #include <bit>
 #include <utility>
 
+#include "base/io/sabotage.h"
+
 namespace fabric {
 
 void Shutter::add_rate(Rate rate) {
@@ -42,7 +44,8 @@ TrueTime Shutter::sample(SampleNumber sample) {
   if (known.time != block) {
     const auto start_at = [block](Rate rate) { return frame_start(frame_at(block, rate), rate); };
     const auto rate = std::ranges::find_if(rates_, [&](Rate some) { return block - start_at(some) < 1ms; });
-    known = {block, rate == rates_.end() ? io_.true_time(clock_.local_time(block))
+    const PlantTime taken = block + (SABOTAGED("audio-is-taken-late") ? 50us : 0us);
+    known = {block, rate == rates_.end() ? io_.true_time(clock_.local_time(taken))
                                          : frame(start_at(*rate)) + (block - start_at(*rate))};
   }
   return known.truth + Nanos{sample.value % kBlockSamples * kNanosPerSecond / kSampleRate};

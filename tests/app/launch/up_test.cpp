@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <map>
-
 #include "host/runtime/pin.h"
 #include "host/runtime/udp_socket.h"
 #include "tests/app/launch/plant_fixture.h"
@@ -13,6 +11,13 @@ using Up = SmallPlant;
 
 // An orphan may stay a zombie, which has no command line.
 bool gone(pid_t pid) { return contents("/proc/" + std::to_string(pid) + "/cmdline").empty(); }
+
+std::vector<pid_t> threads_of(pid_t pid) {
+  std::vector<pid_t> threads;
+  for (const auto& task : fs::directory_iterator(fmt::format("/proc/{}/task", pid)))
+    threads.push_back(std::stoi(task.path().filename()));
+  return threads;
+}
 
 TEST_F(Up, StopsCleanlyAndResumesTheStoredRoutes) {
   boost::process::child& first = play();
@@ -80,24 +85,25 @@ TEST_F(Up, WarnsOfACrowdedHostAndKeepsMediaOutOfRealTime) {
   const pid_t launcher = up().id();
   runtime::keep_to(cpus);
 
-  // Such a plant may never play, and so never be listed.
-  std::map<std::string, pid_t> started;
-  const auto arguments = [](pid_t pid) { return contents(fmt::format("/proc/{}/cmdline", pid)); };
+  ASSERT_TRUE(eventually([&] { return output().find("and this one has 1.") != std::string::npos; }));
+  EXPECT_THAT(output(), HasSubstr("and this one has 1. Routers and nodes get no real-time priority"));
+
+  // One CPU may never carry it. Once it has the others too it must play, still with no priority.
+  cpu_set_t all{};
+  for (const int cpu : cpus) CPU_SET(cpu, &all);
   ASSERT_TRUE(eventually([&] {
     std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", launcher));
     for (pid_t pid = 0; children >> pid;) {
-      for (const std::string name : {"hub", "reg1"}) {
-        const fs::path log = runtime::log_path(dir, name);
-        if (arguments(pid).find('\0' + name + '\0') != std::string::npos && fs::exists(log) &&
-            contents(log).find("started") != std::string::npos)
-          started[name] = pid;
-      }
+      for (const pid_t thread : threads_of(pid)) sched_setaffinity(thread, sizeof all, &all);
     }
-    return started.size() == 2;
+    return fs::exists(listing);
   }));
-  EXPECT_THAT(output(), HasSubstr("and this one has 1. Routers and nodes get no real-time priority"));
-  EXPECT_EQ(sched_getscheduler(started["hub"]), SCHED_OTHER);
-  EXPECT_THAT(arguments(started["reg1"]), testing::Not(HasSubstr("--no-real-time")));
+  processes = boost::json::parse(contents(listing)).at("processes").as_array();
+  EXPECT_TRUE(switches_to("cam2"));
+  for (const char* name : {"hub", "in", "out"}) {
+    for (const pid_t thread : threads_of(pid_of(name))) EXPECT_EQ(sched_getscheduler(thread), SCHED_OTHER);
+  }
+  EXPECT_THAT(serialize(listed("reg1").at("argv")), testing::Not(HasSubstr("--no-real-time")));
 }
 
 TEST_F(Up, NamesAPortInUse) {

@@ -1,10 +1,10 @@
 """The Node API and the Connection API, as a controller uses them."""
 import os
 import signal
-import unittest
 from typing import Any
 
-from nmos_plant import CONNECTION, NODE, NOW, Device, PlantTest, audio_sdp, check_schema, request, with_file
+from nmos_plant import CONNECTION, NODE, NOW, Device, PlantTest, audio_sdp, request, with_file
+from schemas import check_schema, run_tests
 from running_plant import wait_until
 
 CANCEL = {"activation": {"mode": None}}
@@ -212,4 +212,4 @@ class OutsideRegistry(PlantTest):
 
 
 if __name__ == "__main__":
-    unittest.main()
+    run_tests()

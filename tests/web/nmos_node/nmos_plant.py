@@ -17,13 +17,11 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, Callable, Iterator, Optional
 
-import jsonschema
-from running_plant import PATIENCE_S, ROOT, RunningPlant, wait_until
+from running_plant import PATIENCE_S, RunningPlant, wait_until
 
 NODE, CONNECTION = "/x-nmos/node/v1.3", "/x-nmos/connection/v1.1"
 NOW = {"mode": "activate_immediate"}
 TAI_LEAD_S = 37
-SCHEMAS = ROOT.parent / "shared/data/nmos"
 
 
 def request(method: str, url: str, body: Any = None) -> tuple[int, Any]:
@@ -36,15 +34,6 @@ def request(method: str, url: str, body: Any = None) -> tuple[int, Any]:
     with reply:
         text = reply.read().decode()
         return reply.status, json.loads(text) if reply.headers.get_content_subtype() == "json" else text
-
-
-def check_schema(name: str, document: Any) -> None:
-    """AMWA's schemas are not part of this project, so this checks only where they lie beside it."""
-    for path in SCHEMAS.glob(f"*/**/{name}.json"):
-        schema = json.loads(path.read_text())
-        jsonschema.Draft4Validator(schema, resolver=jsonschema.RefResolver(path.as_uri(), schema)).validate(
-            document
-        )
 
 
 def listener() -> socket.socket:

@@ -4,7 +4,7 @@ set(suites Api Leases Failover Receivers Owners)
 set(scripts registry registry registry registry owners)
 foreach(suite script IN ZIP_LISTS suites scripts)
   add_test(NAME nmos_registry.EndToEnd.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script}_end_to_end.py ${suite})
-  set_tests_properties(nmos_registry.EndToEnd.${suite} PROPERTIES TIMEOUT 300
+  set_tests_properties(nmos_registry.EndToEnd.${suite} PROPERTIES TIMEOUT 300 SKIP_RETURN_CODE 77
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
 endforeach()
 

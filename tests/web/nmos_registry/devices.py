@@ -4,13 +4,9 @@ import json
 import threading
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-import jsonschema
-
-SCHEMAS = Path(__file__).resolve().parents[4] / "shared/data/nmos/is-04-v1.3/APIs/schemas"
 REGISTRATION = "/x-nmos/registration/v1.3"
 QUERY = "/x-nmos/query/v1.3"
 SDP = (
@@ -18,14 +14,6 @@ SDP = (
     "m=audio 5004 RTP/AVP 97\r\nc=IN IP4 127.0.0.1\r\na=rtpmap:97 L24/48000/2\r\n"
 )
 Json = dict[str, Any]
-
-
-def check_schema(name: str, value: Any) -> None:
-    """The schemas are not part of the project, so this checks only where they lie beside it."""
-    if SCHEMAS.exists():
-        schema = json.loads((SCHEMAS / f"{name}.json").read_text())
-        resolver = jsonschema.RefResolver(f"{SCHEMAS.as_uri()}/", schema)
-        jsonschema.Draft4Validator(schema, resolver=resolver).validate(value)
 
 
 def call(method: str, url: str, body: Any = None, **headers: str) -> tuple[int, Any, http.client.HTTPMessage]:

@@ -13,7 +13,8 @@ from urllib.parse import urlsplit
 
 import devices
 import websocket
-from devices import QUERY, REGISTRATION, Box, Json, call, check_schema
+from devices import QUERY, REGISTRATION, Box, Json, call
+from schemas import check_schema, run_tests
 from running_plant import RunningPlant, wait_until
 
 
@@ -325,4 +326,4 @@ class Receivers(WithRegistry):
 
 
 if __name__ == "__main__":
-    unittest.main()
+    run_tests()
