@@ -13,7 +13,7 @@ install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric
 # The licences of the code that is compiled or bundled into the programs ask for these to go with them.
 install(FILES ${packaging}/NOTICE DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric)
 foreach(bundled node-react node-react-dom node-scheduler libcli11-dev libtomlplusplus-dev libfmt-dev
-                libspdlog-dev libprotobuf-dev libboost1.81-dev libstdc++-12-dev)
+                libspdlog-dev libutf8proc-dev libprotobuf-dev libboost1.81-dev libstdc++-12-dev)
   file(REAL_PATH /usr/share/doc/${bundled}/copyright notice)
   install(FILES ${notice} DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric/notices RENAME ${bundled})
 endforeach()

@@ -7,6 +7,7 @@
 
 #include "plant/networks.h"
 #include "plant/sections.h"
+#include "plant/text.h"
 #include "plant/timing.h"
 #include "plant/units.h"
 
@@ -117,7 +118,9 @@ Plant parse_plant(const PlantText& text, std::uint64_t seed, const Inheritance& 
 }
 
 Plant load_plant(const std::filesystem::path& file, std::uint64_t seed) {
-  return parse_plant(read_text_file(file), file.string(), seed);
+  const auto text = decode_text(read_text_file(file));
+  if (!text) throw PlantError(fmt::format("{}: it is not text; save it as UTF-8", file.string()));
+  return parse_plant(*text, file.string(), seed);
 }
 
 std::string read_text_file(const std::filesystem::path& file) {

@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <fstream>
 
 #include "plant/names.h"
+#include "plant/text.h"
 #include "plant/timing.h"
 #include "tests/plant/small_plant.h"
 
@@ -125,6 +127,20 @@ TEST(Timing, BitRatesCountEveryHeader) {
   const Plant plant = small_plant("source = [{ name = 'a' }]");
   EXPECT_EQ(trunk_bit_rate(plant.flows[0].format), 8 * 300 * (4 + 32 + 2 + 3 * 6 + 192));
   EXPECT_EQ(trunk_bit_rate(plant.flows[1].format), 8 * 1000 * (4 + 32 + 96));
+}
+
+TEST(Load, ReadsAFileThatNotepadSavedAsAnsi) {
+  const std::filesystem::path file = testing::TempDir() + std::to_string(getpid()) + "-ansi.toml";
+  std::ofstream(file) << "name = 'R\351gie'\nregistry = [{ name = 'reg' }]\n";
+  EXPECT_EQ(load_plant(file).name, "Régie");
+  std::filesystem::remove(file);
+}
+
+TEST(Names, FoldAlikeInAnyCaseAndHoweverAccentsAreStored) {
+  EXPECT_EQ(fold_name("BU\u0308RO"), fold_name("b\u00FCro"));
+  EXPECT_NE(fold_name("buro"), fold_name("b\u00FCro"));
+  EXPECT_EQ(fold_name("\xFF"), "\xFF");
+  EXPECT_EQ(fold_name(""), "");
 }
 
 TEST(Names, SuggestsOnlyWhatIsNear) {

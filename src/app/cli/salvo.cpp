@@ -21,6 +21,8 @@ struct Salvo {
     app.add_option("file", file, "A CSV sheet, a JSON request or list of routes, or - for standard input")
         ->required();
     declare_options(app, options);
+    app.get_option("--require")
+        ->description("any: a bad route is rejected alone (all by default, for a sheet)");
   }
 
   Exit run() const {
@@ -41,6 +43,7 @@ SalvoFile read_salvo_file(const std::string& file) {
     if (!is_json(file, text)) {
       sheet::Sheet sheet = sheet::read_sheet(text);
       given.salvo["routes"] = std::move(sheet.routes);
+      given.salvo["require"] = "all";  // a mistyped name must not put half of a sheet on air
       given.rows = std::move(sheet.rows);
     } else if (boost::json::value content = api::parse_json(text); content.is_object()) {
       given.salvo = std::move(content.get_object());
@@ -57,7 +60,7 @@ void add_salvo(Commands& commands) {
   commands.add<Salvo>("salvo", "Switch many destinations on one frame",
                       "  fabric salvo examples/salvo.csv --dir run\n"
                       "  fabric salvo examples/salvo.csv --dry-run --dir run\n"
-                      "  fabric salvo examples/salvo.csv --require all --in 30 --id half-time --dir run");
+                      "  fabric salvo examples/salvo.csv --in 30 --id half-time --dir run");
 }
 
 }  // namespace fabric::cli

@@ -2,18 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <boost/algorithm/string/case_conv.hpp>
-
 #include "base/io/bytes.h"
 #include "plant/names.h"
+#include "plant/text.h"
 #include "web/api/json_text.h"
 
 namespace fabric::api {
 namespace {
-
-std::string fold(std::string_view name) {
-  return boost::to_lower_copy(std::string(name), std::locale::classic());
-}
 
 template <class Endpoint>
 std::string fixed_fields(const Endpoint& endpoint, const Plant& plant) {
@@ -31,7 +26,7 @@ NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind) {
   for (const auto& [name, id] : ids) {
     names_.emplace_back(name, letters_of(name));
     exact_.emplace(name, id);
-    const auto [entry, first] = folded_.emplace(fold(name), id);
+    const auto [entry, first] = folded_.emplace(fold_name(name), id);
     if (!first) entry->second.reset();
   }
   std::ranges::sort(names_);
@@ -39,7 +34,7 @@ NameIndex::NameIndex(std::string_view kind, const Ids& ids) : kind_(kind) {
 
 std::optional<std::uint32_t> NameIndex::find(std::string_view name) const {
   if (const auto found = exact_.find(name); found != exact_.end()) return found->second;
-  const auto found = folded_.find(fold(name));
+  const auto found = folded_.find(fold_name(name));
   return found == folded_.end() ? std::nullopt : found->second;
 }
 

@@ -16,7 +16,7 @@ class NameIndex {
 
   NameIndex(std::string_view kind, const Ids& ids);
 
-  // The exact name, or else the only one that differs from it in letter case alone.
+  // The exact name, or else the only one that differs from it in letter case, or in how accents are stored.
   std::optional<std::uint32_t> find(std::string_view name) const;
 
   // Suggesting the nearest name glances at them all.

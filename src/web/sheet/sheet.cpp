@@ -7,6 +7,7 @@
 
 #include "plant/level_names.h"
 #include "plant/names.h"
+#include "plant/text.h"
 #include "web/api/json_text.h"
 #include "web/sheet/cells.h"
 
@@ -18,16 +19,17 @@ namespace json = boost::json;
 constexpr char kSeparators[] = {',', ';', '\t', '|'};
 constexpr std::string_view kMainColumns[] = {"destination", "source", "video", "audio", "data"};
 constexpr std::string_view kRemarkColumns[] = {"note",   "notes",   "comment", "comments",
-                                               "remark", "remarks", "label",   "description"};
+                                               "remark", "remarks", "label",   "description",
+                                               "no",     "nr",      "number",  "#"};
 
 [[noreturn]] void fail(std::size_t row_index, std::string_view cause) {
   throw SheetError(fmt::format("row {}: {}", row_index + 1, cause));
 }
 
-// "Audio 2" is the key audio2, and "Audio 1" is audio.
+// "Audio 2" is the key audio2, "Audio 1" is audio, and "No." is no.
 std::string key_of(std::string heading) {
   boost::to_lower(heading, std::locale::classic());
-  std::erase_if(heading, [](char c) { return c == ' ' || c == '_' || c == '-'; });
+  std::erase_if(heading, [](char c) { return c == ' ' || c == '_' || c == '-' || c == '.'; });
   return heading == "audio1" ? "audio" : heading;
 }
 
@@ -68,7 +70,6 @@ json::object read_route(const Row& keys, const Row& row, std::size_t index) {
     }
     const std::string& key = keys[column];
     if (std::ranges::count(kRemarkColumns, key) > 0) continue;
-    if (!api::is_utf8(cell)) fail(index, "the text is not UTF-8; save the sheet as CSV UTF-8");
     route[key] = key != "destination" && key_of(cell) == kNothing ? json::value() : json::value(cell);
   }
   return route;
@@ -103,12 +104,11 @@ std::string level_cell(const json::object& wanted, std::string_view level) {
 }  // namespace
 
 // The separator is the one under which a header appears.
-Sheet read_sheet(std::string_view text) {
-  if (text.find('\0') != std::string_view::npos) {
-    throw SheetError("it is not UTF-8 text; save the sheet as CSV UTF-8");
-  }
+Sheet read_sheet(std::string_view bytes) {
+  const auto text = decode_text(bytes);
+  if (!text) throw SheetError("it is not text; save the sheet as CSV");
   for (const char separator : kSeparators) {
-    const Table table = split_cells(api::without_byte_order_mark(text), separator);
+    const Table table = split_cells(api::without_byte_order_mark(*text), separator);
     const auto header = std::ranges::find_if(table.rows, is_header);
     if (header != table.rows.end()) return read_table(table, header - table.rows.begin());
   }

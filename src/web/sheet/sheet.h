@@ -22,7 +22,7 @@ struct Sheet {
   std::vector<std::size_t> rows;  // where each route stands, as a spreadsheet counts
 };
 
-Sheet read_sheet(std::string_view text);
+Sheet read_sheet(std::string_view bytes);
 
 // Routes as a salvo takes them. No cell runs as a formula.
 std::string write_sheet(const boost::json::array& routes);

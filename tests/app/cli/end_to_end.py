@@ -137,8 +137,10 @@ class Commands(WithPlant):
 
     def test_each_failure_has_its_exit_code(self) -> None:
         self.expect(4, "take", "mon2", "cma2", says='did you mean "cam2"')
-        self.expect(3, "salvo", "-", stdin="Title\nDESTINATION;Source\nmon2;cam2\nmno3;cam2\n", says="row 4")
-        self.expect(4, "salvo", "-", "--require", "all", stdin="destination,source\nmon2,cam3\nmno3,cam3\n")
+        sheet = "Title\nDESTINATION;Source\nmon2;cam2\nmno3;cam2\n"
+        self.expect(3, "salvo", "-", "--require", "any", stdin=sheet, says="row 4")
+        self.expect(4, "salvo", "-", stdin="destination,source\nmon2,cam3\nmno3,cam3\n", says="row 3")
+        self.assertEqual(self.plant.wanted()["mon2"]["video"], "cam2")
         self.expect(1, "salvo", "-", stdin='{"routes": [}', says="line 1, column 13")
         self.expect(
             1, "salvo", "-", "--json", stdin='[{"destination": "mon2", "sorce": "cam3"}]', says='{"error"'

@@ -23,9 +23,23 @@ TEST(Sheet, ReadsEveryWayOfSavingAlike) {
       "\xEF\xBB\xBF\"Destination\";SOURCE;Audio 1\r\nmon1;\"cam, left\"\r\n mon2\xC2\xA0; cam2 ;(none)\r\n",
       "Final, 2\nsep=;\n;;\n\ndestination;source;audio\n\nmon1;cam, left\n;;\nmon2;cam2;(none)\n\n",
       ";Audio;Notes;Source;Destination;\n;;\"two\nlines\";cam, left;mon1;\n;;spare;;;\n;(none);;cam2;mon2;\n",
+      "No.;destination;source;audio\n1;mon1;cam, left\n2;mon2;cam2;(none)\n3;;;\n",
       "destination;source;audio;Remarks\nmon1;cam, left;;wide\nmon2;cam2;(none)\n",
       "destination;source;audio\nmon1;cam, left;\ndestination;source;audio\nmon2;cam2;(none)\n"};
   for (const std::string& text : sheets) EXPECT_EQ(json::value(read_sheet(text).routes), expected) << text;
+}
+
+TEST(Sheet, ReadsEveryEncodingThatExcelSaves) {
+  std::string little = "\xFF\xFE";
+  std::string big = "\xFE\xFF";
+  for (const char16_t unit : std::u16string_view(u"destination\tsource\r\nrégie\tcam–1\r\n")) {
+    little += {static_cast<char>(unit), static_cast<char>(unit >> 8)};
+    big += {static_cast<char>(unit >> 8), static_cast<char>(unit)};
+  }
+  const json::array expected = {{{"destination", "régie"}, {"source", "cam–1"}}};
+  for (const std::string& bytes :
+       {little, big, "destination,source\nrégie,cam–1"s, "destination,source\nr\351gie,cam\2261"s})
+    EXPECT_EQ(read_sheet(bytes).routes, expected);
 }
 
 TEST(Sheet, CountsRowsAsASpreadsheetDoes) {
@@ -44,10 +58,10 @@ TEST(Sheet, NamesTheCause) {
       {"destination,source\n,cam1\n", "row 2: it has no destination"},
       {"destination,source\nmon1,\n", R"(row 2: "mon1" has no source)"},
       {"destination,source\nmon1,cam1\nmon2,\"cam2\nmon3,cam3\n", "row 3: a quotation mark"},
-      {"destination,source\nmon1,cam\xE9ra\n", "row 2: the text is not UTF-8"},
+      {"PK\3\4\24\0\0\0"s, "save the sheet as CSV"},
       {"\xFF\xFE"
-       "d\0e\0s\0t\0"s,
-       "CSV UTF-8"}};
+       "d\0e\0s\0t"s,
+       "it is not text"}};
   for (const auto& entry : cases) {
     EXPECT_THAT([&] { read_sheet(entry.first); },
                 testing::ThrowsMessage<SheetError>(HasSubstr(entry.second)));

@@ -1,0 +1,49 @@
+#include "plant/text.h"
+
+#include <iconv.h>
+#include <utf8proc.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <memory>
+
+namespace fabric {
+namespace {
+
+const std::uint8_t* unsigned_bytes(std::string_view text) {
+  return reinterpret_cast<const std::uint8_t*>(text.data());
+}
+
+// A rule, because the libraries that guess misread short UTF-8 sheets (journal/sheet-text.md).
+const char* encoding_of(std::string_view bytes) {
+  if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) return "UTF-16";
+  return utf8proc_decompose(unsigned_bytes(bytes), std::ssize(bytes), nullptr, 0, {}) >= 0 ? "UTF-8"
+                                                                                           : "CP1252";
+}
+
+}  // namespace
+
+std::optional<std::string> decode_text(std::string_view bytes) {
+  iconv_t opened = iconv_open("UTF-8", encoding_of(bytes));
+  if (reinterpret_cast<std::intptr_t>(opened) == -1) return std::nullopt;
+  const std::unique_ptr<void, decltype(&iconv_close)> converter(opened, iconv_close);
+  std::string text(3 * bytes.size(), '\0');  // the euro sign grows from one byte to three
+  char* in = const_cast<char*>(bytes.data());
+  char* out = text.data();
+  std::size_t unread = bytes.size();
+  std::size_t room = text.size();
+  iconv(converter.get(), &in, &unread, &out, &room);
+  text.resize(text.size() - room);
+  if (unread > 0 || text.find('\0') != std::string::npos) return std::nullopt;
+  return text;
+}
+
+std::string fold_name(std::string_view name) {
+  std::uint8_t* folded = nullptr;
+  const auto size = utf8proc_map(unsigned_bytes(name), std::ssize(name), &folded,
+                                 static_cast<utf8proc_option_t>(UTF8PROC_CASEFOLD | UTF8PROC_COMPOSE));
+  const std::unique_ptr<void, decltype(&std::free)> release(folded, std::free);
+  return size < 0 ? std::string(name) : std::string(folded, folded + size);
+}
+
+}  // namespace fabric

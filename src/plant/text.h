@@ -1,0 +1,17 @@
+// Text as people's programs save and type it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace fabric {
+
+// A file in UTF-8, in UTF-16 with its byte-order mark, or in Windows-1252, as UTF-8. Nothing if it is not
+// text.
+std::optional<std::string> decode_text(std::string_view bytes);
+
+// What a name has in common with its spellings in other letter cases, or with its accents stored apart.
+std::string fold_name(std::string_view name);
+
+}  // namespace fabric
