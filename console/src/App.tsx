@@ -2,7 +2,7 @@ import { useMemo, useState } from "react";
 import { networkAlarms, outputAlarms } from "./model/alarms";
 import { changed } from "./model/changes";
 import { Dialog } from "./parts/Dialog";
-import { Banners, Counts, HouseClock, Registry } from "./parts/Header";
+import { Banners, Counts, HouseClock, Registry, StandingNotice } from "./parts/Header";
 import { useKeys, useSession } from "./parts/hooks";
 import { Veil } from "./parts/Veil";
 import { Clocks } from "./views/Clocks";
@@ -31,10 +31,12 @@ const KEYS = {
   "Shift+Enter, Ctrl+A": "Select every destination found",
   "Arrows, Space": "Move in a list; add to the selection",
   "V, A, X": "Switch video, audio or data off and on, for a breakaway",
-  C: "Check the preset",
+  "T, C": "Type a time to take at; check the routes",
   "Ctrl+Enter": "Take",
   "N, U": "Save the preset under a name; undo your last salvo",
   "M, L": "Monitor the selected destinations; lock or unlock them",
+  K: "In Status, acknowledge the selected destination's failed take",
+  L: "On the map, choose a link",
   "Escape, Delete": "Clear the selection; clear the preset",
 };
 
@@ -54,7 +56,7 @@ function Help({ close }: { close: () => void }): React.JSX.Element {
 }
 
 export function App(): React.JSX.Element {
-  const { plant, rows, network, notice, replicas } = useSession();
+  const { plant, rows, network, notices, replicas, catalog } = useSession();
   const [helping, setHelping] = useState(false);
   const shown = NAMES.find((name) => location.hash === `#${name}`) ?? "panel";
   const View = VIEWS[shown];
@@ -76,7 +78,7 @@ export function App(): React.JSX.Element {
       <header className="top">
         <h1>
           <img src="icon.svg" alt="" />
-          {plant.name}
+          <span title={plant.name}>{plant.name}</span>
         </h1>
         <nav>
           {NAMES.map((name) => (
@@ -90,19 +92,21 @@ export function App(): React.JSX.Element {
         <HouseClock />
       </header>
       <Banners />
-      <View alarms={alarms} />
+      <StandingNotice />
+      {/* These two hold nothing by number, so a change to the plant need not interrupt typing. */}
+      <View key={shown === "panel" || shown === "saved" ? shown : catalog.tag} alarms={alarms} />
       <footer className="bottom">
         <Registry />
-        <p className="notice" role="status" title={notice?.text}>
-          {notice?.text}
+        <p className="notice" role="status" title={notices.passing}>
+          {notices.passing}
         </p>
         <input
           aria-label="Your name"
           placeholder="Your name"
-          maxLength={40}
-          value={replicas.operator}
+          title={`On record as ${replicas.operator.name}`}
+          value={replicas.operator.typed}
           onChange={(event) => {
-            replicas.operator = event.target.value;
+            replicas.operator.typed = event.target.value;
             changed();
           }}
         />

@@ -1,11 +1,13 @@
 import { createRoot } from "react-dom/client";
 import { App } from "./App";
 import { changed } from "./model/changes";
+import { Desk } from "./model/desk";
 import { complete, type Catalog } from "./model/plant";
 import { Replicas } from "./model/replicas";
 import { Session } from "./model/session";
 import { sleep } from "./model/time";
-import { Dialog } from "./parts/Dialog";
+import { Dialog, type Field } from "./parts/Dialog";
+import { ignoreRepeats } from "./parts/gestures";
 import { SessionContext } from "./parts/hooks";
 import "./styles/base.css";
 import "./styles/parts.css";
@@ -16,7 +18,7 @@ const replicas = new Replicas();
 
 function askForToken(): Promise<void> {
   return new Promise((done) => {
-    const submit = (field: (name: string) => string) => (replicas.token = field("token"));
+    const submit = (field: Field) => void (replicas.token = field("token"));
     root.render(
       <Dialog key={Math.random()} title="Sign in" close={done} submit={submit}>
         <p>
@@ -44,12 +46,14 @@ async function readCatalog(): Promise<Catalog> {
 
 async function main(): Promise<void> {
   addEventListener("hashchange", changed);
+  ignoreRepeats();
+  const desk = new Desk(replicas);
   for (;;) {
     const catalog = await readCatalog();
-    const session = new Session(catalog, replicas);
+    const session = new Session(catalog, desk);
     document.title = `${catalog.plant.name} · fabric`;
     root.render(
-      <SessionContext.Provider key={catalog.tag} value={session}>
+      <SessionContext.Provider value={session}>
         <App />
       </SessionContext.Provider>,
     );

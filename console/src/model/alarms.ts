@@ -2,22 +2,26 @@
 import type { Network } from "./network";
 import { at, linkName, type Destination, type Plant } from "./plant";
 import type { Row } from "./status";
+import { count } from "./words";
 
 export interface Alarm {
   severity: "fault" | "warning";
   title: string;
   subjects: string[];
+  acknowledgeable?: boolean; // its subjects are destinations whose last take failed
 }
 
 export function lostProtection(destination: Destination, row: Row): boolean {
   return row.status === "live" && row.protection !== "both" && destination.planes === 2;
 }
 
+export const lostFrames = ({ lost }: Row): string => (lost > 0 ? `${count(lost, "frame")} lost in 10 s` : "");
+
 class Alarms {
   private readonly byTitle = new Map<string, Alarm>();
 
-  raise(severity: Alarm["severity"], title: string, subject: string): void {
-    const alarm = this.byTitle.get(title) ?? { severity, title, subjects: [] };
+  raise(severity: Alarm["severity"], title: string, subject: string, acknowledgeable = false): void {
+    const alarm = this.byTitle.get(title) ?? { severity, title, subjects: [], acknowledgeable };
     alarm.subjects.push(subject);
     this.byTitle.set(title, alarm);
   }
@@ -33,9 +37,19 @@ export function outputAlarms(plant: Plant, rows: readonly Row[]): Alarm[] {
     const destination = at(plant.destinations, id);
     if (row.status === "marked") alarms.raise("fault", `Marked: ${row.reason}`, destination.name);
     if (row.status === "stale") alarms.raise("fault", `Stale: ${row.reason}`, destination.name);
-    if (row.alarm) alarms.raise("fault", `Alarm: ${row.alarm}`, destination.name);
+    if (row.status === "degraded")
+      alarms.raise(
+        "fault",
+        "Degraded",
+        row.lost > 0 ? `${destination.name} (${lostFrames(row)})` : destination.name,
+      );
+    if (row.alarm) alarms.raise("fault", `Take failed: ${row.alarm}`, destination.name, true);
     if (lostProtection(destination, row))
-      alarms.raise("warning", "Protection lost: on one plane", destination.name);
+      alarms.raise(
+        "warning",
+        `Protection lost: ${row.protection === "single" ? "on one plane" : "neither plane would carry it alone"}`,
+        destination.name,
+      );
   });
   return alarms.all;
 }

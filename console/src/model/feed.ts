@@ -24,9 +24,12 @@ export class Feed {
 
   /** An estimate, good to about the time that a request takes. */
   get plantTime(): number | undefined {
-    return this.snapshot && this.state !== "lost"
-      ? this.snapshot.time + steady() - this.snapshot.asked
-      : undefined;
+    return this.state === "lost" ? undefined : this.reckonedTime;
+  }
+
+  /** The same, however old the snapshot. Scheduled takes still fire while the feed is lost. */
+  get reckonedTime(): number | undefined {
+    return this.snapshot && this.snapshot.time + steady() - this.snapshot.asked;
   }
 
   async run(): Promise<void> {

@@ -72,7 +72,7 @@ export function toImage(picture: Uint8Array, width: number, height: number): Ima
 }
 
 /** The ST 12-2 timecode among an RFC 8331 payload's ancillary packets. */
-export function readTimecode(payload: number[], [num, den]: Rate): string | undefined {
+export function readTimecode(payload: number[], frame: number, [num, den]: Rate): string | undefined {
   for (let packet = 8; packet + 8 <= payload.length;) {
     const word = (index: number) => {
       const bit = (packet + 4) * 8 + index * 10;
@@ -81,9 +81,12 @@ export function readTimecode(payload: number[], [num, den]: Rate): string | unde
     if (word(0) === 0x60 && word(1) === 0x60) {
       const digit = (index: number) => word(3 + 2 * index) >> 4;
       const field = (index: number, tens: number) => digit(index) + (digit(index + 1) & tens) * 10;
-      // Above 30 frames a second the digits count pairs, and a flag tells the two apart.
+      // Above 30 frames a second the digits count groups of frames. One flag tells a pair apart, and for a
+      // larger group only the output's own frame number can.
       const whole = Math.ceil(num / den);
-      const frames = whole > 30 ? field(0, 3) * 2 + (digit(whole % 25 === 0 ? 7 : 3) >> 3) : field(0, 3);
+      const group = Math.ceil(whole / 30);
+      const within = group === 2 ? digit(whole % 25 === 0 ? 7 : 3) >> 3 : (frame % whole) % group;
+      const frames = field(0, 3) * group + within;
       return joinDigits([field(6, 3), field(4, 7), field(2, 7), frames]);
     }
     packet += 4 + Math.ceil(((word(2) + 4) * 10) / 32) * 4;

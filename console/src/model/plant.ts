@@ -1,6 +1,7 @@
 // The plant as the catalog describes it. Everything is named by its place in these lists.
 // What has been removed from a running plant leaves a hole, which `map` keeps and `filter` and `forEach` skip.
 import type { Rate } from "./time";
+import { searchable } from "./words";
 
 export interface Process {
   name: string;
@@ -78,7 +79,7 @@ export function complete(plant: Plant): Plant {
   for (const list of [plant.sources, plant.destinations]) {
     list.forEach((endpoint: Endpoint, id) => {
       const node = at(plant.processes, endpoint.node);
-      const words = `${endpoint.name} ${endpoint.label}`.toLowerCase();
+      const words = searchable(`${endpoint.name} ${endpoint.label}`);
       Object.assign(endpoint, { id, site: node.site, words });
     });
   }
@@ -86,7 +87,7 @@ export function complete(plant: Plant): Plant {
 }
 
 export function search<T extends Endpoint>(list: readonly T[], query: string, site = ""): T[] {
-  const terms = query.toLowerCase().split(/\s+/);
+  const terms = searchable(query).split(/\s+/);
   return list.filter(
     (each) => (!site || each.site === site) && terms.every((term) => each.words.includes(term)),
   );
@@ -115,10 +116,14 @@ export function routeText(plant: Plant, destination: Destination, flows: readonl
   return sources.map((source) => `${letters(source).join("")} ${source}`).join(" · ");
 }
 
-const byName = new WeakMap<Plant, Map<string, Destination>>();
+const indexes = new WeakMap<Endpoint[], Map<string, Endpoint>>();
 
-export function destinationNamed(plant: Plant, name: string): Destination | undefined {
-  if (!byName.has(plant))
-    byName.set(plant, new Map(present(plant.destinations).map((each) => [each.name, each])));
-  return byName.get(plant)?.get(name);
+function named<T extends Endpoint>(list: T[], name: string): T | undefined {
+  if (!indexes.has(list)) indexes.set(list, new Map(present(list).map((each) => [each.name, each])));
+  return indexes.get(list)?.get(name) as T | undefined;
 }
+
+export const destinationNamed = (plant: Plant, name: string): Destination | undefined =>
+  named(plant.destinations, name);
+
+export const sourceNamed = (plant: Plant, name: string): Source | undefined => named(plant.sources, name);

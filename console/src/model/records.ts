@@ -1,4 +1,5 @@
 // The registry's locks and recent salvos, and this page's changes to them.
+import { cancelSalvo } from "./cancel";
 import { changed } from "./changes";
 import { Poll } from "./poll";
 import type { Replicas } from "./replicas";
@@ -12,6 +13,7 @@ import {
   type Summary,
   type Verdict,
 } from "./salvos";
+import { count } from "./words";
 
 export interface Lock {
   destination: string;
@@ -20,10 +22,12 @@ export interface Lock {
 }
 
 const KEPT = 100;
+const MOST_LISTED = 1000; // by the API
 
 export class Records {
   sent: Sent[] = []; // the latest first
   shown?: string; // the id that the salvo view shows
+  readonly cancelledHere = new Set<string>();
   private readonly locks: Poll<Lock[]>;
   private readonly recent: Poll<Summary[]>;
   private readonly waiting: Poll<Summary[]>;
@@ -32,7 +36,7 @@ export class Records {
   constructor(private readonly replicas: Replicas) {
     this.locks = new Poll(replicas, apiPath("locks"));
     this.recent = new Poll(replicas, `${apiPath("history")}?limit=${KEPT}`);
-    this.waiting = new Poll(replicas, `${apiPath("history")}?limit=${KEPT}&waiting=true`);
+    this.waiting = new Poll(replicas, `${apiPath("history")}?limit=${MOST_LISTED}&waiting=true`);
   }
 
   /** Until the returned function is called. */
@@ -64,8 +68,8 @@ export class Records {
     return this.sent.find((each) => each.id === id);
   }
 
-  title({ id, action, subject, count, destination }: Summary): string {
-    const destinations = destination ?? `${count.toLocaleString("en")} destination${count === 1 ? "" : "s"}`;
+  title({ id, action, subject, count: routes, destination }: Summary): string {
+    const destinations = destination ?? count(routes, "destination");
     if (!action) return this.find(id)?.title ?? `Take ${destinations}`;
     const verb = action.charAt(0).toUpperCase() + action.slice(1);
     return `${verb} ${subject && action !== "undo" ? subject : destinations}`;
@@ -86,14 +90,10 @@ export class Records {
 
   /** Resolves to the reason, if the salvo may still cut, or may have. */
   async cancel(id: string): Promise<string | undefined> {
-    const answer = await this.replicas.ask<Verdict>(apiPath("salvos", id), {
-      method: "DELETE",
-      timeout: 4000,
-    });
+    this.cancelledHere.add(id);
+    const doubt = await cancelSalvo(this.replicas, id);
     this.refresh();
-    return answer?.status === 200
-      ? answer.body.reason
-      : (answer?.body.reason ?? answer?.body.error ?? "no replica answered");
+    return doubt;
   }
 
   private refresh(): void {

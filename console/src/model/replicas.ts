@@ -1,4 +1,5 @@
 // Requests to the registry, by way of whichever replica answers.
+import { Operator } from "./operator";
 
 export interface Answer<Body> {
   status: number;
@@ -13,6 +14,7 @@ interface Options {
 }
 
 export class Replicas {
+  readonly operator = new Operator();
   current = location.origin;
   private others: string[] = [];
 
@@ -24,13 +26,9 @@ export class Replicas {
     sessionStorage.setItem("token", token.replace(/[^!-~]/g, ""));
   }
 
-  /** Goes on record with each change. A header can hold only plain ASCII. */
-  get operator(): string {
-    return localStorage.getItem("operator") ?? "";
-  }
-
-  set operator(name: string) {
-    localStorage.setItem("operator", name.replace(/[^ -~]/g, ""));
+  /** The one in use first. */
+  get all(): string[] {
+    return [...new Set([this.current, ...this.others])];
   }
 
   /** The page's own origin stays on the list, because it may be a proxy and the only way in. */
@@ -50,7 +48,7 @@ export class Replicas {
   ): Promise<Response> {
     const headers = new Headers();
     if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
-    if (method !== "GET" && this.operator) headers.set("From", this.operator);
+    if (method !== "GET") headers.set("From", this.operator.header);
     const signal = AbortSignal.timeout(timeout);
     return fetch(url + path, { method, headers, body: JSON.stringify(body), credentials: "omit", signal });
   }

@@ -2,6 +2,7 @@
 import type { Route } from "./preset";
 import type { Replicas } from "./replicas";
 import { frameStart, sleep, steady, type Rate } from "./time";
+import { listed } from "./words";
 
 export type Result =
   | "waiting"
@@ -39,10 +40,25 @@ export interface Summary extends Entry {
 
 export interface RouteResult {
   destination: string;
+  state: string;
   result: Result;
   frame: number | null;
   renamed?: boolean;
   reason?: string;
+}
+
+export interface Recorded extends Summary {
+  routes: RouteResult[];
+}
+
+/** A saved salvo. */
+export interface Named {
+  name: string;
+  description: string;
+  require: "all" | "any";
+  revision: number;
+  who: string;
+  count: number;
 }
 
 /** What this page has sent. The registry keeps no record of some of it, such as a request that it refused. */
@@ -107,6 +123,16 @@ export function complaint({ outcome, reason, routes }: Verdict): string | undefi
   if (outcome === "unknown") return `It may or may not happen: ${reason ?? ""}.`;
   if (outcome !== "accepted") return `Rejected: ${first ?? reason ?? outcome}.`;
   return first && `${refused.length} of ${routes.length} rejected. ${first}.`;
+}
+
+/** What the registry said of routes that it accepted, with like remarks put together. */
+export function warnings({ routes }: Verdict): string | undefined {
+  const warned = routes.filter(({ state, reason }) => state !== "rejected" && reason);
+  const remarks = [...new Set(warned.map(({ reason }) => reason))];
+  const about = (remark?: string) =>
+    warned.flatMap((route) => (route.reason === remark ? route.destination : []));
+  const first = remarks.slice(0, 3).map((remark) => `${listed(about(remark), 3)}: ${remark ?? ""}.`);
+  return [...first, ...(remarks.length > 3 ? ["The Salvos view has more."] : [])].join(" ") || undefined;
 }
 
 export function summarise({ id, routes, verdict }: Sent): Summary {

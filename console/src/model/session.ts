@@ -1,19 +1,22 @@
-// Everything that one open console knows.
+// Everything that one open console knows, until the plant is changed.
 import { changed } from "./changes";
+import type { Desk } from "./desk";
 import { Feed } from "./feed";
 import { Network } from "./network";
 import { destinationNamed, present, type Catalog, type Destination, type Plant } from "./plant";
-import { Preset } from "./preset";
-import { Records } from "./records";
+import type { Notices } from "./notices";
+import type { Preset } from "./preset";
+import type { Records } from "./records";
 import type { Replicas } from "./replicas";
-import { complaint, type Change, type Verdict } from "./salvos";
+import { complaint, dueIn, warnings, type Change, type Summary, type Verdict } from "./salvos";
+import type { Shelf } from "./shelf";
 import type { Row } from "./status";
-import { steady } from "./time";
+import { frameStart, sleep, steady } from "./time";
 
 export const MOST_MONITORS = 16;
 const TICK_MS = 100;
 const REDRAW_MS = 450;
-const NOTICE_MS = 8000;
+const OVERDUE_MS = 2500; // by then a cut has been reported, and the list of waiting salvos read again
 const NO_ROWS: Row[] = [];
 
 export class Session {
@@ -21,18 +24,26 @@ export class Session {
   readonly feed: Feed;
   readonly network: Network;
   readonly records: Records;
-  readonly preset = new Preset();
+  readonly replicas: Replicas;
+  readonly preset: Preset;
+  readonly shelf: Shelf;
+  readonly notices: Notices;
   monitored: Destination[];
-  notice?: { text: string; until: number };
 
   constructor(
-    private readonly catalog: Catalog,
-    readonly replicas: Replicas,
+    readonly catalog: Catalog,
+    private readonly desk: Desk,
   ) {
+    const { replicas } = desk;
+    this.replicas = replicas;
+    this.preset = desk.preset;
+    this.shelf = desk.shelf;
+    this.notices = desk.notices;
     this.plant = catalog.plant;
     this.feed = new Feed(catalog, replicas);
     this.network = new Network(this.plant, replicas);
-    this.records = new Records(replicas);
+    this.records = desk.records;
+    this.preset.follow(this.plant);
     const saved = (localStorage.getItem(this.monitorsKey) ?? "").split("\n");
     const kept = saved.flatMap((name) => destinationNamed(this.plant, name) ?? []);
     this.monitored = kept.length > 0 ? kept : present(this.plant.destinations).slice(0, 8);
@@ -59,7 +70,6 @@ export class Session {
     const tick = () => {
       const now = steady();
       this.feed.snapshot?.judge(now);
-      if (this.notice && now > this.notice.until) this.notice = undefined;
       const expiry = this.network.nextExpiry();
       if (this.rows === drawn.rows && expiry === drawn.expiry && now - drawn.at < REDRAW_MS) return;
       drawn = { at: now, rows: this.rows, expiry };
@@ -69,6 +79,7 @@ export class Session {
     document.addEventListener("visibilitychange", tick);
     const stopRecords = this.records.start();
     void this.network.run(() => this.feed.outdated);
+    void this.watchForWithdrawals();
     await this.feed.run();
     stopRecords();
     clearInterval(timer);
@@ -77,22 +88,42 @@ export class Session {
 
   /** Tells the operator of anything but plain success. */
   async change(title: string, change: Change): Promise<Verdict> {
-    this.notice = undefined;
+    this.tell("");
     const verdict = await this.records.change(title, change);
-    const text = complaint(verdict);
-    if (text) this.tell(text);
+    const text = complaint(verdict) ?? warnings(verdict);
+    const made = verdict.outcome !== "rejected" && !change.body?.dry_run;
+    if (made && change.body?.frame) this.desk.withdrawals.watch(verdict.id);
+    if (text && made && (verdict.outcome === "unknown" || verdict.action === "lock")) {
+      this.notices.insist(`${title}. ${text}`);
+    } else if (text) {
+      this.tell(text);
+    }
     return verdict;
   }
 
   tell(text: string): void {
-    this.notice = { text, until: steady() + NOTICE_MS };
-    changed();
+    this.notices.tell(text);
+  }
+
+  /** Whether it is scheduled, or stuck, so that there is time to cancel it. */
+  isOutstanding(salvo: Summary): boolean {
+    const now = this.feed.reckonedTime;
+    if (dueIn(salvo, now, this.plant.rate) > 0) return true;
+    const overdue = now && salvo.frame && now - frameStart(salvo.frame, this.plant.rate) > OVERDUE_MS;
+    return Boolean(overdue) && this.records.scheduled.some(({ id }) => id === salvo.id);
   }
 
   monitor(destinations: Iterable<Destination>): void {
     this.monitored = [...new Set(destinations)].slice(-MOST_MONITORS);
     localStorage.setItem(this.monitorsKey, this.monitored.map((each) => each.name).join("\n"));
     changed();
+  }
+
+  private async watchForWithdrawals(): Promise<void> {
+    while (!this.feed.outdated) {
+      await this.desk.withdrawals.look();
+      await sleep(500);
+    }
   }
 
   private get monitorsKey(): string {

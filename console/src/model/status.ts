@@ -5,7 +5,16 @@ import { plantTime } from "./time";
 /** Nothing is green once its evidence is 3 s old. The rest is left for the page to notice and draw. */
 export const EVIDENCE_LIFE_MS = 2700;
 
-export const STATUSES = ["live", "pending", "marked", "stale", "idle", "unverified"] as const;
+export const STATUSES = [
+  "live",
+  "pending",
+  "degraded",
+  "failed",
+  "marked",
+  "stale",
+  "idle",
+  "unverified",
+] as const;
 export type Status = (typeof STATUSES)[number];
 export type Presence = "present" | "absent" | "unknown";
 
@@ -15,6 +24,7 @@ export interface Row {
   protection: string;
   reason: string;
   alarm: string;
+  lost: number; // frames, in the last 10 s, if it is degraded
   wanted: number[];
   active: number[];
 }
@@ -29,6 +39,7 @@ export interface StateReply {
   ages_ms: number[];
   sources: number[];
   destinations: [number, number, number, number, number, number[], number[]?][];
+  lost_frames?: Partial<Record<number, number>>; // by destination
   texts: string[];
 }
 
@@ -46,15 +57,18 @@ export class Snapshot {
   ) {
     const text = (index: number) => at(reply.texts, index);
     this.time = plantTime(reply.time);
-    this.said = reply.destinations.map(([status, alignment, protection, reason, alarm, wanted, active]) => ({
-      status: text(status) as Status,
-      alignment: text(alignment),
-      protection: text(protection),
-      reason: text(reason),
-      alarm: text(alarm),
-      wanted,
-      active: active ?? wanted,
-    }));
+    this.said = reply.destinations.map(
+      ([status, alignment, protection, reason, alarm, wanted, active], id) => ({
+        status: text(status) as Status,
+        alignment: text(alignment),
+        protection: text(protection),
+        reason: text(reason),
+        alarm: text(alarm),
+        lost: reply.lost_frames?.[id] ?? 0,
+        wanted,
+        active: active ?? wanted,
+      }),
+    );
     this.said.forEach((_, id) => id in plant.destinations || Reflect.deleteProperty(this.said, id));
   }
 
@@ -67,7 +81,7 @@ export class Snapshot {
     this.rows = this.said.map((row, id) =>
       fresh[at(this.plant.destinations, id).node] || row.status === "stale"
         ? row
-        : { ...row, status: "stale", alignment: "none", protection: "none", reason },
+        : { ...row, status: "stale", alignment: "none", protection: "none", lost: 0, reason },
     );
   }
 

@@ -43,7 +43,7 @@ export function timecode(frame: number, rate: Rate): string {
 /** The frame meant by HH:MM:SS, HH:MM:SS:FF or +SECONDS. Throws if there is none in the next twelve hours. */
 export function frameFor(text: string, now: number, rate: Rate): number {
   if (/^\+\d{1,4}(\.\d+)?$/.test(text)) return frameAt(now + Number(text) * 1e3, rate);
-  const fields = /^(\d\d?)[:.](\d\d)[:.](\d\d)(?:[:;.](\d\d))?$/.exec(text);
+  const fields = /^(\d\d?)[:.](\d\d)[:.](\d\d)(?:[:;.](\d{2,3}))?$/.exec(text);
   const [hours = NaN, minutes = 0, seconds = 0, frames = 0] =
     fields?.slice(1).map((field: string | undefined) => Number(field ?? 0)) ?? [];
   if (!(hours < 24 && minutes < 60 && seconds < 60 && frames < wholeRate(rate))) {

@@ -15,7 +15,9 @@ export function DestinationTile({ destination }: { destination: Destination }): 
     <div
       className="tile"
       data-name={destination.name}
-      title={[destination.label, route, row?.reason, lock && lockText(lock)].filter(Boolean).join("\n")}
+      title={[...new Set([destination.name, destination.label]), route, row?.reason, lock && lockText(lock)]
+        .filter(Boolean)
+        .join("\n")}
     >
       <div>
         <Shape status={row?.status ?? "stale"} />
@@ -24,7 +26,7 @@ export function DestinationTile({ destination }: { destination: Destination }): 
       {!next && destination.label !== destination.name && <small>{destination.label}</small>}
       <div>
         <span>{route}</span>
-        {row && lostProtection(destination, row) && <em title="On one plane">◖</em>}
+        {row && lostProtection(destination, row) && <em title="Protection lost">◖</em>}
         <Padlock lock={lock} />
       </div>
       {next && <span className="next">→ {describeRoute(next)}</span>}

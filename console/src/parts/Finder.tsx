@@ -1,6 +1,7 @@
 // A search box and a filter by site, over sources or destinations.
 import { useMemo, useRef, useState, type KeyboardEvent, type RefObject } from "react";
 import { search, type Endpoint } from "../model/plant";
+import { searchable } from "../model/words";
 
 export interface Finder<Item> {
   found: Item[];
@@ -24,8 +25,15 @@ export function useFinder<Item extends Endpoint>(
   const sites = useMemo(() => [...new Set(all.map((each) => each.site))].filter(Boolean), [all]);
 
   function press(event: KeyboardEvent): void {
-    const best = found.find((each) => each.name.toLowerCase() === query.trim().toLowerCase()) ?? found[0];
-    if (event.key === "Enter" && !event.ctrlKey && !event.metaKey && best) pick?.(best, event);
+    const typed = query.trim();
+    // With nothing typed, the first in the list is nobody's choice.
+    if (event.key === "Enter" && !event.ctrlKey && !event.metaKey && (typed || event.shiftKey)) {
+      const best =
+        found.find(({ name }) => name.normalize() === typed.normalize()) ??
+        found.find(({ name }) => searchable(name) === searchable(typed)) ??
+        found[0];
+      if (best) pick?.(best, event);
+    }
     if (event.key !== "ArrowDown") return;
     event.preventDefault();
     input.current?.closest("section")?.querySelector<HTMLElement>(".grid")?.focus();

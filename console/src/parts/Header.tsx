@@ -101,3 +101,16 @@ export function Banners(): React.JSX.Element {
     </>
   );
 }
+
+export function StandingNotice(): React.JSX.Element | null {
+  const { notices } = useSession();
+  const text = notices.standing.at(-1);
+  if (!text) return null;
+  return (
+    <div className="banner standing" role="alert">
+      <p className="notice">{text}</p>
+      {notices.standing.length > 1 && <small>{notices.standing.length - 1} more</small>}
+      <button onClick={() => notices.dismiss(text)}>Dismiss</button>
+    </div>
+  );
+}

@@ -1,9 +1,10 @@
 // Locking and unlocking the selected destinations.
 import { useState } from "react";
 import type { Lock } from "../model/records";
-import { apiPath } from "../model/salvos";
-import { Dialog } from "./Dialog";
-import { count, useKeys, useSession } from "./hooks";
+import { apiPath, complaint } from "../model/salvos";
+import { Dialog, type Field } from "./Dialog";
+import { count } from "../model/words";
+import { useKeys, useSession } from "./hooks";
 
 export const lockText = ({ owner, reason }: Lock): string => `Locked by ${owner}: ${reason}`;
 
@@ -30,14 +31,15 @@ export function LockButton(): React.JSX.Element {
   const title = asking
     ? `${asking.unlock ? "Unlock" : "Lock"} ${count(asking.destinations.length, "destination")}`
     : "";
-  function submit(field: (name: string) => string): void {
+  async function submit(field: Field): Promise<string | undefined> {
     const body = { destinations: asking?.destinations, override: field("override") !== "" };
-    void session.change(
+    const verdict = await session.change(
       title,
       asking?.unlock
         ? { path: apiPath("unlock"), body }
         : { path: apiPath("locks"), body: { ...body, reason: field("reason") } },
     );
+    return verdict.outcome === "rejected" ? complaint(verdict) : undefined;
   }
 
   return (
@@ -49,6 +51,12 @@ export function LockButton(): React.JSX.Element {
         <Dialog title={title} close={() => setAsking(undefined)} submit={submit}>
           {!asking.unlock && (
             <input name="reason" aria-label="Reason" placeholder="Why, for whoever meets the lock" required />
+          )}
+          {!asking.unlock && session.records.scheduled.some((salvo) => session.isOutstanding(salvo)) && (
+            <p className="warn">
+              A lock withdraws every take that is scheduled for these destinations, with the rest of its salvo
+              if that is all or nothing.
+            </p>
           )}
           {[...new Set(locks.map(lockText))].slice(0, 5).map((text) => (
             <p key={text}>{text}</p>

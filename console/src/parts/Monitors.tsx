@@ -90,7 +90,9 @@ function Monitor({
     >
       <div className="screen">
         {glimpse ? <Picture glimpse={glimpse} /> : <p className="slate">No frames from this output</p>}
-        {data && <time>{readTimecode(data, destination.rate)}</time>}
+        {glimpse && data && (
+          <time data-frame={glimpse.frame}>{readTimecode(data, glimpse.frame, destination.rate)}</time>
+        )}
         {marks.length > 0 && (
           <p className={classes("marks", routed.length === 0 && "quiet")}>
             {[...new Set(marks.map((level) => level.mark))].map((mark) => (
@@ -105,7 +107,7 @@ function Monitor({
         )}
       </div>
       <Meters glimpse={glimpse} />
-      <figcaption title={destination.label}>
+      <figcaption title={[destination.name, ...names].join("\n")}>
         <Shape status={rows[destination.id]?.status ?? "stale"} />
         <b>{destination.name}</b>
         <span>{[...names].join(" + ")}</span>

@@ -1,5 +1,5 @@
 // Routes that have not been taken, with what the last check found.
-import { describeRoute, type Route } from "../model/preset";
+import { describeRoute, removesPicture, type Route } from "../model/preset";
 import { hasOwnReason, type Verdict } from "../model/salvos";
 import { Grid } from "./Grid";
 import { useSession } from "./hooks";
@@ -13,12 +13,21 @@ interface Props {
 }
 
 export function Routes({ routes, verdict, empty, remove }: Props): React.JSX.Element {
-  const { records } = useSession();
-  const findings = new Map(verdict?.routes.filter(hasOwnReason).map((route) => [route.destination, route]));
+  const { records, plant, rows } = useSession();
+  const blacked = routes.filter((route) => removesPicture(plant, rows, route));
+  const findings = new Map(
+    [
+      ...blacked.map(({ destination }) => ({ destination, state: "", reason: "this removes the picture" })),
+      ...(verdict?.routes.filter(hasOwnReason) ?? []),
+    ].map((finding) => [finding.destination, finding]),
+  );
   const draw = (route: Route) => {
     const finding = findings.get(route.destination);
     return (
-      <div className="preset-row" title={finding?.reason}>
+      <div
+        className="preset-row"
+        title={[route.destination, describeRoute(route), finding?.reason].filter(Boolean).join("\n")}
+      >
         <b>
           {route.destination} <Padlock lock={records.lock(route.destination)} />
         </b>

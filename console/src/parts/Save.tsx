@@ -1,34 +1,42 @@
 // Saves the preset, or what is routed now, as a named salvo.
-import { apiPath, type Change } from "../model/salvos";
-import { Dialog } from "./Dialog";
+import { useState } from "react";
+import { apiPath, complaint, type Change, type Named } from "../model/salvos";
+import { count } from "../model/words";
+import { Dialog, type Field } from "./Dialog";
 import { useSession } from "./hooks";
 
 interface Props {
   title: string;
   contents: Change["body"];
-  editing?: { name: string; description: string; revision: number };
+  editing?: Named;
   close: () => void;
   saved: () => void;
 }
 
 export function SaveDialog({ title, contents, editing, close, saved }: Props): React.JSX.Element {
   const session = useSession();
-  async function save(field: (name: string) => string): Promise<void> {
-    const name = field("name");
-    // Naming the revision keeps this from overwriting what someone else has saved.
-    const revision = name === editing?.name ? editing.revision : 0;
+  const [other, setOther] = useState<Named>(); // what was found under the name
+
+  async function save(field: Field): Promise<string | undefined> {
+    const name = field("name").normalize();
+    const path = apiPath("saved", name);
+    // Naming the revision keeps this from overwriting anything that the operator has not seen.
+    const replaced = [field("replace") ? other : undefined, editing].find((each) => each?.name === name);
+    const revision = replaced?.revision ?? 0;
     const body = { ...contents, description: field("description"), revision };
-    const verdict = await session.change(`Save ${name}`, {
-      method: "PUT",
-      path: apiPath("saved", name),
-      body,
-    });
-    if (verdict.outcome !== "accepted") return;
-    session.tell(`Saved ${name}.`);
-    saved();
+    const verdict = await session.change(`Save ${name}`, { method: "PUT", path, body });
+    if (verdict.outcome === "accepted") {
+      session.tell(`Saved ${name}.`);
+      saved();
+      return undefined;
+    }
+    const found = await session.replicas.read<Named>(path);
+    setOther(found?.revision === revision ? undefined : found);
+    return complaint(verdict);
   }
+
   return (
-    <Dialog title={title} close={close} submit={(field) => void save(field)}>
+    <Dialog title={title} close={close} submit={save}>
       <input name="name" aria-label="Name" placeholder="Name" defaultValue={editing?.name} required />
       <input
         name="description"
@@ -36,6 +44,12 @@ export function SaveDialog({ title, contents, editing, close, saved }: Props): R
         placeholder="Description"
         defaultValue={editing?.description}
       />
+      {other && (
+        <label key={other.revision}>
+          <input type="checkbox" name="replace" /> Replace {other.name}, which has{" "}
+          {count(other.count, "route")}
+        </label>
+      )}
     </Dialog>
   );
 }

@@ -1,14 +1,19 @@
 // The take button and its options, for the preset and for named salvos.
-import { useState, type ReactNode } from "react";
+import { useRef, type ReactNode } from "react";
+import type { Cue } from "../model/cue";
 import type { Change, Verdict } from "../model/salvos";
 import type { Session } from "../model/session";
 import { frameFor } from "../model/time";
-import { count, useKeys, useSession } from "./hooks";
+import { count } from "../model/words";
+import { useKeys, useSession } from "./hooks";
+import { lockText } from "./Locks";
 
 interface Props {
   verb: string;
   title: string;
   destinations: string[];
+  cue: Cue;
+  held?: boolean; // it can be checked, but not taken
   change: Change;
   heard: (verdict: Verdict, fired: boolean) => void;
   children?: ReactNode;
@@ -43,60 +48,68 @@ function timed(session: Session, time: string): { frame?: number } | undefined {
   }
 }
 
-export function Take({ verb, title, destinations, change, heard, children }: Props): React.JSX.Element {
+export function Take(props: Props): React.JSX.Element {
+  const { verb, title, destinations, cue, held, change, heard, children } = props;
   const session = useSession();
-  const [time, setTime] = useState("");
-  const [force, setForce] = useState(false);
-  const [override, setOverride] = useState(false);
-  const [busy, setBusy] = useState(false);
-  const locked = destinations.filter((name) => session.records.lock(name)).length;
-  const ready = destinations.length > 0 && session.mayTake && !busy;
+  const time = useRef<HTMLInputElement>(null);
+  const locks = destinations.flatMap((name) => session.records.lock(name) ?? []);
+  const inSight = locks.map((lock) => `${lock.destination} ${lockText(lock)}`).join("\n");
+  const override = locks.length > 0 && cue.overridden === inSight;
+  const ready = destinations.length > 0 && session.mayTake && !cue.sending;
 
   async function send(dry_run: boolean): Promise<void> {
-    const when = ready && timed(session, time.trim());
+    const when = ready && (dry_run || !held) && timed(session, cue.at.trim());
     if (!when) return;
-    setBusy(true);
-    const body = { ...change.body, ...when, dry_run, force, override: override && locked > 0 };
+    cue.set({ sending: true });
+    const body = { ...change.body, ...when, dry_run, force: cue.force, override };
     const verdict = await session.change(title, { ...change, body });
     const accepted = verdict.outcome === "accepted";
     const findings = verdict.routes.filter((route) => route.reason).length;
-    setBusy(false);
     heard(verdict, accepted && !dry_run);
+    cue.set({ sending: false });
     if (accepted && dry_run)
       session.tell(`Checked ${count(verdict.routes.length, "route")}: ${count(findings, "finding")}.`);
-    if (!accepted || dry_run) return;
-    // None of these should carry over to the next take unnoticed.
-    setTime("");
-    setForce(false);
-    setOverride(false);
   }
-  useKeys({ "Ctrl+Enter": () => void send(false), c: () => void send(true) });
+  useKeys({
+    "Ctrl+Enter": () => void send(false),
+    c: () => void send(true),
+    t: () => {
+      time.current?.focus();
+      time.current?.select();
+    },
+  });
 
   return (
     <div className="taking">
       <div>
         {children}
-        <Option text="Force" on={force} set={setForce} />
-        {locked > 0 && (
+        <Option text="Force" on={cue.force} set={(force) => cue.set({ force })} />
+        {locks.length > 0 && (
           <span className="warn">
-            <Option text={`Override ${count(locked, "lock")}`} on={override} set={setOverride} />
+            <Option
+              text={`Override ${count(locks.length, "lock")}`}
+              on={override}
+              set={(on) => cue.set({ overridden: on ? inSight : "" })}
+            />
           </span>
         )}
       </div>
       <div>
+        <kbd>T</kbd>
         <input
+          ref={time}
           className="grow"
           aria-label="Take at"
           placeholder="At HH:MM:SS:FF, or +SECONDS"
-          value={time}
-          onChange={(event) => setTime(event.target.value)}
+          value={cue.at}
+          onChange={(event) => cue.set({ at: event.target.value })}
         />
         <button disabled={!ready} onClick={() => void send(true)}>
           Check
         </button>
       </div>
-      <button className="take" disabled={!ready} onClick={() => void send(false)}>
-        {!session.mayTake ? "View only" : time.trim() ? "Schedule" : verb} <kbd>Ctrl+Enter</kbd>
+      <button className="take" disabled={!ready || held} onClick={() => void send(false)}>
+        {!session.mayTake ? "View only" : cue.at.trim() ? "Schedule" : verb} <kbd>Ctrl+Enter</kbd>
       </button>
     </div>
   );

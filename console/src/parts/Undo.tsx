@@ -2,7 +2,8 @@
 import { useState } from "react";
 import { apiPath, type Verdict } from "../model/salvos";
 import { Dialog } from "./Dialog";
-import { count, useKeys, useSession } from "./hooks";
+import { count, listed } from "../model/words";
+import { useKeys, useSession } from "./hooks";
 
 export function UndoButton(): React.JSX.Element {
   const session = useSession();
@@ -31,11 +32,7 @@ export function UndoButton(): React.JSX.Element {
         >
           <p>
             This puts back {count(undone.length, "destination")} of your last salvo:{" "}
-            {undone
-              .slice(0, 8)
-              .map((route) => route.destination)
-              .join(", ")}
-            {undone.length > 8 && " and others"}.
+            {listed(undone.map((route) => route.destination))}.
           </p>
           {skipped.length > 0 && (
             <p className="warn">

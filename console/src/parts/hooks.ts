@@ -53,7 +53,8 @@ export function useKeys(actions: Partial<Record<string, () => void>>): void {
       const typing = (event.target as Element).matches("input:not([type=checkbox]), select");
       if (typing && event.key === "Escape") (event.target as HTMLElement).blur();
       if (typing && !(control && event.key === "Enter")) return;
-      const action = actions[(control ? "Ctrl+" : "") + event.key];
+      const key = event.key.length === 1 ? event.key.toLowerCase() : event.key; // Caps Lock may be on
+      const action = actions[(control ? "Ctrl+" : "") + key];
       if (!action) return;
       event.preventDefault();
       action();
@@ -66,6 +67,3 @@ export function useKeys(actions: Partial<Record<string, () => void>>): void {
 export function classes(...names: (string | false | undefined)[]): string {
   return names.filter(Boolean).join(" ");
 }
-
-export const count = (amount: number, noun: string): string =>
-  `${amount.toLocaleString("en")} ${noun}${amount === 1 ? "" : "s"}`;

@@ -4,7 +4,8 @@ import { boundText, HISTORY, SAMPLE_NS, SHARE_NS, type Network } from "../model/
 import { at, processName, type Plant } from "../model/plant";
 import { FaultButton, stepClock } from "../parts/Faults";
 import { Grid } from "../parts/Grid";
-import { count, useSession } from "../parts/hooks";
+import { count } from "../model/words";
+import { useSession } from "../parts/hooks";
 import { Shape } from "../parts/Shape";
 
 interface Branch {

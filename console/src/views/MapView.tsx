@@ -1,5 +1,5 @@
 // Routers, links and load, and the path of each essence of one destination.
-import { useState } from "react";
+import { useRef, useState } from "react";
 import { rateText } from "../model/network";
 import {
   at,
@@ -55,15 +55,30 @@ function PathText({ destination, path }: { destination: Destination; path: Path 
   );
 }
 
-function LinkFacts({ id }: { id: number }): React.JSX.Element {
+function LinkFacts({ id, choose }: { id: number; choose: (id: number) => void }): React.JSX.Element {
   const session = useSession();
   const link = at(session.plant.links, id);
   const { state, rate } = session.network.link(id);
+  const list = useRef<HTMLSelectElement>(null);
+  useKeys({ l: () => list.current?.focus() });
   return (
     <footer>
+      <kbd>L</kbd>
+      <select
+        ref={list}
+        aria-label="Link"
+        value={id}
+        onFocus={() => choose(id)}
+        onChange={(event) => choose(Number(event.target.value))}
+      >
+        {session.plant.links.map((each, other) => (
+          <option key={other} value={other}>
+            {linkName(session.plant, each)}
+          </option>
+        ))}
+      </select>
       <span className="grow">
-        <b>{linkName(session.plant, link)}</b> is {state}: {rateText(rate)} of {rateText(link.capacity)},{" "}
-        {(link.delay_ns / 1e6).toFixed(1)} ms,{" "}
+        is {state}: {rateText(rate)} of {rateText(link.capacity)}, {(link.delay_ns / 1e6).toFixed(1)} ms,{" "}
         {link.media ? `plane ${link.plane}` : "clocks and control only"}
       </span>
       <FaultButton key={id} text="Cut this link" choose={() => cutLink(session, id)} />
@@ -89,7 +104,9 @@ export function MapView(): React.JSX.Element {
     <main className="map">
       <section>
         <Diagram lit={lit} chosen={link} choose={setLink} />
-        {plant.links.length > 0 && <LinkFacts id={link ?? loads.indexOf(Math.max(...present(loads)))} />}
+        {plant.links.length > 0 && (
+          <LinkFacts id={link ?? loads.indexOf(Math.max(...present(loads)))} choose={setLink} />
+        )}
       </section>
       <section>
         <header>{finder.controls}</header>
@@ -101,9 +118,9 @@ export function MapView(): React.JSX.Element {
           selected={(each) => each === traced}
           pick={trace}
           draw={(each) => (
-            <div className="line">
+            <div className="line" title={each.name}>
               <Shape status={rows[each.id]?.status ?? "stale"} />
-              {each.name}
+              <span>{each.name}</span>
             </div>
           )}
         />

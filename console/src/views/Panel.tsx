@@ -21,7 +21,10 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
     preset.select(event.shiftKey ? finder.found : [best]);
     done();
   });
-  const watch = () => session.monitor([...preset.selected].slice(0, MOST_MONITORS));
+  const watch = () =>
+    preset.selected.size > 0
+      ? session.monitor([...preset.selected].slice(0, MOST_MONITORS))
+      : session.tell("Pick the destinations to monitor first.");
   useKeys({ d: () => finder.input.current?.focus(), "Ctrl+a": () => preset.select(finder.found), m: watch });
 
   function pick(destination: Destination, gesture: Gesture): void {
@@ -97,7 +100,11 @@ function Levels(): React.JSX.Element {
 function SourceTile({ source, playing }: { source: Source; playing: boolean }): React.JSX.Element {
   const presence = useSession().feed.snapshot?.presence(source.id) ?? "unknown";
   return (
-    <div className={classes("tile", playing && "playing")} data-name={source.name} title={source.label}>
+    <div
+      className={classes("tile", playing && "playing")}
+      data-name={source.name}
+      title={`${source.name}\n${source.label}`}
+    >
       <div>
         <Shape status={PRESENCE_SHAPES[presence]} />
         <b>{source.name}</b>
@@ -135,7 +142,7 @@ export function Panel(): React.JSX.Element {
   return (
     <main className={classes("panel", plant.destinations.length <= 12 && "small")}>
       <div className="strip">
-        <Monitors destinations={session.monitored.slice(0, 8)} />
+        <Monitors key={session.catalog.tag} destinations={session.monitored.slice(0, 8)} />
       </div>
       <Destinations done={toSources} />
       <section className="sources">

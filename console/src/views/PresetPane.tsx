@@ -3,7 +3,8 @@ import { useState } from "react";
 import { changed } from "../model/changes";
 import { describeRoute, type Route } from "../model/preset";
 import { apiPath, type Verdict } from "../model/salvos";
-import { count, useKeys, useSession } from "../parts/hooks";
+import { count } from "../model/words";
+import { useKeys, useSession } from "../parts/hooks";
 import { Latest } from "../parts/Latest";
 import { Routes } from "../parts/Routes";
 import { SaveDialog } from "../parts/Save";
@@ -25,16 +26,10 @@ export function PresetPane(): React.JSX.Element {
   const save = () => setSaving(mayTake && routes.length > 0);
   useKeys({ Delete: () => preset.clear(), n: save });
 
-  // What was rejected stays, with the reasons, and so does whatever has been preset since the button.
+  const sent = preset.routes;
   function heard(verdict: Verdict, fired: boolean): void {
-    const refused = new Set(
-      verdict.routes.flatMap((route) => (route.state === "rejected" ? route.destination : [])),
-    );
-    const taken = new Set(fired ? routes.filter((route) => !refused.has(route.destination)) : []);
-    preset.load(
-      [...preset.routes.values()].filter((route) => !taken.has(route)),
-      verdict,
-    );
+    if (fired) preset.fired(routes, verdict);
+    else if (preset.routes === sent) preset.verdict = verdict;
   }
 
   const requireAll = (on: boolean) => {
@@ -67,6 +62,7 @@ export function PresetPane(): React.JSX.Element {
         verb="Take"
         title={titleOf(routes)}
         destinations={[...preset.routes.keys()]}
+        cue={preset.cue}
         change={{ path: apiPath("salvos"), body }}
         heard={heard}
       >

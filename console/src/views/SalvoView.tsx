@@ -2,7 +2,14 @@
 import { changed } from "../model/changes";
 import { destinationNamed } from "../model/plant";
 import { describeRoute, type Route } from "../model/preset";
-import { apiPath, hasOwnReason, type Result, type RouteResult, type Summary } from "../model/salvos";
+import {
+  apiPath,
+  hasOwnReason,
+  type Recorded,
+  type Result,
+  type RouteResult,
+  type Summary,
+} from "../model/salvos";
 import { frameAt, frameStart, timecode } from "../model/time";
 import { CancelButton, Fates } from "../parts/Fates";
 import { Grid } from "../parts/Grid";
@@ -44,7 +51,7 @@ function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): Reac
       <b title={route.destination}>{route.destination}</b>
       <span>
         <span className={`fate ${route.result}`}>{route.result}</span>{" "}
-        {route.renamed && <span className="fate missed">new frame</span>}
+        {route.renamed && <span className="fate missed">rescheduled</span>}
       </span>
       <time title={`Its own frame ${route.frame ?? ""}`}>
         {due && timecode(frameAt(due + 0.01, plant.rate), plant.rate)}
@@ -58,7 +65,7 @@ function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): Reac
 
 function Details({ id }: { id: string }): React.JSX.Element {
   const { plant, records } = useSession();
-  const recorded = usePoll<Summary & { routes: RouteResult[] }>(apiPath("history", id), 700).last;
+  const recorded = usePoll<Recorded>(apiPath("history", id), 700).last;
   const salvo = recorded ?? records.salvos.find((each) => each.id === id);
   const sent = records.find(id);
   const asked = new Map(sent?.routes.map((route) => [route.destination, route]));

@@ -1,66 +1,85 @@
 // Named salvos: check, fire, schedule, edit and delete.
 import { useState } from "react";
 import type { Route } from "../model/preset";
-import { apiPath, type Verdict } from "../model/salvos";
+import { apiPath, type Named, type Verdict } from "../model/salvos";
+import type { Picked } from "../model/shelf";
 import { Dialog } from "../parts/Dialog";
 import { Grid } from "../parts/Grid";
-import { count, usePoll, useSession } from "../parts/hooks";
+import { count, searchable } from "../model/words";
+import { usePoll, useSession } from "../parts/hooks";
 import { Latest } from "../parts/Latest";
 import { Routes } from "../parts/Routes";
 import { SaveDialog } from "../parts/Save";
 import { Take } from "../parts/Take";
 
-interface Named {
-  name: string;
-  description: string;
-  require: "all" | "any";
-  revision: number;
-  who: string;
-  count: number;
-}
-
-function Details({ named }: { named: Named }): React.JSX.Element {
+function Details({ named, picked }: { named: Named; picked: Picked }): React.JSX.Element {
   const session = useSession();
+  const { preset, shelf } = session;
   const [verdict, setVerdict] = useState<Verdict>();
-  const [deleting, setDeleting] = useState(false);
+  const [asking, setAsking] = useState<"delete" | "edit">();
   const path = apiPath("saved", named.name);
   const full = usePoll<Named & { routes: Route[] }>(path, 2000).last;
   const routes = full?.routes ?? [];
+  const cue = shelf.cue(named.name);
+  const edited = full && full.revision !== picked.revision;
 
-  function edit(): void {
-    session.preset.editing = full;
-    session.preset.requireAll = named.require === "all";
-    session.preset.load(routes);
+  function edit(): undefined {
+    if (full) preset.edit(full, routes, cue.at);
     location.hash = "panel";
+  }
+
+  function heard(answer: Verdict, fired: boolean): void {
+    setVerdict(answer);
+    if (fired) shelf.fired(named.name);
   }
 
   return (
     <section>
       <header>
-        <h2 className="name">{named.name}</h2>
+        <h2 className="name" title={named.name}>
+          {named.name}
+        </h2>
         <small className="grow">
           {named.require === "all" ? "All or nothing" : "Whatever can be taken"}, saved by {named.who}
         </small>
-        <button disabled={!full} onClick={edit}>
+        <button disabled={!full} onClick={() => (preset.routes.size > 0 ? setAsking("edit") : edit())}>
           Edit on the panel
         </button>
-        <button disabled={!session.mayTake} onClick={() => setDeleting(true)}>
+        <button disabled={!session.mayTake} onClick={() => setAsking("delete")}>
           Delete
         </button>
       </header>
+      {full && (edited === true || picked.fired) && (
+        <header className="held warn">
+          <span className="grow">
+            {edited ? `${full.who} has saved this again since you picked it.` : "You have fired this."}
+          </span>
+          <button onClick={() => shelf.pick(full)}>{edited ? "Use these routes" : "Pick it again"}</button>
+        </header>
+      )}
       <Routes routes={routes} verdict={verdict} empty="" />
       <Latest />
       <Take
         verb="Fire"
         title={`Fire ${named.name}`}
         destinations={routes.map((route) => route.destination)}
+        cue={cue}
+        held={edited === true || picked.fired}
         change={{ path: `${path}/fire`, body: { revision: full?.revision } }}
-        heard={setVerdict}
+        heard={heard}
       />
-      {deleting && (
+      {asking === "edit" && (
+        <Dialog title="Replace the preset" close={() => setAsking(undefined)} submit={edit}>
+          <p>
+            The preset has {count(preset.routes.size, "route")}, not yet taken. Editing {named.name} puts its
+            routes there instead.
+          </p>
+        </Dialog>
+      )}
+      {asking === "delete" && (
         <Dialog
           title="Delete"
-          close={() => setDeleting(false)}
+          close={() => setAsking(undefined)}
           submit={() => void session.change(`Delete ${named.name}`, { method: "DELETE", path })}
         >
           <p>This deletes {named.name} for everyone. No route changes.</p>
@@ -71,13 +90,13 @@ function Details({ named }: { named: Named }): React.JSX.Element {
 }
 
 export function Saved(): React.JSX.Element {
-  const { preset, mayTake } = useSession();
+  const { preset, shelf, mayTake } = useSession();
   const list = usePoll<Named[]>(apiPath("saved"), 1000);
   const [query, setQuery] = useState("");
-  const [chosen, setChosen] = useState<string>();
+  const { picked } = shelf;
   const [saving, setSaving] = useState(false);
   const all = list.last ?? [];
-  const named = all.find(({ name }) => name === chosen);
+  const named = all.find(({ name }) => name === picked?.name);
   const selected = [...preset.selected].map(({ name }) => name);
   const scope = selected.length > 0 ? `the ${selected.length} selected` : "every destination";
   return (
@@ -96,12 +115,12 @@ export function Saved(): React.JSX.Element {
         <Grid
           label="Named salvos"
           items={all.filter(({ name, description }) =>
-            `${name} ${description}`.toLowerCase().includes(query.toLowerCase()),
+            searchable(`${name} ${description}`).includes(searchable(query)),
           )}
           height={48}
           empty="None here. Save a preset from the panel, or the current routes below."
           selected={(each) => each === named}
-          pick={({ name }) => setChosen(name)}
+          pick={(each) => shelf.pick(each)}
           draw={(each) => (
             <div className="salvo-row">
               <b>{each.name}</b>
@@ -116,8 +135,8 @@ export function Saved(): React.JSX.Element {
           </button>
         </footer>
       </section>
-      {named ? (
-        <Details key={`${named.revision} ${named.name}`} named={named} />
+      {named && picked ? (
+        <Details key={`${named.revision} ${named.name}`} named={named} picked={picked} />
       ) : (
         <section>
           <p className="empty">Pick a named salvo to check or fire it.</p>

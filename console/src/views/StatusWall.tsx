@@ -1,9 +1,13 @@
 // Wanted, active and verified state side by side, and the alarms.
 import { useMemo, useState } from "react";
-import { lostProtection, type Alarm } from "../model/alarms";
+import { lostFrames, lostProtection, type Alarm } from "../model/alarms";
 import { routeText, type Destination } from "../model/plant";
+import { apiPath } from "../model/salvos";
+import type { Session } from "../model/session";
 import { STATUSES, type Row } from "../model/status";
+import { listed } from "../model/words";
 import { useFinder } from "../parts/Finder";
+import { useSettled } from "../parts/gestures";
 import { Grid } from "../parts/Grid";
 import { classes, useKeys, useSession } from "../parts/hooks";
 import { Padlock } from "../parts/Locks";
@@ -13,7 +17,26 @@ import { Why } from "./Why";
 
 const HEADINGS = ["Destination", "Wanted", "Active", "Verified", "Alignment", "Planes", "Reason"];
 const PLANES: Partial<Record<string, string>> = { both: "▮▮ both", single: "▮▯ single" };
-const NAMED = 6;
+
+function acknowledge(session: Session, destinations: string[]): void {
+  if (!session.mayTake || destinations.length === 0) return;
+  const change = { path: apiPath("acknowledge"), body: { destinations } };
+  void session.change(`Acknowledge ${listed(destinations, 1)}`, change);
+}
+
+function Acknowledge({ destinations }: { destinations: string[] }): React.JSX.Element {
+  const session = useSession();
+  const [button, settled] = useSettled();
+  return (
+    <button
+      ref={button}
+      disabled={!settled || !session.mayTake}
+      onClick={() => acknowledge(session, destinations)}
+    >
+      Acknowledge
+    </button>
+  );
+}
 
 const troubled = (destination: Destination, row?: Row) =>
   !row || !["live", "idle"].includes(row.status) || row.alarm !== "" || lostProtection(destination, row);
@@ -23,10 +46,10 @@ function StatusRow({ destination, row }: { destination: Destination; row?: Row }
   if (!row) return <b>{destination.name}</b>;
   const wanted = routeText(plant, destination, row.wanted);
   const active = routeText(plant, destination, row.active);
-  const reason = [row.reason, row.alarm].filter(Boolean).join("; ");
+  const reason = [...new Set([row.reason, lostFrames(row), row.alarm])].filter(Boolean).join("; ");
   return (
     <div className={classes("columns states", row.status === "stale" && "old")} data-name={destination.name}>
-      <span>
+      <span title={destination.name}>
         <b>{destination.name}</b> <Padlock lock={records.lock(destination.name)} />{" "}
         {destination.label !== destination.name && <small>{destination.label}</small>}
       </span>
@@ -53,14 +76,12 @@ function Alarms({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
         <h2>Alarms</h2>
       </header>
       <ul>
-        {alarms.map(({ severity, title, subjects }) => (
+        {alarms.map(({ severity, title, subjects, acknowledgeable }) => (
           <li key={title} className={severity}>
             <Shape status={severity === "fault" ? "marked" : "pending"} />
             <b>{title}</b>
-            <small>
-              {subjects.slice(0, NAMED).join(", ")}
-              {subjects.length > NAMED && ` and ${(subjects.length - NAMED).toLocaleString("en")} more`}
-            </small>
+            <small title={listed(subjects, 40)}>{listed(subjects)}</small>
+            {acknowledgeable && <Acknowledge destinations={subjects} />}
           </li>
         ))}
         {alarms.length === 0 && <p className="empty">No alarms.</p>}
@@ -70,21 +91,23 @@ function Alarms({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
         {STATUSES.map((status) => (
           <Badge key={status} status={status} />
         ))}
-        <span className="warn">◖ on one plane</span>
+        <span className="warn">◖ protection lost</span>
       </footer>
     </section>
   );
 }
 
 export function StatusWall({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
-  const { plant, rows, preset } = useSession();
-  const finder = useFinder("destinations", plant.destinations);
+  const session = useSession();
+  const { plant, rows, preset } = session;
+  const finder = useFinder("destinations", plant.destinations, (best) => preset.select([best]));
   const [troubleOnly, setTroubleOnly] = useState(false);
-  const listed = useMemo(
+  const shown = useMemo(
     () => finder.found.filter((each) => !troubleOnly || troubled(each, rows[each.id])),
     [finder.found, troubleOnly, rows],
   );
-  useKeys({ d: () => finder.input.current?.focus() });
+  const failed = [...preset.selected].flatMap(({ id, name }) => (rows[id]?.alarm ? name : []));
+  useKeys({ d: () => finder.input.current?.focus(), k: () => acknowledge(session, failed) });
   return (
     <main className="wall">
       <section>
@@ -107,7 +130,7 @@ export function StatusWall({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
         </div>
         <Grid
           label="Status"
-          items={listed}
+          items={shown}
           height={28}
           empty="No destination matches."
           selected={(each) => preset.selected.has(each)}

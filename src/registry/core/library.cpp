@@ -34,6 +34,7 @@ std::string Library::check(const std::string& name, std::optional<std::uint64_t>
   const pb::Saved* saved = find(name);
   if (saved == nullptr) return revision == 0U ? "" : fmt::format("no salvo is saved as \"{}\"", name);
   if (!revision || revision == saved->revision()) return {};
+  if (revision == 0U) return fmt::format("{} has already saved a salvo as \"{}\"", saved->who(), name);
   return fmt::format("\"{}\" was saved by {} since you read it, and is at revision {}", name, saved->who(),
                      saved->revision());
 }

@@ -1,6 +1,12 @@
-foreach(suite Panel Operations Failures Demo Credentials Editions HostClocks)
-  add_test(NAME console.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/in_chromium.py ${suite})
-  set_tests_properties(console.${suite} PROPERTIES TIMEOUT 400 PROCESSORS 2
-                       ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
-endforeach()
+function(console_suites script)
+  foreach(suite ${ARGN})
+    add_test(NAME console.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${suite})
+    set_tests_properties(console.${suite} PROPERTIES TIMEOUT 400 PROCESSORS 2
+                         ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
+  endforeach()
+endfunction()
+
+console_suites(in_chromium.py Panel Operations Failures Demo Credentials Editions HostClocks)
+console_suites(only_what_was_chosen.py Gestures Cues Cancels)
+console_suites(ease_of_use.py Typing LongNames FastPictures)
 set_property(TEST console.HostClocks APPEND PROPERTY ENVIRONMENT "MOCK_KERNEL=$<TARGET_FILE:mock_kernel>")

@@ -29,7 +29,7 @@ FLAGS = [
 
 
 class Browser:
-    def __init__(self, width: int = 1440, height: int = 810) -> None:
+    def __init__(self, width: int = 1280, height: int = 720) -> None:
         options: Any = webdriver.ChromeOptions()
         options.binary_location = shutil.which("chromium") or "chromium"
         options.accept_insecure_certs = True
@@ -65,6 +65,33 @@ class Browser:
             return False
 
         wait_until(clicked, f"{selector} {text!r} can be clicked")
+
+    def centre(self, selector: str, text: str = "") -> list[float]:
+        script = """
+        const all = [...document.querySelectorAll(arguments[0])];
+        const box = all.find((each) => each.textContent.includes(arguments[1])).getBoundingClientRect();
+        return [box.x + box.width / 2, box.y + box.height / 2];
+        """
+        self.see(selector, text)
+        return list(self.run(script, selector, text))
+
+    def click_at(self, point: list[float], nth: int = 1) -> None:
+        """Whatever is there. The second click of a double-click has `nth` 2, and a second tap has 1."""
+        for kind in ("mousePressed", "mouseReleased"):
+            event = {"type": kind, "x": point[0], "y": point[1], "button": "left", "clickCount": nth}
+            self.driver.execute_cdp_cmd("Input.dispatchMouseEvent", event)
+
+    def press(self, key: str, **details: Any) -> None:
+        """For what a keyboard can do and `type` cannot, such as repeating, or capitals without Shift."""
+        for kind in ("keyDown", "keyUp"):
+            self.driver.execute_cdp_cmd("Input.dispatchKeyEvent", {"type": kind, "key": key, **details})
+
+    def value(self, label: str) -> str:
+        self.see(f'[aria-label="{label}"]')
+        return str(self.run("return document.querySelector(arguments[0]).value", f'[aria-label="{label}"]'))
+
+    def ticked(self) -> list[str]:
+        return [text.strip() for text in self.texts("label:has(:checked)")]
 
     def type(self, *keys: str) -> None:
         """Sends each to whatever has the focus by then."""

@@ -11,11 +11,10 @@ from pathlib import Path
 from typing import Optional
 from unittest import mock
 
-from browser import Browser
 from running_plant import FABRIC, RunningPlant, wait_until
 from selenium.webdriver.common.keys import Keys
+from with_console import PLANT_FILE, WithConsole, named
 
-PLANT_FILE = Path(__file__).with_name("plant.toml")
 REPLICAS = ["reg1", "reg2", "reg3"]
 PIXEL = """
 const canvas = document.querySelector(`.monitor[data-name="${arguments[0]}"] canvas`);
@@ -28,52 +27,12 @@ return veiled ? 0 : document.querySelectorAll(arguments[0]).length;
 """
 
 
-def named(kind: str, name: str) -> str:
-    return f'{kind}[data-name="{name}"]'
-
-
 def status_of(url: str, method: str = "GET", origin: Optional[str] = None) -> int:
     request = urllib.request.Request(url, method=method, headers={"Origin": origin} if origin else {})
     try:
         return int(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).status)
     except urllib.error.HTTPError as error:
         return error.code
-
-
-class WithConsole(unittest.TestCase):
-    plant: RunningPlant
-    page: Browser
-
-    @classmethod
-    def start_plant(cls) -> RunningPlant:
-        return RunningPlant(PLANT_FILE)
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        cls.page = Browser()
-        cls.addClassCleanup(cls.page.driver.quit)
-        cls.plant = cls.start_plant()
-        cls.addClassCleanup(cls.plant.stop)
-
-    def tearDown(self) -> None:
-        self.assertEqual(self.page.errors(), [])
-
-    def open(self, view: str = "panel", replica: str = "reg1") -> None:
-        self.page.driver.get("about:blank")
-        self.page.driver.get(f"{self.plant.processes[replica]['url']}/#{view}")
-        self.page.see(".counts", "5 live")
-
-    def preset(self, destinations: str, source: str) -> None:
-        self.page.type(Keys.ESCAPE, "d", destinations, Keys.SHIFT + Keys.ENTER, source, Keys.ENTER)
-
-    def leader(self) -> str:
-        self.page.see(".registry span", "leads")
-        leading = [text[:4] for text in self.page.texts(".registry span") if "leads" in text]
-        return leading[0] if leading else self.leader()
-
-    def signal(self, number: int, *names: str) -> None:
-        for name in names:
-            os.kill(self.plant.processes[name]["pid"], number)
 
 
 class Panel(WithConsole):

@@ -1,0 +1,20 @@
+// How one set of routes is to be taken. It is kept here, and not by the controls that show it, because a time
+// that vanished with a change of view would turn the next Ctrl+Enter into a cut.
+import { changed } from "./changes";
+
+export class Cue {
+  at = ""; // as typed. Only the operator, or the take that used it, empties it
+  force = false;
+  overridden = ""; // names the locks that were in sight when Override was ticked
+  sending = false;
+
+  set(fields: Partial<Pick<Cue, "at" | "force" | "overridden" | "sending">>): void {
+    Object.assign(this, fields);
+    changed();
+  }
+
+  /** Force and Override were given for particular routes, and end with them. */
+  revoke(): void {
+    this.set({ force: false, overridden: "" });
+  }
+}

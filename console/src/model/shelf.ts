@@ -1,0 +1,34 @@
+// The saved salvo that the operator has picked to fire.
+import { changed } from "./changes";
+import { Cue } from "./cue";
+
+export interface Picked {
+  name: string;
+  revision: number;
+  fired: boolean;
+}
+
+export class Shelf {
+  /** Fire means this revision, once. Picking again accepts a later one, or allows another firing. */
+  picked?: Picked;
+  private readonly cues = new Map<string, Cue>();
+
+  pick({ name, revision }: { name: string; revision: number }): void {
+    this.picked = { name, revision, fired: false };
+    this.cue(name).revoke();
+    changed();
+  }
+
+  /** A second press would record a salvo that changes nothing, or cut what the first had only scheduled. */
+  fired(name: string): void {
+    if (this.picked?.name === name) this.picked.fired = true;
+    this.cue(name).revoke();
+    this.cue(name).set({ at: "" });
+  }
+
+  cue(name: string): Cue {
+    const cue = this.cues.get(name) ?? new Cue();
+    this.cues.set(name, cue);
+    return cue;
+  }
+}
