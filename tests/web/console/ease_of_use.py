@@ -19,23 +19,23 @@ return [...controls].filter((each) => !each.closest(".grid, .paths")).filter((ea
 
 
 class Typing(WithConsole):
-    def name_self(self, name):
+    def name_self(self, name: str) -> None:
         self.page.click('[aria-label="Your name"]')
         self.page.type(name, Keys.ESCAPE)
         self.addCleanup(self.page.run, "localStorage.clear()")
 
-    def test_caps_lock_leaves_the_keys_working(self):
+    def test_caps_lock_leaves_the_keys_working(self) -> None:
         self.open()
         self.page.press("V")
         self.page.see(".levels em", "Breakaway")
 
-    def test_monitoring_nothing_keeps_the_monitors(self):
+    def test_monitoring_nothing_keeps_the_monitors(self) -> None:
         self.open()
         self.page.type("m")
         self.page.see(".notice", "Pick the destinations")
         self.assertEqual(len(self.page.texts(".monitor")), 5)
 
-    def test_a_name_goes_on_record_with_its_accents(self):
+    def test_a_name_goes_on_record_with_its_accents(self) -> None:
         self.open()
         self.name_self("Zoë Łęcka")
         self.preset("mon1", "cam2")
@@ -43,7 +43,7 @@ class Typing(WithConsole):
         self.page.see(".latest", "1 cut")
         self.assertEqual(self.plant.get("/api/v1/history")[0]["who"], "Zoë Łęcka at 127.0.0.1")
 
-    def test_operators_without_names_undo_their_own_salvos(self):
+    def test_operators_without_names_undo_their_own_salvos(self) -> None:
         first = self.page.driver.current_window_handle
         for destination in ("mon2", "mon3"):
             self.open()
@@ -58,7 +58,7 @@ class Typing(WithConsole):
         self.plant.wait_for("mon2", video="cam2")
         self.assertEqual(self.plant.wanted()["mon3"]["video"], "cam1")
 
-    def test_saving_under_a_used_name_says_so_and_loses_nothing(self):
+    def test_saving_under_a_used_name_says_so_and_loses_nothing(self) -> None:
         self.change("PUT", "saved/break", routes=[{"destination": "mon1", "source": "cam1"}])
         self.open()
         self.preset("mon", "cam2")
@@ -72,7 +72,7 @@ class Typing(WithConsole):
         saved = self.plant.get("/api/v1/saved/break")
         self.assertEqual((saved["count"], saved["description"]), (3, "with care"))
 
-    def test_a_link_is_chosen_from_the_keyboard(self):
+    def test_a_link_is_chosen_from_the_keyboard(self) -> None:
         self.open("map")
         self.page.type("l", Keys.HOME, Keys.DOWN)
         self.assertEqual(self.page.value("Link"), "1")
@@ -87,7 +87,7 @@ class LongNames(WithConsole):
         '"gallery"': f'"gallery{LONG}"',
     }
 
-    def test_every_control_is_in_sight_at_1280_by_720(self):
+    def test_every_control_is_in_sight_at_1280_by_720(self) -> None:
         route = {"destination": f"régie1{LONG}", "source": f"cam2{LONG}"}
         self.change("PUT", f"saved/saved{LONG}", "b" * 60, routes=[route], description=LONG)
         self.schedule_as("bo", 600, route["destination"], route["source"])
@@ -115,16 +115,16 @@ class LongNames(WithConsole):
 class FastPictures(WithConsole):
     edits = {"house_rate = 25": "house_rate = 100", "width = 96, height = 54": "width = 32, height = 18"}
 
-    def test_the_timecode_counts_every_frame(self):
+    def test_the_timecode_counts_every_frame(self) -> None:
         self.open("multiviewer")
         clock = named(".monitor", "mon1") + " time"
         read = """
         const time = document.querySelector(arguments[0]);
         return time && [time.dataset.frame, time.textContent];
         """
-        seen = set()
+        seen: set[int] = set()
 
-        def enough():
+        def enough() -> bool:
             frame, text = self.page.run(read, clock) or ("", "")
             if text:
                 self.assertEqual(int(text.split(":")[3]), int(frame) % 100)

@@ -1,6 +1,7 @@
 """Ways in which a slip of the hand, or something that changes meanwhile, could air what nobody chose."""
 import signal
 import unittest
+from typing import Any
 
 from running_plant import wait_until
 from selenium.webdriver.common.keys import Keys
@@ -10,34 +11,34 @@ CONTROL_ENTER = Keys.CONTROL + Keys.ENTER
 
 
 class WithSaved(WithConsole):
-    def setUp(self):
+    def setUp(self) -> None:
         self.addCleanup(self.cancel_all)
         routes = [{"destination": f"mon{n}", "source": f"cam{n}"} for n in (1, 2, 3)]
         self.change("POST", "salvos", routes=routes)
 
-    def save(self, name, source="cam2", **more):
+    def save(self, name: str, source: str = "cam2", **more: Any) -> None:
         self.change("PUT", f"saved/{name}", routes=[{"destination": "mon1", "source": source}], **more)
 
-    def pick(self, name):
+    def pick(self, name: str) -> None:
         self.page.type(Keys.ESCAPE, "3")
         self.page.click(".salvo-row", name)
         self.page.see(".saved h2", name)
         self.page.see(".take:enabled")
 
-    def firings(self, name):
+    def firings(self, name: str) -> list[Any]:
         """Once the page has had the answer to everything that it has sent."""
         self.page.click("button", "Check")
         self.page.see(".notice", "Checked")
         history = self.plant.get("/api/v1/history")
         return [each for each in history if (each.get("action"), each.get("subject")) == ("fire", name)]
 
-    def lock(self, destination):
+    def lock(self, destination: str) -> None:
         self.change("POST", "locks", destinations=[destination], reason="on air")
         self.addCleanup(self.change, "POST", "unlock", destinations=[destination])
 
 
 class Gestures(WithSaved):
-    def test_a_second_click_on_cancel_spares_the_row_that_takes_its_place(self):
+    def test_a_second_click_on_cancel_spares_the_row_that_takes_its_place(self) -> None:
         first, second, third = (self.schedule_as("bo", 600 + n, f"mon{n}") for n in (1, 2, 3))
         self.open()
         self.page.see(".latest h2", "Scheduled · 3")
@@ -61,7 +62,7 @@ class Gestures(WithSaved):
         self.assertCountEqual(self.waiting(), [first, second])
         self.assertEqual(self.plant.get(f"/api/v1/history/{third}")["results"], {"cancelled": 1})
 
-    def test_fire_pressed_twice_is_one_salvo_that_undo_takes_back(self):
+    def test_fire_pressed_twice_is_one_salvo_that_undo_takes_back(self) -> None:
         self.save("twice")
         self.open()
         self.pick("twice")
@@ -81,7 +82,7 @@ class Gestures(WithSaved):
         self.page.take()
         self.plant.wait_for("mon1", video="cam2")
 
-    def test_a_second_press_does_not_cut_what_the_first_scheduled(self):
+    def test_a_second_press_does_not_cut_what_the_first_scheduled(self) -> None:
         self.save("later")
         self.open()
         self.pick("later")
@@ -90,7 +91,7 @@ class Gestures(WithSaved):
         self.page.type(CONTROL_ENTER)
         self.assertEqual([each["results"] for each in self.firings("later")], [{"waiting": 1}])
 
-    def test_a_double_click_removes_one_route(self):
+    def test_a_double_click_removes_one_route(self) -> None:
         self.open()
         self.preset("mon", "cam2")
         place = self.page.centre(".preset-row button")
@@ -98,7 +99,7 @@ class Gestures(WithSaved):
         self.page.click_at(place, nth=2)
         self.assertEqual(len(self.page.texts(".preset-row")), 2)
 
-    def test_enter_held_or_pressed_twice_chooses_nothing_more(self):
+    def test_enter_held_or_pressed_twice_chooses_nothing_more(self) -> None:
         self.open()
         self.page.type("d", "mon2", Keys.ENTER, Keys.ENTER)
         self.assertEqual(self.page.texts(".preset-row"), [])
@@ -114,11 +115,11 @@ class Gestures(WithSaved):
 
 
 class Cues(WithSaved):
-    def assert_scheduled_only(self):
+    def assert_scheduled_only(self) -> None:
         self.page.see(".latest .countdown")
         self.assertEqual(self.plant.wanted()["mon1"]["video"], "cam1")
 
-    def test_the_time_outlasts_a_change_of_view(self):
+    def test_the_time_outlasts_a_change_of_view(self) -> None:
         self.save("views")
         self.open()
         self.preset("mon1", "cam3")
@@ -136,7 +137,7 @@ class Cues(WithSaved):
         self.page.click("button", "Edit on the panel")
         self.page.see(".preset .take", "Schedule")
 
-    def test_a_salvo_that_someone_saves_again_keeps_its_time_and_waits_to_be_accepted(self):
+    def test_a_salvo_that_someone_saves_again_keeps_its_time_and_waits_to_be_accepted(self) -> None:
         self.save("again")
         self.open()
         self.pick("again")
@@ -151,7 +152,7 @@ class Cues(WithSaved):
         self.page.take()
         self.assert_scheduled_only()
 
-    def test_routes_that_were_rejected_keep_their_time(self):
+    def test_routes_that_were_rejected_keep_their_time(self) -> None:
         self.open()
         self.preset("mon1", "cam3")
         self.preset("wall", "cam3")
@@ -161,7 +162,7 @@ class Cues(WithSaved):
         self.page.see(".preset-row .bad")
         self.assertEqual((self.page.value("Take at"), self.page.ticked()), ("+600", ["All or nothing"]))
 
-    def test_force_and_override_end_with_what_they_were_given_for(self):
+    def test_force_and_override_end_with_what_they_were_given_for(self) -> None:
         self.lock("mon1")
         self.open()
         for change in (lambda: self.page.click("button", "Clear"), lambda: self.preset("mon1", "cam3")):
@@ -180,7 +181,7 @@ class Cues(WithSaved):
         self.page.see(".preset-row .bad", "on air")
         self.assertEqual(self.plant.wanted()["mon2"]["video"], "cam2")
 
-    def test_editing_asks_before_it_replaces_the_preset_and_leaves_all_or_nothing_on(self):
+    def test_editing_asks_before_it_replaces_the_preset_and_leaves_all_or_nothing_on(self) -> None:
         self.save("loose", require="any")
         self.open()
         self.preset("mon3", "cam1")
@@ -193,7 +194,7 @@ class Cues(WithSaved):
         self.page.click("button", "Clear")
         self.assertEqual(self.page.ticked(), ["All or nothing"])
 
-    def test_removing_the_picture_is_pointed_out_before_the_take(self):
+    def test_removing_the_picture_is_pointed_out_before_the_take(self) -> None:
         self.open()
         self.page.click(named(".tile", "mon1"))
         self.page.click("button", "Disconnect")
@@ -201,7 +202,7 @@ class Cues(WithSaved):
         self.preset("mon1", "cam2")
         self.page.see_none(".preset-row .warn")
 
-    def test_the_preset_its_time_and_the_breakaway_outlast_a_change_to_the_plant(self):
+    def test_the_preset_its_time_and_the_breakaway_outlast_a_change_to_the_plant(self) -> None:
         self.open()
         self.page.type("v")
         self.preset("mon1", "cam3")
@@ -220,14 +221,14 @@ class Cues(WithSaved):
 
 
 class Cancels(WithSaved):
-    def test_every_scheduled_take_is_listed_and_the_take_button_stays_in_sight(self):
+    def test_every_scheduled_take_is_listed_and_the_take_button_stays_in_sight(self) -> None:
         for n in range(12):
             self.schedule_as("bo", 600 + n, "mon1")
         self.open()
         wait_until(lambda: len(self.page.texts(".latest .countdown")) == 12, "all are listed")
         self.assertLess(self.page.centre(".take")[1], 660)
 
-    def test_a_lock_that_withdraws_a_salvo_is_told_to_its_owner(self):
+    def test_a_lock_that_withdraws_a_salvo_is_told_to_its_owner(self) -> None:
         self.open()
         self.preset("mon", "cam2")
         self.schedule("+600")
@@ -239,7 +240,7 @@ class Cancels(WithSaved):
         self.page.click("button", "Dismiss")
         self.page.see_none(".standing")
 
-    def test_a_lock_that_withdraws_a_salvo_is_told_to_whoever_locked(self):
+    def test_a_lock_that_withdraws_a_salvo_is_told_to_whoever_locked(self) -> None:
         salvo = self.schedule_as("cy", 600, "mon3")
         self.addCleanup(self.change, "POST", "unlock", destinations=["mon3"], override=True)
         self.open()
@@ -249,7 +250,7 @@ class Cancels(WithSaved):
         self.page.type("on air" + Keys.ENTER)
         self.page.see(".standing", salvo)
 
-    def test_a_cancel_does_not_depend_on_the_replica_that_feeds_the_page(self):
+    def test_a_cancel_does_not_depend_on_the_replica_that_feeds_the_page(self) -> None:
         self.open()
         follower = next(name for name in ("reg2", "reg3") if name != self.leader())
         salvo = self.schedule_as("bo", 600, "mon2")
