@@ -170,7 +170,8 @@ void Agent::on_push(const pb::Push& push) {
   }
   for (const pb::Setting& setting : push.settings()) keep(setting);
   if (push.since() <= revision_) {
-    revision_ = std::max(revision_, push.revision());
+    if (push.revision() > revision_)
+      std::tie(revision_, sitting_) = std::pair(push.revision(), push.sitting());
   } else {
     contacts_.report_by({});  // a push was lost, and the report will fetch it
   }
@@ -186,7 +187,7 @@ bool Agent::enter_era(const pb::Push& push) {
     return false;
   }
   era_ = era;
-  revision_ = 0;
+  revision_ = sitting_ = 0;
   for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
   for (const auto& [key, setting] : std::exchange(settings_, {})) {
     if (watcher_ != nullptr) watcher_->on_setting(key);

@@ -106,6 +106,7 @@ class Agent final : public Switcher {
 
   Era era_;
   Revision revision_ = 0;
+  std::uint64_t sitting_ = 0;  // of that revision
   std::uint64_t report_number_ = 0;
   SteadyTime played_at_;  // the latest frame of any destination
   bool locked_ = false;

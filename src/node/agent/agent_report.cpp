@@ -12,6 +12,7 @@ pb::Report Agent::survey(LocalTime now) {
   report.set_locked(locked_);
   encode(era_, *report.mutable_era());
   report.set_revision(revision_);
+  report.set_sitting(sitting_);
   if (!locked_) return report;
 
   const PlantTime time = clock_.plant_time(now);

@@ -6,6 +6,7 @@
 #include "registry/core/annex.h"
 #include "registry/core/evidence.h"
 #include "registry/core/reservations.h"
+#include "registry/core/sittings.h"
 #include "registry/core/transit.h"
 
 namespace fabric::registry {
@@ -21,6 +22,7 @@ struct Counts {
   std::uint64_t requests_unanswered = 0;
   std::uint64_t requests_shed = 0;
   std::uint64_t malformed = 0;
+  std::uint64_t unsound_entries = 0;
   std::uint64_t other_plant = 0;
   std::uint64_t stale_reports = 0;
 };
@@ -53,6 +55,7 @@ struct Context {
   LocalTime now;
   Annex* annex = nullptr;
   Rejudge rejudge;
+  Sittings sittings;
 
   void advance(LocalTime time) {
     now = time;
@@ -70,6 +73,8 @@ struct Context {
   bool is_drained(ProcessId process) const {
     return state.drains()->names.contains(plant.processes[process].name);
   }
+  // Whether it plays routes that this registry has lost, and so is to be given no others.
+  bool is_estranged(ProcessId node) const { return shuns(evidence.of(node).era, era()); }
   bool knows_time() const { return clock.locked() && !clock.has_lost_time(now); }
   bool in_service() const { return log->serving() && same_plant() && knows_time(); }
 };

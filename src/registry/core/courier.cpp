@@ -127,11 +127,13 @@ void Courier::catch_up(ProcessId node, const pb::Report& report) {
 
 void Courier::send(ProcessId node, Revision since, std::span<const DestinationId> destinations) {
   if (SABOTAGED("lone-push") && !context_.log->leading()) return;
+  if (context_.is_estranged(node)) return;
   Pooled<pb::Control> message;
   pb::Push& push = *message->mutable_push();
   encode(context_.era(), *push.mutable_era());
   push.set_since(since);
   push.set_revision(revisions_[node]);
+  push.set_sitting(context_.sittings.of(revisions_[node]));
   for (DestinationId destination : destinations) {
     const Timeline& timeline = context_.state.timeline(destination);
     pb::Timeline& out = *push.add_timelines();

@@ -62,6 +62,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
                .edition = report.edition(),
                .era = decode(report.era()),
                .revision = report.revision(),
+               .sitting = report.sitting(),
                .fired_through = decode_time(report.fired_through()),
                .decided_through = decode_time(report.decided_through()),
                .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h)};

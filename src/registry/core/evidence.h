@@ -24,6 +24,7 @@ struct Testimony {
   std::uint32_t edition = 0;
   Era era;
   Revision revision = 0;
+  std::uint64_t sitting = 0;
   PlantTime fired_through;
   PlantTime decided_through;
   Nanos clock_bound{0};
@@ -52,6 +53,9 @@ class Evidence {
 
   // Takes the report in, unless it is unproven or stale, and fills in the answer. Returns whether it did.
   bool hear(ProcessId from, const pb::Report& report, pb::Grant& grant);
+
+  // Its last report counts as one from another registry's node, for it has followed a history that is lost.
+  void estrange(ProcessId node) { testimony_[node].era.lineage = ~testimony_[node].era.lineage; }
 
   const Testimony& of(ProcessId process) const { return testimony_[process]; }
   Nanos age(ProcessId process) const { return clock_.now() - testimony_[process].proved; }

@@ -1,12 +1,14 @@
 #include "registry/core/leader.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
 #include "registry/core/intents.h"
+#include "registry/core/soundness.h"
 
 namespace fabric::registry {
 namespace {
@@ -35,7 +37,7 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
 }
 
 void Leader::consider(const Errand& errand) {
-  if (holding_ && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
+  if ((holding_ || opening_) && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
   if (!active()) return;
   // Its client has been told `unknown`, and would not expect it to start now.
   if (errand.asked && context_.time() - *errand.asked > timing::kRequestLife) return;
@@ -85,12 +87,6 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
     if (plan.result.outcome != Outcome::accepted) break;
     if (!change.route || plan.result.routes[*change.route].state == RouteState::accepted)
       encode(change, *salvo.add_settings());
-  }
-  if (entry->ByteSizeLong() + sizeof(std::uint64_t) > log::kMaxEntryBytes) {
-    if (!put_back) planner_.release(request, plan);
-    plan.result = *bare_result(request.id, Outcome::rejected, Refusal::invalid,
-                               "the salvo, with the reasons for its rejected routes, is too large to record");
-    return propose_salvo(errand, std::move(plan), put_back, std::move(settled));
   }
 
   const SalvoKey key = digest(request.id);
@@ -159,6 +155,13 @@ void Leader::store_catalog() {
 bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
   entry.set_format(kStoredFormat);
   if (context_.clock.locked()) entry.set_made(epoch_ns(context_.time()));
+  if (const std::string_view flaw = flaw_in(entry, context_.state); !flaw.empty()) {
+    if (context_.counts.unsound_entries++ == 0) spdlog::error("an entry was kept out of the log: {}", flaw);
+    if (!entry.has_salvo()) return false;
+    make_void(entry, flaw);
+  } else if (entry.has_salvo() && entry.ByteSizeLong() > log::kMaxEntryBytes) {
+    make_void(entry, "the salvo, with the reasons for its rejected routes, is too large to record");
+  }
   auto on_fate = [this, start = context_.steady(), settled = std::move(settled)](LocalTime, log::Fate fate) {
     if (fate == log::Fate::committed) planner_.note_commit(start);
     settled();

@@ -25,7 +25,9 @@ class Leader {
   Leader(Context& context, Planner& planner, Courier& courier)
       : context_(context), planner_(planner), courier_(courier) {}
 
-  bool active() const { return context_.log->leading() && context_.in_service() && !holding_; }
+  bool active() const {
+    return context_.log->leading() && context_.in_service() && !holding_ && in_sitting();
+  }
 
   void consider(const Errand& errand);
 
@@ -34,7 +36,8 @@ class Leader {
 
   void poll();
 
-  // Calls `settled` once the entry is applied or lost. False if the log refused it.
+  // Calls `settled` once the entry is applied or lost. False if it was refused. A request whose entry is too
+  // large, or would not apply, is recorded as rejected.
   bool propose(pb::Entry& entry, std::function<void()> settled);
   bool propose_salvo(const Errand& errand, Plan plan, bool put_back, std::function<void()> settled = {});
 
@@ -44,6 +47,8 @@ class Leader {
   void note_cancel(std::uint64_t call);
 
  private:
+  bool in_sitting() const;
+  void follow_quorum();
   void consider_salvo(Errand errand, SalvoKey key);
   void propose_edit(const Errand& errand, SalvoKey key);
   void judge_again(const Errand& errand);
@@ -61,6 +66,10 @@ class Leader {
   std::set<std::uint64_t> proposed_cancels_;
   std::deque<std::uint64_t> recent_cancels_;
   bool catalog_proposed_ = false;
+
+  std::optional<PlantTime> unbroken_since_;  // since when this replica has had a quorum
+  bool opening_ = false;
+  bool opened_ = false;  // a sitting is known to have been open since then
 
   // Nothing is planned behind a drain or a change to the plant, since it might use what that removes.
   bool hold_is_over_ = false;  // as of the next poll

@@ -63,6 +63,7 @@ void Leader::judge_again(const Errand& errand) {
 
 // Taking up a large plant takes frames, so the requests that waited for that need the time told afresh.
 void Leader::poll() {
+  follow_quorum();
   if (hold_is_over_) end_hold();
 }
 

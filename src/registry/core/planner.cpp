@@ -5,6 +5,7 @@
 
 #include "control/timing.h"
 #include "registry/core/loans.h"
+#include "registry/core/warnings.h"
 
 namespace fabric::registry {
 namespace {
@@ -130,6 +131,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
       result.reason = std::move(refusal);
       continue;
     }
+    warn_of_black(context_, route, result.reason);
     ++unapplied_[route.destination];
     for (FlowId flow : route.flows) {
       if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);

@@ -21,6 +21,7 @@ struct Plan {
   bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent
 
   std::vector<std::string> orders;               // one for each relayed route
+  std::set<std::string> receivers;               // that its routes have named so far
   PlantTime relayable;                           // the earliest that their devices can be told
   std::vector<pb::ThirdPartyTarget> overridden;  // the receivers of those that override a lock
 };

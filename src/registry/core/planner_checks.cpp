@@ -10,6 +10,7 @@
 namespace fabric::registry {
 namespace {
 
+constexpr const char* kListedTwice = "the salvo has an earlier route to this destination";
 constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
 
 }  // namespace
@@ -39,6 +40,7 @@ bool Planner::check_relay(const SalvoRequest& request, const RouteRequest& route
                           RouteResult& result) const {
   auto relay = context_.annex != nullptr ? context_.annex->check(route) : std::nullopt;
   if (!relay) return false;
+  if (relay->refusal.empty() && !plan.receivers.insert(relay->id).second) relay->refusal = kListedTwice;
   if (relay->refusal.empty())
     relay->refusal =
         check_lock(request, find_lock(*context_.state.third_party_locks(), relay->id), plan, result);
@@ -77,7 +79,7 @@ std::string Planner::check_shape(const RouteRequest& route) {
     return "the route changes no essence";
   }
   if (std::exchange(listed_[route.destination], checks_) == checks_) {
-    return "the salvo has an earlier route to this destination";
+    return kListedTwice;
   }
   return {};
 }
@@ -122,7 +124,7 @@ std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan&
   }
   if (!force && context_.is_drained(node))
     return fmt::format("its node, \"{}\", is drained", plant_.processes[node].name);
-  if (shuns(evidence.of(node).era, context_.era())) return std::string(kEstranged);
+  if (context_.is_estranged(node)) return std::string(kEstranged);
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
     const ProcessId sender = plant_.flows[flow].node;

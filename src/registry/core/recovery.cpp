@@ -2,6 +2,7 @@
 
 #include "control/catalog.h"
 #include "control/timing.h"
+#include "registry/core/soundness.h"
 
 namespace fabric::registry {
 namespace {
@@ -41,6 +42,7 @@ State salvage(Context& context) {
   for (const auto& bytes : context.log->unapplied()) {
     pb::Entry entry;
     if (!entry.ParseFromString(*bytes)) throw FormatError();
+    void_if_flawed(entry, state);
     state.apply(entry);
   }
   if (state.catalog_digest() != context.catalog) {

@@ -49,6 +49,8 @@ class Replica final : public log::Application {
 
   bool is_heartbeat(ProcessId from, const pb::Control& message) const;
   void on_report(ProcessId from, const pb::Report& report);
+  bool has_lost(Era era, Revision revision, SittingId sitting) const;
+  void check_history(ProcessId node);
   void on_request(ProcessId from, const pb::Request& message);
   void on_activation(ProcessId node, const pb::Request& message, SalvoRequest request);
 

@@ -3,6 +3,7 @@
 
 #include "control/codec.h"
 #include "registry/core/replica.h"
+#include "registry/core/soundness.h"
 
 namespace fabric::registry {
 
@@ -10,6 +11,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   wake(now);
   Pooled<pb::Entry> entry;
   if (!entry.parse(committed.data)) throw FormatError();
+  void_if_flawed(*entry, context.state);
   const std::vector<DestinationId> changed = context.state.apply(*entry);
   if (in_service_ && !context.same_plant()) follow_edition();
   if (context.annex != nullptr) context.annex->apply(*entry, changed);
@@ -17,6 +19,10 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
     poll_again_ = true;
     status_.reset();
     return;
+  }
+  if (context.sittings.apply(*entry, context.state.revision())) {
+    for (ProcessId node = 0; node < context.evidence.all().size(); ++node) check_history(node);
+    poll_again_ = true;
   }
   if (entry->salvo().has_intent()) publish_library();
   if (entry->has_catalog() || !context.same_plant()) leave_service();
@@ -33,15 +39,18 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
 }
 
 log::SnapshotPieces Replica::snapshot() {
-  if (context.annex == nullptr) return context.state.snapshot();
-  return [own = context.state.snapshot(), annexed = context.annex->snapshot()] {
+  return [own = context.state.snapshot(),
+          annexed = context.annex != nullptr ? context.annex->snapshot() : nullptr,
+          last = std::optional(context.sittings.piece())]() mutable {
     auto piece = own();
-    return piece ? piece : annexed();
+    if (!piece && annexed) piece = annexed();
+    return piece ? piece : std::exchange(last, std::nullopt);
   };
 }
 
 void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const std::string> pieces) {
   context.state.restore(pieces);
+  context.sittings.restore(pieces);
   if (context.annex != nullptr) context.annex->restore(pieces);
   publish_library();
   leave_service();

@@ -42,6 +42,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   if (report.edition() < context.plant.edition.number()) courier_.offer_edition(from);
   pb::Control answer;
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
+    check_history(from);
     mender_.on_report();
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
   } else {
@@ -56,13 +57,22 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   }
   if (has_quorum) loans_.tell(context, from, *answer.mutable_grant());
   context.channel.send(from, answer);
-  if (!has_quorum) return;
+  if (!has_quorum || has_lost(decode(report.era()), report.revision(), report.sitting())) return;
   if (report.revision() > 0 || !report.locked() || context.plant.processes[from].destinations.empty())
     return courier_.catch_up(from, report);
   // A node starts on the first routes that it gets, so they must lack no take that it fired in its last run.
   desk.confirm(timing::kQuorumAge, [this, from, report](bool confirmed) {
     if (confirmed && in_service_) courier_.catch_up(from, report);
   });
+}
+
+bool Replica::has_lost(Era era, Revision revision, SittingId sitting) const {
+  return era == context.era() && context.sittings.has_lost(revision, sitting);
+}
+
+void Replica::check_history(ProcessId node) {
+  const Testimony& said = context.evidence.of(node);
+  if (has_lost(said.era, said.revision, said.sitting)) context.evidence.estrange(node);
 }
 
 void Replica::on_request(ProcessId from, const pb::Request& message) {

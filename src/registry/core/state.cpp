@@ -51,6 +51,8 @@ void State::set_catalog(const std::string& bytes) {
   auto catalog = std::make_shared<pb::Catalog>();
   if (!catalog->ParseFromString(bytes) || !is_consistent(*catalog)) throw FormatError();
   catalog_ = std::move(catalog);
+  flows_ = 0;
+  for (const auto& source : catalog_->sources()) flows_ += source.flows_size();
   catalog_digest_ = bytes.empty() ? 0 : digest(bytes);
 }
 

@@ -55,6 +55,9 @@ class State {
   std::uint64_t catalog_digest() const { return catalog_digest_; }  // 0 while nothing is stored
   const pb::Catalog& catalog() const { return *catalog_; }
 
+  std::size_t destinations() const { return timelines_.size(); }
+  std::size_t flows() const { return flows_; }
+
   const Timeline& timeline(DestinationId destination) const { return *timelines_[destination]; }
   Timelines freeze_timelines() { return timelines_.freeze(); }
   const std::set<DestinationId>& busy() const { return busy_; }          // those with takes
@@ -126,6 +129,7 @@ class State {
   std::uint64_t lineage_ = 0;
   std::uint64_t catalog_digest_ = 0;
   std::shared_ptr<const pb::Catalog> catalog_ = std::make_shared<pb::Catalog>();
+  std::size_t flows_ = 0;
   Timelines timelines_;
   std::set<DestinationId> busy_;
   std::set<DestinationId> in_doubt_;

@@ -182,11 +182,10 @@ void State::restore(std::span<const std::string> pieces) {
   state.set_library(std::move(library));
   state.set_locks(std::move(locks));
 
-  std::size_t flows = 0;
-  for (const auto& source : state.catalog().sources()) flows += source.flows_size();
   if (std::cmp_not_equal(state.timelines_.size(), state.catalog().destinations_size())) throw FormatError();
   for (int id = 0; id < state.catalog().destinations_size(); ++id) {
-    if (!fits(state.timeline(id), state.catalog().destinations(id).flows_size(), flows)) throw FormatError();
+    if (!fits(state.timeline(id), state.catalog().destinations(id).flows_size(), state.flows()))
+      throw FormatError();
   }
   *this = std::move(state);
 }

@@ -25,11 +25,13 @@ std::optional<stored::Order> take_order(stored::Routing& routing, SalvoKey salvo
 
 }  // namespace
 
+bool is_sound(const stored::Change& change) {
+  return change.kind_case() != stored::Change::KIND_NOT_SET && change.sender().flow() < kMaxFlows &&
+         std::max(change.put().kind(), change.remove().kind()) < kKinds.size();
+}
+
 bool is_sound(const stored::Batch& batch) {
-  return std::all_of(batch.changes().begin(), batch.changes().end(), [](const stored::Change& change) {
-    return change.kind_case() != stored::Change::KIND_NOT_SET && change.sender().flow() < kMaxFlows &&
-           std::max(change.put().kind(), change.remove().kind()) < kKinds.size();
-  });
+  return std::ranges::all_of(batch.changes(), [](const stored::Change& change) { return is_sound(change); });
 }
 
 std::vector<Verdict> Ledger::apply(stored::Batch& batch, Stamp time) {
@@ -160,7 +162,7 @@ Stamp Ledger::take_stamps(Stamp time, Stamp count) {
 void Ledger::add_order(const stored::Order& order) {
   change_routing(order.receiver(), [&](stored::Routing& routing) {
     auto& waiting = *routing.mutable_waiting();
-    // On one frame the later take wins. A repeat within one salvo is a correction.
+    // On one frame the later take wins. Logs of 0.3.0 can repeat a receiver within one salvo.
     if (!waiting.empty() && waiting.rbegin()->salvo() == order.salvo()) waiting.RemoveLast();
     *waiting.Add() = order;
     std::stable_sort(waiting.begin(), waiting.end(),

@@ -33,6 +33,7 @@ struct Verdict {
 inline Verdict not_its_own() { return {403, "it was registered from another device, or with a token"}; }
 
 // Whether a ledger can apply it.
+bool is_sound(const stored::Change& change);
 bool is_sound(const stored::Batch& batch);
 
 class Ledger {

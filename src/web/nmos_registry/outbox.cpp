@@ -19,6 +19,8 @@ void send_gossip(registry::Context& context, ProcessId to, const stored::Gossip&
 
 void Outbox::submit(stored::Change change, OnVerdict done) {
   const std::size_t bytes = change.ByteSizeLong() + sizeof(Waiting);
+  if (bytes + 2 * kBatchBytes > log::kMaxEntryBytes) return done({413, "the change is too large to record"});
+  if (!is_sound(change)) return done({400, "the change cannot be applied"});
   if (queued_bytes_ + bytes > kMaxQueuedBytes) return done({503, "too many changes are waiting; try again"});
   queued_bytes_ += bytes;
   queued_.push_back({std::move(change), std::move(done), bytes, context_.steady() + kPatience});

@@ -290,6 +290,18 @@ class Receivers(WithRegistry):
             lambda: self.lock("speaker", action="unlock")[0] == 201, "it is unlocked while unregistered"
         )
 
+    def test_a_salvo_switches_a_receiver_once_however_often_and_however_it_names_it(self) -> None:
+        self.assertEqual(self.lock("speaker")[0], 201)
+        routes = [{"destination": self.speaker["id"], "source": "mic"}]
+        routes += [{"destination": "speaker", "source": None}] * 45_000
+        salvo = {"id": "big", "override": True, "routes": routes}
+        first, *repeats = self.plant.call("POST", "/api/v1/salvos", salvo)[1]["routes"]
+        self.assertEqual(first["state"], "accepted")
+        self.assertEqual(
+            {route["reason"] for route in repeats}, {"the salvo has an earlier route to this destination"}
+        )
+        self.assertEqual(len(self.plant.get("/api/v1/overrides")), 1)
+
     def test_a_lock_on_either_destination_cancels_a_whole_salvo(self) -> None:
         frame = self.plant.get("/api/v1/plant")["frame"]
         for name in (self.speaker["id"], "mon1"):

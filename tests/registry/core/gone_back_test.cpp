@@ -1,0 +1,119 @@
+// Every replica restarts from a disk that lacks acknowledged takes.
+#include <gmock/gmock.h>
+
+#include "registry/core/sittings.h"
+#include "tests/registry/core/rig.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+class GoneBack : public testing::Test, public Rig {
+ protected:
+  void SetUp() override { start(); }
+
+  Answer take(const std::string& destination, const std::string& source) {
+    const Answer answer = submit({.id = std::to_string(++ids_), .routes = {route(destination, source)}});
+    run(200ms);
+    return answer;
+  }
+
+  void copy_disks() {
+    for (const ProcessId id : plant.replicas) copies_[id] = sim.disk(id);
+  }
+
+  void restart_replicas(bool from_copies) {
+    for (const ProcessId id : plant.replicas) sim.kill(id, true);
+    run(100ms);
+    for (const ProcessId id : plant.replicas) {
+      if (from_copies) sim.disk(id) = copies_.at(id);
+      sim.start(id);
+    }
+    run(3s);
+  }
+
+  void expect_refused() {
+    const Answer answer = take("mon1", "cam4");
+    ASSERT_EQ(answer->outcome, Outcome::rejected);
+    EXPECT_THAT(answer->routes[0].reason, HasSubstr("fabric recover"));
+    EXPECT_EQ(playing("mon1"), "cam3 cam3");
+    for (const ProcessId id : plant.replicas) {
+      EXPECT_TRUE(registry(id).nodes_are_estranged());
+      const auto seen = status(id);
+      EXPECT_THAT(std::string(seen->destination(plant.destination_ids.at("mon1")).reason),
+                  HasSubstr("fabric recover"));
+    }
+  }
+
+  void expect_recovery() {
+    on(follower(),
+       [this, id = follower()](LocalTime now) { registry(id).start_epoch(now, nullptr, [](bool) {}); });
+    run(3s);
+    EXPECT_EQ(playing("mon1"), "cam3 cam3");
+    EXPECT_EQ(status(follower())->destination(plant.destination_ids.at("mon1")).status, Liveness::live);
+    EXPECT_EQ(take("mon1", "cam4")->outcome, Outcome::accepted);
+    EXPECT_EQ(playing("mon1"), "cam4 cam4");
+  }
+
+ private:
+  std::map<ProcessId, log::MemoryStorage> copies_;
+  int ids_ = 0;
+};
+
+TEST_F(GoneBack, TakesAreRefusedUntilARecoveryHoweverFarTheRevisionsRunOn) {
+  take("mon1", "cam2");
+  copy_disks();
+  take("mon1", "cam3");
+  restart_replicas(true);
+  for (int i = 0; i < 10; ++i) expect_refused();
+  EXPECT_THAT(submit({.id = "trim", .settings = {{"out1", "key", "value"}}})->reason,
+              HasSubstr("fabric recover"));
+  restart_replicas(false);
+  expect_refused();
+  expect_recovery();
+}
+
+TEST_F(GoneBack, ANodeThatWasAwayWhileTheRevisionsPassedItsOwnIsFoundOut) {
+  copy_disks();
+  take("mon1", "cam3");
+  sim.set_paused(process("out1"), true);
+  restart_replicas(true);
+  for (int i = 0; i < 10; ++i)
+    EXPECT_EQ(take("far1", i % 2 == 0 ? "cam2" : "cam1")->outcome, Outcome::accepted);
+  sim.set_paused(process("out1"), false);
+  run(5s);
+  expect_refused();
+  expect_recovery();
+}
+
+TEST_F(GoneBack, RestartsThatLoseNothingEstrangeNobody) {
+  for (const char* source : {"cam2", "cam3", "cam4"}) {
+    EXPECT_EQ(take("mon1", source)->outcome, Outcome::accepted);
+    restart_replicas(false);
+    for (const ProcessId id : plant.replicas) EXPECT_FALSE(registry(id).nodes_are_estranged());
+  }
+}
+
+TEST(Sittings, ALaggingReplicaAccusesNobodyAndASnapshotForgetsNothing) {
+  registry::Sittings written;
+  pb::Entry opening;
+  opening.set_opens_sitting(true);
+  opening.set_made(100);
+  written.apply(opening, 2);
+  opening.set_made(50);  // the clock has gone back
+  written.apply(opening, 10);
+  registry::Sittings read;
+  read.restore(std::vector{written.piece()});
+
+  EXPECT_FALSE(read.has_lost(1, 0));
+  EXPECT_FALSE(read.has_lost(9, 100));
+  EXPECT_FALSE(read.has_lost(50, 101));
+  EXPECT_FALSE(read.has_lost(50, 900));
+  EXPECT_TRUE(read.has_lost(10, 100));
+  EXPECT_TRUE(read.has_lost(9, 70));
+  EXPECT_TRUE(read.has_lost(50, 0));
+}
+
+}  // namespace
+}  // namespace fabric::test
