@@ -142,11 +142,11 @@ void compare_processes(const Plant& running, const Plant& next, std::vector<std:
     const Process& was = running.processes[id];
     const Process& is = next.processes[id];
     if (is.removed) continue;
-    const char* what = was.role != is.role         ? "role"
-                       : was.host != is.host       ? "host"
-                       : was.address != is.address ? "address"
-                       : was.clock != is.clock     ? "clock"
-                                                   : nullptr;
+    const char* what = was.role != is.role                                            ? "role"
+                       : was.host != is.host                                          ? "host"
+                       : was.address != is.address || was.interfaces != is.interfaces ? "address"
+                       : was.clock != is.clock                                        ? "clock"
+                                                                                      : nullptr;
     if (what != nullptr) causes.push_back(fmt::format("the {} of \"{}\" differs", what, was.name));
   }
 }

@@ -61,8 +61,8 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   const toml::table table = parse_toml(text.toml, text.file_name);
   const Fields root(table);
   root.allow_only({"name", "house_rate", "tick", "allow_faults", "allowed_origins", "nmos_registries",
-                   "dns_sd", "allowed_networks", "lists", "formats", "defaults", "registry", "router", "node",
-                   "link", "source", "destination", "audience"});
+                   "dns_sd", "dscp", "allowed_networks", "lists", "formats", "defaults", "registry", "router",
+                   "node", "link", "source", "destination", "audience"});
   root.table("defaults").allow_only({"process", "link", "source", "destination"});
 
   const std::string stem = std::filesystem::path(text.file_name).stem();
@@ -77,6 +77,9 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   dns_sd.allow_only({"advertise", "browse", "priority"});
   plant.dns_sd = {dns_sd.flag("advertise", false), dns_sd.flag("browse", false),
                   dns_sd.integer("priority", 0, 65'535, DnsSd{}.priority)};
+  const Fields dscp = root.table("dscp");
+  dscp.allow_only({"media", "clock"});
+  plant.dscp = {dscp.integer("media", 0, 63, Dscp{}.media), dscp.integer("clock", 0, 63, Dscp{}.clock)};
   for (const std::string& url : plant.nmos_registries) {
     if (!url.starts_with("http://") && !url.starts_with("https://"))
       root.fail("nmos_registries",

@@ -24,4 +24,20 @@ bool may_reach(const Plant& plant, const std::string& address) {
   });
 }
 
+Interface interface_at(const Process& process, const std::string& address) {
+  for (const std::optional<Interface>& own : process.interfaces) {
+    if (own && own->address == address) return *own;
+  }
+  return {address};
+}
+
+Interface interface_in(const Process& process, Plane plane) {
+  return process.interfaces[static_cast<int>(plane)].value_or(interface_at(process, process.address));
+}
+
+Interface interface_on(const Process& process, const Link& link) {
+  if (link.planes.red == link.planes.blue) return interface_at(process, process.address);
+  return interface_in(process, link.planes.red ? Plane::red : Plane::blue);
+}
+
 }  // namespace fabric

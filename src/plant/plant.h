@@ -1,6 +1,7 @@
 // The plant as its file describes it, with ranges expanded and names resolved.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -78,6 +79,14 @@ struct Port {
   PortId peer_port = 0;
 };
 
+// Where a process meets one network.
+struct Interface {
+  std::string address;
+  std::string name;  // such as "eth1"; if empty, the host's routes choose
+
+  bool operator==(const Interface&) const = default;
+};
+
 struct Process {
   std::string name;
   Role role = Role::router;
@@ -89,6 +98,7 @@ struct Process {
   std::vector<FlowId> flows;                // captured here
   std::vector<DestinationId> destinations;  // output here
   bool removed = false;
+  std::array<std::optional<Interface>, 2> interfaces;  // by plane, in place of `address`: see networks.h
 };
 
 // Its source is in Plant::flow_sources, so that the flows of many sources can share one row.
@@ -103,6 +113,7 @@ struct Flow {
   bool removed = false;
   std::optional<Nanos> locked_within;  // of plant time: a foreign stream that keeps its timestamps
   std::vector<ProcessId> via;          // routers to pass through: in each plane, the first that it can reach
+  std::optional<EdgeAddress> second_input;  // the blue leg of `input` (ST 2022-7)
 
   bool operator==(const Flow&) const = default;
 };
@@ -127,7 +138,8 @@ inline constexpr std::string_view kAnySender = "*";
 struct Level {
   std::string name;  // as Flow::level
   Format format;
-  std::optional<EdgeAddress> output;  // also sent out as plain RTP
+  std::optional<EdgeAddress> output;         // also sent out as plain RTP
+  std::optional<EdgeAddress> second_output;  // its blue leg (ST 2022-7)
 
   bool operator==(const Level&) const = default;
 };
@@ -161,6 +173,12 @@ struct DnsSd {
   std::uint32_t priority = 10;
 };
 
+// The defaults are AES67's.
+struct Dscp {
+  std::uint32_t media = 34;  // AF41
+  std::uint32_t clock = 46;  // EF
+};
+
 struct Plant {
   std::string name;
   Rate house_rate;
@@ -168,6 +186,7 @@ struct Plant {
   std::vector<std::string> allowed_origins;  // web pages that may call the API from elsewhere
   std::vector<std::string> nmos_registries;  // outside ones, which nodes register with
   DnsSd dns_sd;
+  Dscp dscp;
   std::vector<Network> allowed_networks{Network{}};  // where devices may have it call or stream; loopback
   Nanos tick = 1ms;                                  // routers and nodes move live media once a tick
 

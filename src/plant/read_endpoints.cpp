@@ -4,8 +4,10 @@
 #include <set>
 
 #include "plant/describe.h"
+#include "plant/networks.h"
 #include "plant/sections.h"
 #include "plant/timing.h"
+#include "plant/units.h"
 
 namespace fabric::plant_file {
 namespace {
@@ -40,7 +42,8 @@ class EndpointReader {
         read_levels(entry, {"output", "payload_type", "burst"}, "output", attached_, plant_);
     std::vector<Level> taken;
     taken.reserve(levels.size());
-    for (const LevelSpec& level : levels) taken.push_back({level.name, level.format, level.edge});
+    for (const LevelSpec& level : levels)
+      taken.push_back({level.name, level.format, level.edge, level.second_edge});
     const Destination model{.label = entry.text("label", ""),
                             .rate = levels.front().format.rate,
                             .link_offset = entry.duration("link_offset", 1ms, 2s, 40ms),
@@ -102,7 +105,8 @@ class EndpointReader {
     Flow flow{.level = level.name,
               .format = level.format,
               .lag = level.fields.duration("lag", 0s, 1s, lag),
-              .input = level.edge};
+              .input = level.edge,
+              .second_input = level.second_edge};
     const Nanos frame = frame_period(flow.format.rate);
     const bool locked = entry.has("locked_within");
     const Nanos buffer = entry.duration("input_buffer", 1ms, 2s, locked ? 2 * frame : 100ms);
@@ -144,15 +148,18 @@ class EndpointReader {
     plant_.flows.edit().push_back(std::move(flow));
   }
 
-  // An output may feed an input, but two of a kind may not share a port.
+  // An output may feed an input, but two of a kind may not share a port. Each network has its own groups.
   void claim_ports(const LevelSpec& level, std::string_view key, ProcessId node) {
-    if (!level.edge) return;
-    for (const int port : {int{level.edge->port}, level.edge->port + 1}) {
-      if (!ports_
-               .insert(
-                   fmt::format("{} {} {} {}", key, plant_.processes[node].host, level.edge->address, port))
-               .second) {
-        level.fields.fail(key, fmt::format("port {} is used twice (RTCP takes the port after RTP's)", port));
+    const Process& process = plant_.processes[node];
+    for (const std::optional<EdgeAddress>& leg : {level.edge, level.second_edge}) {
+      if (!leg) continue;
+      const bool apart = is_multicast(leg->address) && leg->plane == Plane::blue &&
+                         interface_in(process, Plane::red) != interface_in(process, Plane::blue);
+      for (const int port : {int{leg->port}, leg->port + 1}) {
+        if (!ports_.insert(fmt::format("{} {} {} {} {}", key, process.host, leg->address, port, apart))
+                 .second)
+          level.fields.fail(key,
+                            fmt::format("port {} is used twice (RTCP takes the port after RTP's)", port));
       }
     }
   }

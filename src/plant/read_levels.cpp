@@ -3,6 +3,7 @@
 
 #include "plant/describe.h"
 #include "plant/load.h"
+#include "plant/networks.h"
 #include "plant/sdp.h"
 #include "plant/sections.h"
 #include "plant/timing.h"
@@ -59,8 +60,22 @@ void read_format(LevelSpec& level) {
   }
 }
 
+// The other section of a DUP group, unless it is sent to a host outside the plant.
+std::optional<EdgeAddress> second_leg(std::span<const SdpMedia> sections, const SdpMedia& first,
+                                      const Plant& plant) {
+  for (const SdpMedia& other : sections) {
+    if (&other == &first || first.duplicates.empty() || other.duplicates != first.duplicates) continue;
+    const std::string& address = other.address.address;
+    const auto listens = [&](const Process& process) {
+      return interface_in(process, Plane::blue).address == address;
+    };
+    if (is_multicast(address) || std::ranges::any_of(plant.processes, listens)) return other.address;
+  }
+  return std::nullopt;
+}
+
 // Takes the first section of the level's essence, since a sender may describe all its streams in one file.
-void read_sdp_file(const Attachments& attached, LevelSpec& level) {
+void read_sdp_file(const Attachments& attached, const Plant& plant, LevelSpec& level) {
   const std::string file = level.fields.text("sdp");
   try {
     const std::vector<SdpMedia> sections = parse_sdp(attached.read(file));
@@ -73,8 +88,11 @@ void read_sdp_file(const Attachments& attached, LevelSpec& level) {
     }
     level.format = format;
     level.edge = media->address;
-    if (!level.fields.has("input"))
-      parse_edge_address(fmt::format("{}:{}", media->address.address, media->address.port));
+    if (level.fields.has("input")) return;
+    level.second_edge = second_leg(sections, *media, plant);
+    for (const auto& leg : {level.edge, level.second_edge}) {
+      if (leg) parse_edge_address(fmt::format("{}:{}", leg->address, leg->port));
+    }
   } catch (const std::invalid_argument& error) {
     level.fields.fail("sdp", fmt::format("{}: {}", attached.path(file), error.what()));
   } catch (const PlantError& error) {
@@ -82,17 +100,29 @@ void read_sdp_file(const Attachments& attached, LevelSpec& level) {
   }
 }
 
-void read_edge(std::string_view key, LevelSpec& level) {
-  const std::uint32_t usual_type =
-      level.edge ? level.edge->payload_type : usual_payload_type(level.format.essence);
-  if (level.fields.has(key)) {
-    EdgeAddress given = level.fields.parsed(key, parse_edge_address);
-    if (level.edge) given.epoch_timestamp = level.edge->epoch_timestamp;
-    level.edge = std::move(given);
+void read_legs(std::string_view key, LevelSpec& level) try {
+  const std::vector<std::string> legs = level.fields.names(key);
+  if (legs.size() > 2) level.fields.fail(key, "give one address, or two: red's and then blue's");
+  const EdgeAddress described =
+      level.edge.value_or(EdgeAddress{.payload_type = usual_payload_type(level.format.essence)});
+  for (std::size_t leg = 0; leg < legs.size(); ++leg) {
+    EdgeAddress& given = (leg == 0 ? level.edge : level.second_edge).emplace(parse_edge_address(legs[leg]));
+    given.payload_type = described.payload_type;
+    given.epoch_timestamp = described.epoch_timestamp;
   }
-  if (level.edge) level.edge->payload_type = level.fields.integer("payload_type", 96, 127, usual_type);
-  if (level.edge && level.fields.has("burst"))
-    level.edge->burst_ms = level.fields.duration("burst", 0ms, 16ms, 0ms) / 1ms;
+} catch (const std::invalid_argument& error) {
+  level.fields.fail(key, error.what());
+}
+
+void read_edge(std::string_view key, LevelSpec& level) {
+  if (level.fields.has(key)) read_legs(key, level);
+  for (std::optional<EdgeAddress>* each : {&level.edge, &level.second_edge}) {
+    if (!*each) continue;
+    EdgeAddress& leg = **each;
+    leg.payload_type = level.fields.integer("payload_type", 96, 127, leg.payload_type);
+    if (level.fields.has("burst")) leg.burst_ms = level.fields.duration("burst", 0ms, 16ms, 0ms) / 1ms;
+  }
+  if (level.second_edge) level.second_edge->plane = Plane::blue;
 }
 
 // The largest RTP packet that every media link carries.
@@ -130,7 +160,7 @@ std::vector<LevelSpec> read_levels(const Fields& entry, const Keys& extra, std::
     keys.insert(keys.end(), extra.begin(), extra.end());
     fields.allow_only(keys);
     if (fields.has("sdp")) {
-      read_sdp_file(attached, level);
+      read_sdp_file(attached, plant, level);
     } else {
       read_format(level);
     }

@@ -41,8 +41,27 @@ ClockSpec read_clock(const Fields& clock, SeededDraws draws) {
           .priority = priority};
 }
 
+std::string read_own_address(const Fields& fields) {
+  std::string address = fields.parsed("address", checked_address);
+  if (is_multicast(address)) fields.fail("address", "a process cannot have a multicast address");
+  return address;
+}
+
+std::optional<Interface> read_interface(const Fields& entry, std::string_view plane) {
+  constexpr std::size_t kLongestName = 15;  // that Linux allows
+  if (!entry.has(plane)) return std::nullopt;
+  if (!entry.is_table(plane))
+    entry.fail(plane, R"(expected a table such as { address = "10.1.0.5", interface = "eth1" })");
+  const Fields fields = entry.table(plane);
+  fields.allow_only({"address", "interface"});
+  Interface interface { read_own_address(fields), fields.text("interface", "") };
+  if (interface.name.size() > kLongestName)
+    fields.fail("interface", fmt::format("an interface's name has {} bytes at most", kLongestName));
+  return interface;
+}
+
 void add_processes(const Fields& entry, Role role, const Draws& draws, Plant& plant) {
-  entry.allow_only({"each", "name", "site", "host", "address", "clock"});
+  entry.allow_only({"each", "name", "site", "host", "address", "red", "blue", "clock"});
   for (const std::string& name : entry.names("name")) {
     const auto id = static_cast<ProcessId>(plant.processes.size());
     if (id == kMaxProcesses)
@@ -54,8 +73,11 @@ void add_processes(const Fields& entry, Role role, const Draws& draws, Plant& pl
     add_name(entry, name, plant.process_ids);
     Process process{
         .name = name, .role = role, .site = entry.text("site", ""), .host = entry.text("host", "")};
-    if (entry.has("address")) process.address = entry.parsed("address", checked_address);
-    if (is_multicast(process.address)) entry.fail("address", "a process cannot have a multicast address");
+    if (entry.has("address")) process.address = read_own_address(entry);
+    process.interfaces = {read_interface(entry, "red"), read_interface(entry, "blue")};
+    if (const auto& [red, blue] = process.interfaces;
+        red && blue && red->address == blue->address && red != blue)
+      entry.fail("blue", "one address cannot be on two interfaces");
     process.clock = read_clock(entry.table("clock"), draws.of(id));
     plant.processes.push_back(std::move(process));
     if (role == Role::registry) plant.replicas.push_back(id);

@@ -48,6 +48,7 @@ struct LevelSpec {
   std::string name;
   Format format;
   std::optional<EdgeAddress> edge;
+  std::optional<EdgeAddress> second_edge;
 };
 
 // A source's or destination's levels. `extra` are the keys that a level may have beside its format's.

@@ -78,9 +78,13 @@ Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& pr
   for (const ProcessId id : processes) {
     const Process& process = plant.processes[id];
     insist_on_loopback(process, process.address);
+    for (const std::optional<Interface>& interface : process.interfaces) {
+      if (interface) insist_on_loopback(process, interface->address);
+    }
     for (const FlowId flow : process.flows) {
-      if (const auto& input = plant.flows[flow].input; input && !is_multicast(input->address))
-        insist_on_loopback(process, input->address);
+      for (const auto& input : {plant.flows[flow].input, plant.flows[flow].second_input}) {
+        if (input && !is_multicast(input->address)) insist_on_loopback(process, input->address);
+      }
     }
   }
   return std::nullopt;

@@ -42,7 +42,8 @@ struct EdgeBatch {
 struct EdgePort {
   std::string address;
   std::uint16_t port = 0;
-  std::string source;  // of a group: its only sender, or empty for any
+  std::string source;        // of a group: its only sender, or empty for any
+  Plane plane = Plane::red;  // on whose interface a group is joined
 
   auto operator<=>(const EdgePort&) const = default;
 };
@@ -66,7 +67,8 @@ class Io {
   // A message of any size between a replica and any other process.
   virtual void send_control(ProcessId to, std::string message) = 0;
 
-  // Plain RTP and RTCP. Port 0 opens a socket that only sends. Throws if the port cannot be had.
+  // Plain RTP and RTCP. Port 0 opens a socket that only sends, by the interface of each receiver's plane.
+  // Throws if the port cannot be had.
   virtual EdgeSocket open_edge(const std::string& address, std::uint16_t port) = 0;
   virtual EdgeSocket listen_edge(const EdgePort& at) { return open_edge(at.address, at.port); }
   virtual void close_edge(EdgeSocket /*socket*/) {}
@@ -75,6 +77,9 @@ class Io {
   virtual void send_edges(EdgeSocket socket, std::span<const EdgeBatch> batches) {
     for (const EdgeBatch& batch : batches) send_edge(socket, *batch.to, batch.datagrams);
   }
+
+  // Whether packets for this receiver have lately failed to leave the host.
+  virtual bool edge_unsent(const EdgeAddress& /*to*/) const { return false; }
 
   // A socket that is left is read only by read_edge, which calls Machine::on_edge before it returns.
   virtual void leave_edge(EdgeSocket /*socket*/, bool /*left*/) {}

@@ -15,9 +15,11 @@ Address::Address(const std::string& host, std::uint16_t port) {
   }
 }
 
-std::string Address::text() const {
+std::string Address::host_text() const {
   char host[INET_ADDRSTRLEN];
-  return fmt::format("{}:{}", inet_ntop(AF_INET, &raw_.sin_addr, host, sizeof host), ntohs(raw_.sin_port));
+  return inet_ntop(AF_INET, &raw_.sin_addr, host, sizeof host);
 }
+
+std::string Address::text() const { return fmt::format("{}:{}", host_text(), ntohs(raw_.sin_port)); }
 
 }  // namespace fabric::runtime

@@ -20,6 +20,9 @@ class Address {
   // Equal only for equal addresses.
   std::uint64_t key() const { return std::uint64_t{raw_.sin_addr.s_addr} << 16 | raw_.sin_port; }
 
+  std::uint32_t host() const { return raw_.sin_addr.s_addr; }
+  std::string host_text() const;
+
   bool loopback() const { return ntohl(raw_.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET; }
   bool multicast() const { return IN_MULTICAST(ntohl(raw_.sin_addr.s_addr)); }
   std::string text() const;

@@ -1,6 +1,10 @@
 #include "host/runtime/edges.h"
 
+#include <algorithm>
+
+#include "host/runtime/host_network.h"
 #include "host/runtime/true_clock.h"
+#include "plant/networks.h"
 
 namespace fabric::runtime {
 namespace {
@@ -8,35 +12,68 @@ namespace {
 constexpr std::size_t kMaxPacketBytes = 9216;  // more than ST 2110-10's extended limit
 constexpr int kMaxBatchesAtOnce = 64;
 
+auto& outlet_of(auto& sender, const EdgeAddress& to) {
+  return to.plane == Plane::red ? sender.front() : sender.back();
+}
+
 }  // namespace
 
-Edges::Edges(const std::string& own_address)
-    : own_(own_address, 0), readable_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot open an epoll set")) {}
+Edges::Edges(Process process, Dscp dscp)
+    : process_(std::move(process)),
+      dscp_(dscp),
+      readable_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot open an epoll set")) {}
 
-EdgeSocket Edges::open(const Address& address) {
-  UdpSocket socket(address);
-  socket.send_multicast_from(own_);
-  return add(std::move(socket), address.raw().sin_port != 0);
+EdgeSocket Edges::open(const EdgePort& at) {
+  if (at.port != 0) return listen(at);
+  senders_.emplace(next_, open_sender());
+  return next_++;
+}
+
+// The port that the kernel picks at red's address may be taken at blue's.
+Edges::Sender Edges::open_sender() const {
+  constexpr int kMostTrials = 8;
+  for (int trial = 1;; ++trial) try {
+      Sender sender;
+      for (const Plane plane : kPlanes) {
+        const Address own(interface_in(process_, plane).address,
+                          sender.empty() ? 0 : sender.front().socket().port());
+        if (!sender.empty() && sender.front().socket().address().host() == own.host()) break;
+        SocketOptions options = options_at(process_, own.host_text(), dscp_.media);
+        options.reports_drops = !own.loopback();  // which has no queue, and would report every closed port
+        sender.emplace_back(own, options);
+      }
+      return sender;
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::address_in_use || trial == kMostTrials) throw;
+    }
+}
+
+int Edges::join(UdpSocket& socket, const EdgePort& at) const {
+  return socket.join({at.address, at.port}, {interface_in(process_, at.plane).address, 0},
+                     at.source.empty() ? std::nullopt : std::optional(Address(at.source, 0)));
 }
 
 EdgeSocket Edges::listen(const EdgePort& at) {
   const Address address(at.address, at.port);
-  UdpSocket socket(address);
-  if (address.multicast())
-    socket.join(address, own_, at.source.empty() ? std::nullopt : std::optional(Address(at.source, 0)));
-  return add(std::move(socket), true);
-}
+  const SocketOptions options = options_at(
+      process_, address.multicast() ? interface_in(process_, at.plane).address : at.address, dscp_.media);
+  UdpSocket socket(address, options);
+  const int error = address.multicast() ? join(socket, at) : 0;
+  if (error != 0 && !(error == ENODEV && options.may_be_absent))
+    throw std::system_error(error, std::generic_category(), "cannot join " + address.text());
 
-EdgeSocket Edges::add(UdpSocket socket, bool listens) {
-  if (listens) {
-    epoll_event event{EPOLLIN, {.u32 = next_}};
-    checked(epoll_ctl(readable_.get(), EPOLL_CTL_ADD, socket.descriptor(), &event), "cannot watch a socket");
-    socket.receive_batches();
-    if (!batch_) batch_.emplace(kMaxReceiveBytes);
-  }
+  epoll_event event{EPOLLIN, {.u32 = next_}};
+  checked(epoll_ctl(readable_.get(), EPOLL_CTL_ADD, socket.descriptor(), &event), "cannot watch a socket");
+  socket.receive_batches();
+  if (!batch_) batch_.emplace(kMaxReceiveBytes);
+  if (error != 0) unjoined_[next_] = at;
   sockets_.emplace(next_, std::move(socket));
   events_.resize(sockets_.size());
   return next_++;
+}
+
+std::uint16_t Edges::port(EdgeSocket socket) const {
+  return (senders_.contains(socket) ? senders_.at(socket).front().socket() : sockets_.at(socket)).port();
 }
 
 // Taken out of the set altogether, so that its packets cost the kernel no call into it.
@@ -46,22 +83,64 @@ void Edges::leave(EdgeSocket socket, bool left) {
 }
 
 void Edges::close(EdgeSocket socket) {
+  if (senders_.contains(socket)) {
+    for (const Outlet& outlet : senders_.at(socket)) counts_ += outlet.counts();
+    senders_.erase(socket);
+    return;
+  }
   closed_overflows_ += sockets_.at(socket).overflows();
   sockets_.erase(socket);
+  unjoined_.erase(socket);
 }
 
 void Edges::send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) {
-  if (!sockets_.at(socket).send({to.address, to.port}, datagrams)) ++sends_failed_;
+  if (const auto sender = senders_.find(socket); sender != senders_.end()) {
+    outlet_of(sender->second, to).send({to.address, to.port}, datagrams);
+  } else if (!sockets_.at(socket).send({to.address, to.port}, datagrams)) {
+    ++counts_.failed;
+  }
 }
 
 void Edges::send(EdgeSocket socket, std::span<const EdgeBatch> batches) {
-  outgoing_.clear();
-  for (const auto& [to, datagrams] : batches) outgoing_.push_back({{to->address, to->port}, datagrams});
-  sends_failed_ += sockets_.at(socket).send(outgoing_);
+  Sender& sender = senders_.at(socket);
+  for (Outlet& outlet : sender) {
+    outgoing_.clear();
+    for (const auto& [to, datagrams] : batches) {
+      if (&outlet_of(sender, *to) == &outlet) outgoing_.push_back({{to->address, to->port}, datagrams});
+    }
+    outlet.send(outgoing_);
+  }
+}
+
+bool Edges::unsent(const EdgeAddress& to) const {
+  const Address address(to.address, to.port);
+  return std::ranges::binary_search(switched_off_, address.host()) ||
+         std::ranges::any_of(senders_,
+                             [&](const auto& each) { return outlet_of(each.second, to).failing(address); });
+}
+
+void Edges::tend(TrueTime now) {
+  for (auto& [id, sender] : senders_) {
+    for (Outlet& outlet : sender) outlet.tend(now);
+  }
+  std::erase_if(unjoined_, [&](const auto& each) { return join(sockets_.at(each.first), each.second) == 0; });
+}
+
+bool Edges::sends_afar() const {
+  const auto afar = [&](Plane plane) {
+    return !Address(interface_in(process_, plane).address, 0).loopback();
+  };
+  return !senders_.empty() && std::ranges::any_of(kPlanes, afar);
+}
+
+void Edges::note_unresolved(std::vector<std::uint32_t> hosts) {
+  switched_off_.clear();
+  std::ranges::set_intersection(unresolved_, hosts, std::back_inserter(switched_off_));
+  unresolved_ = std::move(hosts);
 }
 
 void Edges::deliver(const Oscillator& oscillator, Machine& machine) {
-  if (!batch_) return;
+  if (sockets_.empty()) return;
   const int count = epoll_wait(readable_.get(), events_.data(), static_cast<int>(events_.size()), 0);
   for (int i = 0; i < count; ++i) drain(events_[i].data.u32, oscillator, machine);
 }
@@ -88,11 +167,21 @@ void Edges::drain(EdgeSocket socket, const Oscillator& oscillator, Machine& mach
   }
 }
 
-void Edges::count(const CounterSink& sink) const {
+std::uint64_t Edges::overflows() const {
   std::uint64_t overflows = closed_overflows_;
   for (const auto& [id, socket] : sockets_) overflows += socket.overflows();
-  sink("edge_socket_overflows", overflows);
-  sink("edge_sends_failed", sends_failed_);
+  return overflows;
+}
+
+void Edges::count(const CounterSink& sink) const {
+  Outlet::Counts sent = counts_;
+  for (const auto& [id, sender] : senders_) {
+    for (const Outlet& outlet : sender) sent += outlet.counts();
+  }
+  sink("edge_socket_overflows", overflows());
+  sink("edge_sends_failed", sent.failed);
+  sink("edge_hosts_set_apart", sent.set_apart);
+  sink("edge_packets_fragmented", sent.fragmented);
   sink("edge_packets_oversized", oversized_);
 }
 

@@ -4,43 +4,60 @@
 #include <sys/epoll.h>
 
 #include <boost/container/flat_map.hpp>
+#include <map>
 
 #include "base/io/counters.h"
 #include "host/oscillator/oscillator.h"
-#include "host/runtime/udp_socket.h"
+#include "host/runtime/outlet.h"
+#include "plant/plant.h"
 
 namespace fabric::runtime {
 
 class Edges {
  public:
-  // Multicast is sent and joined on the interface that has this address.
-  explicit Edges(const std::string& own_address);
+  Edges(Process process, Dscp dscp);
 
-  EdgeSocket open(const Address& address);
+  // With port 0 it only sends, from the same port in each plane.
+  EdgeSocket open(const EdgePort& at);
   EdgeSocket listen(const EdgePort& at);
   void close(EdgeSocket socket);
-  std::uint16_t port(EdgeSocket socket) const { return sockets_.at(socket).port(); }
+  std::uint16_t port(EdgeSocket socket) const;
   void send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams);
   void send(EdgeSocket socket, std::span<const EdgeBatch> batches);
+  bool unsent(const EdgeAddress& to) const;
 
   // `deliver` drains every socket but those that are left.
   void leave(EdgeSocket socket, bool left);
   void deliver(const Oscillator& oscillator, Machine& machine);
   void drain(EdgeSocket socket, const Oscillator& oscillator, Machine& machine);
 
+  // About once a second. If it sends beyond loopback, it is to be given the host's unresolved_hosts() too.
+  void tend(TrueTime now);
+  bool sends_afar() const;
+  void note_unresolved(std::vector<std::uint32_t> hosts);
+
+  std::uint64_t overflows() const;
   void count(const CounterSink& sink) const;
 
  private:
-  EdgeSocket add(UdpSocket socket, bool listens);
+  using Sender = std::vector<Outlet>;  // red's, and then blue's if that is another
 
-  Address own_;
-  boost::container::flat_map<EdgeSocket, UdpSocket> sockets_;
-  std::vector<epoll_event> events_;  // one for each socket
+  Sender open_sender() const;
+  int join(UdpSocket& socket, const EdgePort& at) const;
+
+  Process process_;
+  Dscp dscp_;
+  boost::container::flat_map<EdgeSocket, UdpSocket> sockets_;  // that listen
+  boost::container::flat_map<EdgeSocket, Sender> senders_;
+  std::map<EdgeSocket, EdgePort> unjoined_;  // until the host has their plane's address
+  std::vector<std::uint32_t> unresolved_;    // at the last look
+  std::vector<std::uint32_t> switched_off_;  // at the last two, since any host takes a moment to answer
+  std::vector<epoll_event> events_;          // one for each socket
   EdgeSocket next_ = 0;
   Descriptor readable_;  // an epoll set, so that idle sockets cost nothing
   std::optional<ReceiveBatch> batch_;
   std::vector<Outgoing> outgoing_;
-  std::uint64_t sends_failed_ = 0;
+  Outlet::Counts counts_;  // but for those of open senders
   std::uint64_t closed_overflows_ = 0;
   std::uint64_t oversized_ = 0;
 };

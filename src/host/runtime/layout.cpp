@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <map>
 #include <random>
+#include <set>
 
 #include "host/runtime/address.h"
 #include "host/runtime/system.h"
+#include "plant/networks.h"
 #include "plant/record.h"
 
 namespace fabric::runtime {
@@ -20,10 +22,11 @@ constexpr int kHighestTrialPort = 32'767;
 constexpr int kTrials = 100;
 constexpr int kPortsPerClaim = 32;
 
-void try_port(int type, const Address& address, const std::string& user) {
+void try_port(int type, const Address& address, const std::string& user, int may_be_absent = 0) {
   const Descriptor probe(checked(socket(AF_INET, type | SOCK_CLOEXEC, 0), "cannot open a socket"));
   const int on = type == SOCK_STREAM;  // as the listeners do, so that closed connections are no obstacle
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  setsockopt(probe.get(), IPPROTO_IP, IP_FREEBIND, &may_be_absent, sizeof may_be_absent);
   const auto what = fmt::format("{} cannot listen on {} port {}", user, on ? "TCP" : "UDP", address.text());
   checked(bind(probe.get(), address.generic(), sizeof(sockaddr_in)), what);
 }
@@ -87,11 +90,13 @@ void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId pr
   for (const std::uint16_t port : {layout.http_port(process), layout.control_port(process)}) {
     if (sets_held == 0) try_port(SOCK_STREAM, {user.address, port}, user.name);
   }
-  for (std::size_t i = sets_held * kChannels; i < layout.set_count(process) * kChannels; ++i) {
-    try_port(
-        SOCK_DGRAM,
-        Address(user.address, layout.udp_port(process, i / kChannels, static_cast<Traffic>(i % kChannels))),
-        user.name);
+  std::set<std::string> addresses{user.address};
+  for (const Plane plane : kPlanes) addresses.insert(interface_in(user, plane).address);
+  for (const std::string& address : addresses) {
+    for (std::size_t i = sets_held * kChannels; i < layout.set_count(process) * kChannels; ++i) {
+      const std::uint16_t port = layout.udp_port(process, i / kChannels, static_cast<Traffic>(i % kChannels));
+      try_port(SOCK_DGRAM, {address, port}, user.name, address != user.address);
+    }
   }
 }
 

@@ -1,9 +1,12 @@
 #include "host/runtime/links.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "base/wire/trunk.h"
+#include "host/runtime/host_network.h"
 #include "host/runtime/true_clock.h"
+#include "plant/networks.h"
 
 namespace fabric::runtime {
 namespace {
@@ -20,17 +23,12 @@ constexpr int kMaxReceivesAtOnce = 512;
 // which keeps none of them, needs no more memory after a stall.
 constexpr std::size_t kPartBytes = 128 << 10;
 
-// At this rate a few milliseconds fill the largest socket buffer that a host usually permits.
-constexpr std::int64_t kTorrentBytesPerSecond = 600'000'000;
+// A rate that fills the socket's buffer in this time, which is little more than a node's longest tick.
+constexpr Nanos kTorrentFills = 7ms;
 constexpr Nanos kRateWindow = 40ms;
 constexpr Nanos kTorrentDrainPeriod = 500us;
 
 constexpr Traffic kTraffic[] = {Traffic::live, Traffic::urgent, Traffic::clock};
-
-Address address_of(const Plant& plant, const PortLayout& layout, ProcessId process, std::size_t set,
-                   Traffic traffic) {
-  return {plant.processes[process].address, layout.udp_port(process, set, traffic)};
-}
 
 static_assert(security::Seal::kBytes <= wire::kControlSpare && security::Seal::kChannels == kChannels);
 
@@ -51,20 +49,35 @@ Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, Fault
 }
 
 void Links::replant(const Plant& plant, ProcessId self, const PortLayout& layout) {
+  const Process& process = plant.processes[self];
+  const std::span added = std::span(process.ports).subspan(neighbours_.size());
+  const auto group_of = [&](const Port& port) {
+    return Group(interface_on(process, plant.links[port.link]).address, layout.set_of(port.link));
+  };
+  std::vector<Group> groups = groups_;
   std::vector<Socket> opened;
-  for (std::size_t set = sockets_.size() / kChannels; set < layout.set_count(self); ++set) {
+  for (const Port& port : added) {
+    if (std::ranges::count(groups, group_of(port)) != 0) continue;
+    const auto& [address, set] = groups.emplace_back(group_of(port));
     for (const Traffic traffic : kTraffic) {
-      opened.push_back({UdpSocket(address_of(plant, layout, self, set, traffic))});
-      if (traffic != Traffic::clock) opened.back().udp.receive_batches();
+      const std::uint32_t dscp = traffic == Traffic::clock ? plant.dscp.clock : plant.dscp.media;
+      opened.push_back(
+          {Outlet({address, layout.udp_port(self, set, traffic)}, options_at(process, address, dscp))});
+      UdpSocket& udp = opened.back().outlet.socket();
+      if (traffic != Traffic::clock) udp.receive_batches();
+      receive_limit_ = std::min(receive_limit_, udp.receive_limit());
     }
   }
+  groups_ = std::move(groups);
   std::ranges::move(opened, std::back_inserter(sockets_));
-  for (const Port& port : std::span(plant.processes[self].ports).subspan(neighbours_.size())) {
-    Neighbour neighbour{layout.set_of(port.link)};
+  for (const Port& port : added) {
+    Neighbour neighbour{
+        static_cast<std::size_t>(std::ranges::find(groups_, group_of(port)) - groups_.begin())};
+    const std::string host = interface_on(plant.processes[port.peer], plant.links[port.link]).address;
     for (const Traffic traffic : kTraffic) {
-      const Address address = address_of(plant, layout, port.peer, neighbour.set, traffic);
+      const Address address(host, layout.udp_port(port.peer, layout.set_of(port.link), traffic));
       neighbour.addresses[index(traffic)] = address;
-      socket(neighbour.set, traffic).ports[address.key()] = neighbours_.size();
+      socket(neighbour.group, traffic).ports[address.key()] = neighbours_.size();
     }
     neighbours_.push_back(neighbour);
     if (!key_.empty()) seals_.emplace_back(key_, port.link, self, port.peer);
@@ -79,17 +92,17 @@ void Links::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   }
   ++counts_.sends;
   counts_.bytes_sent += datagrams.bytes.size();
-  if (!socket(to.set, traffic).udp.send(to.addresses[index(traffic)], datagrams)) ++counts_.sends_failed;
+  socket(to.group, traffic).outlet.send(to.addresses[index(traffic)], datagrams);
 }
 
 void Links::send_clock(PortId port, Bytes message, std::uint32_t token) {
-  UdpSocket& udp = socket(neighbours_[port].set, Traffic::clock).udp;
+  Outlet& outlet = socket(neighbours_[port].group, Traffic::clock).outlet;
   const Address& to = neighbours_[port].addresses[index(Traffic::clock)];
   if (!seals_.empty()) message = seals_[port].close(index(Traffic::clock), message);
   ++counts_.sends;
-  if (!(token == 0 ? udp.send(to, {message}) : udp.send_stamped(to, message))) {
-    ++counts_.sends_failed;
-  } else if (token != 0) {
+  if (token == 0) {
+    outlet.send(to, {message});
+  } else if (outlet.send_stamped(to, message)) {
     departures_.push_back({port, token, {message.begin(), message.end()}});
   }
   if (departures_.size() > kMaxDepartures) {
@@ -100,28 +113,40 @@ void Links::send_clock(PortId port, Bytes message, std::uint32_t token) {
 
 // A stamp is matched by the message that returns with it. The kernel's own numbering would slip by one if a
 // send failed halfway, and every later stamp would then be wrong.
-void Links::report_departures(const Oscillator& oscillator, Machine& machine) {
-  for (std::size_t set = 0; set * kChannels < sockets_.size(); ++set) {
-    for (bool more = true; more && !departures_.empty();) {
-      const auto batch = clock_batch_.receive(socket(set, Traffic::clock).udp.descriptor(), MSG_ERRQUEUE);
-      more = batch.size() == ReceiveBatch::kCount;
-      for (const Received& returned : batch) {
-        const auto found = std::ranges::find_if(
-            departures_, [&](const Departure& sent) { return ends_with(returned.bytes, sent.message); });
-        if (found == departures_.end() || !returned.stamp) continue;
-        const Departure departure = std::move(*found);
-        departures_.erase(found);
-        const TrueTime left{*returned.stamp + realtime_to_true_};
-        machine.on_clock_sent(departure.port, departure.token, oscillator.read(left));
-      }
+void Links::report_departures(int socket, const Oscillator& oscillator, Machine& machine) {
+  for (bool more = true; more && !departures_.empty();) {
+    const auto batch = clock_batch_.receive(socket, MSG_ERRQUEUE);
+    more = batch.size() == ReceiveBatch::kCount;
+    for (const Received& returned : batch) {
+      const auto found = std::ranges::find_if(
+          departures_, [&](const Departure& sent) { return ends_with(returned.bytes, sent.message); });
+      if (found == departures_.end() || !returned.stamp) continue;
+      const Departure departure = std::move(*found);
+      departures_.erase(found);
+      const TrueTime left{*returned.stamp + realtime_to_true_};
+      machine.on_clock_sent(departure.port, departure.token, oscillator.read(left));
     }
   }
 }
 
+// The sockets are listed first, since the machine may send, and so add to them.
+void Links::report_departures(const Oscillator& oscillator, Machine& machine) {
+  if (departures_.empty()) return;
+  boost::container::small_vector<int, 4> descriptors;
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    socket(group, Traffic::clock).outlet.for_each_socket([&](const UdpSocket& udp) {
+      descriptors.push_back(udp.descriptor());
+    });
+  }
+  for (const int descriptor : descriptors) report_departures(descriptor, oscillator, machine);
+}
+
 std::vector<int> Links::urgent_descriptors() const {
   std::vector<int> descriptors;
-  for (std::size_t i = index(Traffic::urgent); i < sockets_.size(); i += kChannels) {
-    descriptors.push_back(sockets_[i].udp.descriptor());
+  for (std::size_t i = 0; i < sockets_.size(); ++i) {
+    const Traffic traffic = kTraffic[i % kChannels];
+    if (traffic == Traffic::urgent || (traffic == Traffic::live && wakes_for_live()))
+      descriptors.push_back(sockets_[i].outlet.socket().descriptor());
   }
   return descriptors;
 }
@@ -130,19 +155,20 @@ void Links::receive(bool urgent) {
   realtime_to_true_ = realtime_to_true();
   backlogged_ = false;
   for (Socket& socket : sockets_) socket.receives = 0;
-  for (std::size_t set = 0; set * kChannels < sockets_.size(); ++set) {
-    if (urgent) receive_trunks(socket(set, Traffic::urgent), Traffic::urgent);
-    receive_clocks(socket(set, Traffic::clock));
-    receive_trunks(socket(set, Traffic::live), Traffic::live);
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    if (urgent) receive_trunks(socket(group, Traffic::urgent), Traffic::urgent);
+    receive_clocks(socket(group, Traffic::clock));
+    receive_trunks(socket(group, Traffic::live), Traffic::live);
   }
   plan_drain(true_now());
 }
 
-// A process that receives a torrent cannot leave it in the socket until the next tick.
+// A process that receives a torrent cannot leave it in the socket until the next tick. Where the host allows
+// only small buffers, one neighbour's burst can fill them, so it wakes for each.
 void Links::plan_drain(TrueTime now) {
   if (now - window_start_ >= kRateWindow) {
-    const auto bytes = static_cast<std::int64_t>(counts_.bytes_received - bytes_before_window_);
-    torrent_ = bytes / ((now - window_start_) / 1ms) > kTorrentBytesPerSecond / 1000;
+    const std::uint64_t bytes = counts_.bytes_received - bytes_before_window_;
+    torrent_ = bytes / ((now - window_start_) / kTorrentFills) > receive_limit_;
     window_start_ = now;
     bytes_before_window_ = counts_.bytes_received;
   }
@@ -156,7 +182,7 @@ void Links::receive_trunks(Socket& socket, Traffic traffic) {
     socket.more = counts_.bytes_received - before >= kPartBytes;
     if (socket.more) return;
     const MutableBytes space = pool_.space();
-    const std::optional<Received> received = socket.udp.receive(space);
+    const std::optional<Received> received = socket.outlet.socket().receive(space);
     if (!received) return;
     if (space.empty()) {
       ++counts_.no_memory;
@@ -179,7 +205,7 @@ bool Links::receive_more() {
 
 void Links::receive_clocks(Socket& socket) {
   for (std::size_t taken = 0; taken < kMaxReceivesAtOnce; taken += ReceiveBatch::kCount) {
-    const auto batch = clock_batch_.receive(socket.udp.descriptor());
+    const auto batch = clock_batch_.receive(socket.outlet.socket().descriptor());
     for (Received received : batch) {
       const MutableBytes space = pool_.space();
       if (space.empty()) {
@@ -285,12 +311,24 @@ void Links::hand_over(TrueTime now, const Oscillator& oscillator, Machine& machi
   urgent_.release(now, give);
 }
 
-void Links::count(const CounterSink& sink) const {
+void Links::tend(TrueTime now) {
+  for (Socket& socket : sockets_) socket.outlet.tend(now);
+}
+
+std::uint64_t Links::overflows() const {
   std::uint64_t overflows = 0;
-  for (const Socket& socket : sockets_) overflows += socket.udp.overflows();
-  sink("socket_overflows", overflows);
+  for (const Socket& socket : sockets_) overflows += socket.outlet.socket().overflows();
+  return overflows;
+}
+
+void Links::count(const CounterSink& sink) const {
+  Outlet::Counts sent;
+  for (const Socket& socket : sockets_) sent += socket.outlet.counts();
+  sink("socket_overflows", overflows());
   sink("socket_sends", counts_.sends);
-  sink("socket_sends_failed", counts_.sends_failed);
+  sink("socket_sends_failed", sent.failed);
+  sink("socket_hosts_set_apart", sent.set_apart);
+  sink("datagrams_fragmented", sent.fragmented);
   sink("socket_receives", counts_.receives);
   sink("socket_bytes_sent", counts_.bytes_sent);
   sink("socket_bytes_received", counts_.bytes_received);

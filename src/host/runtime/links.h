@@ -11,7 +11,7 @@
 #include "host/runtime/chunk_pool.h"
 #include "host/runtime/due_queue.h"
 #include "host/runtime/layout.h"
-#include "host/runtime/udp_socket.h"
+#include "host/runtime/outlet.h"
 #include "host/security/seal.h"
 
 namespace fabric::runtime {
@@ -29,6 +29,7 @@ class Links {
 
   // The sockets whose traffic must wake this process.
   std::vector<int> urgent_descriptors() const;
+  bool wakes_for_live() const { return torrent_ && receive_limit_ < kWantedBufferBytes; }
 
   // Between them these empty the sockets. `urgent` says whether any of those above is readable.
   void receive(bool urgent);
@@ -39,11 +40,13 @@ class Links {
   TrueTime urgent_due() const { return urgent_.next_due(); }
   std::uint64_t urgent_events() const { return urgent_events_; }  // arrivals and deliveries
 
+  void tend(TrueTime now);  // about once a second
+  std::uint64_t overflows() const;
   void count(const CounterSink& sink) const;
 
  private:
   struct Neighbour {
-    std::size_t set = 0;
+    std::size_t group = 0;
     std::array<Address, kChannels> addresses;
   };
   struct Arrival {
@@ -64,15 +67,18 @@ class Links {
     std::vector<std::uint8_t> message;
   };
   struct Socket {
-    UdpSocket udp;
+    Outlet outlet;
     std::unordered_map<std::uint64_t, PortId> ports;  // by the sender's Address::key
     int receives = 0;                                 // at this wake-up
     bool more = false;                                // it was not emptied
   };
 
-  Socket& socket(std::size_t set, Traffic traffic) { return sockets_[set * kChannels + index(traffic)]; }
+  using Group = std::pair<std::string, std::size_t>;  // one set of ports at one of the process's addresses
+
+  Socket& socket(std::size_t group, Traffic traffic) { return sockets_[group * kChannels + index(traffic)]; }
   static std::size_t index(Traffic traffic) { return static_cast<std::size_t>(traffic); }
 
+  void report_departures(int socket, const Oscillator& oscillator, Machine& machine);
   void plan_drain(TrueTime now);
   void receive_trunks(Socket& socket, Traffic traffic);
   bool receive_more();
@@ -86,7 +92,9 @@ class Links {
   std::string key_;
   std::vector<Neighbour> neighbours_;
   std::vector<security::Seal> seals_;  // by port, or none
-  std::vector<Socket> sockets_;
+  std::vector<Group> groups_;
+  std::vector<Socket> sockets_;  // kChannels for each group
+  std::size_t receive_limit_ = kWantedBufferBytes;
   ChunkPool pool_;
   ReceiveBatch clock_batch_;
   DueQueue<Arrival> urgent_;
@@ -101,7 +109,7 @@ class Links {
   bool torrent_ = false;
 
   struct {
-    std::uint64_t sends = 0, bytes_sent = 0, sends_failed = 0, receives = 0, bytes_received = 0;
+    std::uint64_t sends = 0, bytes_sent = 0, receives = 0, bytes_received = 0;
     std::uint64_t strangers = 0, malformed = 0, no_memory = 0, injected_losses = 0, stamps_missing = 0;
     std::uint64_t forged = 0, stale = 0;
   } counts_;

@@ -38,7 +38,7 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
       faults_(plant, self, options.seed),
       links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : ""),
-      edges_(process_.address),
+      edges_(process_, plant.dscp),
       inbox_(plant, self, faults_, mailbox_),
       network_(plant, self, layout_,
                options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
@@ -46,6 +46,7 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       watched_{{mailbox_.bell(), POLLIN, 0}},
       lull_(lull_of(plant.processes[self])),
       dice_(fresh_seed()) {
+  warn_of_absent_addresses(process_);
   watch_sockets();
 }
 
@@ -60,6 +61,18 @@ void Loop::replant(const Plant& plant) {
 void Loop::watch_sockets() {
   watched_.resize(1);
   for (const int descriptor : links_.urgent_descriptors()) watched_.push_back({descriptor, POLLIN, 0});
+}
+
+// It waits for a wake-up that comes anyway.
+void Loop::tend_sockets(TrueTime now) {
+  tend_at_ = now + 1s;
+  links_.tend(now);
+  edges_.tend(now);
+  if (buffers_.limit_is_low()) buffers_.note(now, links_.overflows() + edges_.overflows());
+  if (!edges_.sends_afar()) return;
+  const auto hosts = std::make_shared<std::vector<std::uint32_t>>();
+  aside([hosts] { *hosts = unresolved_hosts(); },
+        [this, hosts](LocalTime) { edges_.note_unresolved(std::move(*hosts)); });
 }
 
 LocalTime Loop::now() const { return oscillator_.read(true_now()); }
@@ -96,7 +109,9 @@ void Loop::apply_brake(TrueTime now) {
 TrueTime Loop::step(Machine& machine, bool urgent) {
   ++wake_ups_;
   const std::uint64_t urgent_before = links_.urgent_events();
+  const bool woke_for_live = links_.wakes_for_live();
   links_.receive(urgent);
+  if (links_.wakes_for_live() != woke_for_live) watch_sockets();
   const TrueTime woke = true_now();
   if (brake_) apply_brake(woke);
   faults_.act_out(woke, oscillator_, machine);
@@ -114,6 +129,7 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   const LocalTime wanted = std::clamp(machine.poll(polled), polled, polled + kLongestSleep);
   links_.report_departures(oscillator_, machine);
   if (!running_) return later;
+  if (later >= tend_at_) tend_sockets(later);
   if (links_.urgent_events() != urgent_before) lull_.note(woke, true_now());
   due_ = oscillator_.when(wanted);
   return std::min({due_, links_.wake_by(), std::max(links_.urgent_due(), lull_.until()), inbox_.wake_by(),
@@ -122,7 +138,7 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
 
 void Loop::plan_sleep(TrueTime wanted, Sleep& plan) {
   const TrueTime from = true_now();
-  plan.lulled = from < lull_.until();
+  plan.lulled = from < lull_.until() && !links_.wakes_for_live();
   plan.until = std::max(from, mailbox_.plan_sleep(plan.lulled ? std::min(wanted, lull_.until()) : wanted));
   plan.watched.assign(watched_.begin(), plan.lulled ? watched_.begin() + 1 : watched_.end());
 }
@@ -216,6 +232,7 @@ void Loop::count(const CounterSink& sink) const {
   sink("cpu_too_busy", pin_ ? pin_->releases() : 0);
   sink("real_time_given_up", brake_ ? brake_->uses() : 0);
   sink("turns_by_understudy", understudy_ ? understudy_->turns() : 0);
+  sink("overflows_under_low_limit", buffers_.blamed());
   links_.count(sink);
   edges_.count(sink);
   inbox_.count(sink);

@@ -12,6 +12,7 @@
 #include "host/runtime/control_network.h"
 #include "host/runtime/edges.h"
 #include "host/runtime/host_clock.h"
+#include "host/runtime/host_network.h"
 #include "host/runtime/links.h"
 #include "host/runtime/lull.h"
 #include "host/runtime/mapping.h"
@@ -59,6 +60,7 @@ class Loop final : public Io {
   void send_edges(EdgeSocket socket, std::span<const EdgeBatch> batches) override {
     edges_.send(socket, batches);
   }
+  bool edge_unsent(const EdgeAddress& to) const override { return edges_.unsent(to); }
   void leave_edge(EdgeSocket socket, bool left) override { edges_.leave(socket, left); }
   void read_edge(EdgeSocket socket) override { edges_.drain(socket, oscillator_, *machine_); }
   MutableBytes map_ring(std::size_t size) override;
@@ -87,6 +89,7 @@ class Loop final : public Io {
   void plan_sleep(TrueTime wanted, Sleep& plan);
   bool sleep(Sleep& plan);
   void watch_sockets();
+  void tend_sockets(TrueTime now);
 
   ProcessId self_;
   std::size_t process_count_;
@@ -100,6 +103,8 @@ class Loop final : public Io {
   Mailbox mailbox_;
   Links links_;
   Edges edges_;
+  BufferWatch buffers_;
+  TrueTime tend_at_;
   ControlInbox inbox_;
   ControlNetwork network_;
   std::unique_ptr<Mapping> ring_;

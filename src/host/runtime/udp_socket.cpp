@@ -1,7 +1,7 @@
 #include "host/runtime/udp_socket.h"
 
+#include <linux/filter.h>
 #include <linux/net_tstamp.h>
-#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
 #include <cstring>
@@ -20,6 +20,29 @@ constexpr std::size_t kStagger = 5 * kCacheLine;
 template <class Value>
 int set_option(int socket, int level, int name, const Value& value) {
   return setsockopt(socket, level, name, &value, sizeof value);
+}
+
+int get_option(int socket, int level, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  getsockopt(socket, level, name, &value, &size);
+  return value;
+}
+
+// Only a privileged process may go over the host's limit. The kernel doubles what it grants.
+void enlarge_buffer(int socket, int name, int forced_name) {
+  set_option(socket, SOL_SOCKET, name, kLargestBuffer);
+  if (get_option(socket, SOL_SOCKET, name) / 2 < kWantedBufferBytes)
+    set_option(socket, SOL_SOCKET, forced_name, kWantedBufferBytes);
+}
+
+int use_interface(int socket, const std::string& name) {
+  return name.empty() ? 0 : setsockopt(socket, SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size());
+}
+
+Descriptor open_udp() {
+  return Descriptor(
+      checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot open a socket"));
 }
 
 template <class Value>
@@ -103,95 +126,105 @@ std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
   return {received_.data(), count};
 }
 
-UdpSocket::UdpSocket(const Address& address)
-    : socket_(
-          checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot open a socket")) {
+UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool twin)
+    : socket_(open_udp()), options_(options) {
   const int number = socket_.get();
-  set_option(number, SOL_SOCKET, SO_RCVBUF, kLargestBuffer);
-  set_option(number, SOL_SOCKET, SO_SNDBUF, kLargestBuffer);
+  enlarge_buffer(number, SO_RCVBUF, SO_RCVBUFFORCE);
+  enlarge_buffer(number, SO_SNDBUF, SO_SNDBUFFORCE);
   const int stamps = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
   checked(set_option(number, SOL_SOCKET, SO_TIMESTAMPING, stamps), "the kernel gives no packet timestamps");
   offload_ = set_option(number, SOL_UDP, UDP_SEGMENT, 0) == 0;
   // A datagram that may be fragmented draws its identifier from a counter that all senders share.
   set_option(number, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  set_option(number, IPPROTO_IP, IP_TOS, options.dscp << 2);
+  set_option(number, IPPROTO_IP, IP_MULTICAST_TTL,
+             kMulticastHops);  // it leaves by the interface of `address`
+  checked(use_interface(number, options.interface), "cannot use the interface " + options.interface);
+  if (options.may_be_absent) set_option(number, IPPROTO_IP, IP_FREEBIND, 1);
+  if (options.reports_drops) {
+    set_option(number, IPPROTO_IP, IP_RECVERR, 1);
+    set_option(number, SOL_SOCKET, SO_RCVBUF, 0);  // nobody reads the errors that this queues
+  }
 
+  if (twin) set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
   if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
   checked(bind(number, address.generic(), sizeof(sockaddr_in)),
           "cannot listen on UDP port " + address.text());
 }
 
-void UdpSocket::join(const Address& group, const Address& interface, const std::optional<Address>& source) {
+// The port is shared only once it is bound, so a second copy of the process is still refused it. A first twin
+// forms the group, whose filter then gives all that arrives to the oldest member.
+void UdpSocket::expect_twins() {
+  set_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  const UdpSocket first = twin();
+  sock_filter oldest = BPF_STMT(BPF_RET | BPF_K, 0);
+  if (set_option(socket_.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{1, &oldest}) != 0)
+    set_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 0);
+}
+
+int UdpSocket::join(const Address& group, const Address& interface, const std::optional<Address>& source) {
   const int number = socket_.get();
   const in_addr name = group.raw().sin_addr;
   const in_addr own = interface.raw().sin_addr;
   set_option(number, IPPROTO_IP, IP_MULTICAST_ALL, 0);  // or it hears what others join on any interface
-  checked(source ? set_option(number, IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP,
-                              ip_mreq_source{name, own, source->raw().sin_addr})
-                 : set_option(number, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{name, own}),
-          "cannot join " + group.text());
+  const int result = source ? set_option(number, IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP,
+                                         ip_mreq_source{name, own, source->raw().sin_addr})
+                            : set_option(number, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{name, own});
+  return result == 0 ? 0 : errno;
 }
 
-void UdpSocket::send_multicast_from(const Address& interface) {
-  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_IF, interface.raw().sin_addr);
-  set_option(socket_.get(), IPPROTO_IP, IP_MULTICAST_TTL, kMulticastHops);
-}
-
-std::uint16_t UdpSocket::port() const {
+Address UdpSocket::address() const {
   sockaddr_in own{};
   socklen_t size = sizeof own;
   getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&own), &size);
-  return ntohs(own.sin_port);
+  return Address(own);
 }
 
 void UdpSocket::receive_batches() { set_option(socket_.get(), SOL_UDP, UDP_GRO, 1); }
 
-bool UdpSocket::send_one(const Address& to, Bytes datagram) {
-  while (sendto(socket_.get(), datagram.data(), datagram.size(), 0, to.generic(), sizeof(sockaddr_in)) < 0) {
-    if (errno != EMSGSIZE || std::exchange(fragments_, true)) return false;
-    set_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
-  }
-  return true;
+void UdpSocket::allow_fragments() {
+  set_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
 }
 
-bool UdpSocket::send(const Address& to, Datagrams datagrams) {
-  const auto [bytes, segment] = datagrams;
-  if (segment == 0 || bytes.size() <= segment) return send_one(to, bytes);
-  if (offload_) {
+int UdpSocket::offer(const Address& to, Datagrams& datagrams) {
+  Bytes& rest = datagrams.bytes;
+  const std::size_t segment = datagrams.segment == 0 ? rest.size() : datagrams.segment;
+  if (offload_ && rest.size() > segment) {
     SendHeader header;
     const msghdr message = header.prepare(to, datagrams);
-    if (sendmsg(socket_.get(), &message, 0) >= 0) return true;
+    if (sendmsg(socket_.get(), &message, 0) >= 0) return 0;
     // These say that this route cannot segment: no checksum offload, or a smaller MTU.
-    if (errno != EIO && errno != EINVAL && errno != EMSGSIZE) return false;
+    if (errno != EIO && errno != EINVAL && errno != EMSGSIZE) return errno;
   }
-  bool all = true;
-  for (std::size_t at = 0; at < bytes.size(); at += segment) {
-    all &= send_one(to, bytes.subspan(at, std::min(segment, bytes.size() - at)));
-  }
-  return all;
+  do {
+    const std::size_t size = std::min(segment, rest.size());
+    if (sendto(socket_.get(), rest.data(), size, 0, to.generic(), sizeof(sockaddr_in)) < 0) return errno;
+    rest = rest.subspan(size);
+  } while (!rest.empty());
+  return 0;
 }
 
-// The kernel stops at a batch that it will not take, which is then tried alone.
-std::size_t UdpSocket::send(std::span<const Outgoing> batches) {
+std::size_t UdpSocket::offer(std::span<const Outgoing> batches) {
   constexpr std::size_t kAtOnce = 64;
   std::array<SendHeader, kAtOnce> headers;
   std::array<mmsghdr, kAtOnce> messages;
-  std::size_t failed = 0;
-  while (!batches.empty()) {
-    const std::size_t count = std::min(batches.size(), kAtOnce);
+  std::size_t taken = 0;
+  while (offload_ && taken < batches.size()) {
+    const std::size_t count = std::min(batches.size() - taken, kAtOnce);
     for (std::size_t i = 0; i < count; ++i)
-      messages[i] = {headers[i].prepare(batches[i].to, batches[i].datagrams)};
-    const std::size_t sent = offload_ ? std::max(0, sendmmsg(socket_.get(), messages.data(), count, 0)) : 0;
-    if (sent < count && !send(batches[sent].to, batches[sent].datagrams)) ++failed;
-    batches = batches.subspan(std::min(sent + 1, count));
+      messages[i] = {headers[i].prepare(batches[taken + i].to, batches[taken + i].datagrams)};
+    const std::size_t sent = std::max(0, sendmmsg(socket_.get(), messages.data(), count, 0));
+    taken += sent;
+    if (sent < count) break;
   }
-  return failed;
+  return taken;
 }
 
-bool UdpSocket::send_stamped(const Address& to, Bytes datagram) {
+int UdpSocket::offer_stamped(const Address& to, Bytes datagram) {
   SendHeader header;
   const msghdr message =
       header.prepare(to, datagram, SOL_SOCKET, SO_TIMESTAMPING, std::uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
-  return sendmsg(socket_.get(), &message, 0) >= 0;
+  return sendmsg(socket_.get(), &message, 0) >= 0 ? 0 : errno;
 }
 
 std::optional<Received> UdpSocket::receive(MutableBytes buffer) {
@@ -202,11 +235,21 @@ std::optional<Received> UdpSocket::receive(MutableBytes buffer) {
   return header.read(message, size);
 }
 
-std::uint64_t UdpSocket::overflows() const {
+std::uint32_t UdpSocket::memory(int figure) const {
   std::uint32_t figures[SK_MEMINFO_VARS] = {};
   socklen_t size = sizeof figures;
   getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, figures, &size);
-  return figures[SK_MEMINFO_DROPS];
+  return figures[figure];
+}
+
+// Only a connected socket can be asked. Connecting sends nothing.
+std::size_t UdpSocket::path_mtu(const Address& to) const {
+  const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const Address from(address().host_text(), 0);
+  const bool routed = use_interface(probe.get(), options_.interface) == 0 &&
+                      bind(probe.get(), from.generic(), sizeof(sockaddr_in)) == 0 &&
+                      connect(probe.get(), to.generic(), sizeof(sockaddr_in)) == 0;
+  return routed ? get_option(probe.get(), IPPROTO_IP, IP_MTU) : 0;
 }
 
 }  // namespace fabric::runtime

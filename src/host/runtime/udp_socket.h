@@ -1,6 +1,7 @@
 // A UDP socket that never blocks, with segmentation offload and kernel timestamps.
 #pragma once
 
+#include <linux/sock_diag.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -59,40 +60,65 @@ struct Outgoing {
   Datagrams datagrams;
 };
 
+// What the host should let a socket hold: 30 ms of one 1080p25 flow.
+inline constexpr int kWantedBufferBytes = 4 << 20;
+
+struct SocketOptions {
+  std::string interface;  // that it must use, if any
+  std::uint32_t dscp = 0;
+  bool may_be_absent = false;  // the host need not have the address yet
+  bool reports_drops = false;  // a send fails if the interface's queue is full, or an ICMP error came lately
+};
+
 class UdpSocket {
  public:
   // Throws if the address cannot be had.
-  explicit UdpSocket(const Address& address);
+  explicit UdpSocket(const Address& address, const SocketOptions& options = {})
+      : UdpSocket(address, options, false) {}
+
+  // Another that sends from the same address and port, with a buffer of its own. It receives nothing.
+  // Throws if there can be none. `expect_twins` must come first.
+  UdpSocket twin() const { return {address(), options_, true}; }
+  void expect_twins();
 
   int descriptor() const { return socket_.get(); }
+  Address address() const;
+  std::uint16_t port() const { return ntohs(address().raw().sin_port); }
 
-  std::uint16_t port() const;
-
-  void join(const Address& group, const Address& interface, const std::optional<Address>& source);
-  void send_multicast_from(const Address& interface);
+  // Returns errno, or 0.
+  int join(const Address& group, const Address& interface, const std::optional<Address>& source);
 
   // Asks for batches to be received whole (GRO).
   void receive_batches();
   void send_without_offload() { offload_ = false; }
+  void allow_fragments();
 
-  // These return whether the kernel took everything.
-  bool send(const Address& to, Datagrams datagrams);
-  bool send_stamped(const Address& to, Bytes datagram);  // it returns on the error queue, with its stamp
+  // These return errno, or 0 if the kernel took everything. `datagrams` is left with what it did not take.
+  int offer(const Address& to, Datagrams& datagrams);
+  int offer_stamped(const Address& to, Bytes datagram);  // it returns on the error queue, with its stamp
 
-  // In few calls. Returns how many of them the kernel did not take whole.
-  std::size_t send(std::span<const Outgoing> batches);
+  // In few calls. Returns how many the kernel took before it refused one.
+  std::size_t offer(std::span<const Outgoing> batches);
+
+  bool send(const Address& to, Datagrams datagrams) { return offer(to, datagrams) == 0; }
 
   std::optional<Received> receive(MutableBytes buffer);
 
   // Datagrams or whole batches that found the receive buffer full.
-  std::uint64_t overflows() const;
+  std::uint64_t overflows() const { return memory(SK_MEMINFO_DROPS); }
+  std::size_t unsent_bytes() const { return memory(SK_MEMINFO_WMEM_ALLOC); }
+  std::size_t receive_limit() const { return memory(SK_MEMINFO_RCVBUF) / 2; }  // as net.core.rmem_max counts
+
+  // Of the host's route to `to`, or 0 if it has none.
+  std::size_t path_mtu(const Address& to) const;
 
  private:
-  bool send_one(const Address& to, Bytes datagram);
+  UdpSocket(const Address& address, const SocketOptions& options, bool twin);
+  std::uint32_t memory(int figure) const;
 
   Descriptor socket_;
+  SocketOptions options_;
   bool offload_ = false;
-  bool fragments_ = false;
 };
 
 }  // namespace fabric::runtime

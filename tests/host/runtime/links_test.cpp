@@ -109,7 +109,7 @@ TEST_F(TwoRouters, AnEdgeThatIsLeftIsReadOnlyWhenAsked) {
 
 TEST(EdgeSockets, OneDeliveryReadsThemAll) {
   constexpr int kSockets = 300;
-  Edges edges("127.0.0.1");
+  Edges edges({}, {});
   for (int i = 0; i < kSockets; ++i) {
     const EdgeSocket socket = edges.listen({"127.0.0.1", 0});
     edges.send(socket, {.port = edges.port(socket)}, {bytes_of("packet")});
@@ -170,7 +170,7 @@ TEST_F(Bench, PlainSendsGiveTheSameDatagramsAsOffload) {
 
 TEST(ManyBatches, OneThatTheKernelRefusesCostsNoOther) {
   UdpSocket receiver({"127.0.0.1", 0});
-  UdpSocket sender({"127.0.0.1", 0});
+  Outlet sender({"127.0.0.1", 0}, {});
   std::vector<std::string> texts(100);
   std::vector<Outgoing> batches;
   std::vector<std::string> wanted;
@@ -180,21 +180,30 @@ TEST(ManyBatches, OneThatTheKernelRefusesCostsNoOther) {
     batches.push_back({{"127.0.0.1", refused ? std::uint16_t{0} : receiver.port()}, {bytes_of(texts[i]), 3}});
     if (!refused) wanted.insert(wanted.end(), {texts[i].substr(0, 3), "end"});
   }
-  EXPECT_EQ(sender.send(batches), 4);
+  sender.send(batches);
+  EXPECT_EQ(sender.counts().failed, 4);
   EXPECT_EQ(first_heard(receiver, wanted.size()), wanted);
 }
 
-TEST(ManyBatches, DatagramsOverTheMtuLeaveInFragments) {
+TEST(ManyBatches, DatagramsOverTheMtuLeaveInFragmentsAndAreCounted) {
   std::jthread([] {  // only this thread changes its network
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network of its own needs root";
     ASSERT_EQ(std::system("ip link set lo up mtu 1280"), 0);
     UdpSocket receiver({"127.0.0.1", 0});
-    UdpSocket sender({"127.0.0.1", 0});
+    Outlet sender({"127.0.0.1", 0}, {});
     const std::string packet(1400, 'x');
     const std::string two = packet + packet;
     const Outgoing batch{{"127.0.0.1", receiver.port()}, {bytes_of(two), packet.size()}};
-    EXPECT_EQ(sender.send(std::vector{batch, batch}), 0);
+    sender.send(std::vector{batch, batch});
     EXPECT_EQ(first_heard(receiver, 4), std::vector(4, packet));
+    EXPECT_EQ(sender.counts().failed, 0);
+    EXPECT_EQ(sender.counts().fragmented, 4);
+
+    ASSERT_EQ(std::system("ip link set lo mtu 1500"), 0);
+    sender.tend(true_now());
+    sender.send(std::vector{batch});
+    EXPECT_EQ(first_heard(receiver, 2), std::vector(2, packet));
+    EXPECT_EQ(sender.counts().fragmented, 4);
   })
       .join();
 }

@@ -1,0 +1,62 @@
+#include "host/runtime/host_network.h"
+
+#include <net/if_arp.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+#include <limits>
+
+#include "plant/networks.h"
+
+namespace fabric::runtime {
+
+SocketOptions options_at(const Process& process, const std::string& address, std::uint32_t dscp) {
+  const auto has_it = [&](const std::optional<Interface>& own) { return own && own->address == address; };
+  return {.interface = interface_at(process, address).name,
+          .dscp = dscp,
+          .may_be_absent = address != process.address && std::ranges::any_of(process.interfaces, has_it)};
+}
+
+void warn_of_absent_addresses(const Process& process) {
+  for (const std::optional<Interface>& own : process.interfaces) {
+    try {
+      if (own) const UdpSocket probe(Address(own->address, 0));
+    } catch (const std::system_error&) {
+      spdlog::warn("this host does not have the address {}, so that plane is down until it does",
+                   own->address);
+    }
+  }
+}
+
+std::vector<std::uint32_t> unresolved_hosts() {
+  std::vector<std::uint32_t> hosts;
+  std::ifstream table("/proc/thread-self/net/arp");
+  std::string address;
+  unsigned type = 0;
+  unsigned flags = 0;
+  // The first line names the columns.
+  while (table.ignore(std::numeric_limits<std::streamsize>::max(), '\n') >> address >> std::hex >> type >>
+         flags) {
+    if ((flags & ATF_COM) == 0) hosts.push_back(Address(address, 0).host());
+  }
+  std::ranges::sort(hosts);
+  return hosts;
+}
+
+std::string low_buffer_limit() {
+  const std::size_t limit = UdpSocket(Address("127.0.0.1", 0), {.may_be_absent = true}).receive_limit();
+  if (limit >= kWantedBufferBytes) return {};
+  return fmt::format(
+      "net.core.rmem_max lets a socket hold only {0} KiB: run `sysctl -w net.core.rmem_max={1} "
+      "net.core.wmem_max={1}`, and restart",
+      limit >> 10, kWantedBufferBytes);
+}
+
+void BufferWatch::note(TrueTime now, std::uint64_t overflows) {
+  if (std::exchange(blamed_, overflows) == overflows || now < quiet_until_) return;
+  quiet_until_ = now + 60s;
+  spdlog::warn("media is being lost because {}", cause_);
+}
+
+}  // namespace fabric::runtime

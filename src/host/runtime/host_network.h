@@ -1,0 +1,35 @@
+// What the host's network offers a process: its interfaces, its neighbours and its limit on buffers.
+#pragma once
+
+#include "host/runtime/udp_socket.h"
+#include "plant/plant.h"
+
+namespace fabric::runtime {
+
+// For a socket at `address`. A plane's own address may come and go with its cable, and the process must
+// start on the other plane alone.
+SocketOptions options_at(const Process& process, const std::string& address, std::uint32_t dscp);
+
+// Logs each plane whose address the host does not have.
+void warn_of_absent_addresses(const Process& process);
+
+// The hosts on this one's networks that have not answered ARP, as Address::host gives them. Sorted.
+std::vector<std::uint32_t> unresolved_hosts();
+
+// Names the cause and its remedy if this process's sockets hold less than kWantedBufferBytes, or is empty.
+std::string low_buffer_limit();
+
+// Tells apart, and logs, the overflows for which that limit is to blame.
+class BufferWatch {
+ public:
+  bool limit_is_low() const { return !cause_.empty(); }
+  void note(TrueTime now, std::uint64_t overflows);  // all that there have been
+  std::uint64_t blamed() const { return blamed_; }
+
+ private:
+  std::string cause_ = low_buffer_limit();
+  std::uint64_t blamed_ = 0;
+  TrueTime quiet_until_;
+};
+
+}  // namespace fabric::runtime
