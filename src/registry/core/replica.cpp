@@ -26,7 +26,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
               .transit{own_plant, paths},
               .evidence{own_plant, io.random(), now},
               .state = State(),
-              .reservations{own_plant, paths, context.state},
+              .reservations{own_plant, paths, context.state, context.evidence},
               .now = now},
       chronicle(own_plant, self, paths),
       heartbeat_(plant, self, io, now) {

@@ -44,6 +44,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
     check_history(from);
     mender_.on_report();
+    if (in_service_) context.reservations.on_report(report);
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
   } else {
     ++context.counts.stale_reports;

@@ -3,17 +3,23 @@
 #include <boost/iterator/function_output_iterator.hpp>
 #include <numeric>
 
+#include "control/codec.h"
+#include "control/timing.h"
+
 namespace fabric::registry {
 
-Reservations::Reservations(const Plant& plant, const Paths& paths, const State& state)
+Reservations::Reservations(const Plant& plant, const Paths& paths, const State& state,
+                           const Evidence& evidence)
     : plant_(plant),
       state_(state),
+      evidence_(evidence),
       flooded_(paths),
       paths_(plant),
       admission_(plant, paths_),
       claims_(plant.destinations.size()),
       next_cut_(plant.destinations.size(), PlantTime::max()),
-      is_touched_(plant.destinations.size()) {}
+      is_touched_(plant.destinations.size()),
+      silent_(plant.processes.size()) {}
 
 void Reservations::release_removed(const Plant& next) {
   for (DestinationId id = 0; id < claims_.size(); ++id) {
@@ -28,6 +34,7 @@ void Reservations::replant() {
   claims_.resize(plant_.destinations.size());
   next_cut_.resize(plant_.destinations.size(), PlantTime::max());
   is_touched_.resize(plant_.destinations.size());
+  silent_.resize(plant_.processes.size());
 }
 
 // A router floods that it is drained only once it has heard so. No take may count on it meanwhile.
@@ -41,6 +48,22 @@ void Reservations::follow_paths() {
   for (LinkId id = 0; id < plant_.links.size(); ++id)
     paths_.set_link_up(
         id, flooded_.carries_media(id) && !drained(plant_.links[id].a) && !drained(plant_.links[id].b));
+}
+
+void Reservations::follow_silences() {
+  if (evidence_.clock().now() < next_listen_) return;
+  next_listen_ = evidence_.clock().now() + timing::kSettlePeriod;
+  for (ProcessId id = 0; id < silent_.size(); ++id) {
+    const bool silent = evidence_.silent_for(id, timing::kContact);
+    if (silent != silent_[id]) touch(plant_.processes[id].destinations);
+    silent_[id] = silent;
+  }
+}
+
+void Reservations::on_report(const pb::Report& report) {
+  for (const pb::Observation& seen : report.observations()) {
+    if (seen.destination() < claims_.size()) touch(seen.destination());
+  }
 }
 
 void Reservations::touch(const std::vector<DestinationId>& destinations) {
@@ -72,6 +95,7 @@ void Reservations::finish(PlantTime now, std::size_t spared) {
 bool Reservations::catch_up(PlantTime now) {
   constexpr int kAtOnce = 24;
   follow_paths();
+  follow_silences();
   if (std::exchange(all_touched_, false)) {
     touched_.resize(claims_.size());
     std::iota(touched_.begin(), touched_.end(), 0);
@@ -110,11 +134,15 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
     if (next_cut != PlantTime::max()) cuts_.emplace(next_cut, destination);
   }
 
+  const auto& reported = evidence_.observation(destination)->active;
+  const bool heard = !silent_[plant_.destinations[destination].node];
+  const auto plays = [&](FlowId flow) {
+    return heard && std::ranges::count(playing, flow) != 0 && std::ranges::count(reported, flow) != 0;
+  };
   Claims claims;
   const auto claim = [&](const Flows& flows) {
     for (FlowId flow : flows) {
-      if (is_flow(flow))
-        claims.emplace_back(flow, std::ranges::count(playing, flow) ? Use::playing : Use::planned);
+      if (is_flow(flow)) claims.emplace_back(flow, plays(flow) ? Use::playing : Use::planned);
     }
   };
   claim(timeline.base);

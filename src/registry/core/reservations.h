@@ -5,15 +5,18 @@
 #include <set>
 
 #include "registry/admission/admission.h"
+#include "registry/core/evidence.h"
 #include "registry/core/state.h"
 
 namespace fabric::registry {
 
 // Every flow on a timeline takes capacity, until a later take is known to have replaced it. A flow counts as
-// playing, and so as near at hand for the next take, from its frame until a take is asked to replace it.
+// playing, and so as near at hand for the next take, from its node's report of it until a take is asked to
+// replace it, and only while that node is heard: one that is cut off may never have joined it, or may have
+// restarted.
 class Reservations {
  public:
-  Reservations(const Plant& plant, const Paths& paths, const State& state);
+  Reservations(const Plant& plant, const Paths& paths, const State& state, const Evidence& evidence);
 
   // Before the plant becomes `next`, and then after.
   void release_removed(const Plant& next);
@@ -21,6 +24,7 @@ class Reservations {
 
   void touch(const std::vector<DestinationId>& destinations);
   void touch_all();
+  void on_report(const pb::Report& report);  // that the evidence has taken in
 
   // Takes over a flow that was reserved as planned. It is released unless the timeline now has it.
   void adopt(DestinationId destination, FlowId flow);
@@ -47,11 +51,13 @@ class Reservations {
   };
 
   void follow_paths();
+  void follow_silences();
   void touch(DestinationId destination);
   void recount(DestinationId destination, PlantTime now);
 
   const Plant& plant_;
   const State& state_;
+  const Evidence& evidence_;
   const Paths& flooded_;
   Paths paths_;  // the same, less the routers that the log has drained
   std::optional<std::pair<std::uint64_t, Revision>> followed_;  // the version of both
@@ -62,6 +68,8 @@ class Reservations {
   std::deque<DestinationId> touched_;
   std::vector<bool> is_touched_;
   std::vector<Change> changes_;  // from recount, for admission
+  std::vector<bool> silent_;     // by process
+  SteadyTime next_listen_;
   bool all_touched_ = false;
 };
 
