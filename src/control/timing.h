@@ -28,7 +28,10 @@ inline constexpr std::size_t kMostHinted =
 inline constexpr Nanos kCheckPerRoute = 5us;  // the leader's checks of such a salvo, which no fetch overlaps
 inline constexpr Nanos kHintWait = 100ms;     // a hinted destination writes no frame early for this long
 inline constexpr Nanos kHintLife = 500ms;
-inline constexpr Nanos kPrefetch = 300ms;  // a scheduled take's flows are joined this early
+
+// How long before its frame a take's flows are joined: the round trip to the farthest source that the link
+// offset admits, and time for a big salvo's backfill.
+constexpr Nanos prefetch(Nanos link_offset) { return std::max<Nanos>(300ms, 2 * link_offset + 200ms); }
 
 // Takes that miss.
 inline constexpr Nanos kMissRepeat = 25ms;

@@ -20,9 +20,11 @@ std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
 }  // namespace
 
 // A packet is past every due time one frame short of the backlog time, even if it came here with no delay.
-Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now)
+Forwarder::Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
+                     LocalTime now)
     : fanouts_(Streams(plant).count()),
       backlog_(backlog_time(plant) - frame_period(plant.house_rate) * 3 / 4),
+      paths_(paths),
       trunks_(trunks),
       joins_(joins),
       plant_(&plant),
@@ -186,7 +188,7 @@ void Forwarder::set_quota(StreamId stream, std::uint16_t packets) {
 void Forwarder::expire(LocalTime now) {
   constexpr std::uint64_t kSparePackets = 4096;
   relays_ ? backlog_.expire(now, largest_quota_ + kSparePackets) : backlog_.expire(now);
-  for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > retention_;
+  for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > longest_round_trip();
        joined_early_.pop_front())
     leave_if_unwanted(joined_early_.front().second);
 }
@@ -203,7 +205,8 @@ void Forwarder::drop_subscriptions(PortId port) {
 std::optional<std::uint16_t> Forwarder::resume(LocalTime now, StreamId stream) {
   if (!relays_) return std::nullopt;
   // What was asked of the old path may not have come, and now never will.
-  const auto unanswered = now - asked_[stream].at < retention_ ? asked_[stream].range : std::nullopt;
+  const auto unanswered =
+      now - asked_[stream].at < longest_round_trip() ? asked_[stream].range : std::nullopt;
   await(now, stream, fanouts_[stream].ports);
   const auto next = backlog_.next_sequence(fanouts_[stream].chain);
   return unanswered && (!next || wrapped_lead(unanswered->first, *next) < 0) ? unanswered->first : next;
@@ -237,6 +240,8 @@ bool Forwarder::serve(LocalTime now) {
 void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
   const Backlog::Found found = backlog_.find(fanouts_[request.stream].chain, request.range);
   for (const Bytes packet : found.packets) trunks_.backlog(port).add(request.stream, packet);
+  // An earlier join's answer may have come only in part, and nothing shows that its end is missing.
+  if (relays_ && request.range.count == 0) asked_[request.stream].ports |= port_bit(port);
   if (relays_ && found.missing) ask_upstream(now, port_bit(port), request.stream, *found.missing);
   ++requests_answered_;
 }
@@ -244,7 +249,8 @@ void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
 void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range) {
   Asked& asked = asked_[stream];
   // A join's answer may be a whole round trip away. A repair is worth repeating sooner, since it may be lost.
-  const bool recent = asked.range && now - asked.at < (range.count == 0 ? retention_ : kSameRequest);
+  const bool recent =
+      asked.range && (range.count == 0 ? may_yet_come(now, stream) : now - asked.at < kSameRequest);
   const PacketRange before = asked.range.value_or(range);
   if (recent && before.covers(range)) {
     asked.ports |= waiting;
@@ -258,7 +264,15 @@ void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, P
 
 void Forwarder::await(LocalTime now, StreamId stream, PortMask ports) {
   Asked& asked = asked_[stream];
-  asked = {.ports = (now - asked.at < retention_ ? asked.ports : 0) | ports, .at = now};
+  const bool others_wait = (asked.ports & fanouts_[stream].ports & ~ports) != 0 && may_yet_come(now, stream);
+  asked = {.ports = (others_wait ? asked.ports : 0) | ports, .at = now};
+}
+
+// A request may go all the way to the source, and wait its turn on a busy link for the backlog time.
+bool Forwarder::may_yet_come(LocalTime now, StreamId stream) const {
+  const Nanos on_the_way = now - asked_[stream].at - retention_;
+  return on_the_way < 0ns ||
+         on_the_way < round_trip(*plant_, paths_.path(self_, streams_.flow(stream), streams_.plane(stream)));
 }
 
 void Forwarder::count(const CounterSink& sink) const {

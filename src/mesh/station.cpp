@@ -23,7 +23,7 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       trunks_(plant, self, io, now),
       link_states_(plant, self, paths_, trunks_, now),
       joins_(plant, self, paths_, trunks_),
-      forwarder_(plant, self, trunks_, joins_, now),
+      forwarder_(plant, self, paths_, trunks_, joins_, now),
       beat_(plant.tick),
       tick_(tick_of(plant, self)),
       next_tick_(now + Nanos(io.random() % tick_.count())),

@@ -131,6 +131,13 @@ Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path) 
   return transit;
 }
 
+Nanos round_trip(const Plant& plant, std::span<const Port> path) {
+  Nanos time{0};
+  for (const Port& port : path)
+    time += worst_delay(inbound(plant, port)) + worst_delay(outbound(plant, port));
+  return time;
+}
+
 Nanos backlog_time(const Plant& plant) {
   Nanos offset{0};
   Rate slowest = plant.house_rate;

@@ -37,6 +37,9 @@ inline Nanos worst_delay(const Impairment& way) { return way.steady_delay() + wa
 // flow's lag, a tick at the sender, and each link's worst delay and a tick.
 Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path);
 
+// There and back over `path`, with each link at its worst.
+Nanos round_trip(const Plant& plant, std::span<const Port> path);
+
 // How much of each flow's past is kept: the largest link offset and two frames. Visits every destination.
 Nanos backlog_time(const Plant& plant);
 

@@ -21,7 +21,7 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
       spec_(spec),
       media_(media),
       counts_(counts),
-      prefetch_frames_(timing::kPrefetch / frame_period(spec.rate) + 1) {}
+      prefetch_frames_(timing::prefetch(spec.link_offset) / frame_period(spec.rate) + 1) {}
 
 void Crosspoint::update(Timeline timeline) {
   if (timeline.revision <= timeline_.revision) return accept_vouching(timeline);

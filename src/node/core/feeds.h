@@ -61,7 +61,9 @@ class Feeds {
     PacketNumber whole_to;                 // unless gapless: every packet up to here has come, or is past use
     std::array<std::uint32_t, 2> holds{};  // by plane
     PlantTime joined_at;
-    PlantTime quiet_until;  // an answer may be on its way
+    PlantTime quiet_until;  // a join's answer may be on its way
+    PlantTime ask_again_at;
+    PacketNumber asked_to;  // in repairs
     Nanos useful_for{0};    // a packet older than this is past every holder's due time
     Nanos transit{0};       // of live packets, on the slower plane
     Nanos round_trip{0};    // to the source, on the faster plane
@@ -78,7 +80,7 @@ class Feeds {
   void start_on_clock(PlantTime now);
   PlantTime check(std::size_t index, PlantTime now);
   PlantTime check_gaps(std::size_t index, PlantTime now);
-  void request_missing(std::size_t index, PacketNumber end);
+  void request_missing(std::size_t index, PacketNumber next, PacketNumber end);
 
   std::deque<FeedShelf> shelves_;
   Table<std::uint32_t> index_;  // by flow, into the next three

@@ -8,7 +8,7 @@ namespace fabric {
 namespace {
 
 constexpr Nanos kHopAllowance = 250us;  // for a join or its answer to pass one process
-constexpr Nanos kJoinRetryTime = 1s;    // after this, hellos keep a silent flow's join alive
+constexpr Nanos kJoinRetryTime = 1s;    // past a round trip; then hellos keep a silent flow's join alive
 constexpr Nanos kPlaneSilence = 100ms;
 constexpr int kMaxGapsAsked = 8;
 
@@ -47,31 +47,30 @@ void Feeds::start_on_clock(PlantTime now) {
     held.wanted_from = held.whole_to = held.cadence.next_after(now);
     lines_[index].feed.keep_near(held.whole_to);
     held.joined_at = check_at_[index] = now;
-    held.quiet_until = {};
+    held.quiet_until = held.ask_again_at = {};
   }
 }
 
 void Feeds::measure_paths(std::size_t index) {
   Held& held = held_[index];
   held.transit = 0ns;
-  held.round_trip = retention_;
+  std::optional<Nanos> fastest;
   lines_[index].planes_meet = false;
   std::vector<ProcessId> passed;
   for (const Plane plane : kPlanes) {
     const std::vector<Port> path = paths_.path(self_, held.flow, plane);
     if (path.empty() || held.holds[static_cast<int>(plane)] == 0) continue;
-    Nanos round_trip{0};
     for (const Port& port : path) {
       const bool shared = std::ranges::count(passed, port.peer) != 0;
       lines_[index].planes_meet |= shared && plant_->processes[port.peer].role == Role::router;
       passed.push_back(port.peer);
-      round_trip +=
-          worst_delay(inbound(*plant_, port)) + worst_delay(outbound(*plant_, port)) + kHopAllowance;
     }
-    held.round_trip = std::min(held.round_trip, round_trip);
+    const Nanos trip = round_trip(*plant_, path) + kHopAllowance * std::ssize(path);
+    fastest = std::min(fastest.value_or(trip), trip);
     held.transit =
         std::max(held.transit, live_transit(*plant_, held.flow, path) - plant_->flows[held.flow].lag);
   }
+  held.round_trip = fastest.value_or(retention_);
   lines_[index].overdue_after = held.cadence.delay() + held.transit;
 }
 
@@ -112,8 +111,9 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
     return overdue_at;
   }
 
-  const bool flowing = cadence.send_time(line.feed.newest() + 1) + retention_ > now;
-  if (is_local(held.flow) || !(flowing || now - held.joined_at < kJoinRetryTime)) return now + kShortestRetry;
+  const bool flowing = cadence.send_time(line.feed.newest() + 1) + held.transit + retention_ > now;
+  const bool joining = now - held.joined_at < held.round_trip + kJoinRetryTime;
+  if (is_local(held.flow) || !(flowing || joining)) return now + kShortestRetry;
   if (now < held.quiet_until) return held.quiet_until;
 
   // A packet is lost once every working plane has passed it, or it is overdue on the slower one.
@@ -124,14 +124,20 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   const PacketNumber lost_to = std::max(passed, cadence.next_after(now - held.transit));
   if (held.whole_to >= lost_to) return now;
   if (repair_budget_ <= 0) return now + kShortestRetry;
-  if (!SABOTAGED("no-repair")) request_missing(index, lost_to);
-  return held.quiet_until = now + std::max(kShortestRetry, held.round_trip / 2);
+
+  // Only what has been asked for waits for its answer: a later loss may be mended by the nearest router.
+  const bool again = now >= held.ask_again_at;
+  if (again) held.ask_again_at = now + std::max(kShortestRetry, held.round_trip / 2);
+  PacketNumber first = again ? held.whole_to : std::max(held.whole_to, held.asked_to);
+  while (first < lost_to && line.feed.has(first)) ++first;
+  if (!SABOTAGED("no-repair")) request_missing(index, first, lost_to);
+  held.asked_to = lost_to;
+  return held.quiet_until = now + kShortestRetry;
 }
 
-void Feeds::request_missing(std::size_t index, PacketNumber end) {
+void Feeds::request_missing(std::size_t index, PacketNumber next, PacketNumber end) {
   const Feed& feed = lines_[index].feed;
   const Held& held = held_[index];
-  PacketNumber next = held.whole_to;
   for (int gap = 1; next < end; ++gap) {
     const PacketNumber first = next;
     while (next < end && (gap == kMaxGapsAsked || !feed.has(next))) ++next;

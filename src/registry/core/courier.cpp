@@ -156,7 +156,8 @@ const Settings::OfNode& Courier::settings_of(ProcessId node) const {
 bool Courier::is_late(DestinationId destination, const Take& take) const {
   if (SABOTAGED("lone-push") || SABOTAGED("always-vouch")) return false;
   if (take.named_by > unseen_through_) return late_.contains(take.named_by);
-  return due_at(context_.plant.destinations[destination], take.frame) < unseen_safe_from_;
+  const Destination& spec = context_.plant.destinations[destination];
+  return due_at(spec, take.frame) < resumed_at_ + timing::prefetch(spec.link_offset);
 }
 
 void Courier::offer_edition(ProcessId to) {
@@ -175,7 +176,7 @@ void Courier::probe(ProcessId node) {
 void Courier::resume() {
   late_.clear();
   unseen_through_ = context_.state.revision();
-  unseen_safe_from_ = context_.time() + timing::kPrefetch;
+  resumed_at_ = context_.time();
   for (ProcessId node = 0; node < revisions_.size(); ++node) {
     revisions_[node] = settings_of(node).revision;
     for (DestinationId destination : context_.plant.processes[node].destinations) {

@@ -45,7 +45,7 @@ class Courier {
   // The entries whose frames this replica learned too late to vouch for.
   std::map<Revision, PlantTime> late_;  // and when each can be forgotten
   Revision unseen_through_ = 0;
-  PlantTime unseen_safe_from_;
+  PlantTime resumed_at_;
 };
 
 }  // namespace fabric::registry
