@@ -34,6 +34,7 @@ foreach(role registry router node)
   fabric_install_unit(process.service.in fabric-${role}@.service ${role})
 endforeach()
 install(FILES ${packaging}/sysusers.conf DESTINATION lib/sysusers.d RENAME fabric.conf)
+install(FILES ${packaging}/sysctl.conf DESTINATION lib/sysctl.d RENAME 10-fabric.conf)
 
 set(CPACK_GENERATOR DEB)
 # Debian has an unrelated package named fabric, which an upgrade would put in the place of one so named.

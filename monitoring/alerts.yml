@@ -77,6 +77,24 @@ groups:
         annotations:
           summary: "{{ $labels.process }} lost media while it waited for its host."
           description: "Allow real-time scheduling, raise the socket buffers, or move other work away."
+      - alert: FabricSocketLimitTooLow
+        expr: increase(fabric_overflows_under_low_limit[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} lost media because its host allows only small socket buffers."
+          description: "Set net.core.rmem_max and net.core.wmem_max to 4194304, and restart the process."
+      - alert: FabricSendsFailing
+        expr: increase(fabric_socket_sends_failed[5m]) > 0 or increase(fabric_edge_sends_failed[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} could not send some packets."
+          description: "An interface of its host is down or too slow, or a receiver has no route."
+      - alert: FabricMtuTooSmall
+        expr: increase(fabric_datagrams_fragmented[5m]) > 0 or increase(fabric_edge_packets_fragmented[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} sends packets in fragments."
+          description: "Its log names the path. Raise that MTU, or lower the link's mtu in the plant file."
       - alert: FabricClockMarginShrinking
         expr: fabric_clock_holdover > 0 or (fabric_clock_bound_ns > 6700 and fabric_packets_captured > 0)
         for: 15s

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <boost/asio/ip/network_v4.hpp>
 
+#include "plant/units.h"
+
 namespace fabric {
 
 namespace ip = boost::asio::ip;
@@ -33,6 +35,11 @@ Interface interface_at(const Process& process, const std::string& address) {
 
 Interface interface_in(const Process& process, Plane plane) {
   return process.interfaces[static_cast<int>(plane)].value_or(interface_at(process, process.address));
+}
+
+Plane plane_of_port(const Process& node, const std::string& address, Plane plane) {
+  return is_multicast(address) && interface_in(node, plane) != interface_in(node, Plane::red) ? plane
+                                                                                              : Plane::red;
 }
 
 Interface interface_on(const Process& process, const Link& link) {

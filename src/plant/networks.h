@@ -17,6 +17,16 @@ Interface interface_at(const Process& process, const std::string& address);
 // The plane's own, or else the process's `address`.
 Interface interface_in(const Process& process, Plane plane);
 
+// A plain RTP stream's first leg is red, and its second blue.
+constexpr Plane plane_of_leg(std::size_t leg) { return leg == 0 ? Plane::red : Plane::blue; }
+inline std::string address_of_leg(const Process& node, std::size_t leg) {
+  return interface_in(node, plane_of_leg(leg)).address;
+}
+
+// The plane that tells a port from others of the same address. It is red unless the node has two networks
+// and the address is a group's, since each network has its own groups.
+Plane plane_of_port(const Process& node, const std::string& address, Plane plane);
+
 // A link in one plane uses that plane's. One in both uses the process's `address`.
 Interface interface_on(const Process& process, const Link& link);
 

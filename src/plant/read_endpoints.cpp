@@ -7,7 +7,6 @@
 #include "plant/networks.h"
 #include "plant/sections.h"
 #include "plant/timing.h"
-#include "plant/units.h"
 
 namespace fabric::plant_file {
 namespace {
@@ -148,15 +147,14 @@ class EndpointReader {
     plant_.flows.edit().push_back(std::move(flow));
   }
 
-  // An output may feed an input, but two of a kind may not share a port. Each network has its own groups.
+  // An output may feed an input, but two of a kind may not share a port.
   void claim_ports(const LevelSpec& level, std::string_view key, ProcessId node) {
     const Process& process = plant_.processes[node];
     for (const std::optional<EdgeAddress>& leg : {level.edge, level.second_edge}) {
       if (!leg) continue;
-      const bool apart = is_multicast(leg->address) && leg->plane == Plane::blue &&
-                         interface_in(process, Plane::red) != interface_in(process, Plane::blue);
+      const int plane = static_cast<int>(plane_of_port(process, leg->address, leg->plane));
       for (const int port : {int{leg->port}, leg->port + 1}) {
-        if (!ports_.insert(fmt::format("{} {} {} {} {}", key, process.host, leg->address, port, apart))
+        if (!ports_.insert(fmt::format("{} {} {} {} {}", key, process.host, leg->address, port, plane))
                  .second)
           level.fields.fail(key,
                             fmt::format("port {} is used twice (RTCP takes the port after RTP's)", port));

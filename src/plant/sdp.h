@@ -40,6 +40,8 @@ struct SdpStream {
   std::string mid;
   Nanos delay{0};               // from a timestamp's instant to its first packet
   std::string reference_clock;  // in place of the session's
+  std::string sender;           // its address, in place of the session's origin
+  std::string duplicates;       // the mid of the stream whose second leg this is (ST 2022-7)
 };
 
 struct SdpSession {
@@ -49,7 +51,6 @@ struct SdpSession {
   std::string reference_clock;  // as ts-refclk has it
   std::uint64_t version = 1;
   std::string information;
-  bool duplicates = false;  // its streams are the legs of one (ST 2022-7)
 };
 
 std::string write_sdp(const SdpSession& session, std::span<const SdpStream> streams);

@@ -125,14 +125,18 @@ std::string write_sdp(const SdpSession& session, std::span<const SdpStream> stre
                                  session.origin, name);
   if (!session.information.empty()) text += fmt::format("i={}\r\n", session.information);
   text += "t=0 0\r\n";
-  if (session.duplicates) text += fmt::format("a=group:DUP {} {}\r\n", streams[0].mid, streams[1].mid);
   for (const SdpStream& stream : streams) {
-    text += fmt::format("m={} {} RTP/AVP {}\r\n{}{}a=ts-refclk:{}\r\na=mediaclk:direct=0\r\na=mid:{}\r\n",
-                        stream.format.essence == Essence::audio ? "audio" : "video", stream.address.port,
-                        stream.address.payload_type, connection_lines(stream.address.address, session.origin),
-                        encoding_lines(stream),
-                        stream.reference_clock.empty() ? session.reference_clock : stream.reference_clock,
-                        stream.mid);
+    if (!stream.duplicates.empty())
+      text += fmt::format("a=group:DUP {} {}\r\n", stream.duplicates, stream.mid);
+  }
+  for (const SdpStream& stream : streams) {
+    text += fmt::format(
+        "m={} {} RTP/AVP {}\r\n{}{}a=ts-refclk:{}\r\na=mediaclk:direct=0\r\na=mid:{}\r\n",
+        stream.format.essence == Essence::audio ? "audio" : "video", stream.address.port,
+        stream.address.payload_type,
+        connection_lines(stream.address.address, stream.sender.empty() ? session.origin : stream.sender),
+        encoding_lines(stream),
+        stream.reference_clock.empty() ? session.reference_clock : stream.reference_clock, stream.mid);
   }
   return text;
 }

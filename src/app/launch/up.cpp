@@ -14,6 +14,7 @@
 #include "app/launch/placement.h"
 #include "app/launch/readiness.h"
 #include "app/launch/signals.h"
+#include "host/runtime/host_network.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/pin.h"
 #include "host/runtime/shared_memory.h"
@@ -105,6 +106,7 @@ class Supervisor {
     runtime::save_time_anchor(options_.dir);
     keep_edition(options_.dir, *plant_, true);
     estimate_ = estimate(*plant_);
+    check_buffers();
     cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
     spare_cpus_ = left_over(cpus_, runtime::allowed_cpus());
     check_room();
@@ -215,6 +217,19 @@ class Supervisor {
                  fmt::format("{} has been changed, and runs edition {} with {} processes here.", plant_->name,
                              edition, listing_.size()),
                  {{"edition", edition}, {"processes", listing_.size()}});
+  }
+
+  // A buffer must hold what comes while its process waits for a core.
+  void check_buffers() {
+    constexpr double kLongWait = 0.02;  // seconds
+    const std::string cause = runtime::low_buffer_limit();
+    const auto cramped = [&](ProcessId id) {
+      double bits = 0;
+      for (const Port& port : plant_->processes[id].ports) bits += estimate_.link_bits[port.link];
+      return bits / 8 * kLongWait > static_cast<double>(runtime::buffer_limit());
+    };
+    if (!cause.empty() && std::ranges::any_of(here_, cramped))
+      herald_.trouble("buffers", "Media may be lost because " + cause);
   }
 
   void check_room() {

@@ -44,8 +44,12 @@ std::vector<std::uint32_t> unresolved_hosts() {
   return hosts;
 }
 
+std::size_t buffer_limit() {
+  return UdpSocket(Address("127.0.0.1", 0), {.may_be_absent = true}).receive_limit();
+}
+
 std::string low_buffer_limit() {
-  const std::size_t limit = UdpSocket(Address("127.0.0.1", 0), {.may_be_absent = true}).receive_limit();
+  const std::size_t limit = buffer_limit();
   if (limit >= kWantedBufferBytes) return {};
   return fmt::format(
       "net.core.rmem_max lets a socket hold only {0} KiB: run `sysctl -w net.core.rmem_max={1} "

@@ -16,7 +16,10 @@ void warn_of_absent_addresses(const Process& process);
 // The hosts on this one's networks that have not answered ARP, as Address::host gives them. Sorted.
 std::vector<std::uint32_t> unresolved_hosts();
 
-// Names the cause and its remedy if this process's sockets hold less than kWantedBufferBytes, or is empty.
+// What a socket of this process may hold.
+std::size_t buffer_limit();
+
+// Names the cause and its remedy if that is less than kWantedBufferBytes, or is empty.
 std::string low_buffer_limit();
 
 // Tells apart, and logs, the overflows for which that limit is to blame.

@@ -75,6 +75,12 @@ PlantTime Edges::poll(PlantTime now) {
   return std::ranges::min(due_);
 }
 
+bool Edges::unsent(DestinationId destination) const {
+  const auto own = std::ranges::equal_range(levels_, destination, {}, &SentLevel::destination);
+  return std::ranges::any_of(std::span(outputs_).subspan(own.begin() - levels_.begin(), own.size()),
+                             &edge::RtpOutput::unsent);
+}
+
 void Edges::count(const CounterSink& sink) const {
   sink("edge_packets_received", counts_.received);
   sink("edge_packets_malformed", counts_.malformed);

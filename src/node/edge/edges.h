@@ -35,6 +35,9 @@ class Edges {
   // Sends what is due, and returns when more will be, or PlantTime::max().
   PlantTime poll(PlantTime now);
 
+  // Whether any leg of its plain RTP has lately failed to leave the host.
+  bool unsent(DestinationId destination) const;
+
   void count(const CounterSink& sink) const;
 
  private:

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "plant/describe.h"
+#include "plant/networks.h"
 
 namespace fabric::edge {
 namespace {
@@ -40,9 +41,14 @@ void Inputs::add(const Plant& plant, FlowId id) {
   if ((!flow.input && !flow.spare) || flows_.contains(id)) return;
   ForeignSource& source = sources_.try_emplace(plant.flow_sources[id], counts_).first->second;
   flows_[id] = {&source, &source.add(flow)};
-  if (flow.input)
-    bind(id,
-         {{{flow.input->address, flow.input->port}}, flow.input->payload_type, flow.input->epoch_timestamp});
+  if (!flow.input) return;
+  Binding binding{{}, flow.input->payload_type, flow.input->epoch_timestamp};
+  for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
+    if (leg)
+      binding.legs.push_back(
+          {leg->address, leg->port, "", plane_of_port(plant.processes[flow.node], leg->address, leg->plane)});
+  }
+  bind(id, binding);
 }
 
 Input* Inputs::find(FlowId flow) {

@@ -17,12 +17,13 @@ void Outbox::make_room() {
   if (used_ >= kGatheredBytes) send();
 }
 
-void Outbox::add(const EdgeAddress& to, std::size_t size) {
+void Outbox::add(const EdgeAddress& to, std::size_t size, const EdgeAddress* second) {
   Datagrams* last = !batches_.empty() && batches_.back().to == &to ? &batches_.back().datagrams : nullptr;
   if (last != nullptr && last->segment == size &&
       last->bytes.size() + size <= std::min(kMaxBatchBytes, kMaxBatchDatagrams * size)) {
     last->bytes = {last->bytes.data(), last->bytes.size() + size};
   } else {
+    if (second != nullptr) second_legs_.emplace_back(batches_.size(), second);
     batches_.push_back({&to, {{next(), size}, size}});
   }
   used_ += size;
@@ -30,6 +31,8 @@ void Outbox::add(const EdgeAddress& to, std::size_t size) {
 }
 
 void Outbox::send() {
+  for (const auto& [batch, to] : second_legs_) batches_.push_back({to, batches_[batch].datagrams});
+  second_legs_.clear();
   if (!batches_.empty()) io_.send_edges(socket_, batches_);
   batches_.clear();
   used_ = 0;

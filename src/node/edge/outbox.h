@@ -13,9 +13,10 @@ class Outbox {
   // Sends what is here if the next receiver's packets might not fit after it.
   void make_room();
 
-  // A packet is written at `next`, and then added. `to` must last until it is sent.
+  // A packet is written at `next`, and then added. `to`, and a `second` leg for the same bytes, must last
+  // until it is sent.
   std::uint8_t* next() { return &bytes_[used_]; }
-  void add(const EdgeAddress& to, std::size_t size);
+  void add(const EdgeAddress& to, std::size_t size, const EdgeAddress* second = nullptr);
 
   void send();
   void send_alone(const EdgeAddress& to, Bytes packet) {
@@ -28,6 +29,7 @@ class Outbox {
   std::vector<std::uint8_t> bytes_;
   std::size_t used_ = 0;
   std::vector<EdgeBatch> batches_;
+  std::vector<std::pair<std::size_t, const EdgeAddress*>> second_legs_;  // of those batches
 };
 
 }  // namespace fabric::edge

@@ -36,6 +36,7 @@ RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::st
     : packets_(destination, level.format, first_header(level.output.value_or(EdgeAddress{}), io)),
       spacing_(packets_.spacing()),
       to_(level.output.value_or(EdgeAddress{})),
+      second_(level.second_output),
       outbox_(outbox),
       io_(io),
       counts_(counts),
@@ -70,9 +71,9 @@ void RtpOutput::send_due(PlantTime now) {
   outbox_.make_room();
   while (packets_.due() <= now) {
     const std::size_t size = packets_.pack(outbox_.next());
-    outbox_.add(to_, size);
+    outbox_.add(to_, size, second_ ? &*second_ : nullptr);
     ++packets_sent_;
-    ++counts_.sent;
+    counts_.sent += second_ ? 2 : 1;
     payload_bytes_sent_ += size - wire::kRtpHeaderBytes;
   }
 }
@@ -86,7 +87,12 @@ void RtpOutput::send_report(PlantTime now) {
       write_sender_report({packets_.ssrc(), wall, static_cast<std::uint32_t>(wall.count() * (rate / 1000)),
                            packets_sent_, payload_bytes_sent_},
                           cname_);
-  outbox_.send_alone({to_.address, static_cast<std::uint16_t>(to_.port + 1)}, report);
+  const auto send_beside = [&](EdgeAddress leg) {
+    ++leg.port;
+    outbox_.send_alone(leg, report);
+  };
+  send_beside(to_);
+  if (second_) send_beside(*second_);
   // RFC 3550, 6.3.1: at random, or every output of a plant would go on reporting at the same moment.
   next_report_ = now + kReportPeriod / 2 + Nanos(io_.random() % kReportPeriod.count());
 }

@@ -16,6 +16,8 @@ class RtpOutput {
   // Holds packets for a turn, so that several leave in one call. The more outputs, the longer the turn.
   void take_turns(std::int64_t place, std::int64_t outputs);
 
+  bool unsent() const { return io_.edge_unsent(to_) || (second_ && io_.edge_unsent(*second_)); }
+
   void expect_poll() const { packets_.expect(turn_packets_); }
 
   // These may leave packets in the outbox, and return when the next is to leave.
@@ -35,6 +37,7 @@ class RtpOutput {
   std::uint32_t packets_sent_ = 0;
   std::uint32_t payload_bytes_sent_ = 0;
   EdgeAddress to_;
+  std::optional<EdgeAddress> second_;
   Outbox& outbox_;
   Io& io_;
   Counts& counts_;

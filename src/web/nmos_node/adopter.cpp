@@ -118,7 +118,7 @@ std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sen
                                                      const Format& format) try {
   // On the port of a stream that goes elsewhere, this node could only hear some other sender.
   pb::Connection connection =
-      read_transport_file(manifests_[sender.id].sdp.value_or(""), format, service_.mirror().node().address);
+      read_transport_file(manifests_[sender.id].sdp.value_or(""), format, &service_.mirror().node());
   connection.set_enabled(true);
   connection.set_peer(sender.id);
   connection.set_label(sender.label.size() > kMaxLabelBytes ? sender.id : sender.label);

@@ -8,16 +8,17 @@ namespace {
 
 namespace json = boost::json;
 
-json::object leg_json(const Mirror& mirror, const End& end, const pb::Connection::Leg& leg) {
+json::object leg_json(const Mirror& mirror, const End& end, std::size_t index,
+                      const pb::Connection::Leg& leg) {
   json::object params(5);
   if (end.is_sender()) {
-    params["source_ip"] = mirror.node().address;
+    params["source_ip"] = mirror.leg_address(index);
     params["source_port"] = mirror.source_port();
     params["destination_ip"] = leg.address();
   } else {
     params["source_ip"] = or_null(leg.source());
     params["multicast_ip"] = or_null(leg.address());
-    params["interface_ip"] = mirror.node().address;
+    params["interface_ip"] = mirror.leg_address(index);
   }
   params["destination_port"] = static_cast<std::int64_t>(leg.port());
   params["rtp_enabled"] = leg.enabled();
@@ -33,21 +34,25 @@ json::object connection_json(const Mirror& mirror, const End& end, const pb::Con
                                   {"type", or_null(connection.sdp().empty() ? "" : "application/sdp")}};
   }
   json::array& legs = document["transport_params"].emplace_array();
-  for (const pb::Connection::Leg& leg : connection.legs()) legs.push_back(leg_json(mirror, end, leg));
+  for (const pb::Connection::Leg& leg : connection.legs())
+    legs.push_back(leg_json(mirror, end, legs.size(), leg));
   return document;
 }
 
 }  // namespace
 
 json::array constraints_json(const Mirror& mirror, const End& end) {
-  json::object leg;
-  for (const auto& param : leg_json(mirror, end, {})) leg[param.key()].emplace_object();
-  const auto only = [&](std::string_view name, json::value value) {
-    leg[name].as_object()["enum"].emplace_array().push_back(std::move(value));
-  };
-  only(end.is_sender() ? "source_ip" : "interface_ip", json::value(mirror.node().address));
-  if (end.is_sender()) only("source_port", mirror.source_port());
-  return json::array(end.legs, json::value(leg));  // NOLINT(modernize-return-braced-init-list): a count
+  json::array legs;
+  for (std::size_t index = 0; index < end.legs; ++index) {
+    json::object& leg = legs.emplace_back(json::object_kind).get_object();
+    for (const auto& param : leg_json(mirror, end, index, {})) leg[param.key()].emplace_object();
+    const auto only = [&](std::string_view name, json::value value) {
+      leg[name].as_object()["enum"].emplace_array().push_back(std::move(value));
+    };
+    only(end.is_sender() ? "source_ip" : "interface_ip", json::value(mirror.leg_address(index)));
+    if (end.is_sender()) only("source_port", mirror.source_port());
+  }
+  return legs;
 }
 
 // A salvo made elsewhere shows as an immediate activation.

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "plant/describe.h"
+#include "plant/networks.h"
 
 namespace fabric::nmos_node {
 
@@ -53,11 +54,13 @@ bool still_holds(const nmos::Resources& resources, const Process& node, const pb
 edge::Binding binding_of(const pb::Connection& connection, const Process& node) {
   edge::Binding binding{.payload_type = static_cast<std::uint8_t>(connection.payload_type()),
                         .epoch_timestamp = connection.epoch_timestamp()};
-  for (const pb::Connection::Leg& leg : connection.legs()) {
+  for (int index = 0; index < connection.legs_size(); ++index) {
+    const pb::Connection::Leg& leg = connection.legs(index);
     if (!connection.enabled() || !leg.enabled()) continue;
+    const Plane plane = plane_of_port(node, leg.address(), plane_of_leg(index));
     const auto port = static_cast<std::uint16_t>(leg.port());
-    binding.legs.push_back(leg.address().empty() ? EdgePort{node.address, port}
-                                                 : EdgePort{leg.address(), port, leg.source()});
+    binding.legs.push_back(leg.address().empty() ? EdgePort{address_of_leg(node, index), port}
+                                                 : EdgePort{leg.address(), port, leg.source(), plane});
   }
   return binding;
 }

@@ -167,7 +167,7 @@ pb::Connection::Leg Mirror::usual_leg(const End& end, std::size_t leg) const {
   if (!end.is_sender()) return usual;
   const std::string group = fmt::format("239.{}.{}.{}", 192 + 8 * leg + (end.flow >> 16U),
                                         end.flow >> 8U & 0xFFU, end.flow & 0xFFU);
-  usual.set_address(may_reach(plant(), group) ? group : node().address);
+  usual.set_address(may_reach(plant(), group) ? group : leg_address(leg));
   return usual;
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <unordered_map>
 
+#include "plant/networks.h"
 #include "web/nmos_node/keys.h"
 #include "web/nmos_node/panel.h"
 
@@ -56,6 +57,7 @@ class Mirror {
   const nmos::Resources& resources() const { return resources_; }
   ProcessId self() const { return self_; }
   const Process& node() const { return plant().processes[self_]; }
+  std::string leg_address(std::size_t leg) const { return address_of_leg(node(), leg); }
   bool current() const { return current_; }
   std::uint16_t source_port() const { return source_port_; }
 

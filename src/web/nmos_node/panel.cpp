@@ -97,7 +97,8 @@ void Panel::apply(const std::string& key, PlantTime now) {
     if (use != Use::input) continue;
     spares_[flow] = binding_of(latest_connection(found), *node_);
     std::erase_if(spares_[flow].legs, [&](const EdgePort& leg) {
-      return leg.address != node_->address && !may_reach(*plant_, leg.address);
+      const bool own = leg.address == address_of_leg(*node_, 0) || leg.address == address_of_leg(*node_, 1);
+      return !own && !may_reach(*plant_, leg.address);
     });
     next_binding_ = {};
   }
@@ -112,10 +113,12 @@ void Panel::set_sender(FlowId flow, const pb::Setting& setting, PlantTime now) {
     if (time > now) coming_.emplace(time, setting.key());
     const pb::Connection connection = connection_of(value);
     edge::FlowOutput::Legs& legs = schedule[time] = {};
-    for (const pb::Connection::Leg& leg : connection.legs()) {
+    for (int index = 0; index < connection.legs_size(); ++index) {
+      const pb::Connection::Leg& leg = connection.legs(index);
       if (!connection.enabled() || !leg.enabled() || !may_reach(*plant_, leg.address())) continue;
       legs.push_back({leg.address(), static_cast<std::uint16_t>(leg.port()),
                       usual_payload_type(plant_->flows[flow].format.essence)});
+      legs.back().plane = plane_of_leg(index);
     }
   }
   edge::FlowOutput& output = outputs_.try_emplace(flow, edges_.make_output()).first->second;

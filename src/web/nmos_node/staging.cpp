@@ -34,7 +34,8 @@ std::string text_of(const json::value& value) {
   return value.is_string() ? std::string(value.get_string()) : "";
 }
 
-void check_param(const Mirror& mirror, const End& end, std::string_view name, const json::value& value) {
+void check_param(const Mirror& mirror, const End& end, std::size_t leg, std::string_view name,
+                 const json::value& value) {
   const bool automatic = value == "auto";
   const std::string text = text_of(value);
   if (name == "rtp_enabled") {
@@ -45,7 +46,7 @@ void check_param(const Mirror& mirror, const End& end, std::string_view name, co
   } else if (name == "source_port") {
     require(automatic || value == mirror.source_port(), name, "the one in the constraints, or \"auto\"");
   } else if (name == (end.is_sender() ? "source_ip" : "interface_ip")) {
-    require(automatic || text == mirror.node().address, name, "the one in the constraints, or \"auto\"");
+    require(automatic || text == mirror.leg_address(leg), name, "the one in the constraints, or \"auto\"");
   } else if (name == "destination_ip") {
     require(automatic || is_ipv4(text), name, "an IPv4 address, or \"auto\"");
   } else if (name == "multicast_ip") {
@@ -55,11 +56,12 @@ void check_param(const Mirror& mirror, const End& end, std::string_view name, co
   }
 }
 
-void merge_leg(const Mirror& mirror, const End& end, const json::object& changes, json::object& leg) {
+void merge_leg(const Mirror& mirror, const End& end, std::size_t index, const json::object& changes,
+               json::object& leg) {
   for (const auto& change : changes) {
     json::value* param = leg.if_contains(change.key());
     if (param == nullptr) refuse_key(change.key(), "a leg of transport_params");
-    check_param(mirror, end, change.key(), change.value());
+    check_param(mirror, end, index, change.key(), change.value());
     *param = change.value();
   }
 }
@@ -68,7 +70,7 @@ void merge_legs(const Mirror& mirror, const End& end, const json::value& changes
   if (!changes.is_array() || changes.get_array().size() != end.legs)
     throw BadRequest(fmt::format("transport_params must list {} legs; use {{}} to leave one", end.legs));
   for (std::size_t i = 0; i < end.legs; ++i)
-    merge_leg(mirror, end, object_of(changes.get_array()[i], "a leg"), legs[i].get_object());
+    merge_leg(mirror, end, i, object_of(changes.get_array()[i], "a leg"), legs[i].get_object());
 }
 
 // Legs that the file lacks are turned off, and legs that the receiver lacks are left out.
@@ -85,8 +87,8 @@ void merge_file(const Mirror& mirror, const End& end, const json::object& file, 
   for (json::value& params : staged["transport_params"].get_array()) {
     params.get_object()["rtp_enabled"] = index < offered.legs_size();
     if (index == offered.legs_size()) break;
-    const pb::Connection::Leg& leg = offered.legs(index++);
-    merge_leg(mirror, end,
+    const pb::Connection::Leg& leg = offered.legs(index);
+    merge_leg(mirror, end, index++,
               {{"source_ip", leg.source().empty() ? json::value() : json::value(leg.source())},
                {"multicast_ip", leg.address().empty() ? json::value() : json::value(leg.address())},
                {"destination_port", static_cast<std::int64_t>(leg.port())}},

@@ -15,11 +15,13 @@ namespace {
 constexpr std::size_t kMaxSdpBytes = 4096;  // it is stored in the log
 
 // Two senders under ssrc-group:DUP are two legs.
-void add_legs(const SdpMedia& media, std::string_view listener, pb::Connection& connection) {
+void add_legs(const SdpMedia& media, const Process* listener, pb::Connection& connection) {
   if (!is_ipv4(media.address.address))
     throw SdpError(fmt::format("\"{}\" is not an IPv4 address", media.address.address));
   if (media.address.port == 0) throw SdpError("its port is 0");
-  if (!listener.empty() && !is_multicast(media.address.address) && media.address.address != listener) return;
+  if (listener != nullptr && !is_multicast(media.address.address) &&
+      media.address.address != address_of_leg(*listener, connection.legs_size()))
+    return;
   const auto group = media.attributes.find("ssrc-group");
   const bool two =
       media.senders.size() > 1 && group != media.attributes.end() && group->second.starts_with("DUP ");
@@ -32,7 +34,7 @@ void add_legs(const SdpMedia& media, std::string_view listener, pb::Connection& 
   }
 }
 
-pb::Connection read(std::string_view text, const Format& format, std::string_view listener) {
+pb::Connection read(std::string_view text, const Format& format, const Process* listener) {
   if (text.size() > kMaxSdpBytes) throw SdpError(fmt::format("it is longer than {} bytes", kMaxSdpBytes));
   const std::vector<SdpMedia> sections = parse_sdp(text);
   auto first = std::ranges::find(sections, format.essence, essence_of);
@@ -47,7 +49,8 @@ pb::Connection read(std::string_view text, const Format& format, std::string_vie
   const auto second = std::ranges::find(first + 1, sections.end(), first->duplicates, &SdpMedia::duplicates);
   if (!first->duplicates.empty() && second != sections.end()) add_legs(*second, listener, connection);
   if (connection.legs().empty())
-    throw SdpError(fmt::format("it is sent to {}, not to {}", first->address.address, listener));
+    throw SdpError(
+        fmt::format("it is sent to {}, not to {}", first->address.address, address_of_leg(*listener, 0)));
   return connection;
 }
 
@@ -65,18 +68,19 @@ std::string write_transport_file(const Mirror& mirror, const End& sender) {
          {leg.address(), static_cast<std::uint16_t>(leg.port()), usual_payload_type(flow.format.essence)},
          std::string(name),
          flow.lag + packet,
-         "localmac=" + mac});
+         "localmac=" + mac,
+         mirror.leg_address(streams.size()),
+         streams.empty() ? "" : streams.front().mid});
   }
   return write_sdp({.name = mirror.plant().source_of(sender.flow).name + ' ' + flow.level,
                     .id = sender.flow + std::uint64_t{1},
                     .origin = mirror.node().address,
                     .version = static_cast<std::uint64_t>(epoch_ns(sender.version)),
-                    .information = sender.id,
-                    .duplicates = streams.size() == 2},
+                    .information = sender.id},
                    streams);
 }
 
-pb::Connection read_transport_file(std::string_view text, const Format& format, std::string_view listener) {
+pb::Connection read_transport_file(std::string_view text, const Format& format, const Process* listener) {
   try {
     return read(text, format, listener);
   } catch (const SdpError& error) {

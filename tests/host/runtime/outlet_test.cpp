@@ -1,0 +1,202 @@
+#include "host/runtime/outlet.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "tests/host/runtime/bench.h"
+
+namespace fabric::runtime {
+namespace {
+
+// Each test has a network of its own, with two cables that lead nowhere.
+class TwoCables : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network of its own needs root";
+    shell("ip link set lo up");
+    for (const auto& [name, address] : {std::pair("red", "192.0.2.1"), {"blue", "203.0.113.1"}}) {
+      shell(
+          fmt::format("ip link add name {0} type veth peer name {0}-end && ip link set {0} up && "
+                      "ip link set {0}-end up && ip address add {1}/24 dev {0}",
+                      name, address));
+    }
+  }
+  void TearDown() override { setns(home_.get(), CLONE_NEWNET); }
+
+  static void shell(const std::string& command) { ASSERT_EQ(std::system(command.c_str()), 0) << command; }
+
+  static void slow_down_red() {
+    shell(
+        "ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev red && "
+        "tc qdisc add dev red root tbf rate 8kbit burst 2k limit 1500k");
+  }
+
+  static Outlet with_debians_buffer(const SocketOptions& options = {}) {
+    Outlet outlet({"192.0.2.1", 0}, options);
+    const int limit = 212'992;
+    setsockopt(outlet.socket().descriptor(), SOL_SOCKET, SO_SNDBUF, &limit, sizeof limit);
+    return outlet;
+  }
+
+  static bool hears(UdpSocket& socket) {
+    std::array<std::uint8_t, 2000> buffer;
+    pollfd readable{socket.descriptor(), POLLIN, 0};
+    return ::poll(&readable, 1, 20'000) == 1 && socket.receive(buffer);
+  }
+
+  const std::string packet = std::string(1200, 'x');
+  const Datagrams datagram{bytes_of(packet), packet.size()};
+
+ private:
+  Descriptor home_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+};
+
+TEST_F(TwoCables, ReceiversThatAreSwitchedOffCostAnotherNothing) {
+  Outlet outlet = with_debians_buffer();
+  UdpSocket healthy({"203.0.113.1", 0});
+  std::vector<Outgoing> batches;
+  for (int host = 100; host < 200; ++host)
+    batches.push_back({{fmt::format("192.0.2.{}", host), 5000}, datagram});
+  batches.insert(batches.begin() + 50, {healthy.address(), datagram});
+  for (int turn = 0; turn < 300; ++turn) {
+    outlet.send(batches);
+    ASSERT_TRUE(hears(healthy)) << turn;
+  }
+  EXPECT_GT(outlet.counts().set_apart, 0);
+  EXPECT_FALSE(outlet.failing(healthy.address()));
+  EXPECT_EQ(unresolved_hosts().size(), 100);
+}
+
+TEST_F(TwoCables, ASlowInterfaceCostsAnotherNothing) {
+  slow_down_red();
+  Outlet outlet = with_debians_buffer({.reports_drops = true});
+  UdpSocket healthy({"203.0.113.1", 0});
+  const Address slow("192.0.2.2", 5000);
+  for (int turn = 0; turn < 2000; ++turn) {
+    outlet.send(slow, datagram);
+    ASSERT_TRUE(turn % 2 == 0 ? outlet.send(healthy.address(), datagram)
+                              : outlet.send_stamped(healthy.address(), datagram.bytes));
+    ASSERT_TRUE(hears(healthy)) << turn;
+  }
+  EXPECT_TRUE(outlet.failing(slow));
+  EXPECT_FALSE(outlet.failing(healthy.address()));
+}
+
+TEST_F(TwoCables, TwinsKeepThePortReceiveNothingAndGoWithTheTrouble) {
+  slow_down_red();
+  Outlet outlet = with_debians_buffer();
+  const auto sockets = [&] {
+    std::vector<std::uint16_t> ports;
+    outlet.for_each_socket([&](const UdpSocket& each) { ports.push_back(each.port()); });
+    return ports;
+  };
+  for (int turn = 0; turn < 600; ++turn) outlet.send({"192.0.2.2", 5000}, datagram);
+  outlet.tend(true_now() + 10s);
+  EXPECT_EQ(sockets(), std::vector(2, outlet.socket().port()));
+  for (int sender = 0; sender < 50; ++sender) {
+    UdpSocket({"203.0.113.1", 0}).send(outlet.socket().address(), datagram);
+    ASSERT_TRUE(hears(outlet.socket()));
+  }
+
+  shell("tc qdisc del dev red root");
+  outlet.tend(true_now() + 10s);
+  EXPECT_EQ(sockets().size(), 1);
+}
+
+TEST_F(TwoCables, APortThatNobodyListensOnCostsAnotherNothing) {
+  Outlet outlet = with_debians_buffer({.reports_drops = true});
+  UdpSocket healthy({"203.0.113.1", 0});
+  const Outgoing closed{{"192.0.2.1", 5000}, datagram};
+  for (int turn = 0; turn < 100; ++turn) {
+    outlet.send(std::vector{closed, closed, {healthy.address(), datagram}, closed});
+    ASSERT_TRUE(hears(healthy));
+  }
+  EXPECT_EQ(outlet.counts().failed, 0);
+}
+
+TEST_F(TwoCables, AGroupIsSentAndJoinedInOnePlaneEvenIfItsAddressComesLate) {
+  shell("ip address flush dev blue");
+  Edges edges({.interfaces = {Interface{"192.0.2.1", "red"}, Interface{"203.0.113.1"}}}, {});
+  const EdgeSocket red = edges.listen({"239.1.1.1", 5000, "", Plane::red});
+  const EdgeSocket blue = edges.listen({"239.1.1.1", 5000, "", Plane::blue});
+  const EdgeSocket sender = edges.open({"127.0.0.1", 0});
+  const auto heard_by = [&](Plane plane) {
+    edges.send(sender, {.address = "239.1.1.1", .port = 5000, .plane = plane}, datagram);
+    std::this_thread::sleep_for(100ms);  // in case the kernel has put off delivering it
+    Recorder recorder;
+    edges.deliver(Oscillator({}, true_now(), 0), recorder);
+    std::vector<EdgeSocket> sockets;
+    while (const auto event = recorder.next(0ns)) sockets.push_back(event->from);
+    return sockets;
+  };
+  EXPECT_THAT(heard_by(Plane::red), testing::ElementsAre(red));
+  EXPECT_THAT(heard_by(Plane::blue), testing::IsEmpty());
+  EXPECT_TRUE(edges.unsent({.address = "239.1.1.1", .plane = Plane::blue}));
+  EXPECT_FALSE(edges.unsent({.address = "239.1.1.1", .plane = Plane::red}));
+
+  shell("ip address add 203.0.113.1/24 dev blue");
+  edges.tend(true_now());
+  EXPECT_THAT(heard_by(Plane::blue), testing::ElementsAre(blue));
+}
+
+struct Marking {
+  std::string sender;
+  int dscp = 0;
+
+  bool operator==(const Marking&) const = default;
+};
+
+Marking next_marking(const UdpSocket& socket) {
+  pollfd readable{socket.descriptor(), POLLIN, 0};
+  ::poll(&readable, 1, 20'000);
+  std::array<std::uint8_t, 100> buffer;
+  ReceiveHeader header;
+  msghdr message = header.prepare(buffer);
+  if (recvmsg(socket.descriptor(), &message, 0) < 0) return {};
+  for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
+    if (item->cmsg_level == IPPROTO_IP) return {Address(header.from).host_text(), *CMSG_DATA(item) >> 2};
+  }
+  return {};
+}
+
+TEST(Planes, EachLinkUsesItsPlanesAddressesAndEachKindItsDscp) {
+  const Plant plant = parse_plant(R"(
+    dscp.media = 26
+    registry = [{ name = "reg" }]
+    router = [{ name = "a", red.address = "127.0.1.1", blue.address = "127.0.2.1" },
+              { name = "b", red.address = "127.0.1.2", blue.address = "127.0.2.2" }]
+    link = [{ a = "a", b = "b", plane = "red" }, { a = "a", b = "b", plane = "blue" }, { a = "a", b = "b" }]
+  )");
+  const LoopOptions options{.base_port = find_base_port(plant), .plant_start = true_now()};
+  const PortLayout layout(plant, options.base_port);
+  Station a(plant, "a", options);
+  const auto listener = [&](const std::string& address, PortId link, Traffic traffic) {
+    UdpSocket socket({address, layout.udp_port(plant.process_ids.at("b"), link, traffic)});
+    const int on = 1;
+    setsockopt(socket.descriptor(), IPPROTO_IP, IP_RECVTOS, &on, sizeof on);
+    return socket;
+  };
+  const std::pair<std::string, std::string> ends[] = {
+      {"127.0.1.1", "127.0.1.2"}, {"127.0.2.1", "127.0.2.2"}, {"127.0.0.1", "127.0.0.1"}};
+  for (PortId link = 0; link < std::size(ends); ++link) {
+    const auto& [from, to] = ends[link];
+    const UdpSocket media = listener(to, link, Traffic::live);
+    const UdpSocket clock = listener(to, link, Traffic::clock);
+    a.run([&] {
+      a.loop.send_trunk(link, Lane::live, {bytes_of("media")});
+      a.loop.send_clock(link, bytes_of("clock"), 1);
+      if (link < 2)
+        a.loop.send_edge(a.loop.open_edge("127.0.0.1", 0),
+                         {.address = to, .port = media.port(), .plane = kPlanes[link]}, {bytes_of("rtp")});
+    });
+    EXPECT_EQ(next_marking(media), (Marking{from, 26}));
+    EXPECT_EQ(next_marking(clock), (Marking{from, 46}));
+    if (link < 2) {
+      EXPECT_EQ(next_marking(media), (Marking{from, 26}));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fabric::runtime

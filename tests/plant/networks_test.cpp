@@ -1,0 +1,78 @@
+#include "plant/networks.h"
+
+#include <gmock/gmock.h>
+
+#include "plant/load.h"
+
+namespace fabric {
+namespace {
+
+constexpr const char* kTwoNetworks =
+    R"(red = { address = "192.0.2.1", interface = "eth1" }, blue.address = "203.0.113.1")";
+
+Plant plant_with(const std::string& networks, const std::string& audio, const std::string& sdp = "") {
+  PlantText text{"plant.toml", R"(
+    registry = [{ name = "reg" }]
+    node = [{ name = "edge", )" + networks +
+                                   R"( }]
+    source = [{ name = "mic", node = "edge", audio = { )" +
+                                   audio + " } }]"};
+  if (!sdp.empty()) text.files["mic.sdp"] = sdp;
+  return parse_plant(text, 0);
+}
+
+auto refused(const std::string& cause) {
+  return testing::ThrowsMessage<PlantError>(testing::HasSubstr(cause));
+}
+
+TEST(Networks, APlaneWithoutAnAddressUsesTheProcesss) {
+  const Plant plant =
+      plant_with(R"(address = "192.0.2.1", red = { address = "192.0.2.1", interface = "eth1" })", "");
+  EXPECT_EQ(interface_in(plant.processes[1], Plane::blue), (Interface{"192.0.2.1", "eth1"}));
+  EXPECT_EQ(interface_in(plant.processes[0], Plane::red), (Interface{"127.0.0.1", ""}));
+}
+
+TEST(Networks, AnInputHasOneLegOrTwo) {
+  EXPECT_FALSE(plant_with(kTwoNetworks, "input = 5000").flows[0].second_input);
+  const Plant plant =
+      plant_with(kTwoNetworks, R"(input = ["239.1.1.1:5000", "239.1.1.1:5000"], payload_type = 100)");
+  EXPECT_EQ(plant.flows[0].input, (EdgeAddress{"239.1.1.1", 5000, 100}));
+  EXPECT_EQ(plant.flows[0].second_input,
+            (EdgeAddress{.address = "239.1.1.1", .port = 5000, .payload_type = 100, .plane = Plane::blue}));
+}
+
+TEST(Networks, AnSdpGivesItsSecondLegUnlessThatIsForAnotherHost) {
+  const auto second_leg = [](const std::string& address) {
+    const auto section = [](const std::string& to, const std::string& mid) {
+      return "m=audio 5000 RTP/AVP 97\nc=IN IP4 " + to + "\na=rtpmap:97 L24/48000/2\na=mid:" + mid + "\n";
+    };
+    const std::string sdp = "v=0\na=group:DUP a b\n" + section("239.1.1.1", "a") + section(address, "b");
+    return plant_with(kTwoNetworks, R"(sdp = "mic.sdp")", sdp)
+        .flows[0]
+        .second_input.value_or(EdgeAddress{"none"})
+        .address;
+  };
+  EXPECT_EQ(second_leg("239.2.1.1"), "239.2.1.1");
+  EXPECT_EQ(second_leg("203.0.113.1"), "203.0.113.1");
+  EXPECT_EQ(second_leg("203.0.113.9"), "none");
+}
+
+TEST(Networks, MistakesAreNamed) {
+  EXPECT_THAT([] { plant_with(R"(red = "192.0.2.1")", ""); }, refused("expected a table"));
+  EXPECT_THAT([] { plant_with(R"(red.address = "239.1.1.1")", ""); }, refused("multicast"));
+  EXPECT_THAT([] { plant_with(R"(red.interface = "eth1")", ""); }, refused("address"));
+  EXPECT_THAT(
+      [] {
+        plant_with(R"(red.address = "192.0.2.1", blue = { address = "192.0.2.1", interface = "eth2" })", "");
+      },
+      refused("two interfaces"));
+  EXPECT_THAT([] { plant_with(kTwoNetworks, "input = [5000, 5002, 5004]"); }, refused("one address, or two"));
+  EXPECT_THAT([] { plant_with(kTwoNetworks, R"(input = [5000, "there:5002"])"); },
+              refused("not an IPv4 address"));
+  EXPECT_THAT(
+      [] { plant_with(R"(site = "one network")", R"(input = ["239.1.1.1:5000", "239.1.1.1:5000"])"); },
+      refused("used twice"));
+}
+
+}  // namespace
+}  // namespace fabric
