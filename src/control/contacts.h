@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/steady.h"
+#include "control/version.h"
 #include "plant/plant.h"
 
 namespace fabric {
@@ -52,6 +53,7 @@ class Contacts {
         clock_.issue(*message.mutable_report()->mutable_sent());
         *message.mutable_report()->mutable_echo() = replica.ticket;
         message.mutable_report()->set_edition(edition_);
+        message.mutable_report()->set_version(program_version());
         send(replica, message);
       }
       next = std::min(next, replica.next_report);

@@ -5,6 +5,16 @@
 
 namespace fabric {
 
+// Of an output that keeps losing frames.
+struct Losses {
+  std::uint32_t frames = 0;  // within timing::kLossWindow
+  Mark mark = Mark::none;    // of the latest; none if it was skipped or written late
+  std::uint8_t level = 0;
+  bool unbroken = false;  // the present run is so long that nothing is playing between the losses
+
+  bool operator==(const Losses&) const = default;
+};
+
 // What a node says of one destination's latest frame.
 struct Observation {
   Flows active;
@@ -12,6 +22,7 @@ struct Observation {
   std::uint8_t marked_level = 0;
   Alignment alignment = Alignment::none;
   Protection protection = Protection::none;
+  Losses losses;
 
   bool operator==(const Observation&) const = default;
 };

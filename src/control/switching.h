@@ -26,11 +26,14 @@ class MediaAccess {
   // The destination's first frame not yet written.
   virtual FrameNumber next_frame(DestinationId destination) const = 0;
 
-  // Of a held flow, from the packets that each plane has lately delivered.
+  // Of a held flow, by which planes have lately delivered all of it in time.
   virtual Protection protection(DestinationId destination, FlowId flow) const = 0;
 
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;
+
+  // Whether such a flow comes in on two legs, and has lost the use of one.
+  virtual bool input_unprotected(FlowId /*flow*/) const { return false; }
 };
 
 struct RouteChoice {

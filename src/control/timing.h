@@ -55,4 +55,12 @@ inline constexpr Nanos kFrameAge = 500ms;
 inline constexpr Nanos kEvidenceAge = 2s;
 inline constexpr Nanos kProcessAge = 4s;
 
+// An output is `degraded` while it has lost this many frames, in this many separate runs, within kLossWindow,
+// and until it has lost none for kLossRecovery. These are what a viewer notices, so no plant changes them.
+inline constexpr std::int64_t kLossFrames = 3;
+inline constexpr std::size_t kLossRuns = 2;
+inline constexpr Nanos kLossWindow = 10s;
+inline constexpr Nanos kLossRecovery = 4s;
+inline constexpr Nanos kLateFrame = 20ms;  // a frame that is written later than this counts as lost
+
 }  // namespace fabric::timing

@@ -4,6 +4,7 @@
 #include "app/cli/command.h"
 #include "app/cli/print.h"
 #include "app/launch/commands.h"
+#include "control/version.h"
 #include "plant/names.h"
 #include "plant/plant.h"
 
@@ -51,7 +52,7 @@ void add_clients(Commands& commands) {
 
 int main(int argc, char** argv) {
   CLI::App app("Routes video, audio and data in a live production plant.", "fabric");
-  app.set_version_flag("--version", "fabric " FABRIC_VERSION);
+  app.set_version_flag("--version", "fabric " + fabric::program_version());
   app.require_subcommand(1);
 
   int exit_code = 0;

@@ -61,6 +61,11 @@ std::string describe_route(const boost::json::value& levels) {
   return fmt::to_string(fmt::join(parts, " "));
 }
 
+std::string describe_lock(const boost::json::value& destination) {
+  const boost::json::value* lock = destination.as_object().if_contains("lock");
+  return lock == nullptr ? "" : fmt::format("{} ({})", text_of(*lock, "owner"), text_of(*lock, "reason"));
+}
+
 std::string clock_time(const std::string& plant_time) {
   if (plant_time.empty()) return {};
   const std::int64_t ms = api::read_time_ns("time", plant_time) / 1'000'000;

@@ -30,6 +30,9 @@ std::string text_of(const boost::json::value& object, std::string_view key);
 // A destination's `wanted` or `active`: "cam1", or "video=cam1 audio=cam2".
 std::string describe_route(const boost::json::value& levels);
 
+// A destination's lock, as "ada (on air)". Empty if it has none.
+std::string describe_lock(const boost::json::value& destination);
+
 // "2027-01-05 19:45:00.040" for a plant time given as SECONDS:NANOSECONDS.
 std::string clock_time(const std::string& plant_time);
 

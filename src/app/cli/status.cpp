@@ -15,12 +15,17 @@ struct Listing {
   Cells healthy;  // statuses
 };
 
-const Listing kDestinations{
-    "destinations",
-    {"name", "status", "wanted", "active", "alignment", "protection", "reason", "alarm"},
-    {"live", "idle"}};
+const Listing kDestinations{"destinations",
+                            {"name", "status", "wanted", "active", "alignment", "protection", "lost_frames",
+                             "lock", "reason", "alarm"},
+                            {"live", "idle"}};
 const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
-const Listing kNodes{"nodes", {"name", "status", "role", "site", "leader", "drain"}, {"alive"}};
+const Listing kNodes{"nodes", {"name", "status", "role", "site", "version", "leader", "drain"}, {"alive"}};
+
+std::string cell_of(const json::value& row, const std::string& column) {
+  if (column == "wanted" || column == "active") return describe_route(row.at(column));
+  return column == "lock" ? describe_lock(row) : text_of(row, column);
+}
 
 void print_rows(const json::array& rows, Cells columns) {
   std::erase_if(columns, [&](const std::string& column) {
@@ -30,10 +35,7 @@ void print_rows(const json::array& rows, Cells columns) {
   for (const std::string& column : columns) table[0].push_back(boost::to_upper_copy(column));
   for (const json::value& row : rows) {
     Cells& cells = table.emplace_back();
-    for (const std::string& column : columns) {
-      cells.push_back(column == "wanted" || column == "active" ? describe_route(row.at(column))
-                                                               : text_of(row, column));
-    }
+    for (const std::string& column : columns) cells.push_back(cell_of(row, column));
   }
   if (!rows.empty()) print_table(table);
 }
@@ -85,7 +87,7 @@ struct Status {
 void add_status(Commands& commands) {
   commands.add<Status>("status", "Show what each destination should play, and whether it does",
                        "  fabric status --dir run\n"
-                       "  fabric status 'mon*' --status marked,stale --dir run\n"
+                       "  fabric status 'mon*' --status failed,degraded,marked,stale --dir run\n"
                        "  fabric status --nodes --check --dir run");
 }
 

@@ -25,6 +25,9 @@ std::string describe_change(const json::value& row) {
   std::string line = fmt::format("{}  {}  {}", text_of(row, "name"), text_of(row, "status"), active);
   if (wanted != active) line += ", wanted " + wanted;
   line += ", protection " + text_of(row, "protection");
+  if (const std::string lost = text_of(row, "lost_frames"); !lost.empty())
+    line += ", " + lost + " frames lost";
+  if (const std::string lock = describe_lock(row); !lock.empty()) line += ", locked by " + lock;
   for (const char* key : {"reason", "alarm"}) {
     if (const std::string text = text_of(row, key); !text.empty()) line += ": " + text;
   }

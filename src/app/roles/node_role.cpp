@@ -89,6 +89,10 @@ Protection NodeRole::protection(DestinationId destination, FlowId flow) const {
   return feeds_.protection(now_, plant_->destinations[destination], flow);
 }
 
+bool NodeRole::input_unprotected(FlowId flow) const {
+  return capture_.input(flow).unprotected(clock().plant_time(now_));
+}
+
 void NodeRole::count(const CounterSink& sink) const {
   Station::count(sink);
   capture_.count(sink);

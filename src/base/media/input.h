@@ -22,6 +22,9 @@ class Input {
 
   // Whether the content was put on this node's timeline without proof.
   virtual bool assumed() const { return false; }
+
+  // Whether it is meant to come on two legs, and one of them alone would not carry it.
+  virtual bool unprotected(PlantTime /*now*/) const { return false; }
 };
 
 }  // namespace fabric

@@ -62,10 +62,10 @@ RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool las
 }
 
 void Agent::played(LocalTime now, const OutputFrame& frame) {
-  played_at_ = contacts_.clock().at(now);
+  if (const SteadyTime at = contacts_.clock().at(now); std::exchange(played_at_, at) != at)
+    late_before_ = clock_.plant_time(now) - timing::kLateFrame;
   const std::uint32_t slot = slots_[frame.destination];
   Line& line = lines_[slot];
-  line.last_frame = frame.frame;
   line.alignment = frame.alignment;
   line.mark = Mark::none;
   for (std::size_t level = frame.levels.size(); level-- > 0;) {
@@ -73,6 +73,12 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
     line.mark = frame.levels[level].mark;
     line.marked_level = level;
   }
+  const bool late = frame.due < late_before_;
+  if (late || line.mark != Mark::none || frame.frame != line.last_frame + 1) [[unlikely]] {
+    note_losses(line, frame, late);
+  }
+  line.last_frame = frame.frame;
+  line.has_played |= line.mark == Mark::none;
   if (line.mark != Mark::none && line.route != nullptr) [[unlikely]] {
     blemishes_.note(frame.destination, frame.frame, *line.route, line.mark, line.marked_level);
   }

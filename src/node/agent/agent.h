@@ -7,6 +7,7 @@
 #include "node/agent/activations.h"
 #include "node/agent/blemishes.h"
 #include "node/agent/crosspoint.h"
+#include "node/agent/lost_frames.h"
 
 namespace fabric {
 
@@ -62,6 +63,7 @@ class Agent final : public Switcher {
     std::uint8_t marked_level = 0;
     Alignment alignment = Alignment::none;
     bool needs_new_frame = false;
+    bool has_played = false;  // a frame with no mark
   };
   struct Reported {
     Observation observation;
@@ -81,7 +83,8 @@ class Agent final : public Switcher {
   void refresh(std::size_t slot);
 
   pb::Report survey(LocalTime now);
-  Observation observe(std::size_t slot, PlantTime now) const;
+  void note_losses(const Line& line, const OutputFrame& frame, bool late);
+  Observation observe(std::size_t slot, PlantTime now);
   void add_observations(std::uint64_t since, pb::Report& report) const;
 
   const Plant* plant_;
@@ -94,6 +97,7 @@ class Agent final : public Switcher {
 
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
   Blemishes blemishes_{*plant_};
+  LostFrames lost_frames_;
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
   std::vector<Reported> reported_;
@@ -108,7 +112,8 @@ class Agent final : public Switcher {
   Revision revision_ = 0;
   std::uint64_t sitting_ = 0;  // of that revision
   std::uint64_t report_number_ = 0;
-  SteadyTime played_at_;  // the latest frame of any destination
+  SteadyTime played_at_;   // the latest frame of any destination
+  PlantTime late_before_;  // a frame that was due before this, and is written at that time, is late
   bool locked_ = false;
 
   TakeCounts takes_;

@@ -32,22 +32,38 @@ pb::Report Agent::survey(LocalTime now) {
   blemishes_.report(time, report);
   for (FlowId flow : plant_->processes[self_].flows) {
     if (!media_.capturing(flow)) report.add_absent_flows(flow);
+    if (media_.input_unprotected(flow)) report.add_unprotected_flows(flow);
   }
   return report;
 }
 
-Observation Agent::observe(std::size_t slot, PlantTime now) const {
+// The black that an output starts with is no loss. `line.last_frame` is still the frame before this one.
+void Agent::note_losses(const Line& line, const OutputFrame& frame, bool late) {
+  if (!line.has_played) return;
+  if (frame.frame > line.last_frame + 1)
+    lost_frames_.note(frame.destination, line.last_frame + 1, frame.frame, Mark::none, 0);
+  if (line.mark != Mark::none) {
+    lost_frames_.note(frame.destination, frame.frame, frame.frame + 1, line.mark, line.marked_level);
+  } else if (late) {
+    lost_frames_.note(frame.destination, frame.frame, frame.frame + 1, Mark::none, 0);
+  }
+}
+
+Observation Agent::observe(std::size_t slot, PlantTime now) {
   const Line& line = lines_[slot];
   if (line.route == nullptr) return {};
   const DestinationId destination = crosspoints_[slot].id();
-  Observation seen{.active = Flows(line.route->begin(), line.route->end()),
-                   .mark = line.mark,
-                   .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
-                   .alignment = line.alignment};
+  Observation seen{
+      .active = Flows(line.route->begin(), line.route->end()),
+      .mark = line.mark,
+      .marked_level = line.mark == Mark::none ? std::uint8_t{0} : line.marked_level,
+      .alignment = line.alignment,
+      .losses = lost_frames_.review(destination, plant_->destinations[destination].rate, line.last_frame)};
   // A clock that has gone back holds up the output, and makes its last frame look new.
   if (due_at(plant_->destinations[destination], line.last_frame) < now - timing::kFrameAge ||
       contacts_.clock().now() - reported_[slot].advanced > timing::kFrameAge) {
     seen.mark = Mark::missing;
+    seen.losses = {};
   }
   std::optional<Protection> weakest;
   for (FlowId flow : seen.active) {
@@ -70,6 +86,10 @@ void Agent::add_observations(std::uint64_t since, pb::Report& report) const {
     out.set_marked_level(seen.marked_level);
     out.set_alignment(static_cast<std::uint32_t>(seen.alignment));
     out.set_protection(static_cast<std::uint32_t>(seen.protection));
+    out.set_lost_frames(seen.losses.frames);
+    out.set_lost_mark(static_cast<std::uint32_t>(seen.losses.mark));
+    out.set_lost_level(seen.losses.level);
+    out.set_lost_unbroken(seen.losses.unbroken);
   }
 }
 

@@ -47,7 +47,14 @@ void Feeds::receive(std::span<const TrunkPacket> packets, bool live) {
       continue;
     }
     const PacketNumber number = lines_[index].feed.number_of(wire::rtp_sequence(packet.data));
-    if (live) lines_[index].delivered[static_cast<int>(streams_.plane(packet.stream))] = number;
+    const Plane plane = streams_.plane(packet.stream);
+    if (!live) {
+      plane_loss_.note_backfill(streams_.flow(packet.stream), plane, number);
+    } else if (const PacketNumber previous =
+                   std::exchange(lines_[index].delivered[static_cast<int>(plane)], number);
+               number != previous + 1) [[unlikely]] {
+      plane_loss_.note_jump(streams_.flow(packet.stream), plane, previous, number);
+    }
     accept(index, number, packet.bytes());
   }
 }
@@ -119,6 +126,7 @@ void Feeds::release(const Destination& destination, FlowId flow) {
   for (const Plane plane : kPlanes) {
     if (destination.planes.has(plane) && --held.holds[static_cast<int>(plane)] == 0) {
       joins_.leave(streams_.of(flow, plane));
+      lines_[index_[flow]].delivered[static_cast<int>(plane)] = {};
     }
   }
   if (held.holds[0] + held.holds[1] == 0) close(index_[flow]);
@@ -156,7 +164,7 @@ Protection Feeds::protection(LocalTime now, const Destination& destination, Flow
   if (index_[flow] == kNotHeld) return Protection::none;
   const PlantTime time = clock_.plant_time(now);
   const auto protects = [&](Plane plane) {
-    return destination.planes.has(plane) && delivers(index_[flow], plane, time);
+    return destination.planes.has(plane) && would_carry(index_[flow], plane, destination.link_offset, time);
   };
   const auto planes = static_cast<Protection>(std::ranges::count_if(kPlanes, protects));
   return lines_[index_[flow]].planes_meet ? std::min(planes, Protection::single) : planes;
@@ -169,6 +177,7 @@ void Feeds::count(const CounterSink& sink) const {
   sink("packets_malformed", arrivals_[static_cast<int>(Arrival::malformed)]);
   sink("packets_unwanted", packets_unwanted_);
   sink("packets_asked_again", repairs_asked_);
+  plane_loss_.count(sink);
 }
 
 }  // namespace fabric

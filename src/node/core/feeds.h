@@ -4,6 +4,7 @@
 #include "clock/clock.h"
 #include "mesh/forwarder.h"
 #include "node/core/feed.h"
+#include "node/core/plane_loss.h"
 
 namespace fabric {
 
@@ -77,6 +78,7 @@ class Feeds {
   void measure_paths(std::size_t index);
   bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;
+  bool would_carry(std::size_t index, Plane plane, Nanos link_offset, PlantTime now) const;
   void start_on_clock(PlantTime now);
   PlantTime check(std::size_t index, PlantTime now);
   PlantTime check_gaps(std::size_t index, PlantTime now);
@@ -89,6 +91,7 @@ class Feeds {
   Table<PlantTime> check_at_;
   Streams streams_;
   ClockLedger ledger_;
+  PlaneLoss plane_loss_;
   std::array<std::uint64_t, 4> arrivals_{};
   std::uint64_t packets_unwanted_ = 0;
   std::uint64_t repairs_asked_ = 0;

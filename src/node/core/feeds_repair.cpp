@@ -28,6 +28,10 @@ void Feeds::repair(LocalTime now) {
   if (std::exchange(paths_version_, paths_.version()) != paths_.version()) {
     for (std::size_t index = 0; index < held_.size(); ++index) measure_paths(index);
   }
+  plane_loss_.settle(time, [this](FlowId flow) -> PlaneLoss::Subject {
+    if (index_[flow] == kNotHeld) return {};
+    return {&lines_[index_[flow]].feed, lines_[index_[flow]].overdue_after};
+  });
   const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];
   const double earned =
       kRepairShare * (stored - std::exchange(stored_when_paid_, stored)) +
@@ -78,6 +82,14 @@ bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
   const Line& line = lines_[index];
   const PacketNumber next = line.delivered[static_cast<int>(plane)] + 1;
   return line.feed.packing().packet_start(next) + line.overdue_after + kPlaneSilence > now;
+}
+
+// Alone, a plane must bring every packet, and a frame's last one within the link offset of the frame's end.
+bool Feeds::would_carry(std::size_t index, Plane plane, Nanos link_offset, PlantTime now) const {
+  const Line& line = lines_[index];
+  const PacketNumber awaited = line.delivered[static_cast<int>(plane)] + 1;
+  const bool in_time = line.feed.packing().packet_start(awaited + 1) + link_offset >= now;
+  return in_time && delivers(index, plane, now) && !plane_loss_.is_losing(held_[index].flow, plane, now);
 }
 
 // Returns when to look again.

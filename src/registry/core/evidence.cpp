@@ -4,10 +4,22 @@
 #include "control/codec.h"
 
 namespace fabric::registry {
+namespace {
+
+std::shared_ptr<const std::vector<FlowId>> sorted_or_null(
+    const google::protobuf::RepeatedField<FlowId>& listed) {
+  if (listed.empty()) return nullptr;
+  std::vector<FlowId> flows(listed.begin(), listed.end());
+  std::ranges::sort(flows);
+  return std::make_shared<const std::vector<FlowId>>(std::move(flows));
+}
+
+}  // namespace
 
 bool fits(const Plant& plant, const Destination& destination, const Observation& seen) {
   const auto exists = [&](FlowId flow) { return flow == kNoFlow || flow < plant.flows.size(); };
-  return seen.active.size() == destination.levels.size() && seen.marked_level < seen.active.size() &&
+  return seen.active.size() == destination.levels.size() &&
+         std::max(seen.marked_level, seen.losses.level) < seen.active.size() &&
          std::ranges::all_of(seen.active, exists);
 }
 
@@ -65,12 +77,10 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
                .sitting = report.sitting(),
                .fired_through = decode_time(report.fired_through()),
                .decided_through = decode_time(report.decided_through()),
-               .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h)};
-  if (report.absent_flows_size() > 0) {
-    std::vector<FlowId> absent(report.absent_flows().begin(), report.absent_flows().end());
-    std::ranges::sort(absent);
-    testimony.absent = std::make_shared<const std::vector<FlowId>>(std::move(absent));
-  }
+               .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h),
+               .absent = sorted_or_null(report.absent_flows()),
+               .unprotected = sorted_or_null(report.unprotected_flows()),
+               .version = report.version()};
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
 
   troubles_.erase(from);
@@ -119,7 +129,11 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
                    .mark = decode_enum(observation.mark(), Mark::clock_bound),
                    .marked_level = static_cast<std::uint8_t>(observation.marked_level()),
                    .alignment = decode_enum(observation.alignment(), Alignment::assumed),
-                   .protection = decode_enum(observation.protection(), Protection::both)};
+                   .protection = decode_enum(observation.protection(), Protection::both),
+                   .losses = {.frames = observation.lost_frames(),
+                              .mark = decode_enum(observation.lost_mark(), Mark::clock_bound),
+                              .level = static_cast<std::uint8_t>(observation.lost_level()),
+                              .unbroken = observation.lost_unbroken()}};
   if (!fits(plant_, destination, seen)) seen = {};
   observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
 }

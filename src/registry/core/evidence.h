@@ -28,7 +28,9 @@ struct Testimony {
   PlantTime fired_through;
   PlantTime decided_through;
   Nanos clock_bound{0};
-  std::shared_ptr<const std::vector<FlowId>> absent;  // sorted; null if there are none
+  std::shared_ptr<const std::vector<FlowId>> absent;       // sorted; null if there are none
+  std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
+  std::string version;
 
   bool reports_absent(FlowId flow) const { return absent && std::ranges::binary_search(*absent, flow); }
 };

@@ -5,6 +5,7 @@
 #include "base/io/sabotage.h"
 #include "clock/assumptions.h"
 #include "control/timing.h"
+#include "control/version.h"
 
 namespace fabric {
 namespace {
@@ -24,12 +25,37 @@ std::string_view explain(Essence essence, Mark mark) {
   return kTexts[static_cast<std::size_t>(essence) * kMarks + static_cast<std::size_t>(mark)];
 }
 
+std::string_view explain(const Destination& spec, const Losses& losses) {
+  if (losses.mark == Mark::none) return "its node stalls, and skips frames or writes them late";
+  return explain(spec.levels[losses.level].format.essence, losses.mark);
+}
+
 std::span<const FlowId> unrouted(std::size_t levels) {
   static const Route kNothing(kMaxLevels, kNoFlow);
   return std::span(kNothing).first(levels);
 }
 
 }  // namespace
+
+// Only a source's node sees the legs of its inputs, so while it is silent none of them is vouched for.
+StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
+    : plant_(plant), contents_(std::move(contents)) {
+  const auto is_foreign = [&](FlowId flow) { return plant.flows[flow].input || plant.flows[flow].spare; };
+  for (ProcessId node = 0; node < std::min(plant.processes.size(), contents_.testimony.size()); ++node) {
+    if (age(node) > timing::kEvidenceAge) {
+      std::ranges::copy_if(plant.processes[node].flows, std::back_inserter(unprotected_), is_foreign);
+    } else if (const auto& reported = contents_.testimony[node].unprotected) {
+      std::ranges::copy(*reported, std::back_inserter(unprotected_));
+    }
+  }
+  std::ranges::sort(unprotected_);
+}
+
+Protection StatusSnapshot::protection_of(const Observation& seen) const {
+  const auto on_one_leg = [&](FlowId flow) { return std::ranges::binary_search(unprotected_, flow); };
+  return std::ranges::any_of(seen.active, on_one_leg) ? std::min(seen.protection, Protection::single)
+                                                      : seen.protection;
+}
 
 StatusSnapshot::Wanted StatusSnapshot::wanted(DestinationId destination) const {
   if (destination >= contents_.timelines.size()) return {kNoFlows};
@@ -83,7 +109,8 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   }
 
   status.alignment = seen.alignment;
-  status.protection = seen.protection;
+  status.protection = protection_of(seen);
+  status.lost_frames = seen.losses.frames;
   if (said.era != contents_.era || said.revision < wanted.entry || seen.active != wanted.flows ||
       may_have_come_due(destination)) {
     status.status = Liveness::pending;
@@ -92,11 +119,19 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
     if (shuns(said.era, contents_.era)) status.reason = registry::kEstranged;
   } else if (std::ranges::none_of(wanted.flows, is_flow)) {
     status.status = Liveness::idle;
+  } else if (seen.losses.frames > 0 && !seen.losses.unbroken) {
+    status.status = Liveness::degraded;
+    status.reason = explain(spec, seen.losses);
   } else if (seen.mark != Mark::none) {
     status.status = Liveness::marked;
     status.reason = explain(spec.levels[seen.marked_level].format.essence, seen.mark);
   } else {
     status.status = Liveness::live;
+  }
+  // Whatever else is wrong with it stays in the reason.
+  if (!status.alarm.empty()) {
+    status.status = Liveness::failed;
+    if (status.reason.empty()) status.reason = "it keeps what it had; take again, or acknowledge the failure";
   }
   return status;
 }
@@ -117,8 +152,10 @@ Presence StatusSnapshot::source(SourceId source) const {
 }
 
 ProcessStatus StatusSnapshot::process(ProcessId process) const {
-  ProcessStatus status{.alive = process == contents_.self || age(process) <= timing::kProcessAge,
-                       .leader = process == contents_.leader};
+  ProcessStatus status{
+      .alive = process == contents_.self || age(process) <= timing::kProcessAge,
+      .leader = process == contents_.leader,
+      .version = process == contents_.self ? program_version() : contents_.testimony[process].version};
   if (!is_drained(process)) return status;
   const bool carries =
       plant_.processes[process].role == Role::router && !contents_.testimony[process].emptied;

@@ -12,7 +12,7 @@
 
 namespace fabric {
 
-enum class Liveness : std::uint8_t { live, pending, marked, stale, idle, unverified };
+enum class Liveness : std::uint8_t { live, pending, marked, stale, idle, unverified, degraded, failed };
 
 enum class Progress : std::uint8_t {
   waiting,
@@ -36,8 +36,9 @@ struct DestinationStatus {
   Alignment alignment = Alignment::none;
   Protection protection = Protection::none;
   std::string_view reason;  // unless live or idle
-  std::string_view alarm;   // why its last take failed, until another is taken
+  std::string_view alarm;   // why its last take failed, until another is taken or it is acknowledged
   const pb::Lock* lock = nullptr;
+  std::uint32_t lost_frames = 0;  // within timing::kLossWindow, if it keeps losing them
 };
 
 enum class Presence : std::uint8_t { present, absent, unknown };
@@ -48,6 +49,7 @@ struct ProcessStatus {
   bool alive = false;
   bool leader = false;
   Drain drain = Drain::none;
+  std::string_view version;  // as it last reported; empty if it never has
 };
 
 // A receiver that registered through NMOS. Nothing is known of what it plays but what it says.
@@ -93,7 +95,7 @@ class StatusSnapshot {
     bool overtaken = false;  // by a later edition of the plant
   };
 
-  StatusSnapshot(const Plant& plant, Contents contents) : plant_(plant), contents_(std::move(contents)) {}
+  StatusSnapshot(const Plant& plant, Contents contents);
 
   const Plant& plant() const { return plant_; }
   DestinationStatus destination(DestinationId destination) const;
@@ -123,10 +125,12 @@ class StatusSnapshot {
 
   Wanted wanted(DestinationId destination) const;
   bool may_have_come_due(DestinationId destination) const;
+  Protection protection_of(const Observation& seen) const;
 
   const Plant& plant_;
   std::shared_ptr<const Plant> edition_ = keep_alive(plant_);
   Contents contents_;
+  std::vector<FlowId> unprotected_;  // sorted: foreign streams that are not known to have both their legs
 
   // The wanted routes of destinations that have takes, kept for the views that readers were given.
   mutable std::mutex mutex_;

@@ -40,11 +40,14 @@ class Inquiry {
       if (out_.findings.empty())
         add({.cause = std::string(status.reason),
              .remedy = "a take shows so for up to 200 ms; if it lasts, see `fabric history --waiting`"});
+    } else if (seen.losses.frames > 0 && seen.mark == Mark::none) {
+      examine_losses(seen);
     } else {
       examine(seen, seen);
     }
     if (!status.alarm.empty())
-      add({.cause = std::string(status.alarm), .remedy = "restore that source, and take it again"});
+      add({.cause = std::string(status.alarm),
+           .remedy = "restore that source, and take it again; or run `fabric acknowledge`"});
     if (status.lock != nullptr)
       add({.cause = "it is " + registry::describe(*status.lock),
            .remedy = "to switch it, ask its owner to unlock it, or override"});
@@ -112,13 +115,25 @@ class Inquiry {
     }
   }
 
+  // Its latest frame was a good one, so the cause is sought for the last that it lost.
+  void examine_losses(Observation seen) {
+    seen.mark = seen.losses.mark;
+    seen.marked_level = seen.losses.level;
+    if (seen.mark != Mark::none) return examine(seen, seen);
+    add({.hop = plant_.processes[spec_.node].name,
+         .cause = "its node stalls, and skips frames or writes them late",
+         .remedy = "allow real-time scheduling on its host, or move other work away"});
+  }
+
   Explanation finish(Liveness status, std::string_view tense, std::span<const FlowId> route) {
     constexpr std::string_view kStates[] = {"live",
                                             "not yet playing what is wanted",
                                             "marked: black or silence is output",
                                             "not known to be playing",
                                             "idle",
-                                            "a foreign receiver, whose output cannot be checked"};
+                                            "a foreign receiver, whose output cannot be checked",
+                                            "degraded: it keeps losing frames",
+                                            "not playing what was last taken, since that take failed"};
     out_.status = status;
     out_.summary = fmt::format(
         "\"{}\" {} {}{}", spec_.name, tense, kStates[static_cast<int>(status)],

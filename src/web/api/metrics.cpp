@@ -49,9 +49,11 @@ class Exposition {
 void write_status(Exposition& out, const Plant& plant, ProcessId self, const StatusSnapshot& status) {
   std::array<std::uint64_t, std::size(kLivenessWords)> by_status{};
   std::array<std::uint64_t, std::size(kProtectionWords)> by_protection{};
+  std::uint64_t lost_frames = 0;
   for (const DestinationId id : present(plant.destinations)) {
     const DestinationStatus destination = status.destination(id);
     ++by_status[static_cast<std::size_t>(destination.status)];
+    lost_frames += destination.lost_frames;
     if (destination.status == Liveness::live)
       ++by_protection[static_cast<std::size_t>(destination.protection)];
   }
@@ -60,6 +62,7 @@ void write_status(Exposition& out, const Plant& plant, ProcessId self, const Sta
 
   out.tally("status_destinations", "status", kLivenessWords, by_status);
   out.tally("status_live_destinations", "protection", kProtectionWords, by_protection);
+  out.gauge("status_lost_frames", lost_frames);
   out.gauge("status_stale_processes", stale);
   out.gauge("status_leader", status.process(self).leader ? 1 : 0);
   out.gauge("status_confirmed", status.confirmed() ? 1 : 0);

@@ -76,6 +76,7 @@ void write_destination(JsonText& json, const Names& names, DestinationId id,
   json.joined(R"("status":")", word(status.status), R"(","alignment":")", word(status.alignment),
               R"(","protection":")", word(status.protection), "\"");
   if (!status.reason.empty()) json.key("reason").text(status.reason);
+  if (status.lost_frames > 0) json.key("lost_frames").number(status.lost_frames);
   if (!status.alarm.empty()) json.key("alarm").text(status.alarm);
   if (status.lock != nullptr) write_lock(json.key("lock").open('{'), *status.lock).close('}');
   json.close('}');
@@ -124,6 +125,7 @@ void write_process(JsonText& json, const Plant& plant, ProcessId id, const Statu
   json.open('{').key("name").text(process.name).key("role").plain(word(process.role));
   json.key("site").text(process.site).key("status").plain(kProcessWords[row.alive ? 0 : 1]);
   if (process.role == Role::registry) json.key("leader").flag(row.leader);
+  if (!row.version.empty()) json.key("version").text(row.version);
   if (row.drain != Drain::none) json.key("drain").plain(word(row.drain));
   json.close('}');
 }

@@ -94,10 +94,15 @@ web::Response write_state(const Site& site, const std::string& tag, const Status
     json.number(texts.number(api::word(status.source(id))));
   }
   json.close(']').key("destinations").open('[');
+  std::map<DestinationId, std::uint32_t> lost_frames;
   for (DestinationId id = 0; id < site.plant.destinations.size(); ++id) {
-    write_row(json, status.destination(id), texts);
+    const DestinationStatus row = status.destination(id);
+    write_row(json, row, texts);
+    if (row.lost_frames > 0) lost_frames[id] = row.lost_frames;
   }
-  json.close(']').key("texts").open('[');
+  json.close(']').key("lost_frames").open('{');
+  for (const auto& [id, frames] : lost_frames) json.key(std::to_string(id)).number(frames);
+  json.close('}').key("texts").open('[');
   for (const std::string_view text : texts.all()) json.text(text);
   return json.close(']').close('}').finish();
 }

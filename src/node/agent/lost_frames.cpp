@@ -1,0 +1,41 @@
+#include "node/agent/lost_frames.h"
+
+#include "control/timing.h"
+
+namespace fabric {
+
+void LostFrames::note(DestinationId destination, FrameNumber first, FrameNumber end, Mark mark,
+                      std::uint8_t level) {
+  Record& record = records_[destination];
+  if (record.runs.empty() || record.runs.back().end < first) record.runs.push_back({first, end});
+  record.runs.back().end = std::max(record.runs.back().end, end);
+  record.mark = mark;
+  record.level = level;
+}
+
+Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber latest) {
+  const auto found = records_.find(destination);
+  if (found == records_.end()) return {};
+  const auto frames_in = [&](Nanos span) { return span / frame_period(rate); };
+  const FrameNumber next = latest + 1;
+  const FrameNumber since = next - frames_in(timing::kLossWindow);
+  std::deque<Run>& runs = found->second.runs;
+  while (!runs.empty() && runs.front().end <= since) runs.pop_front();
+  if (runs.empty()) {
+    records_.erase(found);
+    return {};
+  }
+
+  std::int64_t frames = 0;
+  for (const Run& run : runs) frames += run.end - std::max(run.first, since);
+  const Run& last = runs.back();
+  if (runs.size() < timing::kLossRuns || frames < timing::kLossFrames ||
+      next - last.end > frames_in(timing::kLossRecovery))
+    return {};
+  return {.frames = static_cast<std::uint32_t>(frames),
+          .mark = found->second.mark,
+          .level = found->second.level,
+          .unbroken = last.end == next && last.end - last.first > frames_in(timing::kFrameAge)};
+}
+
+}  // namespace fabric

@@ -1,0 +1,34 @@
+// Tells an output that keeps losing frames from one that has had a single outage. A report shows only the
+// latest frame, which for such an output is mostly a good one.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/observation.h"
+
+namespace fabric {
+
+class LostFrames {
+ public:
+  // The frames from `first` up to `end`. Mark::none stands for frames that were skipped or written late.
+  void note(DestinationId destination, FrameNumber first, FrameNumber end, Mark mark, std::uint8_t level);
+
+  // As of the frame that the destination output last. Empty unless it keeps losing frames.
+  Losses review(DestinationId destination, Rate rate, FrameNumber latest);
+
+ private:
+  struct Run {
+    FrameNumber first;
+    FrameNumber end;
+  };
+  struct Record {
+    std::deque<Run> runs;
+    Mark mark = Mark::none;  // of the latest
+    std::uint8_t level = 0;
+  };
+
+  std::map<DestinationId, Record> records_;
+};
+
+}  // namespace fabric

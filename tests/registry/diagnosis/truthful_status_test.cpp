@@ -1,0 +1,102 @@
+// Status must not say better than the truth, on a plant with two planes.
+#include "control/version.h"
+#include "tests/registry/diagnosis/two_planes.h"
+
+namespace fabric::test {
+namespace {
+
+class TruthfulStatus : public TwoPlanes {
+ protected:
+  // A row refers to its snapshot.
+  DestinationStatus row(const std::string& name, const std::string& via = "reg3") {
+    snapshot_ = status(process(via));
+    return snapshot_->destination(plant.destination_ids.at(name));
+  }
+
+  void lose_audio(const std::string& source, Nanos duration) {
+    inject({.kind = FaultKind::essence_loss,
+            .targets = {process("in")},
+            .flows = {route("mon1", source).flows[1]}},
+           duration);
+  }
+
+  void impair(const std::string& router, Impairment impairment, Nanos duration) {
+    inject({.kind = FaultKind::link_impair,
+            .targets = {process(router)},
+            .peers = {process("out")},
+            .impairment = impairment},
+           duration);
+  }
+
+ private:
+  std::shared_ptr<const StatusSnapshot> snapshot_;
+};
+
+TEST_F(TruthfulStatus, AnOutputThatKeepsLosingFramesIsDegradedUntilItStops) {
+  for (int i = 0; i < 30; ++i) {
+    lose_audio("cam1", 40ms);
+    run(170ms);
+    if (i < 5) continue;
+    EXPECT_EQ(row("mon1").status, Liveness::degraded) << i;
+    EXPECT_THAT(std::string(row("mon1").reason), testing::StartsWith("audio: "));
+    EXPECT_EQ(row("mon2").status, Liveness::live);
+  }
+  run(500ms);
+  EXPECT_GE(row("mon1").lost_frames, 60);  // 40 ms touch two frames or three
+  EXPECT_LE(row("mon1").lost_frames, 90);
+  run(4s);
+  EXPECT_EQ(row("mon1").status, Liveness::live);
+  EXPECT_EQ(row("mon1").lost_frames, 0);
+}
+
+TEST_F(TruthfulStatus, LongOutagesThatRecurAreDegradedInBetween) {
+  for (int i = 0; i < 3; ++i) {
+    lose_audio("cam1", 1s);
+    run(950ms);
+    EXPECT_EQ(row("mon1").status, Liveness::marked);
+    run(3s);
+    EXPECT_EQ(row("mon1").status, i == 0 ? Liveness::live : Liveness::degraded);
+  }
+}
+
+TEST_F(TruthfulStatus, WhatTheSourceNeverSentIsNoPlanesLoss) {
+  lose_audio("cam1", 300ms);
+  run(1s);
+  EXPECT_EQ(row("mon1").protection, Protection::both);
+}
+
+TEST_F(TruthfulStatus, APlaneThatWouldNotCarryTheRouteAloneIsNoProtection) {
+  for (const Impairment& harm :
+       {Impairment{.loss = 0.4}, Impairment{.loss = 0.02}, Impairment{.delay = 60ms}}) {
+    impair("blue", harm, 4s);
+    run(1s);
+    for (int i = 0; i < 20; ++i) {
+      EXPECT_EQ(row("mon1").status, Liveness::live);
+      EXPECT_EQ(row("mon1").protection, Protection::single) << harm.loss << ", read " << i;
+      run(110ms);
+    }
+    run(5s);
+    EXPECT_EQ(row("mon1").protection, Protection::both);
+  }
+}
+
+TEST_F(TruthfulStatus, TwoLossyPlanesThatPlayOnlyTogetherAreNoProtection) {
+  for (const char* router : {"red1", "red2", "blue"}) impair(router, {.loss = 0.02}, 1h);
+  run(3s);
+  EXPECT_EQ(row("mon1").protection, Protection::none);
+}
+
+TEST_F(TruthfulStatus, PacketsThatOvertakeEachOtherAreNotLost) {
+  impair("blue", {.reorder = 0.1}, 1h);
+  run(3s);
+  EXPECT_EQ(row("mon1").protection, Protection::both);
+}
+
+TEST_F(TruthfulStatus, EachProcessHasItsVersion) {
+  const auto seen = status(process("reg3"));
+  for (ProcessId id = 0; id < plant.processes.size(); ++id)
+    EXPECT_EQ(seen->process(id).version, program_version());
+}
+
+}  // namespace
+}  // namespace fabric::test
