@@ -254,6 +254,13 @@ paths:
       parameters: [{$ref: "#/components/parameters/from"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LockRequest"}}}}
       responses: *change
+  /api/v1/acknowledge:
+    post:
+      operationId: acknowledge
+      summary: Stop showing that the last take of these destinations failed
+      parameters: [{$ref: "#/components/parameters/from"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AcknowledgeRequest"}}}}
+      responses: *change
   /api/v1/overrides:
     get:
       operationId: listOverrides
@@ -646,7 +653,7 @@ components:
         settling: {const: true, description: The only objection is a cut that has yet to be reported}
         id: {type: string}
         outcome: {enum: [accepted, rejected, unknown, not_found]}
-        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply]}
+        action: &action {enum: [take, fire, undo, lock, unlock, save, delete, drain, undrain, apply, acknowledge]}
         subject: {type: string, description: "A saved salvo's name, or the id undone"}
         refusal: {enum: [invalid, id_reused, too_late, unavailable]}
         reason: {type: string}
@@ -683,6 +690,13 @@ components:
         destinations: &names {type: array, minItems: 1, items: {type: string}}
         reason: {type: string, maxLength: 256, description: "Required to lock, and not taken to unlock"}
         override: *override
+    AcknowledgeRequest:
+      type: object
+      additionalProperties: false
+      required: [id, destinations]
+      properties:
+        id: *id
+        destinations: *names
     SaveRequest:
       type: object
       additionalProperties: false
@@ -761,7 +775,7 @@ components:
       properties:
         destination: {type: string}
         time: {$ref: "#/components/schemas/Time"}
-        status: {enum: [live, pending, marked, stale, idle, unknown]}
+        status: {enum: [live, pending, degraded, failed, marked, stale, idle, unknown]}
         summary: {type: string}
         findings:
           type: array
@@ -826,10 +840,11 @@ components:
         site: {type: string}
         wanted: {$ref: "#/components/schemas/Levels"}
         active: {$ref: "#/components/schemas/Levels"}
-        status: {enum: [live, pending, marked, stale, idle, unverified]}
+        status: {enum: [live, pending, degraded, failed, marked, stale, idle, unverified]}
         alignment: {enum: [none, proven, assumed]}
         protection: {enum: [none, single, both]}
         reason: {type: string}
+        lost_frames: {type: integer, description: "In the last 10 s, while it keeps losing them"}
         alarm: {type: string}
         lock: {$ref: "#/components/schemas/Lock"}
     Source:
@@ -853,4 +868,5 @@ components:
         site: {type: string}
         status: {enum: [alive, stale]}
         leader: {type: boolean}
+        version: {type: string, description: "Of the program, as the process last reported it"}
         drain: {enum: [draining, drained]}

@@ -37,15 +37,39 @@ groups:
         annotations:
           summary: "{{ $value }} destinations are {{ $labels.status }}."
           description: "Run `fabric status`, then `fabric why DESTINATION`."
+      - alert: FabricTakesFailed
+        expr: >-
+          max by (job) (fabric_status_destinations{status="failed"}
+          and on (job, instance) fabric_status_confirmed == 1) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The last take of {{ $value }} destinations has failed, and they keep their old sources."
+          description: "Run `fabric status --status failed`. Take again, or run `fabric acknowledge`."
+      - alert: FabricOutputsDegraded
+        expr: >-
+          max by (job) (fabric_status_destinations{status="degraded"}
+          and on (job, instance) fabric_status_confirmed == 1) > 0
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} destinations keep losing frames."
+          description: "Run `fabric status --status degraded`, then `fabric why DESTINATION`."
+      - alert: FabricPlaneLosingPackets
+        expr: increase(fabric_packets_lost_red[15s]) > 0 or increase(fabric_packets_lost_blue[15s]) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "A plane keeps losing packets on its way to {{ $labels.process }}."
+          description: "The other plane hides it for now. The dashboard says which plane; check its links and interfaces."
       - alert: FabricProtectionLost
         expr: >-
-          max by (job) (fabric_status_live_destinations{protection="single"}
+          max by (job) (sum by (job, instance) (fabric_status_live_destinations{protection=~"single|none"})
           and on (job, instance) fabric_status_confirmed == 1) > 0
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} live destinations depend on one plane."
-          description: "Look for a lost link or router on the console's map."
+          summary: "{{ $value }} live destinations would not survive the loss of a plane."
+          description: "Run `fabric why DESTINATION`, or look for a lost link or router on the console's map."
       - alert: FabricFramesMarked
         expr: increase(fabric_frames_marked[1m]) > 0
         labels: {severity: warning}

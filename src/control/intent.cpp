@@ -13,7 +13,8 @@ std::string_view subject_of(const Intent& intent) {
             [](const ask::Erase& erase) { return Text(erase.name); },
             [](const ask::Drain& drain) { return Text(drain.process); },
             [](const ask::Undrain& undrain) { return Text(undrain.process); },
-            [](const ask::Replant& replant) { return Text(replant.summary); }},
+            [](const ask::Replant& replant) { return Text(replant.summary); },
+            [](const ask::Acknowledge&) { return Text(); }},
       intent);
 }
 
@@ -83,6 +84,8 @@ Intent decode(const pb::Intent& intent) {
       return ask::Undrain{subject};
     case Verb::replant:
       return ask::Replant{subject, intent.routes(), intent.revision(), {intent.judged_at(), intent.note()}};
+    case Verb::acknowledge:
+      return ask::Acknowledge{};
   }
   return ask::Take{};
 }

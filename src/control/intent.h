@@ -64,14 +64,29 @@ struct Replant {
   Judgement judged;
 };
 
+// An operator has seen that the last take failed, at each destination of the request's routes.
+struct Acknowledge {};
+
 }  // namespace ask
 
 using Intent = std::variant<ask::Take, ask::Fire, ask::Undo, ask::Lock, ask::Unlock, ask::Save, ask::Erase,
-                            ask::Drain, ask::Undrain, ask::Replant>;
+                            ask::Drain, ask::Undrain, ask::Replant, ask::Acknowledge>;
 
 // An intent's kind, in the same order. These numbers are stored.
-enum class Verb : std::uint8_t { take, fire, undo, lock, unlock, save, erase, drain, undrain, replant };
-inline constexpr Verb kLastVerb = Verb::replant;
+enum class Verb : std::uint8_t {
+  take,
+  fire,
+  undo,
+  lock,
+  unlock,
+  save,
+  erase,
+  drain,
+  undrain,
+  replant,
+  acknowledge
+};
+inline constexpr Verb kLastVerb = Verb::acknowledge;
 static_assert(std::variant_size_v<Intent> == static_cast<std::size_t>(kLastVerb) + 1);
 
 constexpr Verb verb_of(const Intent& intent) { return static_cast<Verb>(intent.index()); }

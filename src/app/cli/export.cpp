@@ -36,7 +36,7 @@ struct Export {
     if (client.json) {
       print_json(as_salvo(body.as_array()));
     } else {
-      std::cout << sheet::write_sheet(as_salvo(body.as_array()).at("routes").as_array());
+      print_file(sheet::write_sheet(as_salvo(body.as_array()).at("routes").as_array()));
     }
     return all_printed();
   }

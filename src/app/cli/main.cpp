@@ -30,7 +30,7 @@ bool wants_json(const CLI::App& app) {
 }
 
 int report(const CLI::App& app, const char* cause, Exit exit) {
-  std::cerr << "fabric: " << printable(cause) << '\n';
+  std::cerr << "fabric: " << fabric::printable(cause) << '\n';
   if (wants_json(app)) print_json(boost::json::object{{"error", cause}});
   return static_cast<int>(exit);
 }

@@ -1,8 +1,10 @@
 #include "app/cli/print.h"
 
 #include <fmt/chrono.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/json/serialize.hpp>
 #include <iostream>
 
@@ -11,14 +13,14 @@
 
 namespace fabric::cli {
 
-std::string printable(std::string_view text) {
-  std::string safe(text);
-  std::ranges::replace_if(
-      safe, [](unsigned char c) { return (c < ' ' && c != '\n') || c == 0x7F; }, '?');
-  return safe;
+void print_file(std::string text) {
+  if (::isatty(STDOUT_FILENO) != 0) text = printable(boost::replace_all_copy(text, "\r\n", "\n"));
+  std::cout << text;
 }
 
-void print_json(const boost::json::value& value) { std::cout << value << std::endl; }
+void print_json(const boost::json::value& value) {
+  std::cout << printable_json(boost::json::serialize(value)) << std::endl;
+}
 
 Exit all_printed() {
   if (!std::cout.flush()) throw Failure(Exit::error, "the output could not all be written");
@@ -33,8 +35,8 @@ void print_table(const std::vector<Cells>& rows) {
   }
   for (const Cells& row : rows) {
     std::string line;
-    for (std::size_t i = 0; i < row.size(); ++i) line += fmt::format("{:{}}  ", printable(row[i]), widths[i]);
-    std::ranges::replace(line, '\n', '?');  // or a device's label could pass for a row
+    for (std::size_t i = 0; i < row.size(); ++i)
+      line += fmt::format("{:{}}  ", printable_line(row[i]), widths[i]);
     std::cout << line.substr(0, line.find_last_not_of(' ') + 1) << '\n';
   }
   std::cout.flush();

@@ -7,11 +7,12 @@
 
 #include "app/cli/exit.h"
 #include "app/cli/replicas.h"
+#include "base/io/printable.h"
 
 namespace fabric::cli {
 
-// Without the control characters by which a name or a reason could drive the terminal.
-std::string printable(std::string_view text);
+// A file's text, such as a sheet: exact when it is redirected, and made printable for a terminal.
+void print_file(std::string text);
 
 // On one line.
 void print_json(const boost::json::value& value);

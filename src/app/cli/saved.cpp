@@ -77,7 +77,7 @@ struct Saved : Named {
     if (options.client.json) {
       print_json(saved);
     } else {
-      std::cout << sheet::write_sheet(saved.at("routes").as_array());
+      print_file(sheet::write_sheet(saved.at("routes").as_array()));
     }
     return all_printed();
   }

@@ -1,6 +1,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <iostream>
 
+#include "app/cli/fire.h"
 #include "app/cli/options.h"
 #include "app/cli/print.h"
 
@@ -82,6 +83,39 @@ struct Status {
   ClientOptions client;
 };
 
+struct Acknowledge {
+  void declare(CLI::App& app) {
+    auto* which = app.add_option_group("destinations")->require_option(1);
+    which->add_option("destination", destinations, "The destinations");
+    which->add_flag("--all", all, "Every destination whose last take has failed");
+    declare_edit_options(app, options);
+  }
+
+  Exit run() const {
+    json::array names(destinations.begin(), destinations.end());
+    if (all) {
+      const json::value rows = Replicas(options.client).read_confirmed("/api/v1/destinations");
+      for (const json::value& row : rows.as_array()) {
+        // A third party's name may be shared, and its label is its id.
+        if (!text_of(row, "alarm").empty())
+          names.push_back(row.at(row.at("status") == "unverified" ? "label" : "name"));
+      }
+    }
+    if (!names.empty())
+      return send_change("POST", "/api/v1/acknowledge", {{"destinations", std::move(names)}}, options);
+    if (options.client.json) {
+      print_json(json::object{{"outcome", "accepted"}, {"routes", json::array()}});
+    } else {
+      std::cout << "No destination's last take has failed.\n";
+    }
+    return Exit::ok;
+  }
+
+  std::vector<std::string> destinations;
+  bool all = false;
+  FireOptions options;
+};
+
 }  // namespace
 
 void add_status(Commands& commands) {
@@ -89,6 +123,9 @@ void add_status(Commands& commands) {
                        "  fabric status --dir run\n"
                        "  fabric status 'mon*' --status failed,degraded,marked,stale --dir run\n"
                        "  fabric status --nodes --check --dir run");
+  commands.add<Acknowledge>("acknowledge", "Stop showing that a destination's last take failed",
+                            "  fabric acknowledge mon1 mon2 --dir run\n"
+                            "  fabric acknowledge --all --dir run");
 }
 
 }  // namespace fabric::cli

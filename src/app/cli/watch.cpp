@@ -130,7 +130,7 @@ struct Watch {
     const std::time_t now = std::time(nullptr);
     change["seen"] = fmt::format("{:%FT%TZ}", fmt::gmtime(now));
     if (client.json) return print_json(change);
-    std::cout << fmt::format("{:%T}  ", fmt::localtime(now)) << printable(line) << std::endl;
+    std::cout << fmt::format("{:%T}  ", fmt::localtime(now)) << printable_line(line) << std::endl;
   }
 
   struct Known {

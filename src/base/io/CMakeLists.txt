@@ -1,1 +1,1 @@
-fabric_library(io fabric_time)
+fabric_library(io fabric_time fmt::fmt Boost::headers)

@@ -132,7 +132,8 @@ void Chronicle::note_sender(PlantTime now, ProcessId node, const Testimony& said
 }
 
 void Chronicle::on_entry(PlantTime now, const pb::Entry& entry, const State& state) {
-  const bool locks = entry.salvo().has_intent() && entry.salvo().result().destinations_size() > 0;
+  const bool locks = entry.salvo().has_intent() && entry.salvo().result().destinations_size() > 0 &&
+                     entry.salvo().result().verb() != static_cast<std::uint32_t>(Verb::acknowledge);
   if (!locks && !entry.has_amend()) return;
   const auto record =
       state.history().record(locks ? digest(entry.salvo().result().id()) : entry.amend().key());

@@ -86,6 +86,7 @@ class State {
 
   // Each returns any refusal.
   std::string apply_save(const ask::Save& save, const SalvoResult& result);
+  std::string apply_acknowledge(const SalvoResult& result);
   std::string apply_erase(const ask::Erase& erase);
   std::string apply_drain(const ask::Drain& drain);
   std::string apply_undrain(const ask::Undrain& undrain);

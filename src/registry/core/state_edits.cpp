@@ -24,6 +24,7 @@ State::Changed State::apply_edit(const pb::SalvoEntry& entry, bool confirms, Sal
                        [&](const ask::Drain& drain) { return apply_drain(drain); },
                        [&](const ask::Undrain& undrain) { return apply_undrain(undrain); },
                        [&](const ask::Replant& replant) { return apply_replant(replant, entry, changed); },
+                       [&](const ask::Acknowledge&) { return apply_acknowledge(result); },
                        [](const auto&) { return std::string("the entry does not say what it changes"); }},
                  decode(entry.intent()));
   if (!refusal.empty()) reject(result, std::move(refusal));
@@ -53,6 +54,17 @@ std::string State::apply_erase(const ask::Erase& erase) {
   Library library = *library_;
   library.erase(erase.name);
   set_library(std::move(library));
+  return {};
+}
+
+// It changes nothing that plays, so no lock stands in its way and no node need be told.
+std::string State::apply_acknowledge(const SalvoResult& result) {
+  for (const RouteResult& route : result.routes) {
+    if (route.destination >= timelines_.size() || !timeline(route.destination).failed) continue;
+    Timeline acknowledged = timeline(route.destination);
+    acknowledged.failed = false;
+    store(route.destination, std::move(acknowledged));
+  }
   return {};
 }
 

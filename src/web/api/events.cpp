@@ -1,11 +1,12 @@
 // The event stream. One reading of the status serves every subscriber, and none is made while there are none.
-#include <atomic>
 #include <deque>
+#include <mutex>
 #include <random>
 
 #include "web/api/changes.h"
 #include "web/api/front.h"
 #include "web/api/words.h"
+#include "web/http/fair_share.h"
 
 namespace fabric::api {
 namespace {
@@ -18,17 +19,24 @@ constexpr std::size_t kKeptBatches =
 constexpr std::size_t kKeptBytes = 4U << 20U;  // less than a stream may queue
 constexpr std::size_t kMaxSubscribers = 128;
 
-// Apart from `is_full`, everything runs on the worker.
+// Apart from `has_room_for`, everything runs on the worker.
 class Feed : public std::enable_shared_from_this<Feed> {
  public:
   explicit Feed(Front front) : front_(std::move(front)) {}
 
-  bool is_full() const { return count_ >= kMaxSubscribers; }
+  bool has_room_for(const http::Holder& holder) const {
+    const std::lock_guard lock(holders_mutex_);
+    return holders_.size() < kMaxSubscribers || http::who_gives_way(holders_, holder);
+  }
 
-  void subscribe(std::shared_ptr<web::Stream> stream, std::string after) {
-    if (is_full()) return;
-    subscribers_.push_back({std::move(stream), std::move(after)});
-    count_ = subscribers_.size();
+  void subscribe(std::shared_ptr<web::Stream> stream, std::string after, const http::Holder& holder) {
+    if (subscribers_.size() >= kMaxSubscribers) {
+      const auto loser = http::who_gives_way(holders_, holder);
+      if (!loser) return;
+      subscribers_.erase(std::ranges::find(subscribers_, *loser, &Subscriber::holder));
+    }
+    subscribers_.push_back({std::move(stream), std::move(after), holder});
+    list_holders();
     if (changes_) return;
     changes_.emplace(front_.names);
     run_ = fmt::format("{:08x}-", std::random_device()());
@@ -39,6 +47,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
   struct Subscriber {
     std::shared_ptr<web::Stream> stream;
     std::optional<std::string> after;  // until it has been brought up to date
+    http::Holder holder;
   };
   struct Batch {
     std::string follows;  // the id of the tick before it
@@ -46,6 +55,12 @@ class Feed : public std::enable_shared_from_this<Feed> {
   };
 
   std::string id() const { return run_ + std::to_string(ticks_); }
+
+  void list_holders() {
+    const std::lock_guard lock(holders_mutex_);
+    holders_.clear();
+    for (const Subscriber& subscriber : subscribers_) holders_.push_back(subscriber.holder);
+  }
 
   void read() {
     front_.with_status([self = shared_from_this()](auto status) {
@@ -57,6 +72,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
     // Subscribers come back, and the next edition's feed sends them everything.
     if (status.contents().overtaken) {
       subscribers_.clear();
+      list_holders();
       changes_.reset();
       return;
     }
@@ -79,7 +95,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
       }
       return !subscriber.stream->send(tick);
     });
-    count_ = subscribers_.size();
+    list_holders();
 
     idle_ticks_ = subscribers_.empty() ? idle_ticks_ + 1 : 0;
     if (idle_ticks_ <= kKeptBatches)
@@ -106,7 +122,8 @@ class Feed : public std::enable_shared_from_this<Feed> {
   }
 
   const Front front_;
-  std::atomic<std::size_t> count_ = 0;
+  mutable std::mutex holders_mutex_;
+  std::vector<http::Holder> holders_;  // of the subscribers, for other threads
   std::vector<Subscriber> subscribers_;
   std::optional<Changes> changes_;  // while it reads
   std::string run_;                 // so that no id is taken for one of another replica, or of an earlier run
@@ -122,14 +139,15 @@ void add_events_route(Router& router, const Front& front) {
   const auto feed = std::make_shared<Feed>(front);
   router.add({"GET", "/api/v1/events", {"after"}}, [feed, post = front.in_background](
                                                        const Call& call, const web::Reply& reply) {
-    if (feed->is_full())
+    const http::Holder holder = http::holder_of(call.request);
+    if (!feed->has_room_for(holder))
       throw BadRequest(fmt::format("this replica already has {} subscribers", kMaxSubscribers), 503);
     const auto last = call.request.headers.find("last-event-id");
     const std::string after =
         last != call.request.headers.end() ? last->second : call.find("after").value_or("");
     web::Response response{.content_type = "text/event-stream", .headers = {{"cache-control", "no-store"}}};
-    response.on_stream = [feed, post, after](const std::shared_ptr<web::Stream>& stream) {
-      post([feed, stream, after] { feed->subscribe(stream, after); });
+    response.on_stream = [feed, post, after, holder](const std::shared_ptr<web::Stream>& stream) {
+      post([feed, stream, after, holder] { feed->subscribe(stream, after, holder); });
     };
     reply(web::Ready{std::move(response)});
   });

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kLockKeys[] = {"id", "destinations", "reason", "override"};
 constexpr std::string_view kUnlockKeys[] = {"id", "destinations", "override"};
+constexpr std::string_view kAcknowledgeKeys[] = {"id", "destinations"};
 
 void check_list(std::string_view key, const boost::json::value& value) {
   if (!value.is_array()) wrong_type(quote(key), "a list of destinations' names", value);
@@ -56,6 +57,12 @@ void lock(const Front& front, const Call& call, const web::Reply& reply) {
 
 void unlock(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, ask::Unlock{}, kUnlockKeys);
+  body.request.routes = read_lockable(body.members["destinations"], *front.names);
+  front.submit(std::move(body.request), reply, write_lock_reply);
+}
+
+void acknowledge(const Front& front, const Call& call, const web::Reply& reply) {
+  Body body = read_body(call, *front.names, ask::Acknowledge{}, kAcknowledgeKeys);
   body.request.routes = read_lockable(body.members["destinations"], *front.names);
   front.submit(std::move(body.request), reply, write_lock_reply);
 }
@@ -142,6 +149,7 @@ void add_lock_routes(Router& router, const Front& front) {
   front.add(router, {"GET", "/api/v1/locks"}, list_locks);
   front.add(router, {"POST", "/api/v1/locks"}, lock);
   front.add(router, {"POST", "/api/v1/unlock"}, unlock);
+  front.add(router, {"POST", "/api/v1/acknowledge"}, acknowledge);
   front.add(router, {"GET", "/api/v1/overrides"},
             [](const Front& via, const Call&, const web::Reply& reply) { via.show(write_overrides, reply); });
 }

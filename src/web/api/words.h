@@ -19,8 +19,8 @@ inline constexpr std::string_view kRouteStateWords[] = {"accepted", "rejected", 
                                                         "accepted"};
 inline constexpr std::string_view kRefusalWords[] = {"none", "invalid", "id_reused", "too_late",
                                                      "unavailable"};
-inline constexpr std::string_view kVerbWords[] = {"take", "fire",   "undo",  "lock",    "unlock",
-                                                  "save", "delete", "drain", "undrain", "apply"};
+inline constexpr std::string_view kVerbWords[] = {"take",   "fire",  "undo",    "lock",  "unlock",     "save",
+                                                  "delete", "drain", "undrain", "apply", "acknowledge"};
 inline constexpr std::string_view kProgressWords[] = {"waiting",  "cut",       "missed",  "unconfirmed",
                                                       "rejected", "cancelled", "failed",  "done",
                                                       "relayed",  "replaced",  "reverted"};

@@ -19,7 +19,15 @@ class Quota {
   // Null once a limit is reached. The share that reaches it may pass it, so that no size is always refused.
   Share take(const std::string& client, std::size_t amount);
 
+  // Whatever the limits, for a client that takes the place of a share that is on its way back.
+  Share take_anyway(const std::string& client, std::size_t amount);
+
+  bool has_all_its_own(const std::string& client);
+
  private:
+  bool is_at_own_limit(const std::string& client) const;
+  Share grant(const std::string& client, std::size_t amount);
+
   const std::size_t each_;
   const std::size_t all_;
   std::mutex mutex_;

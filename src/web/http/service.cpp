@@ -22,6 +22,13 @@ Connection::Connection(std::shared_ptr<Service> service, Strand strand, Quota::S
 
 Connection::~Connection() { service_->forget(this); }
 
+Quota::Share Service::find_place(const std::string& client) {
+  if (Quota::Share place = places_.take(client, 1)) return place;
+  const bool made_room =
+      places_.has_all_its_own(client) ? idlers_.displace_one_of(client) : idlers_.displace_one_of_the_most();
+  return made_room ? places_.take_anyway(client, 1) : places_.take(client, 1);
+}
+
 bool Service::admit(const std::shared_ptr<Connection>& connection) {
   const std::lock_guard lock(mutex_);
   if (!stopped_) connections_[connection.get()] = connection;

@@ -14,6 +14,7 @@
 
 #include "host/security/socket.h"
 #include "web/http/handshakes.h"
+#include "web/http/idlers.h"
 #include "web/http/quota.h"
 #include "web/http/rate_limit.h"
 #include "web/http/server.h"
@@ -60,11 +61,14 @@ class Service {
   const Limits& limits() const { return limits_; }
 
   RateLimit& rate_of(bool reads) { return reads ? reads_ : changes_; }
-  Quota& places() { return places_; }
+  Idlers& idlers() { return idlers_; }
   Quota& refusals() { return refusals_; }  // which hold a descriptor too, for a moment
   Quota& bodies() { return bodies_; }
   Quota& replies() { return replies_; }
   Handshakes& handshakes() { return handshakes_; }
+
+  // At a limit, a connection that is only waiting for its client makes way. Null if all are at work.
+  Quota::Share find_place(const std::string& client);
 
   // False if the server has stopped.
   bool admit(const std::shared_ptr<Connection>& connection);
@@ -99,6 +103,7 @@ class Service {
   Quota refusals_ = quota_of(limits_.connections);
   Quota bodies_ = quota_of(limits_.bytes_in_transit);
   Quota replies_ = quota_of(limits_.bytes_in_transit);
+  Idlers idlers_;
   Handshakes handshakes_;
   RateLimit reads_{limits_.requests_per_second, limits_.requests_per_second};
   RateLimit changes_{limits_.requests_per_second, limits_.requests_per_second};

@@ -60,6 +60,14 @@ class Session : public Connection {
         buffer_(limits_.header_bytes + kReadBytes),  // Beast sets no limit on a chunk's own header or trailer
         over_limit_(over_limit) {}
 
+  // Until a whole request has come, closing the connection loses nothing that the server has looked at.
+  void note_waiting() {
+    if (over_limit_) return;
+    seat_.wait([&service = *service_, weak = std::weak_ptr(shared_as<Session>())] {
+      service.post(weak, [](Session& session) { session.disconnect(); });
+    });
+  }
+
   void start() {
     error_code ignored;
     socket_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored);
@@ -72,6 +80,7 @@ class Session : public Connection {
   }
 
   void disconnect() override {
+    seat_.leave();
     clear_deadline();
     error_code ignored;
     if (shaking_hands_) {
@@ -137,6 +146,7 @@ class Session : public Connection {
     body_limit_ = limits_.admin_body_bytes;
     parser_->body_limit(body_limit_);
     head_ = false;
+    note_waiting();
     if (buffer_.size() > 0) return on_first_bytes({}, 0);
     set_deadline(limits_.idle, &Session::disconnect);
     socket_.async_read_some(buffer_.prepare(kReadBytes), then(&Session::on_first_bytes));
@@ -171,6 +181,7 @@ class Session : public Connection {
       return refuse(403, fmt::format("only {} is served without TLS", prefix));
     headers_ = headers_of(head);  // now, since Beast would add a trailer's fields to them
     if (parser_->is_done()) return on_request(error, 0);
+    note_waiting();  // an upload goes behind those that have sent nothing
     if (!has_room(service_->bodies(), parser_->content_length().value_or(body_limit_))) {
       keep_alive_ = false;
       return respond(too_much_in_transit(limits_));
@@ -190,6 +201,7 @@ class Session : public Connection {
   }
 
   void on_request(error_code error, std::size_t) {
+    if (!seat_.leave()) return disconnect();
     if (error || too_slow_) return refuse_request(error);
     request_ = parser_->release();
     keep_alive_ = request_.keep_alive();
@@ -299,6 +311,7 @@ class Session : public Connection {
   Socket socket_;
   asio::steady_timer timer_;
   const std::string peer_;
+  Idlers::Seat seat_{service_->idlers(), peer_};
   beast::flat_buffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   web::Headers headers_;
@@ -325,13 +338,15 @@ void serve(const std::shared_ptr<Service>& service, TcpSocket socket) {
   error_code gone;
   const std::string peer = socket.remote_endpoint(gone).address().to_string();
   if (gone) return;
-  Quota::Share place = service->places().take(peer, 1);
+  Quota::Share place = service->find_place(peer);
   const bool over_limit = !place;
   if (over_limit) place = service->refusals().take(peer, 1);
   if (!place) return;
   const auto session =
       std::make_shared<Session>(service, std::move(socket), peer, std::move(place), over_limit);
-  if (service->admit(session)) asio::post(session->strand(), [session] { session->start(); });
+  if (!service->admit(session)) return;
+  session->note_waiting();
+  asio::post(session->strand(), [session] { session->start(); });
 }
 
 }  // namespace fabric::http

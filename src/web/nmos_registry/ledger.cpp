@@ -34,6 +34,12 @@ bool is_sound(const stored::Batch& batch) {
   return std::ranges::all_of(batch.changes(), [](const stored::Change& change) { return is_sound(change); });
 }
 
+const stored::Absence* find_absence(const stored::Head& head, const std::string& node) {
+  const auto found = std::find_if(head.absences().begin(), head.absences().end(),
+                                  [&](const auto& each) { return each.node() == node; });
+  return found == head.absences().end() ? nullptr : &*found;
+}
+
 std::vector<Verdict> Ledger::apply(stored::Batch& batch, Stamp time) {
   if (!is_sound(batch)) throw registry::FormatError();
   std::vector<Verdict> verdicts;
@@ -75,6 +81,9 @@ Verdict Ledger::apply(stored::Change& change, Stamp time) {
       if (sender_version(change.sender().flow()) >= change.sender().version()) return {};
       change.mutable_sender()->set_updated(take_stamps(time, 1));
       keep_sender(change.sender());
+      return {};
+    case stored::Change::kAbsence:
+      note_absence(change.absence(), time);
       return {};
     case stored::Change::KIND_NOT_SET:
       break;
@@ -136,6 +145,22 @@ void Ledger::describe(std::uint64_t description, Stamp time) {
   contents_.head.set_described(head().clock());
   contents_.switched = {};
   contents_.senders = {};
+  auto& absences = *contents_.head.mutable_absences();
+  absences.erase(
+      std::remove_if(absences.begin(), absences.end(), [](const auto& each) { return !each.gone(); }),
+      absences.end());
+}
+
+// A node that is back gets new stamps, or a client that pages through what is new would miss it.
+void Ledger::note_absence(const stored::Absence& news, Stamp time) {
+  const stored::Absence* known = find_absence(head(), news.node());
+  if (news.gone() == (known != nullptr && known->gone())) return;
+  auto& absences = *contents_.head.mutable_absences();
+  absences.erase(std::remove_if(absences.begin(), absences.end(),
+                                [&](const auto& each) { return each.node() == news.node(); }),
+                 absences.end());
+  stored::Absence& kept = *absences.Add() = news;
+  kept.set_returned(news.gone() ? 0 : take_stamps(time - kOwnStamps, kOwnStamps));
 }
 
 void Ledger::keep_sender(stored::OwnSender sender) {
@@ -157,6 +182,10 @@ Stamp Ledger::take_stamps(Stamp time, Stamp count) {
   const Stamp first = std::max(head().clock() + 1, time);
   contents_.head.set_clock(first + count - 1);
   return first;
+}
+
+void Ledger::clear_alarm(const std::string& receiver) {
+  change_routing(receiver, [](stored::Routing& routing) { routing.clear_alarm(); });
 }
 
 void Ledger::add_order(const stored::Order& order) {

@@ -36,6 +36,9 @@ inline Verdict not_its_own() { return {403, "it was registered from another devi
 bool is_sound(const stored::Change& change);
 bool is_sound(const stored::Batch& batch);
 
+// Null for a node of the plant that has been there ever since the plant was described.
+const stored::Absence* find_absence(const stored::Head& head, const std::string& node);
+
 class Ledger {
  public:
   // Cheap to freeze, for other threads.
@@ -55,6 +58,7 @@ class Ledger {
   // One verdict for each change, or none if the batch was applied before.
   std::vector<Verdict> apply(stored::Batch& batch, Stamp time);
 
+  void clear_alarm(const std::string& receiver);
   void add_order(const stored::Order& order);
   void drop_orders(const std::function<bool(const stored::Order&)>& unwanted);
 
@@ -97,6 +101,7 @@ class Ledger {
   Verdict put(stored::Resource resource, Stamp time);
   Verdict remove(const stored::Resource& named);
   void describe(std::uint64_t description, Stamp time);
+  void note_absence(const stored::Absence& news, Stamp time);
   void keep_sender(stored::OwnSender sender);
   void deliver(const stored::Delivery& delivery);
   void change_routing(const std::string& receiver, const std::function<void(stored::Routing&)>& change);

@@ -73,30 +73,35 @@ std::uint64_t description_of(const Resources& resources) {
 void OwnResources::list(const Ledger::Contents& ledger, const registry::Timelines& timelines,
                         const registry::Settings& settings, const RecordSink& sink) {
   const Plant& plant = resources_.plant();
-  first_ = ledger.head.described() - kOwnStamps + 1;
-  const auto add = [&](Kind kind, Stamp number, const boost::json::object& json) {
-    sink(make_record(kind, json, first_ + number, first_ + number));
+  const auto add = [&](Kind kind, Stamp stamp, const boost::json::object& json) {
+    sink(make_record(kind, json, stamp, stamp));
   };
-  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
-    if (plant.processes[id].role != Role::node) continue;
-    add(Kind::node, id, resources_.node(id, {}));
-    add(Kind::device, id, resources_.device(id, {}));
+  firsts_.assign(plant.processes.size(), std::nullopt);
+  for (const ProcessId id : present(plant.processes)) {
+    const stored::Absence* absence = find_absence(ledger.head, plant.processes[id].name);
+    if (plant.processes[id].role != Role::node || (absence != nullptr && absence->gone())) continue;
+    const Stamp first = absence != nullptr ? absence->returned() : ledger.head.described() - kOwnStamps + 1;
+    firsts_[id] = first;
+    add(Kind::node, first + id, resources_.node(id, {}));
+    add(Kind::device, first + id, resources_.device(id, {}));
   }
   for (const FlowId id : present(plant.flows)) {
-    add(Kind::source, id, resources_.source(id, {}));
-    add(Kind::flow, id, resources_.flow(id, {}));
+    const std::optional<Stamp> first = firsts_[plant.flows[id].node];
+    if (!first) continue;
+    add(Kind::source, *first + id, resources_.source(id, {}));
+    add(Kind::flow, *first + id, resources_.flow(id, {}));
     if (id < ledger.senders.size() && ledger.senders[id]) {
       list_sender(*ledger.senders[id], sink);
     } else {
-      add(Kind::sender, id, resources_.sender(id, {}, {}));
+      add(Kind::sender, *first + id, resources_.sender(id, {}, {}));
     }
   }
-  first_receivers_.clear();
-  Stamp next = first_;
+  receivers_before_.clear();
+  Stamp next = 0;
   for (DestinationId id = 0; id < plant.destinations.size(); ++id) {
-    first_receivers_.push_back(next);
+    receivers_before_.push_back(next);
     const Stamp switched = id < ledger.switched.size() ? ledger.switched[id] : 0;
-    list_receivers(switch_of(plant, id, *timelines[id], settings, switched != 0 ? switched : next), sink);
+    list_receivers(switch_of(plant, id, *timelines[id], settings, switched), sink);
     next += std::ssize(plant.destinations[id].levels);
   }
 }
@@ -104,16 +109,21 @@ void OwnResources::list(const Ledger::Contents& ledger, const registry::Timeline
 void OwnResources::list_sender(const stored::OwnSender& sender, const RecordSink& sink) const {
   if (sender.flow() >= resources_.plant().flows.size() || resources_.plant().flows[sender.flow()].removed)
     return;
+  const std::optional<Stamp> first = firsts_[resources_.plant().flows[sender.flow()].node];
+  if (!first) return;
+  const Stamp created = *first + sender.flow();
   sink(make_record(
       Kind::sender,
-      resources_.sender(sender.flow(), version(sender.version()), {sender.active(), sender.peer()}),
-      first_ + sender.flow(), sender.updated()));
+      resources_.sender(sender.flow(), version(sender.version()), {sender.active(), sender.peer()}), created,
+      std::max(created, sender.updated())));
 }
 
 void OwnResources::list_receivers(const Switched& switched, const RecordSink& sink) const {
+  const std::optional<Stamp> first = firsts_[resources_.plant().destinations[switched.destination].node];
+  if (!first) return;
   for (std::size_t level = 0; level < switched.timeline.base.size(); ++level) {
-    const Stamp created = first_receivers_[switched.destination] + static_cast<Stamp>(level);
-    const Stamp updated = switched.stamp + static_cast<Stamp>(level);
+    const Stamp created = *first + receivers_before_[switched.destination] + static_cast<Stamp>(level);
+    const Stamp updated = std::max(created, switched.stamp + static_cast<Stamp>(level));
     sink(make_record(Kind::receiver,
                      resources_.receiver({switched.destination, level}, switched.timeline.cut,
                                          subscription_of(resources_, switched, level)),

@@ -34,8 +34,9 @@ class OwnResources {
 
  private:
   Resources resources_;
-  Stamp first_ = 0;
-  std::vector<Stamp> first_receivers_;  // by destination
+  std::vector<std::optional<Stamp>>
+      firsts_;  // by node: where its resources' stamps count from; none while it is gone
+  std::vector<Stamp> receivers_before_;  // by destination: how many levels those before it have
 };
 
 }  // namespace fabric::nmos

@@ -64,16 +64,17 @@ boost::json::value describe(const Entry& entry, const std::string& url) {
 web::Response no_subscription() { return error_response(404, "this replica has no such subscription"); }
 
 // The server keeps `on_message` for as long as the socket is open, and so the token that it holds.
-web::Response open_socket(Library& library, const std::string& id) {
+web::Response open_socket(Library& library, const std::string& id, const http::Holder& holder) {
   const auto token = std::make_shared<bool>();
-  return {.status = web::kWebSocket,
-          .on_stream =
-              [&library, id, open = std::weak_ptr(token)](const std::shared_ptr<web::Stream>& stream) {
-                library.consult([id, open, stream](Library& inside) {
-                  inside.subscriptions().connect(id, {stream, open}, inside.index());
-                });
-              },
-          .on_message = [token](const std::string&) {}};
+  return {
+      .status = web::kWebSocket,
+      .on_stream =
+          [&library, id, holder, open = std::weak_ptr(token)](const std::shared_ptr<web::Stream>& stream) {
+            library.consult([id, holder, open, stream](Library& inside) {
+              inside.subscriptions().connect(id, {stream, open, holder}, inside.index());
+            });
+          },
+      .on_message = [token](const std::string&) {}};
 }
 
 // Each action reads its request on the server's thread, and answers on the library's.
@@ -93,16 +94,18 @@ class QueryApi {
 
   void subscribe(const Call& call, const web::Reply& reply) const {
     const std::string url = url_for(call);
-    answer(reply,
-           [terms = read_terms(call.request.body, minor_, url.starts_with("https")), url](Library& library) {
-             const auto [entry, fresh] = library.subscriptions().add(terms, Ticks::now());
-             if (entry == nullptr)
-               return error_response(503, "this replica has as many subscriptions as it can hold");
-             web::Response response = json_response(describe(*entry, url), fresh ? 201 : 200);
-             response.headers["location"] =
-                 fmt::format("{}/subscriptions/{}", base_of(terms.query.minor), entry->id);
-             return response;
-           });
+    Terms terms = read_terms(call.request.body, minor_, url.starts_with("https"));
+    terms.holder = http::holder_of(call.request);
+    answer(reply, [terms = std::move(terms), url](Library& library) {
+      const auto [entry, fresh] = library.subscriptions().add(terms, Ticks::now());
+      if (entry == nullptr)
+        return error_response(
+            503, "this replica has as many subscriptions as it can hold, and you have your share");
+      web::Response response = json_response(describe(*entry, url), fresh ? 201 : 200);
+      response.headers["location"] =
+          fmt::format("{}/subscriptions/{}", base_of(terms.query.minor), entry->id);
+      return response;
+    });
   }
 
   void list_subscriptions(const Call& call, const web::Reply& reply) const {
@@ -131,11 +134,12 @@ class QueryApi {
   }
 
   void connect(const Call& call, const web::Reply& reply) const {
-    with_subscription(call, reply, [](Library& library, const Entry& entry) {
-      return library.subscriptions().has_room_for_socket()
-                 ? open_socket(library, entry.id)
-                 : error_response(503, "this replica has as many sockets as it can feed");
-    });
+    with_subscription(call, reply,
+                      [holder = http::holder_of(call.request)](Library& library, const Entry& entry) {
+                        return library.subscriptions().has_room_for_socket(holder)
+                                   ? open_socket(library, entry.id, holder)
+                                   : error_response(503, "this replica has as many sockets as it can feed");
+                      });
   }
 
  private:

@@ -141,6 +141,8 @@ void Registrar::on_change(const Record& record, bool gone) {
 void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> changed) {
   if (entry.has_annex()) apply_batch(entry);
   if (entry.salvo().orders_size() > 0) apply_orders(entry.salvo());
+  if (entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::acknowledge))
+    apply_acknowledgement(entry.salvo());
   if (entry.salvo().settings_size() > 0) senders_.look_again();
   if (entry.has_cancel() && !entry.cancel().too_late())
     ledger_.drop_orders([&](const stored::Order& order) { return order.salvo() == entry.cancel().key(); });
@@ -171,14 +173,25 @@ void Registrar::apply_batch(const pb::Entry& entry) {
   for (const stored::Change& change : batch.changes()) {
     const OwnSender sender = change.has_sender() ? ledger_.sender(change.sender().flow()) : nullptr;
     if (sender && briefed_ != 0) news_.emplace_back(sender);
+    if (change.has_absence()) briefed_ = 0;  // rare, so the library is given everything again
   }
   outbox_.on_applied(batch, verdicts);
 }
 
+// Of the entry just applied. An earlier one may have had the same id.
+bool Registrar::decides_its_id(const pb::SalvoEntry& salvo) const {
+  const auto record = context_.state.history().record(digest(salvo.result().id()));
+  return record && record->entry == context_.state.revision();
+}
+
+void Registrar::apply_acknowledgement(const pb::SalvoEntry& salvo) {
+  if (!decides_its_id(salvo)) return;
+  for (const pb::ThirdPartyTarget& target : salvo.third_parties()) ledger_.clear_alarm(target.id());
+}
+
 void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
+  if (!decides_its_id(salvo)) return;
   const SalvoKey key = digest(salvo.result().id());
-  const auto record = context_.state.history().record(key);
-  if (!record || record->entry != context_.state.revision()) return;  // an earlier entry decided this id
   for (const std::string& bytes : salvo.orders()) {
     stored::Order order;
     if (!order.ParseFromString(bytes)) throw registry::FormatError();
@@ -222,13 +235,14 @@ void Registrar::on_message(std::string_view message) {
 
 SteadyTime Registrar::poll() {
   const bool described = ledger_.head().described() != 0;
-  if (context_.steady() >= next_round_ && (described || library_ || !leases_.empty())) {
+  if (context_.steady() >= next_round_) {
     next_round_ = context_.steady() + kRound;
     watch_quorum();
     if (library_ && !described_ && context_.in_service() && !std::exchange(describing_, true))
       describe([this](const Verdict&) { describing_ = false; });
     tell_others();
     if (context_.log->leading()) collect();
+    if (context_.log->leading()) nodes_.poll();  // even before the first query, which must not list the dead
     if (context_.log->leading() && described) senders_.poll();
   }
   brief_library();

@@ -6,6 +6,7 @@
 #include "web/nmos_registry/dispatcher.h"
 #include "web/nmos_registry/leases.h"
 #include "web/nmos_registry/library.h"
+#include "web/nmos_registry/node_watch.h"
 #include "web/nmos_registry/sender_watch.h"
 
 namespace fabric::nmos {
@@ -43,6 +44,8 @@ class Registrar final : public registry::Annex {
   void look_up(Kind kind, Minor minor, std::string id, OnVerdict done);
   void apply_batch(const pb::Entry& entry);
   void apply_orders(const pb::SalvoEntry& salvo);
+  void apply_acknowledgement(const pb::SalvoEntry& salvo);
+  bool decides_its_id(const pb::SalvoEntry& salvo) const;
   bool is_cancelled(const stored::Order& order) const;
   void on_change(const Record& record, bool gone);
   void hear(const std::string& node);
@@ -62,6 +65,7 @@ class Registrar final : public registry::Annex {
   Outbox outbox_;
   Dispatcher dispatcher_;
   SenderWatch senders_{context_, ledger_, outbox_};
+  NodeWatch nodes_{context_, ledger_, outbox_};
 
   Leases leases_;
   std::set<std::string> untold_;  // heard here since the other replicas were last told

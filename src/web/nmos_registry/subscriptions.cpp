@@ -77,11 +77,26 @@ std::pair<const Subscriptions::Entry*, bool> Subscriptions::add(Terms terms, Tic
   for (Entry& entry : entries_) {
     if (entry.terms.query.minor != terms.query.minor || entry.terms.asked != terms.asked) continue;
     entry.wanted = now;
+    // Or it could be displaced as a viewer's, because a viewer had asked first.
+    if (entry.terms.holder.viewer && !terms.holder.viewer) entry.terms.holder = terms.holder;
     return {&entry, false};
   }
-  if (entries_.size() == kMaxSubscriptions) return {nullptr, false};
+  if (!make_room(terms.holder)) return {nullptr, false};
   entries_.push_back({name_uuid(source_id_ + std::to_string(++made_)), std::move(terms), now});
   return {&entries_.back(), true};
+}
+
+// Of those of the client that gives way, the oldest with the fewest sockets goes.
+bool Subscriptions::make_room(const http::Holder& newcomer) {
+  if (entries_.size() < kMaxSubscriptions) return true;
+  std::vector<http::Holder> holders;
+  for (const Entry& entry : entries_) holders.push_back(entry.terms.holder);
+  const auto loser = http::who_gives_way(holders, newcomer);
+  if (!loser) return false;
+  entries_.erase(std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
+    return std::pair(entry.terms.holder != *loser, entry.subscribers.size());
+  }));
+  return true;
 }
 
 void Subscriptions::remove(const std::string& id) {
@@ -93,15 +108,36 @@ const Subscriptions::Entry* Subscriptions::find(const std::string& id, Minor min
   return found == entries_.end() || found->terms.query.minor != minor ? nullptr : &*found;
 }
 
-bool Subscriptions::has_room_for_socket() const {
-  std::size_t sockets = 0;
-  for (const Entry& entry : entries_) sockets += entry.subscribers.size();
-  return sockets < kMaxSockets;
+std::vector<http::Holder> Subscriptions::socket_holders() const {
+  std::vector<http::Holder> holders;
+  for (const Entry& entry : entries_) {
+    for (const Subscriber& subscriber : entry.subscribers) holders.push_back(subscriber.holder());
+  }
+  return holders;
+}
+
+bool Subscriptions::has_room_for_socket(const http::Holder& holder) const {
+  const std::vector<http::Holder> holders = socket_holders();
+  return holders.size() < kMaxSockets || http::who_gives_way(holders, holder);
+}
+
+bool Subscriptions::make_room_for_socket(const http::Holder& newcomer) {
+  const std::vector<http::Holder> holders = socket_holders();
+  if (holders.size() < kMaxSockets) return true;
+  const auto loser = http::who_gives_way(holders, newcomer);
+  for (Entry& entry : entries_) {
+    const auto socket = std::ranges::find_if(entry.subscribers,
+                                             [&](const Subscriber& each) { return each.holder() == loser; });
+    if (socket == entry.subscribers.end()) continue;
+    entry.subscribers.erase(socket);
+    return true;
+  }
+  return false;
 }
 
 void Subscriptions::connect(const std::string& id, Subscriber subscriber, const Index& index) {
   const auto entry = std::ranges::find(entries_, id, &Entry::id);
-  if (entry == entries_.end() || !has_room_for_socket()) return;
+  if (entry == entries_.end() || !make_room_for_socket(subscriber.holder())) return;
   Subscriber& added = entry->subscribers.emplace_back(std::move(subscriber));
   for (const auto& [stamp, item] : index.all(entry->terms.query.kind)) {
     if (item->fits(entry->terms.query)) added.note(item, item);

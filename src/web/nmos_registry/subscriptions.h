@@ -4,6 +4,7 @@
 #include <list>
 
 #include "base/io/web.h"
+#include "web/http/fair_share.h"
 #include "web/nmos_registry/index.h"
 
 namespace fabric::nmos {
@@ -15,8 +16,10 @@ using Ticks = std::chrono::steady_clock;
 class Subscriber {
  public:
   // The socket is open while `open` lives.
-  Subscriber(std::shared_ptr<web::Stream> stream, std::weak_ptr<void> open)
-      : stream_(std::move(stream)), open_(std::move(open)) {}
+  Subscriber(std::shared_ptr<web::Stream> stream, std::weak_ptr<void> open, http::Holder holder = {})
+      : stream_(std::move(stream)), open_(std::move(open)), holder_(std::move(holder)) {}
+
+  const http::Holder& holder() const { return holder_; }
 
   // Equal for the first sync.
   void note(const ItemPtr& before, const ItemPtr& after);
@@ -38,6 +41,7 @@ class Subscriber {
 
   std::shared_ptr<web::Stream> stream_;
   std::weak_ptr<void> open_;
+  http::Holder holder_;
   std::weak_ptr<const std::string> sent_;
   Ticks::time_point next_;
   std::list<Change> changes_;
@@ -49,6 +53,7 @@ struct Terms {
   boost::json::object asked;  // resource_path, params, persist and max_update_rate_ms
   std::chrono::milliseconds period{0};
   bool persist = false;
+  http::Holder holder;
 };
 
 // From the body of POST /subscriptions. Throws api::BadRequest.
@@ -65,13 +70,14 @@ class Subscriptions {
 
   explicit Subscriptions(std::uint64_t seed) : source_id_(name_uuid(std::to_string(seed))) {}
 
-  // An equal one is used again. Null at the limit.
+  // An equal one is used again. At the limit, it displaces one of a client that has more than its share, or
+  // is null.
   std::pair<const Entry*, bool> add(Terms terms, Ticks::time_point now);
   void remove(const std::string& id);
   const Entry* find(const std::string& id, Minor minor) const;
   const std::list<Entry>& all() const { return entries_; }
 
-  bool has_room_for_socket() const;
+  bool has_room_for_socket(const http::Holder& holder) const;
   void connect(const std::string& id, Subscriber subscriber, const Index& index);
   void hang_up();
 
@@ -81,6 +87,9 @@ class Subscriptions {
   std::optional<Ticks::time_point> flush(Ticks::time_point now, Stamp clock);
 
  private:
+  bool make_room(const http::Holder& newcomer);
+  bool make_room_for_socket(const http::Holder& newcomer);
+  std::vector<http::Holder> socket_holders() const;
   std::string open_grain(const Entry& entry, Stamp clock) const;
 
   const std::string source_id_;

@@ -11,6 +11,9 @@ set_tests_properties(cli.Recovery PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fa
 add_test(NAME cli.Operations COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/operations.py)
 set_tests_properties(cli.Operations PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
+add_test(NAME cli.Status COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/status.py)
+set_tests_properties(cli.Status PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
+
 add_test(NAME cli.Monitoring COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/monitoring.py)
 set_tests_properties(cli.Monitoring PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 

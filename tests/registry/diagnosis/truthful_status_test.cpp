@@ -92,6 +92,42 @@ TEST_F(TruthfulStatus, PacketsThatOvertakeEachOtherAreNotLost) {
   EXPECT_EQ(row("mon1").protection, Protection::both);
 }
 
+TEST_F(TruthfulStatus, AFailedTakeShowsUntilTheNextOrAnAcknowledgementThatOutlastsAPowerCut) {
+  lose_audio("cam4", 1500ms);
+  submit({.id = "half",
+          .routes = {route("mon1", "cam4"), route("mon2", "cam4"), route("mon3", "cam4"),
+                     route("mixed", "cam1")}});
+  run(20s);
+  for (const char* name : {"mon1", "mon2", "mon3"}) EXPECT_EQ(row(name).status, Liveness::failed) << name;
+  EXPECT_EQ(row("mixed").status, Liveness::live);
+
+  submit({.id = "next", .routes = {route("mon1", "cam4")}});
+  submit({.id = "seen",
+          .routes = {{.destination = plant.destination_ids.at("mon2")}},
+          .intent = ask::Acknowledge{}});
+  run(1s);
+  for (const ProcessId replica : plant.replicas) sim.kill(replica, true);
+  for (const ProcessId replica : plant.replicas) sim.start(replica);
+  run(5s);
+  EXPECT_EQ(row("mon1").status, Liveness::live);
+  EXPECT_EQ(row("mon2").status, Liveness::live);
+  EXPECT_EQ(row("mon3").status, Liveness::failed);
+
+  stop("out");
+  run(3s);
+  EXPECT_EQ(row("mon3").status, Liveness::stale);
+}
+
+TEST_F(TruthfulStatus, AnOutputWhoseNodeKeepsStallingIsDegraded) {
+  for (int i = 0; i < 5; ++i) {
+    sim.set_paused(process("out"), true);
+    run(70ms);
+    sim.set_paused(process("out"), false);
+    run(400ms);
+  }
+  EXPECT_EQ(row("mon1").status, Liveness::degraded);
+}
+
 TEST_F(TruthfulStatus, EachProcessHasItsVersion) {
   const auto seen = status(process("reg3"));
   for (ProcessId id = 0; id < plant.processes.size(); ++id)

@@ -116,20 +116,58 @@ TEST(Server, RefusesARequestThatNeverFinishesAndDropsAnIdleClient) {
   EXPECT_EQ(idle.read_all(), "");
 }
 
+// Hands the reply to /slow to the test, so that its connection is at work.
+struct SlowToAnswer {
+  web::Handler handler() {
+    return [this](const web::Request& request, const web::Reply& reply) {
+      request.target == "/slow" ? asked.set_value(reply) : echo(request, reply);
+    };
+  }
+
+  std::promise<web::Reply> asked;
+};
+
 TEST(Server, RefusesAConnectionTooManyAndKeepsServingTheOthers) {
-  const Served served(echo, {.connections = 1});
-  RawClient first(served);
+  SlowToAnswer slow;
+  const Served served(slow.handler(), {.connections = 1});
+  RawClient first(served, "GET /slow HTTP/1.1\r\n\r\n");
+  const web::Reply reply = slow.asked.get_future().get();
   EXPECT_THAT(RawClient(served).read_all(), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("1 connections")));
-  first.send("GET /x HTTP/1.1\r\n\r\n");
-  EXPECT_THAT(first.read_until("GET /x"), StartsWith("HTTP/1.1 200"));
+  reply(web::Ready{{.body = "done"}});
+  EXPECT_THAT(first.read_until("done"), StartsWith("HTTP/1.1 200"));
 }
 
 TEST(Server, KeepsRoomForOtherAddressesUpToItsTotal) {
-  const Served served(echo, {.connections = 1, .full_clients = 2});
-  const RawClient hog(served);
-  RawClient other(served, "GET /x HTTP/1.1\r\n\r\n", "127.0.0.2");
-  EXPECT_THAT(other.read_until("GET /x"), StartsWith("HTTP/1.1 200"));
+  std::latch asked(2);
+  const Served served([&](const web::Request&, const web::Reply&) { asked.count_down(); },
+                      {.connections = 1, .full_clients = 2});
+  const RawClient hog(served, "GET /x HTTP/1.1\r\n\r\n");
+  const RawClient other(served, "GET /x HTTP/1.1\r\n\r\n", "127.0.0.2");
+  asked.wait();
   EXPECT_THAT(RawClient(served, "", "127.0.0.3").read_all(), HasSubstr("2 in all"));
+}
+
+TEST(Server, ClosesAConnectionThatIsOnlyWaitingToMakeRoom) {
+  for (const char* sent : {"", "GET /never-fini", "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nhalf"}) {
+    for (const char* from : {"127.0.0.1", "127.0.0.2"}) {  // at the address's limit, and at the total
+      const Served served(echo, {.connections = 1, .full_clients = 1});
+      RawClient idle(served, sent);
+      RawClient newcomer(served, "GET /x HTTP/1.1\r\n\r\n", from);
+      EXPECT_THAT(newcomer.read_until("\r\n\r\n"), StartsWith("HTTP/1.1 200")) << sent;
+      EXPECT_THAT(idle.read_all(), Not(HasSubstr("200")));
+    }
+  }
+}
+
+TEST(Server, DisplacesAConnectionOfTheAddressThatHasMost) {
+  const Served served(echo, {.connections = 3, .full_clients = 1});
+  RawClient modest(served, "", "127.0.0.2");
+  RawClient hog(served);
+  RawClient hog_again(served);
+  RawClient newcomer(served, "GET /x HTTP/1.1\r\n\r\n", "127.0.0.3");
+  EXPECT_THAT(newcomer.read_until("GET /x"), StartsWith("HTTP/1.1 200"));
+  modest.send("GET /y HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(modest.read_until("GET /y"), StartsWith("HTTP/1.1 200"));
 }
 
 TEST(Server, HoldsOnlySoManyBytesForASlowClient) {

@@ -129,6 +129,36 @@ struct StalledStream : web::Stream {
   std::vector<std::shared_ptr<const std::string>> unread;
 };
 
+TEST(Subscriptions, AViewerThatHasTakenThemAllGivesWay) {
+  const http::Holder viewer{"10.0.0.1", true};
+  const http::Holder controller{"10.0.0.1", false};
+  Subscriptions subscriptions(1);
+  const Index index([](const ItemPtr&, const ItemPtr&) {});
+  int made = 0;
+  const auto add = [&](const http::Holder& holder) {
+    Terms terms = read_terms(
+        fmt::format(R"({{"resource_path":"/nodes","params":{{}},"persist":true,"max_update_rate_ms":{}}})",
+                    ++made),
+        3, false);
+    terms.holder = holder;
+    return subscriptions.add(std::move(terms), {}).first;
+  };
+  const Subscriptions::Entry& watched = *add(viewer);
+  const auto stream = std::make_shared<StalledStream>();
+  while (subscriptions.has_room_for_socket(viewer))
+    subscriptions.connect(watched.id, {stream, stream, viewer}, index);
+  while (add(viewer) != nullptr) continue;
+  EXPECT_EQ(subscriptions.all().size(), 1024);
+
+  const Subscriptions::Entry* own = add(controller);
+  ASSERT_NE(own, nullptr);
+  subscriptions.connect(own->id, {stream, stream, controller}, index);
+  EXPECT_EQ(own->subscribers.size(), 1);
+  EXPECT_EQ(watched.subscribers.size(), 127);
+  EXPECT_EQ(subscriptions.all().size(), 1024);
+  EXPECT_EQ(add(viewer), nullptr);
+}
+
 TEST(Subscriptions, ASlowClientUnder6000ChangesASecondCostsOneEntryAResourceAndEndsUpRight) {
   constexpr int kReceivers = 500;
   Subscriptions subscriptions(1);

@@ -3,6 +3,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 import time
 import unittest
 import uuid
@@ -145,6 +146,29 @@ class Leases(WithRegistry):
 
 
 class Failover(WithRegistry):
+    def test_a_killed_node_of_the_plant_is_dropped_and_comes_back_as_news(self) -> None:
+        kinds = ("nodes", "devices", "sources", "flows", "senders", "receivers")
+
+        def listed(via: int) -> list[list[str]]:
+            return [sorted(self.labels(f"/{kind}?paging.limit=100", via)) for kind in kinds]
+
+        whole = listed(0)
+        for name, kept in (("out", "in"), ("in", "out")):
+            os.kill(self.plant.processes[name]["pid"], signal.SIGKILL)
+            if name == "out":
+                self.kill_leader()
+            for via in (0, 1):
+                wait_until(lambda: self.labels("/nodes", via) == [kept], f"{name} is dropped")
+                counts = [len(each) for each in listed(via)]
+                self.assertEqual(counts, [1, 1, 6, 6, 6, 0] if kept == "in" else [1, 1, 0, 0, 0, 6])
+            until = self.ask("GET", f"{QUERY}/nodes")[2]["X-Paging-Until"]
+
+            node = subprocess.Popen(self.plant.processes[name]["argv"], stderr=subprocess.DEVNULL)
+            self.addCleanup(node.wait)
+            self.addCleanup(node.terminate)
+            wait_until(lambda: listed(1) == whole, f"{name} is back")
+            self.assertEqual(self.labels(f"/nodes?paging.since={until}"), [name])
+
     def test_registrations_outlive_the_leader_and_a_restart(self) -> None:
         node = self.add("node", devices.node("kept"))
         revisions = iter(range(1, 100_000))
