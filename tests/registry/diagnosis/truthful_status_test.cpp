@@ -93,10 +93,11 @@ TEST_F(TruthfulStatus, PacketsThatOvertakeEachOtherAreNotLost) {
 }
 
 TEST_F(TruthfulStatus, AFailedTakeShowsUntilTheNextOrAnAcknowledgementThatOutlastsAPowerCut) {
-  lose_audio("cam4", 1500ms);
   submit({.id = "half",
+          .frame = frame_at(now() + 200ms, plant.house_rate),
           .routes = {route("mon1", "cam4"), route("mon2", "cam4"), route("mon3", "cam4"),
                      route("mixed", "cam1")}});
+  lose_audio("cam4", 1500ms);
   run(20s);
   for (const char* name : {"mon1", "mon2", "mon3"}) EXPECT_EQ(row(name).status, Liveness::failed) << name;
   EXPECT_EQ(row("mixed").status, Liveness::live);
