@@ -48,12 +48,13 @@ void Feeds::receive(std::span<const TrunkPacket> packets, bool live) {
     }
     const PacketNumber number = lines_[index].feed.number_of(wire::rtp_sequence(packet.data));
     const Plane plane = streams_.plane(packet.stream);
+    PacketNumber& delivered = lines_[index].delivered[static_cast<int>(plane)];
     if (!live) {
-      plane_loss_.note_backfill(streams_.flow(packet.stream), plane, number);
-    } else if (const PacketNumber previous =
-                   std::exchange(lines_[index].delivered[static_cast<int>(plane)], number);
-               number != previous + 1) [[unlikely]] {
-      plane_loss_.note_jump(streams_.flow(packet.stream), plane, previous, number);
+      plane_loss_.note_backfill(streams_.flow(packet.stream), plane, delivered, number);
+    } else if (number == delivered + 1) [[likely]] {
+      delivered = number;
+    } else {
+      delivered = plane_loss_.note_jump(streams_.flow(packet.stream), plane, delivered, number);
     }
     accept(index, number, packet.bytes());
   }

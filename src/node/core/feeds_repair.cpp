@@ -30,7 +30,7 @@ void Feeds::repair(LocalTime now) {
   }
   plane_loss_.settle(time, [this](FlowId flow) -> PlaneLoss::Subject {
     if (index_[flow] == kNotHeld) return {};
-    return {&lines_[index_[flow]].feed, lines_[index_[flow]].overdue_after};
+    return {&lines_[index_[flow]].feed, held_[index_[flow]].useful_for};
   });
   const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];
   const double earned =

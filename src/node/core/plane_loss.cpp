@@ -1,11 +1,12 @@
 #include "node/core/plane_loss.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fabric {
 namespace {
 
-// Gaps last only until they are overdue, so this many is heavy loss, which the earlier ones will show.
+// Gaps last only until they are past use, so this many is heavy loss, which the earlier ones will show.
 constexpr std::size_t kMostOpenGaps = 256;
 
 // A feed has forgotten the start of a long gap, so only its end is looked up.
@@ -19,55 +20,77 @@ bool has_any(const Feed& feed, PacketNumber first, PacketNumber end) {
 }
 
 // The clock may have gone back since.
-bool is_recent_loss(PlantTime lost_at, PlantTime now) { return abs(now - lost_at) < PlaneLoss::kDoubt; }
+bool is_within(Nanos span, PlantTime then, PlantTime now) { return abs(now - then) < span; }
 
 }  // namespace
 
-void PlaneLoss::note_jump(FlowId flow, Plane plane, PacketNumber previous, PacketNumber packet) {
-  if (previous == PacketNumber{}) return;  // its first since the join
+PacketNumber PlaneLoss::note_jump(FlowId flow, Plane plane, PacketNumber previous, PacketNumber packet) {
+  if (previous == PacketNumber{}) return packet;  // its first since the join
   Leg& leg = watches_[flow][static_cast<int>(plane)];
   leg.highest = std::max(leg.highest, previous);
-  if (packet <= leg.highest) return fill(leg, packet);
+  // One that fills no gap is a copy, or its sender's clock has gone back.
+  if (packet <= leg.highest) return fill(leg, packet) ? previous : packet;
   if (packet > leg.highest + 1 && leg.gaps.size() < kMostOpenGaps)
     leg.gaps.push_back({leg.highest + 1, packet});
   leg.highest = packet;
+  for (const Range& range : leg.backfilled) {
+    for (PacketNumber each = std::max(range.first, previous); each < std::min(range.end, packet); ++each)
+      fill(leg, each);
+  }
+  return packet;
 }
 
-void PlaneLoss::note_backfill(FlowId flow, Plane plane, PacketNumber packet) {
-  if (const auto found = watches_.find(flow); found != watches_.end())
-    fill(found->second[static_cast<int>(plane)], packet);
+void PlaneLoss::note_backfill(FlowId flow, Plane plane, PacketNumber previous, PacketNumber packet) {
+  if (previous == PacketNumber{}) return;
+  if (packet <= previous) {
+    if (const auto found = watches_.find(flow); found != watches_.end())
+      fill(found->second[static_cast<int>(plane)], packet);
+    return;
+  }
+  std::vector<Range>& ranges = watches_[flow][static_cast<int>(plane)].backfilled;
+  if (!ranges.empty() && ranges.back().end == packet) {
+    ++ranges.back().end;
+  } else if (ranges.size() < kMostOpenGaps) {
+    ranges.push_back({packet, packet + 1});
+  }
 }
 
-void PlaneLoss::fill(Leg& leg, PacketNumber packet) {
-  auto gap = std::ranges::upper_bound(leg.gaps, packet, {}, &Gap::end);
-  if (gap == leg.gaps.end() || packet < gap->first) return;
-  const Gap before{gap->first, packet};
+bool PlaneLoss::fill(Leg& leg, PacketNumber packet) {
+  auto gap = std::ranges::upper_bound(leg.gaps, packet, {}, &Range::end);
+  if (gap == leg.gaps.end() || packet < gap->first) return false;
+  const Range before{gap->first, packet};
   gap->first = packet + 1;
   if (gap->first == gap->end) gap = leg.gaps.erase(gap);
   if (before.first < before.end) leg.gaps.insert(gap, before);
+  return true;
 }
 
 bool PlaneLoss::settle(PlantTime now, Watch& watch, const Subject& subject) {
+  const auto is_past_use = [&](const Range& range) {
+    return subject.feed->packing().packet_start(range.end) + subject.useful_for <= now;
+  };
   bool watched = false;
   for (std::size_t plane = 0; plane < watch.size(); ++plane) {
     Leg& leg = watch[plane];
-    if (subject.feed == nullptr) leg = {.lost_at = leg.lost_at};
+    if (subject.feed == nullptr) leg = {.lost_at = leg.lost_at, .lost_before = leg.lost_before};
     auto gap = leg.gaps.begin();
-    for (; gap != leg.gaps.end(); ++gap) {
-      if (subject.feed->packing().packet_start(gap->end) + subject.overdue_after > now) break;
+    for (; gap != leg.gaps.end() && is_past_use(*gap); ++gap) {
       if (!has_any(*subject.feed, gap->first, gap->end)) continue;
       lost_[plane] += gap->end - gap->first;
-      leg.lost_at = now;
+      leg.lost_before = is_within(kMemory, std::exchange(leg.lost_at, now), now);
     }
     leg.gaps.erase(leg.gaps.begin(), gap);
-    watched |= !leg.gaps.empty() || is_recent_loss(leg.lost_at, now);
+    std::erase_if(leg.backfilled, is_past_use);
+    watched |= !leg.gaps.empty() || !leg.backfilled.empty() || is_within(kMemory, leg.lost_at, now);
   }
   return watched;
 }
 
 bool PlaneLoss::is_losing(FlowId flow, Plane plane, PlantTime now) const {
   const auto found = watches_.find(flow);
-  return found != watches_.end() && is_recent_loss(found->second[static_cast<int>(plane)].lost_at, now);
+  if (found == watches_.end()) return false;
+  const Leg& leg = found->second[static_cast<int>(plane)];
+  return leg.lost_before && is_within(kDoubt, leg.lost_at, now);
 }
 
 void PlaneLoss::count(const CounterSink& sink) const {

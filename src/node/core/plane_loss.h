@@ -9,24 +9,26 @@
 namespace fabric {
 
 // A plane that skips packet numbers has not always lost them: they may come out of order, or as backfill
-// after a join has moved, or the source may never have sent them. So a gap counts against its plane only if
-// it is still open when its packets are overdue, and the feed has had one of them some other way. A flow
-// without gaps costs nothing here.
+// after a join has moved, or the source may never have sent them. So a gap is a loss only if it is still open
+// when its packets are past use, and the feed has had one of them some other way. One loss is an outage that
+// is over, as when a router comes back. It takes a second to make the plane a lossy one. A flow without gaps
+// costs nothing here.
 class PlaneLoss {
  public:
-  // A plane protects a flow again once it has lost none of it for this long: the span that `live` speaks of.
-  static constexpr Nanos kDoubt = 3s;
+  static constexpr Nanos kMemory = 10s;  // two losses this close make a plane lossy
+  static constexpr Nanos kDoubt = 3s;    // until it has lost nothing for the span that `live` speaks of
 
-  // A live packet that is not the next after `previous`, the last that its plane delivered.
-  void note_jump(FlowId flow, Plane plane, PacketNumber previous, PacketNumber packet);
-  void note_backfill(FlowId flow, Plane plane, PacketNumber packet);
+  // A live packet that is not the next after `previous`, the latest that its plane delivered. Returns the
+  // latest now.
+  PacketNumber note_jump(FlowId flow, Plane plane, PacketNumber previous, PacketNumber packet);
+  void note_backfill(FlowId flow, Plane plane, PacketNumber previous, PacketNumber packet);
 
   struct Subject {
     const Feed* feed = nullptr;  // null if the flow is no longer held
-    Nanos overdue_after{0};      // from the start of a packet's time
+    Nanos useful_for{0};         // from the start of a packet's time
   };
 
-  // Judges the gaps that are overdue. `find(flow)` gives a Subject.
+  // Judges the gaps that are past use. `find(flow)` gives a Subject.
   template <class Find>
   void settle(PlantTime now, Find find) {
     for (auto each = watches_.begin(); each != watches_.end();)
@@ -37,18 +39,20 @@ class PlaneLoss {
   void count(const CounterSink& sink) const;
 
  private:
-  struct Gap {
+  struct Range {
     PacketNumber first;
     PacketNumber end;
   };
   struct Leg {
-    std::vector<Gap> gaps;  // in order
-    PacketNumber highest;   // as of the last jump
+    std::vector<Range> gaps;        // in order
+    std::vector<Range> backfilled;  // ahead of live packets, so the jump that skips them is yet to come
+    PacketNumber highest;           // as of the last jump
     PlantTime lost_at;
+    bool lost_before = false;  // within kMemory of that
   };
   using Watch = std::array<Leg, std::size(kPlanes)>;
 
-  static void fill(Leg& leg, PacketNumber packet);
+  static bool fill(Leg& leg, PacketNumber packet);                   // false if it is in no gap
   bool settle(PlantTime now, Watch& watch, const Subject& subject);  // false if there is no more to watch
 
   std::map<FlowId, Watch> watches_;

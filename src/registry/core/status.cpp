@@ -52,7 +52,7 @@ StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
 }
 
 Protection StatusSnapshot::protection_of(const Observation& seen) const {
-  const auto on_one_leg = [&](FlowId flow) { return std::ranges::binary_search(unprotected_, flow); };
+  const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
   return std::ranges::any_of(seen.active, on_one_leg) ? std::min(seen.protection, Protection::single)
                                                       : seen.protection;
 }

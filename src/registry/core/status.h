@@ -101,6 +101,7 @@ class StatusSnapshot {
   DestinationStatus destination(DestinationId destination) const;
   void expect(DestinationId destination) const;  // fetches what that will read, for a long list
   Presence flow(FlowId flow) const;
+  bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
   Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }

@@ -45,6 +45,7 @@ class Inquiry {
     } else {
       examine(seen, seen);
     }
+    if (status.protection == Protection::single) find_lost_legs(snapshot, status.active);
     if (!status.alarm.empty())
       add({.cause = std::string(status.alarm),
            .remedy = "restore that source, and take it again; or run `fabric acknowledge`"});
@@ -112,6 +113,22 @@ class Inquiry {
       unprotected_ = true;
       for (Finding& finding : scene_.weaknesses(planes.active[level]))
         add(std::move(finding), spec_.levels[level].name);
+    }
+    if (!unprotected_ || !out_.findings.empty()) return;
+    add({.cause = "both planes have a path, but not each brings every packet in time",
+         .remedy = "its node's metrics `fabric_packets_lost_red` and `fabric_packets_lost_blue` show a plane "
+                   "that loses packets; if neither grows, one is late"});
+  }
+
+  void find_lost_legs(const StatusSnapshot& snapshot, std::span<const FlowId> route) {
+    for (std::size_t level = 0; level < route.size(); ++level) {
+      if (!snapshot.lacks_a_leg(route[level])) continue;
+      unprotected_ = true;
+      add({.hop = plant_.processes[plant_.flows[route[level]].node].name,
+           .cause = fmt::format("the input of \"{}\" is not known to be whole on both its legs",
+                                plant_.source_of(route[level]).name),
+           .remedy = "check that the sender sends on both, and that this node runs"},
+          spec_.levels[level].name);
     }
   }
 
