@@ -39,12 +39,12 @@ groups:
           description: "Run `fabric status`, then `fabric why DESTINATION`."
       - alert: FabricTakesFailed
         expr: >-
-          max by (job) (fabric_status_destinations{status="failed"}
+          max by (job) (sum by (job, instance) (fabric_status_destinations{status="failed"} or fabric_status_failed_third_parties)
           and on (job, instance) fabric_status_confirmed == 1) > 0
         labels: {severity: critical}
         annotations:
           summary: "The last take of {{ $value }} destinations has failed, and they keep their old sources."
-          description: "Run `fabric status --status failed`. Take again, or run `fabric acknowledge`."
+          description: "Run `fabric status --status failed,unverified`. Take again, or run `fabric acknowledge`."
       - alert: FabricOutputsDegraded
         expr: >-
           max by (job) (fabric_status_destinations{status="degraded"}

@@ -4,6 +4,7 @@
 #include "clock/clock.h"
 #include "mesh/forwarder.h"
 #include "node/core/feed.h"
+#include "node/core/lasting_lag.h"
 #include "node/core/plane_loss.h"
 
 namespace fabric {
@@ -64,10 +65,11 @@ class Feeds {
     PlantTime joined_at;
     PlantTime quiet_until;  // a join's answer may be on its way
     PlantTime ask_again_at;
-    PacketNumber asked_to;  // in repairs
-    Nanos useful_for{0};    // a packet older than this is past every holder's due time
-    Nanos transit{0};       // of live packets, on the slower plane
-    Nanos round_trip{0};    // to the source, on the faster plane
+    PacketNumber asked_to;                     // in repairs
+    Nanos useful_for{0};                       // a packet older than this is past every holder's due time
+    Nanos transit{0};                          // of live packets, on the slower plane
+    Nanos round_trip{0};                       // to the source, on the faster plane
+    mutable std::array<LastingLag, 2> lags{};  // by plane
   };
 
   void accept(std::size_t index, PacketNumber number, Bytes packet);

@@ -88,8 +88,10 @@ bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
 bool Feeds::would_carry(std::size_t index, Plane plane, Nanos link_offset, PlantTime now) const {
   const Line& line = lines_[index];
   const PacketNumber awaited = line.delivered[static_cast<int>(plane)] + 1;
-  const bool in_time = line.feed.packing().packet_start(awaited + 1) + link_offset >= now;
-  return in_time && delivers(index, plane, now) && !plane_loss_.is_losing(held_[index].flow, plane, now);
+  const Nanos lag = held_[index].lags[static_cast<int>(plane)].look(
+      now, now - line.feed.packing().packet_start(awaited + 1));
+  return lag <= link_offset && delivers(index, plane, now) &&
+         !plane_loss_.is_losing(held_[index].flow, plane, now);
 }
 
 // Returns when to look again.

@@ -129,6 +129,25 @@ TEST_F(TruthfulStatus, AnOutputWhoseNodeKeepsStallingIsDegraded) {
   EXPECT_EQ(row("mon1").status, Liveness::degraded);
 }
 
+TEST_F(TruthfulStatus, OneLateWakeUpIsNoLossOfProtection) {
+  for (int i = 0; i < 10; ++i) {
+    impair("blue", {.delay = 60ms}, 20ms);
+    for (int read = 0; read < 7; ++read) {
+      run(100ms);
+      EXPECT_EQ(row("mon1").protection, Protection::both);
+    }
+  }
+}
+
+TEST_F(TruthfulStatus, AnInputLeftWithOneLegProtectsNoneOfItsDestinations) {
+  StatusSnapshot::Contents contents = status(process("reg3"))->contents();
+  contents.testimony[process("in")].unprotected =
+      std::make_shared<const std::vector<FlowId>>(1, route("mon1", "cam1").flows[1]);
+  const StatusSnapshot seen(plant, std::move(contents));
+  EXPECT_EQ(seen.destination(plant.destination_ids.at("mon1")).protection, Protection::single);
+  EXPECT_EQ(seen.destination(plant.destination_ids.at("mon2")).protection, Protection::both);
+}
+
 TEST_F(TruthfulStatus, EachProcessHasItsVersion) {
   const auto seen = status(process("reg3"));
   for (ProcessId id = 0; id < plant.processes.size(); ++id)

@@ -359,6 +359,10 @@ class Receivers(WithRegistry):
         self.assertEqual((outside.requests, self.box.patches(self.speaker)), ([], []))
         self.box.refusals = [400]
         self.assertIn("wrong rate", self.failure_of(self.take("mic")))
+        wait_until(lambda: "alarm" in self.plant.get("/api/v1/destinations/speaker"), "it shows an alarm")
+        self.assertRegex(self.plant.get("/metrics"), r"fabric_status_failed_third_parties\{.*\} 1")
+        self.assertEqual(self.plant.fabric("acknowledge", "--all").returncode, 0)
+        self.assertNotIn("alarm", self.plant.get("/api/v1/destinations/speaker"))
 
 
 if __name__ == "__main__":
