@@ -645,7 +645,7 @@ components:
             additionalProperties: false
             required: [change, kind, name]
             properties:
-              change: {enum: [add, remove, replace, relabel]}
+              change: {enum: [add, remove, replace, relabel, retune]}
               kind: {enum: [registry, router, node, link, source, destination]}
               name: {type: string}
         objections: {type: array, items: {type: string}}

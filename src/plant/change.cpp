@@ -24,6 +24,15 @@ Link without_asymmetry(Link link) {
   return link;
 }
 
+// A node takes up a foreign stream's address, payload type and input buffer in place.
+Flow without_tuning(Flow flow) {
+  if (flow.locked_within) flow.lag -= flow.input_buffer;
+  flow.input_buffer = 0ns;
+  if (flow.input) flow.input.emplace();
+  flow.second_input.reset();
+  return flow;
+}
+
 class Numberer {
  public:
   explicit Numberer(const Plant& running) : running_(running) {
@@ -99,7 +108,7 @@ class Numberer {
       Flow flow = file.flows[given];
       flow.node = ids_.processes.of[flow.node];
       for (ProcessId& router : flow.via) router = ids_.processes.of[router];
-      return flow == running_.flows[kept];
+      return without_tuning(flow) == without_tuning(running_.flows[kept]);
     });
     source.node = ids_.processes.of[source.node];
     source.label = known.label;

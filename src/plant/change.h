@@ -24,7 +24,8 @@ Delta delta(const Table& before, const Table& after) {
 }
 
 // The edition that the file makes of `running`. A source, destination or link keeps its id if no more than
-// its label and first route differ, and is otherwise replaced. Throws PlantError for a mistake in the file.
+// its label, first route or foreign inputs' settings differ, and is otherwise replaced. Throws PlantError for
+// a mistake in the file.
 std::shared_ptr<const Plant> next_edition(const Plant& running, std::uint64_t first_catalog,
                                           const PlantText& text, PlantTime now);
 

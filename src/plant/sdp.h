@@ -38,10 +38,10 @@ struct SdpStream {
   Format format;
   EdgeAddress address;
   std::string mid;
-  Nanos delay{0};               // from a timestamp's instant to its first packet
-  std::string reference_clock;  // in place of the session's
-  std::string sender;           // its address, in place of the session's origin
-  std::string duplicates;       // the mid of the stream whose second leg this is (ST 2022-7)
+  Nanos delay{0};          // from a timestamp's instant to its first packet
+  Nanos read_offset{0};    // of a picture: TROFF
+  std::string sender;      // its address, in place of the session's origin
+  std::string duplicates;  // the mid of the stream whose second leg this is (ST 2022-7)
 };
 
 struct SdpSession {
@@ -52,6 +52,9 @@ struct SdpSession {
   std::uint64_t version = 1;
   std::string information;
 };
+
+// The plant's one clock, as ts-refclk names it.
+std::string reference_clock(const Plant& plant);
 
 std::string write_sdp(const SdpSession& session, std::span<const SdpStream> streams);
 

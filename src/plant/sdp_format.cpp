@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/crc.hpp>
 #include <cmath>
 
 #include "plant/sdp.h"
@@ -98,8 +99,9 @@ std::string encoding_lines(const SdpStream& stream) {
   }
   return fmt::format(
       "a=rtpmap:{0} raw/90000\r\na=fmtp:{0} sampling=YCbCr-4:2:2; width={1}; height={2}; exactframerate={3}; "
-      "depth={4}; {5}colorimetry=BT709; PM=2110GPM; SSN=ST2110-20:2017; TP=2110TPW; {6}\r\n",
-      type, format.width, format.height, rate, format.depth, format.interlaced ? "interlace; " : "", timing);
+      "depth={4}; {5}colorimetry=BT709; PM=2110GPM; SSN=ST2110-20:2017; TP=2110TPW; TROFF={7}; {6}\r\n",
+      type, format.width, format.height, rate, format.depth, format.interlaced ? "interlace; " : "", timing,
+      stream.read_offset / 1us);
 }
 
 }  // namespace
@@ -115,6 +117,18 @@ Format format_of(const SdpMedia& media, Rate rate) {
   } catch (const std::invalid_argument& error) {
     throw SdpError(error.what());
   }
+}
+
+// Receivers cannot follow the plant's PTP, which stays on its links, so it stands as a local clock. Streams
+// with one MAC there share a clock, so that is made from what no change to a running plant can alter.
+std::string reference_clock(const Plant& plant) {
+  std::string identity = plant.name;
+  for (const ProcessId id : plant.replicas) identity += ' ' + plant.processes[id].address;
+  boost::crc_32_type crc;
+  crc.process_bytes(identity.data(), identity.size());
+  const std::uint32_t sum = crc.checksum();
+  return fmt::format("localmac=02-FA-{:02X}-{:02X}-{:02X}-{:02X}", sum >> 24, sum >> 16 & 0xFF,
+                     sum >> 8 & 0xFF, sum & 0xFF);
 }
 
 std::string write_sdp(const SdpSession& session, std::span<const SdpStream> streams) {
@@ -135,8 +149,7 @@ std::string write_sdp(const SdpSession& session, std::span<const SdpStream> stre
         stream.format.essence == Essence::audio ? "audio" : "video", stream.address.port,
         stream.address.payload_type,
         connection_lines(stream.address.address, stream.sender.empty() ? session.origin : stream.sender),
-        encoding_lines(stream),
-        stream.reference_clock.empty() ? session.reference_clock : stream.reference_clock, stream.mid);
+        encoding_lines(stream), session.reference_clock, stream.mid);
   }
   return text;
 }

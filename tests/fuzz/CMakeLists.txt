@@ -18,4 +18,6 @@ foreach(source ${sources})
   target_link_libraries(${name} PRIVATE ${libraries})
   target_compile_definitions(${name} PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 endforeach()
-target_link_libraries(edge_fuzz PRIVATE GTest::gtest)  # for its bench
+foreach(name edge_fuzz edge_timing_fuzz)
+  target_link_libraries(${name} PRIVATE GTest::gtest)  # for their bench
+endforeach()

@@ -12,6 +12,9 @@ class Tap {
 
   // `captured` is the instant of the packet's frame, or of its first sample.
   virtual void take(PlantTime captured, Bytes packet) = 0;
+
+  // Each picture comes whole, before its first packet.
+  virtual void take_picture(FrameNumber frame, Bytes picture) = 0;
 };
 
 }  // namespace fabric

@@ -4,23 +4,16 @@
 #include <cstring>
 #include <optional>
 
-#include "base/wire/endian.h"
-
 namespace fabric::wire {
 namespace {
 
-constexpr std::size_t kSequenceBytes = 2;
-constexpr std::size_t kRowHeaderBytes = 6;
 constexpr std::uint16_t kFlag = 0x8000;
 
 // Where a row header's bytes belong in the picture, if they lie inside one of its rows.
 [[gnu::always_inline]] inline std::optional<std::size_t> position_of(const Format& format,
-                                                                     const std::uint8_t* header) {
-  const std::size_t length = get16(header);
-  const bool second_field = (get16(header + 2) & kFlag) != 0;
-  const std::size_t field_row = get16(header + 2) & ~kFlag;
-  const std::size_t pixel = get16(header + 4) & ~kFlag;
-  const std::size_t row = format.interlaced ? 2 * field_row + (second_field ? 1 : 0) : field_row;
+                                                                     const RowHeader& header) {
+  const auto [length, second_field, field_row, more, pixel] = header;
+  const std::size_t row = format.interlaced ? 2U * field_row + (second_field ? 1 : 0) : field_row;
   const std::size_t offset = pixel / 2 * format.group_bytes();
   const bool whole_groups = pixel % 2 == 0 && (format.depth == 8 ? length % 4 : length % 5) == 0;
   if (second_field && !format.interlaced) return std::nullopt;  // two fields would fill the top half twice
@@ -72,23 +65,21 @@ std::size_t VideoPacker::pack(std::size_t packet, Bytes picture, std::uint32_t s
   return data - out;
 }
 
-std::size_t unpack_video(const Format& format, Bytes payload, MutableBytes picture) {
-  std::size_t headers_end = kSequenceBytes;
-  std::size_t total = 0;
-  for (bool more = true; more; headers_end += kRowHeaderBytes) {
-    if (headers_end + kRowHeaderBytes > payload.size()) return 0;
-    const std::uint8_t* header = &payload[headers_end];
-    if (!position_of(format, header)) return 0;
-    total += get16(header);
-    more = (get16(header + 4) & kFlag) != 0;
-  }
-  if (headers_end + total > payload.size()) return 0;
+bool fits_picture(const Format& format, Bytes payload) {
+  bool inside = true;
+  const auto check = [&](const RowHeader& header) { inside &= position_of(format, header).has_value(); };
+  return each_row_header(payload, check) && inside;
+}
 
-  const std::uint8_t* data = payload.data() + headers_end;
+std::size_t unpack_video(const Format& format, Bytes payload, MutableBytes picture) {
+  if (!fits_picture(format, payload)) return 0;
+  const std::size_t headers_end = row_headers_end(payload);
+  std::size_t total = 0;
   for (std::size_t at = kSequenceBytes; at < headers_end; at += kRowHeaderBytes) {
-    const std::size_t length = get16(&payload[at]);
-    copy_short(picture.data() + position_of(format, &payload[at]).value_or(0), {data, length});
-    data += length;
+    const RowHeader header(&payload[at]);
+    copy_short(picture.data() + position_of(format, header).value_or(0),
+               {payload.data() + headers_end + total, header.length});
+    total += header.length;
   }
   return total;
 }

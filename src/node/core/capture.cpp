@@ -33,7 +33,11 @@ void Capture::replant(const Plant& plant, ProcessId self, const InputOf& input_o
   std::vector<FlowId> flows = plant.processes[self].flows;
   std::ranges::sort(flows);
   for (const FlowId flow : flows) {
-    if (index_of(flow) < senders_.size()) continue;
+    if (const std::size_t known = index_of(flow); known < senders_.size()) {
+      Cadence& cadence = senders_[known].cadence;
+      cadence = {cadence.packing(), plant, flow};  // a locked source's lag follows its input buffer
+      continue;
+    }
     const Format& format = plant.flows[flow].format;
     auto shape =
         std::ranges::find(shapes_, format, [](const Shape& known) { return known.packing.format(); });
@@ -146,6 +150,8 @@ std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpH
       const std::size_t part = sender.next.value - unit * packing.packets_per_unit();
       if (std::exchange(sender.picture_frame, unit) != unit) {
         sender.has_picture = sender.input->picture(FrameNumber{unit}, captured(), sender.picture);
+        if (sender.has_picture && sender.tap != nullptr)
+          sender.tap->take_picture(FrameNumber{unit}, sender.picture);
       }
       header.marker = sender.packer->ends_field(part);
       header.timestamp += sender.packer->tick_offset(part);

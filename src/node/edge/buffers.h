@@ -8,8 +8,6 @@
 
 namespace fabric::edge {
 
-inline constexpr std::size_t kAncHeaderBytes = 8;  // of an RFC 8331 payload
-
 class Buffer {
  public:
   enum class Stored : std::uint8_t { yes, repeated, malformed };
@@ -32,7 +30,20 @@ class Buffer {
   virtual void clear() = 0;
 };
 
-// All its memory is taken here.
+// A picture's or sound's memory is all taken here.
 std::unique_ptr<Buffer> make_buffer(const Format& format, Nanos span);
+std::unique_ptr<Buffer> make_picture_buffer(const Format& format, Nanos span);
+std::unique_ptr<Buffer> make_data_buffer(const Format& format, Nanos span);
+
+inline std::size_t ring_slot(std::int64_t index, std::size_t size) {
+  const auto count = static_cast<std::int64_t>(size);
+  return (index % count + count) % count;
+}
+
+// The nearest frame, except that where there may be fields, a second, half a frame on, goes with its first.
+inline std::int64_t frame_index(const Format& format, std::int64_t ticks) {
+  const bool fields = format.interlaced || format.essence == Essence::data;
+  return (scale_floor(ticks, 4 * format.rate.num, format.rate.den * kVideoClockRate) + (fields ? 1 : 2)) >> 2;
+}
 
 }  // namespace fabric::edge

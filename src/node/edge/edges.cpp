@@ -12,6 +12,8 @@ Edges::Edges(const Plant& plant, ProcessId self, Io& io)
 
 void Edges::replant(const Plant& plant, ProcessId self) {
   inputs_.replant(plant, self);
+  std::erase_if(flow_outputs_, [&](const auto& each) { return plant.flows[each.first].removed; });
+  for (auto& [flow, output] : flow_outputs_) output.replant(plant, flow);
   set_outputs(plant, self);
 }
 
@@ -32,10 +34,9 @@ void Edges::set_outputs(const Plant& plant, ProcessId self) {
     const Destination& destination = plant.destinations[id];
     for (std::uint32_t level = 0; level < destination.levels.size(); ++level) {
       if (!destination.levels[level].output) continue;
-      if (!outbox_) outbox_.emplace(io_, sending_socket());
       levels_.push_back({id, level, destination.levels[level].format.essence == Essence::audio});
       outputs_.emplace_back(destination, destination.levels[level], destination.name + "@" + node.name,
-                            *outbox_, io_, counts_);
+                            outbox(), io_, counts_);
     }
   }
   for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].take_turns(i, outputs_.size());
@@ -45,6 +46,12 @@ void Edges::set_outputs(const Plant& plant, ProcessId self) {
 EdgeSocket Edges::sending_socket() {
   if (!socket_) socket_ = io_.open_edge(address_, 0);
   return *socket_;
+}
+
+edge::Outbox& Edges::outbox() { return outbox_ ? *outbox_ : outbox_.emplace(io_, sending_socket()); }
+
+edge::FlowOutput& Edges::flow_output(const Plant& plant, FlowId flow) {
+  return flow_outputs_.try_emplace(flow, plant, flow, outbox(), counts_).first->second;
 }
 
 void Edges::write(const OutputFrame& frame) {
@@ -61,7 +68,9 @@ void Edges::write(const OutputFrame& frame) {
 }
 
 PlantTime Edges::poll(PlantTime now) {
-  if (!outbox_ || due_.empty()) return PlantTime::max();
+  PlantTime next = PlantTime::max();
+  for (auto& [flow, output] : flow_outputs_) next = std::min(next, output.poll(now));
+  if (!outbox_ || due_.empty()) return next;
   sending_.clear();
   for (std::size_t i = 0; i < due_.size(); ++i) {
     if (due_[i] <= now) sending_.push_back(i);
@@ -72,7 +81,7 @@ PlantTime Edges::poll(PlantTime now) {
     due_[sending_[i]] = outputs_[sending_[i]].poll(now);
   }
   outbox_->send();
-  return std::ranges::min(due_);
+  return std::min(next, std::ranges::min(due_));
 }
 
 bool Edges::unsent(DestinationId destination) const {
@@ -89,10 +98,15 @@ void Edges::count(const CounterSink& sink) const {
   sink("edge_packets_repeated", counts_.repeated);
   sink("edge_packets_late", counts_.late);
   sink("edge_packets_early", counts_.early);
+  sink("edge_leg1_packets_lost", counts_.lost[0]);
+  sink("edge_leg2_packets_lost", counts_.lost[1]);
   sink("edge_reports_received", counts_.reports);
+  sink("edge_reports_ignored", counts_.reports_ignored);
+  sink("edge_stream_jumps", counts_.jumps);
   sink("edge_stream_starts", counts_.starts);
   sink("edge_stream_slips", counts_.slips);
   sink("edge_packets_sent", counts_.sent);
+  sink("edge_packets_unpaced", counts_.unpaced);
 }
 
 }  // namespace fabric

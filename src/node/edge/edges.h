@@ -23,7 +23,9 @@ class Edges {
 
   // All plain RTP leaves by one socket, which is opened when first needed.
   EdgeSocket sending_socket();
-  edge::FlowOutput make_output() { return {io_, sending_socket(), counts_}; }
+
+  // Made when first needed, and valid until the flow is removed.
+  edge::FlowOutput& flow_output(const Plant& plant, FlowId flow);
 
   void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
     inputs_.on_packet(arrived, socket, packet);
@@ -47,6 +49,7 @@ class Edges {
     bool audio = false;
   };
 
+  edge::Outbox& outbox();
   void set_outputs(const Plant& plant, ProcessId self);
 
   edge::Counts counts_;
@@ -56,6 +59,7 @@ class Edges {
   std::optional<EdgeSocket> socket_;
   std::optional<edge::Outbox> outbox_;
   edge::SharedSound shared_;
+  std::map<FlowId, edge::FlowOutput> flow_outputs_;
 
   // In the order of their destinations. The rest is kept apart, so that a wake-up touches only those that
   // send.

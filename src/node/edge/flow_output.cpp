@@ -3,22 +3,92 @@
 #include <algorithm>
 #include <array>
 
-#include "base/wire/rtp.h"
+#include "plant/timing.h"
 
 namespace fabric::edge {
 
-void FlowOutput::take(PlantTime captured, Bytes packet) {
+// Capture takes a picture at the first tick after its first packet on the trunk is due.
+Nanos sender_delay(const Plant& plant, const Flow& flow) {
+  const Format& format = flow.format;
+  if (format.essence == Essence::video)
+    return flow.lag + frame_period(format.rate) / packets_per_frame(format) + plant.tick;
+  return flow.lag + (format.essence == Essence::audio ? format.packet_time() : 0ns);
+}
+
+FlowOutput::FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& counts)
+    : format_(plant.flows[flow].format), outbox_(outbox), counts_(counts) {
+  replant(plant, flow);
+}
+
+void FlowOutput::replant(const Plant& plant, FlowId flow) {
+  const Nanos delay = sender_delay(plant, plant.flows[flow]);
+  if (format_.essence != Essence::video || (packets_ && packets_->delay() == delay)) return;
+  packets_.emplace(format_, delay,
+                   wire::RtpHeader{.payload_type = usual_payload_type(Essence::video), .ssrc = flow + 1});
+}
+
+const FlowOutput::Legs* FlowOutput::legs_at(PlantTime captured) const {
   const Legs* legs = value_at(schedule_, captured);
-  if (legs == nullptr || legs->empty()) return;
-  std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
+  return legs != nullptr && !legs->empty() ? legs : nullptr;
+}
+
+void FlowOutput::take(PlantTime captured, Bytes packet) {
+  const Legs* legs = packets_ ? nullptr : legs_at(captured);
+  std::optional<wire::RtpPacket> parts = legs != nullptr ? wire::parse_rtp(packet) : std::nullopt;
   if (!parts) return;
   parts->header.payload_type = legs->front().payload_type;
   std::array<std::uint8_t, wire::kMaxRtpBytes> plain;
   const std::size_t header = wire::write_rtp_header(plain.data(), parts->header);
   std::ranges::copy(parts->payload, &plain[header]);
-  const Bytes bytes(plain.data(), header + parts->payload.size());
-  for (const EdgeAddress& leg : *legs) io_.send_edge(socket_, leg, {bytes, bytes.size()});
+  for (const EdgeAddress& leg : *legs)
+    outbox_.send_alone(leg, {plain.data(), header + parts->payload.size()});
   counts_.sent += legs->size();
+}
+
+void FlowOutput::take_picture(FrameNumber frame, Bytes picture) {
+  if (!packets_ || legs_at(frame_start(frame, format_.rate)) == nullptr) return;
+  if (packets_->full()) send_frame(std::nullopt);  // only while the node catches up after a stall
+  auto free = std::ranges::find(pictures_, 1, &std::shared_ptr<Picture>::use_count);
+  if (free == pictures_.end()) free = pictures_.insert(free, std::make_shared<Picture>());
+  (*free)->assign(picture.begin(), picture.end());
+  packets_->add(frame, {**free, *free});
+}
+
+// What may leave of the oldest frame, or with no time, all of it. Each leg's packets go together, so that
+// they share a call.
+void FlowOutput::send_frame(std::optional<PlantTime> now) {
+  if (!packets_) return;
+  const FrameNumber frame = packets_->oldest();
+  sizes_.clear();
+  for (std::size_t used = 0; packets_->due() != PlantTime::max() && packets_->oldest() == frame;) {
+    if (now && (packets_->due() > *now || !packets_->may_leave(*now, counts_))) break;
+    turn_.resize(std::max(turn_.size(), used + wire::kMaxRtpBytes));
+    used += sizes_.emplace_back(packets_->pack(&turn_[used]));
+  }
+  const Legs* legs = legs_at(frame_start(frame, format_.rate));
+  if (legs == nullptr) return;
+  for (const EdgeAddress& leg : *legs) {
+    outbox_.make_room();
+    const std::uint8_t* packet = turn_.data();
+    for (const std::size_t size : sizes_) {
+      std::copy_n(std::exchange(packet, packet + size), size, outbox_.next());
+      outbox_.add(leg, size);
+    }
+  }
+  counts_.sent += legs->size() * sizes_.size();
+  outbox_.send();  // the schedule, which has the addresses, may change
+}
+
+PlantTime FlowOutput::poll(PlantTime now) {
+  if (!packets_) return PlantTime::max();
+  const std::int64_t turn = packets_->longest_turn(1ms);
+  const auto next_turn = [&] {
+    const PlantTime due = packets_->due();
+    return due == PlantTime::max() ? due
+                                   : std::max(due + (turn - 1) * packets_->spacing(), packets_->ready(turn));
+  };
+  while (next_turn() <= now) send_frame(now);
+  return next_turn();
 }
 
 }  // namespace fabric::edge

@@ -1,29 +1,47 @@
 // A flow sent out as plain RTP from the node that captures it.
 #pragma once
 
-#include "base/io/io.h"
 #include "base/media/tap.h"
 #include "node/edge/counts.h"
+#include "node/edge/outbox.h"
+#include "node/edge/packetizer.h"
 #include "node/edge/schedule.h"
 
 namespace fabric::edge {
 
-// Packets keep their pacing, numbers and timestamps, and lose the clock stamp. Every leg gets the same bytes,
-// as ST 2022-7 asks.
+// From a timestamp's instant until its first packet is due.
+Nanos sender_delay(const Plant& plant, const Flow& flow);
+
+// Every leg gets the same bytes, as ST 2022-7 asks. Sound and data leave as they are captured, less the clock
+// stamp. Pictures are cut and paced afresh, since a trunk's packets keep to neither ST 2110-20 nor -21.
 class FlowOutput final : public Tap {
  public:
   using Legs = std::vector<EdgeAddress>;
 
-  FlowOutput(Io& io, EdgeSocket socket, Counts& counts) : io_(io), socket_(socket), counts_(counts) {}
+  FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& counts);
 
+  void replant(const Plant& plant, FlowId flow);  // its lag may have changed
   void set(Schedule<Legs> schedule) { schedule_ = std::move(schedule); }
   void take(PlantTime captured, Bytes packet) override;
+  void take_picture(FrameNumber frame, Bytes picture) override;
+
+  // Sends what is due, and returns when more will be.
+  PlantTime poll(PlantTime now);
 
  private:
-  Io& io_;
-  EdgeSocket socket_;
+  using Picture = std::vector<std::uint8_t>;
+
+  const Legs* legs_at(PlantTime captured) const;
+  void send_frame(std::optional<PlantTime> now);
+
+  Format format_;
+  Outbox& outbox_;
   Counts& counts_;
   Schedule<Legs> schedule_;
+  std::optional<Packetizer> packets_;
+  std::vector<std::shared_ptr<Picture>> pictures_;  // those that `packets_` does not hold are free
+  std::vector<std::uint8_t> turn_;
+  std::vector<std::size_t> sizes_;  // of the packets in it
 };
 
 }  // namespace fabric::edge

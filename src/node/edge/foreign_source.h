@@ -1,29 +1,35 @@
 // Keeps the foreign streams of one source in step with each other and with the node's clock.
 #pragma once
 
-#include "node/edge/foreign_stream.h"
+#include "node/edge/lip_sync.h"
 
 namespace fabric::edge {
 
-// The first active stream leads: the video, where there is one. The others are placed against it by their
-// senders' clocks, or else by arrival. When the sender's clock has drifted far enough, all of them move by
-// whole frames, as in a frame synchroniser, so nothing is resampled and lip sync is kept.
+// The first active stream leads: the video, where there is one. The others are placed against it. When the
+// sender's clock has drifted far enough, all of them move by whole frames, as in a frame synchroniser, so
+// nothing is resampled and lip sync is kept.
 class ForeignSource {
  public:
   explicit ForeignSource(Counts& counts) : counts_(counts) {}
 
   ForeignStream& add(const Flow& flow);  // in the order of the source's levels
 
-  void on_rtp(PlantTime arrived, ForeignStream& stream, Bytes packet);
-  void on_rtcp(PlantTime arrived, ForeignStream& stream, Bytes packet);
+  void on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
+  void on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
 
  private:
+  struct Member {
+    std::unique_ptr<ForeignStream> stream;
+    LipSync sync;
+  };
+
+  const ForeignStream* leader(PlantTime now) const;
   void align(PlantTime now, const ForeignStream* started);
   void follow_drift(PlantTime now);
 
   Counts& counts_;
-  std::vector<std::unique_ptr<ForeignStream>> streams_;
-  PlantTime window_end_;
+  std::vector<Member> members_;
+  PlantTime window_began_;
 };
 
 }  // namespace fabric::edge

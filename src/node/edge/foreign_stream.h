@@ -1,34 +1,43 @@
 // One plain RTP stream coming in, and its place on the node's timeline.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/media/input.h"
 #include "node/edge/buffers.h"
 #include "node/edge/counts.h"
+#include "node/edge/leg.h"
+#include "node/edge/placement.h"
+#include "node/edge/reported_clock.h"
 #include "node/edge/rtcp.h"
-#include "plant/plant.h"
+#include "node/edge/survey.h"
 
 namespace fabric::edge {
 
-// Content is filed by the sender's timestamps and mapped when it is pulled, so moving the stream repeats or
-// skips content and leaves no hole. ForeignSource decides the moves. A stream that is locked to plant time
-// is never moved: its timestamps are its place.
+// Content is filed by the sender's timestamps and mapped when it is pulled. ForeignSource decides the moves.
+// Each timestamp is checked against the packet's sequence number and its arrival. Where the timestamps step
+// and the other two do not, the step is bridged: it is taken off all that follow, so the content keeps its
+// place. A stream that is locked to plant time is never bridged: its timestamps are its place.
 class ForeignStream final : public Input {
  public:
+  enum class Event : std::uint8_t { none, started, stepped };
+
   ForeignStream(const Flow& flow, Counts& counts);
 
-  // Forgets the stream, to take another.
-  void reset(std::uint8_t payload_type, std::uint32_t epoch_timestamp = 0);
+  // Forgets the stream, to take another, or the same one with another input buffer.
+  void reset(const Flow& flow, const Binding& binding);
 
-  // Returns whether the stream has started, or started again, with this packet.
-  bool on_rtp(PlantTime arrived, Bytes bytes);
-  void on_rtcp(PlantTime arrived, Bytes bytes);
+  Event on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes);
+  void on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes bytes);
 
   bool picture(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override {
     return data(frame, {}, out) > 0;
   }
   bool samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) override;
   std::size_t data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override;
-  bool assumed() const override { return !flow_.locked_within; }
+  bool assumed() const override;
+  bool unprotected(PlantTime now) const override;
+  InputTrouble trouble(PlantTime now) const;
 
   const Flow& flow() const { return flow_; }
   const Buffer& buffer() const { return *buffer_; }
@@ -38,47 +47,68 @@ class ForeignStream final : public Input {
   PlantTime read_by() const { return read_by_; }
   void plan_read(PlantTime now, Nanos longest);
 
-  // The instant given to the first timestamp, before the input buffer. Video and data keep to the frame grid.
-  PlantTime origin() const { return origin_; }
-  void move_to(PlantTime origin);
+  PlantTime origin() const { return placement_.origin(); }
+  Nanos phase() const { return placement_.phase(); }
+  bool unplayed(PlantTime now) const { return now < started_ + flow_.input_buffer / 2; }
+
+  // Returns whether that was a slip: a stream that was playing has moved.
+  bool move_to(PlantTime now, PlantTime origin, Nanos longer_gap = 0ns);
 
   // How long after its place on the timeline content came, at best, in the last window.
-  Nanos lateness() const { return arrival_origin_ - origin_; }
+  Nanos lateness() const { return arrival_origin_ - origin(); }
   Nanos spread() const { return spread_; }  // from a frame's first packet to its last
   void close_window();
 
-  // The first timestamp on the sender's wall clock, and that clock's lead on ours. It comes from the latest
-  // sender report, or else from supposing that timestamps count from the epoch, as ST 2110's do.
-  struct WallClock {
-    Nanos origin{0};
-    Nanos lead{0};
-  };
-  WallClock wall_clock() const;
+  // The instant of the first timestamp, if timestamps count from the epoch, as ST 2110's do.
+  PlantTime stamped_origin() const;
+  const ReportedClock& reported() const { return reported_; }
+
+  PlantTime started() const { return started_; }
+  PlantTime disturbed() const { return disturbed_; }   // when it last started or stepped
+  Nanos bridged() const { return time_of(bridged_); }  // all its steps together
 
  private:
-  bool belongs(PlantTime arrived, const wire::RtpHeader& header) const;
-  bool confirms_restart(PlantTime arrived, const wire::RtpHeader& header) const;
-  bool start(PlantTime arrived, const wire::RtpPacket& packet);
-  bool take(PlantTime arrived, const wire::RtpPacket& packet);
-  std::int64_t ticks_of(std::uint32_t timestamp) const;
-  PlantTime start_on_timeline() const { return origin_ + (flow_.locked_within ? 0ns : flow_.input_buffer); }
+  struct Piece;  // a packet, with what the stream makes of it
+
+  std::optional<Piece> read(PlantTime arrived, const Leg& leg, Bytes bytes) const;
+  bool keeps_plant_time(const Piece& piece);
+  bool may_join(const Leg& leg, const Piece& piece) const;
+  void join(Leg& leg, std::uint32_t ssrc);
+  bool is_step(const Piece& piece) const;
+  bool is_plausible(const Piece& piece) const;
+  bool confirms_stray(const Leg& leg, const Piece& piece) const;
+  Event take_stray(Leg& leg, Piece confirming);
+  bool bridge(Leg& leg, const Piece& piece);
+  bool may_restart(const Leg& leg, const Piece& piece) const;
+  bool start(Leg& leg, Piece piece);
+  Event follow(Leg& leg, Piece piece);
+  bool take(Leg& leg, const Piece& piece);
+  void account(Leg& leg, const Piece& piece);
+  bool follow_phase(const Piece& piece);
+  void note_step(PlantTime now);
+  void take_report(PlantTime arrived, const Leg& leg, const SenderReport& report);
+
+  void locate(Piece& piece, const Leg& leg) const;
+  std::int64_t off_grid(std::int64_t ticks) const;
+  bool framed() const { return flow_.format.essence != Essence::audio; }
+  Nanos frame() const { return frame_period(flow_.format.rate); }
+  Nanos patience() const { return flow_.input_buffer + frame(); }  // with a leg or sender that is silent
+  Nanos headroom() const { return patience() + frame() + 200ms; }  // how early content may come
+  Nanos wait() const { return flow_.locked_within ? 0ns : flow_.input_buffer; }
   Nanos time_of(std::int64_t ticks) const;
+  std::int64_t ticks_in(Nanos time) const;
+  RtpTicks on_plant_time(std::uint32_t timestamp, PlantTime near) const;
 
   Flow flow_;  // a copy, so that no edition of the plant is kept for it
   Counts& counts_;
-  std::uint8_t payload_type_ = 0;
-  std::uint32_t epoch_timestamp_ = 0;
-  Nanos headroom_;  // how early content may come
   std::unique_ptr<Buffer> buffer_;
+  Placement placement_;
+  PlantTime read_by_;
 
-  std::optional<std::uint32_t> ssrc_;
+  bool running_ = false;
   std::uint32_t first_timestamp_ = 0;
   std::int64_t last_ticks_ = 0;
   PlantTime last_arrival_;
-  std::vector<std::uint8_t> stray_;  // the last packet that did not belong
-
-  PlantTime read_by_;
-  PlantTime origin_;
   PlantTime arrival_origin_;  // the origin that would make the lateness zero
   Nanos spread_{0};
 
@@ -89,12 +119,46 @@ class ForeignStream final : public Input {
   };
   Window window_;
 
-  struct Report {
-    SenderReport said;
+  PlantTime started_;
+  PlantTime disturbed_;
+  std::int64_t bridged_ = 0;
+  std::int64_t last_step_ = 0;
+  std::optional<std::int64_t> withheld_;  // the content at the last step, so that outputs mark it
+
+  // Frames in a row that have kept one phase, other than the stream's.
+  struct Drifted {
+    std::int64_t ticks = 0;  // of the latest
+    std::int64_t phase = 0;
+    int frames = 0;
+    PlantTime punctual_origin;
+  };
+  Drifted drifted_;
+  std::int64_t phase_ticks_ = 0;
+
+  // Of a locked stream.
+  PlantTime doubted_until_;
+  bool displaced_ = false;  // it has stepped, or has been moved to stay with its picture
+
+  boost::container::static_vector<Leg, kMaxLegs> legs_;
+  Survey survey_;
+  Troubles troubles_;
+  ReportedClock reported_;
+
+  struct Heard {
+    SenderReport report;
     PlantTime arrived;
   };
-  std::optional<Report> report_;      // of the running stream
-  std::optional<Report> last_heard_;  // from anyone: a sender's first report may come before its packets
+  std::optional<Heard> last_heard_;  // from anyone: a sender's first report may come before its packets
+};
+
+struct ForeignStream::Piece {
+  PlantTime arrived;
+  wire::RtpPacket packet;  // less the leg's offset from the epoch
+  bool second_field = false;
+
+  Place place;
+  std::int64_t jump = 0;
+  PlantTime punctual_origin;  // the origin that would have it come just at its time
 };
 
 }  // namespace fabric::edge

@@ -15,6 +15,17 @@ namespace {
 // Even the smallest usual socket buffer holds this much and a tick, in packets of 125 us.
 constexpr Nanos kLongestUnread = 15ms;
 
+Binding stated_binding(const Plant& plant, const Flow& flow) {
+  Binding binding;
+  for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
+    if (!leg || !flow.input) continue;
+    const Plane plane = plane_of_port(plant.processes[flow.node], leg->address, leg->plane);
+    binding.push_back(
+        {{leg->address, leg->port, "", plane}, flow.input->payload_type, flow.input->epoch_timestamp});
+  }
+  return binding;
+}
+
 }  // namespace
 
 Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io), counts_(counts) {
@@ -38,44 +49,55 @@ void Inputs::replant(const Plant& plant, ProcessId self) {
 
 void Inputs::add(const Plant& plant, FlowId id) {
   const Flow& flow = plant.flows[id];
-  if ((!flow.input && !flow.spare) || flows_.contains(id)) return;
-  ForeignSource& source = sources_.try_emplace(plant.flow_sources[id], counts_).first->second;
-  flows_[id] = {&source, &source.add(flow)};
-  if (!flow.input) return;
-  Binding binding{{}, flow.input->payload_type, flow.input->epoch_timestamp};
-  for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
-    if (leg)
-      binding.legs.push_back(
-          {leg->address, leg->port, "", plane_of_port(plant.processes[flow.node], leg->address, leg->plane)});
+  if (!flow.input && !flow.spare) return;
+  const auto [found, added] = flows_.try_emplace(id);
+  Foreign& foreign = found->second;
+  if (added) {
+    foreign.source = &sources_.try_emplace(plant.flow_sources[id], counts_).first->second;
+    foreign.stream = &foreign.source->add(flow);
   }
-  bind(id, binding);
+  const Binding binding = flow.spare ? foreign.binding : stated_binding(plant, flow);
+  if (binding != foreign.binding || flow.input_buffer != foreign.stream->flow().input_buffer)
+    open(foreign, flow, binding);
 }
 
-Input* Inputs::find(FlowId flow) {
+ForeignStream* Inputs::find(FlowId flow) {
   const auto found = flows_.find(flow);
   return found == flows_.end() ? nullptr : found->second.stream;
 }
 
+InputTrouble Inputs::trouble(PlantTime now, FlowId flow) const {
+  const auto found = flows_.find(flow);
+  return found == flows_.end() ? InputTrouble{} : found->second.stream->trouble(now);
+}
+
 void Inputs::bind(FlowId flow, const Binding& binding) {
   Foreign& foreign = flows_.at(flow);
-  if (foreign.binding == binding) return;
+  if (foreign.binding != binding) open(foreign, foreign.stream->flow(), binding);
+}
+
+void Inputs::open(Foreign& foreign, const Flow& flow, const Binding& binding) {
+  const std::span legs = std::span(binding).first(std::min(binding.size(), kMaxLegs));
   unbind(foreign);
   probe(binding);
-  foreign.stream->reset(binding.payload_type, binding.epoch_timestamp);
-  for (const EdgePort& leg : binding.legs) foreign.sockets.push_back(listen(leg, {&foreign, false}));
-  for (EdgePort leg : binding.legs) {
+  foreign.stream->reset(flow, {legs.begin(), legs.end()});
+  for (std::uint8_t leg = 0; const LegAddress& address : legs)
+    foreign.sockets.push_back(listen(address.port, {&foreign, leg++, false}));
+  foreign.sockets.erase(std::ranges::unique(foreign.sockets).begin(), foreign.sockets.end());
+  for (std::uint8_t leg = 0; LegAddress address : legs) {
     try {
-      if (++leg.port != 0) listen(leg, {&foreign, true});
+      if (++address.port.port != 0) listen(address.port, {&foreign, leg, true});
     } catch (const std::system_error&) {
-      if (!foreign.stream->flow().spare) throw;  // a controller chooses ports with no thought for RTCP
+      if (!flow.spare) throw;  // a controller chooses ports with no thought for RTCP
     }
+    ++leg;
   }
   foreign.binding = binding;
 }
 
 void Inputs::probe(const Binding& binding) {
-  for (const EdgePort& leg : binding.legs) {
-    if (!sockets_.contains(leg)) io_.close_edge(io_.listen_edge(leg));
+  for (const LegAddress& leg : binding) {
+    if (!sockets_.contains(leg.port)) io_.close_edge(io_.listen_edge(leg.port));
   }
 }
 
@@ -134,13 +156,21 @@ void Inputs::read_due(PlantTime now) {
   }
 }
 
+// Streams that share a socket each hear their own payload type, and any that none of them has.
 void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
-  for (auto [each, end] = listeners_.equal_range(socket); each != end; ++each) {
-    const auto [foreign, rtcp] = each->second;
+  const auto [first, end] = listeners_.equal_range(socket);
+  const auto is_for = [&](const auto& each) {
+    const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
+    const Binding& binding = each.second.foreign->binding;
+    return parts && std::ranges::count(binding, parts->header.payload_type, &LegAddress::payload_type) != 0;
+  };
+  const bool claimed = end - first > 1 && std::any_of(first, end, is_for);
+  for (auto each = first; each != end; ++each) {
+    const auto [foreign, leg, rtcp] = each->second;
     if (rtcp) {
-      foreign->source->on_rtcp(arrived, *foreign->stream, packet);
-    } else {
-      foreign->source->on_rtp(arrived, *foreign->stream, packet);
+      foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
+    } else if (!claimed || is_for(*each)) {
+      foreign->source->on_rtp(arrived, *foreign->stream, leg, packet);
     }
   }
 }

@@ -9,25 +9,19 @@
 
 namespace fabric::edge {
 
-// Where a stream is heard. Its legs all feed one buffer, which keeps the first copy of each packet.
-struct Binding {
-  std::vector<EdgePort> legs;
-  std::uint8_t payload_type = 96;
-  std::uint32_t epoch_timestamp = 0;
-
-  bool operator==(const Binding&) const = default;
-};
-
 class Inputs {
  public:
   // Opens the ports that the plant file names, and throws if one cannot be had.
   Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts);
 
-  // An added flow whose port cannot be had is absent, since the node has others to go on with.
+  // An added flow whose port cannot be had is absent, since the node has others to go on with. A flow whose
+  // address, payload type or input buffer has changed starts again.
   void replant(const Plant& plant, ProcessId self);
 
   // Null unless the flow is a foreign stream on this node.
-  Input* find(FlowId flow);
+  ForeignStream* find(FlowId flow);
+
+  InputTrouble trouble(PlantTime now, FlowId flow) const;
 
   // Gives a flow other legs, or none. Throws if a port cannot be had, and the flow then has none.
   void bind(FlowId flow, const Binding& binding);
@@ -51,10 +45,12 @@ class Inputs {
   };
   struct Listener {
     const Foreign* foreign = nullptr;
+    std::uint8_t leg = 0;
     bool rtcp = false;
   };
 
   void add(const Plant& plant, FlowId id);
+  void open(Foreign& foreign, const Flow& flow, const Binding& binding);
   EdgeSocket listen(const EdgePort& port, Listener listener);
   void unbind(Foreign& foreign);
   void leave(Foreign& foreign, bool left);

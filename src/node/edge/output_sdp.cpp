@@ -1,12 +1,13 @@
 #include "node/edge/output_sdp.h"
 
-#include <fmt/format.h>
-
 #include "node/edge/packetizer.h"
 #include "plant/networks.h"
-#include "plant/sdp.h"
 
 namespace fabric {
+
+SdpStream sdp_stream(const Format& format, const EdgeAddress& to, const std::string& mid, Nanos delay) {
+  return {format, to, mid, delay, format.essence == Essence::video ? edge::read_offset(format, delay) : 0ns};
+}
 
 std::string output_sdp(const Plant& plant, DestinationId id, std::span<const Level> levels) {
   const Destination& destination = plant.destinations[id];
@@ -14,11 +15,9 @@ std::string output_sdp(const Plant& plant, DestinationId id, std::span<const Lev
   for (const Level& level : levels) {
     if (!level.output) continue;
     const Process& node = plant.processes[destination.node];
-    SdpStream stream{.format = level.format,
-                     .address = *level.output,
-                     .mid = level.name,
-                     .delay = edge::output_delay(destination, level.format),
-                     .sender = address_of_leg(node, 0)};
+    SdpStream stream =
+        sdp_stream(level.format, *level.output, level.name, edge::output_delay(destination, level.format));
+    stream.sender = address_of_leg(node, 0);
     streams.push_back(stream);
     if (!level.second_output) continue;
     stream.address = *level.second_output;
@@ -27,11 +26,9 @@ std::string output_sdp(const Plant& plant, DestinationId id, std::span<const Lev
     streams.push_back(stream);
   }
   if (streams.empty()) return {};
-  // Receivers cannot follow the plant's PTP, which stays on its links, so the node stands as a local clock.
-  const std::string clock =
-      fmt::format("localmac=02-00-00-00-{:02X}-{:02X}", destination.node >> 8, destination.node & 0xFF);
-  return write_sdp(
-      {destination.name, id + std::uint64_t{1}, plant.processes[destination.node].address, clock}, streams);
+  return write_sdp({destination.name, id + std::uint64_t{1}, plant.processes[destination.node].address,
+                    reference_clock(plant)},
+                   streams);
 }
 
 }  // namespace fabric

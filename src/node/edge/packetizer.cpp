@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/edge/buffers.h"
+#include "base/wire/anc.h"
 #include "plant/timing.h"
 
 namespace fabric::edge {
@@ -31,19 +31,36 @@ Nanos output_delay(const Destination& destination, const Format& format) {
   return frame_period(destination.rate) + destination.link_offset + packet;
 }
 
-Packetizer::Packetizer(const Destination& destination, const Format& format, const wire::RtpHeader& first)
-    : format_(format),
-      link_offset_(destination.link_offset),
-      delay_(output_delay(destination, format)),
-      header_(first),
-      sequence_(first.sequence) {
+Nanos read_offset(const Format& format, Nanos delay) {
+  const FrameNumber whole_frames = frame_at(PlantTime{delay}, format.rate);
+  const Pacer pacer(format.rate, static_cast<std::int64_t>(picture_packets(format)));
+  return PlantTime{delay} - frame_start(whole_frames, format.rate) + pacer.slack();
+}
+
+Packetizer::Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first)
+    : format_(format), delay_(delay), header_(first), sequence_(first.sequence) {
   if (format.essence == Essence::video) packer_.emplace(format, picture_packets(format));
+  if (packer_) pacer_.emplace(format.rate, packer_->packet_count());
   if (format.essence == Essence::audio) carried_.reserve(packet_bytes(format));
 }
 
 Nanos Packetizer::spacing() const {
   if (format_.essence == Essence::audio) return format_.packet_time();
   return frame_period(format_.rate) / static_cast<std::int64_t>(packer_ ? packer_->packet_count() : 1);
+}
+
+// AES67 lets a sender be 17 packet times late. A picture's turn leaves room in the bucket, and time to catch
+// up.
+std::int64_t Packetizer::longest_turn(Nanos period) const {
+  const std::int64_t wanted = scale_ceil(period.count(), 1, spacing().count());
+  return std::clamp<std::int64_t>(
+      wanted, 1, pacer_ ? std::min<std::int64_t>(12, pacer_->slack() / 2 / spacing() + 1) : 16);
+}
+
+bool Packetizer::may_leave(PlantTime now, Counts& counts) {
+  const Pacer::Pass pass = pacer_ ? pacer_->pass(now, due_) : Pacer::Pass::paced;
+  if (pass == Pacer::Pass::overdue) ++counts.unpaced;
+  return pass != Pacer::Pass::no;
 }
 
 void Packetizer::add(FrameNumber frame, Content content) {
@@ -70,7 +87,7 @@ void Packetizer::find_next() {
     const auto& [number, content, hold] = frames_.front();
     if (audio ? carried_.size() + content.size() >= packet_bytes(format_) : part_ < parts) {
       due_ = audio ? sample_time(next_sample_) + delay_
-                   : frame_due(number, format_.rate, link_offset_) +
+                   : frame_start(number + 1, format_.rate) + (delay_ - frame_period(format_.rate)) +
                          Nanos{scale_floor(frame_period(format_.rate).count(), part_, parts)};
       return;
     }
@@ -127,10 +144,10 @@ std::size_t Packetizer::pack_data(std::uint8_t* out) {
   const auto& [number, payload, hold] = frames_.front();
   header_.timestamp = frame_ticks(number, format_.rate).value;
   header_.marker = true;
-  std::fill_n(out, kAncHeaderBytes, 0);
+  std::fill_n(out, wire::kAncHeaderBytes, 0);
   std::ranges::copy(payload, out);
   wire::put16(out, sequence_ >> 16);
-  return std::max(payload.size(), kAncHeaderBytes);
+  return std::max(payload.size(), wire::kAncHeaderBytes);
 }
 
 }  // namespace fabric::edge

@@ -5,20 +5,28 @@
 
 #include "base/wire/rtp.h"
 #include "base/wire/video.h"
+#include "node/edge/counts.h"
+#include "node/edge/pacer.h"
 #include "node/edge/shared_sound.h"
+#include "plant/plant.h"
 
 namespace fabric::edge {
 
 // From a timestamp's instant until its first packet is due.
 Nanos output_delay(const Destination& destination, const Format& format);
 
+// ST 2110-21's TROFF, for a picture with that delay: from the start of a frame period until a receiver may
+// read.
+Nanos read_offset(const Format& format, Nanos delay);
+
 // Frames are not copied: they are read where playout wrote them. Timestamps stay those of capture, so a
 // receiver can tell the frame's number. Packets are spread over the period that starts when the frame is due.
 class Packetizer {
  public:
-  Packetizer(const Destination& destination, const Format& format, const wire::RtpHeader& first);
+  Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first);
 
   std::uint32_t ssrc() const { return header_.ssrc; }
+  Nanos delay() const { return delay_; }
   Nanos spacing() const;  // of its packets
 
   // While it is full, the oldest frame must be packed before another is added.
@@ -27,6 +35,12 @@ class Packetizer {
 
   PlantTime due() const { return due_; }  // of the next packet; PlantTime::max() if there is none
   std::size_t pack(std::uint8_t* out);    // writes it, and returns its size
+  FrameNumber oldest() const { return frames_.front().number; }  // its frame
+
+  // Pictures are paced, and the rest may leave whenever they are due.
+  std::int64_t longest_turn(Nanos period) const;  // how many packets may wait for each other
+  PlantTime ready(std::int64_t packets) const { return pacer_ ? pacer_->ready(packets) : PlantTime{}; }
+  bool may_leave(PlantTime now, Counts& counts);  // the next, which must then be packed
 
   void expect(std::size_t packets) const;  // asks for the memory of the next few
 
@@ -44,7 +58,6 @@ class Packetizer {
   void find_next();
 
   Format format_;
-  Nanos link_offset_;
   Nanos delay_;
   wire::RtpHeader header_;
   std::uint32_t sequence_;
@@ -52,6 +65,7 @@ class Packetizer {
   PlantTime due_ = PlantTime::max();
 
   std::optional<wire::VideoPacker> packer_;
+  std::optional<Pacer> pacer_;
   std::size_t part_ = 0;  // the oldest picture's next packet
 
   SampleNumber next_sample_;

@@ -14,7 +14,6 @@ constexpr Nanos kReportPeriod = 1s;
 // leaves some of that for a late wake-up.
 constexpr std::int64_t kCallsEachMillisecond = 25;
 constexpr std::int64_t kUsualTurn = 12;
-constexpr std::int64_t kMostInATurn = 16;
 
 // A wake-up costs as much as ten calls, so outputs share one until it has this many packets to send.
 constexpr std::int64_t kPacketsInAWakeUp = 400;
@@ -33,7 +32,8 @@ wire::RtpHeader first_header(const EdgeAddress& to, Io& io) {
 
 RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::string cname, Outbox& outbox,
                      Io& io, Counts& counts)
-    : packets_(destination, level.format, first_header(level.output.value_or(EdgeAddress{}), io)),
+    : packets_(level.format, output_delay(destination, level.format),
+               first_header(level.output.value_or(EdgeAddress{}), io)),
       spacing_(packets_.spacing()),
       to_(level.output.value_or(EdgeAddress{})),
       second_(level.second_output),
@@ -47,8 +47,8 @@ void RtpOutput::take_turns(std::int64_t place, std::int64_t outputs) {
   const std::int64_t needed = scale_ceil(outputs, 1, kCallsEachMillisecond);
   const Nanos usual = needed == 1 ? kShortestTurn : std::min(needed, kUsualTurn) * 1ms;
   const Nanos period = to_.burst_ms ? *to_.burst_ms * 1ms : usual;
-  turn_packets_ = std::clamp<std::int64_t>(scale_ceil(period.count(), 1, spacing_.count()), 1,
-                                           to_.burst_ms ? kMostInATurn : kUsualTurn);
+  turn_packets_ = packets_.longest_turn(period);
+  if (!to_.burst_ms) turn_packets_ = std::min(turn_packets_, kUsualTurn);
   const std::int64_t phases = std::min(scale_ceil(outputs, turn_packets_, kPacketsInAWakeUp), turn_packets_);
   turn_phase_ = place * phases / outputs * turn_packets_ / phases;
 }
@@ -56,26 +56,24 @@ void RtpOutput::take_turns(std::int64_t place, std::int64_t outputs) {
 // A turn comes when its last packet is due, so the first waits for less than the period.
 PlantTime RtpOutput::next_turn() const {
   const PlantTime due = packets_.due();
-  if (turn_packets_ == 1 || due == PlantTime::max()) return due;
+  if (turn_packets_ == 1 || due == PlantTime::max()) return std::max(due, packets_.ready(1));
   const std::int64_t place = (due.time_since_epoch() / spacing_ + turn_phase_) % turn_packets_;
-  return due + (turn_packets_ - place) % turn_packets_ * spacing_;
+  const std::int64_t more = (turn_packets_ - place) % turn_packets_;
+  return std::max(due + more * spacing_, packets_.ready(more + 1));
 }
 
 PlantTime RtpOutput::write(FrameNumber frame, Content content) {
-  while (packets_.full()) send_due(packets_.due());  // only while the node catches up after a stall
+  for (; packets_.full(); ++counts_.unpaced) send_next();  // only while the node catches up after a stall
   packets_.add(frame, std::move(content));
   return next_turn();
 }
 
-void RtpOutput::send_due(PlantTime now) {
-  outbox_.make_room();
-  while (packets_.due() <= now) {
-    const std::size_t size = packets_.pack(outbox_.next());
-    outbox_.add(to_, size, second_ ? &*second_ : nullptr);
-    ++packets_sent_;
-    counts_.sent += second_ ? 2 : 1;
-    payload_bytes_sent_ += size - wire::kRtpHeaderBytes;
-  }
+void RtpOutput::send_next() {
+  const std::size_t size = packets_.pack(outbox_.next());
+  outbox_.add(to_, size, second_ ? &*second_ : nullptr);
+  ++packets_sent_;
+  counts_.sent += second_ ? 2 : 1;
+  payload_bytes_sent_ += size - wire::kRtpHeaderBytes;
 }
 
 // The instant is one that both media clocks tick on, so the report has no rounding.
@@ -100,7 +98,9 @@ void RtpOutput::send_report(PlantTime now) {
 PlantTime RtpOutput::poll(PlantTime now) {
   if (next_turn() > now) return next_turn();
   if (now >= next_report_) send_report(now);
-  send_due(now + Nanos(turn_packets_));  // the spacing is rounded down
+  outbox_.make_room();
+  const PlantTime through = now + Nanos(turn_packets_);  // the spacing is rounded down
+  while (packets_.due() <= through && packets_.may_leave(now, counts_)) send_next();
   return next_turn();
 }
 

@@ -26,7 +26,7 @@ class RtpOutput {
 
  private:
   PlantTime next_turn() const;
-  void send_due(PlantTime now);
+  void send_next();
   void send_report(PlantTime now);
 
   Packetizer packets_;

@@ -52,15 +52,17 @@ bool still_holds(const nmos::Resources& resources, const Process& node, const pb
 }
 
 edge::Binding binding_of(const pb::Connection& connection, const Process& node) {
-  edge::Binding binding{.payload_type = static_cast<std::uint8_t>(connection.payload_type()),
-                        .epoch_timestamp = connection.epoch_timestamp()};
+  edge::Binding binding;
   for (int index = 0; index < connection.legs_size(); ++index) {
     const pb::Connection::Leg& leg = connection.legs(index);
     if (!connection.enabled() || !leg.enabled()) continue;
     const Plane plane = plane_of_port(node, leg.address(), plane_of_leg(index));
     const auto port = static_cast<std::uint16_t>(leg.port());
-    binding.legs.push_back(leg.address().empty() ? EdgePort{address_of_leg(node, index), port}
-                                                 : EdgePort{leg.address(), port, leg.source(), plane});
+    binding.push_back(
+        {leg.address().empty() ? EdgePort{address_of_leg(node, index), port}
+                               : EdgePort{leg.address(), port, leg.source(), plane},
+         static_cast<std::uint8_t>(leg.has_payload_type() ? leg.payload_type() : connection.payload_type()),
+         leg.has_epoch_timestamp() ? leg.epoch_timestamp() : connection.epoch_timestamp()});
   }
   return binding;
 }

@@ -40,7 +40,6 @@ void Panel::replant(const Plant& plant, ProcessId self) {
   plant_ = &plant;
   node_ = &plant.processes[self];
   const auto removed = [&](const auto& each) { return plant.flows[each.first].removed; };
-  std::erase_if(outputs_, removed);
   std::erase_if(delays_, removed);
   std::erase_if(spares_, removed);
   std::erase_if(changed_destinations_, [&](DestinationId id) { return plant.destinations[id].removed; });
@@ -96,9 +95,10 @@ void Panel::apply(const std::string& key, PlantTime now) {
     if (use == Use::delay) set_delay(flow, values);
     if (use != Use::input) continue;
     spares_[flow] = binding_of(latest_connection(found), *node_);
-    std::erase_if(spares_[flow].legs, [&](const EdgePort& leg) {
-      const bool own = leg.address == address_of_leg(*node_, 0) || leg.address == address_of_leg(*node_, 1);
-      return !own && !may_reach(*plant_, leg.address);
+    std::erase_if(spares_[flow], [&](const edge::LegAddress& leg) {
+      const std::string& address = leg.port.address;
+      const bool own = address == address_of_leg(*node_, 0) || address == address_of_leg(*node_, 1);
+      return !own && !may_reach(*plant_, address);
     });
     next_binding_ = {};
   }
@@ -121,7 +121,7 @@ void Panel::set_sender(FlowId flow, const pb::Setting& setting, PlantTime now) {
       legs.back().plane = plane_of_leg(index);
     }
   }
-  edge::FlowOutput& output = outputs_.try_emplace(flow, edges_.make_output()).first->second;
+  edge::FlowOutput& output = edges_.flow_output(*plant_, flow);
   output.set(std::move(schedule));
   capture_.set_tap(flow, output);
 }

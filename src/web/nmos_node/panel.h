@@ -90,7 +90,6 @@ class Panel final : private AgentWatcher {
   Capture& capture_;
 
   std::multimap<std::string, std::pair<Use, FlowId>> uses_;  // by key
-  std::map<FlowId, edge::FlowOutput> outputs_;
   std::map<FlowId, edge::AudioDelay> delays_;
   std::map<FlowId, edge::Binding> spares_;
   PlantTime next_binding_ = PlantTime::max();

@@ -48,8 +48,8 @@ std::int64_t read_delay(const std::string& body) {
 json::object input_json(const Plant& plant, FlowId id, const pb::Connection& connection) {
   const Flow& flow = plant.flows[id];
   json::array legs;
-  for (const EdgePort& leg : binding_of(connection, plant.processes[flow.node]).legs)
-    legs.emplace_back(fmt::format("{}:{}", leg.address, leg.port));
+  for (const edge::LegAddress& leg : binding_of(connection, plant.processes[flow.node]))
+    legs.emplace_back(fmt::format("{}:{}", leg.port.address, leg.port.port));
   return {{"source", plant.source_of(id).name},      {"level", flow.level},
           {"node", plant.processes[flow.node].name}, {"sender_id", or_null(connection.peer())},
           {"label", or_null(connection.label())},    {"legs", std::move(legs)}};

@@ -42,6 +42,12 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
     const pb::Connection offered = read_transport_file(connection.sdp(), format);
     connection.set_payload_type(offered.payload_type());
     connection.set_epoch_timestamp(offered.epoch_timestamp());
+    for (int i = 0; i < std::min(offered.legs_size(), connection.legs_size()); ++i) {
+      const pb::Connection::Leg& stated = offered.legs(i);
+      if (stated.has_payload_type()) connection.mutable_legs(i)->set_payload_type(stated.payload_type());
+      if (stated.has_epoch_timestamp())
+        connection.mutable_legs(i)->set_epoch_timestamp(stated.epoch_timestamp());
+    }
   }
   Choice choice{.binding = binding_of(connection, service.mirror().node())};
   Fit best = Fit::none;

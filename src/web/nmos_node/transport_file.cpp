@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/case_conv.hpp>
-
+#include "node/edge/flow_output.h"
+#include "node/edge/output_sdp.h"
 #include "plant/describe.h"
 #include "plant/sdp.h"
 #include "plant/units.h"
@@ -29,6 +29,10 @@ void add_legs(const SdpMedia& media, const Process* listener, pb::Connection& co
     pb::Connection::Leg& leg = *connection.add_legs();
     leg.set_enabled(true);
     leg.set_port(media.address.port);
+    if (media.address.payload_type != connection.payload_type())
+      leg.set_payload_type(media.address.payload_type);
+    if (media.address.epoch_timestamp != connection.epoch_timestamp())
+      leg.set_epoch_timestamp(media.address.epoch_timestamp);
     if (is_multicast(media.address.address)) leg.set_address(media.address.address);
     if (!media.senders.empty()) leg.set_source(media.senders[i]);
   }
@@ -39,15 +43,22 @@ pb::Connection read(std::string_view text, const Format& format, const Process* 
   const std::vector<SdpMedia> sections = parse_sdp(text);
   auto first = std::ranges::find(sections, format.essence, essence_of);
   if (first == sections.end()) first = sections.begin();
-  if (const Format offered = format_of(*first, format.rate); !can_feed(offered, format))
-    throw SdpError(fmt::format("it offers {}, but this takes {}", describe(offered), describe(format)));
+  const auto check_format = [&](const SdpMedia& media, std::string_view which) {
+    if (const Format offered = format_of(media, format.rate); !can_feed(offered, format))
+      throw SdpError(
+          fmt::format("{} offers {}, but this takes {}", which, describe(offered), describe(format)));
+  };
+  check_format(*first, "it");
 
   pb::Connection connection;
   connection.set_payload_type(first->address.payload_type);
   connection.set_epoch_timestamp(first->address.epoch_timestamp);
   add_legs(*first, listener, connection);
   const auto second = std::ranges::find(first + 1, sections.end(), first->duplicates, &SdpMedia::duplicates);
-  if (!first->duplicates.empty() && second != sections.end()) add_legs(*second, listener, connection);
+  if (!first->duplicates.empty() && second != sections.end()) {
+    check_format(*second, "its second leg");
+    add_legs(*second, listener, connection);
+  }
   if (connection.legs().empty())
     throw SdpError(
         fmt::format("it is sent to {}, not to {}", first->address.address, address_of_leg(*listener, 0)));
@@ -58,23 +69,20 @@ pb::Connection read(std::string_view text, const Format& format, const Process* 
 
 std::string write_transport_file(const Mirror& mirror, const End& sender) {
   const Flow& flow = mirror.plant().flows[sender.flow];
-  const Nanos packet = flow.format.essence == Essence::audio ? flow.format.packet_time() : 0ns;
   std::vector<SdpStream> streams;
   for (const std::string_view name : mirror.resources().sender_legs(sender.flow)) {
     const pb::Connection::Leg& leg = sender.active.connection.legs(static_cast<int>(streams.size()));
-    const std::string mac = boost::to_upper_copy(nmos::port_id(flow.node, name), std::locale::classic());
+    const EdgeAddress to{leg.address(), static_cast<std::uint16_t>(leg.port()),
+                         usual_payload_type(flow.format.essence)};
     streams.push_back(
-        {flow.format,
-         {leg.address(), static_cast<std::uint16_t>(leg.port()), usual_payload_type(flow.format.essence)},
-         std::string(name),
-         flow.lag + packet,
-         "localmac=" + mac,
-         mirror.leg_address(streams.size()),
-         streams.empty() ? "" : streams.front().mid});
+        sdp_stream(flow.format, to, std::string(name), edge::sender_delay(mirror.plant(), flow)));
+    streams.back().sender = mirror.leg_address(streams.size() - 1);
+    if (streams.size() > 1) streams.back().duplicates = streams.front().mid;
   }
   return write_sdp({.name = mirror.plant().source_of(sender.flow).name + ' ' + flow.level,
                     .id = sender.flow + std::uint64_t{1},
                     .origin = mirror.node().address,
+                    .reference_clock = reference_clock(mirror.plant()),
                     .version = static_cast<std::uint64_t>(epoch_ns(sender.version)),
                     .information = sender.id},
                    streams);

@@ -41,6 +41,15 @@ class Comparison {
     }
   }
 
+  void add_retuned_sources() {
+    for (const SourceId id : present(before_.sources)) {
+      const Source& source = after_.sources[id];
+      const auto differs = [&](FlowId flow) { return before_.flows[flow] != after_.flows[flow]; };
+      if (!source.removed && std::ranges::any_of(source.flows, differs))
+        found_.push_back({"retune", "source", source.name});
+    }
+  }
+
   void add_processes(Role role) {
     add_rows(name_of(role), &Plant::processes, [role](const Plant& plant, ProcessId id) {
       return plant.processes[id].role == role ? plant.processes[id].name : "";
@@ -71,6 +80,7 @@ std::vector<Difference> differences(const Plant& before, const Plant& after) {
   for (const Role role : {Role::registry, Role::router, Role::node}) comparison.add_processes(role);
   comparison.add_rows("link", &Plant::links, link_name);
   comparison.add_endpoints("source", &Plant::sources);
+  comparison.add_retuned_sources();
   comparison.add_endpoints("destination", &Plant::destinations);
   return comparison.take();
 }

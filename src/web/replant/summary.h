@@ -6,7 +6,7 @@
 namespace fabric::replant {
 
 struct Difference {
-  std::string_view change;  // "add", "remove", "replace" or "relabel"
+  std::string_view change;  // "add", "remove", "replace", "relabel" or "retune"
   std::string_view kind;    // "router", "node", "link", "source" or "destination"
   std::string name;
 };

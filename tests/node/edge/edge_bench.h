@@ -52,12 +52,14 @@ class RecordingIo final : public Io {
 struct EdgeBench {
   static constexpr EdgeSocket kVideo = 10, kAudio = 20, kData = 30;
 
-  explicit EdgeBench(const std::string& rate = "25", const std::string& picture = "")
+  explicit EdgeBench(const std::string& rate = "25", const std::string& picture = "",
+                     const std::string& source = "")
       : plant(parse_plant("house_rate = " + rate +
                           "\nformats.v = { width = 16, height = 8, packets_per_frame = 2" + picture + R"( }
 registry = [{ name = "r" }]
 node = [{ name = "n" }]
-source = [{ name = "s", node = "n", video = { format = "v", input = 10 }, audio.input = 20, data.input = 30 }]
+source = [{ name = "s", node = "n", video = { format = "v", input = 10 }, audio.input = 20, data.input = 30)" +
+                          source + R"( }]
 destination = [{ name = "d", node = "n", video = { format = "v", output = 10 }, audio.output = 20, data.output = 30 }])")) {
   }
 

@@ -2,19 +2,14 @@
 
 #include <algorithm>
 
-#include "tests/node/edge/edge_bench.h"
+#include "tests/node/edge/scripted_sender.h"
 
 namespace fabric {
 namespace {
 
-constexpr PlantTime kStart{1'800'000'000s + 13ms};
+using scripted::rtp_packet;
 
-Packet rtp(const wire::RtpHeader& header, Bytes payload) {
-  Packet packet(wire::kRtpHeaderBytes + payload.size());
-  wire::write_rtp_header(packet.data(), header);
-  std::ranges::copy(payload, packet.begin() + wire::kRtpHeaderBytes);
-  return packet;
-}
+constexpr PlantTime kStart = scripted::kBegin;
 
 // A 25 frames/s sender whose pictures hold their number, and whose samples hold theirs.
 struct Sender {
@@ -55,17 +50,18 @@ class Ingest : public testing::Test, public EdgeBench {
       for (std::uint32_t part = 0; part < 2 && ms % 40 == 0; ++part) {
         Packet payload(wire::kMaxRtpBytes);
         payload.resize(packer.pack(part, content, 0, payload.data()));
-        arrivals.insert({now + (sender.st2110 ? part * 38ms : 0ms),
-                         {kVideo, rtp({part == 1, 96, static_cast<std::uint16_t>(65'500 + ms / 20 + part),
-                                       ticks, sender.ssrc},
-                                      payload)}});
+        arrivals.insert(
+            {now + (sender.st2110 ? part * 38ms : 0ms),
+             {kVideo, rtp_packet({part == 1, 96, static_cast<std::uint16_t>(65'500 + ms / 20 + part), ticks,
+                                  sender.ssrc},
+                                 payload)}});
       }
       content.resize(192);
       for (std::uint32_t i = 0; i < 48; ++i)
         wire::put32(&content[4 * i], sender.first_number * 1920 + 48 * ms + i);
       arrivals.insert(
           {now + sender.audio_delay,
-           {kAudio, rtp({false, 97, static_cast<std::uint16_t>(ms), samples, sender.ssrc}, content)}});
+           {kAudio, rtp_packet({false, 97, static_cast<std::uint16_t>(ms), samples, sender.ssrc}, content)}});
     }
   }
 
@@ -158,11 +154,11 @@ TEST_F(Ingest, ALostPacketLosesItsFrameAndNoOther) {
 
 TEST_F(Ingest, MalformedPacketsAreCountedAndStartNothing) {
   const std::pair<EdgeSocket, Packet> bad[] = {{kVideo, {0x80, 96}},
-                                               {kVideo, rtp({}, Packet(40, 0xFF))},
-                                               {kAudio, rtp({.payload_type = 97}, Packet(7))},
-                                               {kData, rtp({.payload_type = 98}, Packet(12, 1))},
+                                               {kVideo, rtp_packet({}, Packet(40, 0xFF))},
+                                               {kAudio, rtp_packet({.payload_type = 97}, Packet(7))},
+                                               {kData, rtp_packet({.payload_type = 98}, Packet(12, 1))},
                                                {kVideo + 1, {0x80, 200, 0, 9}},
-                                               {kAudio, rtp({}, Packet(8))}};
+                                               {kAudio, rtp_packet({}, Packet(8))}};
   for (const auto& packet : bad) arrivals.insert({kStart - 10ms, packet});
   schedule({});
   expect_whole_and_in_sync(play(), 75);
@@ -195,16 +191,19 @@ INSTANTIATE_TEST_SUITE_P(Ingest, Restart,
 
 class Drift : public Ingest, public testing::WithParamInterface<std::tuple<double, bool>> {};
 
-TEST_P(Drift, CostsWholeFramesAndNeverAHoleOrLipSync) {
+TEST_P(Drift, CostsOneMarkedFrameForEachSlipAndNeverLipSync) {
   const auto [ppm, reports] = GetParam();
   schedule({.length = 120s, .ppm = ppm, .reports = reports});
   const std::vector<Pulled> frames = play();
   std::uint64_t slips = 0;
   for (std::size_t i = 1; i < frames.size(); ++i) {
-    ASSERT_EQ(frames[i].sample, 1920 * frames[i].picture);
-    const std::int64_t step = frames[i].picture - frames[i - 1].picture;
-    ASSERT_TRUE(step == 1 || step == (ppm > 0 ? 2 : 0)) << i;
-    slips += step != 1;
+    const bool slipped = frames[i].picture < 0;
+    if (slipped) {
+      ASSERT_EQ(frames[i++].sample, -1);
+      ++slips;
+    }
+    ASSERT_EQ(frames.at(i).sample, 1920 * frames[i].picture);
+    ASSERT_EQ(frames[i].picture - frames[i - (slipped ? 2 : 1)].picture, slipped && ppm > 0 ? 3 : 1) << i;
   }
   EXPECT_GE(slips, 9);  // 480 ms of drift, less what the input buffer absorbs
   EXPECT_EQ(count("edge_stream_slips"), slips);
@@ -216,10 +215,10 @@ TEST_F(Ingest, AFramesDataPacketsAreJoined) {
   Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
   const FrameNumber frame = frame_at(kStart + 120ms, {25, 1});
   Packet out(kMaxDataBytes);
-  edges.on_packet(kStart, kData, rtp({false, 98, 1}, payload));
-  edges.on_packet(kStart, kData, rtp({true, 98, 3}, payload));
+  edges.on_packet(kStart, kData, rtp_packet({false, 98, 1}, payload));
+  edges.on_packet(kStart, kData, rtp_packet({true, 98, 3}, payload));
   EXPECT_EQ(edges.input(2)->data(frame, {}, out), 0);
-  edges.on_packet(kStart, kData, rtp({false, 98, 2}, payload));
+  edges.on_packet(kStart, kData, rtp_packet({false, 98, 2}, payload));
   EXPECT_EQ(edges.input(2)->data(frame, {}, out), 44);
   EXPECT_EQ(Packet(out.begin(), out.begin() + 5), (Packet{0, 0, 0, 36, 3}));
 }
@@ -227,7 +226,7 @@ TEST_F(Ingest, AFramesDataPacketsAreJoined) {
 TEST_F(Ingest, AFrameOfDataThatLacksItsFirstOrLastPacketIsNotPlayed) {
   Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
   const auto send = [&](std::uint32_t frame, std::uint16_t sequence, bool marker) {
-    edges.on_packet(kStart + frame * 40ms, kData, rtp({marker, 98, sequence, frame * 3600}, payload));
+    edges.on_packet(kStart + frame * 40ms, kData, rtp_packet({marker, 98, sequence, frame * 3600}, payload));
     Packet out(kMaxDataBytes);
     return edges.input(2)->data(frame_at(kStart + 120ms, {25, 1}) + frame, {}, out);
   };
@@ -245,7 +244,7 @@ TEST_F(Ingest, AFrameOfDataThatLacksItsSecondFieldIsNotPlayed) {
   Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
   const auto send = [&](std::uint32_t field, std::uint16_t sequence) {
     payload[5] = field % 2 == 0 ? 0x80 : 0xC0;
-    edges.on_packet(kStart + field * 20ms, kData, rtp({true, 98, sequence, field * 1800}, payload));
+    edges.on_packet(kStart + field * 20ms, kData, rtp_packet({true, 98, sequence, field * 1800}, payload));
   };
   const auto played = [&](int frame) {
     Packet out(kMaxDataBytes);
@@ -261,6 +260,26 @@ TEST_F(Ingest, AFrameOfDataThatLacksItsSecondFieldIsNotPlayed) {
   EXPECT_EQ(played(2), 0) << "packet 5 was lost";
 }
 
+TEST_F(Ingest, InterlacedDataPlaysOnlyWholeWhateverIsLost) {
+  Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
+  // Every loss among frames 1 to 3, of two packets a field. The stream ends with them.
+  for (std::uint32_t lost = 0; lost < 1 << 12; ++lost) {
+    edges.inputs().bind(2, {});
+    edges.inputs().bind(2, {{{"127.0.0.1", kData}, 98}});
+    for (std::uint16_t packet = 0; packet < 16; ++packet) {
+      payload[5] = packet / 2 % 2 == 0 ? 0x80 : 0xC0;
+      if ((lost << 4 >> packet & 1) != 0) continue;
+      edges.on_packet(kStart + packet / 2 * 20ms, kData,
+                      rtp_packet({packet % 2 == 1, 98, packet, packet / 2 * 1800U}, payload));
+    }
+    for (int frame = 1; frame <= 3; ++frame) {
+      Packet out(kMaxDataBytes);
+      const std::size_t size = edges.input(2)->data(frame_at(kStart + 120ms, {25, 1}) + frame, {}, out);
+      ASSERT_TRUE(size == 56 || (size == 0 && lost != 0)) << lost << ' ' << frame;
+    }
+  }
+}
+
 // Single packets, and once a hundred, come with only just enough of the 120 ms buffer to spare.
 TEST_F(Ingest, AudioThatIsLeftInItsSocketIsStillReadInTime) {
   std::multimap<PlantTime, Packet> socket;
@@ -269,7 +288,7 @@ TEST_F(Ingest, AudioThatIsLeftInItsSocketIsStillReadInTime) {
     wire::put32(content.data(), ms);
     const Nanos late = ms % 400 == 399 ? 119ms : ms / 100 == 16 ? 115ms : 0ms;
     socket.emplace(kStart + ms * 1ms + late,
-                   rtp({false, 97, static_cast<std::uint16_t>(ms), 48 * ms}, content));
+                   rtp_packet({false, 97, static_cast<std::uint16_t>(ms), 48 * ms}, content));
   }
   PlantTime now = kStart;
   int reads = 0;

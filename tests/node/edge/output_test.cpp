@@ -280,6 +280,79 @@ TEST(Bursts, FullPicturesLeaveInEqualPacketsTwelveToACall) {
   EXPECT_THAT(io.sent[10], testing::AllOf(testing::SizeIs(4320), testing::Each(testing::SizeIs(1220))));
 }
 
+// Judges a stream as ST 2110-21 does, by what its SDP declares.
+class WideSender {
+ public:
+  WideSender(const std::string& sdp, Rate rate, std::int64_t packets)
+      : rate_(rate),
+        packets_(packets),
+        spacing_(frame_period(rate) / packets),
+        read_offset_(std::stoll(parse_sdp(sdp).at(0).parameters.at("troff")) * 1us) {}
+
+  void sent(PlantTime now, Bytes packet) {
+    int headers = 0;
+    wire::each_row_header(packet.subspan(wire::kRtpHeaderBytes), [&](const auto&) { ++headers; });
+    ASSERT_LE(headers, 3);
+    bucket_ = std::max(0.0, bucket_ - 1.1 * ((now - std::exchange(last_, now)) * 1.0 / spacing_)) + 1;
+    ASSERT_LE(bucket_, 16);
+    if (count_ == 0) first_ = frame_at(now, rate_);
+    const PlantTime read =
+        frame_start(first_ + count_ / packets_, rate_) + read_offset_ + count_ % packets_ * spacing_;
+    ASSERT_LE(now, read);
+    ASSERT_LE((read - now) / spacing_, 720);
+    ++count_;
+  }
+
+  std::int64_t count() const { return count_; }
+
+ private:
+  Rate rate_;
+  std::int64_t packets_;
+  Nanos spacing_;
+  Nanos read_offset_;
+  double bucket_ = 0;
+  PlantTime last_;
+  FrameNumber first_;
+  std::int64_t count_ = 0;
+};
+
+TEST(Pacing, SendersAndOutputsKeepToTheirSdpsAfterALateWakeUpToo) {
+  for (const auto& [size, packets] : {std::pair("width = 64, height = 36", 18),
+                                      {"width = 640, height = 360", 330},
+                                      {"width = 1920, height = 1080", 3240}}) {
+    const Plant plant = parse_plant(std::string("tick = '4ms'\nformats.v = { ") + size + R"( }
+registry = [{ name = "r" }]
+node = [{ name = "n" }]
+source = [{ name = "s", node = "n", video = "v" }]
+destination = [{ name = "d", node = "n", video = { format = "v", output = 10, burst = "16ms" } }])");
+    const Flow& flow = plant.flows[0];
+    const Rate rate = plant.house_rate;
+    RecordingIo io;
+    Edges edges(plant, 1, io);
+    edges.flow_output(plant, 0).set({{PlantTime{}, {{.port = 20}}}});
+    const SdpStream stream = sdp_stream(flow.format, {}, "red", edge::sender_delay(plant, flow));
+    std::map<std::uint16_t, WideSender> judges{
+        {10, {output_sdp(plant, 0, plant.destinations[0].levels), rate, packets}},
+        {20, {write_sdp({}, {&stream, 1}), rate, packets}}};
+    const Packet picture(flow.format.max_frame_bytes());
+    const OutputLevel levels[] = {{0, Mark::none, picture}};
+    for (FrameNumber frame{800}; frame < FrameNumber{803}; ++frame) {
+      edges.write({.frame = frame, .levels = levels});
+      edges.flow_output(plant, 0).take_picture(frame, picture);
+    }
+    for (PlantTime now{15s}, next; now != PlantTime::max(); now = next) {
+      next = edges.poll(now);
+      if (next != PlantTime::max() && next.time_since_epoch() / 30ms != now.time_since_epoch() / 30ms)
+        next += 1ms;
+      for (auto& [port, judge] : judges) {
+        for (const Packet& packet : std::exchange(io.sent[port], {}))
+          ASSERT_NO_FATAL_FAILURE(judge.sent(now, packet)) << size << port;
+      }
+    }
+    for (const auto& [port, judge] : judges) EXPECT_EQ(judge.count(), 3 * packets);
+  }
+}
+
 TEST(PacketSizes, ThePlantFilesBoundHoldsForThePacker) {
   SeededDraws draws(1);
   Packet payload(2 * kMaxRtpBytes);

@@ -76,6 +76,19 @@ TEST(Edition, WhatSurvivesKeepsItsIdItsDrawnValuesItsPortsAndItsLabels) {
   }
 }
 
+TEST(Edition, AForeignInputIsRetunedInPlace) {
+  const auto guest = edited(
+      first(), {{"source = [",
+                 "source = [{ name = 'guest', locked_within = '1us', data = false, audio.input = 5000 },"}});
+  for (const char* tuning : {"audio.input = 5002", "audio.input = 5000, audio.payload_type = 112",
+                             "audio.input = 5000, input_buffer = '20ms'"}) {
+    const auto next = edited(*guest, {{"audio.input = 5000", tuning}});
+    EXPECT_EQ(summary(*guest, *next), "retune source guest");
+    EXPECT_EQ(next->flows.size(), guest->flows.size());
+  }
+  EXPECT_EQ(summary(*guest, *edited(*guest, {{"'1us'", "'2us'"}})), "replace source guest");
+}
+
 TEST(Edition, ARemovedIdIsNeverUsedAgain) {
   const auto without =
       edited(first(), {{"cam{1..3}", "cam{1,3}"}, {R"({ a = "hub", b = "out", plane = "red" },)", ""}});

@@ -1,0 +1,134 @@
+// RFC 8331 marks only the end of a frame or field, so whether a frame is whole is told from the sequence
+// numbers of the frames around it. Where they leave a doubt, it is not played.
+#include <array>
+#include <map>
+
+#include "base/wire/anc.h"
+#include "node/edge/buffers.h"
+
+namespace fabric::edge {
+namespace {
+
+using wire::AncField;
+
+// The frames of one sender.
+class DataFrames {
+ public:
+  Buffer::Stored store(std::int64_t index, const wire::RtpHeader& header, const wire::AncPayload& anc,
+                       std::int64_t frames_kept) {
+    frames_.erase(frames_.begin(), frames_.upper_bound(index - frames_kept));
+    if (!frames_.empty() && index <= frames_.rbegin()->first - frames_kept) return Buffer::Stored::repeated;
+    Frame& frame = frames_[index];
+    const auto place = std::ranges::find_if(
+        frame.parts, [&](const Part& part) { return wrapped_lead(part.sequence, header.sequence) >= 0; });
+    if (place != frame.parts.end() && place->sequence == header.sequence) return Buffer::Stored::repeated;
+    if (wire::kAncHeaderBytes + frame.bytes.size() + anc.packets.size() > kMaxDataBytes ||
+        frame.count + anc.count > 255 || frame.parts.size() > 255) {
+      frame.overfull = true;
+      return Buffer::Stored::malformed;
+    }
+    std::ptrdiff_t at = 0;
+    for (auto part = frame.parts.begin(); part != place; ++part) at += part->size;
+    frame.bytes.insert(frame.bytes.begin() + at, anc.packets.begin(), anc.packets.end());
+    frame.parts.insert(place, {header.sequence, header.marker, anc.field, std::ssize(anc.packets)});
+    frame.count += anc.count;
+    two_fields_ |= anc.field == AncField::second;
+    return Buffer::Stored::yes;
+  }
+
+  // A frame's packets are joined into one payload.
+  std::size_t fetch(std::int64_t index, MutableBytes out) const {
+    const auto found = frames_.find(index);
+    if (found == frames_.end()) return 0;
+    const Frame& frame = found->second;
+    const std::size_t size = wire::kAncHeaderBytes + frame.bytes.size();
+    if (size > out.size() || frame.overfull || !frame.parts.back().marker) return 0;
+    if (gap(frame.parts.front(), frame.parts.back()) + 2 != std::ssize(frame.parts)) return 0;
+    if (may_lack_start(found) || may_lack_second_field(found)) return 0;
+    wire::write_anc_header(out.data(), frame.count, frame.bytes.size());
+    std::ranges::copy(frame.bytes, out.begin() + wire::kAncHeaderBytes);
+    return size;
+  }
+
+ private:
+  struct Part {
+    std::uint16_t sequence = 0;
+    bool marker = false;
+    AncField field = AncField::unstated;
+    std::ptrdiff_t size = 0;
+  };
+  struct Frame {
+    std::vector<Part> parts;  // in the order of their sequence numbers, and never empty
+    std::vector<std::uint8_t> bytes;
+    int count = 0;
+    bool overfull = false;
+  };
+  using Frames = std::map<std::int64_t, Frame>;
+
+  static int gap(const Part& before, const Part& after) {
+    return wrapped_lead(after.sequence, before.sequence) - 1;
+  }
+
+  // The packets that are missing before it must all be accounted for by the frames before it.
+  bool may_lack_start(Frames::const_iterator frame) const {
+    const Part& first = frame->second.parts.front();
+    if (frame == frames_.begin()) return first.field == AncField::second;
+    const auto& [index, before] = *std::prev(frame);
+    const Part& last = before.parts.back();
+    if (first.field == AncField::second) return gap(last, first) != 0;
+    const std::int64_t fewest = (frame->first - index - 1) * (two_fields_ ? 2 : 1) + (last.marker ? 0 : 1) +
+                                (two_fields_ && last.field == AncField::first ? 1 : 0);
+    return gap(last, first) > fewest;
+  }
+
+  // A first field ends with a marker too, and some senders have nothing for the second.
+  bool may_lack_second_field(Frames::const_iterator frame) const {
+    const Part& last = frame->second.parts.back();
+    if (last.field != AncField::first) return false;
+    const auto after = std::next(frame);
+    return after == frames_.end() ? two_fields_ : gap(last, after->second.parts.front()) != 0;
+  }
+
+  Frames frames_;
+  bool two_fields_ = false;
+};
+
+// Legs with unlike SSRCs may number their packets differently, so each has its own frames.
+class DataBuffer final : public Buffer {
+ public:
+  DataBuffer(const Format& format, Nanos span)
+      : format_(format), frames_kept_(span / frame_period(format.rate) + 2) {}
+
+  Stored store(std::int64_t ticks, const wire::RtpPacket& packet) override {
+    const std::optional<wire::AncPayload> anc = wire::parse_anc(packet.payload);
+    if (!anc || wire::kAncHeaderBytes + anc->packets.size() > kMaxDataBytes) return Stored::malformed;
+    if (senders_[0].ssrc != packet.header.ssrc) std::swap(senders_[0], senders_[1]);
+    if (senders_[0].ssrc != packet.header.ssrc) senders_[0] = {packet.header.ssrc};
+    return senders_[0].frames.store(frame_index(format_, ticks), packet.header, *anc, frames_kept_);
+  }
+
+  std::size_t fetch(std::int64_t index, MutableBytes out) const override {
+    const std::size_t size = senders_[0].frames.fetch(index, out);
+    return size > 0 ? size : senders_[1].frames.fetch(index, out);
+  }
+
+  void clear() override { senders_ = {}; }
+
+ private:
+  struct Sender {
+    std::optional<std::uint32_t> ssrc;
+    DataFrames frames;
+  };
+
+  Format format_;
+  std::int64_t frames_kept_;
+  std::array<Sender, 2> senders_;  // the one heard last is first
+};
+
+}  // namespace
+
+std::unique_ptr<Buffer> make_data_buffer(const Format& format, Nanos span) {
+  return std::make_unique<DataBuffer>(format, span);
+}
+
+}  // namespace fabric::edge

@@ -1,0 +1,375 @@
+// What a foreign stream makes of each packet. Nothing in one is believed until it fits the rest.
+#include <algorithm>
+
+#include "base/wire/anc.h"
+#include "base/wire/video.h"
+#include "node/edge/foreign_stream.h"
+
+namespace fabric::edge {
+namespace {
+
+constexpr Nanos kFarJump = 1s;  // a timestamp this far from where its arrival puts it is another timeline
+
+// Smaller jumps of sound are filed by their timestamps, since arrival cannot tell them from a pause.
+constexpr Nanos kLeastStep = 2ms;
+
+// With no sequence number to say that nothing is missing at a step, it must come this near to its time.
+constexpr Nanos kInCadence = 8ms;
+
+// Nothing arrives before it is captured. These allow for the node's own clock, and then for a sender's
+// rounding.
+constexpr Nanos kDoubtfullyEarly = 1ms;
+constexpr Nanos kImpossiblyEarly = 5ms;
+
+constexpr Nanos kRounding = 1ms;  // senders that play from a file round their timestamps to this
+constexpr int kSureOfPhase = 3;   // frames
+constexpr Nanos kReorderWindow = 250ms;
+
+bool is_second_field(const Format& format, Bytes payload) {
+  if (format.essence == Essence::data)
+    return wire::parse_anc(payload).value_or(wire::AncPayload{}).field == wire::AncField::second;
+  return format.interlaced && wire::row_headers_end(payload) != 0 &&
+         wire::RowHeader(&payload[wire::kSequenceBytes]).second_field;
+}
+
+}  // namespace
+
+ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes) {
+  ++counts_.received;
+  std::optional<Piece> piece = read(arrived, legs_[leg_index], bytes);
+  // Legs that share a socket are told apart by what they carry.
+  if (piece && legs_.size() > 1 && legs_[0].address.port == legs_[1].address.port) {
+    const wire::RtpHeader& header = piece->packet.header;
+    const bool first = header.payload_type == legs_[0].address.payload_type &&
+                       legs_[0].ssrc.value_or(header.ssrc) == header.ssrc;
+    piece = read(arrived, legs_[leg_index = first ? 0 : 1], bytes);
+  }
+  Leg& leg = legs_[leg_index];
+  if (!piece || piece->packet.header.payload_type != leg.address.payload_type) {
+    ++(piece ? counts_.wrong_type : counts_.malformed);
+    if (piece && !active(arrived))
+      troubles_.note(arrived, InputFault::wrong_type, piece->packet.header.payload_type);
+    return Event::none;
+  }
+  const std::uint32_t ssrc = piece->packet.header.ssrc;
+  if ((!active(arrived) || leg.ssrc == ssrc) && !leg.dead &&
+      !survey_.check(arrived, piece->packet, troubles_)) {
+    ++counts_.malformed;
+    buffer_->clear();
+    running_ = false;
+    return Event::none;
+  }
+  if (flow_.locked_within && !keeps_plant_time(*piece)) return Event::none;
+
+  if (running_ && may_join(leg, *piece)) {
+    join(leg, ssrc);
+    locate(*piece, leg);
+  }
+  const bool confirms = confirms_stray(leg, *piece);
+  if (running_ && leg.ssrc == ssrc && !confirms && !is_step(*piece)) return follow(leg, *piece);
+  if (!active(arrived)) return start(leg, *piece) ? Event::started : Event::none;
+  if (const Event event = confirms ? take_stray(leg, *piece) : Event::none; event != Event::none)
+    return event;
+  ++counts_.stray;
+  leg.stray.assign(bytes.begin(), bytes.end());
+  leg.strayed = arrived;
+  return Event::none;
+}
+
+std::optional<ForeignStream::Piece> ForeignStream::read(PlantTime arrived, const Leg& leg,
+                                                        Bytes bytes) const {
+  const std::optional<wire::RtpPacket> packet = wire::parse_rtp(bytes);
+  if (!packet) return std::nullopt;
+  Piece piece{arrived, *packet, is_second_field(flow_.format, packet->payload)};
+  piece.packet.header.timestamp -= leg.address.epoch_timestamp;
+  locate(piece, leg);
+  return piece;
+}
+
+void ForeignStream::locate(Piece& piece, const Leg& leg) const {
+  const Format& format = flow_.format;
+  const wire::RtpHeader& header = piece.packet.header;
+  const std::int64_t ticks = unwrap(header.timestamp - leg.first_timestamp, RtpTicks{last_ticks_}).value;
+  piece.place = {header.sequence, ticks};
+  if (framed()) {
+    piece.place.next =
+        frame_ticks(FrameNumber{frame_index(format, ticks - phase_ticks_) + 1}, format.rate).value +
+        phase_ticks_;
+    piece.place.open =
+        format.essence == Essence::data || !header.marker || (format.interlaced && !piece.second_field);
+  } else {
+    piece.place.next =
+        ticks + static_cast<std::int64_t>(piece.packet.payload.size() / format.instant_bytes());
+  }
+  piece.jump = leg.sequence.jump(piece.place);
+  piece.punctual_origin = piece.arrived - time_of(ticks);
+}
+
+// Of plant time's frame grid, or of the stream's own.
+std::int64_t ForeignStream::off_grid(std::int64_t ticks) const {
+  return ticks - frame_ticks(frame_of(RtpTicks{ticks}, flow_.format.rate), flow_.format.rate).value;
+}
+
+// A locked sender's declaration is checked as far as its packets allow.
+bool ForeignStream::keeps_plant_time(const Piece& piece) {
+  const std::int64_t stamped = on_plant_time(piece.packet.header.timestamp, piece.arrived).value;
+  const Nanos age = piece.arrived.time_since_epoch() - time_of(stamped);
+  // A sender of whole frames has the second field as soon as the first.
+  const Nanos earliness = -age - flow_.locked_within.value_or(0ns) - (piece.second_field ? frame() / 2 : 0ns);
+  if (earliness > kImpossiblyEarly || age > flow_.input_buffer + kFarJump) {
+    ++(age < 0ns ? counts_.early : counts_.late);
+    troubles_.note(piece.arrived, age < 0ns ? InputFault::early : InputFault::late, abs(age));
+    return false;
+  }
+  // Senders round their timestamps by up to a tick, which is half a sample.
+  if (earliness > kDoubtfullyEarly || (framed() && !piece.second_field && std::abs(off_grid(stamped)) > 1))
+    doubted_until_ = piece.arrived + flow_.lag + kTroubleLasts;
+  return true;
+}
+
+// A leg takes up the other's timeline when it is new, or comes to a step that the other has bridged.
+bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
+  if (legs_.size() == 1) return false;
+  const Leg& other = legs_[&leg == legs_.data() ? 1 : 0];
+  const std::uint32_t ssrc = piece.packet.header.ssrc;
+  if (leg.ssrc == ssrc && (leg.first_timestamp == first_timestamp_ || !is_step(piece))) return false;
+  if (leg.ssrc && leg.ssrc != ssrc && !leg.dead) return false;
+  if (!other.ssrc || other.dead) return false;
+  Piece joined = piece;
+  locate(joined, {.first_timestamp = first_timestamp_});
+  return abs(joined.punctual_origin - arrival_origin_) < (other.ssrc == ssrc ? kFarJump : patience());
+}
+
+void ForeignStream::join(Leg& leg, std::uint32_t ssrc) {
+  leg.ssrc = ssrc;
+  leg.first_timestamp = first_timestamp_;
+  leg.sequence = Sequence(framed() ? ticks_in(frame()) : 0);
+}
+
+bool ForeignStream::is_plausible(const Piece& piece) const {
+  return abs(arrival_origin_ - piece.punctual_origin) < std::max(kFarJump, headroom());
+}
+
+// A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
+bool ForeignStream::is_step(const Piece& piece) const {
+  const Nanos earliness = arrival_origin_ - piece.punctual_origin;
+  if (!is_plausible(piece)) return true;
+  if (piece.jump == 0 || flow_.locked_within) return false;
+  const Nanos jump = time_of(piece.jump);
+  return abs(jump) > (framed() ? frame() / 2 + kLeastStep : kLeastStep) &&
+         (jump < 0ns || earliness > jump / 2);
+}
+
+// Two packets in a row must agree before they change anything.
+bool ForeignStream::confirms_stray(const Leg& leg, const Piece& piece) const {
+  const std::optional<Piece> stray = leg.stray.empty() ? std::nullopt : read(leg.strayed, leg, leg.stray);
+  if (!stray || stray->packet.header.ssrc != piece.packet.header.ssrc) return false;
+  if (wrapped_lead(piece.place.sequence, stray->place.sequence) != 1) return false;
+  const std::int64_t advance = wrapped_lead(piece.packet.header.timestamp, stray->packet.header.timestamp);
+  const auto near = [&](std::int64_t ticks) { return abs(time_of(advance - ticks)) <= kRounding; };
+  // A stranger need only be sending. A step of the stream's own must be kept to.
+  if (leg.ssrc != piece.packet.header.ssrc || !is_plausible(piece)) return abs(time_of(advance)) < kFarJump;
+  if (!framed()) return near(stray->place.next - stray->place.ticks);
+  return advance == 0 ||
+         (stray->packet.header.marker && (near(ticks_in(frame())) || near(ticks_in(frame() / 2))));
+}
+
+ForeignStream::Event ForeignStream::take_stray(Leg& leg, Piece confirming) {
+  const std::vector<std::uint8_t> bytes = std::exchange(leg.stray, {});
+  const std::optional<Piece> stray = read(leg.strayed, leg, bytes);
+  if (!stray || stray->second_field) return Event::none;
+  const bool bridged = leg.ssrc == stray->packet.header.ssrc && bridge(leg, *stray);
+  if (!bridged && !(may_restart(leg, confirming) && start(leg, *stray))) return Event::none;
+  locate(confirming, leg);
+  if (!is_step(confirming)) follow(leg, confirming);
+  return bridged ? Event::stepped : Event::started;
+}
+
+bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
+  const Nanos tolerance = leg.sequence.is_next(piece.place.sequence) ? patience() : kInCadence;
+  const Nanos lateness = piece.punctual_origin + time_of(piece.jump) - arrival_origin_;
+  if (flow_.locked_within || piece.jump == 0 || abs(lateness) > tolerance) return false;
+  // After a few packets of another's, the stream is just where it was.
+  const bool returns =
+      !leg.sequence.is_next(piece.place.sequence) && abs(time_of(piece.jump + last_step_)) < frame();
+  const std::int64_t step = returns && piece.arrived - disturbed_ < kFarJump ? -last_step_ : piece.jump;
+  first_timestamp_ = leg.first_timestamp += static_cast<std::uint32_t>(step);
+  bridged_ += last_step_ = step;
+  Piece first = piece;
+  locate(first, leg);
+  withheld_ = first.place.ticks;
+  leg.sequence.add(first.place);
+  note_step(piece.arrived);
+  return true;
+}
+
+void ForeignStream::note_step(PlantTime now) {
+  ++counts_.jumps;
+  disturbed_ = now;
+  displaced_ = true;
+  troubles_.note(now, InputFault::jumped);
+}
+
+// The old stream must have stopped on every leg, so a second sender takes nothing over.
+bool ForeignStream::may_restart(const Leg& leg, const Piece& piece) const {
+  return std::ranges::all_of(legs_, [&](const Leg& each) {
+    const bool has_stepped = each.ssrc == piece.packet.header.ssrc && (&each == &leg || !each.stray.empty());
+    return has_stepped || !each.ssrc || piece.arrived - each.heard > patience();
+  });
+}
+
+bool ForeignStream::start(Leg& leg, Piece piece) {
+  if (piece.second_field) {
+    ++counts_.stray;
+    return false;
+  }
+  const wire::RtpHeader& header = piece.packet.header;
+  const bool steps = active(piece.arrived) && leg.ssrc == header.ssrc;
+  const bool announced = last_heard_ && last_heard_->report.ssrc == header.ssrc &&
+                         (leg.ssrc != header.ssrc || last_heard_->arrived > last_arrival_);
+  // A locked picture counts from the plant's nearest frame, and any other from its own first.
+  const std::int64_t stamped = on_plant_time(header.timestamp, piece.arrived).value;
+  phase_ticks_ = flow_.locked_within && framed() ? off_grid(stamped) : 0;
+  first_timestamp_ = header.timestamp - static_cast<std::uint32_t>(phase_ticks_);
+  if (std::abs(phase_ticks_) <= 1) phase_ticks_ = 0;
+  buffer_->clear();
+  last_ticks_ = bridged_ = last_step_ = 0;
+  withheld_.reset();
+  drifted_ = {};
+  window_ = {};
+  reported_ = {};
+  read_by_ = {};
+  displaced_ = false;
+  for (Leg& each : legs_) each = {each.address};
+  join(leg, header.ssrc);
+  locate(piece, leg);
+  started_ = disturbed_ = piece.arrived;
+  arrival_origin_ = piece.punctual_origin;
+  placement_.set_phase(time_of(phase_ticks_));
+  placement_.put(flow_.locked_within ? stamped_origin() - phase() : piece.arrived);
+  running_ = take(leg, piece);
+  if (!running_) return false;
+  ++counts_.starts;
+  if (steps) note_step(piece.arrived);
+  troubles_.forget(InputFault::wrong_type);
+  troubles_.forget(InputFault::unreadable);
+  if (announced) take_report(last_heard_->arrived, leg, last_heard_->report);
+  return true;
+}
+
+ForeignStream::Event ForeignStream::follow(Leg& leg, Piece piece) {
+  leg.stray.clear();
+  // Some senders round each timestamp of sound by itself.
+  if (!framed() && !flow_.locked_within && std::abs(piece.jump) == 1) {
+    piece.place.next -= piece.jump;
+    piece.place.ticks -= std::exchange(piece.jump, 0);
+  }
+  // A pause leaves a hole, which outputs mark. Sound that overlaps is given one.
+  const bool overlaps =
+      piece.jump < 0 && (!framed() || (flow_.locked_within && -time_of(piece.jump) > frame() / 2));
+  const bool early = arrival_origin_ - piece.punctual_origin > time_of(piece.jump) / 2;
+  const bool leaps =
+      piece.jump > 0 && (framed() ? flow_.locked_within && early && time_of(piece.jump) > frame() / 2
+                                  : early || !flow_.locked_within);
+  if (overlaps) withheld_ = piece.place.ticks - piece.jump;
+  if (overlaps || leaps) note_step(piece.arrived);
+  const bool rephased = framed() && follow_phase(piece);
+  if (rephased) locate(piece, leg);
+  take(leg, piece);
+  return overlaps || leaps || rephased ? Event::stepped : Event::none;
+}
+
+// Pictures that have left their grid by less than a frame, and keep to another. If they come as they did
+// before, only the timestamps have stepped. Otherwise they are captured at another phase.
+bool ForeignStream::follow_phase(const Piece& piece) {
+  const std::int64_t ticks = piece.place.ticks;
+  if (piece.second_field || ticks <= drifted_.ticks) return false;
+  const std::int64_t change = off_grid(ticks - phase_ticks_);
+  const bool on_grid = std::abs(change) <= 2 + (flow_.locked_within ? 0 : ticks_in(kRounding));
+  if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2)
+    drifted_ = {.phase = off_grid(ticks), .punctual_origin = piece.punctual_origin};
+  drifted_.ticks = ticks;
+  drifted_.punctual_origin = std::min(drifted_.punctual_origin, piece.punctual_origin);
+  if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
+
+  const Nanos earliness = arrival_origin_ - drifted_.punctual_origin;
+  const bool stepped = !flow_.locked_within && abs(earliness - time_of(change)) < abs(earliness);
+  if (stepped) {
+    for (Leg& leg : legs_) leg.first_timestamp += static_cast<std::uint32_t>(change);
+    first_timestamp_ += static_cast<std::uint32_t>(change);
+    bridged_ += change;
+  } else {
+    phase_ticks_ = flow_.locked_within ? off_grid(ticks) : phase_ticks_ + change;
+    placement_.set_phase(time_of(phase_ticks_));
+  }
+  drifted_ = {.ticks = ticks};
+  withheld_ = ticks - (stepped ? change : 0);
+  note_step(piece.arrived);
+  return true;
+}
+
+bool ForeignStream::take(Leg& leg, const Piece& piece) {
+  const Place& place = piece.place;
+  const Nanos lateness = piece.punctual_origin - origin();
+  const bool withheld = withheld_ && (framed() ? *withheld_ == place.ticks
+                                               : *withheld_ >= place.ticks && *withheld_ < place.next);
+  const bool early = lateness < -headroom();
+  const Buffer::Stored stored =
+      early || withheld ? Buffer::Stored::yes : buffer_->store(place.ticks - phase_ticks_, piece.packet);
+  if (stored == Buffer::Stored::malformed) {
+    ++counts_.malformed;
+    if (!running_) troubles_.note(piece.arrived, InputFault::unreadable);
+    leg.sequence.add(place);
+    return false;
+  }
+  const bool late = lateness > flow_.input_buffer && !unplayed(piece.arrived);
+  if (late && stored == Buffer::Stored::yes) {
+    ++counts_.late;
+    troubles_.note(piece.arrived, InputFault::late, lateness);
+  }
+  if (early) {
+    ++counts_.early;
+    troubles_.note(piece.arrived, InputFault::early, -lateness);
+  }
+  if (late && leg.sequence.is_next(place.sequence)) leg.failed = piece.arrived;
+  account(leg, piece);
+  if (stored == Buffer::Stored::repeated) {
+    ++counts_.repeated;
+    return false;
+  }
+  last_ticks_ = place.ticks;
+  last_arrival_ = piece.arrived;
+  window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
+  if (piece.packet.header.marker && framed())
+    window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);
+  return true;
+}
+
+// A leg's losses show in its sequence numbers, or while it is dead, in what the other leg brings.
+void ForeignStream::account(Leg& leg, const Piece& piece) {
+  const PlantTime now = piece.arrived;
+  const std::size_t index = &leg - legs_.data();
+  if (std::exchange(leg.dead, false)) {
+    leg.sequence.forgive();
+    leg.failed = now;
+  }
+  leg.sequence.add(piece.place);
+  leg.heard = now;
+  leg.owing.reset();
+  if (abs(now - leg.settled) > kReorderWindow) {
+    leg.settled = now;
+    if (const std::int64_t lost = leg.sequence.settle(); lost > 0) {
+      counts_.lost[index] += lost;
+      leg.failed = now;
+      if (legs_.size() == 1) troubles_.note(now, InputFault::lossy);
+    }
+  }
+  if (legs_.size() == 1) return;
+  Leg& other = legs_[1 - index];
+  other.owing = other.owing.value_or(now);
+  other.dead = now - *other.owing > patience();
+  if (other.dead) ++counts_.lost[1 - index];
+  if (leg.failed == now && other.weak(now)) troubles_.note(now, InputFault::lossy);
+}
+
+}  // namespace fabric::edge

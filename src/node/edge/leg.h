@@ -1,0 +1,42 @@
+// One of the ways by which a foreign stream comes in (ST 2022-7), and how well it delivers.
+#pragma once
+
+#include <vector>
+
+#include "base/io/io.h"
+#include "node/edge/sequence.h"
+#include "node/edge/troubles.h"
+
+namespace fabric::edge {
+
+struct LegAddress {
+  EdgePort port;
+  std::uint8_t payload_type = 96;
+  std::uint32_t epoch_timestamp = 0;
+
+  bool operator==(const LegAddress&) const = default;
+};
+
+// Where a stream is heard. Its legs all feed one buffer, which keeps the first copy of everything.
+using Binding = std::vector<LegAddress>;
+
+struct Leg {
+  LegAddress address;
+
+  std::optional<std::uint32_t> ssrc;
+  std::uint32_t first_timestamp = 0;  // the stream's, until one leg has stepped and the other has yet to
+  Sequence sequence;
+  std::vector<std::uint8_t> stray;  // its last packet, if that did not belong
+  PlantTime strayed;
+
+  PlantTime heard;
+  std::optional<PlantTime> owing;  // since when only the other leg has delivered
+  bool dead = false;               // that has gone on for longer than the input buffer
+  PlantTime failed;                // when it last lost a packet, or brought one late
+  PlantTime settled;               // when its losses were last counted
+
+  // Whether it alone would not have carried the stream.
+  bool weak(PlantTime now) const { return dead || abs(now - failed) < kTroubleLasts; }
+};
+
+}  // namespace fabric::edge

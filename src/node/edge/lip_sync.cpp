@@ -1,0 +1,132 @@
+#include "node/edge/lip_sync.h"
+
+#include <algorithm>
+
+namespace fabric::edge {
+namespace {
+
+constexpr Nanos kNearPlantTime = 45s;  // so UTC will do
+
+// Streams that are further apart than this, by their own account, are from unrelated clocks. Nearer ones that
+// the buffers cannot hold are marked. Random timestamps pass for the plant's once in five million starts.
+constexpr Nanos kMostApartByEpoch = 10s;
+constexpr Nanos kMostApartByReports = 2s;
+
+// The 90 kHz and 48 kHz timestamps of one clock differ by a multiple of this, however often they have
+// wrapped.
+constexpr Nanos kCommonWrap{scale_floor(std::int64_t{1} << 32, kNanosPerSecond, 720'000)};
+
+constexpr Nanos kTogether = 1s;  // steps this close in two streams are one step of their sender's clock
+constexpr Nanos kSudden = 5ms;   // in a window, no clock drifts so far
+
+// How much later than its leader a stream would come, with this origin.
+Nanos parted(const ForeignStream& stream, const ForeignStream& leader, PlantTime origin) {
+  return stream.lateness() + (stream.origin() - origin) - leader.lateness();
+}
+
+Nanos from_plant_time(const ForeignStream& stream) {
+  return abs(stream.origin() + stream.lateness() - stream.stamped_origin());
+}
+
+}  // namespace
+
+Nanos holdable(const Flow& flow) { return flow.input_buffer / 2 + frame_period(flow.format.rate) + 200ms; }
+
+LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const ForeignStream& leader) {
+  const PlantTime stamped = leader.origin() + (stream.stamped_origin() - leader.stamped_origin());
+  const Nanos apart = parted(stream, leader, stamped);
+  if (std::max(from_plant_time(stream), from_plant_time(leader)) < kNearPlantTime &&
+      abs(apart) < kMostApartByEpoch)
+    return {Basis::plant_epoch, stamped};
+  const std::optional<Nanos> own = stream.reported().origin();
+  const std::optional<Nanos> leaders = leader.reported().origin();
+  if (own && leaders) {
+    const PlantTime reported = leader.origin() + (*own - *leaders);
+    if (abs(parted(stream, leader, reported)) < kMostApartByReports) return {Basis::reports, reported};
+  }
+  const Nanos wraps = scale_floor((apart + kCommonWrap / 2).count(), 1, kCommonWrap.count()) * kCommonWrap;
+  if (abs(apart - wraps) < holdable(stream.flow()) + stream.flow().input_buffer / 2)
+    return {Basis::common_epoch, stamped + wraps + 1us};  // the wraps are rounded
+  return {Basis::arrival, stream.origin() + parted(stream, leader, stream.origin())};
+}
+
+PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
+                         bool afresh) {
+  const Evidence best = best_evidence(stream, leader);
+  const Nanos bridged = stream.bridged() - leader.bridged();
+  if (afresh || leader_ != &leader) {
+    *this = {};
+    leader_ = &leader;
+    basis_ = best.basis;
+    leader_phase_ = leader.phase();
+    bridged_ = bridged;
+    return afresh ? best.origin : stream.origin();
+  }
+  return review(now, stream, leader, best);
+}
+
+PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
+                          const Evidence& best) {
+  const Nanos frame = frame_period(stream.flow().format.rate);
+  const bool together = abs(stream.disturbed() - leader.disturbed()) < kTogether;
+  const bool calm = now - std::max(stream.disturbed(), leader.disturbed()) > kTogether;
+  PlantTime here = stream.origin() - (leader.phase() - std::exchange(leader_phase_, leader.phase()));
+
+  // Two streams that stepped alike belong together by their timestamps, whatever each made of the step.
+  const Nanos unlike = stream.bridged() - leader.bridged() - bridged_;
+  const bool alike = together && abs(unlike) < frame * 3 / 2;
+  if (alike && abs(unlike) > 1s / double{kSampleRate}) here += unlike;
+  if (alike || calm) bridged_ += unlike;
+
+  const auto adopt = [&] {
+    basis_ = best.basis;
+    proposal_.reset();
+    return best.origin;
+  };
+  const Nanos change = best.origin - here;
+  const bool erratic = stream.reported().erratic() || leader.reported().erratic();
+  if (basis_ == Basis::reports && erratic) return adopt();
+  if (best.basis > basis_ && (together || calm)) return adopt();
+  switch (best.basis) {
+    case Basis::arrival:
+      return basis_ == Basis::arrival && has_drifted(now, stream, leader) ? adopt() : here;
+    case Basis::reports:
+      return reports_insist(now, stream, leader, change) ? adopt() : here;
+    default: {
+      // After a step in one stream alone, either the old timestamps were wrong or the new ones are.
+      const bool fits_better =
+          abs(parted(stream, leader, best.origin)) + frame < abs(parted(stream, leader, here));
+      const bool refines = together && !calm && abs(change) < frame * 3 / 2;
+      return best.basis >= basis_ && (refines || (fits_better && (together || calm))) ? adopt() : here;
+    }
+  }
+}
+
+// A change counts once both streams have reported again and it still stands, since a step of the sender's
+// wall clock reaches one before the other.
+bool LipSync::reports_insist(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
+                             Nanos change) {
+  if (abs(change) <= kReportTolerance) {
+    proposal_.reset();
+    return false;
+  }
+  if (!proposal_ || abs(change - proposal_->change) > kReportTolerance) proposal_ = {now, change};
+  return stream.reported().reported_after(proposal_->made) &&
+         leader.reported().reported_after(proposal_->made);
+}
+
+// Streams that part slowly are on two clocks, and arrival is right. If they part suddenly, a path has
+// changed, and their timestamps are right. A sender's first moments are no guide.
+bool LipSync::has_drifted(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {
+  const Nanos apart = parted(stream, leader, stream.origin());
+  const Nanos change = apart - std::exchange(parted_, apart);
+  if (abs(change) > kSudden && now - std::max(stream.started(), leader.started()) > 3 * kTogether / 2)
+    sudden_ += change;
+  sudden_ = std::clamp(sudden_, std::min(apart, 0ns), std::max(apart, 0ns));
+  if (abs(apart - sudden_) <= stream.flow().input_buffer / 2 + frame_period(stream.flow().format.rate))
+    return false;
+  parted_ = sudden_ = 0ns;
+  return true;
+}
+
+}  // namespace fabric::edge

@@ -1,0 +1,50 @@
+// Places one stream of a source against the stream that leads it.
+#pragma once
+
+#include "node/edge/foreign_stream.h"
+
+namespace fabric::edge {
+
+// How much later than its leader a stream may come, with both still in their buffers.
+Nanos holdable(const Flow& flow);
+
+// Once a stream has been placed, its timestamps keep it there. It is moved only on better evidence than put
+// it there, so one wild report, a step in one stream or a slower path moves nothing.
+class LipSync {
+ public:
+  // The origin that the stream should have. `afresh` forgets where it is.
+  PlantTime place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, bool afresh);
+
+ private:
+  // Weakest first.
+  enum class Basis : std::uint8_t {
+    arrival,       // what arrives together plays together
+    common_epoch,  // the timestamps count from one instant, which is not the plant's epoch
+    reports,       // RTCP
+    plant_epoch,   // they count from the epoch, on TAI or UTC
+  };
+  struct Evidence {
+    Basis basis = Basis::arrival;
+    PlantTime origin;
+  };
+  struct Proposal {
+    PlantTime made;
+    Nanos change{0};
+  };
+
+  static Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader);
+  PlantTime review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
+                   const Evidence& best);
+  bool reports_insist(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, Nanos change);
+  bool has_drifted(PlantTime now, const ForeignStream& stream, const ForeignStream& leader);
+
+  const ForeignStream* leader_ = nullptr;
+  Basis basis_ = Basis::arrival;
+  Nanos leader_phase_{0};
+  Nanos bridged_{0};  // how much more of it had been bridged than of its leader
+  std::optional<Proposal> proposal_;
+  Nanos parted_{0};  // how much later than its leader it came
+  Nanos sudden_{0};  // how much of that came suddenly
+};
+
+}  // namespace fabric::edge

@@ -1,0 +1,65 @@
+// Where a foreign stream's content lies on the node's timeline.
+#pragma once
+
+#include <optional>
+
+#include "plant/plant.h"
+
+namespace fabric::edge {
+
+// A move takes effect on a frame's boundary and leaves that frame empty, so that every output marks it.
+class Placement {
+ public:
+  explicit Placement(const Flow& flow)
+      : rate_(flow.format.rate), framed_(flow.format.essence != Essence::audio), lag_(flow.lag) {}
+
+  // The instant given to the first timestamp, before the input buffer.
+  PlantTime origin() const { return start_ - phase_; }
+
+  // Video and data keep to the frame grid. This is how long after it their timestamps fall.
+  Nanos phase() const { return phase_; }
+  void set_phase(Nanos phase) { phase_ = phase; }
+
+  // For a stream that has not played yet.
+  void put(PlantTime origin) {
+    start_ = start_for(origin);
+    splice_.reset();
+  }
+
+  // The gap is a frame, and `longer`.
+  void move(PlantTime now, PlantTime origin, Nanos longer) {
+    const PlantTime before = std::exchange(start_, start_for(origin));
+    if (before == start_) return;
+    const PlantTime pulled = now - lag_;  // capture has got no further
+    if (!splice_ || pulled - frame_period(rate_) > splice_->until)
+      splice_ = {.before = before, .from = frame_start(frame_at(pulled, rate_) + 1, rate_)};
+    splice_->until = std::max(splice_->until, frame_start(frame_at(pulled + longer, rate_) + 2, rate_));
+  }
+
+  // Where the content that plays at `time` began, before the input buffer. Nothing in a gap.
+  std::optional<PlantTime> start_at(PlantTime time) const {
+    if (!splice_ || time >= splice_->until) return start_;
+    return time < splice_->from ? std::optional(splice_->before) : std::nullopt;
+  }
+  bool settled(PlantTime time) const { return !splice_ || time >= splice_->until; }
+
+ private:
+  struct Splice {
+    PlantTime before;
+    PlantTime from;
+    PlantTime until;
+  };
+
+  PlantTime start_for(PlantTime origin) const {
+    return framed_ ? frame_start(frame_at(origin + phase_ + frame_period(rate_) / 2, rate_), rate_) : origin;
+  }
+
+  Rate rate_;
+  bool framed_;
+  Nanos lag_;
+  PlantTime start_;
+  Nanos phase_{0};
+  std::optional<Splice> splice_;
+};
+
+}  // namespace fabric::edge

@@ -1,0 +1,57 @@
+#include "node/edge/sequence.h"
+
+#include <cmath>
+
+namespace fabric::edge {
+
+// Packets differ in size, and those of a frame share a timestamp, so the match is a loose one.
+bool Sequence::accounts_for(const Place& place) const {
+  const double expected =
+      static_cast<double>(place.ticks - newest_.value_or(place).ticks) * packets_per_tick_;
+  const double tolerance = 2 + std::abs(expected) / 2 + static_cast<double>(frame_ticks_) * packets_per_tick_;
+  return packets_per_tick_ == 0 ||
+         std::abs(std::remainder(lead(place.sequence) - expected, 65'536)) <= tolerance;
+}
+
+std::int64_t Sequence::jump(const Place& place) const {
+  if (!newest_ || (!is_next(place.sequence) && accounts_for(place))) return 0;
+  if (newest_->open && place.ticks >= newest_->ticks && place.ticks < newest_->next) return 0;
+  return place.ticks - newest_->next;
+}
+
+void Sequence::add(const Place& place) {
+  const bool in_step = newest_ && (is_next(place.sequence) || accounts_for(place));
+  const std::int64_t number = number_ + lead(place.sequence);
+  // A leg of a large picture may be out for longer than half the sequence numbers last.
+  if (!in_step || (number <= number_ && place.ticks > newest_->ticks)) {
+    forgive();
+    first_number_ = number;
+    first_ticks_ = place.ticks;
+  }
+  if (!unsettled_) {
+    unsettled_ = Run{number, number};
+    number_ = number;
+  }
+  if (number >= unsettled_->first) heard_.add({number, number + 1});
+  if (number < number_) return;
+
+  const bool advances = newest_ && place.ticks > newest_->ticks;
+  if (advances && place.ticks - first_ticks_ > 2 * frame_ticks_)
+    packets_per_tick_ =
+        static_cast<double>(number - first_number_) / static_cast<double>(place.ticks - first_ticks_);
+  newest_ = place;
+  number_ = number;
+}
+
+std::int64_t Sequence::settle() {
+  if (!unsettled_) return 0;
+  const Run judged = std::exchange(*unsettled_, {unsettled_->end, number_ + 1});
+  return judged.size() - heard_.drop_before(judged.end);
+}
+
+void Sequence::forgive() {
+  heard_.clear();
+  unsettled_.reset();
+}
+
+}  // namespace fabric::edge

@@ -1,0 +1,55 @@
+// One leg's sequence numbers: what they say of its timestamps, and of its losses.
+#pragma once
+
+#include <optional>
+
+#include "base/time/rate.h"
+#include "node/edge/coverage.h"
+
+namespace fabric::edge {
+
+// Where a packet says that it belongs. Ticks count from the stream's first timestamp.
+struct Place {
+  std::uint16_t sequence = 0;
+  std::int64_t ticks = 0;
+  std::int64_t next = 0;  // where the next packet of sound, or the next frame, should begin
+  bool open = false;      // more of its frame may follow
+};
+
+class Sequence {
+ public:
+  // `frame_ticks` is 0 for sound.
+  Sequence() = default;
+  explicit Sequence(std::int64_t frame_ticks) : frame_ticks_(frame_ticks) {}
+
+  // How far a packet's timestamp is from where the leg had got to. It is 0 where the sequence number accounts
+  // for that, as after loss, reordering or a repeat.
+  std::int64_t jump(const Place& place) const;
+  bool is_next(std::uint16_t sequence) const { return newest_ && lead(sequence) == 1; }
+
+  void add(const Place& place);
+
+  // How many packets have newly been given up. Each has from one call to the next to turn up.
+  std::int64_t settle();
+  void forgive();  // the next gap is no loss
+
+ private:
+  int lead(std::uint16_t sequence) const {
+    return wrapped_lead(sequence, static_cast<std::uint16_t>(number_));
+  }
+  bool accounts_for(const Place& place) const;
+
+  std::int64_t frame_ticks_ = 0;
+  std::optional<Place> newest_;
+  std::int64_t number_ = 0;  // its sequence number, unwrapped
+
+  // The pace is measured from here.
+  std::int64_t first_number_ = 0;
+  std::int64_t first_ticks_ = 0;
+  double packets_per_tick_ = 0;
+
+  Coverage heard_;
+  std::optional<Run> unsettled_;  // the numbers that the next settling judges
+};
+
+}  // namespace fabric::edge

@@ -1,0 +1,53 @@
+// Works out from a stream's packets what format its sender really has.
+#pragma once
+
+#include "base/wire/rtp.h"
+#include "node/edge/troubles.h"
+
+namespace fabric::edge {
+
+class Survey {
+ public:
+  explicit Survey(const Format& expected) : expected_(expected) {}
+
+  // Takes each packet of the right payload type, and notes a format that is not the level's. Returns false
+  // for sound of another width, which would otherwise play as noise.
+  bool check(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles);
+
+ private:
+  // How many times in a row one value has been seen.
+  struct Streak {
+    std::int64_t value = 0;
+    int length = 0;
+
+    int add(std::int64_t next, std::int64_t tolerance = 0) {
+      if (std::abs(next - value) > tolerance) *this = {next};
+      return length = std::min(length + 1, 1000);
+    }
+  };
+
+  // Of the picture that is coming in.
+  struct Extent {
+    std::uint32_t rows = 0;
+    bool second_field = false;
+    std::uint16_t last_pixel = 0;  // of the segment that begins furthest along a row
+    std::uint16_t last_length = 0;
+    std::uint32_t group_bytes = 0;  // once a segment has shown it
+  };
+
+  void check_sound(const wire::RtpPacket& packet);
+  void measure_rows(Bytes payload);
+  void end_picture(PlantTime now, std::uint32_t timestamp, Troubles& troubles);
+  SentPicture picture() const;
+
+  Format expected_;
+  wire::RtpHeader last_;
+  std::size_t last_bytes_ = 0;
+  std::int64_t instant_bytes_ = 0;  // of sound, once it is sure
+  Streak shapes_;
+  Streak periods_;
+  Extent extent_;
+  std::uint32_t began_ = 0;  // the timestamp of that picture
+};
+
+}  // namespace fabric::edge

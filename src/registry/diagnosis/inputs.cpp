@@ -1,0 +1,102 @@
+#include "registry/diagnosis/inputs.h"
+
+#include <fmt/format.h>
+
+#include "plant/describe.h"
+
+namespace fabric::diagnosis {
+namespace {
+
+using Words = std::pair<std::string, std::string>;  // what it does, and what to do
+
+constexpr std::chrono::milliseconds kLongestBuffer = 2s;
+
+std::string on_air(const std::string& edit) {
+  return fmt::format("set {} in the plant file and run `fabric apply`, which takes effect on air", edit);
+}
+
+Words wrong_format(const Flow& flow, const std::string& sent) {
+  return {fmt::format("comes as {}, but the source takes {}", sent, describe(flow.format)),
+          fmt::format("set the sender to {}; it then plays by itself", describe(flow.format))};
+}
+
+Words wrong_type(const Flow& flow, std::int64_t type) {
+  if (!flow.input) {
+    return {fmt::format("comes with payload type {}, which is not that of its SDP", type),
+            "connect the receiver again, with the sender's present SDP"};
+  }
+  return {fmt::format("comes with payload type {}, but the source takes {}", type, flow.input->payload_type),
+          fmt::format("send payload type {}, or {}", flow.input->payload_type,
+                      on_air(fmt::format("the level's payload_type = {}", type)))};
+}
+
+Words mistimed(const Flow& flow, bool early, std::chrono::milliseconds amount) {
+  if (flow.locked_within && (early || amount > flow.input_buffer + 1s)) {
+    return {fmt::format("is stamped up to {} {} plant time, though it is declared to be locked",
+                        describe_ms(amount), early ? "ahead of" : "behind"),
+            "lock the sender to the plant's time, which is TAI, and check its SDP's mediaclk; or take "
+            "locked_within off the source"};
+  }
+  const std::string cause = fmt::format("comes up to {} {}, and its input_buffer is {}", describe_ms(amount),
+                                        early ? "ahead of the rest of its source, or of real time" : "late",
+                                        describe_ms(flow.input_buffer));
+  const std::string steady = "make the sender keep to real time, with picture and sound together";
+  if (amount > kLongestBuffer) return {cause, steady};
+  const std::int64_t enough = std::min(amount + amount / 2, kLongestBuffer).count();
+  return {cause, fmt::format("{}; or {}", on_air(fmt::format("the source's input_buffer = \"{}ms\"", enough)),
+                             steady)};
+}
+
+Words words_for(const Flow& flow, InputTrouble trouble) {
+  const std::int64_t detail = trouble.detail;
+  switch (trouble.fault) {
+    case InputFault::wrong_picture: {
+      const SentPicture sent = SentPicture::unpack(detail);
+      return wrong_format(flow, fmt::format("{}x{}{} {}-bit", sent.width, sent.height,
+                                            sent.interlaced ? 'i' : 'p', sent.depth));
+    }
+    case InputFault::wrong_sound:
+      return wrong_format(flow, fmt::format("{} bytes a sample for all its channels, not {}", detail,
+                                            flow.format.instant_bytes()));
+    case InputFault::wrong_rate:
+      return wrong_format(
+          flow, fmt::format("{:.4g} frames/s", double{kVideoClockRate} / static_cast<double>(detail)));
+    case InputFault::unreadable:
+      return wrong_format(flow, "packets of another size, format or encoding");
+    case InputFault::wrong_type:
+      return wrong_type(flow, detail);
+    case InputFault::early:
+    case InputFault::late:
+      return mistimed(flow, trouble.fault == InputFault::early,
+                      std::chrono::milliseconds{std::clamp<std::int64_t>(detail, 0, 100'000'000)});
+    case InputFault::lossy:
+      return {
+          "loses packets before it reaches the node",
+          "mend the network from its sender; if the node counts socket_overflows, raise net.core.rmem_max"};
+    case InputFault::jumped:
+      return {"had a jump in its timestamps",
+              "it plays on by itself; if this recurs, look at its sender's clock"};
+    case InputFault::slipped:
+      return {"slipped, to stay in its input buffer or in step with its picture",
+              "it plays on by itself; to stop that, lock its sender to the plant's time"};
+    case InputFault::weak_leg:
+      return {fmt::format("comes on two legs, and leg {} is dead, late or losing packets", detail),
+              "mend that leg's network, or its output at the sender"};
+    default:
+      return {
+          "is declared to be locked, but its timestamps are off the frame grid, early, or have stepped, so "
+          "its alignment is only assumed",
+          "lock its sender to the plant's time with no phase offset, and start its streams again"};
+  }
+}
+
+}  // namespace
+
+Finding explain_input(const Plant& plant, FlowId flow, InputTrouble trouble) {
+  auto [does, remedy] = words_for(plant.flows[flow], trouble);
+  return {.hop = plant.processes[plant.flows[flow].node].name,
+          .cause = fmt::format("{} {}", describe_flow(plant, flow), does),
+          .remedy = std::move(remedy)};
+}
+
+}  // namespace fabric::diagnosis

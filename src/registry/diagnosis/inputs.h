@@ -1,0 +1,16 @@
+// What is wrong with a foreign stream, and what mends it, in plain words.
+#pragma once
+
+#include "base/media/input_trouble.h"
+#include "registry/diagnosis/why.h"
+
+namespace fabric::diagnosis {
+
+Finding explain_input(const Plant& plant, FlowId flow, InputTrouble trouble);
+
+// Whether it costs frames, and not only protection or proof.
+constexpr bool costs_frames(InputFault fault) {
+  return fault != InputFault::none && fault < InputFault::weak_leg;
+}
+
+}  // namespace fabric::diagnosis

@@ -1,0 +1,152 @@
+// Two legs, and what a stream says is wrong with it.
+#include "tests/node/edge/scripted_sender.h"
+
+namespace fabric::scripted {
+namespace {
+
+constexpr EdgeSocket kSecond = 100;  // added to a stream's port
+
+void bind_two_legs(Studio& studio, int other_type = 0, EdgeSocket second = kSecond) {
+  for (const FlowId flow : {0, 1}) {
+    const auto port = static_cast<std::uint16_t>(10 + 10 * flow);
+    studio.edges.inputs().bind(flow, {{{"127.0.0.1", port}, static_cast<std::uint8_t>(96 + flow)},
+                                      {{"127.0.0.1", static_cast<std::uint16_t>(port + second)},
+                                       static_cast<std::uint8_t>(other_type != 0 ? other_type : 96 + flow)}});
+  }
+}
+
+void send_second(Studio& studio, Stretch stretch, EdgeSocket second = kSecond) {
+  stretch.socket = Studio::kVideo + second;
+  studio.video(stretch);
+  stretch.socket = Studio::kAudio + second;
+  studio.audio(stretch);
+}
+
+TEST(Legs, ProtectEachOtherWhateverTheirTypesSsrcsAndNumbers) {
+  for (int variant = 0; variant < 16; ++variant) {
+    SCOPED_TRACE(variant);
+    const int type = variant % 2 * 110;
+    const bool unlike = variant / 2 % 2 == 1;
+    const EdgeSocket second = variant / 8 == 1 && unlike ? 0 : kSecond;
+    Studio studio(variant / 4 % 2 == 0 ? "" : ", locked_within = '2us'");
+    bind_two_legs(studio, type, second);
+    studio.both({.until = 3s});
+    send_second(studio,
+                {.delay = 5ms,
+                 .ssrc = unlike ? 9U : 1U,
+                 .renumbered = static_cast<std::uint16_t>(unlike ? 2 : 0),
+                 .payload_type = type},
+                second);
+    studio.play(500ms);
+    EXPECT_EQ(marked(studio.play(2900ms)), 0);
+    EXPECT_FALSE(studio.edges.input(1)->unprotected(studio.now));
+    EXPECT_EQ(studio.count("edge_leg1_packets_lost") + studio.count("edge_leg2_packets_lost"), 0);
+
+    const std::vector<Played> frames = studio.play(5s);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+    EXPECT_TRUE(studio.edges.input(1)->unprotected(studio.now));
+    EXPECT_EQ(studio.trouble(0), (InputTrouble{InputFault::weak_leg, 1}));
+    EXPECT_GT(studio.count("edge_leg1_packets_lost"), 1500);
+    EXPECT_EQ(studio.count("edge_leg2_packets_lost"), 0);
+  }
+}
+
+TEST(Legs, EachCountsItsOwnLossesAtAnySkew) {
+  for (const Nanos skew : {0ms, 10ms, 50ms}) {
+    Studio studio;
+    bind_two_legs(studio);
+    studio.both({.until = 7s});
+    send_second(studio, {.until = 7s, .delay = skew});
+    std::array<std::uint64_t, 2> lost{};
+    std::erase_if(studio.arrivals, [&](const auto& each) {
+      const bool second = each.second.first > kSecond;
+      const bool drop = each.first > kBegin + 1s && each.first < kBegin + 2s &&
+                        wire::rtp_sequence(each.second.second.data()) % 10 == (second ? 3 : 7);
+      lost[second ? 1 : 0] += drop ? 1 : 0;
+      return drop;
+    });
+    studio.play(500ms);
+    EXPECT_EQ(marked(studio.play(3s)), 0);
+    EXPECT_TRUE(studio.edges.input(0)->unprotected(studio.now));
+    studio.play(6s);
+    EXPECT_FALSE(studio.edges.input(0)->unprotected(studio.now));
+    EXPECT_EQ(studio.count("edge_leg1_packets_lost"), lost[0]);
+    EXPECT_EQ(studio.count("edge_leg2_packets_lost"), lost[1]);
+  }
+}
+
+TEST(Legs, OneThatIsTooSlowForTheBufferProtectsNothing) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({});
+  send_second(studio, {.delay = 300ms});
+  studio.play(500ms);
+  EXPECT_EQ(marked(studio.play(5s)), 0);
+  EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::weak_leg, 2}));
+}
+
+TEST(Legs, BothComeThroughAStep) {
+  Studio studio;
+  bind_two_legs(studio);
+  studio.both({.until = 2s});
+  studio.both({.from = 2s, .until = 4s, .clock = 500ms});
+  send_second(studio, {.until = 2s, .delay = 30ms});
+  send_second(studio, {.from = 2s, .clock = 500ms, .delay = 30ms});
+  expect_nothing_wrong(studio.play(3s));
+  const std::vector<Played> frames = studio.play(6s);
+  expect_nothing_wrong(frames);
+  EXPECT_EQ(marked(frames), 0);
+}
+
+TEST(Trouble, NamesThePictureThatIsSent) {
+  for (const SentPicture& sent : {SentPicture{32, 16}, SentPicture{8, 4}, SentPicture{16, 12},
+                                  SentPicture{16, 4}, SentPicture{16, 8, 10}, SentPicture{16, 8, 8, true}}) {
+    Studio studio;
+    studio.sent_format = {.rate = {25, 1},
+                          .width = sent.width,
+                          .height = sent.height,
+                          .depth = sent.depth,
+                          .interlaced = sent.interlaced};
+    studio.both({});
+    for (const Played& frame : studio.play(1s)) EXPECT_FALSE(frame.picture);
+    EXPECT_EQ(studio.trouble(0), (InputTrouble{InputFault::wrong_picture, sent.packed()}));
+  }
+}
+
+TEST(Trouble, NamesTheRateThatIsSent) {
+  Studio studio("", "50");
+  studio.sent_format.rate = {25, 1};
+  studio.both({});
+  studio.play(2s);
+  EXPECT_EQ(studio.trouble(0), (InputTrouble{InputFault::wrong_rate, 3600}));
+}
+
+TEST(Trouble, SoundOfAnotherWidthIsNamedAndNotPlayed) {
+  for (const std::size_t size : {24, 72, 192}) {
+    Studio studio;
+    studio.audio({}, size);
+    for (const Played& frame : studio.play(1s)) EXPECT_FALSE(frame.sound);
+    EXPECT_EQ(studio.trouble(1),
+              (InputTrouble{InputFault::wrong_sound, static_cast<std::int64_t>(size / 12)}));
+  }
+}
+
+TEST(Trouble, AWrongPayloadTypeIsNamedAndCanBeAdopted) {
+  Studio studio;
+  studio.video({.payload_type = 112});
+  studio.audio({});
+  studio.play(1s);
+  EXPECT_EQ(studio.trouble(0), (InputTrouble{InputFault::wrong_type, 112}));
+  EXPECT_EQ(studio.trouble(1), InputTrouble{});
+
+  Plant next = studio.plant;
+  next.flows.edit()[0].input = EdgeAddress{.port = 10, .payload_type = 112};
+  studio.edges.replant(next, 1);
+  expect_nothing_wrong(studio.play(2s));
+  EXPECT_EQ(marked(studio.play(3s)), 0);
+  EXPECT_EQ(studio.trouble(0), InputTrouble{});
+}
+
+}  // namespace
+}  // namespace fabric::scripted

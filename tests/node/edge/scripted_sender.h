@@ -1,0 +1,177 @@
+// A foreign sender whose content states when it was captured, and a node that plays it.
+#pragma once
+
+#include <algorithm>
+
+#include "base/wire/video.h"
+#include "tests/node/edge/edge_bench.h"
+
+namespace fabric::scripted {
+
+inline constexpr PlantTime kBegin{1'800'000'000s + 13ms};
+
+inline Packet rtp_packet(const wire::RtpHeader& header, Bytes payload) {
+  Packet packet(wire::kRtpHeaderBytes + payload.size());
+  wire::write_rtp_header(packet.data(), header);
+  std::ranges::copy(payload, packet.begin() + wire::kRtpHeaderBytes);
+  return packet;
+}
+
+// Each word holds the low bits of a sample's number.
+inline Packet words(std::size_t count, std::int64_t first, std::int64_t step) {
+  Packet bytes(4 * count);
+  for (std::size_t i = 0; i < count; ++i)
+    wire::put32(&bytes[4 * i], first + step * static_cast<std::int64_t>(i));
+  return bytes;
+}
+
+// One essence from `from` until `until`, both counted from kBegin.
+struct Stretch {
+  Nanos from{0};
+  Nanos until = 6s;
+  Nanos clock{0};  // how far its timestamps lead the truth
+  std::uint32_t offset = 0;
+  Nanos delay{0};
+  Nanos phase{0};  // of its pictures
+  std::uint32_t ssrc = 1;
+  std::uint16_t renumbered = 0;  // added to its sequence numbers
+  EdgeSocket socket = 0;         // if not the essence's own
+  int payload_type = 0;          // likewise
+};
+
+struct Played {
+  std::optional<std::uint32_t> picture;  // the sample on which it was captured
+  std::optional<std::uint32_t> sound;    // its first sample
+  bool assumed = false;
+
+  bool clean() const { return picture && sound; }
+  int sync_error() const { return wrapped_lead(sound.value_or(0), picture.value_or(0)); }
+};
+
+class Studio : public EdgeBench {
+ public:
+  explicit Studio(const std::string& source = "", const std::string& rate = "25",
+                  const std::string& picture = "")
+      : EdgeBench(rate, picture, source), sent_format(plant.flows[0].format) {}
+
+  void video(const Stretch& stretch) {
+    const wire::VideoPacker packer(sent_format, 4);
+    const Rate rate = sent_format.rate;
+    for (FrameNumber frame = frame_at(kBegin + stretch.from, rate) + 1;
+         frame <= frame_at(kBegin + stretch.until, rate); ++frame) {
+      const PlantTime captured = frame_start(frame, rate) + stretch.phase;
+      const Packet picture = words((sent_format.max_frame_bytes() + 3) / 4, sample_at(captured).value, 0);
+      for (std::int64_t part = 0; part < 4; ++part) {
+        Packet payload(wire::kMaxRtpBytes);
+        payload.resize(packer.pack(part, picture, 0, payload.data()));
+        send(stretch, Essence::video, captured + frame_period(rate) * part / 4,
+             {.marker = packer.ends_field(part),
+              .sequence = static_cast<std::uint16_t>(4 * frame.value + part),
+              .timestamp = stamp(stretch, Essence::video, captured) + packer.tick_offset(part)},
+             payload);
+      }
+    }
+  }
+
+  void audio(const Stretch& stretch, std::size_t words_in_a_packet = 48) {
+    for (PlantTime time = kBegin + stretch.from; time < kBegin + stretch.until; time += 1ms) {
+      send(stretch, Essence::audio, time + 1ms,
+           {.sequence = static_cast<std::uint16_t>(time.time_since_epoch() / 1ms),
+            .timestamp = stamp(stretch, Essence::audio, time)},
+           words(words_in_a_packet, sample_at(time).value, 1));
+    }
+  }
+
+  void both(const Stretch& stretch) {
+    video(stretch);
+    audio(stretch);
+  }
+
+  // `wall` is how far the sender's wall clock leads the truth, and `wrong` what it adds to the timestamp.
+  void report(Essence essence, const Stretch& stretch, Nanos at, Nanos wall = 0ns, std::uint32_t wrong = 0) {
+    const edge::SenderReport said{stretch.ssrc, (kBegin + at + wall).time_since_epoch(),
+                                  stamp(stretch, essence, kBegin + at) + wrong};
+    arrivals.insert(
+        {kBegin + at + stretch.delay,
+         {(essence == Essence::video ? kVideo : kAudio) + 1, edge::write_sender_report(said, "x")}});
+  }
+
+  // Delivers and pulls as a node does, for the frames that are captured by then.
+  std::vector<Played> play(Nanos until) {
+    const Rate rate = plant.house_rate;
+    const Nanos lag = plant.flows[0].lag;
+    std::vector<Played> frames;
+    for (; frame_start(next_, rate) + lag < kBegin + until; ++next_) {
+      Played& played = frames.emplace_back();
+      deliver(frame_start(next_, rate) + lag);
+      Packet bytes(plant.flows[0].format.max_frame_bytes());
+      played.assumed = edges.input(0)->assumed();
+      if (edges.input(0)->picture(next_, {}, bytes)) {
+        played.picture = wire::get32(bytes.data());
+        EXPECT_EQ(bytes, words(bytes.size() / 4, *played.picture, 0)) << "torn";
+      }
+      Packet sound;
+      const SampleNumber end = first_sample(next_ + 1, rate);
+      bool whole = true;
+      for (SampleNumber first = first_sample(next_, rate); first < end; first = first + 48) {
+        deliver(sample_time(first + 48) + lag);
+        bytes.resize(4 * std::min<std::int64_t>(48, end - first));
+        played.assumed |= edges.input(1)->assumed();
+        whole &= edges.input(1)->samples(first, {}, bytes);
+        sound.insert(sound.end(), bytes.begin(), bytes.end());
+      }
+      if (!whole) continue;
+      played.sound = wire::get32(sound.data());
+      EXPECT_TRUE(sound == words(sound.size() / 4, *played.sound, 1)) << "the sound jumps, unmarked";
+    }
+    return frames;
+  }
+
+  InputTrouble trouble(FlowId flow) { return edges.inputs().trouble(now, flow); }
+
+  Format sent_format;
+  std::multimap<PlantTime, std::pair<EdgeSocket, Packet>> arrivals;
+  PlantTime now;
+
+ private:
+  static std::uint32_t stamp(const Stretch& stretch, Essence essence, PlantTime time) {
+    return scale_floor(epoch_ns(time + stretch.clock), clock_rate(essence), kNanosPerSecond) + stretch.offset;
+  }
+
+  void send(const Stretch& stretch, Essence essence, PlantTime time, wire::RtpHeader header, Bytes payload) {
+    header.payload_type = stretch.payload_type != 0 ? stretch.payload_type : usual_payload_type(essence);
+    header.ssrc = stretch.ssrc;
+    header.sequence += stretch.renumbered;
+    const EdgeSocket socket = stretch.socket != 0         ? stretch.socket
+                              : essence == Essence::video ? kVideo
+                                                          : kAudio;
+    arrivals.insert({time + stretch.delay, {socket, rtp_packet(header, payload)}});
+  }
+
+  void deliver(PlantTime time) {
+    now = time;
+    for (auto next = arrivals.begin(); next != arrivals.end() && next->first <= now;
+         next = arrivals.erase(next))
+      edges.on_packet(next->first, next->second.first, next->second.second);
+  }
+
+  FrameNumber next_ = frame_at(kBegin, plant.house_rate);
+};
+
+// What holds of any run: unmarked frames are in step, and nothing is skipped or repeated between two of them.
+inline void expect_nothing_wrong(const std::vector<Played>& frames, Rate rate = {25, 1}, int tolerance = 1) {
+  for (std::size_t i = 0; i < frames.size(); ++i) {
+    if (!frames[i].clean()) continue;
+    ASSERT_LE(std::abs(frames[i].sync_error()), tolerance) << "frame " << i << " of " << frames.size();
+    if (i == 0 || !frames[i - 1].clean()) continue;
+    ASSERT_NEAR(wrapped_lead(frames[i].sound.value_or(0), frames[i - 1].sound.value_or(0)),
+                max_samples_per_frame(rate), 1)
+        << "frame " << i;
+  }
+}
+
+inline std::int64_t marked(const std::vector<Played>& frames) {
+  return std::ssize(frames) - std::ranges::count_if(frames, &Played::clean);
+}
+
+}  // namespace fabric::scripted

@@ -1,0 +1,230 @@
+// Senders whose timestamps, reports and paths misbehave.
+#include "tests/node/edge/scripted_sender.h"
+
+namespace fabric::scripted {
+namespace {
+
+constexpr std::uint32_t kRandom = 0x1234'5678;
+constexpr const char* kLocked = ", locked_within = '2us'";
+
+void expect_recovers(Studio& studio, Nanos by = 4500ms, int tolerance = 1) {
+  expect_nothing_wrong(studio.play(by), studio.plant.house_rate, tolerance);
+  const std::vector<Played> after = studio.play(6s);
+  expect_nothing_wrong(after, studio.plant.house_rate, tolerance);
+  EXPECT_EQ(marked(after), 0);
+}
+
+TEST(LipSync, FollowsTimestampsFromAnyOneClockHoweverTheStreamsArrive) {
+  for (const Nanos clock : {0s, -37s, -1'799'000'000s}) {
+    for (const Nanos late : {-250ms, -120ms, 120ms, 300ms}) {
+      SCOPED_TRACE(testing::Message() << clock.count() << ' ' << late.count());
+      Studio studio;
+      studio.video({.clock = clock, .delay = std::max(late, 0ns)});
+      studio.audio({.clock = clock, .delay = std::max(-late, 0ns)});
+      expect_recovers(studio, 2s);
+    }
+  }
+}
+
+TEST(LipSync, SoundThatTheBufferCannotHoldIsMutedUntilTheBufferIsRaised) {
+  for (const bool picture_late : {true, false}) {
+    Studio studio;
+    studio.video({.delay = picture_late ? 700ms : 0ms});
+    studio.audio({.delay = picture_late ? 0ms : 700ms});
+    expect_nothing_wrong(studio.play(2s));
+    const Played last = studio.play(2200ms).back();
+    EXPECT_TRUE(last.picture && !last.sound);
+    const InputTrouble trouble = studio.trouble(1);
+    EXPECT_EQ(trouble.fault, picture_late ? InputFault::early : InputFault::late);
+
+    studio.edges.replant(Studio(", input_buffer = '" + std::to_string(trouble.detail) + "ms'").plant, 1);
+    expect_recovers(studio);
+  }
+}
+
+TEST(LipSync, APathThatGetsSlowerMovesNothing) {
+  Studio studio;
+  studio.video({.until = 2s, .offset = kRandom});
+  studio.video({.from = 2s, .offset = kRandom, .delay = 150ms});
+  studio.audio({.delay = -1ms});
+  expect_recovers(studio);
+  EXPECT_GE(studio.count("edge_stream_slips"), 1);
+}
+
+TEST(LipSync, SurvivesAStepOfEitherOrBothStreamsTimestamps) {
+  for (const Nanos step : {5ms, 15ms, 30ms, 40ms, 100ms, 500ms, 990ms, 5'010ms, 3'600'000ms}) {
+    for (int variant = 0; variant < 24; ++variant) {
+      const Nanos clock = variant % 2 == 0 ? step : -step;
+      const std::uint32_t offset = variant / 2 % 2 * kRandom;
+      const auto renumbered = static_cast<std::uint16_t>(variant / 4 % 2 * 20'000);
+      const int which = variant / 8;
+      SCOPED_TRACE(testing::Message() << clock / 1ms << " ms, variant " << variant);
+      Studio studio;
+      studio.video({.until = 2s, .offset = offset});
+      studio.audio({.until = 2s, .delay = -1ms});
+      studio.video(
+          {.from = 2s, .clock = which == 1 ? 0ns : clock, .offset = offset, .renumbered = renumbered});
+      studio.audio({.from = 2s, .clock = which == 2 ? 0ns : clock, .delay = -1ms, .renumbered = renumbered});
+      studio.play(1s);
+      const std::vector<Played> around = studio.play(3s);
+      expect_nothing_wrong(around);
+      EXPECT_GE(marked(around), 1);
+      EXPECT_GE(studio.count("edge_stream_jumps"), 1);
+      expect_recovers(studio, 3s);
+    }
+  }
+}
+
+TEST(LipSync, ASenderThatLocksToTheEpochIsPutRight) {
+  Studio studio;
+  studio.video({.until = 2s, .offset = kRandom, .delay = 90ms});
+  studio.audio({.until = 2s, .offset = 7 * kRandom});
+  studio.video({.from = 2s, .delay = 90ms});
+  studio.audio({.from = 2s});
+  studio.play(2500ms);
+  expect_recovers(studio);
+}
+
+TEST(Reports, ThatDoNotFitAreIgnored) {
+  struct Lie {
+    Nanos wall;
+    std::uint32_t timestamp;
+    Nanos from, until;
+    bool both;
+  };
+  for (const Lie& lie :
+       {Lie{80ms, 0, 3s, 3s, false}, Lie{0s, 4800, 3s, 3s, false}, Lie{60ms, 0, 3s, 9s, true},
+        Lie{1h, 0, 2s, 9s, false}, Lie{0s, kRandom, 2s, 9s, false}}) {
+    Studio studio;
+    const Stretch picture{.offset = kRandom, .delay = 130ms};
+    const Stretch sound{.offset = 5 * kRandom};
+    studio.video(picture);
+    studio.audio(sound);
+    for (Nanos at = 0s; at < 6s; at += 1s) {
+      const bool lies = at >= lie.from && at <= lie.until;
+      studio.report(Essence::video, picture, at == 0s ? at : at + 400ms, lies && lie.both ? lie.wall : 0s);
+      studio.report(Essence::audio, sound, at, lies ? lie.wall : 0s, lies ? lie.timestamp : 0);
+    }
+    expect_recovers(studio, 1s);
+  }
+}
+
+TEST(Reports, DoNotOverruleTimestampsFromTheEpoch) {
+  Studio studio;
+  studio.both({});
+  for (Nanos at = 0s; at < 6s; at += 1s) {
+    studio.report(Essence::video, {}, at);
+    studio.report(Essence::audio, {}, at, 50ms);
+  }
+  expect_recovers(studio, 1s);
+}
+
+TEST(Reports, ThatNeverAgreeAreGivenUp) {
+  Studio studio;
+  const Stretch picture{.offset = kRandom};
+  const Stretch sound{.from = 27ms, .offset = 5 * kRandom, .delay = -1ms};
+  studio.video(picture);
+  studio.audio(sound);
+  for (int i = 0; i < 6; ++i) {
+    studio.report(Essence::video, picture, i * 1s);
+    studio.report(Essence::audio, sound, i * 1s, 90ms - i * 31ms);
+  }
+  studio.play(2500ms);
+  expect_recovers(studio, 2500ms);
+  EXPECT_GE(studio.count("edge_reports_ignored"), 3);
+}
+
+TEST(Locked, IsProvenOnlyOnTheGrid) {
+  for (const char* picture : {"", ", interlaced = true"}) {
+    for (const Nanos phase : {0us, 100us, 15'000us, 25'000us, 39'000us}) {
+      SCOPED_TRACE(phase.count());
+      Studio studio(kLocked, "25", picture);
+      studio.video({.phase = phase});
+      studio.audio({});
+      expect_nothing_wrong(studio.play(1s));
+      const std::vector<Played> frames = studio.play(6s);
+      expect_nothing_wrong(frames);
+      EXPECT_EQ(marked(frames), 0);
+      EXPECT_EQ(std::ranges::count(frames, phase != 0us, &Played::assumed), frames.size());
+    }
+  }
+}
+
+TEST(Locked, ThatChangesItsPhaseIsPutBackInStep) {
+  Studio studio(kLocked);
+  studio.video({.until = 2s});
+  studio.video({.from = 2s, .phase = 12ms});
+  studio.audio({});
+  for (const Played& frame : studio.play(2500ms))
+    EXPECT_TRUE(!frame.clean() || frame.assumed || frame.sync_error() == 0);
+  expect_recovers(studio, 2500ms);
+}
+
+TEST(Locked, SoundStampedAheadIsNotPlayed) {
+  for (const Nanos ahead : {10ms, 100ms, 400ms, 1000ms, 60'000ms}) {
+    Studio studio(kLocked);
+    studio.video({});
+    studio.audio({.until = 2s, .clock = ahead});
+    studio.audio({.from = 2s});
+    EXPECT_EQ(std::ranges::count_if(studio.play(2s), &Played::clean), 0);
+    EXPECT_EQ(studio.trouble(1).fault, InputFault::early);
+    studio.io.on_read = [](EdgeSocket) {};
+    studio.edges.inputs().read_due(studio.now);
+    expect_recovers(studio, 2500ms);
+  }
+}
+
+TEST(Locked, SoundThatStepsBackIsNoLongerProven) {
+  Studio studio(kLocked);
+  studio.video({});
+  studio.audio({.until = 2s});
+  studio.audio({.from = 2s, .clock = -10ms});
+  for (const Played& frame : studio.play(6s))
+    EXPECT_TRUE(!frame.clean() || frame.assumed || frame.sync_error() == 0);
+  EXPECT_EQ(studio.trouble(1).fault, InputFault::unlocked);
+}
+
+// Paths, clocks, steps, losses, repeats and strangers, all drawn together.
+TEST(Drawn, SendersNeverPlayWrongAndAlwaysRecover) {
+  const char* seeds = std::getenv("FABRIC_EDGE_SEEDS");
+  for (int seed = 0; seed < (seeds != nullptr ? std::stoi(seeds) : 150) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    SeededDraws draws(seed);
+    const auto below = [&](std::int64_t limit) { return static_cast<std::int64_t>(draws.next() % limit); };
+    const bool locked = below(4) == 0;
+    Studio studio(locked ? kLocked : "", std::array{"25", "50", "59.94"}[below(3)],
+                  below(2) == 0 ? "" : ", interlaced = true");
+    const Rate rate = studio.plant.house_rate;
+    const Nanos clock = locked ? 0s : std::array<Nanos, 3>{0s, -37s, -1'000'000'000s}[below(3)];
+    Stretch picture{.until = 2s, .clock = clock, .delay = locked ? 0ms : below(150) * 1ms};
+    Stretch sound{.until = 2s, .clock = clock, .delay = locked ? 0ms : below(150) * 1ms};
+    studio.video(picture);
+    studio.audio(sound);
+    const Nanos step =
+        locked || below(3) == 0 ? 0ms : (below(2) * 2 - 1) * (3 + below(1 << (4 + below(12)))) * 1ms;
+    for (Stretch* stretch : {&picture, &sound}) *stretch = {2s, 7s, clock + step, 0, stretch->delay};
+    studio.video(picture);
+    studio.audio(sound);
+
+    const auto any_packet = [&] {
+      return studio.arrivals.lower_bound(kBegin + 500ms + below(2'500'000) * 1us);
+    };
+    for (int left = 40; left > 0; --left) {
+      const auto [time, sent] = *any_packet();
+      auto [socket, packet] = sent;
+      const std::int64_t kind = below(5);
+      if (kind == 0) studio.arrivals.erase(any_packet());
+      if (kind == 1) studio.arrivals.insert({time + below(20) * 1ms, sent});
+      if (kind < 2) continue;
+      // A copy with another's SSRC, or with a timestamp that its sequence number belies.
+      const std::size_t at = kind == 2 ? 8 : 4;
+      const std::uint32_t error = (below(2) * 2 - 1) * (20'000 + below(kind == 3 ? 50'000 : 1 << 30));
+      wire::put32(&packet[at], wire::get32(&packet[at]) + error);
+      studio.arrivals.insert({time + below(3) * 1ms, {socket, packet}});
+    }
+    expect_recovers(studio, 5s, rate.den == 1 ? 1 : 2);  // a tick is rounded, and then a sample
+  }
+}
+
+}  // namespace
+}  // namespace fabric::scripted
