@@ -10,6 +10,7 @@
 #include "lab/drill/run.h"
 #include "lab/harness/files.h"
 #include "lab/search/search.h"
+#include "lab/search/themes.h"
 #include "plant/load.h"
 #include "plant/names.h"
 
@@ -176,6 +177,10 @@ void add_search_command(CLI::App& app, int& exit_code) {
   command->add_option("--stop-after", options->stop_after, "Stop once this many seeds have failed")
       ->capture_default_str();
   command->add_option("--keep", options->keep, "A folder in which to write each failing seed as a drill");
+  std::vector<std::string> names;
+  for (const Theme& theme : themes()) names.emplace_back(theme.name);
+  command->add_option("--theme", options->themes, "Try only seeds with these themes")
+      ->check(CLI::IsMember(names));
   command->callback([options, &exit_code] { exit_code = search(*options) == 0 ? 0 : kBroken; });
 }
 

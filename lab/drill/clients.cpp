@@ -185,6 +185,13 @@ void Clients::look_up_put_backs() {
   });
 }
 
+void Clients::look_up_as_run() {
+  for (const std::string& id : judge_.last_accepted()) {
+    ask(next_replica(), {"GET", std::string(kAsRun) + boost::urls::encode(id, boost::urls::unreserved_chars)},
+        harness_.now());
+  }
+}
+
 // The judge may be busy with a long list, and no request must wait for that.
 void Clients::look_up_salvos(bool last) {
   ++waiting_;

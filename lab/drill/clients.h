@@ -31,6 +31,7 @@ class Clients {
   void poll_nodes();  // from now on
   void poll_destinations(Nanos period, bool look_up = true);
   void look_up_put_backs();
+  void look_up_as_run();
   void look_up_salvos(bool last);  // a few at a time, so that the judge adds little to an overload
   std::size_t drop_lookups();      // those that wait their turn; returns how many
   void list_destinations(ProcessId via, OnResponse done = {});

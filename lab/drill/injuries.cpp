@@ -36,7 +36,12 @@ std::vector<FaultNote> notes_on_impairment(const Plant& plant, const Fault& faul
   const auto note = [&](Kind kind, Nanos amount) {
     notes.push_back({kind, fault.start, fault.end, {}, links_of(plant, fault), {}, amount});
   };
-  if (added.loss > 0) note(added.loss < 1 ? Kind::loss : Kind::cut, 0ns);
+  if (added.loss > 0) {
+    note(added.loss < 1 ? Kind::loss : Kind::cut, 0ns);
+    notes.back().loss = added.loss;
+    notes.back().one_way = fault.one_way;
+    notes.back().senders = fault.targets;
+  }
   if (later > 0ns) note(Kind::delay, later);
   if (added.delay > 0ns) note(Kind::clock, 0ns);  // a clock cannot tell it from asymmetry
   return notes;

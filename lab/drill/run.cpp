@@ -83,6 +83,7 @@ std::size_t ask_last_questions(const Plant& plant, Harness& harness, Clients& cl
   const std::size_t unasked = await_replies(harness.now() + kLongestLookups);
   for (const ProcessId replica : plant.replicas) clients.list_destinations(replica);
   clients.look_up_put_backs();
+  clients.look_up_as_run();
   await_replies(harness.now());
   return unasked;
 }
@@ -148,7 +149,8 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
     add_violation(report, {"drill", "crashed", plant.processes[id].name, 0,
                            "it ended by itself; --keep keeps its log"});
   }
-  for (const Violation& violation : history.check(begin)) add_violation(report, violation);
+  for (const Violation& violation : history.check(begin, verdict.undo_routes))
+    add_violation(report, violation);
   for (const Violation& violation : script.unmet()) add_violation(report, violation);
   return report;
 }

@@ -6,24 +6,19 @@
 #include <boost/url/pct_string_view.hpp>
 
 #include "host/faults/json_fields.h"
+#include "lab/judge/reading.h"
 
 namespace fabric::lab {
 namespace {
+
+using reading::field;
 
 constexpr std::string_view kSalvos = "/api/v1/salvos";
 
 // Plant time is not true time, and a replica may count a frame from its start or its end.
 constexpr Nanos kClockSlack = 60ms;
 
-const boost::json::value& field(const boost::json::value& json, std::string_view key) {
-  static const boost::json::value kNull;
-  const auto* value = json.is_object() ? json.get_object().if_contains(key) : nullptr;
-  return value != nullptr ? *value : kNull;
-}
-
-std::string text(const boost::json::value& json) {
-  return json.is_string() ? std::string{json.get_string()} : "";
-}
+std::string text(const boost::json::value& json) { return std::string(reading::text(json)); }
 
 const boost::json::value& state_of(const boost::json::value& answer, std::size_t route) {
   return answer.at("routes").at(route).at("state");
@@ -36,9 +31,11 @@ bool withdrawn(const boost::json::value& state) { return state == "cancelled" ||
 void History::record(const Exchange& exchange, bool confirmed) {
   const auto answer = [&] { return Answer{exchange.due, exchange.answered, parse_json(exchange.reply)}; };
   if (exchange.target == "/api/v1/destinations" && confirmed) lists_.push_back(answer());
-  if (!exchange.target.starts_with(kSalvos)) return;
-
   const bool posted = exchange.method == "POST";
+  if (posted && exchange.target == "/api/v1/locks") first_lock_ = std::min(first_lock_, exchange.due);
+  if (!exchange.target.starts_with(kSalvos) && exchange.target != "/api/v1/undo") return;
+  if (posted && exchange.status == 400) return;
+
   const auto request = posted ? parse_json(exchange.body) : nullptr;
   if (field(request, "dry_run") == true) return;
   const std::string escaped = exchange.target.substr(std::min(exchange.target.size(), kSalvos.size() + 1));
@@ -46,7 +43,7 @@ void History::record(const Exchange& exchange, bool confirmed) {
       salvos_[posted ? text(field(request, "id")) : boost::urls::pct_string_view(escaped).decode()];
   if (posted) {
     salvo.sent = std::min(salvo.sent, exchange.due);
-    salvo.request = request;
+    if (exchange.status != 409) salvo.request = request;
   }
   if (exchange.method == "DELETE") salvo.cancel_sent = std::min(salvo.cancel_sent, exchange.due);
   if (exchange.status == 0) return;
@@ -110,7 +107,8 @@ void History::add_takes(const Salvo& salvo, std::size_t route, Levels& levels) c
           {Step::Kind::come_due, due - kClockSlack, std::max(due + kClockSlack, first.until), take});
     if (ended != salvo.accepted.end()) {
       const bool cancelled = state_of(ended->json, route) == "cancelled";
-      steps.push_back({Step::Kind::withdraw, cancelled ? salvo.cancel_sent : salvo.sent, ended->until, take});
+      const TrueTime asked_to_stop = std::min(salvo.cancel_sent, std::max(first_lock_, salvo.sent));
+      steps.push_back({Step::Kind::withdraw, cancelled ? asked_to_stop : salvo.sent, ended->until, take});
     }
   }
 }
@@ -126,15 +124,17 @@ void History::add_reads(const Answer& list, Levels& levels) const {
   }
 }
 
-std::vector<Violation> History::check(TrueTime begin) const {
+std::vector<Violation> History::check(TrueTime begin,
+                                      const std::map<std::string, boost::json::array>& undo_routes) const {
   std::vector<Violation> violations;
   const auto report = [&](const std::string& where, TrueTime at, std::string what) {
     violations.push_back({"P1", "not_linearizable", where, std::chrono::duration<double>(at - begin).count(),
                           std::move(what)});
   };
   Levels levels;
-  for (const auto& [id, salvo] : salvos_) {
+  for (auto [id, salvo] : salvos_) {
     if (salvo.accepted.empty() || salvo.request.is_null()) continue;
+    if (undo_routes.contains(id)) salvo.request.as_object()["routes"] = undo_routes.at(id);
     if (auto what = contradiction(salvo)) report(id, salvo.sent, std::move(*what));
     for (std::size_t route = 0; route < salvo.request.at("routes").as_array().size(); ++route) {
       add_takes(salvo, route, levels);

@@ -18,7 +18,8 @@ class History {
   void record(const Exchange& exchange, bool confirmed);
 
   std::vector<std::string> ids() const;  // look them all up before checking
-  std::vector<Violation> check(TrueTime begin) const;
+  std::vector<Violation> check(TrueTime begin,
+                               const std::map<std::string, boost::json::array>& undo_routes = {}) const;
 
  private:
   struct Answer {
@@ -46,6 +47,7 @@ class History {
   const Plant& plant_;
   std::map<std::string, Salvo> salvos_;
   std::vector<Answer> lists_;
+  TrueTime first_lock_ = TrueTime::max();  // a lock cancels takes too
 };
 
 }  // namespace fabric::lab

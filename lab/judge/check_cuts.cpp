@@ -191,6 +191,14 @@ class CutCheck {
   }
 
   void accuse(Fit found, const Take* take, const Cut& cut) {
+    for (const Take* undo : timeline_) {
+      if (!undo->salvo->undoes || undo->flows[cut.level] == cut.flow ||
+          std::ranges::count(undo->named, cut.frame) == 0)
+        continue;
+      return hearing_.accuse("P2", "wrong_undo", destination_.name, cut.window.until,
+                             fmt::format("undo {} cut to {}, which did not play just before salvo {}",
+                                         undo->salvo->id, hearing_.describe(cut.flow), *undo->salvo->undoes));
+    }
     const std::string what = fmt::format(
         "it cut to {} on frame {}; {}", hearing_.describe(cut.flow), cut.frame,
         take ? fmt::format("salvo {} (frames [{}]) ", take->salvo->id, fmt::join(take->named, ", ")) : "");

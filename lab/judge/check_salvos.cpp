@@ -152,6 +152,7 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
 void check_remembered(Hearing& hearing, const Salvo& salvo) {
   if (salvo.forgotten < salvo.acknowledged || !hearing.ledger.must_remember(salvo.due, salvo.forgotten))
     return;
+  if (hearing.faults.may_have_lost_log({salvo.due, salvo.forgotten})) return;
   hearing.accuse("P1", "forgotten", salvo.id, salvo.forgotten,
                  "it was acknowledged, and a later lookup found no such salvo");
 }

@@ -97,7 +97,7 @@ class RowCheck {
     const Run* run = steady_run(window);
     if (!run || (row_.word == Word::failed && may_have_failed())) return;
     if (row_.word != Word::live) {
-      if (!hearing_.faults.any(window))
+      if (!hearing_.faults.any(window) && !hearing_.faults.may_have_lost_log({TrueTime::min(), window.until}))
         accuse("P4", "not_live", "it had played cleanly for 5 s with no fault, and was not live");
       return;
     }

@@ -53,8 +53,11 @@ struct JudgeOptions {
 // The registry's own salvos. Ask at the end, and then look up each.
 inline constexpr std::string_view kListPutBacks = "/api/v1/history?who=registry&limit=1000";
 
-// One request to the API and its reply: a salvo, resend, cancel or lookup, or a list of destinations, nodes
-// or put-backs. The judge ignores other targets.
+// With a salvo's id, what it really did. Ask at the end, after the lookups.
+inline constexpr std::string_view kAsRun = "/api/v1/history/";
+
+// One request to the API and its reply: a salvo, undo, resend, cancel or lookup; a lock or drain; a list of
+// destinations, nodes or put-backs; or a salvo's history. The judge ignores other targets.
 struct Exchange {
   std::string method;
   std::string target;
@@ -88,6 +91,9 @@ struct FaultNote {
   Nanos amount{0};
   std::vector<ProcessId> peers;     // if any, a partition parts `processes` from these alone
   std::vector<ProcessId> hindered;  // of a cut: those whose control messages it delays or drops
+  double loss = 0;                  // the share of datagrams
+  bool one_way = false;             // then the loss is only of what `senders` send
+  std::vector<ProcessId> senders;
 };
 
 }  // namespace fabric::lab

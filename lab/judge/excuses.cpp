@@ -11,9 +11,10 @@ namespace {
 
 using Kind = FaultNote::Kind;
 
-constexpr Nanos kOnset = 20ms;        // a fault's noted start may trail the real one
-constexpr Nanos kNodeRecovery = 10s;  // to lock its clock, and get its routes and flows
-constexpr Nanos kClockRecovery = 10s;
+constexpr Nanos kOnset = 20ms;  // a fault's noted start may trail the real one
+constexpr Nanos kLongestRecovery = 10s;
+constexpr Nanos kNodeRecovery = 4s;  // to lock its clock, and get its routes and flows
+constexpr Nanos kClockRecovery = 3s;
 constexpr Nanos kLocking = 1s;
 constexpr Nanos kRemeasuring = 2s;
 constexpr Nanos kLongestUnheldLeap = 3s;   // after a longer one, a node with no links waits for as long
@@ -36,7 +37,7 @@ Excuses::Excuses(const Hearing& hearing, const Destination& destination, const T
       route_(tape.route(run)) {}
 
 bool Excuses::cover(TrueTime due) const {
-  if (!faults_.any(lately(due, kNodeRecovery))) return false;
+  if (!faults_.any(lately(due, kLongestRecovery))) return false;
   if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;
   if (run_.flaw != Flaw::marked) return run_.flaw == Flaw::late && late_by_payload(due);
 
@@ -52,21 +53,46 @@ bool Excuses::cover(TrueTime due) const {
   return true;
 }
 
-// A node that comes back during another fault may have to wait for that one to end.
+// Every step of a recovery takes a round trip. On real processes it also takes what the host makes it take.
+Nanos Excuses::allow(Nanos recovery) const {
+  return hearing_.options.strict ? std::min(recovery + 10 * hearing_.reach, kLongestRecovery)
+                                 : kLongestRecovery;
+}
+
+// A clock waits out a leap, and believes its host again only after 5 s of good behaviour.
+Nanos Excuses::recovery_from(const FaultNote& fault) const {
+  const auto has_host = [&](ProcessId id) { return hearing_.plant.processes[id].clock.host.has_value(); };
+  return kClockRecovery + 2 * std::chrono::abs(fault.amount) +
+         (std::ranges::any_of(fault.processes, has_host) ? 5s : 0s);
+}
+
+// A node that comes back during another fault may have to wait for that one to end, unless it is another
+// node's own trouble.
 bool Excuses::recovering(ProcessId node, TrueTime due) const {
+  const Nanos recovery = allow(kNodeRecovery);
+  const auto is_needed = [&](ProcessId id) {
+    return id == node || hearing_.plant.processes[id].role != Role::node;
+  };
+  const auto is_in_its_way = [&](const FaultNote& fault) {
+    const auto joins_needed = [&](LinkId id) {
+      return is_needed(hearing_.plant.links[id].a) && is_needed(hearing_.plant.links[id].b);
+    };
+    return std::ranges::any_of(fault.processes, is_needed) ||
+           std::ranges::any_of(fault.hindered, is_needed) || std::ranges::any_of(fault.links, joins_needed);
+  };
   return std::ranges::any_of(faults_.all(), [&](const FaultNote& down) {
     if (down.kind != Kind::down || !aims_at(down, node) || down.from > due + kOnset) return false;
     return std::ranges::any_of(faults_.all(), [&](const FaultNote& other) {
-      return (FaultLog::breaks_links(other) || stops_registry(other, down.until)) &&
-             other.from - kNodeRecovery < down.until && other.until >= down.until &&
-             overlaps(other, lately(due, kNodeRecovery));
+      return ((FaultLog::breaks_links(other) && is_in_its_way(other)) || stops_registry(other, down.until)) &&
+             other.from - recovery < down.until && other.until >= down.until &&
+             overlaps(other, lately(due, recovery));
     });
   });
 }
 
 // A replica that restarts needs both the others before it votes, so then one full disk holds the registry up.
 bool Excuses::stops_registry(const FaultNote& fault, TrueTime by) const {
-  const Window window{fault.from, std::min(fault.until - kNodeRecovery, by) + kNodeRecovery};
+  const Window window{fault.from, std::min(fault.until - kLongestRecovery, by) + kLongestRecovery};
   const auto went_down = [&](ProcessId replica) {
     return aims_at(fault, replica) || faults_.any(window, Kind::down, replica);
   };
@@ -78,7 +104,8 @@ bool Excuses::stops_registry(const FaultNote& fault, TrueTime by) const {
 bool Excuses::clock_jumped(ProcessId node, TrueTime due) const {
   return std::ranges::any_of(faults_.all(), [&](const FaultNote& fault) {
     return fault.kind == Kind::clock && std::chrono::abs(fault.amount) >= 1ms && aims_at(fault, node) &&
-           (overlaps(fault, lately(due, kClockRecovery)) || stepped_while_cut_off(fault, node, due));
+           (overlaps(fault, lately(due, allow(recovery_from(fault)))) ||
+            stepped_while_cut_off(fault, node, due));
   });
 }
 
@@ -104,7 +131,7 @@ bool Excuses::stepped_while_cut_off(const FaultNote& step, ProcessId node, TrueT
 std::vector<Excuses::ClockError> Excuses::source_errors(TrueTime due) const {
   std::vector<ClockError> errors;
   for (const FaultNote& fault : faults_.all()) {
-    if (!overlaps(fault, lately(due, kClockRecovery))) continue;
+    if (!overlaps(fault, lately(due, kLongestRecovery))) continue;
     for (const FlowId flow : route_) {
       if (flow >= hearing_.plant.flows.size()) continue;
       const ProcessId node = hearing_.plant.flows[flow].node;
@@ -185,7 +212,7 @@ bool Excuses::parted_by_jump() const {
 }
 
 bool Excuses::source_clock_may_turn() const {
-  const Window window{run_.due - kClockRecovery, run_.last_due + kOnset};
+  const Window window{run_.due - kLongestRecovery, run_.last_due + kOnset};
   const auto stepped_unseen = [&](const FaultNote& fault) {
     return fault.kind == Kind::clock && std::ranges::any_of(fault.processes, [&](ProcessId id) {
              return stepped_while_cut_off(fault, id, run_.due);
@@ -198,22 +225,55 @@ bool Excuses::source_clock_may_turn() const {
          });
 }
 
+// How many of the clocks and links that the route's proof rests on the fault hits.
+std::ptrdiff_t Excuses::clock_parts_hit(const FaultNote& fault, bool any_router) const {
+  const auto counts = [&](ProcessId id) {
+    return (any_router && hearing_.plant.processes[id].role == Role::router) ||
+           hearing_.clock_ways.passes(route_, id);
+  };
+  if (fault.kind == Kind::down || (fault.kind == Kind::clock && fault.links.empty())) {
+    return std::ranges::count_if(fault.processes, [&](ProcessId id) {
+      return counts(id) && (fault.kind == Kind::clock || hearing_.plant.processes[id].role != Role::registry);
+    });
+  }
+  return std::ranges::count_if(fault.links, [&](LinkId id) {
+    return counts(hearing_.plant.links[id].a) && counts(hearing_.plant.links[id].b);
+  });
+}
+
+// Once a router on the usual ways has been lost or has stepped, time may come from any other.
+bool Excuses::root_may_have_moved(TrueTime due) const {
+  return std::ranges::any_of(faults_.all(), [&](const FaultNote& fault) {
+    const auto is_router = [&](ProcessId id) { return hearing_.plant.processes[id].role == Role::router; };
+    const bool unseats = std::ranges::any_of(fault.processes, is_router) ||
+                         (FaultLog::breaks_links(fault) && !fault.links.empty());
+    return unseats && fault.from <= due + kOnset && clock_parts_hit(fault, false) > 0;
+  });
+}
+
 bool Excuses::cover_clock_mark(TrueTime due) const {
   const auto limit = hearing_.options.clock_mute_within;
-  std::size_t broken = 0;
+  const bool any_router = root_may_have_moved(due);
+  // Doubt stands until a measurement clears it, and none can be made over a broken link.
+  const auto lingers = [&](const FaultNote& fault) {
+    const Window window = lately(due, allow(recovery_from(fault)));
+    return overlaps(fault, window) || std::ranges::any_of(faults_.all(), [&](const FaultNote& other) {
+             return FaultLog::breaks_links(other) && overlaps(other, window) && fault.from <= window.until &&
+                    overlaps(fault, {other.from - kClockRecovery, other.until}) &&
+                    clock_parts_hit(other, any_router) > 0;
+           });
+  };
+  std::ptrdiff_t broken = 0;
   for (const FaultNote& fault : faults_.all()) {
-    if (!overlaps(fault, lately(due, kClockRecovery))) continue;
-    if (fault.kind == Kind::clock || (fault.kind == Kind::delay && !fault.links.empty())) {
-      if (!limit || due < fault.from + *limit || (due + kOnset > fault.until && due - *limit < fault.until))
-        return true;
-    } else if (fault.kind == Kind::loss && !hearing_.options.loss_is_repaired) {
+    if (FaultLog::breaks_links(fault)) {
+      broken += overlaps(fault, lately(due, kPathRecovery)) ? clock_parts_hit(fault, any_router) : 0;
+    } else if (!lingers(fault) || clock_parts_hit(fault, any_router) == 0) {
+      continue;
+    } else if (fault.kind == Kind::loss) {
+      if (!hearing_.options.loss_is_repaired) return true;
+    } else if (!limit || due < fault.from + *limit ||
+               (due + kOnset > fault.until && due - *limit < fault.until)) {
       return true;
-    } else if (FaultLog::breaks_links(fault) && overlaps(fault, lately(due, kPathRecovery))) {
-      const auto not_replica = [&](ProcessId id) {
-        return hearing_.plant.processes[id].role != Role::registry;
-      };
-      broken +=
-          fault.kind == Kind::down ? std::ranges::count_if(fault.processes, not_replica) : fault.links.size();
     }
   }
   return broken > 1;

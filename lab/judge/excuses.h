@@ -24,6 +24,8 @@ class Excuses {
     Nanos ahead;
   };
 
+  Nanos allow(Nanos recovery) const;
+  Nanos recovery_from(const FaultNote& fault) const;
   Nanos paused_during_run() const;
   bool late_by_payload(TrueTime due) const;
   std::vector<ClockError> source_errors(TrueTime due) const;
@@ -34,6 +36,8 @@ class Excuses {
   bool stops_registry(const FaultNote& fault, TrueTime by) const;
   bool clock_jumped(ProcessId node, TrueTime due) const;
   bool stepped_while_cut_off(const FaultNote& step, ProcessId node, TrueTime due) const;
+  std::ptrdiff_t clock_parts_hit(const FaultNote& fault, bool any_router) const;
+  bool root_may_have_moved(TrueTime due) const;
   bool cover_clock_mark(TrueTime due) const;
   bool cover_flow(FlowId flow, TrueTime due) const;
   bool plane_fails(FlowId flow, Plane plane, TrueTime due) const;

@@ -42,6 +42,27 @@ void FaultLog::set_host_stalls(std::vector<Window> stalls) {
 bool FaultLog::host_stalled(Window window) const { return meets(host_stalls_, window); }
 bool FaultLog::host_spoiled(Window window) const { return meets(spoiled_, window); }
 
+Nanos FaultLog::clock_error(Window window) const {
+  Nanos error{0};
+  for (const FaultNote& fault : faults_) {
+    if (fault.kind == Kind::clock && overlaps(fault, window)) error += std::chrono::abs(fault.amount);
+  }
+  return error;
+}
+
+bool FaultLog::may_have_lost_log(Window window) const {
+  const auto is_swap = [](const FaultNote& fault) {
+    return fault.kind == Kind::disk && fault.from == fault.until;
+  };
+  return std::ranges::any_of(faults_, [&](const FaultNote& swap) {
+    if (!is_swap(swap) || !overlaps(swap, window)) return false;
+    const auto at_once = std::ranges::count_if(faults_, [&](const FaultNote& other) {
+      return is_swap(other) && std::chrono::abs(other.from - swap.from) < 1s;
+    });
+    return 2 * at_once > std::ssize(plant_.replicas);
+  });
+}
+
 bool FaultLog::spoils(LinkId link, Window window, Through through) const {
   return std::ranges::any_of(faults_, [&](const FaultNote& fault) {
     return touches(fault, link) &&

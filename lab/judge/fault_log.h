@@ -41,6 +41,13 @@ class FaultLog {
   bool any(Window window) const;
   bool any(Window window, FaultNote::Kind kind, ProcessId process) const;
 
+  // The sum of the steps made then, which is the most by which two clocks may disagree.
+  Nanos clock_error(Window window) const;
+
+  // Whether most replicas were given an old, empty or corrupt disk at one time then, so that the log may have
+  // gone back. That is more than P1 covers.
+  bool may_have_lost_log(Window window) const;
+
   // Whether it bears on what clocks measure then. A delay does until its link has been measured again.
   static bool misleads(const FaultNote& fault, Window window);
 

@@ -1,6 +1,7 @@
 // All the evidence of a finished run, and the checks that are made on it.
 #pragma once
 
+#include "lab/judge/distances.h"
 #include "lab/judge/fault_log.h"
 #include "lab/judge/ledger.h"
 #include "lab/judge/tape.h"
@@ -18,6 +19,8 @@ struct Hearing {
   TrueTime finished;
   Verdict verdict;
   std::map<DestinationId, std::int64_t> wrong_frames;  // flawless, but from a source with no right to play
+  Nanos reach = longest_round_trip(plant);
+  ClockWays clock_ways{plant};
 
   void accuse(std::string_view promise, const std::string& kind, const std::string& where, TrueTime when,
               std::string what);
@@ -30,13 +33,20 @@ struct Hearing {
   std::string describe(FlowId flow) const;
 };
 
+// Gives each undo the flows that it must cut to.
+void resolve_undos(Hearing& hearing);
+
 // Sets Take::fired and `wrong_frames`, which the others use.
 void check_cuts(Hearing& hearing);
 
 void check_frames(Hearing& hearing);
 void check_salvos(Hearing& hearing);
 void time_takes(Hearing& hearing);
+void check_refusals(Hearing& hearing);
+void check_withdrawals(Hearing& hearing);
+void check_as_run(Hearing& hearing);
 void check_status(Hearing& hearing);
+void check_warnings(Hearing& hearing);
 
 // How an accepted take stands on the frame where it fired, or else on the last one named for it.
 enum class Standing : std::uint8_t {

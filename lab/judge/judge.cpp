@@ -23,6 +23,7 @@ constexpr Nanos kLookupGap = 4s;
 constexpr Nanos kRenamedBy = 2s;
 constexpr Nanos kTakeFiresWithin = 200ms;
 constexpr std::size_t kLastLookups = 100;
+constexpr std::size_t kLastAsRun = 24;
 
 }  // namespace
 
@@ -256,13 +257,23 @@ std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
   std::size_t later = state_->ledger.salvos.size();
   for (Salvo& salvo : state_->ledger.salvos) {
     const bool recent = later-- <= kLastLookups;
-    if (salvo.takes.empty()) continue;
+    if (!salvo.posted) continue;
     if (!last && (salvo.settled || now < std::max(salvo.due + first, salvo.next_lookup))) continue;
     salvo.settled = salvo.settled || state_->settled(salvo, now);
     // Ever more seldom, or in an overloaded plant the unsettled ones would pile up and add to the load.
     const Nanos age = now - salvo.due;
     salvo.next_lookup = now + std::max(std::min(age / 2, kLookupGap), age / 4);
     if (!salvo.settled || (last && recent)) ids.push_back(salvo.id);
+  }
+  return ids;
+}
+
+std::vector<std::string> Judge::last_accepted() {
+  const std::lock_guard held(state_->mutex);
+  std::vector<std::string> ids;
+  const auto& salvos = state_->ledger.salvos;
+  for (auto salvo = salvos.rbegin(); salvo != salvos.rend() && ids.size() < kLastAsRun; ++salvo) {
+    if (salvo->accepted()) ids.push_back(salvo->id);
   }
   return ids;
 }
@@ -280,10 +291,13 @@ Verdict Judge::finish(TrueTime now) {
     hearing.accuse("P2", "malformed_ring", state.plant.processes[node].name, now,
                    "its ring does not match the plant");
   }
+  resolve_undos(hearing);
   check_cuts(hearing);
   check_frames(hearing);
   check_salvos(hearing);
+  check_refusals(hearing);
   check_status(hearing);
+  check_warnings(hearing);
   time_takes(hearing);
 
   Verdict& verdict = hearing.verdict;

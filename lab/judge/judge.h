@@ -53,6 +53,9 @@ class Judge {
   // on their frame. Ask about once a second. With `last`, recent acknowledged ones are included too.
   std::vector<std::string> lookups(TrueTime now, bool last = false);
 
+  // Those whose history to ask for at the end.
+  std::vector<std::string> last_accepted();
+
   Verdict finish(TrueTime now);
 
   // Across hosts: a witness on each ends with `testify`, and one judge hears them all and then finishes.

@@ -6,46 +6,20 @@
 #include <utility>
 
 #include "lab/judge/grid.h"
+#include "lab/judge/reading.h"
 #include "plant/describe.h"
 
 namespace fabric::lab {
 namespace {
 
 namespace json = boost::json;
+using namespace reading;
 
 constexpr std::string_view kSalvos = "/api/v1/salvos";
+constexpr std::string_view kUndo = "/api/v1/undo";
 
 constexpr std::size_t kRememberedRoutes = 10'000;
 constexpr std::size_t kRememberedSalvos = 1'000;
-
-const json::value* find(const json::value& object, std::string_view key) {
-  return object.is_object() ? object.get_object().if_contains(key) : nullptr;
-}
-
-const json::value& field(const json::value& object, std::string_view key) {
-  static const json::value kNull;
-  const json::value* found = find(object, key);
-  return found ? *found : kNull;
-}
-
-std::string_view text(const json::value& value) {
-  return value.is_string() ? std::string_view(value.get_string()) : "";
-}
-
-std::optional<std::int64_t> number(const json::value& value) {
-  return value.is_int64() ? std::optional(value.get_int64()) : std::nullopt;
-}
-
-std::span<const json::value> items(const json::value& value) {
-  if (!value.is_array()) return {};
-  return {value.get_array().data(), value.get_array().size()};
-}
-
-template <class Id>
-std::optional<Id> id_of(const std::unordered_map<std::string, Id>& ids, const json::value& name) {
-  const auto found = ids.find(std::string(text(name)));
-  return found == ids.end() ? std::nullopt : std::optional(found->second);
-}
 
 // A source's name means its flow on that level, or its only audio. "source:level" names any flow.
 FlowId flow_of(const Plant& plant, const json::value& name, std::string_view level) {
@@ -61,8 +35,8 @@ FlowId flow_of(const Plant& plant, const json::value& name, std::string_view lev
 }
 
 FlowId asked_flow(const Plant& plant, const json::value& route, const Level& level) {
-  if (const json::value* name = find(route, level.name)) return flow_of(plant, *name, level.name);
-  if (!find(route, "source")) return kLeftAlone;
+  if (const json::value* name = member(route, level.name)) return flow_of(plant, *name, level.name);
+  if (!member(route, "source")) return kLeftAlone;
   const auto source = id_of(plant.source_ids, field(route, "source"));
   return source ? flow_on_level(plant, *source, level.name) : kNoFlow;
 }
@@ -71,6 +45,34 @@ Take::State state_of(std::string_view word) {
   if (word == "rejected") return Take::State::rejected;
   if (word == "cancelled") return Take::State::cancelled;
   return word == "failed" ? Take::State::failed : Take::State::accepted;
+}
+
+// Errs toward no: a request that this passes must not be refused as unreadable.
+bool is_plainly_readable(const json::value& request) {
+  const auto is_route = [](const json::value& route) {
+    static const std::set<std::string_view> kKeys{"destination", "source", "video", "audio", "data"};
+    return member(route, "destination") && std::ranges::all_of(route.get_object(), [](const auto& entry) {
+             return kKeys.contains(entry.key()) && entry.value().is_string() &&
+                    entry.value().get_string().size() < 64;
+           });
+  };
+  const auto is_readable = [&](const json::key_value_pair& entry) {
+    const json::value& value = entry.value();
+    if (entry.key() == "id") return !text(value).empty() && text(value).size() <= 128;
+    if (entry.key() == "frame") return number(value) > 0 && number(value) < std::int64_t{1} << 37;
+    if (entry.key() == "require") return value == "any" || value == "all";
+    if (entry.key() == "routes")
+      return items(value).size() <= 10'000 && std::ranges::all_of(items(value), is_route);
+    return (entry.key() == "force" || entry.key() == "override") && value.is_bool();
+  };
+  return member(request, "id") && std::ranges::all_of(request.get_object(), is_readable);
+}
+
+const json::value& said_of(const json::value& route, std::string_view level) {
+  const auto levels = items(field(route, "levels"));
+  const auto found =
+      std::ranges::find(levels, level, [](const json::value& row) { return text(field(row, "level")); });
+  return found == levels.end() ? field(route, "") : *found;
 }
 
 void name_frame(Take& take, std::int64_t frame) {
@@ -86,6 +88,10 @@ json::value parse_or_null(std::string_view text) {
   return json::parse(text, error, json::make_shared_resource<json::monotonic_resource>());
 }
 
+bool is_refusal(const Exchange& exchange, const json::value& reply) {
+  return field(reply, "outcome") == "rejected" || exchange.status / 100 == 4;
+}
+
 bool Take::rejected() const { return state == State::rejected || salvo->all_attempts_rejected; }
 
 bool Take::precedes(const Take& other) const {
@@ -95,8 +101,13 @@ bool Take::precedes(const Take& other) const {
 
 void Ledger::record(const Exchange& exchange, const json::value& reply) {
   const std::string_view target = exchange.target;
-  if (target == kSalvos) {
+  if (exchange.method != "GET") changes.push_back({exchange.due, exchange.answered});
+  if (target == kSalvos || target == kUndo) {
     if (exchange.method == "POST") record_attempt(exchange, reply);
+  } else if (exchange.method == "POST") {
+    record_other_change(exchange, reply);
+  } else if (target.starts_with(kAsRun)) {
+    if (exchange.status == 200) record_as_run(reply);
   } else if (target == kListPutBacks) {
     if (exchange.status == 200) list_put_backs(reply);
   } else if (exchange.status == 200 && unread_put_backs_.contains(text(field(reply, "id")))) {
@@ -106,6 +117,38 @@ void Ledger::record(const Exchange& exchange, const json::value& reply) {
     if (id) record_question(salvo_named(id->decode()), exchange, reply);
   } else if (exchange.status == 200 && (target == "/api/v1/destinations" || target == "/api/v1/nodes")) {
     record_status(exchange, reply, target == "/api/v1/destinations");
+  }
+}
+
+// A lock withdraws takes as a cancel does, and only a new lookup tells which.
+void Ledger::record_other_change(const Exchange& exchange, const json::value& reply) {
+  replanted |= exchange.target.starts_with("/api/v1/admin/plant");
+  if (exchange.target == "/api/v1/acknowledge") acknowledgements.push_back(exchange.due);
+  for (const DestinationId locked : holds.record(exchange, reply)) {
+    for (const Take* take : timelines_[locked]) {
+      Salvo& salvo = salvo_named(take->salvo->id);
+      if (!must_remember(salvo.due, exchange.answered)) continue;
+      salvo.cancel_unanswered = exchange.answered;
+      salvo.settled = false;
+    }
+  }
+}
+
+void Ledger::record_as_run(const json::value& reply) {
+  const Salvo* salvo = find(std::string(text(field(reply, "id"))));
+  const auto routes = items(field(reply, "routes"));
+  if (!salvo || salvo->takes.size() != routes.size()) return;
+  for (std::size_t i = 0; i < routes.size(); ++i) {
+    const Take& take = salvo->takes[i];
+    if (!take.destination || take.named.empty()) continue;
+    AsRun& row = as_run.emplace_back(AsRun{&take, field(routes[i], "result") == "cut"});
+    for (const Level& level : plant_.destinations[*take.destination].levels) {
+      const json::value& said = said_of(routes[i], level.name);
+      const auto flow = [&](std::string_view key) {
+        return member(said, key) ? flow_of(plant_, field(said, key), level.name) : kLeftAlone;
+      };
+      row.levels.push_back({flow("from"), flow("to"), number(field(said, "frame"))});
+    }
   }
 }
 
@@ -143,38 +186,70 @@ Salvo& Ledger::salvo_named(const std::string& id) {
 
 void Ledger::record_attempt(const Exchange& exchange, const json::value& reply) {
   const json::value request = parse_or_null(exchange.body);
-  if (field(request, "dry_run") == true || items(field(request, "routes")).empty()) return;
-  const std::string id(text(field(find(request, "id") ? request : reply, "id")));
-  const std::string_view outcome = text(field(reply, "outcome"));
-  const bool rejected = outcome == "rejected" || exchange.status / 100 == 4;
+  const bool undo = exchange.target == kUndo;
+  if (field(request, "dry_run") == true || (!undo && items(field(request, "routes")).empty())) return;
+  const std::string id(text(field(member(request, "id") ? request : reply, "id")));
 
   // An id used again with other contents makes a salvo of its own, unless it was refused.
   const std::size_t body_hash = std::hash<std::string>()(exchange.body);
-  if (!salvo_named(id).takes.empty() && salvo_named(id).body_hash != body_hash) {
-    if (outcome != "accepted") return;
-    salvo_named(id).settled = true;
+  if (Salvo& first = salvo_named(id); first.posted && first.body_hash != body_hash) {
+    first.id_disputed = true;
+    if (field(reply, "outcome") != "accepted") return;
+    first.settled = true;
     by_id_.erase(id);
   }
   Salvo& salvo = salvo_named(id);
   salvo.body_hash = body_hash;
   salvo.due = std::min(salvo.due, exchange.due);
-  salvo.all_attempts_rejected &= rejected;
+  salvo.all_attempts_rejected &= is_refusal(exchange, reply);
   salvo.settled = false;
-  if (salvo.takes.empty()) add_takes(salvo, request);
+  if (!std::exchange(salvo.posted, true)) {
+    salvo.asked_frame = number(field(request, "frame"));
+    salvo.forced = field(request, "force") == true;
+    salvo.overrides = field(request, "override") == true;
+    salvo.requires_all = field(request, "require") == "all";
+    if (undo) salvo.undoes = text(field(request, "salvo"));
+    add_takes(salvo, field(request, "routes"));
+  }
+  if (exchange.status != 400 || (!undo && is_plainly_readable(request)))
+    keep_refusals(salvo, exchange, reply);
   apply(salvo, exchange, reply);
   for (const Exchange& early : std::exchange(salvo.early, {}))
     record_question(salvo, early, parse_or_null(early.reply));
 }
 
-void Ledger::add_takes(Salvo& salvo, const json::value& request) {
-  salvo.asked_frame = number(field(request, "frame"));
-  for (const json::value& route : items(field(request, "routes"))) {
+// An id is decided once, but a refusal that is not logged says nothing of the other attempts.
+void Ledger::keep_refusals(Salvo& salvo, const Exchange& exchange, const json::value& reply) {
+  const auto routes = items(field(reply, "routes"));
+  const bool logged = exchange.status / 100 == 2;
+  if (logged && std::exchange(salvo.refusals_kept, true)) return;
+  const Refused whole{.salvo = &salvo,
+                      .via = exchange.via,
+                      .window = {logged ? salvo.due : exchange.due, exchange.answered},
+                      .status = exchange.status};
+  if (is_refusal(exchange, reply) && (!logged || routes.empty())) {
+    refusals.emplace_back(whole).reason = text(field(reply, member(reply, "error") ? "error" : "reason"));
+  }
+  for (std::size_t i = 0; logged && i < routes.size(); ++i) {
+    if (field(routes[i], "state") != "rejected") continue;
+    Refused& refused = refusals.emplace_back(whole);
+    if (!salvo.undoes && i < salvo.takes.size()) refused.route = i;
+    refused.destination = id_of(plant_.destination_ids, field(routes[i], "destination"));
+    refused.reason = text(field(routes[i], "reason"));
+  }
+}
+
+void Ledger::add_takes(Salvo& salvo, const json::value& routes) {
+  for (const json::value& route : items(routes)) {
     Take& take =
         salvo.takes.emplace_back(Take{&salvo, id_of(plant_.destination_ids, field(route, "destination"))});
     if (!take.destination) continue;
+    std::size_t known_keys = member(route, "source") ? 2 : 1;
     for (const Level& level : plant_.destinations[*take.destination].levels) {
-      take.flows.push_back(asked_flow(plant_, route, level));
+      take.flows.push_back(salvo.undoes ? kLeftAlone : asked_flow(plant_, route, level));
+      known_keys += member(route, level.name) ? 1 : 0;
     }
+    take.stray_level = route.get_object().size() > known_keys;
   }
   for (Take& take : salvo.takes) {
     if (take.destination) timelines_[*take.destination].push_back(&take);
@@ -182,18 +257,21 @@ void Ledger::add_takes(Salvo& salvo, const json::value& request) {
 }
 
 void Ledger::record_question(Salvo& salvo, const Exchange& exchange, const json::value& reply) {
-  if (salvo.takes.empty()) return salvo.early.push_back(exchange);
+  if (!salvo.posted) return salvo.early.push_back(exchange);
   const std::string_view outcome = text(field(reply, "outcome"));
   if (exchange.method == "GET") salvo.sought = std::max(salvo.sought, exchange.due);
   if (exchange.method == "DELETE") {
     salvo.cancel_sent = std::min(salvo.cancel_sent.value_or(exchange.due), exchange.due);
     salvo.settled = false;
+    if (exchange.status == 200 || exchange.status == 409)
+      salvo.cancel_decided = std::min(salvo.cancel_decided.value_or(exchange.answered), exchange.answered);
     if (outcome != "accepted" && exchange.status / 100 != 4 && outcome != "rejected")
       salvo.cancel_unanswered = exchange.answered;
   } else if (exchange.status == 404) {
     salvo.forgotten = std::max(salvo.forgotten, exchange.due);
   } else if (exchange.status == 200) {
     salvo.found = std::max(salvo.found, exchange.due);
+    if (!items(field(reply, "routes")).empty() && !salvo.id_disputed) keep_refusals(salvo, exchange, reply);
     salvo.contradicted |= outcome == "rejected" && salvo.acknowledged < exchange.due;
     for (Take& take : salvo.takes) {
       if (outcome == "rejected" && take.state == Take::State::unknown) take.state = Take::State::rejected;
@@ -205,7 +283,9 @@ void Ledger::record_question(Salvo& salvo, const Exchange& exchange, const json:
 void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& reply) {
   const auto frame = number(field(reply, "frame"));
   const auto routes = items(field(reply, "routes"));
+  if (salvo.undoes && member(reply, "subject")) salvo.undoes = text(field(reply, "subject"));
   if (text(field(reply, "outcome")) != "accepted") return;
+  if (salvo.undoes && salvo.takes.empty()) add_takes(salvo, field(reply, "routes"));
   salvo.acknowledged = std::min(salvo.acknowledged, exchange.answered);
   // Of an old salvo the registry keeps no routes, so there is nothing more to ask.
   const bool aged = routes.empty() && !must_remember(salvo.due, exchange.answered);
@@ -232,6 +312,8 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     salvo.misnamed |= named < planned || (named != planned && field(routes[i], "renamed") != true);
     name_frame(take, planned);
     name_frame(take, named);
+    if (state >= Take::State::failed) take.withdrawn_on = std::min(take.withdrawn_on.value_or(named), named);
+    if (state == Take::State::failed) take.failed_by = std::min(take.failed_by, exchange.answered);
   }
 }
 
@@ -250,7 +332,7 @@ void Ledger::record_status(const Exchange& exchange, const json::value& reply, b
                : status == "failed"   ? Word::failed
                : status == "stale"    ? Word::stale
                                       : Word::other;
-    if (row.word != Word::live || !destinations) continue;
+    if (row.word > Word::failed || !destinations) continue;
 
     const std::string_view protection = text(field(item, "protection"));
     row.protection = protection == "both"     ? Protection::both

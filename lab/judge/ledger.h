@@ -8,6 +8,7 @@
 
 #include "base/media/mark.h"
 #include "lab/judge/evidence.h"
+#include "lab/judge/holds.h"
 
 namespace fabric::lab {
 
@@ -30,6 +31,9 @@ struct Take {
   bool at_start = false;              // that was as its node started again, which shows nothing of its frame
   bool replaced = false;              // an answer said that a later take cut first, which excuses nothing
   bool stopped = false;               // an answer said that it was cancelled, with no doubt
+  bool stray_level = false;           // the request names one that the destination lacks
+  std::optional<std::int64_t> withdrawn_on;  // its frame, when an answer first showed it cancelled or failed
+  TrueTime failed_by = TrueTime::max();
 
   bool renamed() const { return named.size() > 1; }
   bool rejected() const;  // by itself, or with its whole salvo
@@ -41,16 +45,28 @@ struct Take {
 
 struct Salvo {
   std::string id;
+  bool posted = false;
   std::size_t body_hash = 0;
+  bool forced = false;
+  bool overrides = false;
+  bool requires_all = false;
+  bool id_disputed = false;  // it was also sent with other contents
+
+  // Of an undo: the id of the salvo that it undoes, once known. Its routes come from its answer, and their
+  // flows from the outputs.
+  std::optional<std::string> undoes;
+
   TrueTime due = TrueTime::max();           // of the first attempt
   TrueTime acknowledged = TrueTime::max();  // when a client first learned that it was accepted
   TrueTime forgotten = TrueTime::min();     // when the last lookup that found nothing was sent
   TrueTime found = TrueTime::min();         // and the last that found it
   TrueTime sought = TrueTime::min();        // and the last of all, answered or not
   std::optional<TrueTime> cancel_sent;
-  std::optional<TrueTime> cancel_unanswered;
+  std::optional<TrueTime> cancel_decided;  // the first answer that granted one, or said that it was too late
+  std::optional<TrueTime> cancel_unanswered;  // or the last lock of one of its destinations
   std::optional<std::int64_t> asked_frame;
   bool all_attempts_rejected = true;
+  bool refusals_kept = false;
   bool contradicted = false;  // two replies disagree on whether a route was accepted
   bool misnamed = false;      // a route's frame is not the salvo's, or the salvo's not the one asked for
   std::vector<Take> takes;
@@ -65,6 +81,30 @@ struct Salvo {
   // Lookups were tried and none from then on was answered, so it may have been given a frame that is not
   // known.
   bool out_of_sight(TrueTime from) const { return sought != TrueTime::min() && found < from; }
+};
+
+// Of one route, or of a whole request.
+struct Refused {
+  const Salvo* salvo = nullptr;
+  std::optional<std::size_t> route;
+  std::optional<DestinationId> destination;
+  ProcessId via = 0;
+  Window window;  // in which it was decided
+  int status = 0;
+  std::string reason;
+};
+
+// What the history says that one route did.
+struct AsRun {
+  struct Level {
+    FlowId from = kLeftAlone;  // where it is not given
+    FlowId to = kLeftAlone;
+    std::optional<std::int64_t> frame;
+  };
+
+  const Take* take = nullptr;
+  bool cut = false;
+  std::vector<Level> levels;
 };
 
 // One answer to a request for the list of destinations or of nodes.
@@ -86,7 +126,8 @@ struct StatusAnswer {
 class Ledger {
  public:
   explicit Ledger(const Plant& plant)
-      : plant_(plant),
+      : holds(plant),
+        plant_(plant),
         timelines_(plant.destinations.size()),
         put_backs_(plant.destinations.size()),
         last_wanted_(plant.destinations.size()) {}
@@ -96,10 +137,17 @@ class Ledger {
   std::deque<Salvo> salvos;
   std::vector<StatusAnswer> destination_answers;
   std::vector<StatusAnswer> process_answers;
+  std::vector<Refused> refusals;
+  std::vector<AsRun> as_run;
+  Holds holds;
+  std::vector<Window> changes;             // when each request that was no read was under way
+  std::vector<TrueTime> acknowledgements;  // of failed takes, by an operator: when each was sent
+  bool replanted = false;                  // a change to the plant was asked for
 
+  const Salvo* find(const std::string& id) const { return by_id_.contains(id) ? by_id_.at(id) : nullptr; }
   std::span<Take* const> takes_for(DestinationId destination) const { return timelines_[destination]; }
 
-  // Of a row that says `live`.
+  // Of a row that says `live`, `degraded` or `failed`.
   std::span<const FlowId> wanted(const StatusAnswer::Row& row, std::size_t levels) const {
     return {wanted_.data() + row.wanted, levels};
   }
@@ -120,7 +168,10 @@ class Ledger {
   Salvo& salvo_named(const std::string& id);
   void record_attempt(const Exchange& exchange, const boost::json::value& reply);
   void record_question(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
-  void add_takes(Salvo& salvo, const boost::json::value& request);
+  void record_other_change(const Exchange& exchange, const boost::json::value& reply);
+  void record_as_run(const boost::json::value& reply);
+  void keep_refusals(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
+  void add_takes(Salvo& salvo, const boost::json::value& routes);
   void apply(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
   void record_status(const Exchange& exchange, const boost::json::value& reply, bool destinations);
   std::uint32_t keep_wanted(DestinationId destination, const boost::json::value& wanted);
@@ -134,6 +185,8 @@ class Ledger {
   std::set<std::string, std::less<>> unread_put_backs_;
   bool put_backs_listed_ = false;
 };
+
+bool is_refusal(const Exchange& exchange, const boost::json::value& reply);
 
 // Null if the text is not JSON.
 boost::json::value parse_or_null(std::string_view text);

@@ -1,7 +1,6 @@
 #include "lab/judge/misses.h"
 
 #include <algorithm>
-#include <set>
 
 namespace fabric::lab {
 namespace {
@@ -9,21 +8,6 @@ namespace {
 constexpr Nanos kMending = 1s;     // to connect again, elect a leader, find a path or catch up
 constexpr Nanos kAfterJump = 2s;   // for a clock to see its step, and undo it
 constexpr Nanos kRestarting = 3s;  // for a process, whose clock must also lock
-
-// The round trip from one process to each, through routers alone.
-std::vector<Nanos> round_trips(const Plant& plant, ProcessId from, const std::function<Nanos(LinkId)>& cost) {
-  std::vector<Nanos> best(plant.processes.size(), 1h);
-  best[from] = 0ns;
-  for (std::set<std::pair<Nanos, ProcessId>> frontier{{0ns, from}}; !frontier.empty();) {
-    const ProcessId at = frontier.extract(frontier.begin()).value().second;
-    if (at != from && plant.processes[at].role != Role::router) continue;
-    for (const Port& port : plant.processes[at].ports) {
-      if (best[at] + cost(port.link) < best[port.peer])
-        frontier.emplace(best[port.peer] = best[at] + cost(port.link), port.peer);
-    }
-  }
-  return best;
-}
 
 class Miss {
  public:
@@ -105,20 +89,16 @@ class Miss {
   // says.
   bool way_is_spoiled(ProcessId a, ProcessId b) const {
     constexpr Nanos kAsShort = 10us;  // the two directions may differ, and choose differently
-    const auto cost = [&](LinkId id) {
-      const Link& link = plant_.links[id];
-      return link.a_to_b.steady_delay() + link.b_to_a.steady_delay() +
-             (link.a_to_b.jitter + link.b_to_a.jitter) / 2;
-    };
-    const std::vector<Nanos> from_a = round_trips(plant_, a, cost);
-    const std::vector<Nanos> from_b = round_trips(plant_, b, cost);
+    const std::vector<Nanos> from_a = round_trips(plant_, a);
+    const std::vector<Nanos> from_b = round_trips(plant_, b);
     const auto carries = [&](ProcessId id, ProcessId end) {
       return id == end || plant_.processes[id].role == Role::router;
     };
     for (ProcessId at = 0; at < plant_.processes.size(); ++at) {
       for (const Port& port : plant_.processes[at].ports) {
         if (carries(at, a) && carries(port.peer, b) &&
-            from_a[at] + cost(port.link) + from_b[port.peer] <= from_a[b] + kAsShort && is_spoiled(port.link))
+            from_a[at] + round_trip(plant_.links[port.link]) + from_b[port.peer] <= from_a[b] + kAsShort &&
+            is_spoiled(port.link))
           return true;
       }
     }

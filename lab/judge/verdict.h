@@ -1,6 +1,7 @@
 // What the judge found.
 #pragma once
 
+#include <boost/json/array.hpp>
 #include <boost/json/object.hpp>
 #include <map>
 #include <string>
@@ -55,6 +56,8 @@ struct Verdict {
   std::map<std::string, TakeSamples> take_ms;
   std::uint64_t superseded_takes = 0;  // every route was overtaken by a later take on the same frame
   std::uint64_t split_salvos = 0;      // excused by faults or not
+
+  std::map<std::string, boost::json::array> undo_routes;  // by id: as a salvo would have asked for them
 
   std::uint64_t host_stalls = 0;
   Nanos host_stalled{0};              // in all

@@ -3,18 +3,11 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <utility>
-#include <vector>
 
-#include "host/faults/dice.h"
+#include "lab/search/themes.h"
 
 namespace fabric::lab {
 namespace {
-
-using Words = std::vector<std::string_view>;
-
-constexpr Nanos kBusy = 3s;     // salvos and faults start within this
-constexpr Nanos kLongest = 3s;  // and all but a rare few faults end within this
 
 constexpr std::string_view kPlant = R"(house_rate = "{rate}"
 tick = "4ms"
@@ -25,12 +18,14 @@ defaults.source = {{ video = "small", audio = "mono", data = true }}
 defaults.destination = {{ video = "small", audio = "mono", data = true, link_offset = "{offset}ms" }}
 defaults.process.clock = {{ max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }}
 defaults.link = {{ max_asymmetry = "1us", asymmetry = "random" }}
-registry = [{{ name = "reg1", site = "venue" }}, {{ name = "reg{{2..3}}", site = "room" }}]
+registry = [{{ name = "reg1", site = "{first_site}" }}, {{ name = "reg{{2..3}}", site = "room" }}]
 router = [{{ name = "{{red,blue}}1", site = "venue" }}, {{ name = "{{red,blue}}2", site = "room" }}]
 node = [{{ name = "in{{1..2}}", site = "venue" }}, {{ name = "out{{1..2}}", site = "room" }}]
 link = [
-  {{ a = "red1", b = "{{in1,in2,reg1}}", plane = "red" }},
-  {{ a = "blue1", b = "{{in1,in2,reg1}}", plane = "blue" }},
+  {{ a = "red1", b = "{{in1,in2}}", plane = "red" }},
+  {{ a = "red{first_end}", b = "reg1", plane = "red" }},
+  {{ a = "blue1", b = "{{in1,in2}}", plane = "blue" }},
+  {{ a = "blue{first_end}", b = "reg1", plane = "blue" }},
   {{ a = "red1", b = "red2", plane = "red", delay = "{red}us", jitter = "{jitter}us" }},
   {{ a = "blue1", b = "blue2", plane = "blue", delay = "{blue}us", jitter = "{jitter}us" }},
   {{ a = "red2", b = "{{out1,reg2}}", plane = "red" }},
@@ -42,13 +37,14 @@ source = [{{ name = "cam{{1..3}}", node = "in{{1..2}}" }}, {{ name = "cam4", nod
 destination = [{{ name = "mon{{1..4}}", node = "out{{1..2}}", route = "cam{{1,4}}" }}]
 )";
 
-constexpr std::string_view kDrill = R"(plant = "plants/{}.toml"
+constexpr std::string_view kDrill = R"(# Theme: {}
+plant = "plants/{}.toml"
 seed = {}
 warm_up_ms = 200
 poll_ms = 200
 seconds = {}
 settle_s = 3
-linearizable = true
+linearizable = {}
 event = [
 {}]
 )";
@@ -64,105 +60,51 @@ const Words kWaysOut = {R"(target = "in1", peer = "role:router")", R"(target = "
                         R"(target = "site:venue", peer = "site:room")",
                         R"(target = "site:room", peer = "site:venue")"};
 
-class Author {
+class Author : Pen {
  public:
-  explicit Author(std::uint64_t seed) : seed_(seed), dice_(seed, 3) {}
+  explicit Author(std::uint64_t seed) : Pen(seed), seed_(seed), theme_(theme_of(seed)) {}
 
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
     const std::string plant = write_plant();
-    for (int count = roll(4, 14); count > 0; --count) add_salvo();
-    if (dice_.chance(0.2)) {
-      add_lone_failure();
-    } else {
-      for (int count = roll(1, 4); count > 0; --count) add_fault();
-      if (dice_.chance(0.25)) add_bad_disk();
-      if (dice_.chance(0.25)) {
-        add_clock_fault();
-      } else if (dice_.chance(0.2)) {
-        dice_.chance(0.7) ? add_any_step() : add_queue();
-      }
+    if (!theme_.alone) {
+      for (int count = roll(4, theme_.write != nullptr ? 8 : 14); count > 0; --count) add_salvo();
     }
-    return {name, plant, fmt::format(kDrill, name, seed_, (kBusy + longest_) / 1ms / 1000.0, events_)};
+    if (theme_.write != nullptr) theme_.write(*this);
+    if (theme_.write == nullptr || (!theme_.alone && dice.chance(0.5))) add_faults();
+    return {name, plant,
+            fmt::format(kDrill, theme_.name, name, seed_, (kBusy + longest) / 1ms / 1000.0, !theme_.alone,
+                        events)};
   }
 
  private:
-  int roll(int low, int high) { return low + static_cast<int>(dice_.below(high - low + 1)); }
-  std::string_view one_of(const Words& words) { return dice_.pick(words); }
-  std::string any_time() { return fmt::format("at_us = {}", dice_.between(0ns, kBusy - 500ms) / 1us); }
-
-  // Give each call one draw at most: the order in which arguments are evaluated is not defined.
-  template <class... Values>
-  void add(fmt::format_string<Values...> format, Values&&... values) {
-    line_ += (line_.empty() ? "" : ", ") + fmt::format(format, std::forward<Values>(values)...);
+  void add_faults() {
+    if (dice.chance(0.2)) {
+      add_lone_failure();
+    } else {
+      for (int count = roll(1, 4); count > 0; --count) add_fault();
+      if (dice.chance(0.25)) add_bad_disk();
+      if (dice.chance(0.25)) {
+        add_clock_fault();
+      } else if (dice.chance(0.2)) {
+        dice.chance(0.7) ? add_any_step() : add_queue();
+      }
+    }
   }
-  void begin(std::string_view kind, const std::string& when) { add("kind = \"{}\", {}", kind, when); }
-  void end() { events_ += fmt::format("  {{ {} }},\n", std::exchange(line_, "")); }
 
   std::string write_plant() {
     const auto rate = one_of({"25", "50", "29.97", "59.94"});
-    const int offset = roll(50, 80);
-    const int red = roll(200, 4000);
+    const int away_ms = theme_.farthest_ms > 0 ? roll(theme_.farthest_ms / 3, theme_.farthest_ms) : 0;
+    const bool replica_away = away_ms <= 100;  // past that, the registry is kept in one place
+    const int offset = away_ms + roll(50, 80);
+    const int red = 1000 * away_ms + roll(200, 4000);
     const int blue = red + roll(0, 3000);
     const int jitter = roll(0, 500);
     return fmt::format(kPlant, fmt::arg("rate", rate), fmt::arg("offset", offset), fmt::arg("red", red),
-                       fmt::arg("blue", blue), fmt::arg("jitter", jitter), fmt::arg("far", roll(0, 2000)));
+                       fmt::arg("first_site", replica_away ? "venue" : "room"),
+                       fmt::arg("first_end", replica_away ? 1 : 2), fmt::arg("blue", blue),
+                       fmt::arg("jitter", jitter), fmt::arg("far", roll(0, 2000)));
   }
-
-  // Half of all events fall in the few milliseconds in which some salvo is on its way.
-  std::string when() {
-    if (salvos_ == 0 || dice_.chance(0.5)) return any_time();
-    const int salvo = roll(1, salvos_);
-    const auto anchor = one_of({"after_sent", "after_sent", "after_ack"});
-    return fmt::format("{} = \"s{}\", at_us = {}", anchor, salvo,
-                       roll(0, dice_.chance(0.7) ? 12'000 : 100'000));
-  }
-
-  std::string during(int salvo, int within_us) {
-    return fmt::format("after_sent = \"s{}\", at_us = {}", salvo, roll(0, within_us));
-  }
-
-  std::string routes() {
-    std::vector<std::string> routes;
-    for (int mask = roll(1, 15), destination = 1; mask != 0; mask >>= 1, ++destination) {
-      if (mask % 2 == 0) continue;
-      const auto level = one_of({"source", "source", "source", "source", "video", "audio"});
-      routes.push_back(
-          fmt::format(R"({{ destination = "mon{}", {} = "cam{}" }})", destination, level, roll(1, 4)));
-    }
-    return fmt::format("routes = [{}]", fmt::join(routes, ", "));
-  }
-
-  void add_salvo() {
-    const bool scheduled = dice_.chance(0.35);
-    const int wait_ms = scheduled ? roll(30, 1500) : 30;
-    begin("salvo", when());
-    add("id = \"s{}\", {}", ++salvos_, routes());
-    if (scheduled) add("scheduled_in_ms = {}", wait_ms);
-    if (dice_.chance(0.1)) add("require = \"all\"");
-    if (dice_.chance(0.05)) add("force = true");
-    if (dice_.chance(0.2)) add("via = \"reg{}\"", roll(1, 3));
-    end();
-    if (dice_.chance(scheduled ? 0.5 : 0.1)) add_follow_up("cancel", wait_ms);
-    if (dice_.chance(0.25)) add_follow_up("resend", dice_.chance(0.5) ? 10 : 1500);
-  }
-
-  void add_follow_up(std::string_view kind, int within_ms) {
-    begin(kind, during(salvos_, within_ms * 1000));
-    add("id = \"s{}\"", salvos_);
-    end();
-  }
-
-  // Mostly short. A few outlast a lease.
-  void end_after_a_while(Nanos lingering = 0ns) {
-    Nanos duration = dice_.between(1ms, dice_.chance(0.4) ? 300ms : kLongest);
-    if (dice_.chance(0.01)) duration = 14s;
-    longest_ = std::max(longest_, duration + lingering);
-    add("duration_ms = {}", duration / 1ms);
-    end();
-  }
-
-  void aim_at(const Words& targets) { add("target = \"{}\"", one_of(targets)); }
 
   void add_fault() {
     const std::string time = when();
@@ -179,8 +121,8 @@ class Author {
       add_link_fault(time);
     } else if (choice <= 88) {
       begin(one_of({"control_delay", "control_replay"}), time);
-      aim_at(dice_.chance(0.5) ? kReplicas : kNodes);
-      const int late_ms = roll(1, dice_.chance(0.5) ? 50 : 4000);
+      aim_at(dice.chance(0.5) ? kReplicas : kNodes);
+      const int late_ms = roll(1, dice.chance(0.5) ? 50 : 4000);
       add("amount_ms = {}", late_ms);
       return end_after_a_while(late_ms * 1ms);
     } else if (choice <= 94) {
@@ -196,7 +138,7 @@ class Author {
 
   // With nothing else wrong, the judge excuses no split salvo.
   void add_lone_failure() {
-    const std::string time = during(salvos_, 8'000);
+    const std::string time = during(salvos, 8'000);
     begin(one_of({"kill", "kill", "power_loss", "pause", "partition"}), time);
     aim_at(kReplicas);
     end_after_a_while();
@@ -213,15 +155,15 @@ class Author {
     } else {
       aim_at(side);
     }
-    if (dice_.chance(0.4)) add("one_way = true");
-    if (dice_.chance(0.6)) add("control_only = true");
+    if (dice.chance(0.4)) add("one_way = true");
+    if (dice.chance(0.6)) add("control_only = true");
   }
 
   void add_link_fault(const std::string& time) {
     const int choice = roll(1, 6);
     begin(choice <= 2 ? "link_cut" : "link_impair", time);
     add("{}", one_of(kLinks));
-    if (dice_.chance(0.3)) add("one_way = true");
+    if (dice.chance(0.3)) add("one_way = true");
     if (choice == 3) add("loss = {}", roll(1, 30) / 100.0);
     if (choice == 4) add("reorder = {}", roll(1, 50) / 100.0);
     if (choice == 5) add("jitter_ms = {}", roll(1, 20));
@@ -234,7 +176,7 @@ class Author {
     add("target = \"reg{}\"", replica);
     end();
     const int at_ms = roll(1000, 2500);
-    const bool alone = dice_.chance(0.5);
+    const bool alone = dice.chance(0.5);
     begin("kill", alone ? when() : fmt::format("at_ms = {}", at_ms));
     add(R"(target = "reg{}", disk = "{}")", replica, one_of({"old", "old", "empty", "corrupt"}));
     if (alone) return end_after_a_while();
@@ -252,25 +194,25 @@ class Author {
 
   void add_clock_fault() {
     const int choice = roll(1, 4);
-    const int sign = dice_.chance(0.5) ? 1 : -1;
+    const int sign = dice.chance(0.5) ? 1 : -1;
     begin(choice <= 2 ? "clock_step" : choice == 3 ? "clock_rank" : "link_impair", any_time());
     if (choice == 4) {
       add("{}, one_way = true", one_of(kLinks));
       add("delay_us = {}", roll(1, 300));
       return end_after_a_while();
     }
-    aim_at(dice_.chance(0.5) ? kRouters : kNodes);
+    aim_at(dice.chance(0.5) ? kRouters : kNodes);
     if (choice <= 2) add("amount_us = {}", sign * roll(1, choice == 1 ? 50 : 2000));
-    if (choice == 3) add("priority = 0, insist = {}", dice_.chance(0.5));
+    if (choice == 3) add("priority = 0, insist = {}", dice.chance(0.5));
     end();
   }
 
   // From a microsecond to ten seconds, evenly by order of magnitude.
   void add_any_step() {
     begin("clock_step", any_time());
-    aim_at(dice_.chance(0.25) ? kRouters : kNodes);
-    const double size_us = std::pow(10, 7 * dice_.fraction());
-    add("amount_us = {}", std::llround(dice_.chance(0.5) ? size_us : -size_us));
+    aim_at(dice.chance(0.25) ? kRouters : kNodes);
+    const double size_us = std::pow(10, 7 * dice.fraction());
+    add("amount_us = {}", std::llround(dice.chance(0.5) ? size_us : -size_us));
     end();
   }
 
@@ -279,16 +221,12 @@ class Author {
     begin("link_impair", any_time());
     add("{}, one_way = true", one_of(kWaysOut));
     add("delay_ms = {}", roll(1, 80));
-    if (dice_.chance(0.5)) add("loss = {}", roll(1, 30) / 100.0);
+    if (dice.chance(0.5)) add("loss = {}", roll(1, 30) / 100.0);
     end_after_a_while();
   }
 
   std::uint64_t seed_;
-  Dice dice_;
-  int salvos_ = 0;
-  Nanos longest_ = 1500ms;
-  std::string line_;
-  std::string events_;
+  const Theme& theme_;
 };
 
 }  // namespace

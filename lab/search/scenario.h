@@ -12,7 +12,7 @@ struct Scenario {
   std::string drill;
 };
 
-// The faults stay within what the promises assume: one clock fault and one bad disk at most.
+// Half of all seeds are a plain mix of salvos and faults. The rest have one of the themes of themes.cpp.
 Scenario make_scenario(std::uint64_t seed);
 
 }  // namespace fabric::lab

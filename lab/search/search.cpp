@@ -11,6 +11,7 @@
 #include "lab/drill/run.h"
 #include "lab/harness/files.h"
 #include "lab/search/scenario.h"
+#include "lab/search/themes.h"
 #include "plant/load.h"
 
 namespace fabric::lab {
@@ -25,7 +26,8 @@ bool passes(std::uint64_t seed) {
     const Plant plant = parse_plant(scenario.plant, scenario.name, seed);
     const auto report = run_drill(plant, parse_drill(scenario.drill, scenario.name));
     const auto& violations = report.at("violations").as_array();
-    if (!violations.empty()) fmt::print("seed {}: {}\n", seed, describe_violation(violations.front()));
+    if (!violations.empty())
+      fmt::print("seed {}: {} ({})\n", seed, describe_violation(violations.front()), theme_of(seed).name);
     return violations.empty();
   } catch (const std::exception& error) {
     fmt::print("seed {}: {}\n", seed, error.what());
@@ -57,11 +59,14 @@ void keep(std::uint64_t seed, const std::filesystem::path& folder) {
 std::uint64_t search(const SearchOptions& options) {
   const auto began = std::chrono::steady_clock::now();
   std::map<pid_t, std::uint64_t> running;
+  std::uint64_t next = options.first;
   std::uint64_t started = 0;
   std::uint64_t failed = 0;
   while (true) {
     while (started < options.seeds && failed < options.stop_after && running.size() < options.jobs) {
-      running[start_seed(options.first + started)] = options.first + started;
+      const std::uint64_t seed = next++;
+      if (!options.themes.empty() && std::ranges::count(options.themes, theme_of(seed).name) == 0) continue;
+      running[start_seed(seed)] = seed;
       if (++started % kProgressEvery == 0) fmt::print("{} seeds so far\n", started);
     }
     if (running.empty()) break;

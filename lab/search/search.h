@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <thread>
+#include <vector>
 
 namespace fabric::lab {
 
@@ -13,6 +14,7 @@ struct SearchOptions {
   unsigned jobs = std::max(std::thread::hardware_concurrency(), 1U);
   std::uint64_t stop_after = 20;
   std::filesystem::path keep;
+  std::vector<std::string> themes;  // if any, seeds with another are passed over
 };
 
 // Prints each failure, and returns how many seeds failed.

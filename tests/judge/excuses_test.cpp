@@ -91,12 +91,12 @@ TEST(Excuses, ARequestExplainsNoCutThatWasOutputBeforeIt) {
   }
 }
 
-TEST(Excuses, AStepThatIsNeverTakenBackExcusesNothingAfterTenSeconds) {
+TEST(Excuses, AStepThatIsNeverTakenBackExcusesNothingAfterThreeSeconds) {
   for (const char* node : {"in1", "out"}) {
-    for (const std::int64_t frame : {490, 520}) {
+    for (const std::int64_t frame : {150, 170}) {
       Stage stage;
       step_clock(stage, node, 2ms);
-      EXPECT_EQ(spoil(stage, frame, frame + 1, lose).empty(), frame == 490) << node;
+      EXPECT_EQ(spoil(stage, frame, frame + 1, lose).empty(), frame == 150) << node;
     }
   }
 }
@@ -312,6 +312,43 @@ TEST(Excuses, AListThatComesAfterTheWatchIsStillReadAndHidesNoEarlierOne) {
   stage.status(290, "pending", "cam1");
   stage.status(400, "", "cam1");
   EXPECT_THAT(kinds(stage.finish()), ElementsAre("not_live", "unlisted"));
+}
+
+// mon3 takes its picture from in1 and its sound from in2.
+TEST(Excuses, ADelayExcusesAClockMuteOnlyOnALinkThatTheProofRestsOnAndOnlyForAWhile) {
+  const auto excused = [](const std::string& process, std::int64_t frame) {
+    Stage stage;
+    const LinkId link = stage.plant().processes[stage.plant().process_ids.at(process)].ports[0].link;
+    stage.judge().note({.kind = Kind::delay,
+                        .from = stage.due(5),
+                        .until = stage.due(20),
+                        .links = {link},
+                        .amount = 100us});
+    stage.play(frame + 10, on("mon3", frame, frame + 1, mute_for_clock));
+    return kinds(stage.finish()).empty();
+  };
+  EXPECT_TRUE(excused("in2", 10));
+  EXPECT_TRUE(excused("in2", 160));
+  EXPECT_FALSE(excused("in2", 180));
+  EXPECT_FALSE(excused("red2", 10));
+}
+
+TEST(Excuses, AStepExcusesNoClockMuteOnRoutesThatDoNotUseThatClock) {
+  for (const std::string process : {"in2", "red1", "red2"}) {
+    Stage stage;
+    step_clock(stage, process, 30us);
+    stage.play(30, on("mon3", 10, 20, mute_for_clock));
+    EXPECT_EQ(kinds(stage.finish()).empty(), process != "red2") << process;
+  }
+}
+
+TEST(Excuses, AnotherNodesOutageDoesNotProlongARestart) {
+  for (const std::string other : {"reg1", "in2"}) {
+    Stage stage;
+    stage.fault(Kind::down, {"out"}, 5, 15);
+    stage.fault(Kind::down, {other}, 10, 400);
+    EXPECT_EQ(spoil(stage, 300, 310, lose).empty(), other == "reg1");
+  }
 }
 
 }  // namespace

@@ -169,7 +169,7 @@ TEST(Frames, ARestartedNodeMayWaitForAFullDiskButNotForASlowOne) {
     const ProcessId third = stage.plant().process_ids.at("reg3");
     stage.judge().note({Kind::disk, stage.due(4), stage.due(600), {third}, {}, {}, slowed_by});
     stage.play(620, on("mon1", 5, 600, lose));
-    EXPECT_EQ(stage.finish().violation_counts["lost_frames"], slowed_by > 0ns ? 1U : 0U);
+    EXPECT_EQ(stage.finish().violation_counts["lost_frames"], slowed_by > 0ns ? 2U : 0U);
   }
 }
 

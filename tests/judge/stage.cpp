@@ -142,6 +142,7 @@ std::string Stage::reply(const std::string& id, std::string_view outcome, std::i
                     {"frame", origin_.value + route.renamed_to.value_or(frame)},
                     {"renamed", route.renamed_to.has_value()},
                     {"replaced", route.replaced},
+                    {"reason", route.reason},
                     {"unconfirmed", !cancels_are_sure}});
   }
   const FrameNumber house = frame_at(frame_due(origin_ + frame, plant_.house_rate, 40ms), plant_.house_rate);
@@ -161,6 +162,12 @@ void Stage::ask(const std::string& method, const std::string& id, std::int64_t s
                 std::int64_t frame, const std::vector<RouteAnswer>& routes) {
   record(method, "/api/v1/salvos/" + id, "", sent, outcome == "not_found" ? 404 : 200,
          reply(id, outcome, frame, routes));
+}
+
+void Stage::change_lock(const std::string& path, const std::string& destination, std::int64_t sent) {
+  record("POST", "/api/v1/" + path,
+         fmt::format(R"({{"id": "{}", "destinations": ["{}"]}})", sent, destination), sent, 201,
+         R"({"outcome": "accepted"})");
 }
 
 void Stage::put_back(std::optional<std::int64_t> frame) {

@@ -46,6 +46,7 @@ struct RouteAnswer {
   std::optional<std::int64_t> renamed_to;
   bool replaced = false;
   std::string level = "source";  // the request's key
+  std::string reason;
 };
 
 // Sources cam1 to cam3, and "split" with its audio on a second clock. Destinations mon1 and mon2 start on
@@ -79,15 +80,19 @@ class Stage {
   void fault(FaultNote::Kind kind, const std::vector<std::string>& processes, std::int64_t from,
              std::int64_t until);
 
+  // Any other request, timed as a salvo is, and a salvo's reply for it.
+  void record(std::string method, std::string target, std::string body, std::int64_t sent, int status,
+              std::string reply);
+  std::string reply(const std::string& id, std::string_view outcome, std::int64_t frame,
+                    const std::vector<RouteAnswer>& routes) const;
+  void change_lock(const std::string& path, const std::string& destination, std::int64_t sent);
+  std::int64_t absolute(std::int64_t frame) const { return origin_.value + frame; }
+
   Verdict finish();
 
  private:
   void write(std::size_t destination, const Shot& shot);
   SlotLevel fill(const Shot& shot, std::size_t level, std::uint32_t offset, MutableBytes slot);
-  void record(std::string method, std::string target, std::string body, std::int64_t sent, int status,
-              std::string reply);
-  std::string reply(const std::string& id, std::string_view outcome, std::int64_t frame,
-                    const std::vector<RouteAnswer>& routes) const;
 
   Plant plant_;
   Judge judge_;

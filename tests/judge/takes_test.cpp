@@ -70,7 +70,8 @@ TEST(Takes, ALateFirstFrameLengthensTheTakeAndABlackOneFailsIt) {
 
 TEST(Takes, ARejectedTakeFailsAndShowsInThePercentiles) {
   Stage stage;
-  stage.post("a", 10, "rejected", 0, {{"mon1", "cam2", "rejected"}});
+  stage.post("a", 10, "rejected", 0,
+             {{.destination = "mon1", .source = "cam9", .state = "rejected", .reason = "unknown source"}});
   stage.post("b", 10, "accepted", 10, {{"mon2", "cam2"}});
   const Verdict verdict = play(stage, {{10, "mon2", "cam2"}});
   EXPECT_THAT(kinds(verdict), IsEmpty());
@@ -142,7 +143,7 @@ TEST(Takes, ARejectedSalvoForTheOldSourceHidesNoLostChange) {
   stage.play(130);
   stage.ask("GET", "b", 125, "accepted", 10, kOne);
   EXPECT_THAT(stage.judge().lookups(stage.due(130)), ElementsAre("b"));
-  EXPECT_THAT(kinds(play(stage, {})), ElementsAre("lost_change"));
+  EXPECT_THAT(kinds(play(stage, {})), ElementsAre("lost_change", "unfounded_refusal"));
 }
 
 TEST(Takes, ATakeThatIsReplacedTooLateIsLostAndTheVerdictSaysHow) {

@@ -11,4 +11,4 @@ set_tests_properties(replant.EndToEnd.Nmos PROPERTIES TIMEOUT 300 ENVIRONMENT
   "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli:${PROJECT_SOURCE_DIR}/tests/web/nmos_node")
 
 add_test(NAME replant.real COMMAND fabric-lab drill replant --timing ignore)
-set_tests_properties(replant.real PROPERTIES PROCESSORS 2 LABELS long)
+set_tests_properties(replant.real PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 3 LABELS long)

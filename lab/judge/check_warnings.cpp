@@ -1,0 +1,107 @@
+// Finds status answers that show green where an operator should have been warned.
+#include <fmt/format.h>
+
+#include "lab/judge/stays.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr int kLosingSeconds = 4;
+constexpr double kUnbearableLoss = 0.2;
+constexpr Nanos kLossShownWithin = 3s;
+
+// Whether it began to lose frames anew in each of the last seconds.
+bool keeps_losing(const Tape& tape, TrueTime now) {
+  const TrueTime from = now - kLosingSeconds * 1s;
+  unsigned seconds = 0;
+  bool was_clean = false;
+  for (const Run& run : tape.from(from)) {
+    if (run.due >= now) break;
+    const bool lost = run.flaw == Flaw::marked || run.flaw == Flaw::skipped;
+    if (lost && was_clean && run.due >= from) seconds |= 1U << (run.due - from) / 1s;
+    was_clean = run.flaw == Flaw::none;
+  }
+  return seconds == (1U << kLosingSeconds) - 1;
+}
+
+// One that a client had seen fail, with no other take or acknowledgement since that may have cleared that.
+const Take* failed_last(const Hearing& hearing, DestinationId id, std::span<const Take* const> failures,
+                        const StatusAnswer& answer) {
+  for (const Take* failed : failures) {
+    const TrueTime sent = failed->salvo->due;
+    const auto acknowledges = [&](TrueTime time) { return time > sent - 3s && time < answer.answered; };
+    const auto follows = [&](const Take* other) {
+      const bool over = other->fired && hearing.tapes[id].due(*other->fired) < sent;
+      return other != failed && !other->rejected() && !over && other->salvo->due < answer.answered;
+    };
+    if (failed->failed_by < answer.asked &&
+        std::ranges::none_of(hearing.ledger.acknowledgements, acknowledges) &&
+        std::ranges::none_of(hearing.ledger.takes_for(id), follows))
+      return failed;
+  }
+  return nullptr;
+}
+
+// Whether the only way that a plane has for the flow loses too much of it.
+bool has_lossy_plane(const Hearing& hearing, const FaultNote& loss, ProcessId node, FlowId flow,
+                     Window window) {
+  for (const Plane plane : kPlanes) {
+    for (const Port& port : hearing.faults.paths(window, most_links(window)).path(node, flow, plane)) {
+      if (std::ranges::count(loss.links, port.link) == 0) continue;
+      if (loss.one_way && std::ranges::count(loss.senders, port.peer) == 0) continue;
+      Paths without(hearing.plant);
+      without.set_link_up(port.link, false);
+      if (!without.upstream(node, flow, plane)) return true;
+    }
+  }
+  return false;
+}
+
+void check_protection(Hearing& hearing, const StatusAnswer& answer, DestinationId id) {
+  const Destination& destination = hearing.plant.destinations[id];
+  const Window window{answer.asked - kLossShownWithin, answer.answered};
+  for (const FaultNote& fault : hearing.faults.all()) {
+    if (fault.loss < kUnbearableLoss || !covers(fault, window)) continue;
+    const auto runs = hearing.tapes[id].from(window.from);
+    if (runs.empty() || hearing.tapes[id].from(window.until).empty() ||
+        runs.front().route != hearing.tapes[id].from(window.until).front().route)
+      return;  // the flows of a new route have had no time to show their loss
+    for (const FlowId flow : hearing.tapes[id].route(runs.front())) {
+      if (flow >= hearing.plant.flows.size() ||
+          !has_lossy_plane(hearing, fault, destination.node, flow, window))
+        continue;
+      return hearing.accuse("P6", "false_protection", destination.name, answer.asked,
+                            fmt::format("it showed both planes, and one had lost {:.0f}% of {} for 3 s",
+                                        100 * fault.loss, hearing.describe(flow)));
+    }
+  }
+}
+
+}  // namespace
+
+void check_warnings(Hearing& hearing) {
+  for (DestinationId id = 0; id < hearing.tapes.size(); ++id) {
+    const Destination& destination = hearing.plant.destinations[id];
+    std::vector<const Take*> failures;
+    std::ranges::copy_if(hearing.ledger.takes_for(id), std::back_inserter(failures),
+                         [](const Take* take) { return take->state == Take::State::failed; });
+    for (const StatusAnswer& answer : hearing.ledger.destination_answers) {
+      if (answer.answered > hearing.finished) continue;
+      if (answer.rows[id].protection == Protection::both) check_protection(hearing, answer, id);
+      if (answer.rows[id].word != StatusAnswer::Word::live) continue;
+      // A report that was held up may be 2 s old, and need not tell of it yet.
+      if (keeps_losing(hearing.tapes[id], answer.asked) &&
+          !hearing.faults.may_hold_up(destination.node, {answer.asked - 2s, answer.answered})) {
+        hearing.accuse("P4", "live_while_losing", destination.name, answer.asked,
+                       "it was live, and had lost frames in each of the last 4 s");
+      }
+      if (const Take* failed = failed_last(hearing, id, failures, answer)) {
+        hearing.accuse(
+            "P4", "live_after_failure", destination.name, answer.asked,
+            fmt::format("it was live, and its last take, in salvo {}, had failed", failed->salvo->id));
+      }
+    }
+  }
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,67 @@
+// Works out from the outputs alone what each undo must cut to: what played just before its salvo cut.
+#include "lab/judge/hearing.h"
+
+namespace fabric::lab {
+namespace {
+
+// A withdrawn take that fired had no right to play, so an undo may pass over it.
+bool may_have_strayed(const Hearing& hearing, DestinationId id, std::size_t level, FlowId flow,
+                      std::int64_t frame) {
+  return std::ranges::any_of(hearing.ledger.takes_for(id), [&](const Take* take) {
+    return take->withdrawn() && take->flows[level] == flow && !take->named.empty() && take->planned <= frame;
+  });
+}
+
+FlowId played_before(const Hearing& hearing, const Take& undone, const Take& undo, std::size_t level) {
+  const Tape& tape = hearing.tapes[*undo.destination];
+  const Run* after = tape.known_from(undo.named.back());
+  const Route& first = hearing.plant.destinations[*undo.destination].first_route;
+  for (auto run = tape.runs().rbegin(); run != tape.runs().rend(); ++run) {
+    if (!run->route_known || run->frame >= undone.named.back()) continue;
+    const FlowId flow = tape.route(*run)[level];
+    const bool chosen = after != nullptr && tape.route(*after)[level] == flow;
+    if (chosen || !may_have_strayed(hearing, *undo.destination, level, flow, run->frame)) return flow;
+  }
+  return level < first.size() ? first[level] : kNoFlow;
+}
+
+// It sets the levels that its salvo changed, or all that it asked for if none changed.
+void resolve(const Hearing& hearing, const Take& undone, Take& undo) {
+  Route before = undone.flows;
+  for (std::size_t level = 0; level < before.size(); ++level) {
+    if (before[level] != kLeftAlone) before[level] = played_before(hearing, undone, undo, level);
+  }
+  for (std::size_t level = 0; level < before.size(); ++level) {
+    if (before[level] != undone.flows[level] || before == undone.flows) undo.flows[level] = before[level];
+  }
+}
+
+boost::json::object as_request(const Plant& plant, const Take& take) {
+  if (!take.destination) return {};
+  const Destination& destination = plant.destinations[*take.destination];
+  boost::json::object route{{"destination", destination.name}};
+  for (std::size_t level = 0; level < take.flows.size(); ++level) {
+    if (take.flows[level] < plant.flows.size())
+      route[destination.levels[level].name] = plant.source_of(take.flows[level]).name;
+  }
+  return route;
+}
+
+}  // namespace
+
+void resolve_undos(Hearing& hearing) {
+  for (Salvo& salvo : hearing.ledger.salvos) {
+    if (!salvo.undoes) continue;
+    const Salvo* subject = hearing.ledger.find(*salvo.undoes);
+    for (Take& undo : salvo.takes) {
+      for (std::size_t i = 0; subject != nullptr && i < subject->takes.size(); ++i) {
+        const Take& undone = subject->takes[i];
+        if (undone.destination == undo.destination && !undone.named.empty() && !undo.named.empty())
+          resolve(hearing, undone, undo);
+      }
+      hearing.verdict.undo_routes[salvo.id].push_back(as_request(hearing.plant, undo));
+    }
+  }
+}
+
+}  // namespace fabric::lab

@@ -1,0 +1,203 @@
+#include "lab/search/themes.h"
+
+namespace fabric::lab {
+namespace {
+
+std::string at_ms(int time) { return fmt::format("at_ms = {}", time); }
+
+void post(Pen& pen, const std::string& when, std::string_view path, const std::string& body) {
+  pen.begin("request", when);
+  pen.add(R"(method = "POST", path = "/api/v1/{}", body = {{ {} }})", path, body);
+  pen.end();
+}
+
+void add_lock(Pen& pen, const std::string& when, std::string_view id, int monitor) {
+  post(pen, when, "locks",
+       fmt::format(R"(id = "{}", destinations = ["mon{}"], reason = "on air")", id, monitor));
+}
+
+// Leaves the line open.
+void begin_take(Pen& pen, const std::string& when, int monitor) {
+  pen.begin("salvo", when);
+  pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", source = "cam{}" }}])", ++pen.salvos, monitor,
+          pen.roll(1, 4));
+}
+
+// Destinations are dealt to the nodes in equal runs.
+std::string node_of(int monitor) { return fmt::format("out{}", (monitor + 1) / 2); }
+
+void write_locks(Pen& pen) {
+  for (int count = pen.roll(1, 3); count > 0; --count) {
+    const int monitor = pen.roll(1, 4);
+    add_lock(pen, pen.when(), fmt::format("lock{}", count), monitor);
+    if (pen.dice.chance(0.5))
+      post(pen, pen.any_time(), "unlock",
+           fmt::format(R"(id = "unlock{}", destinations = ["mon{}"])", count, monitor));
+    if (pen.dice.chance(0.7)) continue;
+    begin_take(pen, pen.any_time(), monitor);
+    pen.add("override = true");
+    pen.end();
+  }
+}
+
+void write_undos(Pen& pen) {
+  for (int count = pen.roll(1, 4); count > 0; --count) {
+    const std::string named =
+        pen.dice.chance(0.4) ? fmt::format(R"(, salvo = "s{}")", pen.roll(1, pen.salvos)) : "";
+    post(pen, pen.dice.chance(0.5) ? pen.when() : at_ms(pen.roll(2000, 4000)), "undo",
+         fmt::format(R"(id = "undo{}"{})", count, named));
+  }
+}
+
+// A take is accepted just as its node is cut off, and is then cancelled, locked out, or replaced and undone.
+void write_cut_off(Pen& pen) {
+  const int monitor = pen.roll(1, 4);
+  const int from = pen.roll(0, 2000);
+  const int length = pen.roll(300, 5000);
+  pen.begin("partition", at_ms(from));
+  pen.add(R"(target = "{}", peer = "role:registry", control_only = true)", node_of(monitor));
+  if (pen.dice.chance(0.3)) pen.add("one_way = true");
+  pen.end_after(length * 1ms, 2s);
+  const int sent = std::max(0, from + pen.roll(-100, 500));
+  begin_take(pen, at_ms(sent), monitor);
+  if (pen.dice.chance(0.4)) pen.add("scheduled_in_ms = {}", pen.roll(100, 2000));
+  pen.end();
+  const std::string later = at_ms(sent + pen.roll(20, length));
+  if (const int choice = pen.roll(1, 5); choice <= 2) {
+    pen.begin("cancel", later);
+    pen.add("id = \"s{}\"", pen.salvos);
+    pen.end();
+  } else if (choice <= 4) {
+    add_lock(pen, later, "lock", monitor);
+  } else {
+    begin_take(pen, at_ms(sent + pen.roll(20, 400)), monitor);
+    pen.end();
+    post(pen, at_ms(from + length + 1000), "undo", R"(id = "undo")");
+  }
+}
+
+void write_dead_node(Pen& pen) {
+  const int monitor = pen.roll(1, 4);
+  const int killed = pen.roll(200, 1500);
+  for (int count = pen.roll(1, 3); count > 0; --count) {
+    begin_take(pen, at_ms(killed - pen.roll(0, 200)), monitor);
+    pen.add("scheduled_in_ms = {}", pen.roll(100, 1500));
+    pen.end();
+  }
+  pen.begin(pen.one_of({"kill", "kill", "pause"}), at_ms(killed));
+  pen.add("target = \"{}\"", node_of(monitor));
+  pen.end_after(pen.roll(100, 3000) * 1ms, 2s);
+  if (pen.dice.chance(0.5)) post(pen, at_ms(6000), "undo", R"(id = "undo")");
+  pen.longest = std::max<Nanos>(pen.longest, 3500ms);
+}
+
+// One absence that may fail a take, or so many short ones that its destinations keep losing frames.
+void write_absences(Pen& pen) {
+  const auto essence =
+      pen.one_of({"cam1/video", "cam1/audio", "cam2/audio", "cam3/data", "cam4/video", "cam4/audio"});
+  const auto lose = [&](const std::string& when, int length_ms) {
+    pen.begin("essence_loss", when);
+    pen.add("target = \"{}\"", essence);
+    pen.end_after(length_ms * 1ms);
+  };
+  if (pen.dice.chance(0.5)) {
+    const int from = pen.roll(0, 2500);
+    lose(at_ms(from), pen.roll(20, 2000));
+    pen.begin("salvo", at_ms(from + pen.roll(0, 60)));
+    pen.add(
+        R"(id = "s{}", routes = [{{ destination = "mon1", source = "{}" }}, {{ destination = "mon2", source = "cam2" }}])",
+        ++pen.salvos, essence.substr(0, 4));
+    return pen.end();
+  }
+  const int period = pen.roll(100, 900);
+  for (int at = 0; at < 6000; at += period) lose(at_ms(at), pen.roll(20, period / 3));
+  pen.longest = std::max<Nanos>(pen.longest, 4s);
+}
+
+void write_lossy_plane(Pen& pen) {
+  pen.begin("link_impair", at_ms(pen.roll(0, 1500)));
+  pen.add("{}", pen.one_of({R"(target = "red1", peer = "red2")", R"(target = "blue1", peer = "blue2")",
+                            R"(target = "in1", peer = "red1")", R"(target = "blue2", peer = "out1")"}));
+  if (pen.dice.chance(0.5)) pen.add("one_way = true");
+  pen.add("loss = {}", pen.roll(5, 70) / 100.0);
+  pen.end_after(pen.roll(3500, 6000) * 1ms);
+}
+
+// The registry comes back without takes that the nodes have played. It must acknowledge none that they
+// ignore.
+void write_old_disks(Pen& pen) {
+  const auto add_takes = [&](int from, int until) {
+    for (int count = pen.roll(1, 4); count > 0; --count) {
+      pen.begin("salvo", at_ms(pen.roll(from, until)));
+      pen.add("id = \"s{}\", {}", ++pen.salvos, pen.routes());
+      pen.end();
+    }
+  };
+  add_takes(0, 1000);
+  pen.begin("save_disk", at_ms(pen.roll(0, 1000)));
+  pen.aim_at({"role:registry"});
+  pen.end();
+  add_takes(1000, 1500);
+  pen.begin("kill", at_ms(2000));
+  pen.add(R"(target = "role:registry", disk = "old")");
+  pen.end_after(pen.roll(1, 1000) * 1ms, 2s);
+  add_takes(3000, 5000);
+  add_takes(3000, 5000);
+}
+
+std::string hostile_route(Pen& pen) {
+  const int monitor = pen.roll(1, 4);
+  const auto rest =
+      pen.one_of({R"(source = "cam9")", R"(audio7 = "cam1")", R"(video = "cam1:audio")", R"(source = "")",
+                  R"(audio = "cam2:")", R"(source = "cam2")", R"(data = "cam3")", R"(source = 7)"});
+  if (pen.dice.chance(0.1)) return fmt::format(R"({{ destination = "mon{}" }})", monitor);
+  if (pen.dice.chance(0.8)) return fmt::format(R"({{ destination = "mon{}", {} }})", monitor, rest);
+  return fmt::format(R"({{ destination = "\u009b{}", {} }})", std::string(pen.roll(0, 3000), 'x'), rest);
+}
+
+// Requests that no operator means: each must be refused for its real cause, and harm nothing.
+void write_hostile(Pen& pen) {
+  for (int count = pen.roll(2, 6); count > 0; --count) {
+    const std::string when = pen.when();
+    const std::string id =
+        pen.dice.chance(0.1) ? std::string(pen.roll(120, 140), 'a' + count) : fmt::format("h{}", count);
+    const auto extra = pen.one_of({"", "", "", R"(require = "all", )", "frame = 1, ", "frame = -1, ",
+                                   "frame = 9223372036854775807, ", "frame = 130000000000, ", "force = 1, "});
+    std::vector<std::string> routes(pen.roll(1, 4));
+    for (std::string& route : routes) route = hostile_route(pen);
+    // Refusals are longer than the routes that they refuse, so this many make an entry too large to log.
+    if (pen.dice.chance(0.03))
+      routes.resize(pen.roll(20'000, 60'000), R"({ destination = "mon1", source = "cam2" })");
+    post(pen, when, "salvos",
+         fmt::format(R"(id = "{}", {}routes = [{}])", id, extra, fmt::join(routes, ", ")));
+  }
+  post(pen, pen.when(), "undo", R"(id = "undo", salvo = "nobody's")");
+  add_lock(pen, pen.when(), "lock", 9);
+}
+
+void write_nothing(Pen& /*pen*/) {}
+
+constexpr Theme kThemes[] = {
+    {"plain"},
+    {"locks", write_locks},
+    {"undo", write_undos},
+    {"cut-off", write_cut_off},
+    {"dead-node", write_dead_node},
+    {"absences", write_absences},
+    {"lossy-plane", write_lossy_plane},
+    {.name = "old-disks", .write = write_old_disks, .alone = true},
+    {"hostile", write_hostile},
+    {"far-venue", write_nothing, 100},
+    {"long-link", write_nothing, 300},
+};
+
+}  // namespace
+
+std::span<const Theme> themes() { return kThemes; }
+
+const Theme& theme_of(std::uint64_t seed) {
+  Dice dice(seed, 4);
+  return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(std::size(kThemes) - 1)];
+}
+
+}  // namespace fabric::lab

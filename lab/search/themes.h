@@ -1,0 +1,20 @@
+// Stories that a plain mix of salvos and faults would seldom or never tell.
+#pragma once
+
+#include <span>
+
+#include "lab/search/pen.h"
+
+namespace fabric::lab {
+
+struct Theme {
+  std::string_view name;
+  void (*write)(Pen&) = nullptr;  // after the usual salvos; half the time the usual faults follow
+  int farthest_ms = 0;            // from the venue to the room, one way
+  bool alone = false;             // it is the whole scenario, and need not be linearizable
+};
+
+std::span<const Theme> themes();
+const Theme& theme_of(std::uint64_t seed);
+
+}  // namespace fabric::lab

@@ -1,0 +1,113 @@
+// A refusal stands only if its stated cause held.
+#include <fmt/format.h>
+
+#include "tests/judge/stage.h"
+
+namespace fabric::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = FaultNote::Kind;
+
+// Of a take of cam2 to mon1, at frame 300.
+bool refusal_stands(
+    const std::string& reason, const std::function<void(Stage&)>& prepare = [](Stage&) {}) {
+  Stage stage;
+  prepare(stage);
+  stage.post("a", 300, "rejected", 0,
+             {{.destination = "mon1", .source = "cam2", .state = "rejected", .reason = reason}});
+  stage.play(310);
+  return stage.finish().violation_counts["unfounded_refusal"] == 0;
+}
+
+TEST(Refusals, NoCauseHoldsInAHealthyPlant) {
+  for (const char* reason : {"",
+                             "because",
+                             "locked by ada: on air",
+                             "unknown destination",
+                             "unknown source",
+                             "its lock is being changed",
+                             "see `fabric recover`",
+                             "the registry has no contact with its node",
+                             "its node is drained",
+                             "the destination already has 256 takes waiting",
+                             R"(the video of "cam2" is absent)",
+                             "no path carries it",
+                             R"(the link from "red1" to "red2" lacks capacity)",
+                             "but the link offset of",
+                             "the formats differ",
+                             "the source has been removed from the plant",
+                             "the salvo has an earlier route to this destination",
+                             "the route changes no essence",
+                             "all routes were required",
+                             "frame 1 is past",
+                             "is too soon",
+                             "more than a year away",
+                             "skipped: changed since",
+                             "has no audio2 level"})
+    EXPECT_FALSE(refusal_stands(reason)) << reason;
+}
+
+TEST(Refusals, AWholeRequestNeedsItsCauseToo) {
+  const auto judged = [](int status, const std::string& reply, bool cut_off) {
+    Stage stage;
+    if (cut_off) stage.fault(Kind::partition, {"reg1"}, 5, 20);
+    stage.record("POST", "/api/v1/salvos",
+                 R"({"id": "a", "routes": [{"destination": "mon1", "source": "cam2"}]})", 10, status, reply);
+    stage.play(30);
+    return kinds(stage.finish());
+  };
+  const std::string no_quorum = R"({"outcome": "rejected", "reason": "this replica has no quorum"})";
+  EXPECT_THAT(judged(503, no_quorum, true), IsEmpty());
+  EXPECT_THAT(judged(503, no_quorum, false), ElementsAre("unfounded_refusal"));
+  EXPECT_THAT(judged(503, R"({"outcome": "rejected", "reason": "overloaded"})", true),
+              ElementsAre("unfounded_refusal"));
+  EXPECT_THAT(judged(409, R"({"outcome": "rejected", "reason": "other contents"})", true),
+              ElementsAre("unfounded_refusal"));
+  EXPECT_THAT(judged(400, R"({"error": "it is not JSON"})", true), ElementsAre("unfounded_refusal"));
+}
+
+TEST(Refusals, AFaultFoundsOnlyItsOwnCauseAndOnlyWhileItLasts) {
+  const auto cut_off = [](const std::string& node, std::int64_t until) {
+    return [=](Stage& stage) { stage.fault(Kind::partition, {node}, 5, until); };
+  };
+  EXPECT_TRUE(refusal_stands("no contact with its node", cut_off("out", 300)));
+  EXPECT_FALSE(refusal_stands("no contact with its node", cut_off("out", 100)));
+  EXPECT_FALSE(refusal_stands("no contact with its node", cut_off("in2", 300)));
+  EXPECT_FALSE(refusal_stands("the formats differ", cut_off("out", 300)));
+
+  const auto lose_picture = [](Stage& stage) {
+    const FlowId flow = stage.plant().sources[stage.plant().source_ids.at("cam2")].flows[0];
+    stage.judge().note({.kind = Kind::essence, .from = stage.due(290), .flows = {flow}});
+  };
+  EXPECT_TRUE(refusal_stands(R"(the video of "cam2" is absent)", lose_picture));
+  EXPECT_FALSE(refusal_stands(R"(the audio of "cam2" is absent)", lose_picture));
+}
+
+TEST(Refusals, ALockFoundsThemOnItsDestinationUntilItIsLifted) {
+  const auto locked = [](const std::string& destination, std::int64_t until) {
+    return [=](Stage& stage) {
+      stage.change_lock("locks", destination, 10);
+      stage.change_lock("unlock", destination, until);
+    };
+  };
+  EXPECT_TRUE(refusal_stands("locked by ada", locked("mon1", 305)));
+  EXPECT_FALSE(refusal_stands("locked by ada", locked("mon1", 200)));
+  EXPECT_FALSE(refusal_stands("locked by ada", locked("mon2", 305)));
+}
+
+TEST(Refusals, OneThatAStallMayExplainIsUnproven) {
+  Stage stage({.strict = false});
+  stage.judge().note_host_stalls({{stage.due(5), stage.due(9)}});
+  stage.post(
+      "a", 10, "rejected", 0,
+      {{.destination = "mon1", .source = "cam2", .state = "rejected", .reason = "no contact with its node"}});
+  stage.play(30);
+  const Verdict verdict = stage.finish();
+  EXPECT_THAT(kinds(verdict), IsEmpty());
+  EXPECT_EQ(verdict.unproven_salvos, 1U);
+}
+
+}  // namespace
+}  // namespace fabric::lab

@@ -1,0 +1,32 @@
+// An undo must cut to what really played before its salvo.
+#include <fmt/format.h>
+
+#include "tests/judge/stage.h"
+
+namespace fabric::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// cam1 plays. A take of cam3 misses, and one of cam2 replaces it on frame 20. That is undone on frame 100.
+std::vector<std::string> judge_undo(const RouteAnswer& answer, const std::string& shown) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, {{.destination = "mon1", .source = "cam3", .replaced = true}});
+  stage.post("b", 20, "accepted", 20, {{"mon1", "cam2"}});
+  stage.record("POST", "/api/v1/undo", R"({"id": "u", "salvo": "b"})", 100, 201,
+               stage.reply("u", answer.state, 100, {answer}));
+  stage.play(250, [&](Shot& shot) {
+    if (shot.destination == "mon1" && shot.number >= 20) shot.show(shot.number < 100 ? "cam2" : shown);
+  });
+  return kinds(stage.finish());
+}
+
+TEST(Undo, RestoresWhatPlayedAndNothingElse) {
+  EXPECT_THAT(judge_undo({"mon1"}, "cam1"), IsEmpty());
+  EXPECT_THAT(judge_undo({"mon1"}, "cam3"), testing::Contains("wrong_undo"));
+  EXPECT_THAT(judge_undo({"mon1"}, "cam2"), ElementsAre("lost_change"));
+}
+
+}  // namespace
+}  // namespace fabric::lab

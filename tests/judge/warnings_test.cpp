@@ -1,0 +1,64 @@
+// Status may not show green where an operator should have been warned.
+#include "tests/judge/stage.h"
+
+namespace fabric::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = FaultNote::Kind;
+
+TEST(Warnings, AnOutputThatKeepsLosingFramesIsNotLive) {
+  const auto judged = [](std::string_view word, std::int64_t until) {
+    Stage stage({.strict = false});
+    stage.play(300, [&](Shot& shot) {
+      if (shot.destination == "mon1" && shot.number % 20 == 1 && shot.number < until) lose(shot);
+    });
+    stage.status(290, word, "cam1");
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged("live", 300), ElementsAre("live_while_losing"));
+  EXPECT_THAT(judged("degraded", 300), IsEmpty());
+  EXPECT_THAT(judged("live", 30), IsEmpty());
+  EXPECT_THAT(judged("degraded", 30), ElementsAre("not_live"));
+}
+
+TEST(Warnings, AFailedTakeShowsUntilItIsAcknowledged) {
+  const auto judged = [](std::string_view word, bool fails, bool acknowledged) {
+    Stage stage;
+    if (fails) {
+      stage.post("a", 10, "accepted", 10, {{"mon1", "cam2"}});
+      stage.ask("GET", "a", 70, "accepted", 10, {{"mon1", "cam2", "failed"}});
+    }
+    if (acknowledged) stage.change_lock("acknowledge", "mon1", 100);
+    stage.play(400);
+    stage.status(390, word, "cam1");
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged("live", true, false), ElementsAre("live_after_failure"));
+  EXPECT_THAT(judged("failed", true, false), IsEmpty());
+  EXPECT_THAT(judged("live", true, true), IsEmpty());
+  EXPECT_THAT(judged("failed", false, false), ElementsAre("not_live"));
+}
+
+TEST(Warnings, APlaneThatLosesTooMuchOnItsWayInProtectsNothing) {
+  const auto judged = [](std::string_view protection, const std::string& sender) {
+    Stage stage;
+    const Plant& plant = stage.plant();
+    stage.judge().note({.kind = Kind::loss,
+                        .from = stage.due(5),
+                        .links = {plant.processes[plant.process_ids.at("out")].ports[0].link},
+                        .loss = 0.4,
+                        .one_way = true,
+                        .senders = {plant.process_ids.at(sender)}});
+    stage.play(200);
+    stage.status(190, "live", "cam1", protection);
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged("both", "red2"), ElementsAre("false_protection"));
+  EXPECT_THAT(judged("single", "red2"), IsEmpty());
+  EXPECT_THAT(judged("both", "out"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace fabric::lab
