@@ -113,6 +113,7 @@ paths:
           headers: &read
             Fabric-Confirmed: {description: Whether a quorum confirmed this read, schema: {type: boolean}}
             Fabric-Revision: {description: The last log entry applied, schema: {type: integer}}
+            Fabric-Time-Zone: {description: "The plant's, as an IANA name", schema: {type: string}}
           content:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Destination"}}
@@ -461,7 +462,9 @@ paths:
     post:
       operationId: restore
       summary: Put a backup's routes in place
-      parameters: [{$ref: "#/components/parameters/confirm"}]
+      parameters:
+        - {$ref: "#/components/parameters/confirm"}
+        - {name: override, in: query, description: Cut locked destinations too, schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
@@ -523,6 +526,7 @@ components:
                     destination: {type: string}
                     now: {oneOf: [{$ref: "#/components/schemas/Levels"}, {type: "null"}]}
                     after: {$ref: "#/components/schemas/Levels"}
+                    lock: {$ref: "#/components/schemas/Lock"}
               settings:
                 description: Those that differ, if the backup has settings
                 type: array
@@ -618,7 +622,7 @@ components:
         require: {enum: [all, any], default: any}
         force: {type: boolean, default: false}
         dry_run: {type: boolean, default: false}
-        timecode: &timecode {type: string, description: "HH:MM:SS:FF, in place of frame"}
+        timecode: &timecode {type: string, description: "HH:MM:SS:FF in the plant's time zone, in place of frame"}
         override: &override {type: boolean, default: false, description: "Goes through locks, on the record"}
         routes:
           type: array
@@ -660,6 +664,7 @@ components:
         frame: {type: [integer, "null"]}
         time: {$ref: "#/components/schemas/Time"}
         time_ns: {type: [integer, "null"], format: int64}
+        timecode: {type: string, description: "The frame by the clock in the plant's time zone, as HH:MM:SS:FF"}
         dry_run: {const: true}
         resent: {const: true}
         who: {type: string}
@@ -822,6 +827,8 @@ components:
         sources: {type: integer}
         destinations: {type: integer}
         edition: {type: integer, description: How many times the running plant has been changed}
+        time_zone: {type: string, description: An IANA name}
+        tai_offset: {type: integer, description: Seconds by which plant time is ahead of UTC}
     PlantFile:
       type: object
       required: [toml]

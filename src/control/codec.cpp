@@ -95,7 +95,7 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .intent = decode(request.intent()),
                    .override_locks = request.intent().override_locks(),
                    .fingerprint = request.intent().fingerprint()};
-  if (request.intent().has_timecode()) out.timecode = request.intent().timecode();
+  if (request.intent().has_timecode()) out.timecode = std::max<std::int64_t>(request.intent().timecode(), 0);
   if (request.has_frame()) out.frame = FrameNumber{request.frame()};
 
   std::span<const std::uint32_t> flows(request.flows().data(), request.flows_size());

@@ -134,6 +134,7 @@ void compare_settings(const Plant& running, const Plant& next, std::vector<std::
   const auto settings_of = [](const Plant& plant) {
     std::map<std::string, std::uint64_t> settings = plant.edition.settings;
     settings["name"] = std::hash<std::string>()(plant.name);
+    settings["time_zone"] = std::hash<std::string>()(plant.time_zone.name());
     settings["tick"] = plant.tick.count();
     settings["house_rate"] = frame_period(plant.house_rate).count();
     settings["allow_faults"] = plant.allow_faults ? 1 : 0;

@@ -60,9 +60,11 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   using namespace plant_file;
   const toml::table table = parse_toml(text.toml, text.file_name);
   const Fields root(table);
-  root.allow_only({"name", "house_rate", "tick", "allow_faults", "allowed_origins", "nmos_registries",
-                   "dns_sd", "dscp", "allowed_networks", "lists", "formats", "defaults", "registry", "router",
-                   "node", "link", "source", "destination", "audience"});
+  root.allow_only({"name",         "house_rate",       "time_zone",       "tick",
+                   "allow_faults", "allowed_origins",  "nmos_registries", "dns_sd",
+                   "dscp",         "allowed_networks", "lists",           "formats",
+                   "defaults",     "registry",         "router",          "node",
+                   "link",         "source",           "destination",     "audience"});
   root.table("defaults").allow_only({"process", "link", "source", "destination"});
 
   const std::string stem = std::filesystem::path(text.file_name).stem();
@@ -70,6 +72,8 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
               .allow_faults = root.flag("allow_faults", false)};
   if (plant.name.empty()) root.fail("name", "it is empty");
   if (root.has("house_rate")) plant.house_rate = root.parsed("house_rate", parse_rate);
+  if (root.has("time_zone"))
+    plant.time_zone = root.parsed("time_zone", [](const std::string& name) { return TimeZone(name); });
   if (root.has("allowed_origins")) plant.allowed_origins = root.names("allowed_origins");
   if (root.has("nmos_registries")) plant.nmos_registries = root.names("nmos_registries");
   if (root.has("allowed_networks")) plant.allowed_networks = read_networks(root, "allowed_networks");

@@ -12,6 +12,7 @@
 #include "plant/edition.h"
 #include "plant/rows.h"
 #include "plant/source_levels.h"
+#include "plant/time_zone.h"
 
 namespace fabric {
 
@@ -182,6 +183,7 @@ struct Dscp {
 struct Plant {
   std::string name;
   Rate house_rate;
+  TimeZone time_zone;
   bool allow_faults = false;
   std::vector<std::string> allowed_origins;  // web pages that may call the API from elsewhere
   std::vector<std::string> nmos_registries;  // outside ones, which nodes register with

@@ -34,7 +34,7 @@ void declare_options(CLI::App& app, FireOptions& options) {
                  ->check(not_empty)
                  ->check(CLI::Range(0.0, 1e7).description(""))
                  ->excludes(frame);
-  app.add_option("--timecode", options.timecode, "Cut when the plant's time of day reads this")
+  app.add_option("--timecode", options.timecode, "Cut when the clock reads this, in the plant's time zone")
       ->type_name("HH:MM:SS:FF")
       ->check(not_empty)
       ->excludes(frame, in);

@@ -1,6 +1,6 @@
 #include "app/cli/print.h"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
@@ -66,12 +66,6 @@ std::string describe_route(const boost::json::value& levels) {
 std::string describe_lock(const boost::json::value& destination) {
   const boost::json::value* lock = destination.as_object().if_contains("lock");
   return lock == nullptr ? "" : fmt::format("{} ({})", text_of(*lock, "owner"), text_of(*lock, "reason"));
-}
-
-std::string clock_time(const std::string& plant_time) {
-  if (plant_time.empty()) return {};
-  const std::int64_t ms = api::read_time_ns("time", plant_time) / 1'000'000;
-  return fmt::format("{:%F %T}.{:03}", fmt::gmtime(ms / 1000), ms % 1000);
 }
 
 Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members) {

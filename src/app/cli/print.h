@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "app/cli/clock_time.h"
 #include "app/cli/exit.h"
 #include "app/cli/replicas.h"
 #include "base/io/printable.h"
@@ -33,9 +34,6 @@ std::string describe_route(const boost::json::value& levels);
 
 // A destination's lock, as "ada (on air)". Empty if it has none.
 std::string describe_lock(const boost::json::value& destination);
-
-// "2027-01-05 19:45:00.040" for a plant time given as SECONDS:NANOSECONDS.
-std::string clock_time(const std::string& plant_time);
 
 // Asks a replica that has a quorum for a list, and prints these members of each row, or else the JSON.
 Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members);

@@ -56,11 +56,11 @@ Surveyed choose_replica(const ClientOptions& options) {
 }
 
 void print_plan(const json::value& plan) {
-  std::vector<Cells> rows{{"DESTINATION", "NOW", "AFTER"}};
+  std::vector<Cells> rows{{"DESTINATION", "NOW", "AFTER", "LOCKED BY"}};
   for (const json::value& row : plan.at("differences").as_array()) {
     rows.push_back({text_of(row, "destination"),
                     row.at("now").is_null() ? "not known" : describe_route(row.at("now")),
-                    describe_route(row.at("after"))});
+                    describe_route(row.at("after")), describe_lock(row)});
   }
   std::cout << '\n' << counted(rows.size() - 1, "destination") << " to change\n";
   if (rows.size() > 1) print_table(rows);
@@ -85,9 +85,10 @@ struct NewEpoch {
     declare_options(app, client);
   }
 
-  Exit run_as(const std::string& verb, const std::string& body) const {
+  Exit run_as(const std::string& verb, const std::string& body, bool override_locks) const {
     const Surveyed replica = choose_replica(client);
-    const std::string query = confirm ? "?confirm=" + text_of(replica.log, "epoch") : "";
+    std::string query = confirm ? "?confirm=" + text_of(replica.log, "epoch") : "";
+    if (override_locks) query += confirm ? "&override=true" : "?override=true";
     const json::value plan = Replicas(replica.client).ask_once("POST", "/api/v1/admin/" + verb + query, body);
     const std::string outcome = text_of(plan, "outcome");
     client.json ? print_json(plan) : print_plan(plan);
@@ -109,18 +110,20 @@ struct NewEpoch {
 };
 
 struct Recover : NewEpoch {
-  Exit run() const { return run_as("recover", ""); }
+  Exit run() const { return run_as("recover", "", false); }
 };
 
 struct Restore : NewEpoch {
   void declare(CLI::App& app) {
     app.add_option("file", file, "As `fabric backup` wrote it; - is standard input")->required();
+    app.add_flag("--override", override_locks, "Cut locked destinations too; this is recorded");
     NewEpoch::declare(app);
   }
 
-  Exit run() const { return run_as("restore", read_file(file)); }
+  Exit run() const { return run_as("restore", read_file(file), override_locks); }
 
   std::string file;
+  bool override_locks = false;
 };
 
 struct Backup {

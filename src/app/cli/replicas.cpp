@@ -90,6 +90,7 @@ http::Result Replicas::attempt(web::Request request, milliseconds timeout) {
   if (const std::string user = environment("USER"); !user.empty()) request.headers["from"] = user;
   Replica& replica = replicas_[current_];
   http::Result result = replica.client->send(std::move(request), timeout);
+  if (result.response) learn_time_zone(result.response->headers["fabric-time-zone"]);
   replica.problem = result.response ? fmt::format("status {}", result.response->status) : result.error;
   return result;
 }

@@ -5,6 +5,7 @@
 
 #include "app/cli/options.h"
 #include "app/cli/print.h"
+#include "base/time/utc.h"
 #include "web/api/json_text.h"
 #include "web/api/patterns.h"
 
@@ -130,7 +131,8 @@ struct Watch {
     const std::time_t now = std::time(nullptr);
     change["seen"] = fmt::format("{:%FT%TZ}", fmt::gmtime(now));
     if (client.json) return print_json(change);
-    std::cout << fmt::format("{:%T}  ", fmt::localtime(now)) << printable_line(line) << std::endl;
+    std::cout << plant_time_zone().format("%T  ", PlantTime{now * 1s + kTaiMinusUtc}) << printable_line(line)
+              << std::endl;
   }
 
   struct Known {

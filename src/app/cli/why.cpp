@@ -13,8 +13,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::int64_t kSecondsPerDay = 86'400;
-
 // As the API takes it. "19:45:10" is the last time that the plant's day read so, and "90s" is that long ago.
 std::string plant_time(Replicas& replicas, const std::string& given) {
   static const std::regex kTimeOfDay(R"(([01]?\d|2[0-3]):([0-5]\d):([0-5]\d(\.\d{1,9})?))");
@@ -26,7 +24,7 @@ std::string plant_time(Replicas& replicas, const std::string& given) {
   if (std::smatch parts; std::regex_match(given, parts, kTimeOfDay)) {
     const std::int64_t of_day =
         nanoseconds((std::stod(parts[1]) * 60 + std::stod(parts[2])) * 60 + std::stod(parts[3]));
-    time -= (time - of_day) % (kSecondsPerDay * kNanosPerSecond);
+    time = epoch_ns(plant_time_zone().last_time(Nanos{of_day}, PlantTime{Nanos{time}}));
   } else if (std::regex_match(given, parts, kAgo)) {
     time -= nanoseconds(std::stod(parts[1]) * (parts[3] == "s" ? 1 : parts[3] == "m" ? 60 : 3600));
   } else {

@@ -3,11 +3,9 @@
 
 #include <filesystem>
 
-#include "base/time/instant.h"
+#include "base/time/utc.h"
 
 namespace fabric::runtime {
-
-inline constexpr Nanos kTaiMinusUtc = 37s;
 
 // Equal to the nanosecond in all processes of a host, unless the date was set between their starts.
 TrueTime true_now();

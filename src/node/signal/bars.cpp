@@ -8,7 +8,6 @@
 #include <numbers>
 
 #include "node/signal/canvas.h"
-#include "node/signal/timecode.h"
 
 namespace fabric {
 namespace {
@@ -45,7 +44,7 @@ void draw_still(Canvas canvas, SourceId source, std::string_view name) {
 }  // namespace
 
 Bars::Bars(const Plant& plant, FlowId flow)
-    : format_(plant.flows[flow].format), source_(plant.flow_sources[flow]) {
+    : zone_(plant.time_zone), format_(plant.flows[flow].format), source_(plant.flow_sources[flow]) {
   if (format_.essence != Essence::video) return;
   still_.resize(format_.max_frame_bytes());
   draw_still(Canvas(format_, still_), source_, plant.sources[source_].name);
@@ -55,7 +54,7 @@ bool Bars::picture(FrameNumber frame, TrueTime, MutableBytes out) {
   if (out.size() != still_.size()) return false;
   std::ranges::copy(still_, out.begin());
   Canvas canvas(format_, out);
-  const Timecode code(frame, format_.rate);
+  const Timecode code = timecode(frame);
   const std::size_t width = canvas.width();
   const std::size_t height = canvas.height();
   canvas.write({0, height * 9 / 20, width, height / 5},
@@ -76,7 +75,7 @@ bool Bars::samples(SampleNumber first, TrueTime, MutableBytes out) {
     if (sample == frame_end) {
       const FrameNumber frame = frame_of(sample, format_.rate);
       frame_end = first_sample(frame + 1, format_.rate);
-      beep = flashes(Timecode(frame, format_.rate));
+      beep = flashes(timecode(frame));
     }
     const std::int64_t pitch = beep ? kBeepPitch : kNotes[source_ % kNotes.size()];
     const std::int32_t value =
@@ -90,7 +89,7 @@ bool Bars::samples(SampleNumber first, TrueTime, MutableBytes out) {
 }
 
 std::size_t Bars::data(FrameNumber frame, TrueTime, MutableBytes out) {
-  return write_timecode(Timecode(frame, format_.rate), source_, std::nullopt, out);
+  return write_timecode(timecode(frame), source_, std::nullopt, out);
 }
 
 }  // namespace fabric

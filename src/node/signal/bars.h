@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/media/input.h"
+#include "node/signal/timecode.h"
 #include "plant/plant.h"
 
 namespace fabric {
@@ -18,6 +19,11 @@ class Bars final : public Input {
   std::size_t data(FrameNumber frame, TrueTime captured, MutableBytes out) override;
 
  private:
+  Timecode timecode(FrameNumber frame) const {
+    return {zone_.time_of_day(frame, format_.rate), format_.rate};
+  }
+
+  TimeZone zone_;
   Format format_;
   SourceId source_;
   std::vector<std::uint8_t> still_;  // the parts of the picture that never change

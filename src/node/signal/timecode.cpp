@@ -58,13 +58,17 @@ std::array<std::uint8_t, 16> timecode_words(const Timecode& code, std::uint32_t 
 
 }  // namespace
 
+Timecode::Timecode(TimeOfDay time, Rate rate)
+    : frames_per_second(whole_frames_per_second(rate)),
+      frames(time.frame),
+      seconds(time.second % 60),
+      minutes(time.second / 60 % 60),
+      hours(time.second / 3600 % 24) {}
+
 Timecode::Timecode(FrameNumber frame, Rate rate)
-    : frames_per_second(whole_frames_per_second(rate)), frames(frame.value % frames_per_second) {
-  const auto of_day = static_cast<std::uint32_t>(frame.value / frames_per_second % 86'400);
-  seconds = of_day % 60;
-  minutes = of_day / 60 % 60;
-  hours = of_day / 3600;
-}
+    : Timecode(
+          TimeOfDay{frame.value / whole_frames_per_second(rate), frame.value % whole_frames_per_second(rate)},
+          rate) {}
 
 std::size_t write_timecode(const Timecode& timecode, std::uint32_t user_bits,
                            std::optional<std::uint64_t> extra, MutableBytes out) {

@@ -4,12 +4,14 @@
 #include <optional>
 
 #include "base/io/bytes.h"
-#include "base/time/rate.h"
+#include "plant/time_zone.h"
 
 namespace fabric {
 
-// Counted from the epoch at the nearest whole rate, with no dropped frames.
 struct Timecode {
+  Timecode(TimeOfDay time, Rate rate);
+
+  // For the test signal: counted from the epoch at the nearest whole rate, with no dropped frames.
   Timecode(FrameNumber frame, Rate rate);
 
   std::uint32_t frames_per_second;

@@ -52,7 +52,13 @@ void Desk::submit(SalvoRequest request, SalvoCallback done) {
     if (!context_.knows_time())
       return done(unavailable(request.id, "this replica does not know the time yet"));
     const Rate house = context_.plant.house_rate;
-    request.frame = frame_of_timecode(*timecode, frame_at(context_.time(), house), house);
+    const std::int64_t per_second = whole_frames_per_second(house);
+    request.frame = context_.plant.time_zone.next_frame(
+        {*timecode / per_second % (24h / 1s), *timecode % per_second}, context_.time(), house);
+    if (!request.frame && (request.dry_run || !context_.state.history().knows(digest(request.id)))) {
+      return done(bare_result(request.id, Outcome::rejected, Refusal::invalid,
+                              "the clocks go forward over that time of day"));
+    }
   }
   if (!request.dry_run && !context_.state.history().knows(digest(request.id))) {
     return wait_for_entry(std::move(request), false, std::move(done));

@@ -115,11 +115,4 @@ std::shared_ptr<const SalvoRequest> resolve(const Context& context, const Planne
                  std::move(refusal));
 }
 
-FrameNumber frame_of_timecode(std::int64_t timecode, FrameNumber now, Rate rate) {
-  const std::int64_t hour = 3600 * whole_frames_per_second(rate);
-  const std::int64_t day = 24 * hour;
-  const std::int64_t earliest = now.value - hour;
-  return {earliest + ((timecode % day - earliest) % day + day) % day};
-}
-
 }  // namespace fabric::registry

@@ -10,7 +10,4 @@ namespace fabric::registry {
 std::shared_ptr<const SalvoRequest> resolve(const Context& context, const Planner& planner,
                                             std::shared_ptr<const SalvoRequest> request);
 
-// The frame at which the time of day next reads `timecode`. One from the last hour is past, not tomorrow's.
-FrameNumber frame_of_timecode(std::int64_t timecode, FrameNumber now, Rate rate);
-
 }  // namespace fabric::registry

@@ -1,6 +1,7 @@
 #include "registry/core/recovery.h"
 
 #include "control/catalog.h"
+#include "control/codec.h"
 #include "control/timing.h"
 #include "registry/core/soundness.h"
 
@@ -69,6 +70,26 @@ void replace_routes(const Context& context, State& state, const std::vector<Rout
   }
 }
 
+// As an unlock, so that the history and the record of overrides both show it.
+void record_overrides(const Context& context, State& state, const Restored& restored) {
+  SalvoResult result{.id = fmt::format("restore-{}", epoch_ns(context.time())),
+                     .outcome = Outcome::accepted,
+                     .who = restored.who,
+                     .asked = context.time(),
+                     .verb = Verb::unlock};
+  Locks before;
+  for (const DestinationId id : restored.overridden) {
+    result.routes.push_back({.destination = id});
+    before[id] = state.timeline(id).lock;
+  }
+  pb::Entry entry = new_entry();
+  encode(result, *entry.mutable_salvo()->mutable_result());
+  encode(ask::Unlock{}, *entry.mutable_salvo()->mutable_intent());
+  entry.mutable_salvo()->mutable_intent()->set_override_locks(true);
+  state.apply(entry);
+  for (const auto& [id, lock] : before) state.set_lock(id, lock);
+}
+
 void replace_settings(State& state, const std::vector<pb::Setting>& restored) {
   Settings settings;
   for (pb::Setting setting : restored) {
@@ -78,13 +99,14 @@ void replace_settings(State& state, const std::vector<pb::Setting>& restored) {
   state.set_settings(std::move(settings));
 }
 
-std::vector<Route> wanted_routes(const Context& context, const State& state) {
-  std::vector<Route> routes;
+Held wanted_routes(const Context& context, const State& state) {
+  Held held;
   for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
     const Flows flows = wanted_at(state.timeline(id), last_due(context, id));
-    routes.emplace_back(flows.begin(), flows.end());
+    held.routes.emplace_back(flows.begin(), flows.end());
+    if (state.timeline(id).lock) held.locks[id] = state.timeline(id).lock;
   }
-  return routes;
+  return held;
 }
 
 }  // namespace
@@ -94,7 +116,7 @@ bool nodes_are_estranged(const Context& context) {
                              [&](const Testimony& said) { return shuns(said.era, context.era()); });
 }
 
-std::vector<Route> held_routes(Context& context) {
+Held held_routes(Context& context) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   const bool sound = context.in_service() && context.log->has_quorum(context.now, timing::kLease) &&
                      !nodes_are_estranged(context);
@@ -105,6 +127,7 @@ void start_epoch(Context& context, const Restored* restored) {
   State state = salvage(context);
   if (restored != nullptr) {
     replace_routes(context, state, restored->routes);
+    if (!restored->overridden.empty()) record_overrides(context, state, *restored);
     if (restored->library) state.set_library(*restored->library);
     if (restored->locks) state.set_locks(restored->third_party_locks);
     if (restored->settings) replace_settings(state, *restored->settings);

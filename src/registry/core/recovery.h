@@ -9,8 +9,8 @@ namespace fabric::registry {
 // Whether any node holds routes that this registry has lost, and so takes none from it.
 bool nodes_are_estranged(const Context& context);
 
-// Each destination's route after a forced recovery now. The clock must be locked, as for `start_epoch`.
-std::vector<Route> held_routes(Context& context);
+// The clock must be locked, as for `start_epoch`.
+Held held_routes(Context& context);
 
 // With `restored`, its routes replace every timeline, and scheduled takes are cancelled.
 void start_epoch(Context& context, const Restored* restored);

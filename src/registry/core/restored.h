@@ -7,14 +7,25 @@
 
 namespace fabric::registry {
 
+using Locks = std::map<DestinationId, std::shared_ptr<const pb::Lock>>;
+
+// What a forced recovery would start from.
+struct Held {
+  std::vector<Route> routes;  // by destination
+  Locks locks;
+};
+
 struct Restored {
   std::vector<Route> routes;  // by destination
 
   // A backup that does not mention these leaves them as they are.
-  std::optional<std::map<DestinationId, std::shared_ptr<const pb::Lock>>> locks;
+  std::optional<Locks> locks;
   ThirdPartyLocks third_party_locks;  // go with `locks`
   std::optional<Library> library;
   std::optional<std::vector<pb::Setting>> settings;
+
+  std::string who;
+  std::vector<DestinationId> overridden;  // are locked, and cut all the same
 };
 
 }  // namespace fabric::registry

@@ -1,6 +1,6 @@
 #include "web/api/backup_json.h"
 
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 
 #include "plant/describe.h"
 #include "web/api/operations_json.h"
@@ -56,7 +56,7 @@ web::Response write_backup(const Names& names, const StatusSnapshot& status,
   const Plant& plant = names.plant();
   JsonText json;
   json.open('{').key("fabric_backup").number(kFormat).key("plant").text(plant.name);
-  json.key("time").plain(fmt::format("{:%F %T} TAI", fmt::gmtime(epoch_ns(status.time()) / kNanosPerSecond)));
+  json.key("time").plain(plant.time_zone.format("%F %T %Z", status.time()));
   json.key("routes").open('[');
   for (const DestinationId id : present(plant.destinations))
     write_route(json, names, id, status.destination(id).wanted);
@@ -95,7 +95,7 @@ Backup read_backup(std::string_view body, const Names& names) {
 }
 
 void write_differences(JsonText& json, const Names& names, const StatusSnapshot& status,
-                       const std::vector<Route>& routes) {
+                       const std::vector<Route>& routes, const registry::Locks& locks) {
   json.open('[');
   for (DestinationId id = 0; id < routes.size(); ++id) {
     const Destination& destination = names.plant().destinations[id];
@@ -108,7 +108,10 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
     } else {
       write_levels(json.open('{'), names, destination, now).close('}');
     }
-    write_levels(json.key("after").open('{'), names, destination, routes[id]).close('}').close('}');
+    write_levels(json.key("after").open('{'), names, destination, routes[id]).close('}');
+    if (const auto lock = locks.find(id); lock != locks.end())
+      write_lock(json.key("lock").open('{'), *lock->second).close('}');
+    json.close('}');
   }
   json.close(']');
 }

@@ -28,7 +28,7 @@ Backup read_backup(std::string_view body, const Names& names);
 
 // The destinations whose output would change, or might.
 void write_differences(JsonText& json, const Names& names, const StatusSnapshot& status,
-                       const std::vector<Route>& routes);
+                       const std::vector<Route>& routes, const registry::Locks& locks);
 
 void write_log(JsonText& json, const Plant& plant, const log::Status& log);
 

@@ -22,9 +22,7 @@ struct Choice {
     const auto [end, error] = std::from_chars(given.data(), given.data() + given.size(), limit);
     if (error != std::errc() || *end != '\0' || limit == 0 || limit > kMaxListed)
       throw BadRequest(fmt::format("\"limit\" must be from 1 to {}", kMaxListed));
-    const std::string waiting = call.find("waiting").value_or("false");
-    if (waiting != "true" && waiting != "false") throw BadRequest("\"waiting\" must be true or false");
-    only_open = waiting == "true";
+    only_open = read_query_flag(call, "waiting");
   }
 
   web::Response operator()(const StatusSnapshot& status) const {
@@ -96,7 +94,7 @@ JsonText& write_summary(JsonText& json, const Names& names, const StatusSnapshot
                         const Record& salvo) {
   std::map<Progress, std::int64_t> counts;
   for (const RouteResult& route : salvo.result.routes) ++counts[status.progress(salvo, route)];
-  write_heading(json, salvo.result).key("count").number(std::ssize(salvo.result.routes));
+  write_heading(json, salvo.result, names.plant()).key("count").number(std::ssize(salvo.result.routes));
   if (salvo.result.routes.size() == 1) write_destination_of(json, salvo.result.routes[0], names);
   json.key("renamed").number(std::ranges::count(salvo.result.routes, true, &RouteResult::renamed));
   json.key("results").open('{');

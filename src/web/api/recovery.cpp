@@ -6,6 +6,7 @@
 #include "registry/core/registry.h"
 #include "web/api/backup_json.h"
 #include "web/api/json_text.h"
+#include "web/api/salvo_json.h"
 #include "web/api/settings_json.h"
 #include "web/http/error.h"
 
@@ -23,6 +24,8 @@ struct Plan {
   log::Status before;
   Snapshot status;
   std::vector<Route> routes;
+  registry::Locks locks;  // before
+  bool override_locks = false;
   std::vector<SettingPtr> settings;  // before
 };
 
@@ -56,7 +59,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   void restore(const Call& call, web::Reply reply) {
-    begin({read_backup(call.request.body, *names_), call.find("confirm"), std::move(reply)});
+    Plan plan{read_backup(call.request.body, *names_), call.find("confirm"), std::move(reply)};
+    plan.override_locks = read_query_flag(call, "override");
+    plan.backup->rest.who = who_asks(call.request);
+    begin(std::move(plan));
   }
 
  private:
@@ -108,17 +114,47 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (const std::string cause = objection(*plan); !cause.empty()) {
       return plan->reply(web::Ready{http::error_response(409, cause)});
     }
-    plan->routes = registry_.held_routes(now);
+    registry::Held held = registry_.held_routes(now);
+    plan->routes = std::move(held.routes);
+    plan->locks = std::move(held.locks);
     plan->settings = all_settings();
-    if (plan->backup) {
-      for (const RouteRequest& route : plan->backup->routes)
-        overlay(plan->routes[route.destination], route.flows);
-    }
+    if (plan->backup) lay_backup_over(*plan);
     if (!plan->confirm) return answer("preview", 200);
     if (plan->backup) plan->backup->rest.routes = plan->routes;
     registry_.start_epoch(now, plan->backup ? &plan->backup->rest : nullptr, [answer](bool durable) {
       answer(durable ? "accepted" : "unknown", durable ? 201 : 504);
     });
+  }
+
+  std::string describe_lock(DestinationId id, const pb::Lock& lock) const {
+    return fmt::format("{}: {}", names_->plant().destinations[id].name, registry::describe(lock));
+  }
+
+  // A locked destination that the backup would cut keeps its route and its lock, unless that is overridden.
+  void lay_backup_over(Plan& plan) const {
+    Backup& backup = *plan.backup;
+    for (const RouteRequest& route : backup.routes) {
+      const DestinationId id = route.destination;
+      Route after = plan.routes[id];
+      overlay(after, route.flows);
+      if (const auto lock = plan.locks.find(id); lock != plan.locks.end() && after != plan.routes[id]) {
+        if (!plan.override_locks) {
+          backup.skipped.push_back(describe_lock(id, *lock->second) + "; only an override cuts it");
+          if (backup.rest.locks) (*backup.rest.locks)[id] = lock->second;
+          continue;
+        }
+        if (std::ranges::count(backup.rest.overridden, id) == 0) backup.rest.overridden.push_back(id);
+      }
+      plan.routes[id] = std::move(after);
+    }
+  }
+
+  void write_lifted_locks(JsonText& json, const Plan& plan) const {
+    const auto& after = plan.backup->rest.locks;
+    for (const auto& [id, lock] : plan.locks) {
+      if (after && !(after->contains(id) && after->at(id)->owner() == lock->owner()))
+        json.text("the lock on " + describe_lock(id, *lock));
+    }
   }
 
   JsonText write_plan(const Plan& plan, const log::Status& log, std::string_view outcome) const {
@@ -130,6 +166,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       json.text(
           "every change to routes, locks, saved salvos and settings since the backup, and every scheduled "
           "take");
+      write_lifted_locks(json, plan);
     }
     json.text(fmt::format(
         "salvos and cancels after its entry {}: a lookup will not find them, a resend will cut again, "
@@ -140,7 +177,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     json.close(']').key("skipped").open('[');
     if (plan.backup)
       std::ranges::for_each(plan.backup->skipped, [&](const auto& cause) { json.text(cause); });
-    write_differences(json.close(']').key("differences"), *names_, *plan.status, plan.routes);
+    write_differences(json.close(']').key("differences"), *names_, *plan.status, plan.routes, plan.locks);
     if (plan.backup && plan.backup->rest.settings)
       write_setting_differences(json.key("settings"), plan.status->time(), plan.settings,
                                 *plan.backup->rest.settings);
@@ -161,7 +198,8 @@ void add_recovery_routes(Router& router, Io& io, Registry& registry,
   router.add({"GET", "/api/v1/admin/log"}, std::bind_front(&Recovery::show_log, recovery));
   router.add({"GET", "/api/v1/admin/backup"}, std::bind_front(&Recovery::back_up, recovery));
   router.add({"POST", "/api/v1/admin/recover", {"confirm"}}, std::bind_front(&Recovery::recover, recovery));
-  router.add({"POST", "/api/v1/admin/restore", {"confirm"}}, std::bind_front(&Recovery::restore, recovery));
+  router.add({"POST", "/api/v1/admin/restore", {"confirm", "override"}},
+             std::bind_front(&Recovery::restore, recovery));
 }
 
 }  // namespace fabric::api

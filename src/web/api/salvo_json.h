@@ -27,11 +27,14 @@ std::vector<RouteRequest> read_routes(const boost::json::value& value, const Nam
 // Throws BadRequest unless `id` can be a salvo's.
 std::string checked_id(std::string_view id, std::string_view what = "\"id\"");
 
+// A parameter of the query that is "true" or "false", which is the default. Throws BadRequest.
+bool read_query_flag(const Call& call, const std::string& key);
+
 // For the record: the client's address, its token's rank, and the name that it gives in a From header.
 std::string who_asks(const web::Request& request);
 
 // Each writes members into an object that is open.
-JsonText& write_heading(JsonText& json, const SalvoResult& result);
+JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& plant);
 JsonText& write_destination_of(JsonText& json, const RouteResult& route, const Names& names);
 JsonText& write_route(JsonText& json, const RouteResult& route, const Names& names);
 

@@ -41,7 +41,7 @@ JsonText& write_route(JsonText& json, const RouteResult& route, const Names& nam
   return json;
 }
 
-JsonText& write_heading(JsonText& json, const SalvoResult& result) {
+JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& plant) {
   json.key("id").text(result.id).key("outcome").plain(word(result.outcome));
   if (result.verb != Verb::take) json.key("action").plain(word(result.verb));
   if (!result.subject.empty()) json.key("subject").text(result.subject);
@@ -52,6 +52,7 @@ JsonText& write_heading(JsonText& json, const SalvoResult& result) {
   } else {
     json.key("frame").number(result.frame.value).key("time").plain(time_text(result.time));
     json.key("time_ns").number(epoch_ns(result.time));
+    json.key("timecode").plain(timecode_text(plant.time_zone.time_of_day(result.frame, plant.house_rate)));
   }
   if (result.dry_run) json.key("dry_run").flag(true);
   if (result.resent) json.key("resent").flag(true);
@@ -61,11 +62,13 @@ JsonText& write_heading(JsonText& json, const SalvoResult& result) {
 
 web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names) {
   JsonText json;
-  write_heading(json.open('{'), result);
+  write_heading(json.open('{'), result, names.plant());
   json.key("rejected").number(std::ranges::count(result.routes, RouteState::rejected, &RouteResult::state));
   json.key("routes").open('[');
   for (const RouteResult& route : result.routes) write_route(json.open('{'), route, names).close('}');
-  return json.close(']').close('}').finish(http_status(result, verb));
+  web::Response response = json.close(']').close('}').finish(http_status(result, verb));
+  response.headers["fabric-time-zone"] = names.plant().time_zone.name();
+  return response;
 }
 
 }  // namespace fabric::api

@@ -221,6 +221,12 @@ std::string checked_id(std::string_view id, std::string_view what) {
   return std::string(id);
 }
 
+bool read_query_flag(const Call& call, const std::string& key) {
+  const std::string given = call.find(key).value_or("false");
+  if (given != "true" && given != "false") throw BadRequest(quote(key) + " must be true or false");
+  return given == "true";
+}
+
 std::string who_asks(const web::Request& request) {
   const auto from = request.headers.find("from");
   std::string known =

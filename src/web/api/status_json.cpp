@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/time/utc.h"
 #include "web/api/json_text.h"
 #include "web/api/operations_json.h"
 #include "web/api/patterns.h"
@@ -133,6 +134,7 @@ void write_process(JsonText& json, const Plant& plant, ProcessId id, const Statu
 web::Response finish(JsonText& json, const StatusSnapshot& status) {
   web::Response response = json.finish();
   response.headers["fabric-confirmed"] = status.confirmed() ? "true" : "false";
+  response.headers["fabric-time-zone"] = status.plant().time_zone.name();
   response.headers["fabric-revision"] = std::to_string(status.revision());
   return response;
 }
@@ -159,6 +161,7 @@ StatusView plant_view(const Call&, const Names& names) {
     json.open('{').key("name").text(plant.name);
     json.key("rate").open('{').key("numerator").number(plant.house_rate.num);
     json.key("denominator").number(plant.house_rate.den).close('}');
+    json.key("time_zone").text(plant.time_zone.name()).key("tai_offset").number(kTaiMinusUtc / 1s);
     write_moment(json, plant, status);
     json.key("sources")
         .number(plant.source_ids.size())

@@ -45,7 +45,7 @@ Order read_order(const Call& call, const api::Names& names) {
 
 web::Response write_outcome(const SalvoResult& result, const Proposal& proposal, const api::Names& names) {
   JsonText json;
-  api::write_heading(json.open('{'), result).key("rejected").number(0).key("routes").raw("[]");
+  api::write_heading(json.open('{'), result, names.plant()).key("rejected").number(0).key("routes").raw("[]");
   json.key("edition").number(proposal.edition).key("changes").open('[');
   for (const Difference& each : proposal.differences)
     json.open('{')

@@ -81,14 +81,15 @@ class Operations(WithPlant):
 
     def test_a_timecode_names_a_frame(self) -> None:
         def timecode(frame: int) -> str:
-            second = frame // 25
+            second = frame // 25 - 37 + 9 * 3600  # from TAI to Tokyo
             return f"{second // 3600 % 24:02}:{second // 60 % 60:02}:{second % 60:02}:{frame % 25:02}"
 
         now = self.plant.get("/api/v1/plant")["frame"]
         self.expect(4, "take", "mon4", "cam2", "--timecode", timecode(now - 50), says="is past")
         self.expect(1, "take", "mon4", "cam2", "--timecode", "12:00:00:25", says="below 25")
         scheduled = self.read("take", "mon4", "cam2", "--timecode", timecode(now + 9000))
-        self.assertEqual(scheduled["frame"], now + 9000)
+        self.assertEqual((scheduled["frame"], scheduled["timecode"]), (now + 9000, timecode(now + 9000)))
+        self.expect(0, "lookup", scheduled["id"], says=f" {timecode(now + 9000)[:8]}.")
         self.assertEqual(
             [each["id"] for each in self.plant.get("/api/v1/history?waiting=true")], [scheduled["id"]]
         )

@@ -152,6 +152,43 @@ class Recovery(unittest.TestCase):
         self.assertEqual(self.plant.get("/api/v1/salvos/scheduled")["routes"][0]["state"], "cancelled")
         self.take("after", "mon1", "cam4")
 
+    def test_a_restore_cuts_a_locked_destination_only_by_override(self) -> None:
+        self.run_fabric(0, "backup", self.backup)
+        self.take("one", "mon1", "cam3")
+        self.take("two", "mon2", "cam3")
+        lock = {"id": "l", "destinations": ["mon1", "mon3"], "reason": "on air"}
+        self.assertEqual(self.plant.call("POST", "/api/v1/locks", lock, {"From": "ada"})[0], 201)
+        self.run_fabric(0, "restore", self.backup, says="May be lost: the lock on mon3: locked by ada")
+        self.run_fabric(0, "restore", self.backup, "--confirm", says="as it plays: mon1: locked by ada: on air")
+        self.plant.wait_for("mon2", video="cam1")
+        self.plant.wait_for("mon1", video="cam3")
+        self.wait_for_all()
+        self.assertEqual([each["destination"] for each in self.plant.get("/api/v1/locks")], ["mon1"])
+
+        self.run_fabric(0, "restore", self.backup, "--confirm", "--override", says="ada (on air)")
+        self.plant.wait_for("mon1", video="cam1")
+        self.assertEqual([each["destination"] for each in self.plant.get("/api/v1/overrides")], ["mon1"])
+
+    def test_replicas_that_all_come_back_old_refuse_takes_until_a_recovery(self) -> None:
+        data, copy = self.plant.dir / "data", self.plant.dir / "copy"
+        self.kill(*REPLICAS)
+        shutil.copytree(data, copy)
+        self.start(*REPLICAS)
+        self.wait_for_all()
+        self.take("lost", "mon1", "cam3")
+        self.kill(*REPLICAS, wipe=True)
+        shutil.copytree(copy, data, dirs_exist_ok=True)
+        self.start(*REPLICAS)
+        wait_until(
+            lambda: "fabric recover" in self.plant.get("/api/v1/destinations/mon1").get("reason", ""),
+            "status gives the cause",
+        )
+        self.run_fabric(4, "take", "mon1", "cam4", says="fabric recover")
+        self.run_fabric(0, "recover", "--confirm", says="0 destinations to change")
+        self.plant.wait_for("mon1", video="cam3")
+        self.wait_for_all()
+        self.take("after", "mon1", "cam4")
+
     def test_replicas_that_all_come_back_empty_switch_nothing_until_told(self) -> None:
         self.take("saved", "mon1", "cam2")
         self.run_fabric(0, "backup", self.backup)

@@ -4,6 +4,7 @@
 
 #include "lab/judge/decode.h"
 #include "node/signal/generator.h"
+#include "node/signal/timecode.h"
 
 namespace fabric {
 namespace {
@@ -99,8 +100,12 @@ TEST(TestSignal, DataNamesItselfAndEveryByteAfterTheSequenceCounts) {
 
 TEST(Bars, TimecodeIsOneAncillaryPacket) {
   Buffer data(kMaxDataBytes);
-  data.resize(generator({.essence = Essence::data, .rate = {25, 1}}, Signal::bars, 0)->data({1}, {}, data));
+  data.resize(
+      generator({.essence = Essence::data, .rate = {25, 1}}, Signal::bars, 0)->data({37 * 25 + 1}, {}, data));
   ASSERT_EQ(data.size(), 40U);
+  Buffer midnight(data.size());
+  write_timecode(Timecode(TimeOfDay{0, 1}, {25, 1}), 0, std::nullopt, midnight);
+  EXPECT_EQ(data, midnight) << "37 s after midnight TAI";
   // 00:00:00:01 starts with the words 260 260 110 110: DID, SDID, count and the frame's units.
   EXPECT_THAT(Bytes(data).first(17), testing::ElementsAre(0, 0, 0, 32, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98,
                                                           0x26, 0x04, 0x41, 0x10));

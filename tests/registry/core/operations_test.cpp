@@ -289,17 +289,5 @@ TEST(Library, HasLimits) {
   EXPECT_EQ(put(8, 1), "");
 }
 
-TEST(Timecode, IsTheNextOneUnlessItHasJustPassed) {
-  constexpr std::int64_t kHour = std::int64_t{3600} * 50;
-  constexpr std::int64_t kMidnight = 24 * kHour * 20'000;
-  const auto frame = [](std::int64_t timecode, std::int64_t now) {
-    return registry::frame_of_timecode(timecode, {kMidnight + now}, {50, 1}).value - kMidnight;
-  };
-  EXPECT_EQ(frame(20 * kHour + 7, 19 * kHour), 20 * kHour + 7);
-  EXPECT_EQ(frame(19 * kHour - 1, 19 * kHour), 19 * kHour - 1);
-  EXPECT_EQ(frame(3, 23 * kHour), 24 * kHour + 3);
-  EXPECT_EQ(frame(24 * kHour - 1, 5), -1);
-}
-
 }  // namespace
 }  // namespace fabric::test

@@ -143,7 +143,8 @@ TEST(WriteSalvo, GivesEveryRouteAResult) {
   const web::Response response = write_salvo(result, SalvoVerb::submit, names());
   EXPECT_EQ(response.status, 201);
   EXPECT_EQ(parse_json(response.body), parse_json(R"({
-    "id": "a\"b", "outcome": "accepted", "frame": 100, "time": "2:5", "time_ns": 2000000005, "rejected": 1,
+    "id": "a\"b", "outcome": "accepted", "frame": 100, "time": "2:5", "time_ns": 2000000005,
+    "timecode": "23:59:25:00", "rejected": 1,
     "routes": [{"destination": "<b>\"odd\"</b>", "state": "accepted", "frame": 104, "renamed": true},
                {"destination": "no\\where", "state": "rejected", "frame": null, "reason": "unknown"}]})"));
 }
