@@ -65,6 +65,7 @@ Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
   }
 
   Deadlines soonest;
+  PlantTime last_entry;
   const Nanos noise = timing::noise(routes);
   // With a head start, routers have fewer joins to pass on.
   const Nanos media_noise = timing::noise(plan.roomy ? routes * 3 / 4 : routes);
@@ -83,9 +84,11 @@ Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
       const PlantTime again = context_.time() + context_.transit.between(context_.self, node).value_or(0ns);
       soonest.hinted = std::max(soonest.hinted, (hinted.by == context_.self ? entry : again) + notice(fetch));
     }
-    soonest.unhinted = std::max(soonest.unhinted, entry + notice(fetch) + noise);
+    last_entry = std::max(last_entry, entry);
     soonest.longest_fetch = std::max(soonest.longest_fetch, fetch);
   }
+  // A replica vouches for a frame only if it can give the farthest node the longest notice.
+  if (!fetches.empty()) soonest.unhinted = last_entry + notice(soonest.longest_fetch) + noise;
   return soonest;
 }
 
