@@ -23,6 +23,7 @@ struct Observation {
   Alignment alignment = Alignment::none;
   Protection protection = Protection::none;
   Losses losses;
+  bool unsent = false;  // its plain RTP is not leaving the host
 
   bool operator==(const Observation&) const = default;
 };

@@ -29,6 +29,9 @@ class MediaAccess {
   // Of a held flow, by which planes have lately delivered all of it in time.
   virtual Protection protection(DestinationId destination, FlowId flow) const = 0;
 
+  // Of its plain RTP: `none` if a level is not leaving the host, and `single` if one of two legs is not.
+  virtual Protection legs_sent(DestinationId /*destination*/) const { return Protection::both; }
+
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;
 

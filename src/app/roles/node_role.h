@@ -33,6 +33,7 @@ class NodeRole final : public Station, private MediaAccess {
   bool complete(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   FrameNumber next_frame(DestinationId destination) const override;
   Protection protection(DestinationId destination, FlowId flow) const override;
+  Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
   bool input_unprotected(FlowId flow) const override;
   bool capturing(FlowId flow) const override { return capture_.capturing(flow); }
 

@@ -70,7 +70,9 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
     if (is_flow(flow))
       weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, flow));
   }
-  seen.protection = weakest.value_or(Protection::none);
+  const Protection sent = media_.legs_sent(destination);
+  seen.protection = std::min(weakest.value_or(Protection::none), sent);
+  seen.unsent = sent == Protection::none;
   return seen;
 }
 
@@ -90,6 +92,7 @@ void Agent::add_observations(std::uint64_t since, pb::Report& report) const {
     out.set_lost_mark(static_cast<std::uint32_t>(seen.losses.mark));
     out.set_lost_level(seen.losses.level);
     out.set_lost_unbroken(seen.losses.unbroken);
+    out.set_unsent(seen.unsent);
   }
 }
 

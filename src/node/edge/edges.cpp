@@ -84,10 +84,12 @@ PlantTime Edges::poll(PlantTime now) {
   return std::min(next, std::ranges::min(due_));
 }
 
-bool Edges::unsent(DestinationId destination) const {
+Protection Edges::legs_sent(DestinationId destination) const {
   const auto own = std::ranges::equal_range(levels_, destination, {}, &SentLevel::destination);
-  return std::ranges::any_of(std::span(outputs_).subspan(own.begin() - levels_.begin(), own.size()),
-                             &edge::RtpOutput::unsent);
+  Protection least = Protection::both;
+  for (const edge::RtpOutput& output : std::span(outputs_).subspan(own.begin() - levels_.begin(), own.size()))
+    least = std::min(least, output.legs_sent());
+  return least;
 }
 
 void Edges::count(const CounterSink& sink) const {

@@ -37,8 +37,8 @@ class Edges {
   // Sends what is due, and returns when more will be, or PlantTime::max().
   PlantTime poll(PlantTime now);
 
-  // Whether any leg of its plain RTP has lately failed to leave the host.
-  bool unsent(DestinationId destination) const;
+  // The least of its levels' RtpOutput::legs_sent, or `both` if it has no plain RTP.
+  Protection legs_sent(DestinationId destination) const;
 
   void count(const CounterSink& sink) const;
 

@@ -53,6 +53,12 @@ void RtpOutput::take_turns(std::int64_t place, std::int64_t outputs) {
   turn_phase_ = place * phases / outputs * turn_packets_ / phases;
 }
 
+Protection RtpOutput::legs_sent() const {
+  const bool first = !io_.edge_unsent(to_);
+  const bool second = second_ ? !io_.edge_unsent(*second_) : first;
+  return first && second ? Protection::both : first || second ? Protection::single : Protection::none;
+}
+
 // A turn comes when its last packet is due, so the first waits for less than the period.
 PlantTime RtpOutput::next_turn() const {
   const PlantTime due = packets_.due();

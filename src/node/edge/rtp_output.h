@@ -16,7 +16,8 @@ class RtpOutput {
   // Holds packets for a turn, so that several leave in one call. The more outputs, the longer the turn.
   void take_turns(std::int64_t place, std::int64_t outputs);
 
-  bool unsent() const { return io_.edge_unsent(to_) || (second_ && io_.edge_unsent(*second_)); }
+  // `none` if no leg is leaving the host, `single` if one of two is, and otherwise `both`.
+  Protection legs_sent() const;
 
   void expect_poll() const { packets_.expect(turn_packets_); }
 

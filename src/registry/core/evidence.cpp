@@ -133,7 +133,8 @@ void Evidence::observe(ProcessId from, const pb::Observation& observation) {
                    .losses = {.frames = observation.lost_frames(),
                               .mark = decode_enum(observation.lost_mark(), Mark::clock_bound),
                               .level = static_cast<std::uint8_t>(observation.lost_level()),
-                              .unbroken = observation.lost_unbroken()}};
+                              .unbroken = observation.lost_unbroken()},
+                   .unsent = observation.unsent()};
   if (!fits(plant_, destination, seen)) seen = {};
   observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
 }

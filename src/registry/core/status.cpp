@@ -125,6 +125,9 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   } else if (seen.mark != Mark::none) {
     status.status = Liveness::marked;
     status.reason = explain(spec.levels[seen.marked_level].format.essence, seen.mark);
+  } else if (seen.unsent) {
+    status.status = Liveness::degraded;
+    status.reason = "its plain RTP is not being sent";
   } else {
     status.status = Liveness::live;
   }

@@ -40,6 +40,11 @@ class Inquiry {
       if (out_.findings.empty())
         add({.cause = std::string(status.reason),
              .remedy = "a take shows so for up to 200 ms; if it lasts, see `fabric history --waiting`"});
+    } else if (seen.unsent && seen.mark == Mark::none) {
+      add({.hop = plant_.processes[spec_.node].name,
+           .cause = "its plain RTP is not being sent",
+           .remedy =
+               "switch its receiver on, or check that the host's interface to it is up and fast enough"});
     } else if (seen.losses.frames > 0 && seen.mark == Mark::none) {
       examine_losses(seen);
     } else {
@@ -117,7 +122,8 @@ class Inquiry {
     if (!unprotected_ || !out_.findings.empty()) return;
     add({.cause = "both planes have a path, but not each brings every packet in time",
          .remedy = "its node's metrics `fabric_packets_lost_red` and `fabric_packets_lost_blue` show a plane "
-                   "that loses packets; if neither grows, one is late"});
+                   "that loses packets; if neither grows, one is late, or one leg of its plain RTP is not "
+                   "being sent"});
   }
 
   void find_lost_legs(const StatusSnapshot& snapshot, std::span<const FlowId> route) {
@@ -149,7 +155,7 @@ class Inquiry {
                                             "not known to be playing",
                                             "idle",
                                             "a foreign receiver, whose output cannot be checked",
-                                            "degraded: it keeps losing frames",
+                                            "degraded: it keeps losing frames, or cannot send them",
                                             "not playing what was last taken, since that take failed"};
     out_.status = status;
     out_.summary = fmt::format(

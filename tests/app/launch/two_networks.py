@@ -59,8 +59,11 @@ class TwoNetworks(unittest.TestCase):
     def count(self, process, name):
         return float(re.search(rf"^fabric_{name}\b\S* (\S+)", self.get(process, "/metrics"), re.MULTILINE)[1])
 
+    def destinations(self):
+        return {row["name"]: row for row in json.loads(self.get("reg", "/api/v1/destinations"))}
+
     def live(self):
-        return {row["name"] for row in json.loads(self.get("reg", "/api/v1/destinations")) if row["status"] == "live"}
+        return {name for name, row in self.destinations().items() if row["status"] == "live"}
 
     def assert_every_packet_is_sent(self):
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as listener:
@@ -78,13 +81,17 @@ class TwoNetworks(unittest.TestCase):
 
     def test_trouble_with_one_peer_stays_with_it(self):
         self.eventually(lambda: self.live() == {"mon1", "mon2", "send", "back", "heard"})
+        self.assertEqual(self.destinations()["off101"]["reason"], "its plain RTP is not being sent")
         self.assert_every_packet_is_sent()
         self.assertGreater(self.count("out", "edge_hosts_set_apart"), 0)
 
         self.assert_no_frame_is_marked(f"{STUDIO} tc qdisc add dev red root tbf rate 8mbit burst 32k limit 1500k")
+        self.eventually(lambda: self.destinations()["mon1"]["protection"] == "single")
         shell(f"{STUDIO} tc qdisc del dev red root")
-        self.eventually(lambda: "send" in self.live())
+        self.eventually(lambda: self.destinations()["mon1"]["protection"] == "both")
         self.assert_no_frame_is_marked("ip -n studio link set blue down")
+        self.eventually(lambda: self.destinations()["send"]["protection"] == "single")
+        self.assertIn("send", self.live())
 
         self.assertEqual(self.count("in", "datagrams_fragmented"), 0)
         self.assert_no_frame_is_marked("ip -n studio link set red mtu 1280")
