@@ -49,7 +49,7 @@ class Operations(WithPlant):
         with open("/dev/full", "w") as full:
             printing = subprocess.run([FABRIC, "saved", "a/b", "--dir", self.plant.dir], stdout=full)
         self.assertEqual(printing.returncode, 1)
-        self.expect(4, "save", "a/b", "--current", "--revision", "0", says="since you read it")
+        self.expect(4, "save", "a/b", "--current", "--revision", "0", says="already saved a salvo as")
         self.expect(0, "save", "before", "--current")
         self.expect(0, "save", "two", "--current", "mon2", "mon3")
         self.assertEqual([each["count"] for each in self.plant.get("/api/v1/saved")], [2, 5, 2])
