@@ -231,6 +231,9 @@ class Author : Pen {
 
 }  // namespace
 
-Scenario make_scenario(std::uint64_t seed) { return Author(seed).write(); }
+Scenario make_scenario(std::uint64_t seed) {
+  const Theme& theme = theme_of(seed);
+  return theme.author != nullptr ? theme.author(seed) : Author(seed).write();
+}
 
 }  // namespace fabric::lab

@@ -12,7 +12,8 @@ struct Scenario {
   std::string drill;
 };
 
-// Half of all seeds are a plain mix of salvos and faults. The rest have one of the themes of themes.cpp.
+// Nearly half of all seeds are a plain mix of salvos and faults. The rest have one of the themes of
+// themes.cpp.
 Scenario make_scenario(std::uint64_t seed);
 
 }  // namespace fabric::lab

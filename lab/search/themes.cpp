@@ -1,5 +1,7 @@
 #include "lab/search/themes.h"
 
+#include "lab/search/clock_scenario.h"
+
 namespace fabric::lab {
 namespace {
 
@@ -189,6 +191,7 @@ constexpr Theme kThemes[] = {
     {"hostile", write_hostile},
     {"far-venue", write_nothing, 100},
     {"long-link", write_nothing, 300},
+    {.name = "clocks", .author = make_clock_scenario},
 };
 
 }  // namespace
@@ -196,8 +199,9 @@ constexpr Theme kThemes[] = {
 std::span<const Theme> themes() { return kThemes; }
 
 const Theme& theme_of(std::uint64_t seed) {
+  if (is_clock_seed(seed)) return themes().back();
   Dice dice(seed, 4);
-  return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(std::size(kThemes) - 1)];
+  return kThemes[dice.chance(0.5) ? 0 : 1 + dice.below(std::size(kThemes) - 2)];
 }
 
 }  // namespace fabric::lab

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "lab/search/pen.h"
+#include "lab/search/scenario.h"
 
 namespace fabric::lab {
 
@@ -12,6 +13,7 @@ struct Theme {
   void (*write)(Pen&) = nullptr;  // after the usual salvos; half the time the usual faults follow
   int farthest_ms = 0;            // from the venue to the room, one way
   bool alone = false;             // it is the whole scenario, and need not be linearizable
+  Scenario (*author)(std::uint64_t seed) = nullptr;  // for a theme with a plant of its own
 };
 
 std::span<const Theme> themes();

@@ -76,6 +76,11 @@ struct Advert {
   std::uint16_t hops = 0;   // and the hops to that clock, or else to the root
   Timescale timescale;
   Bid leader;
+
+  // For this link alone: what the sender holds against the receiver's time, and what the receiver last held
+  // against the sender's. So a doubt outlasts a restart of the one that has it.
+  double doubt = 0;
+  double returned_doubt = 0;
 };
 
 }  // namespace fabric::clock

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "clock/neighbour.h"
 
@@ -9,18 +10,25 @@ namespace fabric::clock {
 
 class Asker {
  public:
-  Asker(const Plant& plant, ProcessId self) : duty_(duty_of(plant.processes[self])), tick_(plant.tick) {}
+  Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const Assumptions& assumed);
 
   // With `hurry`, this clock is waiting to hear that its oscillator has not stepped.
-  void ask(LocalTime now, std::span<Neighbour> neighbours, bool hurry);
+  void ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry);
   Duty duty() const { return duty_; }
+
+  // The ports whose links join sources.
+  std::uint64_t watched() const { return watched_; }
 
  private:
   bool due(LocalTime now, LocalTime last, Nanos period) const;
+  bool frame_just_ended(PlantTime time) const;
   void ask_next_parent(LocalTime now, std::span<Neighbour> neighbours);
 
   Duty duty_;
   Nanos tick_;
+  Nanos inner_period_;
+  std::uint64_t watched_ = 0;
+  std::vector<Rate> rates_;  // at a source node: of all the plant's outputs
   LocalTime asked_;
 };
 

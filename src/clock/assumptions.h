@@ -8,7 +8,7 @@ namespace fabric::clock {
 // How far an exchange may stray from what its link predicts, and still agree.
 inline constexpr Nanos kAgreement = 3us;
 
-// A confirmed clock may be this far outside its bound. One fault at a time, so a pair counts it once.
+// A link may slip by this much and still agree. A step parts the plant in two, so a pair counts it once.
 inline constexpr Nanos kUndetectableStep = 4us;
 
 // The best round trip in a window is within this, and its spread, of an undelayed one.
@@ -30,12 +30,22 @@ struct Assumptions {
 
   double drift = 20e-6;    // of any oscillator from true time
   double wander = 20e-18;  // the change in two oscillators' relative rate, each nanosecond
+  Nanos tick;
   Nanos longest_link{0};
   Nanos longest_lag{0};   // of any flow, from capture to sending
   Nanos loosest_host{0};  // the widest bound that is stated for a host's clock
 
   // A root whose latest beat is older than this is lost.
   Nanos root_timeout() const { return 400ms + 6 * longest_link; }
+
+  // Between the exchanges of routers that join sources. Plants with tighter link offsets have shorter ticks.
+  Nanos inner_period() const { return std::min<Nanos>(8ms, 4 * tick); }
+
+  // Every such link has shown a step within this: an exchange, the next for its stamp, and a wake-up.
+  Nanos showing() const { return 2 * inner_period() + tick; }
+
+  // Once a link is measured again, the clocks on its two sides have compared their times within this.
+  Nanos reconciling() const { return 300ms + 2 * longest_link; }
 };
 
 constexpr double to_double(Nanos span) { return static_cast<double>(span.count()); }

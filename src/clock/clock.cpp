@@ -34,8 +34,10 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       tick_(plant.tick),
       outputs_(!plant.processes[self].destinations.empty()),
       assumed_(plant),
-      asker_(plant, self),
       follower_(plant, self, assumed_, io),
+      asker_(plant, self, follower_.ranking(), assumed_),
+      witness_(self, assumed_, io),
+      rifts_(plant, follower_.ranking()),
       custody_(static_cast<std::uint8_t>(io.random())),
       recent_bounds_(assumed_.longest_lag + 2 * kUpdatePeriod),
       latest_(now) {
@@ -53,8 +55,9 @@ void Clock::replant(const Plant& plant) {
   assumed_.loosest_host = next.loosest_host;
   outputs_ = !plant.processes[self_].destinations.empty();
   recent_bounds_.set_span(assumed_.longest_lag + 2 * kUpdatePeriod);
-  asker_ = Asker(plant, self_);
   follower_.replant(plant);
+  asker_ = Asker(plant, self_, follower_.ranking(), assumed_);
+  rifts_.replant(plant);
   while (neighbours_.size() < plant.processes[self_].ports.size())
     neighbours_.emplace_back(plant, assumed_, self_, neighbours_.size(), io_);
   for (Neighbour& neighbour : neighbours_) neighbour.replant(plant);
@@ -71,18 +74,54 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
   // One that was stamped before a step back would spoil the new measurement.
   if (arrived > now + tick_) return;
   news_ = news_ || std::holds_alternative<Advert>(parsed->body);
-  if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) on_exchange(neighbour, *verdict);
+  if (const auto* heard = std::get_if<Testimonies>(&parsed->body)) {
+    for (const Testimony& testimony : std::span(heard->held).first(heard->count))
+      rifts_.hear(now, plant_time(now), testimony, port);
+  }
+  if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) on_exchange(now, port, *verdict);
 }
 
-void Clock::on_exchange(Neighbour& neighbour, LinkFilter::Verdict verdict) {
+void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict) {
+  using enum LinkFilter::Verdict;
+  Neighbour& neighbour = neighbours_[port];
+  const LinkFilter& link = neighbour.link();
   ++exchanges_;
   leaps_.on_exchange();
-  if (verdict == LinkFilter::Verdict::agreed) return custody_.extend(neighbour.link(), neighbours_);
+  if (neighbour.take_return()) note_slip(now, port, 0ns);
+  if (verdict == agreed) {
+    // Media that was captured while the oscillator was out may still be unsent.
+    if (!custody_.extend(link, neighbours_)) recent_bounds_.add(now, kUnknown);
+    return;
+  }
   ++discarded_;
-  if (verdict != LinkFilter::Verdict::jumped) return;
+  if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
+  if (verdict == shifted || (verdict == rerouted && on_hosts())) witness_.excuse(port);
+  if (verdict == rerouted) note_slip(now, port, 0ns);
+  if (verdict != stepped && verdict != rerouted) return;
   ++jumps_;
-  if (!Custody::cleared(neighbour.link(), neighbours_)) on_own_step();
+  if (!Custody::cleared(link, neighbours_)) on_own_step(verdict == stepped && link.slipping());
   neighbour.restart();
+}
+
+// With no `size`, the link has only been blind for a while. Host clocks need it for no more than gross steps.
+void Clock::note_slip(LocalTime now, PortId port, Nanos size) {
+  if (size == 0ns && on_hosts()) return;
+  const Neighbour& neighbour = neighbours_[port];
+  if (!locked() || neighbour.only_listens() || asker_.duty() == Duty::listener) return;
+  // The link's readings say nothing of the time before it was last measured afresh.
+  const LocalTime from = neighbour.link().ready() ? neighbour.in_step_until() : now - kLinkTimeout;
+  witness_.on_slip(now, port, plant_time(from), size);
+}
+
+// Nodes that only listen pass nothing on: each is a neighbour of a router in every plane that it uses.
+void Clock::testify(LocalTime now) {
+  if (asker_.duty() == Duty::listener || (rifts_.empty() && !witness_.busy())) return;
+  const PlantTime time = plant_time(now);
+  const Witness::Charge charge{
+      .watched = asker_.watched(), .asked = rifts_.any_open(), .gross_only = on_hosts()};
+  if (const auto testimony = witness_.review(now, time, neighbours_, charge))
+    rifts_.hear(now, time, *testimony, std::nullopt);
+  rifts_.relay(neighbours_);
 }
 
 void Clock::on_sent(PortId port, std::uint32_t token, LocalTime left) {
@@ -97,7 +136,8 @@ void Clock::poll(LocalTime now) {
   watch(now);
   if (follower_.watch_host(now)) news_ = true;
   if (measured_) leaps_.explain(custody_.through());
-  asker_.ask(now, neighbours_, leap(now) > 0ns);
+  asker_.ask(now, plant_time(now), neighbours_, leap(now) > 0ns);
+  testify(now);
   const bool due = abs(now - updated_) >= kUpdatePeriod;
   if (!due && !news_) return;
   news_ = false;
@@ -113,13 +153,15 @@ void Clock::watch(LocalTime now) {
   set_back_ = is_set_back(now);
   const LocalTime before = std::exchange(latest_, now);
   leaps_.on_wake(now, now - before);
-  if (now < before - tick_) on_own_step();
+  if (now < before - tick_) on_own_step(true);
   if (now < before - kPlainStep) ++pass_;
   if (now > before + kLeap) leapt_ = {now, now - before};
 }
 
-void Clock::on_own_step() {
-  own_steps_ += stepped_ ? 0 : 1;
+// Noise, or a change in every path, costs the time as a step does, but is not counted as one.
+void Clock::on_own_step(bool certain) {
+  own_steps_ += certain && !stepped_ ? 1 : 0;
+  leapt_short_ = may_be_far_ahead();
   stepped_ = true;
   end_run();
   for (Neighbour& neighbour : neighbours_) neighbour.restart();
@@ -139,8 +181,9 @@ void Clock::check_links(LocalTime now) {
   const Nanos timeout = kLinkTimeout + 2 * assumed_.longest_link + (gap <= kLeap ? gap : 0ns);
   for (Neighbour& neighbour : neighbours_) {
     if (neighbour.link().measuring() && abs(now - neighbour.link().confirmed()) > timeout)
-      neighbour.restart();
+      neighbour.time_out();
   }
+  rifts_.expire(now, plant_time(now));
   custody_.survey(neighbours_);
   if (custody_.running() && !custody_.continues(neighbours_)) end_run();
 }
@@ -151,7 +194,7 @@ void Clock::turn_dial(LocalTime now) {
   if (!locked() && timescale.base.value_at(now) - timescale.era.founded < kSettling) return;
   if (follower_.trusted() && !measured_) {
     measured_ = true;
-    stepped_ = set_back_ = false;
+    stepped_ = set_back_ = leapt_short_ = false;
     leaps_.start_again(neighbours_.empty() ? now : custody_.through(), now);
   }
   if (leapt_ && (follower_.fresh(now) || abs(now - leapt_->first) > leapt_->second)) leapt_.reset();
@@ -182,7 +225,8 @@ void Clock::announce(LocalTime now) {
   if (!changed && abs(now - announced_at_) < 3 * kBeatPeriod / 2) return;
   announced_ = follower_.advert(now);
   announced_at_ = now;
-  for (Neighbour& neighbour : neighbours_) neighbour.announce(announced_);
+  for (PortId port = 0; port < neighbours_.size(); ++port)
+    neighbours_[port].announce(announced_, follower_.disputes().doubt_of(port, true));
 }
 
 Grade Clock::grade(LocalTime now) const {
@@ -206,7 +250,24 @@ Nanos Clock::leap(LocalTime at) const {
   return std::max(leaps_.longest(at), at - latest_ > Leaps::kLeast ? at - latest_ : 0ns);
 }
 
-bool Clock::may_be_far_ahead() const { return leapt_ || leap(latest_) > kLongStall; }
+bool Clock::may_be_far_ahead() const {
+  const Nanos gap = leap(latest_);
+  if (leapt_ || gap > kLongStall) return true;
+  const auto shows_step = [](const Neighbour& neighbour) {
+    return neighbour.link().slipping() && neighbour.link().slip() > Leaps::kLeast / 2;
+  };
+  return gap > 0ns && (leapt_short_ || std::ranges::any_of(neighbours_, shows_step));
+}
+
+// What is most overdue after a stall goes at once, and the rest has that much longer to wait.
+LocalTime Clock::surely_passed(LocalTime now) const { return now - std::max(leap(now) - Leaps::kLeast, 0ns); }
+
+bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const {
+  if (rifts_.empty()) return false;
+  const LocalTime since = latest_ - assumed_.showing();
+  if (!last_chance) return rifts_.heard_lately(since - assumed_.longest_link, end);
+  return rifts_.heard_lately(since, end, a) || rifts_.heard_lately(since, end, b);
+}
 
 bool Clock::has_lost_time(LocalTime now) const {
   return is_set_back(now) || leap(now) > (stepped_ ? 0ns : kLongStall);
@@ -235,7 +296,7 @@ bool Clock::confirmed(LocalTime now) const {
 Nanos Clock::stamped_bound(LocalTime now) const {
   if (!confirmed(now) || !follower_.trusted() || unchecked_) return to_nanos(kUnknown);
   const double blindness = follower_.on_host() ? 0 : custody_.extra_blindness();
-  return to_nanos(std::max(to_double(bound(now)), recent_bounds_.peak()) + blindness);
+  return to_nanos(std::max(to_double(bound(now)), recent_bounds_.peak()) + blindness + follower_.lurch());
 }
 
 ClockStamp Clock::stamp(LocalTime now) const {

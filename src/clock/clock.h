@@ -11,7 +11,9 @@
 #include "clock/follower.h"
 #include "clock/leaps.h"
 #include "clock/peak_hold.h"
+#include "clock/rifts.h"
 #include "clock/stamp.h"
+#include "clock/witness.h"
 
 namespace fabric {
 
@@ -52,6 +54,19 @@ class Clock {
   // back, such as sending or writing a frame, should wait.
   bool may_be_far_ahead() const;
 
+  // The latest reading that media may be captured up to. After a shorter leap it lags `now`, as if that was a
+  // step, for the few milliseconds that the links take to tell.
+  LocalTime surely_passed(LocalTime now) const;
+
+  // Whether some link's testimony shows that two source nodes' clocks may have been out of step in that time.
+  bool parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
+    return rifts_.parted(a, b, start, end);
+  }
+
+  // Whether a link has just slipped, so that more testimony about that frame may be on its way. At the
+  // `last_chance` only a slip between one of the two and a parent counts.
+  bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const;
+
   // A node that has only guessed the time must neither capture early nor output late. If it has sources it
   // shows the earliest time that it may be, and its outputs go this much ahead. If not, it shows the latest.
   Nanos output_lead() const { return output_lead_; }
@@ -80,11 +95,14 @@ class Clock {
   void count(const CounterSink& sink) const;
 
  private:
-  void on_exchange(clock::Neighbour& neighbour, clock::LinkFilter::Verdict verdict);
+  void on_exchange(LocalTime now, PortId port, clock::LinkFilter::Verdict verdict);
+  void note_slip(LocalTime now, PortId port, Nanos size);
+  void testify(LocalTime now);
+  bool on_hosts() const { return follower_.timescale().era.of_hosts(); }
   void watch(LocalTime now);
   clock::Grade grade(LocalTime now) const;
   bool is_set_back(LocalTime now) const;
-  void on_own_step();
+  void on_own_step(bool certain);
   void end_run();
   void check_links(LocalTime now);
   void turn_dial(LocalTime now);
@@ -100,8 +118,10 @@ class Clock {
   bool outputs_;  // it has destinations
   clock::Assumptions assumed_;
   std::vector<clock::Neighbour> neighbours_;  // by port
-  clock::Asker asker_;
   clock::Follower follower_;
+  clock::Asker asker_;
+  clock::Witness witness_;
+  clock::Rifts rifts_;
   clock::Custody custody_;
   clock::Dial dial_;
   clock::Leaps leaps_;
@@ -111,10 +131,11 @@ class Clock {
   LocalTime updated_;
   Nanos output_lead_{0};
   std::optional<std::pair<LocalTime, Nanos>> leapt_;  // when, and how far
-  unsigned pass_ = 0;      // changes whenever plant time is seen to go back, or is made to jump
-  bool stepped_ = false;   // and the time has not been measured since
-  bool set_back_ = false;  // that step was plainly back
-  bool measured_ = false;  // the dial was turned to a time that was measured in this run
+  unsigned pass_ = 0;         // changes whenever plant time is seen to go back, or is made to jump
+  bool stepped_ = false;      // and the time has not been measured since
+  bool leapt_short_ = false;  // that step was ahead, by too little to hold the media before a link showed it
+  bool set_back_ = false;     // that step was plainly back
+  bool measured_ = false;     // the dial was turned to a time that was measured in this run
   bool unchecked_ = false;
   bool news_ = false;
   clock::Advert announced_;

@@ -20,13 +20,16 @@ void Custody::survey(std::span<const Neighbour> neighbours) {
   }
 }
 
-void Custody::extend(const LinkFilter& link, std::span<const Neighbour> neighbours) {
-  if (!link.ready()) return;
+bool Custody::extend(const LinkFilter& link, std::span<const Neighbour> neighbours) {
+  if (!link.ready()) return true;
   if (link.blind_spot() > blind_spot_) survey(neighbours);
-  if (link.blind_spot() > blind_spot_) return;
-  if (running_ && link.ready_since() > through_) return;
+  if (link.blind_spot() > blind_spot_) return true;
+  if (running_ && link.ready_since() > through_) return true;
+  const bool unbroken = !running_ || !link.was_out_after(through_);
+  if (!unbroken) ++run_;
   through_ = running_ ? std::max(through_, link.confirmed()) : std::max(link.ready_since(), link.confirmed());
   running_ = true;
+  return unbroken;
 }
 
 bool Custody::cleared(const LinkFilter& jumped, std::span<const Neighbour> neighbours) {

@@ -15,8 +15,9 @@ class Custody {
   // Finds the sharpest of the links in use. A link that is much noisier confirms nothing beside it.
   void survey(std::span<const Neighbour> neighbours);
 
-  // After each exchange that agreed.
-  void extend(const LinkFilter& link, std::span<const Neighbour> neighbours);
+  // After each exchange that agreed. Returns false if the oscillator was out meanwhile, for all that any link
+  // shows, and has come back. That starts a new run.
+  bool extend(const LinkFilter& link, std::span<const Neighbour> neighbours);
 
   // Whether another link shows that it was not this oscillator that made `jumped` disagree.
   static bool cleared(const LinkFilter& jumped, std::span<const Neighbour> neighbours);

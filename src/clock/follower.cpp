@@ -43,10 +43,17 @@ void Follower::replant(const Plant& plant) {
   processes_ = plant.processes.size();
   ranking_ = Ranking(plant);
   election_.replant(plant, assumed_);
+  const std::vector<Port>& ports = plant.processes[self_].ports;
+  for (PortId port = 0; port < ports.size(); ++port) {
+    if (plant.links[ports[port].link].removed) disputes_.forget(port);
+  }
 }
 
 void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, LocalTime confirmed,
                       Grade since) {
+  if (abs(now - lurched_) > 2 * assumed_.reconciling()) lurch_ = 0;
+  for (PortId port = 0; !has_time_ && port < neighbours.size(); ++port)
+    disputes_.inherit(port, neighbours[port].returned_doubt());
   if (!trusted_) compare_grades(now, neighbours, since);
   if (is_root()) beat(now, confirmed);
   gather(now, neighbours);
@@ -156,16 +163,38 @@ void Follower::follow(LocalTime now, const Era& era) {
   }
   if (!member) joined_ = now;
   if (!trusted_) trusted_since_ = now;
+  if (trusted_) check_continuity(now, best->timescale);
   timescale_ = best->timescale;
   has_time_ = trusted_ = true;
   rooted_ = false;
   parent_ = best->port;
   hops_ = best->hops + 1;
-  cross_check(*best);
+  cross_check(now, *best);
+}
+
+// If the root's time is not where this clock had proved it to be, a step has been taken for the truth. Other
+// clocks still hold to the old time, with as good a proof, until they have heard too.
+void Follower::check_continuity(LocalTime now, const Timescale& next) {
+  const Era& era = timescale_.era;
+  double bridge = kUnknown;
+  if (era.same(next.era)) {
+    bridge = 0;
+  } else if (next.era.previous == era.id) {
+    bridge = next.bridge;
+  } else if (era.previous == next.era.id) {
+    bridge = timescale_.bridge;
+  } else if (era.previous == next.era.previous) {
+    bridge = timescale_.bridge + next.bridge;
+  }
+  const double apart = to_double(abs(next.base.value_at(now) - timescale_.base.value_at(now)));
+  if (apart <= base_error(timescale_, now) + base_error(next, now) + bridge + to_double(kUndetectableStep))
+    return;
+  lurch_ = std::max(lurch_, apart);
+  lurched_ = now;
 }
 
 // Two intervals that do not meet cannot both be right, and nothing says which is. The bound covers both.
-void Follower::cross_check(const Offer& chosen) {
+void Follower::cross_check(LocalTime now, const Offer& chosen) {
   const Estimate<BaseTime>& base = chosen.timescale.base;
   const Offer* second = nullptr;
   for (const Offer& offer : offers_) {
@@ -173,10 +202,11 @@ void Follower::cross_check(const Offer& chosen) {
     if (&offer == &chosen || !offer.direct) continue;
     if (second == nullptr || offer.cost < second->cost) second = &offer;
     const double apart = to_double(abs(other.value - base.value));
-    if (apart > base.error + other.error) {
-      timescale_.doubt = std::max(timescale_.doubt, apart + other.error - base.error);
-    }
+    const bool independent =
+        offer.hops <= chosen.hops + 1 && offer.timescale.detours <= chosen.timescale.detours;
+    disputes_.compare(now, {chosen.port, offer.port, apart, base.error, other.error, independent});
   }
+  timescale_.doubt = std::max(timescale_.doubt, disputes_.doubt_of(chosen.port));
   checker_ = second != nullptr ? std::optional(second->port) : std::nullopt;
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "clock/disputes.h"
 #include "clock/election.h"
 #include "clock/flywheel.h"
 #include "clock/host_watch.h"
@@ -38,11 +39,16 @@ class Follower {
   const Timescale& timescale() const { return timescale_; }
   std::optional<PortId> parent() const { return parent_; }
   std::optional<PortId> checker() const { return checker_; }
+  const Ranking& ranking() const { return ranking_; }
+  const Disputes& disputes() const { return disputes_; }
   Election& election() { return election_; }
   const Election& election() const { return election_; }
 
   // Plant time as best known. Its error counts the slews that may have been missed.
   Estimate<PlantTime> target(LocalTime now) const;
+
+  // More error, for comparing this clock with another.
+  double lurch() const { return lurch_; }
 
   // The same interval, widened about the time that the clock had best show.
   Estimate<PlantTime> aim(LocalTime now) const;
@@ -78,7 +84,8 @@ class Follower {
   void compare_grades(LocalTime now, std::span<const Neighbour> neighbours, Grade since);
   std::optional<Era> best_era(LocalTime now) const;
   void follow(LocalTime now, const Era& era);
-  void cross_check(const Offer& chosen);
+  void cross_check(LocalTime now, const Offer& chosen);
+  void check_continuity(LocalTime now, const Timescale& next);
   void consider_rooting(LocalTime now, std::span<const Neighbour> neighbours, bool era_live);
   void begin_era(LocalTime now, std::int32_t generations);
   void beat(LocalTime now, LocalTime confirmed);
@@ -90,6 +97,7 @@ class Follower {
   Ranking ranking_;
   Election election_;
   HostWatch host_;
+  Disputes disputes_;
 
   bool has_time_ = false;
   bool trusted_ = false;
@@ -98,6 +106,8 @@ class Follower {
   std::uint64_t host_refusals_ = 0;
   Timescale timescale_;
   Flywheel flywheel_;
+  double lurch_ = 0;  // how far the time that it follows has lately moved under this clock
+  LocalTime lurched_;
   std::optional<Timescale> previous_;  // at the root: the era before, held over
   std::optional<PortId> parent_;
   std::optional<PortId> checker_;

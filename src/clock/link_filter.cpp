@@ -2,6 +2,8 @@
 
 #include <limits>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "base/io/sabotage.h"
 #include "plant/timing.h"
@@ -17,6 +19,9 @@ constexpr double kAnyRate = 2500e-6;
 // A best sample gives way at least this fast, so that a step too small to detect is soon measured.
 constexpr double kLeastDecay = 1e-6;
 
+// Beyond this round trip, the two directions of one exchange are blocks apart.
+constexpr double kLongRoundTrip = 100e6;
+
 constexpr int kJumpCount = 8;
 constexpr Nanos kJumpSpan = 100ms;
 
@@ -29,30 +34,42 @@ constexpr Nanos kPlainQueue = 4ms;
 // Likewise, where the file gives the whole delay. This much is left for the way between two kernel stamps.
 constexpr Nanos kStampTransit = 10us;
 
-Nanos longest_round_trip(const Plant& plant, const Link& link) {
+bool on_one_host(const Plant& plant, const Link& link) {
   const Process& a = plant.processes[link.a];
   const Process& b = plant.processes[link.b];
-  const bool stated = (a.host == b.host && a.address == b.address) ||
-                      std::min(link.a_to_b.latency, link.b_to_a.latency) > 0ns;
+  return a.host == b.host && a.address == b.address;
+}
+
+bool is_real(const Plant& plant, const Link& link) {
+  return !on_one_host(plant, link) || std::max(link.a_to_b.latency, link.b_to_a.latency) > 0ns;
+}
+
+Nanos longest_round_trip(const Plant& plant, const Link& link) {
+  const bool stated = on_one_host(plant, link) || std::min(link.a_to_b.latency, link.b_to_a.latency) > 0ns;
   if (!stated) return worst_delay(link.a_to_b) + worst_delay(link.b_to_a) + kPlainQueue;
   return link.a_to_b.steady_delay() + link.b_to_a.steady_delay() + kStampTransit;
 }
 
 }  // namespace
 
-LinkFilter::LinkFilter(const Plant& plant, const Link& link, double wander)
+// A round trip is measured on an oscillator that drifts, by 12 us over a link of 300 ms.
+LinkFilter::LinkFilter(const Plant& plant, const Link& link, const Assumptions& assumed)
     : asymmetry_(to_double(link.max_asymmetry)),
-      injected_round_trip_(to_double(link.a_to_b.delay + link.b_to_a.delay)),
-      longest_round_trip_(to_double(longest_round_trip(plant, link))),
-      wander_(wander) {
+      trusts_asymmetry_(link.asymmetry_stated || !is_real(plant, link)),
+      injected_round_trip_(2 * to_double(std::min(link.a_to_b.delay, link.b_to_a.delay)) *
+                           (1 - assumed.drift)),
+      longest_round_trip_(to_double(longest_round_trip(plant, link)) * (1 + 2 * assumed.drift)),
+      wander_(assumed.wander) {
   restart();
 }
 
 void LinkFilter::restart() {
   pairs_seen_ = 0;
+  inward_.clear();
   blocks_seen_ = 0;
   block_size_ = 0;
   disagreement_ = 0;
+  slipping_ = false;
   rate_ = 0;
   rate_error_ = kAnyRate;
   rate_at_ = 0;
@@ -72,13 +89,37 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
     const double excess_in = level_in(pair.in) - level_in(best_.in);
     const double excess_out = level_out(pair.out) - level_out(best_.out);
     if (std::abs(excess_in) > tolerance_ || std::abs(excess_out) > tolerance_) {
-      return disagree(in.here, excess_in, excess_out);
+      return disagree(in, out, excess_in, excess_out);
     }
     disagreement_ = std::max(disagreement_ - 1, 0);
   }
 
   confirmed_ = first ? when : std::max(confirmed_, when);
-  if (first) best_ = pair;
+  agreed_at_ = in.here;
+  recovered_ = std::exchange(slipping_, false);
+  if (first) {
+    // A long link's estimate is a round trip old, so its rate must be known that much better.
+    long_ = round_trip(pair) > kLongRoundTrip;
+    const double extra = long_ ? std::min(round_trip(pair) / kBlockSpan, kBlocks / 2.0) : 0;
+    warm_blocks_ = kWarmBlocks + static_cast<std::size_t>(extra);
+  }
+  const std::optional<Pair> usable = long_ ? contemporary(pair) : pair;
+  return usable ? measure(in.here, *usable) : Verdict::agreed;
+}
+
+// Word of an outward message takes a round trip. Set against the latest inward one, its round trip would
+// depend on the rate, which depends on the round trip. So it is set against the one that came in as it left.
+std::optional<LinkFilter::Pair> LinkFilter::contemporary(const Pair& pair) {
+  constexpr std::size_t kMostWaiting = 2048;
+  inward_.push_back(pair.in);
+  while (inward_.size() > kMostWaiting || (inward_.size() > 1 && inward_[1].at <= pair.out.at))
+    inward_.pop_front();
+  if (inward_.front().at > pair.out.at) return std::nullopt;
+  return Pair{inward_.front(), pair.out};
+}
+
+LinkFilter::Verdict LinkFilter::measure(LocalTime now, const Pair& pair) {
+  if (pairs_seen_ == 0) best_ = pair;
   round_trips_[pairs_seen_++ % round_trips_.size()] = round_trip(pair);
   keep_better(best_, pair, std::max(rate_error_, kLeastDecay));
   if (!ready() && spans_a_step()) {
@@ -90,29 +131,89 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
     block_began_ = pair.in.at;
   }
   keep_better(block_, pair, 0);
-  if (block_size_ >= kBlockSize && pair.in.at - block_began_ >= kBlockSpan) close_block(in.here);
+  if (block_size_ >= kBlockSize && pair.in.at - block_began_ >= kBlockSpan) close_block(now);
   return Verdict::agreed;
 }
 
-LinkFilter::Verdict LinkFilter::disagree(LocalTime when, double excess_in, double excess_out) {
-  double& least_in = least_excess_.in.transit;
-  double& least_out = least_excess_.out.transit;
-  if (disagreement_++ == 0) disagreeing_since_ = when;
-  // The first few may straddle the change.
-  const bool early = disagreement_ <= kJumpCount / 2;
-  least_in = early ? excess_in : std::min(least_in, excess_in);
-  least_out = early ? excess_out : std::min(least_out, excess_out);
-  if (disagreement_ < kJumpCount || when - disagreeing_since_ < kJumpSpan) return Verdict::discarded;
+LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out, double excess_in,
+                                         double excess_out) {
+  if (disagreement_++ == 0) {
+    disagreeing_since_ = in.here;
+    settled_ = opposed_ = 0;
+  }
+  // Exchanges straddle the change for a round trip, or for as long as a step back makes readings repeat.
+  const bool straddles = out.here < disagreeing_since_ && in.here >= disagreeing_since_;
+  if (!straddles && disagreement_ > kJumpCount / 2) {
+    double& least_in = least_excess_.in.transit;
+    double& least_out = least_excess_.out.transit;
+    least_in = settled_ == 0 ? excess_in : std::min(least_in, excess_in);
+    least_out = settled_ == 0 ? excess_out : std::min(least_out, excess_out);
+    ++settled_;
+  }
+  const bool alike = std::abs(excess_in - excess_out) < tolerance_;
+  const bool early = !alike && std::min(excess_in, excess_out) < -blind_spot();
+  if (early) {
+    opposed_ += 4 * std::abs(excess_in + excess_out) < std::abs(excess_in - excess_out) ? 1 : 0;
+    // Readings from while the oscillator was behind are too early.
+    slipped_at_ = std::max(std::exchange(slipping_, true) ? slipped_at_ : agreed_at_, in.here);
+    slip_ = to_nanos(-std::min(excess_in, excess_out));
+  }
+  if (disagreement_ >= kJumpCount && settled_ >= kJumpCount / 2 &&
+      abs(in.here - disagreeing_since_) >= kJumpSpan)
+    return conclude();
+  if (early) return Verdict::slipped;
+  return alike && excess_in < -tolerance_ ? Verdict::shifted : Verdict::discarded;
+}
+
+LinkFilter::Verdict LinkFilter::conclude() {
+  const auto [least, most] = std::minmax(least_excess_.in.transit, least_excess_.out.transit);
+  if (opposed_ >= kJumpCount / 2 || (least < -tolerance_ / 2 && most > tolerance_ / 2))
+    return Verdict::stepped;
+  // The line that the two were measured against has aged since it last agreed.
+  const double aged = 2 * rate_error_ * std::abs(to_double(disagreeing_since_ - confirmed_));
+  if (!first_delay_ || most - least >= kDelayDeadband + std::min(aged, kDelayDeadband))
+    return Verdict::rerouted;
 
   // A path that changed alike in both directions is as symmetric as it was.
-  if (first_delay_ && std::abs(least_in - least_out) < kDelayDeadband)
-    first_delay_->value += least_in + least_out;
-  return Verdict::jumped;
+  if (!home_delay_) home_delay_ = first_delay_;
+  first_delay_->value += least + most;
+  if (least > -tolerance_ && most < tolerance_) return Verdict::rerouted;  // it is the noise that changed
+  follow_shift(least_excess_.in.transit, least_excess_.out.transit);
+  return Verdict::shifted;
+}
+
+// To measure afresh would leave the link blind to a step meanwhile. What is known is moved to the new path
+// instead, and made a little later, so that it can only loosen the limits that it sets.
+void LinkFilter::follow_shift(double by_in, double by_out) {
+  const auto move = [&](Pair& pair, double later) {
+    pair.in.transit += by_in + later;
+    pair.out.transit += by_out + later;
+  };
+  move(best_, 0);
+  for (Pair& block : blocks_) move(block, kDelayDeadband / 2);
+  for (Sample& sample : inward_) sample.transit += by_in + kDelayDeadband / 2;
+  for (double& trip : round_trips_) trip += by_in + by_out;
+  floor_ += by_in + by_out;
+  block_size_ = 0;
+  disagreement_ = 0;
+  slipping_ = false;
 }
 
 // Until there is something to disagree with, a step shows only as a round trip of less than no time.
 bool LinkFilter::spans_a_step() const {
   return round_trip(best_) < -to_double(kAgreement) - rate_error_ * std::abs(best_.in.at - best_.out.at);
+}
+
+// A block with a step inside has a round trip that is too short by the step, and would stand as the best. On
+// a path that is not yet known, it may be the one block from before a queue.
+bool LinkFilter::has_stray_block() const {
+  const std::optional<RoundTrip>& known = first_delay_ ? first_delay_ : told_;
+  if (!known || floor_ > known->value - known->doubt - to_double(kAgreement)) return false;
+  std::vector<double> trips;
+  for (const Pair& block : std::span(blocks_).first(warm_blocks_)) trips.push_back(round_trip(block));
+  std::ranges::sort(trips);
+  const double usual = trips[trips.size() / 2];
+  return usual - trips.front() > to_double(kAgreement) + 2 * (trips[trips.size() - 2] - trips[1]);
 }
 
 void LinkFilter::keep_better(Pair& kept, const Pair& pair, double decay) const {
@@ -125,7 +226,10 @@ void LinkFilter::close_block(LocalTime now) {
   block_size_ = 0;
   measure_noise();
   if (blocks_seen_ > 1) measure_rate(since_origin(now));
-  if (blocks_seen_ == kWarmBlocks) ready_since_ = now;
+  if (blocks_seen_ == warm_blocks_) {
+    if (has_stray_block()) return restart();
+    ready_since_ = now;
+  }
   if (ready()) compare_delay();
 }
 
@@ -186,14 +290,26 @@ void LinkFilter::compare_delay() {
     return;
   }
   if (!first_delay_) first_delay_ = delay;
-  // Delays only add, so however doubtful the first figure is, the path was no longer than that.
-  const double growth = delay.value - first_delay_->value;
-  const bool changed = growth > delay.doubt || -growth > std::max(delay.doubt, first_delay_->doubt);
-  const double unseen =
-      std::min(first_delay_->doubt - kDelayDeadband, first_delay_->value - injected_round_trip_);
-  const double change = growth > 0 ? growth + std::max(unseen, 0.0) : -growth;
-  path_change_ = changed && !SABOTAGED("clock-ignores-path-change") ? change : 0;
-  if (!changed && delay.doubt < 0.75 * first_delay_->doubt) first_delay_ = delay;
+  // The way back may have been missed, as when it came while the link was being measured afresh.
+  if (home_delay_ && !change_from(*home_delay_, delay))
+    first_delay_ = std::exchange(home_delay_, std::nullopt);
+  const std::optional<double> change = change_from(*first_delay_, delay);
+  path_change_ = SABOTAGED("clock-ignores-path-change") ? 0 : change.value_or(0);
+  if (!change && delay.doubt < 0.75 * first_delay_->doubt) first_delay_ = delay;
+}
+
+// Delays only add, so however doubtful the first figure is, the path was no longer than that.
+std::optional<double> LinkFilter::change_from(const RoundTrip& first, const RoundTrip& delay) const {
+  const double growth = delay.value - first.value;
+  if (growth <= delay.doubt && -growth <= std::max(delay.doubt, first.doubt)) return std::nullopt;
+  const double unseen = std::min(first.doubt - kDelayDeadband, first.value - injected_round_trip_);
+  return growth > 0 ? growth + std::max(unseen, 0.0) : -growth;
+}
+
+// The most that the two directions can differ.
+double LinkFilter::hidden_asymmetry() const {
+  const double declared = asymmetry_ + path_change_;
+  return trusts_asymmetry_ ? declared : std::max(floor_ - injected_round_trip_, asymmetry_);
 }
 
 // The best block's round trip, at the least favourable rate.
@@ -217,7 +333,7 @@ Estimate<LocalTime> LinkFilter::estimate(LocalTime now) const {
   return {.at = now,
           .value = origin_.there + (now - origin_.here) + to_nanos((out - in) / 2 + rate_ * at),
           .rate = rate_,
-          .error = (in + out - lowest_round_trip() + asymmetry_ + path_change_) / 2 + aged,
+          .error = (in + out - lowest_round_trip() + hidden_asymmetry()) / 2 + aged,
           .rate_error = rate_error_ + wander_ * std::abs(at - rate_at_)};
 }
 

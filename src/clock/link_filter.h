@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 
 #include "clock/estimate.h"
@@ -17,12 +18,17 @@ struct Crossing {
 // Every crossing limits the offset from one side, so the best of each direction make an interval.
 class LinkFilter {
  public:
-  LinkFilter(const Plant& plant, const Link& link, double wander);
+  LinkFilter(const Plant& plant, const Link& link, const Assumptions& assumed);
 
   enum class Verdict : std::uint8_t {
     agreed,
-    discarded,
-    jumped,  // so many have disagreed that a clock has stepped or the path has changed; call restart()
+    discarded,  // it was late, as by noise or a queue
+    slipped,    // one way was early, which takes a step or a shorter path
+    shifted,    // both ways changed alike, so the path did and the clocks did not
+
+    // So many have disagreed that the link must be measured afresh: call restart().
+    stepped,   // one way grew by what the other lost
+    rerouted,  // anything else
   };
   Verdict add(const Crossing& in, const Crossing& out);
 
@@ -33,13 +39,24 @@ class LinkFilter {
   const std::optional<RoundTrip>& first_delay() const { return first_delay_; }
   void hear_first_delay(const RoundTrip& theirs) { told_ = theirs; }
 
-  bool measuring() const { return pairs_seen_ > 0; }
-  bool ready() const { return blocks_seen_ >= kWarmBlocks; }
+  bool measuring() const { return pairs_seen_ > 0 || !inward_.empty(); }
+  bool ready() const { return blocks_seen_ >= warm_blocks_; }
   LocalTime ready_since() const { return ready_since_; }
 
   // Both directions have agreed at or after this time.
   LocalTime confirmed() const { return confirmed_; }
   LocalTime disagreeing_since() const { return disagreeing_since_; }
+
+  // An exchange has slipped, and none has agreed since. The size is that of the latest.
+  bool slipping() const { return slipping_; }
+  Nanos slip() const { return slip_; }
+
+  // The latest exchange agreed, but one since the last that did had slipped, and nothing shows it to be over
+  // by `time`.
+  bool was_out_after(LocalTime time) const { return recovered_ && time <= slipped_at_; }
+
+  // When the latest message that agreed came in.
+  LocalTime agreed_at() const { return agreed_at_; }
 
   // The most that the offset can be from the estimate, asymmetry apart, while exchanges still agree.
   double blind_spot() const { return tolerance_ + noise_; }
@@ -70,8 +87,15 @@ class LinkFilter {
   double longest_undelayed() const;
   double usual_round_trip() const;
 
-  Verdict disagree(LocalTime when, double excess_in, double excess_out);
+  Verdict disagree(const Crossing& in, const Crossing& out, double excess_in, double excess_out);
+  Verdict conclude();
+  void follow_shift(double by_in, double by_out);
+  double hidden_asymmetry() const;
+  std::optional<double> change_from(const RoundTrip& first, const RoundTrip& delay) const;
+  std::optional<Pair> contemporary(const Pair& pair);
+  Verdict measure(LocalTime now, const Pair& pair);
   bool spans_a_step() const;
+  bool has_stray_block() const;
   void keep_better(Pair& kept, const Pair& pair, double decay) const;
   void close_block(LocalTime now);
   void measure_noise();
@@ -79,13 +103,18 @@ class LinkFilter {
   void compare_delay();
 
   double asymmetry_;
-  double injected_round_trip_;
-  double longest_round_trip_;  // any more is taken for a queue
+  bool trusts_asymmetry_;       // if not, any part of the real round trip may be one way
+  double injected_round_trip_;  // the least that this can measure
+  double longest_round_trip_;   // any more is taken for a queue
   double wander_;
   std::optional<RoundTrip> first_delay_;
+  std::optional<RoundTrip> home_delay_;  // what that was before the path first changed alike both ways
   std::optional<RoundTrip> told_;
 
   Crossing origin_;
+  bool long_ = false;
+  std::deque<Sample> inward_;  // on a long link, the last round trip's
+  std::size_t warm_blocks_ = kWarmBlocks;
   Pair best_;
   Pair block_;
   std::size_t block_size_ = 0;
@@ -107,7 +136,14 @@ class LinkFilter {
   LocalTime ready_since_;
   LocalTime confirmed_;
   LocalTime disagreeing_since_;
+  LocalTime agreed_at_;
+  LocalTime slipped_at_;
+  Nanos slip_{0};
+  bool slipping_ = false;
+  bool recovered_ = false;
   int disagreement_ = 0;
+  int opposed_ = 0;  // of those, with one way longer by what the other lost
+  int settled_ = 0;  // of those, wholly after the change
   Pair least_excess_;
 };
 

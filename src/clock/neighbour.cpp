@@ -1,10 +1,15 @@
 #include "clock/neighbour.h"
 
+#include <bit>
+
 namespace fabric::clock {
 namespace {
 
 constexpr std::uint32_t kSyncToken = 0x10000;  // with the sequence number
 constexpr unsigned kFurthestWord = 8;          // in hops
+
+// Several exchanges on a link that joins sources, so that noise and the odd loss do not count.
+constexpr Nanos kSilence = 60ms;
 
 Nanos answer_time(const Plant& plant, const Link& link) {
   return 3ms + plant.tick + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
@@ -17,6 +22,15 @@ Duty duty_of(const Process& process) {
   return process.flows.empty() ? Duty::listener : Duty::source;
 }
 
+bool may_join_sources(const Plant& plant, const Ranking& ranking, ProcessId process) {
+  return duty_of(plant.processes[process]) != Duty::listener && ranking.is_inner(process);
+}
+
+bool joins_sources(const Plant& plant, const Ranking& ranking, const Link& link) {
+  return !link.removed && may_join_sources(plant, ranking, link.a) &&
+         may_join_sources(plant, ranking, link.b);
+}
+
 Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId self, PortId port, Io& io)
     : io_(io),
       self_(self),
@@ -26,14 +40,17 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       answers_(duty_of(plant.processes[self]) == Duty::router && !is_router()),
       drift_(assumed.drift),
       patience_(200ms + 2 * assumed.longest_link),
-      link_(plant, plant.links[plant.processes[self].ports[port].link], assumed.wander),
+      link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
-      sync_sequence_(static_cast<std::uint16_t>(io.random())) {
+      sync_sequence_(static_cast<std::uint16_t>(io.random())),
+      departures_(std::bit_ceil<std::size_t>(200 + answer_time_ / 1ms)) {
   replant(plant);
 }
 
 void Neighbour::replant(const Plant& plant) {
-  removed_ = plant.links[plant.processes[self_].ports[port_].link].removed;
+  const Link& link = plant.links[plant.processes[self_].ports[port_].link];
+  removed_ = link.removed;
+  needs_testimony_ = plant.processes[peer_].role != Role::registry;
   if (removed_) return restart();
   peer_duty_ = duty_of(plant.processes[peer_]);
 }
@@ -48,10 +65,11 @@ std::optional<LinkFilter::Verdict> Neighbour::on_message(LocalTime now, const pt
   }
   if (const auto* advert = std::get_if<Advert>(&message.body)) {
     advert_ = *advert;
+    if (advert->has_time) kept_doubt_ = advert->doubt;
     advert_arrived_ = arrived;
     return std::nullopt;
   }
-  return on_sync(now, message, arrived);
+  return std::holds_alternative<ptp::Sync>(message.body) ? on_sync(now, message, arrived) : std::nullopt;
 }
 
 std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::Message& message,
@@ -92,7 +110,15 @@ void Neighbour::send_sync(LocalTime now) {
   send(sync_sequence_, next_sync_, kSyncToken | sync_sequence_);
 }
 
-void Neighbour::announce(const Advert& advert) { send(++announce_sequence_, advert, 0); }
+void Neighbour::announce(Advert advert, double doubt) {
+  advert.doubt = doubt;
+  advert.returned_doubt = kept_doubt_;
+  send(++announce_sequence_, advert, 0);
+}
+
+void Neighbour::testify(const Testimonies& testimonies) {
+  if (needs_testimony_) send(0, testimonies, 0);
+}
 
 void Neighbour::send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token) {
   if (removed_) return;
@@ -112,6 +138,13 @@ void Neighbour::restart() {
   arrivals_.clear();
   out_uses_left_ = 0;
 }
+
+void Neighbour::time_out() {
+  timed_out_ = true;
+  restart();
+}
+
+bool Neighbour::agrees(LocalTime now) const { return abs(now - link_.agreed_at()) < kSilence; }
 
 bool Neighbour::kept_step(LocalTime since, LocalTime now, Nanos margin) const {
   return former_ && former_->at <= since && link_.ready() &&

@@ -1,9 +1,12 @@
 // PTP on one port: the exchange of stamps, what they measure, and what the other end last announced.
 #pragma once
 
+#include <utility>
+
 #include "base/io/io.h"
 #include "clock/link_filter.h"
 #include "clock/ptp.h"
+#include "clock/ranking.h"
 
 namespace fabric::clock {
 
@@ -13,6 +16,11 @@ inline constexpr Nanos kLinkTimeout = 1s;
 // How a process keeps time. A leaf asks, and its router answers at once, so both share each exchange.
 enum class Duty : std::uint8_t { router, source, listener };
 Duty duty_of(const Process& process);
+
+bool may_join_sources(const Plant& plant, const Ranking& ranking, ProcessId process);
+
+// Whether the link is checked so often that it can vouch for the clocks of two source nodes in time.
+bool joins_sources(const Plant& plant, const Ranking& ranking, const Link& link);
 
 class Neighbour {
  public:
@@ -30,7 +38,8 @@ class Neighbour {
   bool responsive() const { return asked_ - heard_ < answer_time_; }
   LocalTime asked() const { return asked_; }
   void send_sync(LocalTime now);
-  void announce(const Advert& advert);
+  void announce(Advert advert, double doubt);
+  void testify(const Testimonies& testimonies);
 
   // Starts measuring afresh.
   void restart();
@@ -39,9 +48,21 @@ class Neighbour {
   // that ended by `since`.
   bool kept_step(LocalTime since, LocalTime now, Nanos margin) const;
 
+  // Its exchanges come, and agree.
+  bool agrees(LocalTime now) const;
+
+  // The two clocks were in step until this reading, whatever has happened since.
+  LocalTime in_step_until() const { return link_.agreed_at() - answer_time_ / 2; }
+
+  // The link has been silent for so long that a step at either end would not show. The next exchange tells.
+  void time_out();
+  bool take_return() { return link_.measuring() && std::exchange(timed_out_, false); }
+
+  bool only_listens() const { return peer_duty_ == Duty::listener; }
   ProcessId peer() const { return peer_; }
   bool is_router() const { return peer_duty_ == Duty::router; }
   const LinkFilter& link() const { return link_; }
+  double returned_doubt() const { return advert_.returned_doubt; }
   LocalTime heard() const { return heard_; }
   bool has_time(LocalTime now) const;
 
@@ -57,15 +78,16 @@ class Neighbour {
   void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);
 
   // The stamps of recent Syncs, by sequence number.
-  template <std::size_t Size>
   class Recent {
    public:
-    void put(const ptp::Stamped& stamped) { slots_[stamped.sequence % Size] = stamped; }
-    void clear() { slots_.fill(std::nullopt); }
+    explicit Recent(std::size_t size) : slots_(size) {}
+
+    void put(const ptp::Stamped& stamped) { slots_[stamped.sequence & (slots_.size() - 1)] = stamped; }
+    void clear() { std::ranges::fill(slots_, std::nullopt); }
 
     // Each is given out once, so a repeated message measures nothing.
     std::optional<LocalTime> take(std::uint16_t sequence) {
-      std::optional<ptp::Stamped>& slot = slots_[sequence % Size];
+      std::optional<ptp::Stamped>& slot = slots_[sequence & (slots_.size() - 1)];
       if (!slot || slot->sequence != sequence) return std::nullopt;
       const LocalTime time = slot->time;
       slot.reset();
@@ -73,7 +95,7 @@ class Neighbour {
     }
 
    private:
-    std::array<std::optional<ptp::Stamped>, Size> slots_;
+    std::vector<std::optional<ptp::Stamped>> slots_;  // a power of two
   };
 
   Io& io_;
@@ -88,18 +110,21 @@ class Neighbour {
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
   bool removed_ = false;
+  bool needs_testimony_ = false;
+  bool timed_out_ = false;
 
   std::uint16_t sync_sequence_;
   std::uint16_t announce_sequence_ = 0;
   ptp::Sync next_sync_;
-  Recent<256> departures_;
-  Recent<8> arrivals_;
+  Recent departures_;
+  Recent arrivals_{8};
   Crossing out_;
   int out_uses_left_ = 0;
 
   LocalTime asked_;
   LocalTime heard_;
   Advert advert_;
+  double kept_doubt_ = 0;  // from its last advert with the time
   LocalTime advert_arrived_;
 };
 

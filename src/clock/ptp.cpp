@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 218, 5, -4}};
+constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 226, 5, -4}, {0xC, 250, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -72,6 +72,8 @@ class Writer {
   }
   void clock_class(bool on_host) { fixed<1>(on_host ? kLockedClass : kDefaultClass); }
   void offset(Nanos offset) { number<8>(offset.count()); }
+  void span(Nanos span) { number<4>(span.count()); }
+  void count(std::uint8_t count, std::size_t /*most*/) { number<1>(count); }
   void rate(double rate) { fixed<8>(std::bit_cast<std::uint64_t>(rate)); }
   void error(double error) { number<4>(std::ceil(std::min(error, kUnknown))); }
   void correction(Nanos correction) { number<8>(correction.count() << 16); }
@@ -123,6 +125,11 @@ class Reader {
   void offset(Nanos& offset) {
     offset = Nanos{static_cast<std::int64_t>(take<8>())};
     require(offset >= -kMaxOffset && offset <= kMaxOffset);
+  }
+  void span(Nanos& span) { span = Nanos{take<4>()}; }
+  void count(std::uint8_t& count, std::size_t most) {
+    number<1>(count);
+    require(count <= most);
   }
   void rate(double& rate) {
     rate = std::bit_cast<double>(take<8>());
@@ -228,6 +235,26 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
   codec.offset(advert.leader.offset);
   codec.rate(advert.leader.rate);
   timescale_layout(codec, advert.timescale);
+  codec.error(advert.doubt);
+  codec.error(advert.returned_doubt);
+}
+
+template <class Codec>
+void layout(Codec& codec, const Kind& kind, Is<Testimonies> auto& testimonies) {
+  codec.template informative<8>(~std::uint64_t{0});  // targetPortIdentity: all
+  codec.template informative<2>(0xFFFF);
+  tlv_header(codec, kind);
+  codec.count(testimonies.count, testimonies.held.size());
+  for (auto& testimony : testimonies.held) {
+    codec.template number<2>(testimony.witness);
+    codec.template number<4>(testimony.episode);
+    codec.template number<2>(testimony.serial);
+    codec.template number<1>(testimony.open);
+    codec.time(testimony.from);
+    codec.span(testimony.size);
+    codec.template number<8>(testimony.slipped);
+    codec.template number<8>(testimony.blind);
+  }
 }
 
 std::uint16_t flags_of(const Message& message) {
@@ -269,6 +296,7 @@ std::optional<Message> parse(Bytes bytes) {
   Message message;
   if (bytes[0] == kKinds[1].type) message.body = FollowUp{};
   if (bytes[0] == kKinds[2].type) message.body = Advert{};
+  if (bytes[0] == kKinds[3].type) message.body = Testimonies{};
   if (bytes.size() != kKinds[message.body.index()].length) return std::nullopt;
   Reader reader(bytes);
   layout(reader, message);

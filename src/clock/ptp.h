@@ -7,6 +7,7 @@
 
 #include "base/io/bytes.h"
 #include "clock/advert.h"
+#include "clock/testimony.h"
 
 namespace fabric::clock::ptp {
 
@@ -32,8 +33,8 @@ struct Message {
   PortId port = 0;
   std::uint16_t sequence = 0;
   Nanos correction{0};
-  std::optional<RoundTrip> first_delay;       // of this link
-  std::variant<Sync, FollowUp, Advert> body;  // an advert travels as an Announce
+  std::optional<RoundTrip> first_delay;                    // of this link
+  std::variant<Sync, FollowUp, Advert, Testimonies> body;  // the last two travel as Announce and Signaling
 };
 
 using Buffer = std::array<std::uint8_t, 256>;

@@ -35,16 +35,21 @@ std::vector<std::uint32_t> places(std::size_t count, Key key) {
 
 }  // namespace
 
-Ranking::Ranking(const Plant& plant) : reach_(plant.processes.size()) {
+Ranking::Ranking(const Plant& plant)
+    : nearest_(plant.processes.size(), kUnreached), reach_(plant.processes.size()) {
   const auto& processes = plant.processes;
   for (ProcessId source = 0; source < processes.size(); ++source) {
     if (processes[source].flows.empty()) continue;
     const std::vector<std::uint32_t> hops = hops_from(plant, source);
-    for (ProcessId id = 0; id < processes.size(); ++id) reach_[id] = std::max(reach_[id], hops[id]);
+    for (ProcessId id = 0; id < processes.size(); ++id) {
+      reach_[id] = std::max(reach_[id], hops[id]);
+      nearest_[id] = std::min(nearest_[id], hops[id]);
+    }
   }
   for (ProcessId id = 0; id < processes.size(); ++id) {
     if (processes[id].role != Role::router) reach_[id] += kUnreached;
   }
+  if (!reach_.empty()) radius_ = std::ranges::min(reach_);
   const auto priority = [&](ProcessId id) { return processes[id].clock.priority; };
   as_root_ = places(processes.size(), [&](ProcessId id) { return std::tuple(reach_[id], priority(id)); });
   as_founder_ = places(processes.size(), [&](ProcessId id) {

@@ -20,7 +20,12 @@ class Ranking {
   // Host clocks first, then by the priorities in the plant file, and then as for the root.
   std::uint32_t as_founder(ProcessId process) const { return as_founder_[process]; }
 
+  // No further from some source node than the most central router is from all: it may lie between two.
+  bool is_inner(ProcessId process) const { return nearest_[process] <= radius_; }
+
  private:
+  std::vector<std::uint32_t> nearest_;
+  std::uint32_t radius_ = 0;
   std::vector<std::uint32_t> reach_;
   std::vector<std::uint32_t> as_root_;
   std::vector<std::uint32_t> as_founder_;

@@ -82,6 +82,9 @@ class StampSpan {
   // For an essence whose capture is over before the frame's end, so that it needs no later confirmation.
   void captured_by(PlantTime time) { captured_by_ = time; }
 
+  // Of the first packet.
+  ProcessId clock() const { return (claim_ >> 48) & ClockStamp::kClockMask; }
+
  private:
   friend class ClockLedger;
   enum class Sources : std::uint8_t { none, one, several };

@@ -145,8 +145,11 @@ void Network::judge(FrameNumber frame, const std::map<ProcessId, Capture>& captu
           std::max(abs((*one.ends)[0] - (*two.ends)[0]), abs((*one.ends)[1] - (*two.ends)[1]));
       tally.out_of_bound += apart > one.bound + two.bound ? 1 : 0;
       tally.worst_bounds = std::max(tally.worst_bounds, one.bound + two.bound);
-      if (ledger_.judge(one.span, two.span, frame_start(frame, kRate), frame_start(frame + 1, kRate)) !=
-          Agreement::proven) {
+      const PlantTime start = frame_start(frame, kRate);
+      const PlantTime end = frame_start(frame + 1, kRate);
+      const std::optional<Clock>& beside = hosts_[observer.value_or(a->first)].clock;
+      if (ledger_.judge(one.span, two.span, start, end) != Agreement::proven ||
+          (beside && beside->parted(a->first, b->first, start, end))) {
         ++tally.muted;
         continue;
       }

@@ -107,6 +107,7 @@ class Network {
   std::uint64_t total(std::string_view counter) const;
 
   Nanos allowance = kAllowance;
+  std::optional<ProcessId> observer;  // where testimony is heard; by default, at the first of each pair
 
  private:
   struct Capture {

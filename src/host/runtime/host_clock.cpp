@@ -23,6 +23,12 @@ bool is_disciplined(int state, const timex& status, const HostClockSpec& spec) {
          (estimated <= spec.within || estimated >= kNoEstimate);
 }
 
+// chrony stops updating the kernel when its sources go, and gives an estimate. phc2sys does neither, and
+// copies the interface's clock for ever.
+bool has_source(const timex& status, Ptp4l::Word word) {
+  return word == Ptp4l::Word::absent ? status.esterror * 1us < kNoEstimate : word == Ptp4l::Word::following;
+}
+
 // Where no daemon has set the offset, the kernel's figure counts only the leap seconds since it booted.
 Nanos tai_minus_utc(const timex& status) { return status.tai * 1s + (status.tai < 10 ? kTaiMinusUtc : 0s); }
 
@@ -36,6 +42,9 @@ HostTime HostClock::read(const HostClockSpec& spec) {
   timex status{};
   const int state = adjtimex(&status);
   known_ = {.disciplined = is_disciplined(state, status, spec), .offset = tai_minus_utc(status) - to_true};
+  if (!spec.ptp4l.empty() &&
+      !has_source(status, ptp4l_.ask(spec, now, now.time_since_epoch() + known_.offset)))
+    known_.disciplined = false;
   return known_;
 }
 

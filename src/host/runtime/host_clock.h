@@ -1,14 +1,19 @@
-// What the kernel says of the host's clock. It is only ever read.
+// What the kernel and ptp4l say of the host's clock. It is only ever read.
 #pragma once
 
 #include <sys/timex.h>
 
 #include "base/io/io.h"
+#include "host/runtime/ptp4l.h"
 
 namespace fabric::runtime {
 
 // `state` and `status` are what adjtimex gave.
 bool is_disciplined(int state, const timex& status, const HostClockSpec& spec);
+
+// Whether whatever sets the kernel's status has the time itself.
+bool has_source(const timex& status, Ptp4l::Word word);
+
 Nanos tai_minus_utc(const timex& status);
 
 class HostClock {
@@ -19,6 +24,7 @@ class HostClock {
   TrueTime ask_at_;
   Nanos realtime_to_true_{0};
   HostTime known_;
+  Ptp4l ptp4l_;
 };
 
 }  // namespace fabric::runtime

@@ -222,7 +222,8 @@ Nanos Loop::past_beat(LocalTime time, Nanos period) const {
 }
 
 HostTime Loop::host_time() {
-  return faults_.host_time(true_now(), host_clock_.read(process_.clock.host.value_or(HostClockSpec{})));
+  return process_.clock.host ? faults_.host_time(true_now(), host_clock_.read(*process_.clock.host))
+                             : HostTime{};
 }
 
 TrueTime Loop::true_time(LocalTime reading) const { return oscillator_.when(reading); }

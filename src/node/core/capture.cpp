@@ -59,7 +59,7 @@ bool Capture::running() const { return !senders_.empty() && clock_.locked() && !
 // Senders wait for a clock that has gone back a little. After a longer way they start again.
 void Capture::watch(LocalTime now) {
   if (!running()) return;
-  const PlantTime time = clock_.plant_time(now);
+  const PlantTime time = clock_.plant_time(clock_.surely_passed(now));
   if (shutter_.passed() - time > kLongestWait) {
     shutter_.rewind();
     for (Sender& sender : senders_) {
@@ -75,7 +75,7 @@ void Capture::watch(LocalTime now) {
 
 void Capture::poll(LocalTime now) {
   if (!running()) return;
-  polled_ = clock_.plant_time(now);
+  polled_ = clock_.plant_time(clock_.surely_passed(now));
   if (chunks_.empty()) start_chunk(now);
   forwarder_.keep(now, chunks_.back());
 

@@ -157,7 +157,7 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   if (!gather(group, settled, last_chance)) return false;
   Output& output = outputs_[settled.index];
   const std::span levels(levels_.data(), group.formats.size());
-  const OutputFrame frame{output.id, group.frame, group.due, align(group), levels};
+  const OutputFrame frame{output.id, group.frame, group.due, align(group, last_chance), levels};
   const auto unconfirmed = [](const OutputLevel& level) { return level.mark == Mark::clock_unconfirmed; };
   if (!last_chance && std::ranges::any_of(levels, unconfirmed)) return false;
 
@@ -194,7 +194,7 @@ bool Playout::gather(Group& group, const Settled& settled, bool last_chance) {
 
 // A level plays only if it agrees with every level before it that plays. Video is first, so the picture
 // stays.
-Alignment Playout::align(const Group& group) {
+Alignment Playout::align(const Group& group, bool last_chance) {
   Alignment alignment = Alignment::none;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     Mark& mark = levels_[i].mark;
@@ -203,8 +203,7 @@ Alignment Playout::align(const Group& group) {
     const std::size_t end = alignment == Alignment::none ? i + 1 : i;
     for (std::size_t other = 0; other < end && mark == Mark::none; ++other) {
       if (levels_[other].mark != Mark::none) continue;
-      const Agreement agreement =
-          feeds_.ledger().judge(parts_[other].stamps, parts_[i].stamps, group.start, group.end);
+      const Agreement agreement = judge(group, parts_[other].stamps, parts_[i].stamps, last_chance);
       assumed |= agreement == Agreement::assumed;
       if (other == i) break;
       if (agreement == Agreement::unconfirmed) mark = Mark::clock_unconfirmed;
@@ -213,6 +212,18 @@ Alignment Playout::align(const Group& group) {
     if (mark == Mark::none) alignment = std::max(alignment, assumed ? Alignment::assumed : Alignment::proven);
   }
   return alignment;
+}
+
+// A stamp speaks for a clock against its parents. Steps that they share are heard of beside the media.
+Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const {
+  const Agreement agreement = feeds_.ledger().judge(a, b, group.start, group.end);
+  if (a.clock() == b.clock() || agreement == Agreement::too_wide) return agreement;
+  if (clock_.parted(a.clock(), b.clock(), group.start, group.end)) {
+    // Until the frame is due, the slip may still turn out to be a change of path.
+    return last_chance ? Agreement::too_wide : Agreement::unconfirmed;
+  }
+  return clock_.awaits_testimony(a.clock(), b.clock(), group.end, last_chance) ? Agreement::unconfirmed
+                                                                               : agreement;
 }
 
 void Playout::write(std::size_t index, const Group& group, const OutputFrame& frame) {

@@ -1,0 +1,145 @@
+#include "lab/search/clock_scenario.h"
+
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <vector>
+
+#include "host/faults/dice.h"
+
+namespace fabric::lab {
+namespace {
+
+constexpr std::string_view kVenuesPlant = R"(house_rate = "{rate}"
+allow_faults = true
+formats.small = {{ width = 32, height = 2 }}
+formats.mono = {{ channels = 1, encoding = "L16", packet_time = "4ms" }}
+defaults.source = {{ video = "small", audio = "mono" }}
+defaults.destination = {{ video = "small", audio = "mono", link_offset = "{offset}ms" }}
+defaults.process.clock = {{ max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }}
+defaults.link = {{ max_asymmetry = "1us", asymmetry = "random" }}
+lists.plane = [{{ name = "red", extra = "0us" }}, {{ name = "blue", extra = "{blue}us" }}]
+registry = [{{ name = "reg" }}]
+router = [{{ name = "{{core,east,west}}-{{red,blue}}" }}]
+node = [{{ name = ["east{{1..2}}", "west1", "out"] }}]
+link = [
+  {{ each = "plane", a = "east-{{plane}}", b = "east{{1..2}}", plane = "{{plane}}" }},
+  {{ each = "plane", a = "west-{{plane}}", b = "west1", plane = "{{plane}}" }},
+  {{ each = "plane", a = "core-{{plane}}", b = ["out", "reg"], plane = "{{plane}}" }},
+  {{ each = "plane", a = "core-{{plane}}", b = "east-{{plane}}", plane = "{{plane}}", delay = "{east}us + {{plane.extra}}", jitter = "{jitter}us" }},
+  {{ each = "plane", a = "core-{{plane}}", b = "west-{{plane}}", plane = "{{plane}}", delay = "{west}us + {{plane.extra}}", jitter = "{jitter}us" }},
+  {{ a = "core-red", b = "core-blue", media = false }},
+]
+source = [
+  {{ name = "split", node = "east1", audio.node = "east2" }},
+  {{ name = "across", node = "east1", audio.node = "west1" }},
+  {{ name = "back", node = "west1", audio.node = "east2" }},
+]
+destination = [{{ name = "mon{{1..3}}", node = "out", route = ["split", "across", "back"] }}]
+)";
+
+// Everything must play again by the end.
+constexpr std::string_view kVenuesDrill = R"(plant = "plants/{}.toml"
+seed = {}
+warm_up_ms = {}
+poll_ms = 200
+seconds = {}
+settle_s = 1
+event = [
+{}  {{ kind = "expect", at_s = {}, status = "live", alignment = "proven" }},
+]
+)";
+
+class ClockAuthor {
+ public:
+  explicit ClockAuthor(std::uint64_t seed) : seed_(seed), dice_(seed, 4) {}
+
+  Scenario write() {
+    const std::string name = fmt::format("seed-{}", seed_);
+    const std::string plant = write_plant();
+    for (int count = between(1, 2); count > 0; --count) dice_.chance(0.75) ? add_step() : add_reroute();
+    if (dice_.chance(0.3)) add_outage();
+    const int seconds = 14 + longest_us_ / 30'000;
+    return {name, plant,
+            fmt::format(kVenuesDrill, name, seed_, 200 + longest_us_ / 100, seconds, events_, seconds - 1)};
+  }
+
+ private:
+  using Names = std::vector<std::string_view>;
+
+  int between(int low, int high) { return low + static_cast<int>(dice_.below(high - low + 1)); }
+
+  // As likely in one decade as in another.
+  int magnitude(double low, double high) {
+    return static_cast<int>(low * std::pow(high / low, dice_.fraction()));
+  }
+
+  std::string write_plant() {
+    const std::string_view rate = dice_.pick(Names{"25", "50", "29.97", "59.94"});
+    const int east = dice_.chance(0.3) ? between(50'000, 297'000) : between(200, 12'000);
+    const int west = between(200, 12'000);
+    const int blue = between(0, 3000);
+    const int jitter = between(0, 500);
+    longest_us_ = std::max(east, west) + blue;
+    const int offset = longest_us_ / 1000 + between(30, 80);
+    return fmt::format(kVenuesPlant, fmt::arg("rate", rate), fmt::arg("offset", offset),
+                       fmt::arg("east", east), fmt::arg("west", west), fmt::arg("blue", blue),
+                       fmt::arg("jitter", jitter));
+  }
+
+  // One clock, a source with one parent, a venue, or any others. A step in most of the plant is the same to
+  // every link as the opposite step in the rest.
+  Names stepping_clocks() {
+    const int choice = between(1, 5);
+    if (choice == 1) return {dice_.pick(Names{"east1", "east2", "west1"})};
+    if (choice == 2) return dice_.chance(0.5) ? Names{"east1", "east-red"} : Names{"west1", "west-blue"};
+    if (choice == 3) return {"east1", "east2", "east-red", "east-blue"};
+    if (choice == 4) return {"west1", "west-red", "west-blue"};
+    Names names{dice_.pick(Names{"core-red", "core-blue"})};
+    for (const char* name : {"east1", "east2", "west1", "east-red", "east-blue", "west-red", "west-blue"}) {
+      if (names.size() < 4 && dice_.chance(0.4)) names.emplace_back(name);
+    }
+    return names;
+  }
+
+  void add_step() {
+    const Names names = stepping_clocks();
+    const int size = magnitude(5, 4000);
+    const int amount = dice_.chance(0.5) ? size : -size;
+    const std::string back = dice_.chance(0.5) ? fmt::format(", duration_ms = {}", magnitude(8, 1000)) : "";
+    add(fmt::format(R"(kind = "clock_step", target = ["{}"], amount_us = {}{})", fmt::join(names, "\", \""),
+                    amount, back));
+  }
+
+  // Alike in both directions, on one of a venue's links or both.
+  void add_reroute() {
+    const std::string_view ends =
+        dice_.pick(Names{R"(target = "core-red", peer = "east-red")",
+                         R"(target = ["core-red", "core-blue"], peer = ["east-red", "east-blue"])"});
+    const int delay = magnitude(20, 5000);
+    add(fmt::format(R"(kind = "link_impair", {}, delay_us = {}, duration_ms = {})", ends, delay,
+                    magnitude(50, 3000)));
+  }
+
+  void add_outage() {
+    const std::string_view kind = dice_.pick(Names{"kill", "pause"});
+    const std::string_view router =
+        dice_.pick(Names{"core-red", "core-blue", "east-red", "east-blue", "west-red"});
+    add(fmt::format(R"(kind = "{}", target = "{}", duration_ms = {})", kind, router, magnitude(20, 3000)));
+  }
+
+  void add(const std::string& event) {
+    events_ += fmt::format("  {{ {}, at_us = {} }},\n", event, between(500'000, 2'000'000));
+  }
+
+  std::uint64_t seed_;
+  Dice dice_;
+  int longest_us_ = 0;
+  std::string events_;
+};
+
+}  // namespace
+
+Scenario make_clock_scenario(std::uint64_t seed) { return ClockAuthor(seed).write(); }
+
+}  // namespace fabric::lab

@@ -1,0 +1,134 @@
+#include "clock/rifts.h"
+
+#include <bit>
+#include <boost/pending/disjoint_sets.hpp>
+#include <utility>
+
+#include "base/io/sabotage.h"
+#include "plant/timing.h"
+
+namespace fabric::clock {
+namespace {
+
+constexpr Nanos kLease = 4 * kTestimonyPeriod;
+
+constexpr ProcessId kAstray = kMaxProcesses;  // in place of a part
+
+}  // namespace
+
+void Rifts::replant(const Plant& plant) {
+  plant_ = &plant;
+  memory_ = kLease + kLargestSlip + backlog_time(plant);
+  asked_.reset();
+}
+
+void Rifts::hear(LocalTime now, PlantTime time, const Testimony& testimony, std::optional<PortId> port) {
+  if (testimony.witness >= plant_->processes.size()) return;
+  auto known = std::ranges::find_if(records_, [&](const Record& record) {
+    return record.testimony.witness == testimony.witness && record.testimony.episode == testimony.episode;
+  });
+  if (known == records_.end()) {
+    known = records_.emplace(known);
+  } else if (static_cast<std::int16_t>(testimony.serial - known->testimony.serial) <= 0) {
+    return;
+  }
+  const LocalTime slip_heard = known->testimony.shows_step() ? known->slip_heard : now;
+  *known = {testimony, now, testimony.open ? PlantTime::max() : time + testimony.size, port, slip_heard};
+  asked_.reset();
+}
+
+void Rifts::relay(std::span<Neighbour> neighbours) {
+  if (std::ranges::none_of(records_, &Record::unsent)) return;
+  for (PortId port = 0; port < neighbours.size(); ++port) {
+    Testimonies message;
+    for (const Record& record : records_) {
+      if (!record.unsent || record.port == port) continue;
+      message.held[message.count++] = record.testimony;
+      if (message.count == message.held.size()) neighbours[port].testify(std::exchange(message, {}));
+    }
+    if (message.count > 0) neighbours[port].testify(message);
+  }
+  for (Record& record : records_) record.unsent = false;
+}
+
+void Rifts::expire(LocalTime now, PlantTime time) {
+  std::erase_if(records_, [&](const Record& record) {
+    return record.until != PlantTime::max() && abs(now - record.heard) > memory_;
+  });
+  for (Record& record : records_) {
+    // This clock may itself have been ahead when it heard.
+    record.slip_heard = std::min(record.slip_heard, now);
+    if (record.until != PlantTime::max() || abs(now - record.heard) > kLease)
+      record.until = std::min(record.until, time + record.testimony.size);
+  }
+  asked_.reset();
+}
+
+bool Rifts::any_open() const {
+  return std::ranges::any_of(records_, [](const Record& record) {
+    return record.testimony.slipped != 0 && record.until == PlantTime::max();
+  });
+}
+
+bool Rifts::parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
+  if (records_.empty() || SABOTAGED("clock-skips-confirmation") || SABOTAGED("clock-ignores-rifts"))
+    return false;
+  if (asked_ != std::pair(start, end)) find_parts(start, end);
+  return std::max(a, b) < parts_.size() && (parts_[a] != parts_[b] || parts_[a] == kAstray);
+}
+
+bool Rifts::heard_lately(LocalTime since, PlantTime end, std::optional<ProcessId> clock) const {
+  if (SABOTAGED("clock-skips-confirmation") || (clock && *clock >= plant_->processes.size())) return false;
+  return std::ranges::any_of(records_, [&](const Record& record) {
+    const Testimony& testimony = record.testimony;
+    if (!testimony.shows_step() || record.slip_heard <= since || testimony.from > end) return false;
+    if (!clock || testimony.witness == *clock) return true;
+    return std::ranges::any_of(plant_->processes[*clock].ports, [&](const Port& port) {
+      return port.peer == testimony.witness && (testimony.slipped >> port.peer_port & 1) != 0;
+    });
+  });
+}
+
+void Rifts::find_parts(PlantTime start, PlantTime end) const {
+  asked_ = {start, end};
+  parts_.clear();
+  const auto slipped = [&](const Record& record) {
+    return record.testimony.slipped != 0 && record.covers(start, end);
+  };
+  if (std::ranges::none_of(records_, slipped)) return;
+
+  std::vector<bool> broken(plant_->links.size());
+  for (const Record& record : records_) {
+    const Testimony& testimony = record.testimony;
+    // A link was blind before anyone asked about it, and so perhaps before its testimony begins.
+    std::uint64_t mask = (slipped(record) ? testimony.slipped : 0) |
+                         (start <= record.until ? testimony.blind & ~testimony.slipped : 0);
+    const std::vector<Port>& ports = plant_->processes[testimony.witness].ports;
+    for (; mask != 0; mask &= mask - 1) {
+      if (const std::size_t port = std::countr_zero(mask); port < ports.size())
+        broken[ports[port].link] = true;
+    }
+  }
+  const std::size_t count = plant_->processes.size();
+  boost::disjoint_sets_with_storage<> sets(count);
+  for (LinkId id = 0; id < broken.size(); ++id) {
+    const Link& link = plant_->links[id];
+    if (!broken[id] && joins_sources(*plant_, ranking_, link)) sets.union_set(link.a, link.b);
+  }
+  for (ProcessId id = 0; id < count; ++id) parts_.push_back(static_cast<ProcessId>(sets.find_set(id)));
+
+  // Two clocks that step together put the rest of a frame's sound out against its picture. The step is taken
+  // to be outside the part that has most of the clocks, if any has.
+  const auto stepped = [&](const Record& record) { return slipped(record) && record.testimony.shows_step(); };
+  if (std::ranges::none_of(records_, stepped)) return;
+  std::vector<std::size_t> sizes(count);
+  std::size_t all = 0;
+  for (ProcessId id = 0; id < count; ++id) {
+    if (!may_join_sources(*plant_, ranking_, id)) continue;
+    ++sizes[parts_[id]];
+    ++all;
+  }
+  for (ProcessId& part : parts_) part = 2 * sizes[part] > all ? part : kAstray;
+}
+
+}  // namespace fabric::clock

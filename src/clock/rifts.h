@@ -1,0 +1,63 @@
+// The testimonies that a clock has heard, and which clocks they show to have parted.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "clock/neighbour.h"
+#include "clock/testimony.h"
+
+namespace fabric::clock {
+
+// Clocks that step together still agree with each other, so only the links around them can tell. Two clocks
+// are in step if some path between them has no link that slipped, and none that could not have shown it.
+class Rifts {
+ public:
+  Rifts(const Plant& plant, const Ranking& ranking) : ranking_(ranking) { replant(plant); }
+
+  void replant(const Plant& plant);
+
+  // `port` is the one that it came by, if any.
+  void hear(LocalTime now, PlantTime time, const Testimony& testimony, std::optional<PortId> port);
+
+  // Sends on what is new.
+  void relay(std::span<Neighbour> neighbours);
+
+  // Closes testimonies that are no longer repeated, and forgets those that no frame can still need.
+  void expire(LocalTime now, PlantTime time);
+
+  bool empty() const { return records_.empty(); }
+  bool any_open() const;
+
+  // Whether the two may have been out of step at any time from `start` to `end`.
+  bool parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const;
+
+  // Whether a slip from before `end` was first heard of after `since`: on any link, or on one of that
+  // clock's.
+  bool heard_lately(LocalTime since, PlantTime end, std::optional<ProcessId> clock = {}) const;
+
+ private:
+  struct Record {
+    Testimony testimony;
+    LocalTime heard;
+    PlantTime until = PlantTime::max();
+    std::optional<PortId> port;
+    LocalTime slip_heard;
+    bool unsent = true;
+
+    bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }
+  };
+
+  void find_parts(PlantTime start, PlantTime end) const;
+
+  const Ranking& ranking_;
+  const Plant* plant_ = nullptr;
+  Nanos memory_{0};
+  std::vector<Record> records_;
+
+  // The frame last asked about, and for each process the part of the plant that it was then in step with.
+  mutable std::optional<std::pair<PlantTime, PlantTime>> asked_;
+  mutable std::vector<ProcessId> parts_;
+};
+
+}  // namespace fabric::clock

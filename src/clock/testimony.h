@@ -1,0 +1,37 @@
+// What a clock tells the whole plant when one of its links has shown a step.
+#pragma once
+
+#include <array>
+
+#include "clock/assumptions.h"
+
+namespace fabric::clock {
+
+struct Testimony {
+  ProcessId witness = 0;
+  std::uint32_t episode = 0;  // drawn afresh for each spell of trouble
+  std::uint16_t serial = 0;   // within that
+  bool open = true;           // false: all is well again from now on
+  PlantTime from;             // nothing had slipped before this
+  Nanos size{0};              // the largest slip, by which media may be dated too late
+
+  // By the witness's ports. The two clocks of a slipped link have moved apart, or may have done so unseen.
+  // The others have not been seen to slip, but would not show it if they had.
+  std::uint64_t slipped = 0;
+  std::uint64_t blind = 0;
+
+  bool shows_step() const { return slipped != 0 && size > 0ns; }
+};
+
+// As many as one message holds.
+struct Testimonies {
+  std::array<Testimony, 5> held;
+  std::uint8_t count = 0;
+};
+
+inline constexpr Nanos kLargestSlip = 250ms;  // after a longer leap a node holds its media anyway
+
+// An open testimony is repeated at least this often.
+inline constexpr Nanos kTestimonyPeriod = 256ms;
+
+}  // namespace fabric::clock

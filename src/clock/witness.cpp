@@ -1,0 +1,69 @@
+#include "clock/witness.h"
+
+#include "base/time/rate.h"
+
+namespace fabric::clock {
+namespace {
+
+// Repeats begin quickly, since a frame that is written before the word comes cannot be taken back.
+constexpr Nanos kFirstRepeat = 4ms;
+
+// A link that slipped and was then lost: by now its far side counts from another root, too far to bridge.
+constexpr Nanos kLostForGood = 8s;
+
+}  // namespace
+
+void Witness::on_slip(LocalTime now, PortId port, PlantTime from, Nanos size) {
+  auto slip = std::ranges::find(slips_, port, &Slip::port);
+  if (slip == slips_.end()) slip = slips_.insert(slip, {port, now, from, 0ns});
+  *slip = {port, now, slip->from, std::clamp(size, slip->size, kLargestSlip)};
+}
+
+void Witness::excuse(PortId port) {
+  std::erase_if(slips_, [port](const Slip& slip) { return slip.port == port && !slip.over; });
+}
+
+// A link that was measured afresh knows nothing of what went before, until its clocks have compared times.
+bool Witness::sees(LocalTime now, const Neighbour& neighbour) const {
+  const LinkFilter& link = neighbour.link();
+  return link.ready() && abs(now - link.ready_since()) > assumed_.reconciling() && neighbour.agrees(now);
+}
+
+std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours,
+                                         const Charge& charge) {
+  Testimony next{.witness = self_, .from = testimony_ ? testimony_->from : time};
+  bool slipping = false;
+  for (Slip& slip : slips_) {
+    const Neighbour& neighbour = neighbours[slip.port];
+    slip.over = slip.over || (sees(now, neighbour) && !neighbour.link().slipping()) ||
+                abs(now - slip.seen) > kLostForGood;
+    slipping = slipping || !slip.over;
+    next.slipped |= std::uint64_t{1} << slip.port;
+    next.from = std::min(next.from, slip.from);
+    next.size = std::max(next.size, slip.size);
+  }
+  for (PortId port = 0; port < neighbours.size(); ++port) {
+    const Neighbour& neighbour = neighbours[port];
+    const bool sharp = charge.gross_only || neighbour.link().blind_spot() * kSampleRate < kNanosPerSecond;
+    if ((charge.watched >> port & 1) != 0 && !(sharp && sees(now, neighbour)))
+      next.blind |= std::uint64_t{1} << port;
+  }
+  // Slips that are over close the episode, or they would be held against the media that follows.
+  next.open = slipping || (next.slipped == 0 && charge.asked && next.blind != 0);
+  if (!testimony_ && !next.open && next.slipped == 0) return std::nullopt;
+  if (!next.open && testimony_) next.blind = testimony_->blind;
+
+  const bool changed =
+      !testimony_ || !next.open || next.slipped != testimony_->slipped || next.blind != testimony_->blind;
+  if (!changed && abs(now - sent_) < pause_) return std::nullopt;
+  const bool fresh_slip = (next.slipped & ~(testimony_ ? testimony_->slipped : 0)) != 0;
+  pause_ = !testimony_ || fresh_slip ? kFirstRepeat : std::min(2 * pause_, kTestimonyPeriod);
+  sent_ = now;
+  next.episode = testimony_ ? testimony_->episode : static_cast<std::uint32_t>(io_.random());
+  next.serial = testimony_ ? testimony_->serial + 1 : 0;
+  testimony_ = next.open ? std::optional(next) : std::nullopt;
+  if (!next.open) slips_.clear();
+  return next;
+}
+
+}  // namespace fabric::clock

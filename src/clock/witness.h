@@ -1,0 +1,55 @@
+// Turns what one clock's links show into its testimony.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "clock/neighbour.h"
+#include "clock/testimony.h"
+
+namespace fabric::clock {
+
+// It says nothing while no link in the plant has slipped.
+class Witness {
+ public:
+  Witness(ProcessId self, const Assumptions& assumed, Io& io) : assumed_(assumed), io_(io), self_(self) {}
+
+  // The link's clocks were last known to be in step at `from`.
+  void on_slip(LocalTime now, PortId port, PlantTime from, Nanos size);
+
+  // It was the path that changed, and no clock.
+  void excuse(PortId port);
+
+  struct Charge {
+    std::uint64_t watched;  // the ports that join sources
+    bool asked;             // some link in the plant has slipped
+    bool gross_only;        // a link need not be sharp enough to show one sample
+  };
+
+  // Returns the testimony if it is time to send it.
+  std::optional<Testimony> review(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours,
+                                  const Charge& charge);
+
+  bool busy() const { return testimony_ || !slips_.empty(); }
+
+ private:
+  struct Slip {
+    PortId port;
+    LocalTime seen;  // most lately
+    PlantTime from;
+    Nanos size;
+    bool over = false;
+  };
+
+  bool sees(LocalTime now, const Neighbour& neighbour) const;
+
+  const Assumptions& assumed_;
+  Io& io_;
+  ProcessId self_;
+  std::vector<Slip> slips_;
+  std::optional<Testimony> testimony_;  // as last sent
+  LocalTime sent_;
+  Nanos pause_{0};  // before it is repeated
+};
+
+}  // namespace fabric::clock
