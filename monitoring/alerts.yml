@@ -145,3 +145,43 @@ groups:
         annotations:
           summary: "{{ $labels.process }} is dropping datagrams with bad seals."
           description: "Check that every host has the same credentials."
+      - alert: FabricInputUnreadable
+        expr: >-
+          increase(fabric_edge_packets_wrong_type[30s]) > 0
+          or increase(fabric_edge_packets_malformed[30s]) > 0
+        for: 45s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} is sent RTP of the wrong format or payload type."
+          description: "`fabric why` on a destination of that source names what comes."
+      - alert: FabricInputMistimed
+        expr: >-
+          increase(fabric_edge_packets_late[5m]) > 0
+          or increase(fabric_edge_packets_early[5m]) > 0
+          or increase(fabric_edge_stream_jumps[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An input of {{ $labels.process }} is late or early, or its timestamps have jumped."
+          description: "`fabric why` on a destination of that source names the buffer that it needs."
+      - alert: FabricInputSlipping
+        expr: >-
+          increase(fabric_edge_stream_slips[10m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Inputs of {{ $labels.process }} keep slipping, and each slip marks a frame."
+          description: "Lock their senders to the plant's time."
+      - alert: FabricInputLegLosing
+        expr: >-
+          increase(fabric_edge_leg1_packets_lost[5m]) > 0
+          or increase(fabric_edge_leg2_packets_lost[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A leg of an input of {{ $labels.process }} is dead or loses packets."
+          description: "`fabric why` on a destination of that source names the leg."
+      - alert: FabricOutputUnpaced
+        expr: >-
+          increase(fabric_edge_packets_unpaced[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} sent pictures in longer bursts than their SDPs declare."
+          description: "Allow real-time scheduling, or move other work away."

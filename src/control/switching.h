@@ -1,6 +1,7 @@
 // The two halves of a node as they see each other: the media that it holds, and the choice of what plays.
 #pragma once
 
+#include "base/media/input_trouble.h"
 #include "base/media/output.h"
 #include "plant/plant.h"
 
@@ -34,6 +35,9 @@ class MediaAccess {
 
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;
+
+  // Of such a flow that is a foreign stream.
+  virtual InputTrouble input_trouble(FlowId /*flow*/) const { return {}; }
 
   // Whether such a flow comes in on two legs, and has lost the use of one.
   virtual bool input_unprotected(FlowId /*flow*/) const { return false; }

@@ -89,6 +89,10 @@ Protection NodeRole::protection(DestinationId destination, FlowId flow) const {
   return feeds_.protection(now_, plant_->destinations[destination], flow);
 }
 
+InputTrouble NodeRole::input_trouble(FlowId flow) const {
+  return edges_.inputs().trouble(clock().plant_time(now_), flow);
+}
+
 bool NodeRole::input_unprotected(FlowId flow) const {
   return capture_.input(flow).unprotected(clock().plant_time(now_));
 }

@@ -35,6 +35,7 @@ class NodeRole final : public Station, private MediaAccess {
   Protection protection(DestinationId destination, FlowId flow) const override;
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
   bool input_unprotected(FlowId flow) const override;
+  InputTrouble input_trouble(FlowId flow) const override;
   bool capturing(FlowId flow) const override { return capture_.capturing(flow); }
 
   const Plant* plant_;

@@ -32,6 +32,8 @@ pb::Report Agent::survey(LocalTime now) {
   blemishes_.report(time, report);
   for (FlowId flow : plant_->processes[self_].flows) {
     if (!media_.capturing(flow)) report.add_absent_flows(flow);
+    if (const std::int64_t trouble = media_.input_trouble(flow).packed(); trouble != 0)
+      (*report.mutable_input_troubles())[flow] = trouble;
     if (media_.input_unprotected(flow)) report.add_unprotected_flows(flow);
   }
   return report;

@@ -21,6 +21,7 @@ class AudioDelay final : public Input {
 
   // Trimmed sound is where an operator put it, which no clock can prove right.
   bool assumed() const override { return delay_ != 0 || input_.assumed(); }
+  bool unprotected(PlantTime now) const override { return input_.unprotected(now); }
 
  private:
   Input& input_;

@@ -20,6 +20,7 @@ class Edges {
   // Null unless the flow is a foreign stream on this node. Valid while this lives.
   Input* input(FlowId flow) { return inputs_.find(flow); }
   edge::Inputs& inputs() { return inputs_; }
+  const edge::Inputs& inputs() const { return inputs_; }
 
   // All plain RTP leaves by one socket, which is opened when first needed.
   EdgeSocket sending_socket();

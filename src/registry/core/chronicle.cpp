@@ -60,6 +60,7 @@ void Chronicle::replant() {
   for (LinkId link = 0; link < plant.links.size(); ++link) {
     if (plant.links[link].removed) annals_.present[static_cast<std::size_t>(Topic::link)][link] = 0;
   }
+  begin(Topic::input, plant.flows.size(), 0);
   begin(Topic::flow, plant.flows.size(), 1);
   for (const Topic topic : {Topic::process, Topic::drain, Topic::clock})
     begin(topic, plant.processes.size(), 0);
@@ -90,6 +91,7 @@ void Chronicle::on_report(PlantTime now, ProcessId from, const pb::Report& repor
     if (its_own(each.destination())) note_blemish(each);
   }
   note_sender(now, from, evidence.of(from));
+  note_inputs(now, from, report);
 }
 
 // A take on a sound output is no event, or takes would soon crowd out everything else.
@@ -122,6 +124,13 @@ void Chronicle::note_blemish(const pb::Blemish& blemish) {
                        .before = epoch_ns(due_at(destination, recent(decode_frame(blemish.first_frame())))),
                        .after = blemish.frames(),
                        .seen = std::make_shared<const Observation>(seen)});
+}
+
+void Chronicle::note_inputs(PlantTime now, ProcessId node, const pb::Report& report) {
+  for (const FlowId flow : plant_.processes[node].flows) {
+    const auto found = report.input_troubles().find(flow);
+    set(Topic::input, now, flow, found == report.input_troubles().end() ? 0 : found->second);
+  }
 }
 
 void Chronicle::note_sender(PlantTime now, ProcessId node, const Testimony& said) {

@@ -18,6 +18,7 @@ enum class Topic : std::uint8_t {
   process,  // heard from or not; for this replica, whether it has a quorum
   drain,    // of a process
   clock,    // a node's bound, in nanoseconds
+  input,    // of a flow: its packed InputTrouble
   flow,     // sent or not
 };
 inline constexpr std::size_t kTopics = static_cast<std::size_t>(Topic::flow) + 1;
@@ -75,6 +76,7 @@ class Chronicle {
   }
   void observe(PlantTime now, DestinationId destination, const std::shared_ptr<const Observation>& seen);
   void note_blemish(const pb::Blemish& blemish);
+  void note_inputs(PlantTime now, ProcessId node, const pb::Report& report);
   void note_sender(PlantTime now, ProcessId node, const Testimony& said);
 
   const Plant& plant_;

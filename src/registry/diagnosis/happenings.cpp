@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
+#include "registry/diagnosis/inputs.h"
 #include "registry/diagnosis/scene.h"
 
 namespace fabric::diagnosis {
@@ -49,6 +50,13 @@ struct Teller {
       return links.contains(event.id)
                  ? fmt::format("the link {} {}", describe_link(plant, event.id), on ? "came up" : "went down")
                  : "";
+    }
+    if (topic == Topic::input) {
+      const InputTrouble trouble = InputTrouble::unpack(event.after);
+      const bool news =
+          trouble.fault != InputFault::none && trouble.fault != InputTrouble::unpack(event.before).fault;
+      return news && std::ranges::count(route, event.id) != 0 ? explain_input(plant, event.id, trouble).cause
+                                                              : "";
     }
     if (topic == Topic::flow) {
       return std::ranges::count(route, event.id) == 0

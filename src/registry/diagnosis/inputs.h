@@ -8,6 +8,11 @@ namespace fabric::diagnosis {
 
 Finding explain_input(const Plant& plant, FlowId flow, InputTrouble trouble);
 
+// Whether it can leave nothing at all to play.
+constexpr bool stops_playing(InputFault fault) {
+  return fault != InputFault::none && fault <= InputFault::lossy;
+}
+
 // Whether it costs frames, and not only protection or proof.
 constexpr bool costs_frames(InputFault fault) {
   return fault != InputFault::none && fault < InputFault::weak_leg;

@@ -4,11 +4,14 @@
 
 #include "plant/describe.h"
 #include "plant/timing.h"
+#include "registry/diagnosis/inputs.h"
 
 namespace fabric::diagnosis {
 namespace {
 
 using registry::Topic;
+
+constexpr Nanos kReportLag = 400ms;  // an input's trouble is reported within this, and lasts for longer
 
 std::string_view name_of(Plane plane) { return plane == Plane::red ? "red" : "blue"; }
 
@@ -29,7 +32,8 @@ Scene::Scene(const Plant& plant, const registry::Annals& annals, const Destinati
       heard_(annals.values_at(Topic::process, time)),
       drained_(annals.values_at(Topic::drain, time)),
       bounds_(annals.values_at(Topic::clock, time)),
-      sent_(annals.values_at(Topic::flow, time)) {
+      sent_(annals.values_at(Topic::flow, time)),
+      inputs_(annals.values_at(Topic::input, time + kReportLag)) {
   const std::vector<std::int64_t> up = annals.values_at(Topic::link, time);
   for (LinkId link = 0; link < up.size(); ++link) paths_.set_link_up(link, up[link] != 0);
   for (ProcessId id = 0; id < drained_.size(); ++id) paths_.set_drained(id, drained_[id] != 0);
@@ -83,6 +87,8 @@ std::optional<Finding> Scene::break_in(FlowId flow, Plane plane) const {
 std::vector<Finding> Scene::obstacles(FlowId flow) const {
   const Flow& spec = plant_.flows[flow];
   if (!heard(spec.node)) return {silent(spec.node)};
+  if (const InputTrouble trouble = input_trouble(flow); sent_[flow] == 0 && stops_playing(trouble.fault))
+    return {explain_input(plant_, flow, trouble)};
   if (sent_[flow] == 0) {
     return {{.hop = name(spec.node),
              .cause = fmt::format("source \"{}\" is absent: no signal comes into node \"{}\"",
@@ -102,7 +108,13 @@ std::vector<Finding> Scene::obstacles(FlowId flow) const {
   return findings;
 }
 
+InputTrouble Scene::input_trouble(FlowId flow) const {
+  return heard(plant_.flows[flow].node) ? InputTrouble::unpack(inputs_[flow]) : InputTrouble{};
+}
+
 Finding Scene::losses(FlowId flow) const {
+  if (const InputTrouble trouble = input_trouble(flow); costs_frames(trouble.fault))
+    return explain_input(plant_, flow, trouble);
   Finding finding{.cause = "packets were lost or late",
                   .remedy =
                       "see which process counts late or dropped packets in /metrics; relieve that machine or "

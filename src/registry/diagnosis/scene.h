@@ -1,6 +1,7 @@
 // How the plant stood at one moment, and what that does to a flow on its way to one destination.
 #pragma once
 
+#include "base/media/input_trouble.h"
 #include "registry/diagnosis/why.h"
 
 namespace fabric::diagnosis {
@@ -15,6 +16,8 @@ class Scene {
 
   // What stops the flow from being sent, or from arriving in time in any plane.
   std::vector<Finding> obstacles(FlowId flow) const;
+
+  InputTrouble input_trouble(FlowId flow) const;
 
   // For media that went missing although nothing stood in its way.
   Finding losses(FlowId flow) const;
@@ -37,7 +40,7 @@ class Scene {
   const Destination& destination_;
   Paths whole_;  // with every link up
   Paths paths_;
-  std::vector<std::int64_t> heard_, drained_, bounds_, sent_;
+  std::vector<std::int64_t> heard_, drained_, bounds_, sent_, inputs_;
 };
 
 std::string describe_bound(std::int64_t nanoseconds);

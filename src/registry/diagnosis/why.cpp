@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "registry/diagnosis/inputs.h"
 #include "registry/diagnosis/scene.h"
 
 namespace fabric::diagnosis {
@@ -50,6 +51,7 @@ class Inquiry {
     } else {
       examine(seen, seen);
     }
+    if (snapshot.confirmed()) find_input_troubles(status.active);
     if (status.protection == Protection::single) find_lost_legs(snapshot, status.active);
     if (!status.alarm.empty())
       add({.cause = std::string(status.alarm),
@@ -71,6 +73,7 @@ class Inquiry {
       return finish(Liveness::stale, "was", seen.active);
     }
     examine(seen, annals_.has_forgotten(Topic::plane, time_) ? Observation{} : observed(Topic::plane));
+    find_input_troubles(std::span(seen.active.data(), seen.active.size()));
     const Liveness sound = std::ranges::any_of(seen.active, is_flow) ? Liveness::live : Liveness::idle;
     return finish(seen.mark != Mark::none ? Liveness::marked : sound, "was", seen.active);
   }
@@ -126,10 +129,21 @@ class Inquiry {
                    "being sent"});
   }
 
+  // They come and go, so they are told whether or not the latest frame was marked.
+  void find_input_troubles(std::span<const FlowId> route) {
+    for (std::size_t level = 0; level < route.size(); ++level) {
+      const InputTrouble trouble =
+          is_flow(route[level]) ? scene_.input_trouble(route[level]) : InputTrouble{};
+      if (trouble.fault != InputFault::none)
+        add(explain_input(plant_, route[level], trouble), spec_.levels[level].name);
+    }
+  }
+
   void find_lost_legs(const StatusSnapshot& snapshot, std::span<const FlowId> route) {
     for (std::size_t level = 0; level < route.size(); ++level) {
       if (!snapshot.lacks_a_leg(route[level])) continue;
       unprotected_ = true;
+      if (scene_.input_trouble(route[level]).fault == InputFault::weak_leg) continue;
       add({.hop = plant_.processes[plant_.flows[route[level]].node].name,
            .cause = fmt::format("the input of \"{}\" is not known to be whole on both its legs",
                                 plant_.source_of(route[level]).name),
@@ -194,7 +208,8 @@ Explanation explain(const Plant& plant, const StatusSnapshot& status, const Anna
                     DestinationId destination, std::optional<PlantTime> at) {
   if (!at) return Inquiry(plant, annals, destination, status.time()).of_present(status);
   if (*at > status.time()) return {.summary = "that time has not come yet"};
-  for (const Topic topic : {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::flow}) {
+  for (const Topic topic :
+       {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::input, Topic::flow}) {
     if (annals.has_forgotten(topic, *at))
       return {.summary = "this replica's record does not go back that far"};
   }
