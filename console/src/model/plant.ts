@@ -43,6 +43,8 @@ export interface Destination extends Endpoint {
 export interface Plant {
   name: string;
   rate: Rate;
+  time_zone: string;
+  tai_offset: number;
   allow_faults: boolean;
   simulated_clocks: number;
   replicas: { process: number; url: string }[];

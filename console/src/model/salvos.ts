@@ -1,4 +1,5 @@
 // Salvos, and the other changes that the registry answers in the same way: locks, saving and undo.
+import { levelLetter } from "./plant";
 import type { Route } from "./preset";
 import type { Replicas } from "./replicas";
 import { frameStart, sleep, steady, type Rate } from "./time";
@@ -14,6 +15,7 @@ export type Result =
   | "failed"
   | "done"
   | "relayed"
+  | "resumed"
   | "replaced"
   | "reverted";
 
@@ -27,8 +29,19 @@ interface Entry {
   who?: string;
 }
 
+export interface LevelChange {
+  level: string;
+  from: string | null;
+  to: string | null;
+}
+
 export interface Verdict extends Entry {
-  routes: { destination: string; state: string; reason?: string }[];
+  routes: {
+    destination: string;
+    state: string;
+    reason?: string;
+    levels?: LevelChange[];
+  }[];
 }
 
 export interface Summary extends Entry {
@@ -44,6 +57,7 @@ export interface RouteResult {
   result: Result;
   frame: number | null;
   renamed?: boolean;
+  levels?: LevelChange[];
   reason?: string;
 }
 
@@ -133,6 +147,16 @@ export function warnings({ routes }: Verdict): string | undefined {
     warned.flatMap((route) => (route.reason === remark ? route.destination : []));
   const first = remarks.slice(0, 3).map((remark) => `${listed(about(remark), 3)}: ${remark ?? ""}.`);
   return [...first, ...(remarks.length > 3 ? ["The Salvos view has more."] : [])].join(" ") || undefined;
+}
+
+/** "cam1 → cam2" if every level of the destination does the same, and otherwise "A cam1 → cam3 · D …". */
+export function describeLevels(levels: LevelChange[], all: number): string {
+  const step = ({ from, to }: LevelChange) => `${from ?? "—"} → ${to ?? "—"}`;
+  const steps = [...new Set(levels.map(step))];
+  if (steps.length === 1 && levels.length === all) return steps.join();
+  const letters = (text: string) =>
+    levels.flatMap((each) => (step(each) === text ? levelLetter(each.level) : []));
+  return steps.map((text) => `${letters(text).join("")} ${text}`).join(" · ");
 }
 
 export function summarise({ id, routes, verdict }: Sent): Summary {

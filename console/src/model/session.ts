@@ -1,5 +1,6 @@
 // Everything that one open console knows, until the plant is changed.
 import { changed } from "./changes";
+import { WallClock } from "./clock";
 import type { Desk } from "./desk";
 import { Feed } from "./feed";
 import { Network } from "./network";
@@ -21,6 +22,7 @@ const NO_ROWS: Row[] = [];
 
 export class Session {
   readonly plant: Plant;
+  readonly clock: WallClock;
   readonly feed: Feed;
   readonly network: Network;
   readonly records: Records;
@@ -40,6 +42,7 @@ export class Session {
     this.shelf = desk.shelf;
     this.notices = desk.notices;
     this.plant = catalog.plant;
+    this.clock = new WallClock(this.plant.time_zone, this.plant.tai_offset, this.plant.rate);
     this.feed = new Feed(catalog, replicas);
     this.network = new Network(this.plant, replicas);
     this.records = desk.records;
@@ -92,7 +95,7 @@ export class Session {
     const verdict = await this.records.change(title, change);
     const text = complaint(verdict) ?? warnings(verdict);
     const made = verdict.outcome !== "rejected" && !change.body?.dry_run;
-    if (made && change.body?.frame) this.desk.withdrawals.watch(verdict.id);
+    if (made && (change.body?.frame ?? change.body?.timecode)) this.desk.withdrawals.watch(verdict.id);
     if (text && made && (verdict.outcome === "unknown" || verdict.action === "lock")) {
       this.notices.insist(`${title}. ${text}`);
     } else if (text) {

@@ -1,14 +1,14 @@
 // What is in sight in every view: the time, the counts, the registry, and what is wrong with the feed.
 import { useEffect, useMemo, useState } from "react";
+import { NO_TIME } from "../model/clock";
 import { processName, present } from "../model/plant";
 import { STATUSES } from "../model/status";
-import { frameAt, timecode } from "../model/time";
 import { Faults } from "./Faults";
 import { classes, useSession } from "./hooks";
 import { Badge, Shape } from "./Shape";
 
 export function HouseClock(): React.JSX.Element {
-  const { feed, plant } = useSession();
+  const { feed, plant, clock } = useSession();
   const [, setTicks] = useState(0);
   useEffect(() => {
     const timer = setInterval(() => setTicks((ticks) => ticks + 1), 40);
@@ -16,8 +16,8 @@ export function HouseClock(): React.JSX.Element {
   }, []);
   const now = feed.plantTime;
   return (
-    <time className="house" title="Plant time">
-      {now === undefined ? "--:--:--:--" : timecode(frameAt(now, plant.rate), plant.rate)}
+    <time className="house" title={`The time of day in ${plant.time_zone}`}>
+      {now === undefined ? NO_TIME : clock.timecode(now)}
     </time>
   );
 }

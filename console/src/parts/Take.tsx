@@ -1,9 +1,9 @@
 // The take button and its options, for the preset and for named salvos.
 import { useRef, type ReactNode } from "react";
+import type { When } from "../model/clock";
 import type { Cue } from "../model/cue";
 import type { Change, Verdict } from "../model/salvos";
 import type { Session } from "../model/session";
-import { frameFor } from "../model/time";
 import { count } from "../model/words";
 import { useKeys, useSession } from "./hooks";
 import { lockText } from "./Locks";
@@ -36,12 +36,12 @@ export function Option({
 }
 
 /** Undefined, after telling the operator why, if the time cannot be used. */
-function timed(session: Session, time: string): { frame?: number } | undefined {
+function timed(session: Session, time: string): When | undefined {
   const now = session.feed.plantTime;
   try {
     if (!time) return {};
     if (now === undefined) throw new Error("The plant's time is not known just now.");
-    return { frame: frameFor(time, now, session.plant.rate) };
+    return session.clock.when(time, now);
   } catch (error) {
     session.tell((error as Error).message);
     return undefined;
@@ -100,6 +100,7 @@ export function Take(props: Props): React.JSX.Element {
           ref={time}
           className="grow"
           aria-label="Take at"
+          title={`A time of day in ${session.plant.time_zone}`}
           placeholder="At HH:MM:SS:FF, or +SECONDS"
           value={cue.at}
           onChange={(event) => cue.set({ at: event.target.value })}

@@ -4,16 +4,17 @@ import { destinationNamed } from "../model/plant";
 import { describeRoute, type Route } from "../model/preset";
 import {
   apiPath,
+  describeLevels,
   hasOwnReason,
   type Recorded,
   type Result,
   type RouteResult,
   type Summary,
 } from "../model/salvos";
-import { frameAt, frameStart, timecode } from "../model/time";
+import { frameStart } from "../model/time";
 import { CancelButton, Fates } from "../parts/Fates";
 import { Grid } from "../parts/Grid";
-import { classes, usePoll, useSession } from "../parts/hooks";
+import { usePoll, useSession } from "../parts/hooks";
 import { Badge } from "../parts/Shape";
 
 const TROUBLE_FIRST: Result[] = [
@@ -23,19 +24,20 @@ const TROUBLE_FIRST: Result[] = [
   "replaced",
   "reverted",
   "unconfirmed",
+  "resumed",
   "waiting",
   "cancelled",
   "relayed",
   "cut",
   "done",
 ];
-const HEADINGS = ["Destination", "Result", "Output at", "Now", "Asked for", "Why"];
+const HEADINGS = ["Destination", "Result", "Output at", "Now", "From and to", "Why"];
 
 const rank = (route: RouteResult) =>
   TROUBLE_FIRST.indexOf(route.result) - (route.renamed || hasOwnReason(route) ? 0.5 : 0);
 
 function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): React.JSX.Element {
-  const { plant, rows } = useSession();
+  const { plant, rows, clock } = useSession();
   const destination = destinationNamed(plant, route.destination);
   const status = destination && rows[destination.id]?.status;
   // A route's frame is numbered by its capture, at the destination's own rate.
@@ -43,7 +45,10 @@ function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): Reac
     destination && route.frame
       ? frameStart(route.frame + 1, destination.rate) + destination.offset_ns / 1e6
       : undefined;
-  const why = [route.renamed && "it missed the salvo's frame, and was given this one", route.reason]
+  const change = route.levels?.length
+    ? describeLevels(route.levels, destination?.levels.length ?? 0)
+    : asked && describeRoute(asked);
+  const why = [route.renamed && "it missed the salvo's frame, and was rescheduled", route.reason]
     .filter(Boolean)
     .join("; ");
   return (
@@ -53,18 +58,16 @@ function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): Reac
         <span className={`fate ${route.result}`}>{route.result}</span>{" "}
         {route.renamed && <span className="fate missed">rescheduled</span>}
       </span>
-      <time title={`Its own frame ${route.frame ?? ""}`}>
-        {due && timecode(frameAt(due + 0.01, plant.rate), plant.rate)}
-      </time>
+      <time title={`Its own frame ${route.frame ?? ""}`}>{due && clock.timecode(due)}</time>
       <span>{status && <Badge status={status} />}</span>
-      <span className="asked">{asked && describeRoute(asked)}</span>
+      <span title={change}>{change}</span>
       <span title={why}>{why}</span>
     </div>
   );
 }
 
 function Details({ id }: { id: string }): React.JSX.Element {
-  const { plant, records } = useSession();
+  const { clock, records } = useSession();
   const recorded = usePoll<Recorded>(apiPath("history", id), 700).last;
   const salvo = recorded ?? records.salvos.find((each) => each.id === id);
   const sent = records.find(id);
@@ -80,7 +83,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
     Reason: salvo?.reason,
   };
   return (
-    <section className={classes(asked.size === 0 && "from-elsewhere")}>
+    <section>
       {salvo && (
         <header>
           <h2 className="grow name">{records.title(salvo)}</h2>
@@ -91,7 +94,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
       <dl className="facts">
         <div>
           <dt>Cuts at</dt>
-          <dd className="large">{salvo?.frame ? timecode(salvo.frame, plant.rate) : "—"}</dd>
+          <dd className="large">{salvo?.frame ? clock.ofFrame(salvo.frame) : "—"}</dd>
         </div>
         {Object.entries(facts).map(([name, fact]) =>
           fact ? (
@@ -104,9 +107,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
       </dl>
       <div className="columns routes head">
         {HEADINGS.map((name) => (
-          <span key={name} className={classes(name === "Asked for" && "asked")}>
-            {name}
-          </span>
+          <span key={name}>{name}</span>
         ))}
       </div>
       <Grid
@@ -121,7 +122,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
 }
 
 export function SalvoView(): React.JSX.Element {
-  const { records, plant } = useSession();
+  const { records, clock } = useSession();
   // It does not follow later salvos, or Cancel could change its meaning under the pointer.
   const shown = (records.shown ??= records.salvos.find((salvo) => salvo.count > 0)?.id);
   const show = ({ id }: Summary) => {
@@ -148,7 +149,7 @@ export function SalvoView(): React.JSX.Element {
                 <Fates salvo={salvo} />
               </span>
               <small>{salvo.who}</small>
-              <time>{salvo.frame ? timecode(salvo.frame, plant.rate) : ""}</time>
+              <time>{salvo.frame ? clock.ofFrame(salvo.frame) : ""}</time>
             </div>
           )}
         />

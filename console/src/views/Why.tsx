@@ -1,7 +1,7 @@
 // The registry's explanation of one destination's state.
 import type { Destination } from "../model/plant";
 import { apiPath } from "../model/salvos";
-import { frameAt, plantTime, timecode } from "../model/time";
+import { plantTime } from "../model/time";
 import { usePoll, useSession } from "../parts/hooks";
 import { lockText } from "../parts/Locks";
 
@@ -12,7 +12,7 @@ interface Explanation {
 }
 
 export function Why({ destination }: { destination: Destination }): React.JSX.Element {
-  const { plant, records, rows } = useSession();
+  const { clock, records, rows } = useSession();
   const told = usePoll<Explanation & { status: string }>(
     apiPath("destinations", destination.name, "why"),
     1000,
@@ -32,7 +32,7 @@ export function Why({ destination }: { destination: Destination }): React.JSX.El
       ))}
       {told?.events.slice(-6).map(({ time, text }, index) => (
         <small key={index}>
-          <time>{timecode(frameAt(plantTime(time), plant.rate), plant.rate)}</time> {text}
+          <time>{clock.timecode(plantTime(time))}</time> {text}
         </small>
       ))}
     </div>

@@ -1,3 +1,4 @@
+#include "base/time/utc.h"
 #include "web/api/json_text.h"
 #include "web/console/endpoints.h"
 
@@ -74,6 +75,7 @@ std::string write_catalog(const Site& site) {
   const Plant& plant = site.plant;
   JsonText json;
   write_rate(json.open('{').key("name").text(plant.name), plant.house_rate);
+  json.key("time_zone").text(plant.time_zone.name()).key("tai_offset").number(kTaiMinusUtc / 1s);
   json.key("allow_faults").flag(plant.allow_faults);
   const auto simulated = [](const Process& process) { return !process.removed && !process.clock.host; };
   json.key("simulated_clocks").number(std::ranges::count_if(plant.processes, simulated));

@@ -165,12 +165,13 @@ class Cues(WithSaved):
     def test_force_and_override_end_with_what_they_were_given_for(self) -> None:
         self.lock("mon1")
         self.open()
-        for change in (lambda: self.page.click("button", "Clear"), lambda: self.preset("mon1", "cam3")):
+        for clear in (True, False):
             self.preset("mon1", "cam2")
             self.page.click("label", "Force")
             self.page.click("label", "Override 1 lock")
             self.assertEqual(len(self.page.ticked()), 3)
-            change()
+            if clear:
+                self.page.click("button", "Clear")
             self.preset("mon2", "cam3")
             self.assertEqual(self.page.ticked(), ["All or nothing"])
 

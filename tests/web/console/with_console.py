@@ -62,7 +62,7 @@ class WithConsole(unittest.TestCase):
 
         def answered() -> bool:
             answers.append(self.plant.call(method, f"/api/v1/{path}", request, {"From": who}))
-            return answers[-1][0] < 500
+            return bool(answers[-1][0] < 500)
 
         wait_until(answered, f"{path} has a verdict")
         self.assertEqual(answers[-1][1].get("outcome"), "accepted", answers[-1])

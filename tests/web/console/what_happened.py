@@ -1,0 +1,67 @@
+"""What the console says of takes that cut or failed, of lost frames, and of the time of day."""
+import signal
+import time
+import unittest
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
+
+from running_plant import wait_until
+from selenium.webdriver.common.keys import Keys
+from with_console import WithConsole, named
+
+ZONE = ZoneInfo("Asia/Kathmandu")  # 5 h 45 min ahead of UTC
+
+
+class Troubles(WithConsole):
+    def test_a_failed_take_is_shown_until_it_is_acknowledged(self) -> None:
+        self.open("status")
+        self.schedule_as("bo", 3, "mon1", "cam2")
+        self.addCleanup(self.signal, signal.SIGCONT, "in")
+        self.signal(signal.SIGSTOP, "in")
+        self.page.see(named(".states", "mon1") + " .badge", "failed")
+        self.signal(signal.SIGCONT, "in")
+        self.page.see(".counts", "4 live1 failed")
+        self.page.see(".alarms li", "Take failed")
+        self.page.click(".alarms button", "Acknowledge")
+        self.page.see(".counts", "5 live")
+        self.assertEqual(self.plant.get("/api/v1/history")[0]["action"], "acknowledge")
+
+    def test_an_output_that_keeps_losing_frames_is_degraded_with_the_count(self) -> None:
+        self.open("status")
+
+        def stumble() -> bool:
+            self.signal(signal.SIGSTOP, "far")
+            time.sleep(0.45)
+            self.signal(signal.SIGCONT, "far")
+            time.sleep(0.5)
+            row = self.page.texts(named(".states", "wall"))[0]
+            return "degraded" in row and "frames lost in 10 s" in row
+
+        wait_until(stumble, "the wall is degraded")
+        self.page.see(".alarms li", "Degradedwall (")
+
+
+class Log(WithConsole):
+    edits = {"house_rate = 25": f'house_rate = 25\ntime_zone = "{ZONE.key}"'}
+
+    def test_a_take_set_by_the_wall_clock_is_shown_at_that_time_with_its_sources(self) -> None:
+        self.open()
+        before = datetime.now(ZONE)
+        self.page.see(".house", f"{before + timedelta(seconds=3):%H:%M:%S}"[:7])
+        self.page.type("v", "x")
+        self.preset("mon3", "cam1")
+        self.schedule(f"{before - timedelta(minutes=1):%H:%M:%S}")
+        self.page.see(".notice", "has passed")
+
+        due = before.replace(microsecond=0) + timedelta(minutes=10)
+        self.schedule(f"{due:%H:%M:%S}:07")
+        self.page.see(".latest .countdown", "−09:")
+        asked = self.plant.get("/api/v1/history")[0]["time_ns"]
+        self.assertEqual(asked, (int(due.timestamp()) + 37) * 10**9 + 7 * 40 * 10**6)
+        self.page.type(Keys.ESCAPE, "2")
+        self.page.see(".facts .large", f"{due:%H:%M:%S}:07")
+        self.page.see(named(".routes", "mon3"), f"{due:%H:%M:%S}:07")
+
+
+if __name__ == "__main__":
+    unittest.main()
