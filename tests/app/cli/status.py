@@ -4,6 +4,7 @@ import tempfile
 import unittest
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 from running_plant import PLANT_FILE, RunningPlant, wait_until
 
@@ -20,7 +21,7 @@ class Status(unittest.TestCase):
         self.plant = RunningPlant(file)
         self.addCleanup(self.plant.stop)
 
-    def row(self, name: str):
+    def row(self, name: str) -> Any:
         return self.plant.get(f"/api/v1/destinations/{name}")
 
     def test_a_failed_take_fails_the_check_until_it_is_acknowledged(self) -> None:
@@ -43,7 +44,7 @@ class Status(unittest.TestCase):
         status, reply = self.plant.call("POST", "/api/v1/acknowledge", {"id": "a", "destinations": ["mon2"]})
         self.assertEqual((status, reply["action"]), (201, "acknowledge"))
 
-    def inject(self, fault) -> None:
+    def inject(self, fault: dict[str, str]) -> None:
         url = self.plant.processes["in"]["url"] + "/debug/faults"
         with urllib.request.urlopen(url, json.dumps(fault).encode()) as reply:
             self.assertEqual(reply.status, 200)
@@ -57,7 +58,8 @@ class Status(unittest.TestCase):
         self.assertIn(HOSTILE, [row["name"] for row in rows])
 
         version = self.plant.fabric("--version").stdout.split()[1]
-        self.assertEqual(self.plant.fabric("status", "--nodes").stdout.count(version), len(self.plant.processes))
+        listed = self.plant.fabric("status", "--nodes").stdout
+        self.assertEqual(listed.count(version), len(self.plant.processes))
 
 
 if __name__ == "__main__":
