@@ -35,6 +35,9 @@ that it already wrote. The first version (b4b2f34) charged every gap that was st
 | `maintenance`, `replant-moves-flows` | Moving a join lost nothing and was charged. I guessed that its backfill came too late, and moved the deadline from overdue to past use. That changed nothing: the backfill comes *before* the live packet that shows the gap. | Backfill ahead of live packets is remembered. |
 | reading | After 1, 4, 2, packet 3 looked like the next in order, and never closed its gap. | A packet that fills a gap does not move the plane's place. |
 
+`clock-steps` then found that a clock which had been an hour ahead left an hour's gap that was never past use. Every later packet "filled" it,
+and protection never came back. Numbers from the future are now forgotten.
+
 A gap counts only if the feed got one of its packets some other way. Otherwise a source's silence would be held against both planes.
 
 A plane that is merely late loses nothing, and 100 ms of grace had hidden a delay of 60 ms at a link offset of 40. Each report now

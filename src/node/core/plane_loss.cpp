@@ -29,7 +29,7 @@ PacketNumber PlaneLoss::note_jump(FlowId flow, Plane plane, PacketNumber previou
   Leg& leg = watches_[flow][static_cast<int>(plane)];
   leg.highest = std::max(leg.highest, previous);
   // One that fills no gap is a copy, or its sender's clock has gone back.
-  if (packet <= leg.highest) return fill(leg, packet) ? previous : packet;
+  if (packet <= leg.highest) return fill(leg, packet) ? std::max(previous, packet) : packet;
   if (packet > leg.highest + 1 && leg.gaps.size() < kMostOpenGaps)
     leg.gaps.push_back({leg.highest + 1, packet});
   leg.highest = packet;
@@ -69,10 +69,17 @@ bool PlaneLoss::settle(PlantTime now, Watch& watch, const Subject& subject) {
   const auto is_past_use = [&](const Range& range) {
     return subject.feed->packing().packet_start(range.end) + subject.useful_for <= now;
   };
+  // Numbers from the future were given or read by a clock that was wrong, and would never be past use.
+  const auto is_ahead = [&](const Leg& leg) {
+    PacketNumber furthest = leg.highest;
+    for (const Range& range : leg.backfilled) furthest = std::max(furthest, range.end);
+    return subject.feed->packing().packet_start(furthest) > now + subject.useful_for;
+  };
   bool watched = false;
   for (std::size_t plane = 0; plane < watch.size(); ++plane) {
     Leg& leg = watch[plane];
-    if (subject.feed == nullptr) leg = {.lost_at = leg.lost_at, .lost_before = leg.lost_before};
+    if (subject.feed == nullptr || is_ahead(leg))
+      leg = {.lost_at = leg.lost_at, .lost_before = leg.lost_before};
     auto gap = leg.gaps.begin();
     for (; gap != leg.gaps.end() && is_past_use(*gap); ++gap) {
       if (!has_any(*subject.feed, gap->first, gap->end)) continue;

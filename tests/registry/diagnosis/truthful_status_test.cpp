@@ -129,6 +129,17 @@ TEST_F(TruthfulStatus, AnOutputWhoseNodeKeepsStallingIsDegraded) {
   EXPECT_EQ(row("mon1").status, Liveness::degraded);
 }
 
+TEST_F(TruthfulStatus, LossIsStillMeasuredAfterTheClockHasBeenFarOut) {
+  for (const Nanos step : {Nanos{1h}, Nanos{-1h}}) {
+    inject({.kind = FaultKind::clock_step, .targets = {process("out")}, .amount = step}, 24h);
+    run(6s);
+  }
+  EXPECT_EQ(row("mon1").protection, Protection::both);
+  impair("blue", {.loss = 0.1}, 1h);
+  run(1s);
+  EXPECT_EQ(row("mon1").protection, Protection::single);
+}
+
 TEST_F(TruthfulStatus, OneLateWakeUpIsNoLossOfProtection) {
   for (int i = 0; i < 10; ++i) {
     impair("blue", {.delay = 60ms}, 20ms);
