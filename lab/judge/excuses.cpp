@@ -34,9 +34,25 @@ Excuses::Excuses(const Hearing& hearing, const Destination& destination, const T
       destination_(destination),
       tape_(tape),
       run_(run),
-      route_(tape.route(run)) {}
+      route_(tape.route(run)),
+      unprovable_(run.flaw == Flaw::marked && run.clock_levels == run.marked_levels &&
+                  rests_on_doubtful_link()) {}
+
+// With no fault at all: one that is more lopsided than the plant file says, or a real one of which it says
+// nothing.
+bool Excuses::rests_on_doubtful_link() const {
+  const Plant& plant = hearing_.plant;
+  return !on_one_clock(plant, route_) && std::ranges::any_of(plant.links, [&](const Link& link) {
+    const bool real = plant.processes[link.a].host != plant.processes[link.b].host ||
+                      link.a_to_b.latency + link.b_to_a.latency > 0ns;
+    const bool lopsided = std::chrono::abs(link.a_to_b.delay - link.b_to_a.delay) > link.max_asymmetry;
+    return (lopsided || (real && !link.asymmetry_stated)) && hearing_.clock_ways.passes(route_, link.a) &&
+           hearing_.clock_ways.passes(route_, link.b);
+  });
+}
 
 bool Excuses::cover(TrueTime due) const {
+  if (unprovable_) return true;
   if (!faults_.any(lately(due, kLongestRecovery))) return false;
   if (recovering(destination_.node, due) || clock_jumped(destination_.node, due)) return true;
   if (run_.flaw != Flaw::marked) return run_.flaw == Flaw::late && late_by_payload(due);

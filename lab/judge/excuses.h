@@ -26,6 +26,7 @@ class Excuses {
 
   Nanos allow(Nanos recovery) const;
   Nanos recovery_from(const FaultNote& fault) const;
+  bool rests_on_doubtful_link() const;
   Nanos paused_during_run() const;
   bool late_by_payload(TrueTime due) const;
   std::vector<ClockError> source_errors(TrueTime due) const;
@@ -53,6 +54,7 @@ class Excuses {
   const Tape& tape_;
   const Run& run_;
   std::span<const FlowId> route_;
+  bool unprovable_;  // it is marked only for clocks that no measurement could prove
 };
 
 }  // namespace fabric::lab

@@ -351,5 +351,19 @@ TEST(Excuses, AnotherNodesOutageDoesNotProlongARestart) {
   }
 }
 
+TEST(Excuses, ALopsidedLinkExcusesOnlyClockMutesOfRoutesThatRestOnIt) {
+  const auto excused = [](const std::string& process, Nanos delay, const Change& change) {
+    Stage stage({.strict = true}, "50", [&](Plant& plant) {
+      plant.links[plant.processes[plant.process_ids.at(process)].ports[0].link].a_to_b.delay = delay;
+    });
+    stage.play(30, on("mon3", 10, 20, change));
+    return kinds(stage.finish()).empty();
+  };
+  EXPECT_TRUE(excused("in2", 100us, mute_for_clock));
+  EXPECT_FALSE(excused("in2", 1us, mute_for_clock));
+  EXPECT_FALSE(excused("red2", 100us, mute_for_clock));
+  EXPECT_FALSE(excused("in2", 100us, lose));
+}
+
 }  // namespace
 }  // namespace fabric::lab

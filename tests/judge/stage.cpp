@@ -47,12 +47,13 @@ void put(void* base, std::size_t offset, const Value& value) {
 
 }  // namespace
 
-Stage::Stage(const JudgeOptions& options, std::string_view rate)
+Stage::Stage(const JudgeOptions& options, std::string_view rate, const std::function<void(Plant&)>& alter)
     : plant_(parse_plant(fmt::format("house_rate = {}{}", rate, kPlant))),
       judge_(plant_, options),
       origin_(frame_at(kStart, plant_.house_rate)),
       ring_((kSlots + kDestinations * kSlotCount * kSlotBytes) / 8),
       showing_{{"cam1", "cam1", "cam1"}, {"cam1", "cam1", "cam1"}, {"split", "split", "split"}} {
+  alter(plant_);
   put(ring_.data(), 0, RingHeader{kRingMagic, kRingVersion, kDestinations, kHeads, kEntries});
   for (std::uint32_t id = 0; id < kDestinations; ++id) {
     put(ring_.data(), kEntries + id * sizeof(RingEntry),

@@ -53,7 +53,9 @@ struct RouteAnswer {
 // cam1, and mon3 on "split". Only red1, red2 and blue1 lie between.
 class Stage {
  public:
-  explicit Stage(const JudgeOptions& options = {.strict = true}, std::string_view rate = "50");
+  explicit Stage(
+      const JudgeOptions& options = {.strict = true}, std::string_view rate = "50",
+      const std::function<void(Plant&)>& alter = [](Plant&) {});
 
   const Plant& plant() const { return plant_; }
   Judge& judge() { return judge_; }
