@@ -35,6 +35,8 @@ also moves when somebody else's salvo fires. Three ways were considered for Canc
 For Fire, a pause after each firing was the first idea. But a second press at any later time is as bad: after Schedule it cuts
 at once, and after a cut it records a salvo that changes nothing, which is then what Undo undoes. So a pick allows one firing, as a preset
 does. The pick also names a revision, since Fire used to follow whatever someone else had just saved.
+Keeping the pick across views, as the time is kept, made a new trap: a wrong view key and Ctrl+Enter fired a pick that was an hour old.
+Only a pick with a time is kept.
 
 More of this kind: a clicked Fire kept the focus, so Space fired again; a held Enter confirmed Undo's dialog; Enter pressed twice
 in the destination search preset the first source in the list.

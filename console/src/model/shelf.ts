@@ -26,6 +26,11 @@ export class Shelf {
     this.cue(name).set({ at: "" });
   }
 
+  /** A forgotten pick must not lie in wait for a Ctrl+Enter. One with a time could only be scheduled. */
+  leave(): void {
+    if (this.picked && !this.cue(this.picked.name).at.trim()) this.picked = undefined;
+  }
+
   cue(name: string): Cue {
     const cue = this.cues.get(name) ?? new Cue();
     this.cues.set(name, cue);

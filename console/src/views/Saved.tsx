@@ -1,5 +1,5 @@
 // Named salvos: check, fire, schedule, edit and delete.
-import { useState } from "react";
+import { useEffect, useState } from "react";
 import type { Route } from "../model/preset";
 import { apiPath, type Named, type Verdict } from "../model/salvos";
 import type { Picked } from "../model/shelf";
@@ -94,6 +94,7 @@ export function Saved(): React.JSX.Element {
   const list = usePoll<Named[]>(apiPath("saved"), 1000);
   const [query, setQuery] = useState("");
   const { picked } = shelf;
+  useEffect(() => () => shelf.leave(), [shelf]);
   const [saving, setSaving] = useState(false);
   const all = list.last ?? [];
   const named = all.find(({ name }) => name === picked?.name);

@@ -77,10 +77,19 @@ class Gestures(WithSaved):
         self.page.click("dialog .primary")
         self.plant.wait_for("mon1", video="cam1")
 
-        self.page.type("3")
-        self.page.click("button", "Pick it again")
+    def test_a_pick_is_renewed_on_purpose_and_lapses_with_the_view(self) -> None:
+        self.save("renewed")
+        self.open()
+        self.pick("renewed")
         self.page.take()
-        self.plant.wait_for("mon1", video="cam2")
+        self.page.click("button", "Pick it again")
+        self.page.see(".take:enabled")
+        self.page.type("1")
+        self.page.see(".preset")
+        self.page.type("3")
+        self.page.see(".saved .empty", "Pick a named salvo")
+        self.page.see(".salvo-row", "renewed")
+        self.assertEqual(self.page.texts(".take"), [])
 
     def test_a_second_press_does_not_cut_what_the_first_scheduled(self) -> None:
         self.save("later")
