@@ -3,6 +3,7 @@
 #include "lab/harness/harness.h"
 #include "lab/harness/usage.h"
 #include "plant/change.h"
+#include "plant/timing.h"
 
 namespace fabric::lab {
 namespace {
@@ -53,10 +54,11 @@ class SimulatedPlant final : public Harness {
   }
 
   void replant(const Plant& edition) override {
+    const Nanos time_to_stop = kTimeToStop + 3 * extra_move_time(*edition_, edition);
     const Delta processes = delta(std::exchange(edition_, &edition)->processes, edition.processes);
     world_.add_processes(edition);
     for (const ProcessId id : processes.added) at(now() + kTimeToStart, [this, id] { start(id); });
-    for (const ProcessId id : processes.removed) at(now() + kTimeToStop, [this, id] { kill(id, false); });
+    for (const ProcessId id : processes.removed) at(now() + time_to_stop, [this, id] { kill(id, false); });
   }
 
   Usage usage() override { return usage_of(getpid()); }

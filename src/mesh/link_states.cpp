@@ -2,6 +2,8 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "plant/timing.h"
+
 namespace fabric {
 namespace {
 
@@ -17,19 +19,20 @@ std::uint64_t digest_of(ProcessId origin, std::uint64_t version, PortMask down, 
   return version == 0 ? 0 : boost::hash_value(std::tuple(origin, version, down, drained));
 }
 
-// Whether an added blue link can come up with red's, because it gives no running flow another path. Then
-// what it leads to never plays on one plane alone. That is so of a link to a new node, and of those from one
-// old router, the first in the file, to a group of new ones.
+// Whether an added link can come up in both planes at once, because it gives no running flow another path.
+// Then what it leads to never plays on one plane alone. That is so of a link to a new node, and of those from
+// one old router, the first in the file, to a group of new ones.
 bool is_dead_end(const Plant& plant, ProcessId self, const Port& port, std::size_t old_processes) {
   const auto is_router = [&](ProcessId id) { return plant.processes[id].role == Role::router; };
   if (port.peer < old_processes) return false;
   if (!is_router(port.peer)) return true;
+  const Plane plane = plant.links[port.link].planes.red ? Plane::red : Plane::blue;
   std::vector<ProcessId> group{port.peer};
   ProcessId first_old = kMaxProcesses;
   for (std::size_t at = 0; at < group.size(); ++at) {
     for (const Port& next : plant.processes[group[at]].ports) {
       const Link& link = plant.links[next.link];
-      if (!link.media || !link.planes.has(Plane::blue) || !is_router(next.peer)) continue;
+      if (!link.media || !link.planes.has(plane) || !is_router(next.peer)) continue;
       if (next.peer < old_processes) {
         first_old = std::min(first_old, next.peer);
       } else if (std::ranges::count(group, next.peer) == 0) {
@@ -59,7 +62,7 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
 void LinkStates::add_ports(LocalTime silent_at) {
   for (const Port& port : std::span(plant_->processes[self_].ports).subspan(neighbours_.size())) {
     const bool blue = !plant_->links[port.link].planes.has(Plane::red);
-    neighbours_.push_back({.silent_at = silent_at, .lag = blue ? kBlueLag : 0ms});
+    neighbours_.push_back({.silent_at = silent_at, .blue = blue});
   }
 }
 
@@ -73,6 +76,7 @@ void LinkStates::note_ports() {
 
 void LinkStates::replant(LocalTime now, const Plant& plant) {
   const std::size_t old_processes = plant_->processes.size();
+  const Nanos extra = extra_move_time(*plant_, plant);
   const std::size_t known = std::exchange(plant_, &plant)->links.size();
   states_.resize(std::max(states_.size(), plant.processes.size()));
   for (PortId port = neighbours_.size(); port < trunks_.port_count(); ++port) held_ |= port_bit(port);
@@ -80,10 +84,11 @@ void LinkStates::replant(LocalTime now, const Plant& plant) {
   note_ports();
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const Nanos wait = (removed_ & port_bit(port)) != 0 ? kTakesUnderWay : kEditionSpread;
-    const bool lags = !is_dead_end(plant, self_, plant.processes[self_].ports[port], old_processes);
-    neighbours_[port].follows_at = now + wait + (lags ? neighbours_[port].lag : 0ms);
+    const Nanos lag = extra + (neighbours_[port].blue ? kBlueLag + extra : 0ms);
+    const bool moves_flows = !is_dead_end(plant, self_, plant.processes[self_].ports[port], old_processes);
+    neighbours_[port].follows_at = now + wait + (moves_flows ? lag : 0ms);
   }
-  close_at_ = now + kEditionSpread;
+  close_at_ = now + kEditionSpread + 3 * extra;
   for (ProcessId id = 0; id < plant.processes.size(); ++id) paths_.set_drained(id, states_[id].drained);
   const bool routes_media = plant.processes[self_].role != Role::registry;
   for (LinkId link = 0; link < plant.links.size(); ++link) {

@@ -47,7 +47,7 @@ class LinkStates {
     bool hears_us = true;
     bool returning = false;  // from silence, and it does not yet know which links are up
     int digests_differed = 0;
-    Nanos lag{0};                             // of its plane, in following an edition
+    bool blue = false;                        // its plane is the second to follow an edition
     LocalTime follows_at = LocalTime::max();  // its link was just added or removed
   };
 

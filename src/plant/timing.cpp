@@ -84,6 +84,22 @@ Nanos tick_room(const Plant& plant, const Paths& paths, Plane plane) {
   return room;
 }
 
+// No path has more than all the links of its plane, or takes longer one way than a link offset.
+Nanos round_trip_bound(const Plant& plant) {
+  Nanos offset{0};
+  for (const Destination& destination : plant.destinations)
+    offset = std::max(offset, destination.link_offset);
+  Nanos longest{0};
+  for (const Plane plane : kPlanes) {
+    Nanos all{0};
+    for (const Link& link : plant.links) {
+      if (link.media && link.planes.has(plane)) all += worst_delay(link.a_to_b) + worst_delay(link.b_to_a);
+    }
+    longest = std::max(longest, all);
+  }
+  return std::min(longest, 2 * offset);
+}
+
 }  // namespace
 
 std::int64_t packets_per_frame(const Format& format, std::size_t max_bytes) {
@@ -146,6 +162,12 @@ Nanos backlog_time(const Plant& plant) {
     if (destination.rate.num * slowest.den < slowest.num * destination.rate.den) slowest = destination.rate;
   }
   return offset + 2 * frame_period(slowest);
+}
+
+// News of the link crosses the plant one way, and then a join and its answer go there and back.
+Nanos extra_move_time(const Plant& before, const Plant& after) {
+  constexpr Nanos kAllowed = 200ms;
+  return std::max(std::max(round_trip_bound(before), round_trip_bound(after)) * 3 / 2 - kAllowed, 0ns);
 }
 
 Nanos choose_tick(const Plant& plant) {

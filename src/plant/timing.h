@@ -43,6 +43,10 @@ Nanos round_trip(const Plant& plant, std::span<const Port> path);
 // How much of each flow's past is kept: the largest link offset and two frames. Visits every destination.
 Nanos backlog_time(const Plant& plant);
 
+// When links are added or removed, flows move in one plane and then in the other, in steps that allow for
+// round trips of about 130 ms. This is what each step needs besides, on a plant with longer ones.
+Nanos extra_move_time(const Plant& before, const Plant& after);
+
 // The largest of 4, 2, 1 and 0.5 ms with which any flow on two clocks meets any destination's link offset.
 Nanos choose_tick(const Plant& plant);
 

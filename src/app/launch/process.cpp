@@ -25,6 +25,7 @@
 #include "host/store/store.h"
 #include "plant/names.h"
 #include "plant/prune.h"
+#include "plant/timing.h"
 #include "web/console/console.h"
 #include "web/console/crash.h"
 #include "web/console/files.h"
@@ -138,7 +139,7 @@ int run_process(const ProcessOptions& options) {
       .tidy = [&] { give_back_heap(options); },
       .on_removed =
           [&] {
-            leaving.expires_after(kTimeToEmpty);
+            leaving.expires_after(kTimeToEmpty + 3 * extra_move_time(plant, *running->editions->latest()));
             leaving.async_wait([&](boost::system::error_code) {
               remove_rings(options.plant.dir, *running->editions->latest(), self);
               loop.stop();

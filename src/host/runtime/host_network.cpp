@@ -60,7 +60,7 @@ std::string low_buffer_limit() {
 void BufferWatch::note(TrueTime now, std::uint64_t overflows) {
   if (std::exchange(blamed_, overflows) == overflows || now < quiet_until_) return;
   quiet_until_ = now + 60s;
-  spdlog::warn("media is being lost because {}", cause_);
+  spdlog::warn("packets are being lost because {}", cause_);
 }
 
 }  // namespace fabric::runtime

@@ -37,7 +37,9 @@ void Planner::replant() {
   last_at_once_.resize(plant_.destinations.size());
 }
 
-void Planner::expect_moves() { moving_until_ = context_.steady() + timing::kMoving; }
+void Planner::expect_moves(Nanos extra_move_time) {
+  moving_until_ = context_.steady() + timing::kMoving + 3 * extra_move_time;
+}
 
 bool Planner::is_roomy(const SalvoRequest& request) {
   std::size_t flows = 0;

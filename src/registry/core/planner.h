@@ -34,7 +34,7 @@ class Planner {
   explicit Planner(Context& context);
 
   void replant();
-  void expect_moves();  // flows are about to change their paths
+  void expect_moves(Nanos extra_move_time);  // flows are about to change their paths
 
   // Accepts the routes that fit in the network's spare capacity, names no frame and reserves nothing.
   Plan worth_hinting(const SalvoRequest& request);

@@ -4,6 +4,7 @@
 #include "control/catalog.h"
 #include "control/timing.h"
 #include "plant/record.h"
+#include "plant/timing.h"
 
 namespace fabric::registry {
 namespace {
@@ -48,7 +49,7 @@ std::optional<log::Replica> Replica::number_of(ProcessId process) const {
 
 void Replica::replant(const Plant& plant) {
   context.reservations.release_removed(plant);
-  if (moves_flows(own_plant, plant)) planner_.expect_moves();
+  if (moves_flows(own_plant, plant)) planner_.expect_moves(extra_move_time(own_plant, plant));
   own_plant = plant;
   context.shared_plant = &plant;
   context.catalog = catalog_digest(make_catalog(plant));

@@ -10,6 +10,8 @@ target_compile_definitions(launch_test PRIVATE FABRIC_MOCK_KERNEL_LIBRARY="$<TAR
 add_dependencies(launch_test mock_kernel)
 
 add_library(small_buffers MODULE mock_kernel/small_buffers.cpp)
+target_compile_definitions(launch_test PRIVATE FABRIC_SMALL_BUFFERS_LIBRARY="$<TARGET_FILE:small_buffers>")
+add_dependencies(launch_test small_buffers)
 add_test(NAME launch.two_networks
          COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/two_networks.py $<TARGET_FILE:fabric> $<TARGET_FILE:small_buffers>)
 set_tests_properties(launch.two_networks PROPERTIES SKIP_RETURN_CODE 77)
