@@ -115,7 +115,7 @@ seed 600 were caught, and both upgrades from 0.2.0 held their 24 statements.
 
 Both upgrades from 0.2.0 held on each build. In 619 an added node restarted 0.2 s before all three replicas were killed, and played black for 7 frames
 more than the check excuses, as in seed 305. **In 617 three frames were marked within 0.15 s of a core router's kill, against `P6 hitless`.** The one
-looked into was of an added destination that had played for only 0.25 s, and the ring reader had just fallen behind. The cause is not known.
+looked into was of an added destination that had played for only 0.25 s, and the ring reader had just fallen behind. The cause [was found later](far-backfill.md#the-three-frames-after-a-routers-kill).
 
 ## Repeated on cc1a04e
 
