@@ -104,13 +104,21 @@ class RowCheck {
     const bool calm = std::ranges::all_of(hearing_.faults.all(), [&](const FaultNote& fault) {
       return !overlaps(fault, window) || (covers(fault, window) && FaultLog::breaks_links(fault));
     });
-    if (calm && reaches(tape_.route(*run), window, true)) {
+    if (calm && !far_flows_may_move(window) && reaches(tape_.route(*run), window, true)) {
       accuse("P6", "protection_not_restored", "both planes had had a path for 5 s, and it did not show both");
     }
   }
 
  private:
   Window last(Nanos length) const { return {answer_.asked - length, answer_.answered}; }
+
+  // A change to the plant moves flows one plane at a time, and each is out for a round trip or more. On a
+  // near plant all that is over within the time to settle.
+  bool far_flows_may_move(Window window) const {
+    return hearing_.reach > 130ms && std::ranges::any_of(hearing_.ledger.replants, [&](TrueTime asked) {
+             return asked <= window.until && asked + 5 * hearing_.reach >= window.from;
+           });
+  }
 
   std::string with_replica(const std::string& what) const {
     return fmt::format("{} (asked of {})", what, hearing_.plant.processes[answer_.via].name);
