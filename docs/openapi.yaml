@@ -682,7 +682,29 @@ components:
               frame: {type: [integer, "null"]}
               renamed: {const: true}
               reason: {type: string}
-              replaced: {const: true, description: "It missed its frame, and a later take cut first"}
+              replaced: {const: true, description: "It never played, since a later take cut first or on the same frame"}
+              levels: &levels
+                description: In a look-up, each level that the take sets. While it waits, `from` is a forecast
+                type: array
+                items:
+                  type: object
+                  required: [level, from, to, frame]
+                  properties:
+                    level: {type: string}
+                    from: {type: [string, "null"]}
+                    to: {type: [string, "null"]}
+                    frame: {type: [integer, "null"], description: "From which it played, if it has"}
+              withdrew:
+                description: The takes that a lock found waiting
+                type: array
+                items:
+                  type: object
+                  required: [salvo, who, whole, state]
+                  properties:
+                    salvo: {type: string}
+                    who: {type: string}
+                    whole: {type: boolean, description: "The salvo required all its routes, so they all go"}
+                    state: {enum: [accepted, cancelled], description: "`accepted` if the take still cut"}
               unconfirmed: {const: true, description: "A node has not said that it stopped the cancelled take"}
               fired: {const: true, description: "The cancelled take cut first, and is put back"}
               locked: {const: true, description: "A lock rejected it, or was overridden"}
@@ -805,11 +827,11 @@ components:
         renamed: {type: integer, description: How many routes missed and got a new frame}
         results:
           type: object
-          propertyNames: &result {enum: [waiting, cut, missed, unconfirmed, rejected, cancelled, failed, done, relayed, replaced, reverted]}
+          propertyNames: &result {enum: [waiting, cut, missed, unconfirmed, rejected, cancelled, failed, done, relayed, replaced, reverted, resumed]}
           additionalProperties: {type: integer}
         routes:
           type: array
-          items: {type: object, required: [destination, state, frame, result], properties: {result: *result}}
+          items: {type: object, required: [destination, state, frame, result], properties: {result: *result, levels: *levels}}
     Plant:
       type: object
       additionalProperties: false

@@ -14,7 +14,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_named_by(take.named_by - take.entry);
   append_flows(*out.mutable_flows(), take.flows);
   out.set_force(take.force);
-  out.set_put_back(take.put_back);
+  out.set_repair(take.repair);
   out.set_immediate(take.immediate);
   out.set_renames(take.renames);
   out.set_awaited(take.awaited);
@@ -29,11 +29,38 @@ Take decode(const pb::Take& take) {
           .named_by = take.entry() + take.named_by(),
           .flows = decode_flows(take.flows()),
           .force = take.force(),
-          .put_back = take.put_back(),
+          .repair = take.repair(),
           .immediate = take.immediate(),
           .renames = static_cast<std::uint8_t>(take.renames()),
           .late = take.late(),
           .awaited = take.awaited() & kAllLevels};
+}
+
+void encode(const RouteResult& route, pb::Note& note) {
+  note.set_state(static_cast<std::uint32_t>(route.state));
+  if (!route.name.empty()) note.set_name(route.name);
+  if (!route.reason.empty()) note.set_reason(route.reason);
+  note.set_renamed(route.renamed);
+  note.set_locked(route.locked);
+  for (const auto& [level, from, to, aired] : route.levels) {
+    for (const std::uint32_t number : {level, encode_flow(from), encode_flow(to), aired ? 1U : 0U})
+      note.add_levels(number);
+  }
+  if (has_aired(route.state)) note.set_aired_after(route.aired_from - route.frame);
+}
+
+void decode(const pb::Note& note, RouteResult& route) {
+  route.state = decode_enum(note.state(), kLastTakeState);
+  route.name = note.name();
+  route.reason = note.reason();
+  route.renamed = note.renamed();
+  route.locked = note.locked();
+  const auto& numbers = note.levels();
+  route.levels.reserve(numbers.size() / 4);
+  for (int i = 0; i + 3 < numbers.size(); i += 4)
+    route.levels.push_back(
+        {numbers[i], decode_flow(numbers[i + 1]), decode_flow(numbers[i + 2]), numbers[i + 3] != 0});
+  if (has_aired(route.state)) route.aired_from = route.frame + decode_frame(note.aired_after()).value;
 }
 
 }  // namespace
@@ -138,22 +165,25 @@ void encode(const SalvoResult& result, pb::Result& out) {
   out.set_require_all(result.require_all);
   FrameNumber before;
   for (const RouteResult& route : result.routes) {
-    if (route.state != RouteState::accepted || route.renamed || !route.reason.empty() ||
-        !route.name.empty()) {
+    if (route.state != TakeState::accepted || route.renamed || !route.reason.empty() || !route.name.empty()) {
       pb::Note& note = *out.add_notes();
       note.set_route(out.destinations_size());
-      note.set_state(static_cast<std::uint32_t>(route.state));
-      note.set_name(route.name);
-      note.set_reason(route.reason);
-      note.set_renamed(route.renamed);
-      note.set_locked(route.locked);
-      note.set_replaced(route.replaced);
-      note.set_doubt(static_cast<std::uint32_t>(route.doubt));
+      encode(route, note);
     }
     out.add_destinations(encode_destination(route.destination));
     out.add_frames(route.frame - before);
     before = route.frame;
   }
+  for (const Stoppage& stoppage : result.stopped) {
+    pb::Stoppage& each = *out.add_stopped();
+    each.set_route(stoppage.route);
+    each.set_salvo(stoppage.salvo);
+    each.set_who(stoppage.who);
+    each.set_place(stoppage.place);
+    each.set_whole(stoppage.whole);
+    each.set_state(static_cast<std::uint32_t>(stoppage.state));
+  }
+  out.mutable_former()->Add(result.former.begin(), result.former.end());
 }
 
 SalvoResult decode(const pb::Result& result) {
@@ -178,16 +208,12 @@ SalvoResult decode(const pb::Result& result) {
     out.routes[i].frame = frame;
   }
   for (const pb::Note& note : result.notes()) {
-    if (note.route() >= out.routes.size()) continue;
-    RouteResult& route = out.routes[note.route()];
-    route.state = decode_enum(note.state(), RouteState::relayed);
-    route.name = note.name();
-    route.reason = note.reason();
-    route.renamed = note.renamed();
-    route.locked = note.locked();
-    route.replaced = note.replaced();
-    route.doubt = decode_enum(note.doubt(), Doubt::fired);
+    if (note.route() < out.routes.size()) decode(note, out.routes[note.route()]);
   }
+  for (const pb::Stoppage& each : result.stopped())
+    out.stopped.push_back({each.route(), each.salvo(), each.who(), each.place(), each.whole(),
+                           decode_enum(each.state(), kLastTakeState)});
+  out.former.assign(result.former().begin(), result.former().end());
   return out;
 }
 
@@ -203,8 +229,6 @@ void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& o
     each.set_key(withdrawal.key);
     each.set_due(epoch_ns(withdrawal.due));
     each.set_entry(withdrawal.entry);
-    each.set_lock(withdrawal.lock);
-    each.set_lock_route(withdrawal.lock_route);
   }
 }
 
@@ -215,8 +239,7 @@ Timeline decode(const pb::Timeline& timeline) {
                .cut = decode_time(timeline.cut())};
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
   for (const pb::Withdrawal& each : timeline.withdrawn())
-    out.withdrawn.push_back(
-        {each.key(), decode_time(each.due()), each.entry(), each.lock(), each.lock_route()});
+    out.withdrawn.push_back({each.key(), decode_time(each.due()), each.entry()});
   return out;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/intent.h"
+#include "control/take_state.h"
 #include "plant/plant.h"
 
 namespace fabric {
@@ -65,17 +66,6 @@ enum class Outcome : std::uint8_t {
   not_found,  // lookup and cancel: no such id is on record
 };
 
-// `relayed` is accepted for a third-party destination, which has no timeline.
-enum class RouteState : std::uint8_t { accepted, rejected, cancelled, failed, relayed };
-
-// Whether a take that was cancelled may have cut all the same. Only its node can say.
-enum class Doubt : std::uint8_t {
-  none,
-  open,   // its node has yet to say
-  lost,   // its node restarted, and cannot say
-  fired,  // it cut before the cancel arrived
-};
-
 // Why a whole request was rejected.
 enum class Refusal : std::uint8_t {
   none,
@@ -85,16 +75,42 @@ enum class Refusal : std::uint8_t {
   unavailable,  // no quorum, or a limit was reached: try again
 };
 
+// A level or flow that the plant no longer has is this plus its place among its salvo's `former` names.
+inline constexpr std::uint32_t kFormer = 1U << 31U;
+constexpr bool is_former(std::uint32_t id) { return id >= kFormer && id < kKeepFlow; }
+
+// What a take did to one level, or would have done.
+struct LevelChange {
+  std::uint32_t level = 0;
+  FlowId from = kNoFlow;
+  FlowId to = kNoFlow;
+  bool aired = false;
+
+  bool operator==(const LevelChange&) const = default;
+};
+
 struct RouteResult {
   DestinationId destination = kNoDestination;
   std::string name;  // only where the destination is unknown
-  RouteState state = RouteState::accepted;
-  FrameNumber frame;          // the destination's first new frame, at its own rate, unless rejected
-  bool renamed = false;       // it missed the salvo's frame, and `frame` is the one named since
-  std::string reason;         // why it was rejected or failed; on an accepted route, a warning
-  bool replaced = false;      // it missed its frame and never played, since a later take cut first
-  bool locked = false;        // a lock rejected it, or was overridden
-  Doubt doubt = Doubt::none;  // of a cancelled take, or of those that this route of a lock cancelled
+  TakeState state = TakeState::accepted;
+  FrameNumber frame;     // named for it, at the destination's own rate, unless rejected
+  bool renamed = false;  // it missed the salvo's frame, and `frame` is the one named since
+  bool locked = false;   // a lock rejected it, or was overridden
+  std::string reason;    // why it was rejected or failed; on an accepted route, a warning
+
+  // The record has these once the take has left its timeline. Until then they are read from that.
+  std::vector<LevelChange> levels;
+  FrameNumber aired_from;  // if any level aired
+};
+
+// A take that a route of a lock found waiting.
+struct Stoppage {
+  std::uint32_t route = 0;  // of the lock
+  std::string salvo;
+  std::string who;
+  std::uint32_t place = 0;  // among that salvo's routes
+  bool whole = false;       // it required all its routes, so they all go
+  TakeState state = TakeState::withdrawn;
 };
 
 struct SalvoResult {
@@ -117,7 +133,13 @@ struct SalvoResult {
   Verb verb = Verb::take;
   std::string subject;
   bool require_all = false;
+  std::vector<Stoppage> stopped;  // of a lock, in the order of its routes
+  std::vector<std::string> former;
 };
+
+inline std::string_view former_name(const SalvoResult& salvo, std::uint32_t id) {
+  return id - kFormer < salvo.former.size() ? std::string_view(salvo.former[id - kFormer]) : "(unknown)";
+}
 
 // Called once, on the machine's thread, perhaps before the call that took it returns.
 using SalvoCallback = std::function<void(std::shared_ptr<const SalvoResult>)>;

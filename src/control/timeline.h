@@ -37,7 +37,7 @@ struct Take {
   Revision named_by = 0;  // the entry that named `frame`
   Flows flows;            // kKeepFlow on the levels that it leaves
   bool force = false;
-  bool put_back = false;  // sets every level to what the takes before it say
+  bool repair = false;  // the registry's own: it sets every level to what the takes before it say
   bool immediate = false;
   std::uint8_t renames = 0;
   bool late = false;  // only in a push: the replica learned of `frame` too late to vouch for it
@@ -46,14 +46,11 @@ struct Take {
   std::uint32_t awaited : kMaxLevels = 0;
 };
 
-// A take that was cancelled. It stays on the timeline until the log holds its node's word on whether it cut.
+// A take that is `withdrawn`. It stays on the timeline until the log holds its node's word on whether it cut.
 struct Withdrawal {
   SalvoKey key = 0;
   PlantTime due;
-  Revision entry = 0;  // that cancelled it
-  SalvoKey lock = 0;   // if that was a lock, with the place among its routes of the one that did
-  std::uint32_t lock_route = 0;
-  Doubt doubt = Doubt::none;  // only at the node
+  Revision entry = 0;  // that withdrew it
 };
 
 struct Timeline {
@@ -66,8 +63,8 @@ struct Timeline {
 
   // Only the registry has these.
   std::shared_ptr<const pb::Lock> lock;
-  SalvoKey last_salvo = 0;  // the last that was folded into `base`
-  Flows before_last;        // `base` before that, for an undo
+  SalvoKey last_salvo = 0;  // the last that played and was folded into `base`
+  Flows before_last;        // what played before that, for an undo
 
   const Take* find(Revision entry) const {
     const auto take = std::ranges::find(takes, entry, &Take::entry);
@@ -101,6 +98,12 @@ inline void strike_out(Flows& changes, const Flows& later) {
 template <class Changes>
 bool keeps_all(const Changes& changes) {
   return std::ranges::all_of(changes, [](FlowId flow) { return flow == kKeepFlow; });
+}
+
+template <class Changes>
+bool changes_nothing(const Flows& route, const Changes& changes) {
+  return std::ranges::equal(route, changes,
+                            [](FlowId now, FlowId next) { return next == kKeepFlow || next == now; });
 }
 
 // The route after every take that was asked for at once, or is placed no later than `frame`.

@@ -17,7 +17,6 @@ pb::Report Agent::survey(LocalTime now) {
 
   const PlantTime time = clock_.plant_time(now);
   report.set_clock_bound(clock_.bound(now).count());
-  report.set_fired_through(epoch_ns(time));
   report.set_decided_through(epoch_ns(time));
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     crosspoints_[slot].report(report);

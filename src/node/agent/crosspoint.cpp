@@ -26,53 +26,67 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
 void Crosspoint::update(Timeline timeline) {
   if (timeline.revision <= timeline_.revision) return accept_vouching(timeline);
 
-  decltype(progress_) progress;
+  const FrameNumber next = media_.next_frame(id_);
+  if (active_.empty()) started_ = next;
+  decltype(runs_) runs;
   for (Take& take : timeline.takes) {
-    progress.push_back(carry_over(take));
+    runs.push_back(carry_over(take));
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
   }
-  for (Withdrawal& withdrawal : timeline.withdrawn) withdrawal.doubt = doubt_of(withdrawal);
+  std::vector<Run> dropped;
+  for (const Withdrawal& withdrawal : timeline.withdrawn) dropped.push_back(drop(withdrawal));
   timeline_ = std::move(timeline);
-  progress_ = std::move(progress);
+  runs_ = std::move(runs);
+  dropped_ = std::move(dropped);
   cut_frame_ = kNever;
   // If the take that replaced one has turned out to be cancelled, that one is wanted after all.
-  for (std::size_t i = progress_.size(); i-- > 0;) {
-    if (progress_[i].replaced && !superseded(i, FrameNumber{})) progress_[i] = {};
+  for (std::size_t i = runs_.size(); i-- > 0;) {
+    if (!has_fired(i) || has_aired(runs_[i].state) || timeline_.takes[i].repair || superseded(i)) continue;
+    runs_[i].become(TakeState::accepted);
+    runs_[i].starved_since.reset();
   }
-
-  const FrameNumber next = media_.next_frame(id_);
-  if (active_.empty()) {
-    // With nothing playing there is no cut to make: start with what should be playing by now.
-    for (std::size_t i = 0; i < progress_.size(); ++i) progress_[i].fired = timeline_.takes[i].frame < next;
-    const Flows first = expected();
-    active_.assign(first.begin(), first.end());
-    // When a whole plant starts, backfill for every destination at once would double its load.
-    starts_ = next + (spec_.link_offset / frame_period(spec_.rate) + 1);
-  }
+  if (active_.empty()) start(next);
   note_misses(next);
 }
 
-Crosspoint::Progress Crosspoint::carry_over(Take& take) const {
-  const Take* known = find_same(timeline_, take);
-  if (known == nullptr) return {};
-  Progress progress = progress_[known - timeline_.takes.data()];
-  if (known->frame == take.frame) {
-    take.late = take.late && known->late;
-  } else {
-    progress.missed = progress.short_of_media = false;
+// With nothing playing there is no cut to make: it starts with what should be playing by now.
+void Crosspoint::start(FrameNumber next) {
+  // When a whole plant starts, backfill for every destination at once would double its load.
+  starts_ = next + (spec_.link_offset / frame_period(spec_.rate) + 1);
+  for (std::size_t i = runs_.size(); i-- > 0;) {
+    if (timeline_.takes[i].frame >= next) continue;
+    Flows own = own_levels(i);
+    runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
+    runs_[i].to = std::move(own);
+    runs_[i].frame = starts_;
   }
-  return progress;
+  const Flows first = expected();
+  active_.assign(first.begin(), first.end());
 }
 
-Doubt Crosspoint::doubt_of(const Withdrawal& withdrawal) const {
-  if (const Withdrawal* known = timeline_.find_withdrawn(withdrawal.key)) return known->doubt;
-  if (active_.empty())  // an earlier run of this node may have fired it
-    return first_due(spec_, withdrawal.due) < media_.next_frame(id_) ? Doubt::lost : Doubt::none;
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
-    if (timeline_.takes[i].key == withdrawal.key && progress_[i].fired && !progress_[i].replaced)
-      return Doubt::fired;
+Crosspoint::Run Crosspoint::carry_over(Take& take) const {
+  const Take* known = find_same(timeline_, take);
+  if (known == nullptr) return {};
+  Run run = runs_[known - timeline_.takes.data()];
+  if (known->frame == take.frame) {
+    take.late = take.late && known->late;
+    return run;
   }
-  return Doubt::none;
+  if (has_missed(run.state)) run.become(TakeState::accepted);
+  run.short_of_media = false;
+  return run;
+}
+
+Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) const {
+  if (const Withdrawal* known = timeline_.find_withdrawn(withdrawal.key))
+    return dropped_[known - timeline_.withdrawn.data()];
+  const std::size_t take =
+      std::ranges::find(timeline_.takes, withdrawal.key, &Take::key) - timeline_.takes.begin();
+  const bool held = take < runs_.size();
+  Run run = held ? runs_[take] : Run{};
+  const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
+  run.become(has_aired(run.state) ? TakeState::reverted : inherited ? TakeState::lost : TakeState::cancelled);
+  return run;
 }
 
 // A timely push wins, whichever comes first.
@@ -98,7 +112,7 @@ RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
   if (active_.empty()) return {};
   bool wait = std::ranges::any_of(hints_, [&](const Hint& hint) { return frame <= hint.wait_until; });
   bool cuts = false;
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
     cuts = cuts || fires_on(i, frame);
     wait = wait || (take.late && take.frame == frame);
@@ -111,9 +125,9 @@ RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
 
 bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
   const Take& named = timeline_.takes[take];
-  if (progress_[take].fired) return false;
+  if (has_fired(take)) return false;
   if (SABOTAGED("fire-late")) return named.frame <= frame;
-  if (named.frame != frame || named.late || progress_[take].missed) return false;
+  if (named.frame != frame || named.late || runs_[take].state != TakeState::accepted) return false;
   return named.frame == named.place || !superseded(take, frame + 1);
 }
 
@@ -121,35 +135,35 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
 bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
   cut_ = active_;
   bool ready = true;
-  for (Progress& progress : progress_) progress.short_of_media = progress.short_of_media && progress.missed;
+  for (Run& run : runs_) run.short_of_media = run.short_of_media && has_missed(run.state);
   for (std::size_t level = 0; level < cut_.size(); ++level) {
     FlowId flow = timeline_.base[level];
     std::optional<std::size_t> setter;  // the last take of this frame that touches the level
-    for (std::size_t i = 0; i < progress_.size(); ++i) {
+    for (std::size_t i = 0; i < runs_.size(); ++i) {
       const Take& take = timeline_.takes[i];
       const bool fires = fires_on(i, frame);
       const bool sets = take.flows[level] != kKeepFlow;
-      if (sets && (fires || progress_[i].fired)) flow = take.flows[level];
-      if (fires && (sets || take.put_back)) setter = i;
+      if (sets && (fires || has_fired(i))) flow = take.flows[level];
+      if (fires && (sets || take.repair)) setter = i;
     }
     if (!setter || flow == cut_[level]) continue;
     cut_[level] = flow;
     if (flow == kNoFlow) continue;
     hold(flow, frame);  // held already, unless the node has stalled
     if (media_.complete(id_, flow, frame) || (last_chance && cuts_without(*setter, level))) continue;
-    progress_[*setter].short_of_media = true;
+    runs_[*setter].short_of_media = true;
     ready = false;
   }
   return ready;
 }
 
-// A take that was renamed onto this frame, or a put-back, must not make the others miss and split their
+// A take that was renamed onto this frame, or a repair, must not make the others miss and split their
 // salvos.
 bool Crosspoint::leave_out_starved() {
   bool any = false;
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
-    if (!progress_[i].short_of_media || progress_[i].missed || (take.frame == take.place && !take.put_back))
+    if (!runs_[i].short_of_media || has_missed(runs_[i].state) || (take.frame == take.place && !take.repair))
       continue;
     miss(i);
     any = true;
@@ -165,63 +179,82 @@ bool Crosspoint::cuts_without(std::size_t take, std::size_t level) const {
 
 // From the first frame that it missed for want of media, to the one named now.
 Nanos Crosspoint::starved(std::size_t take) const {
-  const auto since = progress_[take].starved_since;
+  const auto since = runs_[take].starved_since;
   return since ? due_at(spec_, timeline_.takes[take].frame) - due_at(spec_, *since) : 0ns;
 }
 
 void Crosspoint::played(FrameNumber frame) {
-  if (frame == cut_frame_) {
-    active_ = cut_;
-    for (std::size_t i = 0; i < progress_.size(); ++i) {
-      if (!fires_on(i, frame)) continue;
-      progress_[i] = {.fired = true};
-      ++counts_.fired;
-    }
-  }
+  if (frame == cut_frame_) note_cut(frame);
   note_misses(frame + 1);
   counts_.hints_expired += std::erase_if(hints_, [&](const Hint& hint) { return frame >= hint.expires; });
 }
 
-void Crosspoint::note_misses(FrameNumber next) {
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
-    Progress& progress = progress_[i];
-    if (progress.fired || timeline_.takes[i].frame >= next) continue;
-    if (superseded(i, FrameNumber{})) {
-      progress = {.fired = true, .replaced = !timeline_.takes[i].put_back};
-    } else if (!progress.missed) {
-      miss(i);
+// From the last take to the first, since a later one wins each level.
+void Crosspoint::note_cut(FrameNumber frame) {
+  boost::container::small_vector<std::size_t, 4> firing;
+  for (std::size_t i = runs_.size(); i-- > 0;) {
+    if (fires_on(i, frame)) firing.push_back(i);
+  }
+  for (const std::size_t i : firing) {
+    Run& run = runs_[i];
+    run.from = run.to = own_levels(i);
+    for (std::size_t level = 0; level < cut_.size(); ++level) {
+      if (timeline_.takes[i].repair && cut_[level] != active_[level]) run.to[level] = cut_[level];
+      if (run.to[level] != kKeepFlow) run.from[level] = active_[level];
     }
+    run.frame = frame;
+    if (SABOTAGED("fire-late")) run.state = TakeState::accepted;
+    run.become(keeps_all(run.to) ? unplayed(i) : TakeState::cut);
+    ++counts_.fired;
+  }
+  active_ = cut_;
+}
+
+void Crosspoint::note_misses(FrameNumber next) {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    Run& run = runs_[i];
+    if (has_fired(i)) continue;
+    if (timeline_.takes[i].frame < next && superseded(i)) {
+      run.become(unplayed(i));
+      continue;
+    }
+    if (timeline_.takes[i].frame < next && run.state == TakeState::accepted) miss(i);
+    if (!has_missed(run.state)) continue;
+    const TakeState missing = superseded(i, next) ? TakeState::overtaken : TakeState::missed;
+    if (run.state != missing) run.become(missing);
   }
 }
 
 void Crosspoint::miss(std::size_t take) {
-  Progress& progress = progress_[take];
-  progress.missed = true;
-  if (progress.short_of_media && !progress.starved_since)
-    progress.starved_since = timeline_.takes[take].frame;
+  Run& run = runs_[take];
+  run.become(TakeState::missed);
+  if (run.short_of_media && !run.starved_since) run.starved_since = timeline_.takes[take].frame;
   ++counts_.missed;
 }
 
-// Whether every level that this take sets is also set by a later one that has fired, or was first named for a
-// frame before `before`. One that has not fired may yet fail, and then this one is wanted after all.
-bool Crosspoint::superseded(std::size_t take, FrameNumber before) const {
-  if (timeline_.takes[take].put_back) return !astray();
-  Flows left = timeline_.takes[take].flows;
-  for (std::size_t later = take + 1; later < progress_.size(); ++later) {
-    if (progress_[later].fired || timeline_.takes[later].place < before)
-      strike_out(left, timeline_.takes[later].flows);
-  }
-  return keeps_all(left);
+TakeState Crosspoint::unplayed(std::size_t take) const {
+  return predates_start(take) ? TakeState::unknown : TakeState::replaced;
 }
 
-bool Crosspoint::wants_new_frame(std::size_t take) const {
-  return progress_[take].missed && !superseded(take, media_.next_frame(id_));
+// The levels that it sets, less those of later takes that have fired, or were first named for a frame before
+// `before`. One that has not fired may yet fail, and then this one is wanted after all.
+Flows Crosspoint::own_levels(std::size_t take, FrameNumber before) const {
+  Flows left = timeline_.takes[take].flows;
+  for (std::size_t later = take + 1; later < runs_.size(); ++later) {
+    if (has_fired(later) || timeline_.takes[later].place < before)
+      strike_out(left, timeline_.takes[later].flows);
+  }
+  return left;
+}
+
+bool Crosspoint::superseded(std::size_t take, FrameNumber before) const {
+  return timeline_.takes[take].repair ? !astray() : keeps_all(own_levels(take, before));
 }
 
 Flows Crosspoint::expected() const {
   Flows flows = timeline_.base;
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
-    if (progress_[i].fired) overlay(flows, timeline_.takes[i].flows);
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (has_fired(i)) overlay(flows, timeline_.takes[i].flows);
   }
   return flows;
 }
@@ -236,9 +269,9 @@ void Crosspoint::adjust_holds() {
   };
   hold_all(active_, starts_);
   hold_all(expected(), starts_);
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
-    if (!progress_[i].fired && take.place - prefetch_frames_ <= next) hold_all(take.flows, take.frame);
+    if (!has_fired(i) && take.place - prefetch_frames_ <= next) hold_all(take.flows, take.frame);
   }
   for (const Hint& hint : hints_) hold_all(hint.flows, hint.from);
 
@@ -271,8 +304,8 @@ FrameNumber Crosspoint::attention() const {
   if (!hints_.empty()) return {};
   const FrameNumber next = media_.next_frame(id_);
   FrameNumber soonest = kNever;
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
-    if (progress_[i].fired) continue;
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (has_fired(i)) continue;
     const Take& take = timeline_.takes[i];
     const FrameNumber prefetch = take.place - prefetch_frames_;
     soonest = std::min(soonest, prefetch > next ? prefetch : take.frame);
@@ -281,50 +314,12 @@ FrameNumber Crosspoint::attention() const {
 }
 
 bool Crosspoint::needs_new_frame() const {
-  bool put_back_named = false;
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
-    if (wants_new_frame(i)) return true;
-    put_back_named = put_back_named || (timeline_.takes[i].put_back && !progress_[i].fired);
+  bool repair_named = false;
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (runs_[i].state == TakeState::missed) return true;
+    repair_named = repair_named || (timeline_.takes[i].repair && !has_fired(i));
   }
-  return !put_back_named && astray();
-}
-
-void Crosspoint::report(pb::Report& report) const {
-  bool any_missed = false;
-  for (std::size_t i = 0; i < progress_.size(); ++i) {
-    const Take& take = timeline_.takes[i];
-    const Progress& progress = progress_[i];
-    if (progress.replaced || (progress.missed && !wants_new_frame(i))) {
-      pb::Miss& miss = *report.add_overtaken();
-      miss.set_destination(id_);
-      miss.set_entry(take.entry);
-    }
-    if (progress.fired) continue;
-    report.set_fired_through(std::min(report.fired_through(), epoch_ns(due_at(spec_, take.place)) - 1));
-    if (!progress.missed) {
-      report.set_decided_through(std::min(report.decided_through(), epoch_ns(due_at(spec_, take.frame)) - 1));
-      continue;
-    }
-    if (!wants_new_frame(i)) continue;
-    any_missed = true;
-    pb::Miss& miss = *report.add_misses();
-    miss.set_destination(id_);
-    miss.set_entry(take.entry);
-    miss.set_named_by(take.named_by);
-    if (progress.short_of_media) miss.set_starved(starved(i).count());
-  }
-  for (const Withdrawal& withdrawal : timeline_.withdrawn) {
-    if (withdrawal.doubt == Doubt::none) continue;
-    pb::Unstopped& unstopped = *report.add_unstopped();
-    unstopped.set_destination(id_);
-    unstopped.set_key(withdrawal.key);
-    unstopped.set_fired(withdrawal.doubt == Doubt::fired);
-  }
-  if (!any_missed && needs_new_frame()) {
-    pb::Stray& stray = *report.add_strays();
-    stray.set_destination(id_);
-    stray.set_revision(timeline_.revision);
-  }
+  return !repair_named && astray();
 }
 
 }  // namespace fabric

@@ -38,17 +38,23 @@ class Crosspoint {
   DestinationId id() const { return id_; }
   const Route* active() const { return active_.empty() ? nullptr : &active_; }
   const Timeline& timeline() const { return timeline_; }
-  bool has_fired(std::size_t take) const { return progress_[take].fired; }
+  bool has_fired(std::size_t take) const { return is_over(runs_[take].state); }
   bool needs_new_frame() const;
-  void report(pb::Report& report) const;
+  void report(pb::Report& report) const;  // in crosspoint_report.cpp
 
  private:
-  struct Progress {
-    bool fired = false;
-    bool missed = false;
-    bool replaced = false;        // it counts as fired, but a later take cut first
+  // How one take has gone here.
+  struct Run {
+    TakeState state = TakeState::accepted;
     bool short_of_media = false;  // when last asked for its present frame
     std::optional<FrameNumber> starved_since;
+
+    // Once it has aired. Both have kKeepFlow on the levels that it did not set, or that a later take had.
+    Flows from;
+    Flows to;
+    FrameNumber frame;
+
+    void become(TakeState next) { advance(Holder::node, state, next); }
   };
   struct Hint {
     SalvoKey key = 0;
@@ -63,8 +69,11 @@ class Crosspoint {
     bool needed = false;
   };
 
-  Progress carry_over(Take& take) const;
-  Doubt doubt_of(const Withdrawal& withdrawal) const;
+  Run carry_over(Take& take) const;
+  Run drop(const Withdrawal& withdrawal) const;
+  void start(FrameNumber next);
+  void note_cut(FrameNumber frame);
+  bool predates_start(std::size_t take) const { return timeline_.takes[take].place < started_; }
   void accept_vouching(const Timeline& older);
   bool fires_on(std::size_t take, FrameNumber frame) const;
   bool prepare_cut(FrameNumber frame, bool last_chance);
@@ -73,8 +82,10 @@ class Crosspoint {
   Nanos starved(std::size_t take) const;
   void note_misses(FrameNumber next);
   void miss(std::size_t take);
-  bool superseded(std::size_t take, FrameNumber before) const;
-  bool wants_new_frame(std::size_t take) const;
+  TakeState unplayed(std::size_t take) const;
+  Flows own_levels(std::size_t take, FrameNumber before = {}) const;
+  bool superseded(std::size_t take, FrameNumber before = {}) const;
+  pb::TakeReport& add_word(SalvoKey key, const Run& run, pb::Report& report) const;
   Flows expected() const;
   bool astray() const;
   void hold(FlowId flow, FrameNumber from);
@@ -86,13 +97,15 @@ class Crosspoint {
   std::int64_t prefetch_frames_;
 
   Timeline timeline_;
-  boost::container::small_vector<Progress, 2> progress_;  // one a take
+  boost::container::small_vector<Run, 1> runs_;  // one a take
+  std::vector<Run> dropped_;                     // one a withdrawal
   std::vector<Hint> hints_;
   std::vector<Hold> holds_;
   Route active_;
   Route cut_;  // as chosen for `cut_frame_`
   FrameNumber cut_frame_ = kNever;
-  FrameNumber starts_;  // the first frame that its first route is fetched for
+  FrameNumber started_;  // an earlier run of this node may have output the frames before it
+  FrameNumber starts_;   // the first frame that its first route is fetched for
 };
 
 }  // namespace fabric

@@ -17,7 +17,7 @@ struct Counts {
   std::uint64_t routes_rejected = 0;
   std::uint64_t takes_renamed = 0;
   std::uint64_t takes_failed = 0;
-  std::uint64_t put_backs = 0;
+  std::uint64_t repairs = 0;
   std::uint64_t late_entries = 0;
   std::uint64_t requests_unanswered = 0;
   std::uint64_t requests_shed = 0;

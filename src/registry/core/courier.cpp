@@ -30,7 +30,7 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan) {
   std::vector<std::pair<ProcessId, std::uint32_t>> routes;
   Nanos longest_fetch{0};
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
-    if (plan.result.routes[i].state != RouteState::accepted) continue;
+    if (plan.result.routes[i].state != TakeState::accepted) continue;
     routes.emplace_back(context_.plant.destinations[request.routes[i].destination].node, i);
     longest_fetch = std::max(longest_fetch, plan.fetch[i]);
   }
@@ -90,6 +90,7 @@ void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& c
   std::vector<std::pair<ProcessId, std::uint32_t>> destinations;
   Nanos longest_transit{0};
   for (DestinationId destination : changed) {
+    if (context_.state.timeline(destination).revision != context_.state.revision()) continue;  // only settled
     const ProcessId node = context_.plant.destinations[destination].node;
     destinations.emplace_back(node, destination);
     longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));

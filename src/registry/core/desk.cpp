@@ -86,7 +86,7 @@ void Desk::cancel(std::string id, std::string who, SalvoCallback done) {
 
 void Desk::lookup(std::string id, SalvoCallback done) {
   confirm(timing::kRequestLife, [this, id = std::move(id), done = std::move(done)](bool confirmed) {
-    done(confirmed ? on_record(id) : no_answer(id));
+    done(confirmed ? with_levels(id) : no_answer(id));
   });
 }
 
@@ -165,7 +165,7 @@ void Desk::give_up(SalvoKey key, const Waiting& waiting, const char* cause) {
 }
 
 void Desk::on_applied(const pb::Entry& entry) {
-  if (!entry.amend().confirmed().empty()) return answer_stopped();
+  if (entry.has_amend() || entry.has_settle()) return answer_stopped();
   if (waiting_.empty() || !context_.log->serving() || !(entry.has_salvo() || entry.has_cancel())) return;
   const SalvoKey key = entry.has_salvo() ? digest(entry.salvo().result().id()) : entry.cancel().key();
   std::vector<Waiting> answered;
@@ -180,8 +180,8 @@ void Desk::on_applied(const pb::Entry& entry) {
     const Nanos waited = context_.steady() - (waiting.deadline - timing::kRequestLife);
     overload_.note_answer(context_.steady(), waited - context_.transit.longest_round_trip());
     if (entry.has_cancel()) {
-      const bool too_late = entry.cancel().too_late();
-      stopping_.push_back({waiting, key, too_late, !too_late && is_past_stopping(request.id)});
+      const bool near = entry.cancel().near();
+      stopping_.push_back({waiting, key, near, !near && is_past_stopping(request.id)});
     } else if (waiting.errand.call == entry.salvo().call() && verb_of(request.intent) == Verb::lock) {
       stopping_.push_back({waiting, key});
     } else if (waiting.errand.call == entry.salvo().call()) {
@@ -235,12 +235,10 @@ void Desk::answer_stopped() {
   next_look_ = context_.steady() + kRetry;
   for (Stopping& each : std::exchange(stopping_, {})) {
     const Waiting& waiting = each.waiting;
-    const bool unheard = awaits_nodes(each.key);
-    if (unheard && context_.steady() < waiting.deadline) {
+    if (context_.steady() < waiting.deadline && awaits_nodes(each)) {
       stopping_.push_back(std::move(each));
     } else {
-      waiting.done(waiting.errand.cancel ? answer_cancel(each, unheard)
-                                         : on_record(waiting.errand.request->id));
+      waiting.done(waiting.errand.cancel ? answer_cancel(each) : on_record(waiting.errand.request->id));
     }
   }
 }

@@ -39,7 +39,7 @@ class Desk {
   struct Stopping {
     Waiting waiting;
     SalvoKey key = 0;
-    bool too_late = false;
+    bool near = false;
     bool unsure = false;  // it was applied too late for something that no node confirms
   };
   struct Confirmation {
@@ -60,9 +60,11 @@ class Desk {
 
   std::shared_ptr<const SalvoResult> on_record(const std::string& id) const;
   std::shared_ptr<const SalvoResult> answer_resend(const SalvoRequest& request) const;
-  std::shared_ptr<const SalvoResult> answer_cancel(const Stopping& cancel, bool unheard) const;
+  std::shared_ptr<const SalvoResult> answer_cancel(const Stopping& cancel) const;
+  std::shared_ptr<const SalvoResult> with_levels(const std::string& id) const;
   bool is_past_stopping(const std::string& id) const;
-  bool awaits_nodes(SalvoKey key) const;
+  bool awaits_nodes(const Stopping& stopping) const;
+  bool awaits_node(const RouteResult& route) const;
   void answer_stopped();
 
   Context& context_;

@@ -2,6 +2,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
+#include "registry/core/as_run.h"
 #include "registry/core/desk.h"
 
 namespace fabric::registry {
@@ -19,6 +20,19 @@ std::shared_ptr<const SalvoResult> Desk::on_record(const std::string& id) const 
                   .reason = "the salvo is old, and its routes are no longer on record",
                   .frame = stub->frame,
                   .time = frame_start(stub->frame, context_.plant.house_rate)});
+}
+
+std::shared_ptr<const SalvoResult> Desk::with_levels(const std::string& id) const {
+  const auto record = context_.state.history().record(digest(id));
+  if (!record || std::ranges::none_of(record->result.routes, is_pending, &RouteResult::state))
+    return on_record(id);
+  SalvoResult result = record->result;
+  for (RouteResult& route : result.routes) {
+    if (!is_pending(route.state) || route.destination == kNoDestination) continue;
+    const Timeline& timeline = context_.state.timeline(route.destination);
+    if (const Take* take = timeline.find(record->entry)) route.levels = foresee(timeline, *take);
+  }
+  return std::make_shared<const SalvoResult>(std::move(result));
 }
 
 std::shared_ptr<const SalvoResult> Desk::answer_resend(const SalvoRequest& request) const {
@@ -43,36 +57,50 @@ bool Desk::is_past_stopping(const std::string& id) const {
   const PlantTime now = context_.time() + context_.clock.rough_bound(context_.now);
   if (salvo->routes.empty()) return now + context_.transit.to_farthest_node(context_.self) > salvo->time;
   return now + kRelayLead > salvo->time && std::ranges::any_of(salvo->routes, [](const RouteResult& route) {
-           return route.state == RouteState::cancelled && route.destination == kNoDestination;
+           return route.state == TakeState::cancelled && route.destination == kNoDestination;
          });
 }
 
-// A node that is cut off is not waited for while the frame is still to come.
-bool Desk::awaits_nodes(SalvoKey key) const {
+// The leader soon withdraws a closing take whose node is cut off. That node's word may then be hours away.
+bool Desk::awaits_node(const RouteResult& route) const {
+  return route.state == TakeState::closing ||
+         (route.state == TakeState::withdrawn && route.destination != kNoDestination &&
+          !context_.evidence.silent_for(context_.plant.destinations[route.destination].node,
+                                        timing::kContact));
+}
+
+bool Desk::awaits_nodes(const Stopping& stopping) const {
   if (!context_.same_plant()) return true;
-  return std::ranges::any_of(context_.state.in_doubt(), [&](DestinationId id) {
-    return std::ranges::any_of(context_.state.timeline(id).withdrawn, [&](const Withdrawal& each) {
-      return (each.key == key || each.lock == key) &&
-             (each.due < context_.time() ||
-              !context_.evidence.silent_for(context_.plant.destinations[id].node, timing::kContact));
-    });
+  const auto record = context_.state.history().record(stopping.key);
+  if (!record) return false;
+  const auto awaits_any = [&](const SalvoResult& salvo) {
+    return std::ranges::any_of(salvo.routes, std::bind_front(&Desk::awaits_node, this));
+  };
+  if (stopping.waiting.errand.cancel) return awaits_any(record->result);
+  std::set<std::string_view> wholes;
+  return std::ranges::any_of(record->result.stopped, [&](const Stoppage& each) {
+    if (each.whole && !wholes.insert(each.salvo).second) return false;
+    const auto salvo = context_.state.history().record(digest(each.salvo));
+    if (!salvo || each.place >= salvo->result.routes.size()) return false;
+    return each.whole ? awaits_any(salvo->result) : awaits_node(salvo->result.routes[each.place]);
   });
 }
 
-std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel, bool unheard) const {
+std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) const {
   const std::string& id = cancel.waiting.errand.request->id;
-  bool too_late = cancel.too_late;
   SalvoResult result = *on_record(id);
+  const auto any = [&](auto holds) { return std::ranges::any_of(result.routes, holds); };
+  const auto any_is = [&](TakeState state) {
+    return any([=](const RouteResult& route) { return route.state == state; });
+  };
   const bool only_settings = result.routes.empty() && context_.state.history().record(digest(id));
   const bool cancelled =
-      only_settings || std::ranges::count(result.routes, RouteState::cancelled, &RouteResult::state) != 0;
-  // An earlier sending of this cancel may have been in time.
-  const auto is_off = [](const RouteResult& route) {
-    return route.state != RouteState::accepted && route.state != RouteState::relayed;
-  };
-  if (!result.routes.empty() && std::ranges::all_of(result.routes, is_off)) too_late = false;
-  Doubt doubt = Doubt::none;
-  for (const RouteResult& route : result.routes) doubt = std::max(doubt, route.doubt);
+      only_settings ? !cancel.near : any([](const RouteResult& route) { return is_called_off(route.state); });
+  const bool unheard = !context_.same_plant() || any([&](const RouteResult& route) {
+    return awaits_node(route) ||
+           (route.state == TakeState::withdrawn && route.destination != kNoDestination &&
+            due_at(context_.plant.destinations[route.destination], route.frame) < context_.time());
+  });
   const auto refuse = [&](const char* reason) {
     result.outcome = Outcome::rejected;
     result.refusal = Refusal::too_late;
@@ -81,16 +109,24 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel, b
   if (result.outcome != Outcome::accepted) {
     if (result.outcome == Outcome::rejected)
       result.reason = "the salvo was rejected, so there is nothing to cancel";
-  } else if (too_late || !cancelled) {
+  } else if (!cancelled && !any_is(TakeState::closing)) {
     refuse("it is too late for a cancel to reach every destination");
-  } else if (doubt == Doubt::fired) {
+  } else if (any([](const RouteResult& route) {
+               return stands(route.state) && route.state != TakeState::closing;
+             })) {
+    refuse(
+        "it is too late for a cancel to reach every destination; only the takes that had not cut are "
+        "stopped");
+  } else if (any_is(TakeState::reverted)) {
     refuse("the cancel was held up, and the salvo cut; each destination that did is put back");
   } else if (unheard) {
     result.outcome = Outcome::unknown;
-    result.reason = "the cancel is on record, but not every node has confirmed it: look the id up";
-  } else if (doubt == Doubt::lost || cancel.unsure) {
+    result.reason =
+        "the cancel is on record, and no take gets a new frame, but not every node has confirmed it: look "
+        "the id up";
+  } else if (any_is(TakeState::lost) || cancel.unsure) {
     refuse("the cancel is on record, but the salvo may have cut before it arrived");
-  } else if (doubt == Doubt::open) {
+  } else if (any_is(TakeState::withdrawn)) {
     result.reason = "a node is cut off; unless it is back in time it cuts, and is put back when it returns";
   }
   return std::make_shared<const SalvoResult>(std::move(result));

@@ -37,7 +37,7 @@ void Evidence::replant() {
     if (plant_.processes[id].removed) testimony_[id] = {};
   }
   edition_ = plant_.edition.number();
-  std::erase_if(troubles_, [&](const auto& each) { return plant_.processes[each.first].removed; });
+  takes_.forget_removed(plant_);
   const auto nothing = std::make_shared<const Observation>();
   while (observations_.size() < plant_.destinations.size()) observations_.push_back(nothing);
   for (DestinationId id = 0; id < observations_.size(); ++id) {
@@ -75,49 +75,12 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
                .era = decode(report.era()),
                .revision = report.revision(),
                .sitting = report.sitting(),
-               .fired_through = decode_time(report.fired_through()),
-               .decided_through = decode_time(report.decided_through()),
                .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h),
                .absent = sorted_or_null(report.absent_flows()),
                .unprotected = sorted_or_null(report.unprotected_flows()),
                .version = report.version()};
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
-
-  troubles_.erase(from);
-  const auto its_own = [&](DestinationId destination) {
-    return destination < plant_.destinations.size() && plant_.destinations[destination].node == from;
-  };
-  for (const pb::Miss& miss : report.misses()) {
-    if (its_own(miss.destination())) troubles_[from].misses.push_back(miss);
-  }
-  for (const pb::Miss& miss : report.overtaken()) {
-    if (its_own(miss.destination())) troubles_[from].overtaken.emplace(miss.destination(), miss.entry());
-  }
-  for (const pb::Stray& stray : report.strays()) {
-    if (its_own(stray.destination())) troubles_[from].strays.push_back(stray);
-  }
-  for (const pb::Unstopped& take : report.unstopped()) {
-    if (its_own(take.destination()))
-      troubles_[from].unstopped[{take.destination(), take.key()}] = take.fired() ? Doubt::fired : Doubt::lost;
-  }
-}
-
-Doubt Evidence::doubt_of(DestinationId destination, const Withdrawal& withdrawal, Era era) const {
-  const ProcessId node = plant_.destinations[destination].node;
-  if (of(node).era != era || of(node).revision < withdrawal.entry) return Doubt::open;
-  const auto troubles = troubles_.find(node);
-  if (troubles == troubles_.end()) return Doubt::none;
-  const auto said = troubles->second.unstopped.find({destination, withdrawal.key});
-  return said == troubles->second.unstopped.end() ? Doubt::none : said->second;
-}
-
-std::set<std::pair<DestinationId, Revision>> Evidence::misses() const {
-  std::set<std::pair<DestinationId, Revision>> misses;
-  for (const auto& [node, troubles] : troubles_) {
-    for (const pb::Miss& miss : troubles.misses) misses.emplace(miss.destination(), miss.entry());
-    misses.insert(troubles.overtaken.begin(), troubles.overtaken.end());
-  }
-  return misses;
+  takes_.hear(plant_, from, report);
 }
 
 void Evidence::observe(ProcessId from, const pb::Observation& observation) {

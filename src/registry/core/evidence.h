@@ -1,12 +1,10 @@
 // What processes have reported to this replica, and how long ago. None of it is in the log.
 #pragma once
 
-#include <map>
-#include <set>
-
 #include "control/observation.h"
 #include "control/steady.h"
 #include "registry/core/paged.h"
+#include "registry/core/take_reports.h"
 
 namespace fabric::registry {
 
@@ -25,8 +23,6 @@ struct Testimony {
   Era era;
   Revision revision = 0;
   std::uint64_t sitting = 0;
-  PlantTime fired_through;
-  PlantTime decided_through;
   Nanos clock_bound{0};
   std::shared_ptr<const std::vector<FlowId>> absent;       // sorted; null if there are none
   std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
@@ -40,13 +36,6 @@ bool fits(const Plant& plant, const Destination& destination, const Observation&
 
 class Evidence {
  public:
-  struct Troubles {
-    std::vector<pb::Miss> misses;
-    std::vector<pb::Stray> strays;
-    std::set<std::pair<DestinationId, Revision>> overtaken;
-    std::map<std::pair<DestinationId, SalvoKey>, Doubt> unstopped;
-  };
-
   Evidence(const Plant& plant, std::uint64_t run, LocalTime now);
 
   void replant();
@@ -61,12 +50,7 @@ class Evidence {
 
   const Testimony& of(ProcessId process) const { return testimony_[process]; }
   Nanos age(ProcessId process) const { return clock_.now() - testimony_[process].proved; }
-  const std::map<ProcessId, Troubles>& troubles() const { return troubles_; }
-
-  std::set<std::pair<DestinationId, Revision>> misses() const;
-
-  // What the destination's node says of a cancelled take.
-  Doubt doubt_of(DestinationId destination, const Withdrawal& withdrawal, Era era) const;
+  const TakeReports& takes() const { return takes_; }
 
   // Silence means something only while this replica was there to listen, and was not the one cut off.
   void note_deafness() { listening_since_ = clock_.now(); }
@@ -95,7 +79,7 @@ class Evidence {
   SteadyTime listening_since_;
   std::vector<Thread> threads_;
   std::vector<Testimony> testimony_;
-  std::map<ProcessId, Troubles> troubles_;
+  TakeReports takes_;
   Observations observations_;
 };
 

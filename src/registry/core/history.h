@@ -14,6 +14,8 @@ struct Record {
   std::uint64_t content = 0;  // a digest of the request
   Revision entry = 0;
   SalvoResult result;
+  std::vector<SalvoKey> locks;                     // that stopped it, and say how that went
+  std::map<DestinationId, std::string> closed_by;  // for each take that is closing, the cancel or lock
 };
 
 struct Stub {

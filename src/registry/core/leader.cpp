@@ -9,6 +9,7 @@
 #include "control/timing.h"
 #include "registry/core/intents.h"
 #include "registry/core/soundness.h"
+#include "registry/core/undo.h"
 
 namespace fabric::registry {
 namespace {
@@ -56,6 +57,7 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
   if (is_edit(verb_of(intent))) return propose_edit(errand, key);
   if (awaits_earlier(*errand.request)) return;
   errand.request = resolve(context_, planner_, errand.request);
+  if (awaits_reports(errand)) return;
   Plan plan = planner_.plan(*errand.request, errand.hinted);
   if (plan.undecided) return planner_.release(*errand.request, plan);
   if (errand.asked) plan.result.asked = *errand.asked;
@@ -64,7 +66,20 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
   propose_salvo(errand, std::move(plan), false);
 }
 
-bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::function<void()> settled) {
+// Its replica forwards it again. Nodes that have not answered by the time they would be out of contact are
+// skipped.
+bool Leader::awaits_reports(const Errand& undo) {
+  if (!undo.asked || context_.time() - *undo.asked > timing::kContact) return false;
+  std::set<ProcessId> nodes;
+  for (const RouteRequest& route : undo.request->routes) {
+    if (route.destination < context_.plant.destinations.size() && awaits_report(route))
+      nodes.insert(context_.plant.destinations[route.destination].node);
+  }
+  for (const ProcessId node : nodes) courier_.probe(node);
+  return !nodes.empty();
+}
+
+bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::function<void()> settled) {
   const SalvoRequest& request = *errand.request;
   Pooled<pb::Entry> entry;
   entry->set_reach_by(epoch_ns(plan.reach_by));
@@ -75,25 +90,25 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool put_back, std::
   salvo.set_call(errand.call);
   salvo.set_force(request.force);
   salvo.set_immediate(!request.frame);
-  salvo.set_put_back(put_back);
+  salvo.set_repair(repair);
   for (const std::string& order : plan.orders) salvo.add_orders(order);
   for (const pb::ThirdPartyTarget& target : plan.overridden) *salvo.add_third_parties() = target;
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
-    if (plan.result.routes[i].state != RouteState::accepted) continue;
+    if (plan.result.routes[i].state != TakeState::accepted) continue;
     append_flows(*salvo.mutable_flows(), request.routes[i].flows);
-    if (request.force) salvo.add_awaited(put_back ? kAllLevels : planner_.expected_levels(request.routes[i]));
+    if (request.force) salvo.add_awaited(repair ? kAllLevels : planner_.expected_levels(request.routes[i]));
   }
   for (const SettingChange& change : request.settings) {
     if (plan.result.outcome != Outcome::accepted) break;
-    if (!change.route || plan.result.routes[*change.route].state == RouteState::accepted)
+    if (!change.route || plan.result.routes[*change.route].state == TakeState::accepted)
       encode(change, *salvo.add_settings());
   }
 
   const SalvoKey key = digest(request.id);
   const auto held = std::make_shared<const Plan>(std::move(plan));
-  const auto finish = [this, key, held, put_back, request = errand.request, settled = std::move(settled)] {
+  const auto finish = [this, key, held, repair, request = errand.request, settled = std::move(settled)] {
     proposed_.erase(key);
-    if (!put_back) planner_.release(*request, *held);
+    if (!repair) planner_.release(*request, *held);
     if (settled) settled();
     advance_change();
   };
@@ -115,25 +130,28 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   std::vector<DestinationId> destinations;
   for (std::size_t i = 0; salvo != nullptr && i < salvo->routes.size(); ++i) {
     const RouteResult& route = salvo->routes[i];
-    if (route.state == RouteState::accepted && route.destination != kNoDestination)
+    if (is_pending(route.state) && route.destination != kNoDestination)
       destinations.push_back(route.destination);
   }
   const bool handed_over = salvo != nullptr && context_.time() + 2 * kRelayLead > salvo->time &&
-                           std::ranges::count(salvo->routes, RouteState::relayed, &RouteResult::state) > 0;
+                           std::ranges::count(salvo->routes, TakeState::relayed, &RouteResult::state) > 0;
   const Nanos behind =
       context_.clock.rough_bound(context_.now);  // as when this replica started behind a queue
   pb::Entry entry;
-  entry.set_confirms(true);
   entry.mutable_cancel()->set_key(key);
   entry.mutable_cancel()->set_call(errand.call);
   entry.mutable_cancel()->set_who(errand.request->who);
-  entry.mutable_cancel()->set_too_late(
-      handed_over || (!destinations.empty() && planner_.earliest(destinations) + behind > salvo->time));
+  entry.mutable_cancel()->set_near(
+      handed_over || (salvo != nullptr && planner_.earliest(destinations) + behind > salvo->time));
   if (salvo != nullptr && salvo->routes.empty())
-    entry.mutable_cancel()->set_too_late(planner_.earliest_setting() + behind > salvo->time);
+    entry.mutable_cancel()->set_near(planner_.earliest_setting() + behind > salvo->time);
   if (propose(entry, [this, call = errand.call] { proposed_cancels_.erase(call); })) {
-    proposed_cancels_.insert(errand.call);
+    proposed_cancels_.emplace(errand.call, key);
   }
+}
+
+bool Leader::is_cancelling(SalvoKey key) const {
+  return std::ranges::any_of(proposed_cancels_, [&](const auto& each) { return each.second == key; });
 }
 
 void Leader::note_cancel(std::uint64_t call) {

@@ -39,9 +39,9 @@ class Leader {
   // Calls `settled` once the entry is applied or lost. False if it was refused. A request whose entry is too
   // large, or would not apply, is recorded as rejected.
   bool propose(pb::Entry& entry, std::function<void()> settled);
-  bool propose_salvo(const Errand& errand, Plan plan, bool put_back, std::function<void()> settled = {});
+  bool propose_salvo(const Errand& errand, Plan plan, bool repair, std::function<void()> settled = {});
 
-  bool is_cancelling() const { return !proposed_cancels_.empty(); }
+  bool is_cancelling(SalvoKey key) const;  // by an entry that is not yet applied
 
   // On every replica, since any may lead next.
   void note_cancel(std::uint64_t call);
@@ -57,13 +57,14 @@ class Leader {
   void advance_change();
   void end_hold();
   bool awaits_earlier(const SalvoRequest& request) const;
+  bool awaits_reports(const Errand& undo);
   void consider_cancel(const Errand& errand, SalvoKey key);
 
   Context& context_;
   Planner& planner_;
   Courier& courier_;
   std::map<SalvoKey, std::shared_ptr<const Plan>> proposed_;
-  std::set<std::uint64_t> proposed_cancels_;
+  std::map<std::uint64_t, SalvoKey> proposed_cancels_;  // by call
   std::deque<std::uint64_t> recent_cancels_;
   bool catalog_proposed_ = false;
 

@@ -20,6 +20,24 @@ std::optional<pb::ThirdPartyTarget> find_target(const Context& context, const st
   return std::nullopt;
 }
 
+// A saved salvo often restates routes that it does not mean to change, and a lock on those is no obstacle.
+void spare_saved_salvos(const Context& context, std::span<const DestinationId> locked, pb::SalvoEntry& lock) {
+  std::map<SalvoKey, bool> harmless;
+  for (const DestinationId id : locked) {
+    if (id == kNoDestination) continue;  // no saved salvo has a third party
+    const Timeline& timeline = context.state.timeline(id);
+    const Flows now = wanted_at(timeline, first_due(context.plant.destinations[id], context.time()) - 1);
+    for (const Take& take : timeline.takes) {
+      bool& so_far = harmless.try_emplace(take.key, true).first->second;
+      so_far = so_far && changes_nothing(now, take.flows);
+    }
+  }
+  for (const auto& [key, spared] : harmless) {
+    const auto salvo = context.state.history().record(key);
+    if (spared && salvo && salvo->result.verb == Verb::fire) lock.add_spared(key);
+  }
+}
+
 }  // namespace
 
 void Leader::propose_edit(const Errand& errand, SalvoKey key) {
@@ -43,11 +61,11 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
       destinations.push_back(kNoDestination);
     } else {
       plan.result.routes.push_back(
-          {.name = route.name, .state = RouteState::rejected, .reason = route.refusal});
+          {.name = route.name, .state = TakeState::rejected, .reason = route.refusal});
     }
   }
   // A mistyped name must not leave an operator believing that all the rest is locked.
-  const auto unknown = std::ranges::find(plan.result.routes, RouteState::rejected, &RouteResult::state);
+  const auto unknown = std::ranges::find(plan.result.routes, TakeState::rejected, &RouteResult::state);
   if (unknown != plan.result.routes.end()) {
     plan.result.outcome = Outcome::rejected;
     plan.result.refusal = Refusal::invalid;
@@ -65,7 +83,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   salvo.set_binds_from(
       epoch_ns(planner_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));
   entry.set_reach_by(salvo.binds_from());
-  entry.set_confirms(true);
+  if (verb_of(request.intent) == Verb::lock) spare_saved_salvos(context_, destinations, salvo);
 
   planner_.note_locking(destinations, 1);
   proposed_[key] = std::make_shared<const Plan>(std::move(plan));

@@ -9,7 +9,6 @@
 namespace fabric::registry {
 namespace {
 
-constexpr Nanos kProbeRepeat = 10ms;
 constexpr int kMaxGrowths = 3;
 constexpr int kMaxSettledAtOnce = 20'000;
 
@@ -18,18 +17,20 @@ constexpr int kMaxSettledAtOnce = 20'000;
 SteadyTime Mender::poll() {
   if (!leader_.active()) {
     gatherings_.clear();
+    closings_.clear();
     return SteadyTime::max();
   }
-  if (std::exchange(news_, false) || !gatherings_.empty()) {
+  if (std::exchange(news_, false) || !gatherings_.empty() || !closings_.empty()) {
+    close_takes();
     mend_misses();
     confirm_cancels();
-    put_back();
+    repair();
   }
   if (context_.steady() >= next_settle_) {
     next_settle_ = context_.steady() + timing::kSettlePeriod;
     settle();
   }
-  return gatherings_.empty() ? next_settle_ : context_.steady() + kProbeRepeat;
+  return gatherings_.empty() && closings_.empty() ? next_settle_ : context_.steady() + kProbeRepeat;
 }
 
 bool Mender::is_current(ProcessId node) const {
@@ -40,26 +41,45 @@ bool Mender::is_current(ProcessId node) const {
 std::map<SalvoKey, Mender::Misses> Mender::open_misses() const {
   std::map<SalvoKey, Misses> open;
   const PlantTime soon = context_.time() + timing::kMissGather;
-  for (const auto& [node, troubles] : context_.evidence.troubles()) {
-    if (!is_current(node)) continue;
-    for (const pb::Miss& miss : troubles.misses) {
-      const Take* take = context_.state.timeline(miss.destination()).find(miss.entry());
-      if (take == nullptr || take->named_by != miss.named_by() || amending_.contains(take->key)) continue;
+  for (const auto& [node, said] : context_.evidence.takes().nodes()) {
+    if (said->takes.empty() || !is_current(node)) continue;
+    for (const auto& [which, report] : said->takes) {
+      const auto [id, key] = which;
+      if (report.state() != static_cast<std::uint32_t>(TakeState::missed) || amending_.contains(key))
+        continue;
+      const auto& takes = context_.state.timeline(id).takes;
+      const auto take = std::ranges::find(takes, key, &Take::key);
+      if (take == takes.end() || take->named_by != report.named_by()) continue;
       // A node whose clock has jumped ahead passes frames that are still to come.
-      if (due_at(context_.plant.destinations[miss.destination()], take->frame) > soon) continue;
-      open[take->key][miss.destination()] = Nanos{miss.starved()};
+      if (due_at(context_.plant.destinations[id], take->frame) > soon) continue;
+      open[key][id] = Nanos{report.starved()};
     }
   }
   return open;
+}
+
+NodeWord Mender::word_on(DestinationId destination, const Take& take) const {
+  return context_.evidence.takes().of(context_.plant, context_.era(), destination, take);
+}
+
+// A new frame that followed a cancel or a lock into the log would put on air what that was meant to stop.
+bool Mender::is_stopping(const Record& salvo) const {
+  return leader_.is_cancelling(salvo.key) ||
+         (planner_.is_locking_any() &&
+          std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {
+            return planner_.is_locking(route.destination);
+          }));
 }
 
 // All who missed one salvo get one new frame, so the leader first hears from each of its nodes.
 void Mender::mend_misses() {
   const SteadyTime now = context_.steady();
   auto before = std::exchange(gatherings_, {});
-  for (const auto& [key, misses] : open_misses()) {
+  for (auto& [key, misses] : open_misses()) {
     const auto salvo = context_.state.history().record(key);
-    if (!salvo) continue;
+    if (!salvo || is_stopping(*salvo)) continue;
+    std::erase_if(misses, [&](const auto& miss) { return salvo->closed_by.contains(miss.first); });
+    if (misses.empty()) continue;
     Gathering gathering = before.try_emplace(key, Gathering{now, now}).first->second;
     const std::set<ProcessId> awaited = unheard(*salvo, misses);
     if (awaited.empty() || now - gathering.began >= timing::kMissGather) {
@@ -83,32 +103,22 @@ std::set<ProcessId> Mender::unheard(const Record& salvo, const Misses& misses) c
     const Destination& destination = context_.plant.destinations[route.destination];
     // A node that has been silent for this long is not slow but gone.
     if (take == nullptr || context_.evidence.silent_for(destination.node, timing::kContact)) continue;
-    if (due_at(destination, take->frame) < soon && !has_decided(route.destination, *take))
+    if (due_at(destination, take->frame) < soon &&
+        word_on(route.destination, *take).state == TakeState::accepted)
       nodes.insert(destination.node);
   }
   return nodes;
 }
 
-// Whether the node's last report was made after the frame that is named now.
-bool Mender::has_decided(DestinationId id, const Take& take) const {
-  const Destination& destination = context_.plant.destinations[id];
-  const Testimony& said = context_.evidence.of(destination.node);
-  return said.revision >= take.named_by && said.decided_through >= due_at(destination, take.frame);
-}
-
-bool Mender::is_overtaken(DestinationId destination, const Take& take) const {
-  const auto troubles = context_.evidence.troubles().find(context_.plant.destinations[destination].node);
-  return troubles != context_.evidence.troubles().end() &&
-         troubles->second.overtaken.contains({destination, take.entry});
-}
-
 std::vector<DestinationId> Mender::overtaken(const Record& salvo) const {
   std::vector<DestinationId> destinations;
   for (const RouteResult& route : salvo.result.routes) {
-    if (route.destination == kNoDestination) continue;
+    if (route.state != TakeState::accepted) continue;
+    const Destination& destination = context_.plant.destinations[route.destination];
     const Take* take = context_.state.timeline(route.destination).find(salvo.entry);
-    if (take != nullptr && is_current(context_.plant.destinations[route.destination].node) &&
-        is_overtaken(route.destination, *take) && has_decided(route.destination, *take))
+    if (take != nullptr && is_current(destination.node) &&
+        due_at(destination, take->frame) <= context_.time() + kWriteAhead &&
+        is_one_of(word_on(route.destination, *take).state, {TakeState::overtaken, TakeState::replaced}))
       destinations.push_back(route.destination);
   }
   return destinations;
@@ -145,36 +155,21 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
     amend.add_frames(first_due(context_.plant.destinations[destination], time).value);
   }
   entry.set_reach_by(epoch_ns(time - kWriteAhead));
-  if (leader_.propose(entry, [this, key = salvo.key] { amending_.erase(key); })) amending_.insert(salvo.key);
+  propose_amend(entry);
 }
 
-void Mender::confirm_cancels() {
-  std::map<SalvoKey, pb::Entry> entries;
-  for (DestinationId id : context_.state.in_doubt()) {
-    for (const Withdrawal& withdrawal : context_.state.timeline(id).withdrawn) {
-      const Doubt doubt = context_.evidence.doubt_of(id, withdrawal, context_.era());
-      if (doubt == Doubt::open || confirming_.contains(withdrawal.key)) continue;
-      pb::AmendEntry& amend = *entries[withdrawal.key].mutable_amend();
-      amend.set_key(withdrawal.key);
-      amend.add_confirmed(id);
-      amend.add_doubts(static_cast<std::uint32_t>(doubt));
-    }
-  }
-  for (auto& [key, entry] : entries) {
-    const auto again = [this, salvo = key] {
-      confirming_.erase(salvo);
-      news_ = true;
-    };
-    if (leader_.propose(entry, again)) confirming_.insert(key);
-  }
+void Mender::propose_amend(pb::Entry& entry) {
+  const SalvoKey key = entry.amend().key();
+  if (leader_.propose(entry, [this, key] { amending_.erase(key); })) amending_.insert(key);
 }
 
-// A put-back is a salvo of the registry's own, so it names a frame and is on record like any other.
-void Mender::put_back() {
-  if (putting_back_) return;
+// A repair puts back a destination that fired a withdrawn take. It is a salvo of the registry's own, so it
+// names a frame and is on record like any other.
+void Mender::repair() {
+  if (repairing_) return;
   std::vector<DestinationId> destinations;
-  for (const auto& [node, troubles] : context_.evidence.troubles()) {
-    for (const pb::Stray& stray : troubles.strays) {
+  for (const auto& [node, said] : context_.evidence.takes().nodes()) {
+    for (const pb::Stray& stray : said->strays) {
       if (is_current(node) && stray.revision() == context_.state.timeline(stray.destination()).revision) {
         destinations.push_back(stray.destination());
       }
@@ -202,9 +197,9 @@ void Mender::put_back() {
     request.routes.push_back({id, Route(destination.levels.size(), kKeepFlow)});
     plan.result.routes.push_back({.destination = id, .frame = first_due(destination, time)});
   }
-  putting_back_ = true;
+  repairing_ = true;
   leader_.propose_salvo({std::make_shared<const SalvoRequest>(std::move(request))}, std::move(plan), true,
-                        [this] { putting_back_ = false; });
+                        [this] { repairing_ = false; });
 }
 
 void Mender::settle() {
@@ -213,32 +208,39 @@ void Mender::settle() {
   pb::SettleEntry& settle = *entry.mutable_settle();
   for (DestinationId id : context_.state.busy()) {
     for (const Take& take : finished_takes(id)) {
-      if (is_overtaken(id, take)) settle.add_replaced(settle.entries_size());
+      if (const NodeWord word = word_on(id, take); word.report != nullptr) {
+        settle.add_reported(settle.entries_size());
+        *settle.add_reports() = *word.report;
+      }
       settle.add_destinations(id);
       settle.add_entries(take.entry);
     }
-    if (settle.entries_size() >= kMaxSettledAtOnce) break;
+    if (settle.entries_size() >= kMaxSettledAtOnce || settle.reports_size() >= kMaxReportsAtOnce) break;
   }
   if (settle.entries_size() > 0) settling_ = leader_.propose(entry, [this] { settling_ = false; });
 }
 
-// The first takes of a timeline that have fired, or been replaced for good. The node may not yet know that
-// the take which replaced one is cancelled, so that must be among them, and no cancel or lock be on its way.
+// The first takes of a timeline that their node is done with. It may not yet know of a withdrawal, so none
+// may be on its way, and a take that never played is finished only together with those that replaced it.
 std::span<const Take> Mender::finished_takes(DestinationId id) const {
+  if (planner_.is_locking(id)) return {};
   const Destination& destination = context_.plant.destinations[id];
-  const Testimony& said = context_.evidence.of(destination.node);
-  if (said.era != context_.era()) return {};
-  const auto& takes = context_.state.timeline(id).takes;
-  // A node whose clock is ahead fires early, while a take may still be placed before that one.
-  const PlantTime past = std::min(said.fired_through, context_.time());
+  const Timeline& timeline = context_.state.timeline(id);
+  const auto& takes = timeline.takes;
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    return take.entry > said.revision || due_at(destination, take.place) > past;
+    const auto came_before = [&](const Withdrawal& each) {
+      return each.due <= due_at(destination, take.frame);
+    };
+    // A node whose clock is ahead fires early, while a take may still be placed before that one.
+    return due_at(destination, take.place) > context_.time() || !is_over(word_on(id, take).state) ||
+           leader_.is_cancelling(take.key) || amending_.contains(take.key) ||
+           std::ranges::any_of(timeline.withdrawn, came_before);
   });
   for (auto take = end; take != takes.begin();) {
-    if (!is_overtaken(id, *--take)) continue;
+    if (has_aired(word_on(id, *--take).state)) continue;
     Flows left = take->flows;
     for (auto later = take + 1; later != end; ++later) strike_out(left, later->flows);
-    if (!keeps_all(left) || leader_.is_cancelling() || planner_.is_locking(id)) end = take;
+    if (!keeps_all(left) || planner_.is_locking_any()) end = take;  // a lock elsewhere may stop a whole salvo
   }
   return {takes.data(), static_cast<std::size_t>(end - takes.begin())};
 }

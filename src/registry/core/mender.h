@@ -11,10 +11,13 @@ class Mender {
   Mender(Context& context, Planner& planner, Courier& courier, Leader& leader)
       : context_(context), planner_(planner), courier_(courier), leader_(leader) {}
 
-  void on_report() { news_ = true; }
+  void on_news() { news_ = true; }
   SteadyTime poll();
 
  private:
+  static constexpr Nanos kProbeRepeat = 10ms;
+  static constexpr int kMaxReportsAtOnce = 2'000;  // in one entry
+
   using Misses = std::map<DestinationId, Nanos>;  // and how long each has been starved
   struct Gathering {
     SteadyTime began;
@@ -25,12 +28,15 @@ class Mender {
   std::map<SalvoKey, Misses> open_misses() const;
   void mend_misses();
   std::set<ProcessId> unheard(const Record& salvo, const Misses& misses) const;
-  bool has_decided(DestinationId destination, const Take& take) const;
-  bool is_overtaken(DestinationId destination, const Take& take) const;
+  NodeWord word_on(DestinationId destination, const Take& take) const;
+  bool is_stopping(const Record& salvo) const;
   std::vector<DestinationId> overtaken(const Record& salvo) const;
   void amend(const Record& salvo, const Misses& misses);
+  void propose_amend(pb::Entry& entry);
+  void close_takes();
+  void close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited);
   void confirm_cancels();
-  void put_back();
+  void repair();
   void settle();
   std::span<const Take> finished_takes(DestinationId destination) const;
 
@@ -40,9 +46,11 @@ class Mender {
   Leader& leader_;
   bool news_ = false;
   std::map<SalvoKey, Gathering> gatherings_;
+  std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes
+  SteadyTime next_probe_;
   std::set<SalvoKey> amending_;
   std::set<SalvoKey> confirming_;
-  bool putting_back_ = false;
+  bool repairing_ = false;
   bool settling_ = false;
   SteadyTime next_settle_;
 };

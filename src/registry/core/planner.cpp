@@ -14,7 +14,7 @@ constexpr Nanos kHorizon = 24h * 366;
 constexpr std::size_t kSampledRoutes = 24;
 constexpr std::size_t kUnaccounted = 2'000;
 
-bool is_accepted(const RouteResult& route) { return route.state == RouteState::accepted; }
+bool is_accepted(const RouteResult& route) { return route.state == TakeState::accepted; }
 
 }  // namespace
 
@@ -65,7 +65,7 @@ Plan Planner::skim(const SalvoRequest& request) {
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     const RouteRequest& route = request.routes[i];
     if (!check_shape(route).empty()) {
-      plan.result.routes[i].state = RouteState::rejected;
+      plan.result.routes[i].state = TakeState::rejected;
     } else if (i % (request.routes.size() / kSampledRoutes) == 0 && is_flow(route.flows.front())) {
       plan.fetch[i] =
           time_for(admission.fetch_time(route.destination, route.flows.front()).value_or(Fetch{}));
@@ -79,7 +79,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const bool roomy = is_roomy(request);
   Plan plan = check_routes(request, true);
   plan.roomy = roomy;
-  const auto accepted = std::ranges::count_if(plan.result.routes, is_accepted) + std::ssize(plan.orders);
+  const auto accepted = std::ssize(plan.result.routes) -
+                        std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state);
   const PlantTime now = context_.time();
   if (!request.refusal.empty()) {
     reject_all(request, plan, Refusal::invalid, request.refusal);
@@ -122,6 +123,12 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
     }
     if (with_evidence && !route.asked.empty() && check_relay(request, route, plan, result)) continue;
     std::string refusal = check_shape(route);
+    if (refusal.empty() && is_kept(request, route)) {
+      result.state = TakeState::kept;
+      result.reason = "unchanged: it has these sources already, and is " +
+                      describe(*context_.state.timeline(route.destination).lock);
+      continue;
+    }
     if (refusal.empty())
       refusal = check_lock(request, context_.state.timeline(route.destination).lock.get(), plan, result);
     if (refusal.empty() && with_evidence) refusal = check_spares(request, place);
@@ -129,7 +136,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
     if (refusal.empty())
       refusal = check_network(request, route, plan.fetch[place], backfills[place], result.reason);
     if (!refusal.empty()) {
-      result.state = RouteState::rejected;
+      result.state = TakeState::rejected;
       result.reason = std::move(refusal);
       continue;
     }
@@ -171,8 +178,8 @@ void Planner::reject_all(const SalvoRequest& request, Plan& plan, Refusal refusa
   plan.result.refusal = refusal;
   plan.result.reason = reason;
   for (RouteResult& route : plan.result.routes) {
-    if (!is_accepted(route) && route.state != RouteState::relayed) continue;
-    route.state = RouteState::rejected;
+    if (route.state == TakeState::rejected) continue;
+    route.state = TakeState::rejected;
     route.reason = reason;
   }
 }

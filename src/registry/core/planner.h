@@ -52,6 +52,7 @@ class Planner {
   // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
   void note_locking(std::span<const DestinationId> destinations, int entries);
   bool is_locking(DestinationId destination) const { return locking_.contains(destination); }
+  bool is_locking_any() const { return !locking_.empty(); }
   bool is_changing(DestinationId destination) const { return unapplied_[destination] > 0; }
 
   // The earliest instant for an entry that is proposed now, with no hint and no media to wait for.
@@ -78,6 +79,7 @@ class Planner {
   std::string check_shape(const RouteRequest& route);
   std::string check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
                          RouteResult& route) const;
+  bool is_kept(const SalvoRequest& request, const RouteRequest& route) const;
   std::string check_spares(const SalvoRequest& request, std::size_t route) const;
   std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
   std::string absence(FlowId flow) const;

@@ -45,11 +45,11 @@ bool Planner::check_relay(const SalvoRequest& request, const RouteRequest& route
     relay->refusal =
         check_lock(request, find_lock(*context_.state.third_party_locks(), relay->id), plan, result);
   if (!relay->refusal.empty()) {
-    result.state = RouteState::rejected;
+    result.state = TakeState::rejected;
     result.reason = std::move(relay->refusal);
     return true;
   }
-  result.state = RouteState::relayed;
+  result.state = TakeState::relayed;
   if (result.locked) {
     pb::ThirdPartyTarget& target = plan.overridden.emplace_back();
     target.set_route(plan.result.routes.size() - 1);
@@ -95,6 +95,17 @@ std::string Planner::check_lock(const SalvoRequest& request, const pb::Lock* loc
   if (!request.override_locks) return describe(*lock);
   route.reason = "overrode: it is " + describe(*lock);
   return {};
+}
+
+// A saved salvo's route that would leave a locked destination as it is. It makes no take, which could cut
+// through the lock if an override changed the destination meanwhile.
+bool Planner::is_kept(const SalvoRequest& request, const RouteRequest& route) const {
+  const Timeline& timeline = context_.state.timeline(route.destination);
+  if (!timeline.lock || verb_of(request.intent) != Verb::fire || request.override_locks ||
+      is_locking(route.destination) || is_changing(route.destination))
+    return false;
+  const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
+  return changes_nothing(wanted_at(timeline, now), route.flows);
 }
 
 // A node avoids the spares that it knows to be lent, but it learns of a loan only from its next grant.

@@ -23,7 +23,8 @@ void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earl
            frame_start(frame, house) <= hinted.at + timing::kHintWait;
   };
   Deadlines soonest = deadlines(plan, hinted);
-  if (request.routes.empty()) soonest.hinted = soonest.unhinted = earliest_setting();
+  if (std::ranges::none_of(plan.result.routes, stands, &RouteResult::state))
+    soonest.hinted = soonest.unhinted = earliest_setting();
   if (request.routes.size() > timing::kMostHinted)
     soonest.unhinted += timing::kCheckPerRoute * static_cast<int>(request.routes.size());
   const PlantTime in_order =
@@ -48,8 +49,8 @@ void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earl
   plan.reach_by =
       plan.result.time - (hint_covers(frame) ? timing::kLastChance : notice(soonest.longest_fetch));
   for (RouteResult& route : plan.result.routes) {
-    if (route.state == RouteState::relayed) route.frame = frame;
-    if (route.state != RouteState::accepted) continue;
+    if (route.state == TakeState::relayed) route.frame = frame;
+    if (route.state != TakeState::accepted && route.state != TakeState::kept) continue;
     route.frame = first_due(plant_.destinations[route.destination], plan.result.time);
   }
 }
@@ -58,7 +59,7 @@ Planner::Deadlines Planner::deadlines(const Plan& plan, Hinted hinted) {
   std::map<ProcessId, Nanos> fetches;  // by node
   std::size_t routes = 0;
   for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
-    if (plan.result.routes[i].state != RouteState::accepted) continue;
+    if (plan.result.routes[i].state != TakeState::accepted) continue;
     Nanos& fetch = fetches[plant_.destinations[plan.result.routes[i].destination].node];
     fetch = std::max(fetch, plan.fetch[i]);
     ++routes;
@@ -115,7 +116,7 @@ PlantTime Planner::earliest_setting() {
 PlantTime Planner::after_earlier_takes(const Plan& plan) const {
   PlantTime after;
   for (const RouteResult& route : plan.result.routes) {
-    if (route.state != RouteState::accepted) continue;
+    if (route.state != TakeState::accepted) continue;
     after = std::max(after, last_at_once_[route.destination]);
     for (const Take& take : context_.state.timeline(route.destination).takes) {
       if (take.immediate)
@@ -127,7 +128,7 @@ PlantTime Planner::after_earlier_takes(const Plan& plan) const {
 
 void Planner::note_proposed(const SalvoRequest& request, const Plan& plan) {
   for (const RouteResult& route : plan.result.routes) {
-    if (!request.frame && route.state == RouteState::accepted)
+    if (!request.frame && route.state == TakeState::accepted)
       last_at_once_[route.destination] = plan.result.time;
   }
 }

@@ -29,11 +29,13 @@ FrameNumber last_due(const Context& context, DestinationId id) {
 void adopt_what_plays(Context& context, State& state) {
   const Observations seen = context.evidence.freeze_observations();
   const Era era{state.lineage(), context.log->status().epoch};
+  std::map<DestinationId, Flows> playing;
   for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
     const Testimony& said = context.evidence.of(context.plant.destinations[id].node);
     const bool ahead = said.era == era ? said.revision > state.revision() : shuns(said.era, era);
-    if (ahead && !seen[id]->active.empty()) state.rebase(id, seen[id]->active, last_due(context, id));
+    if (ahead && !seen[id]->active.empty()) playing[id] = seen[id]->active;
   }
+  state.rebase(playing, context.time());
 }
 
 // Entries not known to be committed count too: any of them may have been acknowledged.
@@ -57,9 +59,12 @@ State salvage(Context& context) {
 }
 
 void replace_routes(const Context& context, State& state, const std::vector<Route>& routes) {
+  std::map<DestinationId, Flows> restored;
+  for (DestinationId id = 0; id < routes.size(); ++id)
+    restored[id].assign(routes[id].begin(), routes[id].end());
+  state.rebase(restored, context.time());
   std::set<SalvoKey> scheduled;
-  for (DestinationId id = 0; id < routes.size(); ++id) {
-    state.rebase(id, Flows(routes[id].begin(), routes[id].end()), last_due(context, id));
+  for (const DestinationId id : state.busy()) {
     for (const Take& take : state.timeline(id).takes) scheduled.insert(take.key);
   }
   for (const SalvoKey key : scheduled) {

@@ -106,7 +106,7 @@ void Registry::count(const CounterSink& sink) const {
   sink("routes_rejected", counts.routes_rejected);
   sink("takes_renamed", counts.takes_renamed);
   sink("takes_failed", counts.takes_failed);
-  sink("takes_put_back", counts.put_backs);
+  sink("takes_put_back", counts.repairs);
   sink("entries_unsound", counts.unsound_entries);
   sink("entries_late", counts.late_entries);
   sink("requests_unanswered", counts.requests_unanswered);

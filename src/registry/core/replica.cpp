@@ -124,7 +124,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .overrides = context.state.freeze_overrides(),
           .library = context.state.library(),
           .drains = context.state.drains(),
-          .misses = context.evidence.misses()});
+          .takes = context.evidence.takes()});
   return status_;
 }
 

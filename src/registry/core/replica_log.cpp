@@ -27,7 +27,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (entry->salvo().has_intent()) publish_library();
   if (entry->has_catalog() || !context.same_plant()) leave_service();
   if (in_service_) {
-    if (!entry->has_settle()) courier_.push(*entry, changed);
+    courier_.push(*entry, changed);
     context.reservations.touch(changed);
     chronicle.on_entry(dated_, *entry, context.state);
     if (context.state.drains()->revision == context.state.revision())
@@ -35,6 +35,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   }
   if (entry->has_cancel()) leader_.note_cancel(entry->cancel().call());
   tally(*entry, changed.size());
+  if (!context.state.closing().empty()) mender_.on_news();
   if (context.same_plant()) desk.on_applied(*entry);
 }
 
@@ -83,13 +84,15 @@ void Replica::tally(const pb::Entry& entry, std::size_t changed) {
   Counts& counts = context.counts;
   counts.takes_renamed += entry.amend().renamed_size();
   counts.takes_failed += entry.amend().failed_size();
-  if (entry.salvo().put_back()) {
-    counts.put_backs += changed;
+  if (entry.salvo().repair()) {
+    counts.repairs += changed;
   } else if (entry.has_salvo() && !entry.salvo().has_intent()) {
     ++counts.salvos;
-    const std::size_t accepted = changed + entry.salvo().orders().size();
+    const auto rejected = std::ranges::count(
+        entry.salvo().result().notes(), static_cast<std::uint32_t>(TakeState::rejected), &pb::Note::state);
+    const std::size_t accepted = entry.salvo().result().destinations_size() - rejected;
     counts.routes_accepted += accepted;
-    counts.routes_rejected += entry.salvo().result().destinations_size() - accepted;
+    counts.routes_rejected += rejected;
   }
 }
 

@@ -43,7 +43,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   pb::Control answer;
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
     check_history(from);
-    mender_.on_report();
+    mender_.on_news();
     if (in_service_) context.reservations.on_report(report);
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
   } else {

@@ -12,18 +12,20 @@ constexpr std::string_view kUneven = "the entry's lists do not match";
 constexpr std::string_view kNotInPlant = "the entry names something that the plant lacks";
 constexpr std::string_view kBadCatalog = "the entry's description of the plant is not consistent";
 
+bool all_exist(const WireFlows& flows, const State& state) {
+  return std::ranges::all_of(
+      flows, [&](FlowId flow) { return !is_flow(flow) || flow < state.flows(); }, decode_flow);
+}
+
 std::string_view flaw_in_takes(const pb::SalvoEntry& entry, const SalvoResult& result, const State& state) {
   std::size_t levels = 0;
   for (const RouteResult& route : result.routes) {
-    if (route.state != RouteState::accepted) continue;
+    if (route.state != TakeState::accepted) continue;
     if (route.destination >= state.destinations()) return kNotInPlant;
     levels += state.timeline(route.destination).base.size();
   }
   if (std::cmp_not_equal(levels, entry.flows_size())) return kUneven;
-  const auto exists = [&](std::uint32_t wire) {
-    return !is_flow(decode_flow(wire)) || decode_flow(wire) < state.flows();
-  };
-  return std::ranges::all_of(entry.flows(), exists) ? "" : kNotInPlant;
+  return all_exist(entry.flows(), state) ? "" : kNotInPlant;
 }
 
 std::string_view flaw_in_edit(const pb::SalvoEntry& entry, const SalvoResult& result, const State& state) {
@@ -63,9 +65,13 @@ std::string_view flaw_in(const pb::Entry& entry, const State& state) {
     return catalog.ParseFromString(entry.catalog().catalog()) && is_consistent(catalog) ? "" : kBadCatalog;
   }
   const pb::AmendEntry& amend = entry.amend();
-  const bool even = amend.renamed_size() == amend.frames_size() &&
-                    amend.confirmed_size() == amend.doubts_size() &&
-                    entry.settle().destinations_size() == entry.settle().entries_size();
+  for (const pb::TakeReport& report : entry.has_amend() ? amend.confirmed() : entry.settle().reports()) {
+    if (!all_exist(report.from(), state) || !all_exist(report.to(), state)) return kNotInPlant;
+  }
+  const bool even =
+      amend.renamed_size() == amend.frames_size() &&
+      (entry.format() == 1 || entry.settle().reported_size() == entry.settle().reports_size()) &&
+      entry.settle().destinations_size() == entry.settle().entries_size();
   return even ? "" : kUneven;
 }
 

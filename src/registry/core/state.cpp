@@ -1,10 +1,10 @@
 #include "registry/core/state.h"
 
-#include <map>
-
 #include "base/io/sabotage.h"
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/timing.h"
+#include "registry/core/format1.h"
 #include "registry/core/translation.h"
 
 namespace fabric::registry {
@@ -15,29 +15,22 @@ void insert_in_order(Timeline& timeline, Take take) {
   timeline.takes.insert(after, std::move(take));
 }
 
-void fail_if_undelivered(const pb::AmendEntry& entry, RouteResult& route) {
-  for (const pb::Note& note : entry.undelivered()) {
-    if (note.name() != route.name) continue;
-    route.state = RouteState::failed;
-    route.reason = note.reason();
-  }
-}
-
 }  // namespace
 
 std::vector<DestinationId> State::apply(const pb::Entry& entry) {
+  if (entry.format() == 1) return apply(from_format1(entry));
   if (entry.format() != kStoredFormat) throw FormatError();
   if (entry.has_annex()) return {};
   ++revision_;
   switch (entry.kind_case()) {
     case pb::Entry::kCatalog:
-      return apply_catalog(entry.catalog());
+      return apply_catalog(entry.catalog(), decode_time(entry.made()));
     case pb::Entry::kSalvo:
-      return apply_salvo(entry.salvo(), entry.confirms());
+      return apply_salvo(entry.salvo());
     case pb::Entry::kCancel:
-      return apply_cancel(entry.cancel(), entry.confirms());
+      return apply_cancel(entry.cancel());
     case pb::Entry::kAmend:
-      return entry.amend().confirmed().empty() ? apply_amend(entry.amend()) : apply_confirmed(entry.amend());
+      return apply_amend(entry.amend());
     case pb::Entry::kSettle:
       return apply_settle(entry.settle());
     case pb::Entry::kAnnex:
@@ -56,11 +49,15 @@ void State::set_catalog(const std::string& bytes) {
   catalog_digest_ = bytes.empty() ? 0 : digest(bytes);
 }
 
-State::Changed State::apply_catalog(const pb::CatalogEntry& entry) {
+State::Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
   if (lineage_ == 0) lineage_ = entry.lineage();
   const auto before = catalog_;
   set_catalog(entry.catalog());
   const Translation translation(*before, *catalog_);
+  const auto after = std::exchange(catalog_, before);  // what is removed ends by the old one's rates
+  abandon_removed(translation.removed_destinations(),
+                  made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
+  catalog_ = after;
 
   const Timelines old = std::exchange(timelines_, {});
   busy_.clear();
@@ -77,22 +74,21 @@ State::Changed State::apply_catalog(const pb::CatalogEntry& entry) {
   }
   for (std::size_t at = history_.records().first(); at < history_.records().end(); ++at) {
     Record record = *history_.records()[at];
-    for (RouteResult& route : record.result.routes) translation.translate(route);
+    translation.translate(record);
     history_.put(std::move(record));
   }
   return changed;
 }
 
-State::Changed State::apply_salvo(const pb::SalvoEntry& entry, bool confirms) {
+State::Changed State::apply_salvo(const pb::SalvoEntry& entry) {
   Record record{digest(entry.result().id()), entry.content(), revision_, decode(entry.result())};
   if (history_.knows(record.key) && !SABOTAGED("resend-cuts-again")) return {};
-  Changed changed =
-      is_edit(record.result.verb) ? apply_edit(entry, confirms, record.result) : add_takes(entry, record);
+  Changed changed = is_edit(record.result.verb) ? apply_edit(entry, record.result) : add_takes(entry, record);
   const PlantTime asked = record.result.asked;
   history_.put(std::move(record));
   history_.trim([&](const Record& old) {
     if (old.result.time > asked &&
-        std::ranges::count(old.result.routes, RouteState::relayed, &RouteResult::state) > 0)
+        std::ranges::count(old.result.routes, TakeState::relayed, &RouteResult::state) > 0)
       return true;
     if (old.result.routes.empty()) return old.result.time > asked;  // settings that can still be cancelled
     return std::ranges::any_of(old.result.routes,
@@ -105,7 +101,7 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
   Changed changed;
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
   for (const RouteResult& route : record.result.routes) {
-    if (route.state != RouteState::accepted) continue;
+    if (route.state != TakeState::accepted) continue;
     if (route.destination >= timelines_.size()) throw FormatError();
     Timeline timeline = this->timeline(route.destination);
     if (route.locked && timeline.lock) note_override(record.result, route, *timeline.lock);
@@ -120,12 +116,12 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
                                .named_by = revision_,
                                .flows = decode_flows(flows.first(levels)),
                                .force = entry.force(),
-                               .put_back = entry.put_back(),
+                               .repair = entry.repair(),
                                .immediate = entry.immediate(),
                                .awaited = awaited & kAllLevels});
     flows = flows.subspan(levels);
     timeline.revision = revision_;
-    timeline.failed = timeline.failed && entry.put_back();
+    timeline.failed = timeline.failed && entry.repair();
     store(route.destination, std::move(timeline));
     changed.push_back(route.destination);
   }
@@ -136,89 +132,6 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
   }
   for (const auto& change : entry.settings()) settings_.change(change, record.key, record.result, revision_);
   return changed;
-}
-
-State::Changed State::apply_amend(const pb::AmendEntry& entry) {
-  const auto found = history_.record(entry.key());
-  if (!found) return {};
-  if (entry.renamed_size() != entry.frames_size()) throw FormatError();
-  std::map<DestinationId, std::optional<FrameNumber>> frames;  // none: failed
-  for (int i = 0; i < entry.renamed_size(); ++i) frames[entry.renamed(i)] = decode_frame(entry.frames(i));
-  for (DestinationId destination : entry.failed()) frames[destination] = std::nullopt;
-
-  Record record = *found;
-  Changed changed;
-  for (RouteResult& route : record.result.routes) {
-    if (route.state == RouteState::relayed) fail_if_undelivered(entry, route);
-    const auto verdict = frames.find(route.destination);
-    if (verdict == frames.end() || route.state != RouteState::accepted) continue;
-    const auto amend = [&, frame = verdict->second](Timeline& timeline, auto take) {
-      if (!frame) {
-        timeline.takes.erase(take);
-        timeline.failed = true;
-        route.state = RouteState::failed;
-        route.reason = "its source was absent for a second, so the old sources play on";
-        return;
-      }
-      route.frame = take->frame = *frame;
-      route.renamed = true;
-      take->named_by = revision_;
-      take->renames += take->renames < std::numeric_limits<std::uint8_t>::max() ? 1 : 0;
-      if (SABOTAGED("rename-goes-last")) std::rotate(take, take + 1, timeline.takes.end());
-    };
-    if (change_take(route.destination, record.entry, amend)) changed.push_back(route.destination);
-  }
-  history_.put(std::move(record));
-  return changed;
-}
-
-// What plays does not change, so neither does the timeline's revision, and nodes need not be told.
-State::Changed State::apply_settle(const pb::SettleEntry& entry) {
-  if (entry.destinations_size() != entry.entries_size()) throw FormatError();
-  Changed changed;
-  std::map<SalvoKey, std::set<DestinationId>> replaced;
-  for (int i = 0; i < entry.destinations_size(); ++i) {
-    const DestinationId destination = entry.destinations(i);
-    if (!holds(destination, entry.entries(i))) continue;
-    Timeline timeline = this->timeline(destination);
-    if (timeline.takes.front().entry != entry.entries(i)) continue;
-    if (std::ranges::binary_search(entry.replaced(), static_cast<std::uint32_t>(i)))
-      replaced[timeline.takes.front().key].insert(destination);
-    if (!timeline.takes.front().put_back) {
-      timeline.last_salvo = timeline.takes.front().key;
-      timeline.before_last = timeline.base;
-    }
-    overlay(timeline.base, timeline.takes.front().flows);
-    timeline.cut = std::max(timeline.cut, due(destination, timeline.takes.front().frame));
-    timeline.takes.erase(timeline.takes.begin());
-    store(destination, std::move(timeline));
-    changed.push_back(destination);
-  }
-  for (const auto& [key, destinations] : replaced) note_replaced(key, destinations);
-  return changed;
-}
-
-void State::note_replaced(SalvoKey key, const std::set<DestinationId>& destinations) {
-  const auto found = history_.record(key);
-  if (!found) return;
-  Record record = *found;
-  for (RouteResult& route : record.result.routes) {
-    if (route.state != RouteState::accepted || !destinations.contains(route.destination)) continue;
-    route.replaced = true;
-    route.reason = "it missed its frame and never played, since a later take cut first";
-  }
-  history_.put(std::move(record));
-}
-
-void State::rebase(DestinationId destination, Flows flows, FrameNumber frame) {
-  Timeline rebased{.revision = timeline(destination).revision,
-                   .base = std::move(flows),
-                   .cut = due(destination, frame),
-                   .lock = timeline(destination).lock};
-  std::ranges::copy_if(timeline(destination).takes, std::back_inserter(rebased.takes), [&](const Take& take) {
-    return !take.immediate && !take.put_back && take.place > frame;
-  });
-  store(destination, std::move(rebased));
 }
 
 PlantTime State::due(DestinationId destination, FrameNumber frame) const {

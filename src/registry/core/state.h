@@ -4,7 +4,7 @@
 #include <set>
 
 #include "control/catalog.pb.h"
-#include "registry/core/history.h"
+#include "registry/core/drafts.h"
 #include "registry/core/library.h"
 #include "registry/core/locks.h"
 #include "registry/core/settings.h"
@@ -13,8 +13,8 @@
 
 namespace fabric::registry {
 
-// Of entries and snapshots. A replica stops rather than misread a later one.
-inline constexpr std::uint32_t kStoredFormat = 1;
+// Of entries and snapshots. A replica migrates the first, and stops rather than misread a later one.
+inline constexpr std::uint32_t kStoredFormat = 2;
 
 struct FormatError : std::runtime_error {
   FormatError()
@@ -36,9 +36,8 @@ class State {
   // Returns the destinations whose timelines changed. Throws FormatError.
   std::vector<DestinationId> apply(const pb::Entry& entry);
 
-  // Outside the log, for a new epoch's first state: `flows` play now, and only takes scheduled after `frame`
-  // stay.
-  void rebase(DestinationId destination, Flows flows, FrameNumber frame);
+  // Outside the log, for a new epoch's first state: `routes` play, and only takes scheduled for later stay.
+  void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now);
 
   void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);
   void set_locks(ThirdPartyLocks locks) {
@@ -62,6 +61,7 @@ class State {
   Timelines freeze_timelines() { return timelines_.freeze(); }
   const std::set<DestinationId>& busy() const { return busy_; }          // those with takes
   const std::set<DestinationId>& in_doubt() const { return in_doubt_; }  // those with withdrawals
+  const std::set<SalvoKey>& closing() const { return closing_; }         // salvos with a take in that state
   const History& history() const { return history_; }
   const Settings& settings() const { return settings_; }
   const std::shared_ptr<const Library>& library() const { return library_; }
@@ -73,16 +73,15 @@ class State {
  private:
   using Changed = std::vector<DestinationId>;
 
-  Changed apply_catalog(const pb::CatalogEntry& entry);
-  Changed apply_salvo(const pb::SalvoEntry& entry, bool confirms);
-  Changed apply_cancel(const pb::CancelEntry& entry, bool confirms);
-  Changed apply_confirmed(const pb::AmendEntry& entry);
+  Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
+  Changed apply_salvo(const pb::SalvoEntry& entry);
+  Changed apply_cancel(const pb::CancelEntry& entry);
   Changed apply_amend(const pb::AmendEntry& entry);
   Changed apply_settle(const pb::SettleEntry& entry);
 
   Changed add_takes(const pb::SalvoEntry& entry, const Record& record);
-  Changed apply_edit(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result);
-  Changed apply_locks(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result);
+  Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
+  Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
 
   // Each returns any refusal.
   std::string apply_save(const ask::Save& save, const SalvoResult& result);
@@ -92,21 +91,25 @@ class State {
   std::string apply_undrain(const ask::Undrain& undrain);
   std::string apply_replant(const ask::Replant& replant, const pb::SalvoEntry& entry, Changed& changed);
 
-  void forget_removed(const pb::Catalog& before, PlantTime gone_by);
+  void forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations);
   bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
                  RouteResult& route);
-  Changed stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, bool confirms, SalvoResult& result);
-  void note_replaced(SalvoKey key, const std::set<DestinationId>& destinations);
+  Changed stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);
   void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
   const std::string& name_of(const RouteResult& route) const;
 
-  // Places among a salvo's routes, each with the route of a lock that stops it.
-  using Stops = std::map<std::size_t, std::uint32_t>;
-
-  // Cancels a salvo's takes: all of them, or those that a `lock` `stops`.
-  Changed withdraw(Record record, const std::string& cause, bool confirms, SalvoResult* lock = nullptr,
-                   const Stops& stops = {});
-  void update_locks(const std::vector<Withdrawal>& confirmed);
+  using Waiting = std::map<SalvoKey, std::map<std::pair<DestinationId, std::string>, std::uint32_t>>;
+  Waiting find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;
+  void stop(Record& record, RouteResult& route, const std::string& cause, bool near, Changed& changed);
+  void withdraw(const Record& record, RouteResult& route, const std::string& cause, Changed& changed);
+  void confirm(SalvoKey key, const pb::TakeReport& report, Drafts& drafts, Changed& changed);
+  void drop_settings_if_void(const Record& record);
+  void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause,
+               Drafts& drafts);
+  void abandon_withdrawals(DestinationId destination, Drafts& drafts);
+  void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
+  void commit(Drafts& drafts);
+  void update_locks(const Record& salvo);
 
   void set_catalog(const std::string& bytes);
   void store(DestinationId destination, Timeline timeline);
@@ -134,6 +137,7 @@ class State {
   Timelines timelines_;
   std::set<DestinationId> busy_;
   std::set<DestinationId> in_doubt_;
+  std::set<SalvoKey> closing_;
   History history_;
   Settings settings_;
   std::shared_ptr<const Library> library_ = std::make_shared<Library>();

@@ -1,152 +1,150 @@
-// Taking takes back, by a cancel or a lock. The entry may reach a node after the take has cut, so each stays
-// in doubt until another entry brings that node's word.
+// Taking takes back, by a cancel or a lock. One that is far enough off is withdrawn at once. Any other is
+// `closing`, so that a salvo which is about to cut is not split, and one that has just cut is left alone.
 #include "control/codec.h"
 #include "control/digest.h"
 #include "registry/core/annex.h"
+#include "registry/core/as_run.h"
 #include "registry/core/state.h"
 
 namespace fabric::registry {
+namespace {
 
-State::Changed State::apply_cancel(const pb::CancelEntry& entry, bool confirms) {
-  const auto found = history_.record(entry.key());
-  if (!found || entry.too_late()) return {};
-  return withdraw(*found, entry.who().empty() ? "cancelled" : "cancelled by " + entry.who(), confirms);
+// Of the states that leave a lock's answer in doubt, the one that matters most.
+std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
+  for (const TakeState state :
+       {TakeState::closing, TakeState::reverted, TakeState::withdrawn, TakeState::lost}) {
+    if (std::ranges::count(salvo.routes, state, &RouteResult::state) != 0) return state;
+  }
+  return std::nullopt;
 }
 
-// Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
-State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, bool confirms,
-                                 SalvoResult& result) {
-  const PlantTime from = decode_time(entry.binds_from());
-  const PlantTime relays_from = result.asked + 2 * kRelayLead;  // a device may hold a nearer one already
-  std::map<SalvoKey, Stops> stopped;
-  const auto stop = [&](RouteResult& route, SalvoKey key, bool too_near, const std::string& name) {
-    const auto record = history_.record(key);
-    if (!record || record->result.time < result.asked) return;
-    const SalvoResult& salvo = record->result;
-    if (too_near || salvo.time < (route.destination == kNoDestination ? relays_from : from)) {
-      route.reason = fmt::format("salvo \"{}\" was already under way, and still cuts", salvo.id);
-      return;
-    }
-    for (std::size_t i = 0; i < salvo.routes.size(); ++i) {
-      if (salvo.routes[i].destination == route.destination && salvo.routes[i].name == name)
-        stopped[key].emplace(i, &route - result.routes.data());
-    }
-    route.reason = fmt::format("cancelled {}salvo \"{}\"",
-                               salvo.require_all ? "the whole of " : "its take in ", salvo.id);
-  };
-  for (RouteResult& route : result.routes) {
-    if (route.state != RouteState::accepted || route.destination == kNoDestination) continue;
+// Brings what a lock says of one salvo up to date. A take that ended by itself is no news.
+void follow_salvo(SalvoResult& lock, const SalvoResult& salvo) {
+  const auto doubt = worst_doubt(salvo);
+  for (Stoppage& each : lock.stopped) {
+    if (each.salvo != salvo.id || each.place >= salvo.routes.size()) continue;
+    each.state = salvo.routes[each.place].state;
+    if (each.whole && doubt && each.state == TakeState::cancelled) each.state = *doubt;
+  }
+  std::erase_if(lock.stopped, [&](const Stoppage& each) {
+    if (each.salvo != salvo.id || each.place >= salvo.routes.size()) return false;
+    if (each.state == TakeState::cut) return salvo.time < lock.asked && !salvo.routes[each.place].renamed;
+    return is_one_of(each.state, {TakeState::replaced, TakeState::unknown, TakeState::failed});
+  });
+}
+
+}  // namespace
+
+State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
+  Drafts drafts(history_);
+  Record* record = drafts.record(entry.key());
+  if (record == nullptr) return {};
+  const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
+  Changed changed;
+  for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near(), changed);
+  if (!entry.near()) drop_settings_if_void(*record);
+  commit(drafts);
+  return changed;
+}
+
+// For each salvo that has a take waiting for one of a lock's destinations, the lock's routes to those.
+State::Waiting State::find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const {
+  Waiting waiting;
+  for (std::uint32_t i = 0; i < lock.routes.size(); ++i) {
+    const RouteResult& route = lock.routes[i];
+    if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
     for (const Take& take : timeline(route.destination).takes) {
-      if (!take.put_back) stop(route, take.key, take.immediate, "");
+      if (!take.repair) waiting[take.key][{route.destination, ""}] = i;
     }
   }
   for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
-    RouteResult& route = result.routes[target.route()];
-    for (int i = 0; i < target.salvos_size() && route.state == RouteState::accepted; ++i)
-      stop(route, target.salvos(i), false, target.names(i));
-  }
-
-  Changed changed;
-  for (auto& [key, places] : stopped) {
-    const auto record = history_.record(key);
-    const SalvoResult& salvo = record->result;
-    const auto [first, by] = *places.begin();
-    const std::string cause = salvo.require_all ? fmt::format("all routes were required, and \"{}\" was {}",
-                                                              name_of(salvo.routes[first]), describe(lock))
-                                                : describe(lock);
-    for (std::size_t i = 0; salvo.require_all && i < salvo.routes.size(); ++i) {
-      if (salvo.routes[i].state != RouteState::relayed || salvo.time >= relays_from) places.emplace(i, by);
+    if (lock.routes[target.route()].state != TakeState::accepted) continue;
+    for (int i = 0; i < target.salvos_size(); ++i) {
+      const auto record = history_.record(target.salvos(i));
+      if (record && record->result.time >= lock.asked)
+        waiting[record->key][{kNoDestination, target.names(i)}] = target.route();
     }
-    std::ranges::copy(withdraw(*record, cause, confirms, &result, places), std::back_inserter(changed));
   }
+  return waiting;
+}
+
+// Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
+State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
+  const PlantTime from = decode_time(entry.binds_from());
+  const PlantTime relays_from = result.asked + 2 * kRelayLead;  // a device may hold a nearer one already
+  Drafts drafts(history_);
+  Changed changed;
+  for (const auto& [key, locked] : find_waiting(entry, result)) {
+    Record* record = drafts.record(key);
+    if (record == nullptr) continue;
+    SalvoResult& salvo = record->result;
+    const auto is_near = [&](const RouteResult& route) {
+      if (route.destination == kNoDestination) return salvo.time < relays_from;
+      const Take* take = timeline(route.destination).find(record->entry);
+      return salvo.time < from || (take != nullptr && take->immediate);
+    };
+    const bool whole = salvo.require_all && std::ranges::count(entry.spared(), key) == 0;
+    std::string cause = describe(lock);
+    std::vector<RouteResult*> stopped;
+    for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
+      RouteResult& route = salvo.routes[place];
+      const auto by = locked.find({route.destination, route.name});
+      if (by == locked.end() || !stands(route.state)) continue;
+      result.stopped.push_back({by->second, salvo.id, salvo.who, place, whole});
+      if (route.state != TakeState::relayed || !is_near(route)) stopped.push_back(&route);
+    }
+    if (whole && !stopped.empty()) {
+      cause = fmt::format("all routes were required, and \"{}\" was {}", name_of(*stopped.front()), cause);
+      stopped.clear();
+      for (RouteResult& route : salvo.routes) stopped.push_back(&route);
+    }
+    for (RouteResult* route : stopped) stop(*record, *route, cause, is_near(*route), changed);
+    record->locks.push_back(digest(result.id));
+    follow_salvo(result, salvo);
+    drop_settings_if_void(*record);
+  }
+  commit(drafts);
+  std::ranges::stable_sort(result.stopped, {}, &Stoppage::route);
   std::ranges::sort(changed);
   changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
   return changed;
 }
 
-State::Changed State::withdraw(Record record, const std::string& cause, bool confirms, SalvoResult* lock,
-                               const Stops& stops) {
-  Changed changed;
-  const SalvoKey lock_key = lock != nullptr ? digest(lock->id) : 0;
-  for (RouteResult& route : record.result.routes) {
-    const auto stop = stops.find(&route - record.result.routes.data());
-    if (lock != nullptr && stop == stops.end()) continue;
-    const auto remove = [&](Timeline& timeline, auto take) {
-      if (confirms) {
-        timeline.withdrawn.push_back({record.key, due(route.destination, take->frame), revision_, lock_key,
-                                      lock != nullptr ? stop->second : 0});
-        route.doubt = Doubt::open;
-        if (lock != nullptr) lock->routes[stop->second].doubt = Doubt::open;
-      }
-      timeline.takes.erase(take);
-    };
-    if (route.state == RouteState::accepted && change_take(route.destination, record.entry, remove)) {
-      changed.push_back(route.destination);
-    } else if (route.state != RouteState::relayed) {
-      continue;
-    }
-    route.state = RouteState::cancelled;
+void State::stop(Record& record, RouteResult& route, const std::string& cause, bool near, Changed& changed) {
+  if (route.state == TakeState::relayed && !near) {
+    advance(Holder::log, route.state, TakeState::cancelled);
     route.reason = cause;
+  } else if (is_pending(route.state) && !near) {
+    withdraw(record, route, cause, changed);
+  } else if (route.state == TakeState::accepted && holds(route.destination, record.entry)) {
+    advance(Holder::log, route.state, TakeState::closing);
+    record.closed_by[route.destination] = cause;
   }
-  if (lock == nullptr ||
-      std::ranges::count(record.result.routes, RouteState::accepted, &RouteResult::state) == 0)
+}
+
+void State::withdraw(const Record& record, RouteResult& route, const std::string& cause, Changed& changed) {
+  const auto remove = [&](Timeline& timeline, auto take) {
+    advance(Holder::log, route.state, TakeState::withdrawn);
+    route.reason = cause;
+    route.levels = foresee(timeline, *take);
+    timeline.withdrawn.push_back({record.key, due(route.destination, take->place), revision_});
+    timeline.takes.erase(take);
+  };
+  if (change_take(route.destination, record.entry, remove)) changed.push_back(route.destination);
+}
+
+void State::drop_settings_if_void(const Record& record) {
+  if (std::ranges::none_of(record.result.routes, stands, &RouteResult::state))
     settings_.cancel(record.key, revision_);
-  history_.put(std::move(record));
-  return changed;
 }
 
-State::Changed State::apply_confirmed(const pb::AmendEntry& entry) {
-  if (entry.confirmed_size() != entry.doubts_size()) throw FormatError();
-  Changed changed;
-  std::map<DestinationId, Doubt> doubts;
-  std::vector<Withdrawal> confirmed;
-  for (int i = 0; i < entry.confirmed_size(); ++i) {
-    const DestinationId destination = entry.confirmed(i);
-    if (!in_doubt_.contains(destination)) continue;
-    Timeline timeline = this->timeline(destination);
-    const auto withdrawal = std::ranges::find(timeline.withdrawn, entry.key(), &Withdrawal::key);
-    if (withdrawal == timeline.withdrawn.end()) continue;
-    doubts[destination] = withdrawal->doubt = decode_enum(entry.doubts(i), Doubt::fired);
-    confirmed.push_back(*withdrawal);
-    timeline.withdrawn.erase(withdrawal);
-    timeline.revision = revision_;
-    store(destination, std::move(timeline));
-    changed.push_back(destination);
-  }
-  if (const auto found = history_.record(entry.key())) {
-    Record record = *found;
-    for (RouteResult& route : record.result.routes) {
-      if (route.doubt == Doubt::open && doubts.contains(route.destination))
-        route.doubt = doubts[route.destination];
-    }
-    history_.put(std::move(record));
-  }
-  update_locks(confirmed);
-  return changed;
-}
-
-// A lock's route has the worst doubt of all the takes that it cancelled.
-void State::update_locks(const std::vector<Withdrawal>& confirmed) {
-  std::map<SalvoKey, std::map<std::uint32_t, Doubt>> locks;
-  for (const Withdrawal& each : confirmed) {
-    if (each.lock != 0)
-      locks[each.lock][each.lock_route] = std::max(locks[each.lock][each.lock_route], each.doubt);
-  }
-  for (auto& [key, routes] : locks) {
+void State::update_locks(const Record& salvo) {
+  for (const SalvoKey key : salvo.locks) {
     const auto found = history_.record(key);
     if (!found) continue;
-    for (DestinationId destination : in_doubt_) {
-      for (const Withdrawal& each : timeline(destination).withdrawn) {
-        if (each.lock == key) routes[each.lock_route] = std::max(routes[each.lock_route], Doubt::open);
-      }
-    }
-    Record record = *found;
-    for (const auto& [place, doubt] : routes) {
-      if (place >= record.result.routes.size()) throw FormatError();
-      Doubt& known = record.result.routes[place].doubt;
-      known = known == Doubt::open ? doubt : std::max(known, doubt);
-    }
-    history_.put(std::move(record));
+    Record lock = *found;
+    follow_salvo(lock.result, salvo.result);
+    history_.put(std::move(lock));
   }
 }
 

@@ -14,9 +14,9 @@ void reject(SalvoResult& result, std::string reason) {
 
 }  // namespace
 
-State::Changed State::apply_edit(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result) {
+State::Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
   if (result.outcome != Outcome::accepted) return {};
-  if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, confirms, result);
+  if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, result);
   Changed changed;
   std::string refusal =
       std::visit(Cases{[&](const ask::Save& save) { return apply_save(save, result); },
@@ -92,7 +92,7 @@ bool State::pass_lock(const pb::Lock* held, const pb::Intent& intent, const Salv
   if (held == nullptr || held->owner() == user_of(result.who)) return true;
   route.locked = true;
   if (!intent.override_locks()) {
-    route.state = RouteState::rejected;
+    route.state = TakeState::rejected;
     route.reason = describe(*held);
     return false;
   }
@@ -101,14 +101,14 @@ bool State::pass_lock(const pb::Lock* held, const pb::Intent& intent, const Salv
   return true;
 }
 
-State::Changed State::apply_locks(const pb::SalvoEntry& entry, bool confirms, SalvoResult& result) {
+State::Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   const auto lock = std::make_shared<pb::Lock>();
   lock->set_owner(std::string(user_of(result.who)));
   lock->set_reason(entry.intent().note());
   lock->set_since(epoch_ns(result.asked));
 
   for (RouteResult& route : result.routes) {
-    if (route.state != RouteState::accepted || route.destination == kNoDestination) continue;
+    if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
     if (route.destination >= timelines_.size()) throw FormatError();
     if (pass_lock(timeline(route.destination).lock.get(), entry.intent(), result, route))
       set_lock(route.destination, result.verb == Verb::lock ? lock : nullptr);
@@ -123,9 +123,9 @@ State::Changed State::apply_locks(const pb::SalvoEntry& entry, bool confirms, Sa
     if (result.verb == Verb::lock) locks[target.id()] = third_party_lock(target.id(), route.name, *lock);
   }
   set_locks(std::move(locks));
-  if (std::ranges::count(result.routes, RouteState::accepted, &RouteResult::state) == 0)
+  if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
-  return result.verb == Verb::lock ? stop_takes(*lock, entry, confirms, result) : Changed{};
+  return result.verb == Verb::lock ? stop_takes(*lock, entry, result) : Changed{};
 }
 
 const std::string& State::name_of(const RouteResult& route) const {

@@ -3,8 +3,22 @@
 #include "control/codec.h"
 #include "control/timing.h"
 #include "registry/core/removals.h"
+#include "registry/core/translation.h"
 
 namespace fabric::registry {
+namespace {
+
+using CatalogItems = google::protobuf::RepeatedPtrField<pb::Catalog::Item>;
+
+std::vector<std::uint32_t> newly_removed(const CatalogItems& before, const CatalogItems& after) {
+  std::vector<std::uint32_t> ids;
+  for (int id = 0; id < before.size(); ++id) {
+    if (!before[id].name().empty() && after[id].name().empty()) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
 
 std::string State::apply_replant(const ask::Replant& replant, const pb::SalvoEntry& entry, Changed& changed) {
   if (!replant.judged.objection.empty()) return replant.judged.objection;
@@ -22,8 +36,10 @@ std::string State::apply_replant(const ask::Replant& replant, const pb::SalvoEnt
   if (InUse use = removals_in_use(*before, after, timelines_, entry.force()); !use.cause.empty())
     return use.cause;
 
+  const auto removed = newly_removed(before->destinations(), after.destinations());
+  abandon_removed(removed, decode_time(entry.binds_from()) + timing::kContact);
   set_catalog(replant.catalog);
-  forget_removed(*before, decode_time(entry.binds_from()) + timing::kContact);
+  forget_removed(*before, removed);
   for (int id = before->destinations_size(); id < after.destinations_size(); ++id) {
     append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});
     changed.push_back(id);
@@ -36,32 +52,22 @@ std::string State::apply_replant(const ask::Replant& replant, const pb::SalvoEnt
   return {};
 }
 
-// The history keeps their names. A take for sooner than `gone_by` may have cut, or may yet, so it stands.
-void State::forget_removed(const pb::Catalog& before, PlantTime gone_by) {
-  const auto removed = [&](DestinationId id) {
-    return id != kNoDestination && catalog_->destinations(id).name().empty();
+// The history keeps their names.
+void State::forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations) {
+  const auto removed = [&](DestinationId id) { return std::ranges::binary_search(destinations, id); };
+  for (const DestinationId id : destinations) store(id, {});
+  if (destinations.empty() && newly_removed(before.sources(), catalog_->sources()).empty()) return;
+  const Translation translation(before, *catalog_);
+  const auto altered = [&](const RouteResult& route) {
+    return removed(route.destination) || translation.alters_levels(route);
   };
-  bool any = false;
-  std::set<std::pair<DestinationId, Revision>> unfinished;
-  for (int id = 0; id < before.destinations_size(); ++id) {
-    if (!removed(id) || before.destinations(id).name().empty()) continue;
-    for (const Take& take : timeline(id).takes) unfinished.emplace(id, take.entry);
-    store(id, {});
-    any = true;
-  }
-  for (std::size_t at = history_.records().first(); any && at < history_.records().end(); ++at) {
-    if (std::ranges::none_of(history_.records()[at]->result.routes, removed, &RouteResult::destination))
-      continue;
+  for (std::size_t at = history_.records().first(); at < history_.records().end(); ++at) {
+    if (std::ranges::none_of(history_.records()[at]->result.routes, altered)) continue;
     Record record = *history_.records()[at];
     for (RouteResult& route : record.result.routes) {
-      if (!removed(route.destination)) continue;
-      if (unfinished.contains({route.destination, record.entry})) {
-        const bool never = record.result.time > gone_by;
-        if (never) route.state = RouteState::cancelled;
-        route.reason = never ? "its destination was removed from the plant before its frame"
-                             : "its destination was removed from the plant before its cut was confirmed";
-      }
-      route.name = before.destinations(std::exchange(route.destination, kNoDestination)).name();
+      const bool gone = removed(route.destination);
+      translation.translate_levels(record.result, route, gone ? kNoDestination : route.destination);
+      if (gone) route.name = before.destinations(std::exchange(route.destination, kNoDestination)).name();
     }
     history_.put(std::move(record));
   }

@@ -1,6 +1,7 @@
 // The state as pieces of a snapshot, and back.
 #include "control/codec.h"
 #include "control/digest.h"
+#include "registry/core/format1.h"
 #include "registry/core/state.h"
 
 namespace fabric::registry {
@@ -78,8 +79,13 @@ struct Writer {
       out.set_content(record->content);
       out.set_entry(record->entry);
       encode(record->result, *out.mutable_result());
+      out.mutable_locks()->Add(record->locks.begin(), record->locks.end());
+      for (const auto& [destination, cause] : record->closed_by) {
+        out.add_closing(destination);
+        out.add_closed_by(cause);
+      }
       records.pop_front();
-      return 2 + record->result.routes.size();
+      return 1 + out.ByteSizeLong() / kBytesPerItem;
     }
     if (!settings.empty()) {
       const pb::Setting& setting = *piece.add_settings() = *settings.back();
@@ -110,9 +116,14 @@ struct Writer {
   }
 };
 
-void read_history(const pb::Piece& piece, History& history) {
-  for (const pb::Record& record : piece.records()) {
-    history.put({digest(record.result().id()), record.content(), record.entry(), decode(record.result())});
+void read_history(const pb::Piece& piece, History& history, std::set<SalvoKey>& closing) {
+  for (const pb::Record& stored : piece.records()) {
+    if (stored.closing_size() != stored.closed_by_size()) throw FormatError();
+    Record record{digest(stored.result().id()), stored.content(), stored.entry(), decode(stored.result())};
+    record.locks.assign(stored.locks().begin(), stored.locks().end());
+    for (int i = 0; i < stored.closing_size(); ++i) record.closed_by[stored.closing(i)] = stored.closed_by(i);
+    if (!record.closed_by.empty()) closing.insert(record.key);
+    history.put(std::move(record));
   }
   const int stubs = piece.stub_keys_size();
   if (piece.stub_contents_size() != stubs || piece.stub_frames_size() != stubs ||
@@ -162,6 +173,7 @@ void State::restore(std::span<const std::string> pieces) {
     pb::Piece piece;
     if (!piece.ParseFromString(bytes)) throw FormatError();
     if (&bytes == pieces.data()) {
+      if (piece.format() == 1) return restore(from_format1(pieces));
       if (piece.format() != kStoredFormat) throw FormatError();
       state.revision_ = piece.revision();
       state.lineage_ = piece.lineage();
@@ -175,7 +187,7 @@ void State::restore(std::span<const std::string> pieces) {
       state.overrides_.push_back(std::make_shared<const pb::Override>(each));
     for (const pb::ThirdPartyLock& each : piece.third_party_locks())
       locks[each.id()] = std::make_shared<const pb::ThirdPartyLock>(each);
-    read_history(piece, state.history_);
+    read_history(piece, state.history_, state.closing_);
     for (const pb::Setting& setting : piece.settings()) state.settings_.put(setting);
   }
   state.set_catalog(catalog);

@@ -25,7 +25,8 @@ enum class Progress : std::uint8_t {
   done,
   relayed,
   replaced,
-  reverted
+  reverted,
+  resumed
 };
 
 struct DestinationStatus {
@@ -90,8 +91,7 @@ class StatusSnapshot {
     registry::Overrides overrides;
     std::shared_ptr<const registry::Library> library;
     std::shared_ptr<const registry::Drains> drains;
-    // Takes, by their entry, that have missed their frame.
-    std::set<std::pair<DestinationId, Revision>> misses;
+    registry::TakeReports takes;
     bool overtaken = false;  // by a later edition of the plant
   };
 
@@ -111,6 +111,8 @@ class StatusSnapshot {
     return contents_.drains && contents_.drains->names.contains(plant_.processes[process].name);
   }
   Progress progress(const registry::Record& salvo, const RouteResult& route) const;
+  // The route with its levels: as foreseen while it waits, and as its node reported once it has aired.
+  RouteResult as_run(const registry::Record& salvo, const RouteResult& route) const;
   const Contents& contents() const { return contents_; }
 
   // Whether a quorum confirmed that the log was current for this read. If not, nothing is live.
@@ -124,6 +126,8 @@ class StatusSnapshot {
     Revision entry = 0;  // the latest that it rests on
   };
 
+  const Take* find_take(const registry::Record& salvo, const RouteResult& route) const;
+  registry::NodeWord word_on(DestinationId destination, const Take& take) const;
   Wanted wanted(DestinationId destination) const;
   bool may_have_come_due(DestinationId destination) const;
   Protection protection_of(const Observation& seen) const;

@@ -1,5 +1,7 @@
 #include "registry/core/translation.h"
 
+#include <fmt/core.h>
+
 #include "control/codec.h"
 
 namespace fabric::registry {
@@ -18,6 +20,12 @@ std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string
     if (shape.levels(i).name() == name) return i;
   }
   return std::nullopt;
+}
+
+std::uint32_t former(SalvoResult& salvo, const std::string& name) {
+  const auto place = std::ranges::find(salvo.former, name) - salvo.former.begin();
+  if (place == std::ssize(salvo.former)) salvo.former.push_back(name);
+  return kFormer + place;
 }
 
 // The first frame of the new shape that is due no sooner than `frame` was.
@@ -61,16 +69,18 @@ void Translation::match_flows() {
   const auto positions = by_name(after_.sources());
   for (const auto& old_source : before_.sources()) {
     const auto found = positions.find(old_source.name());
-    if (found == positions.end()) continue;
-    const auto& source = after_.sources(found->second);
+    const auto* source = found == positions.end() ? nullptr : &after_.sources(found->second);
     const Shape& from = before_.shapes(old_source.shape());
-    const Shape& to = after_.shapes(source.shape());
     for (int i = 0; i < from.levels_size(); ++i) {
-      const auto level = find_level(to, from.levels(i).name());
-      if (!level) continue;
-      const std::uint64_t format = to.levels(*level).format();
-      flows_[decode_flow(old_source.flows(i))] = {decode_flow(source.flows(*level)), format,
-                                                  format == from.levels(i).format()};
+      const FlowId flow = decode_flow(old_source.flows(i));
+      const std::string& name = from.levels(i).name();
+      const auto level = source != nullptr ? find_level(after_.shapes(source->shape()), name) : std::nullopt;
+      if (!level) {
+        gone_[flow] = {old_source.name(), name};
+        continue;
+      }
+      const std::uint64_t format = after_.shapes(source->shape()).levels(*level).format();
+      flows_[flow] = {decode_flow(source->flows(*level)), format, format == from.levels(i).format()};
     }
   }
 }
@@ -106,16 +116,68 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
   return out;
 }
 
-void Translation::translate(RouteResult& route) const {
-  if (route.destination >= new_destinations_.size()) return;
-  const auto& was = before_.destinations(route.destination);
-  route.destination = new_destinations_[route.destination];
-  if (route.destination == kNoDestination) {
-    route.name = was.name();
-  } else if (route.state == RouteState::accepted) {
-    route.frame = convert(route.frame, before_.shapes(was.shape()),
-                          after_.shapes(after_.destinations(route.destination).shape()));
+void Translation::translate(Record& record) const {
+  std::map<DestinationId, std::string> closed_by;
+  for (auto& [destination, cause] : record.closed_by)
+    closed_by[new_destinations_.at(destination)] = std::move(cause);
+  record.closed_by = std::move(closed_by);
+  for (RouteResult& route : record.result.routes) {
+    const bool known = route.destination < new_destinations_.size();
+    const DestinationId now = known ? new_destinations_[route.destination] : kNoDestination;
+    translate_levels(record.result, route, now);
+    if (!known) continue;
+    const auto& was = before_.destinations(std::exchange(route.destination, now));
+    if (now == kNoDestination) {
+      route.name = was.name();
+    } else if (route.frame != FrameNumber{}) {
+      const Shape& from = before_.shapes(was.shape());
+      const Shape& to = after_.shapes(after_.destinations(now).shape());
+      route.frame = convert(route.frame, from, to);
+      if (has_aired(route.state)) route.aired_from = convert(route.aired_from, from, to);
+    }
   }
+}
+
+std::vector<DestinationId> Translation::removed_destinations() const {
+  std::vector<DestinationId> removed;
+  for (DestinationId id = 0; id < new_destinations_.size(); ++id) {
+    if (new_destinations_[id] == kNoDestination) removed.push_back(id);
+  }
+  return removed;
+}
+
+bool Translation::alters_levels(const RouteResult& route) const {
+  const auto moves = [&](FlowId flow) {
+    const auto next = flows_.find(flow);
+    return next == flows_.end() ? gone_.contains(flow) : next->second.flow != flow;
+  };
+  return std::ranges::any_of(
+      route.levels, [&](const LevelChange& change) { return moves(change.from) || moves(change.to); });
+}
+
+void Translation::translate_levels(SalvoResult& salvo, RouteResult& route, DestinationId now) const {
+  const Shape& from = route.destination >= new_destinations_.size()
+                          ? Shape::default_instance()
+                          : before_.shapes(before_.destinations(route.destination).shape());
+  const Shape& to =
+      now == kNoDestination ? Shape::default_instance() : after_.shapes(after_.destinations(now).shape());
+  for (LevelChange& change : route.levels) {
+    const bool present = std::cmp_less(change.level, from.levels_size());
+    const std::string name = present ? from.levels(static_cast<int>(change.level)).name()
+                                     : std::string(former_name(salvo, change.level));
+    const auto level = find_level(to, name);
+    change.level = level ? *level : former(salvo, name);
+    change.from = translate_played(salvo, change.from, name);
+    change.to = translate_played(salvo, change.to, name);
+  }
+}
+
+FlowId Translation::translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const {
+  if (const auto next = flows_.find(flow); next != flows_.end()) return next->second.flow;
+  const auto gone = gone_.find(flow);
+  if (gone == gone_.end()) return flow;
+  const auto [source, own_level] = gone->second;
+  return former(salvo, own_level == level ? std::string(source) : fmt::format("{}:{}", source, own_level));
 }
 
 }  // namespace fabric::registry

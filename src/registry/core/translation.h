@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/catalog.pb.h"
-#include "control/timeline.h"
+#include "registry/core/history.h"
 
 namespace fabric::registry {
 
@@ -18,7 +18,13 @@ class Translation {
   DestinationId old_destination(DestinationId destination) const { return old_destinations_[destination]; }
 
   Timeline translate(const Timeline& timeline, DestinationId new_destination) const;
-  void translate(RouteResult& route) const;
+  void translate(Record& record) const;
+  std::vector<DestinationId> removed_destinations() const;
+
+  // The as-run record keeps the names of the levels and flows that are gone. `now` is the route's
+  // destination.
+  bool alters_levels(const RouteResult& route) const;
+  void translate_levels(SalvoResult& salvo, RouteResult& route, DestinationId now) const;
 
  private:
   using Shape = pb::Catalog::Shape;
@@ -29,6 +35,7 @@ class Translation {
   };
 
   void match_flows();
+  FlowId translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const;
   Flows translate(const Flows& flows, const Shape& from, const Shape& to, FlowId on_new_level) const;
 
   const pb::Catalog& before_;
@@ -36,6 +43,7 @@ class Translation {
   std::vector<DestinationId> old_destinations_;
   std::vector<DestinationId> new_destinations_;
   std::unordered_map<FlowId, Successor> flows_;
+  std::unordered_map<FlowId, std::pair<std::string_view, std::string_view>> gone_;  // source and level
 };
 
 }  // namespace fabric::registry

@@ -58,7 +58,8 @@ web::Response write_one(const Names& names, SalvoKey key, const StatusSnapshot& 
     JsonText json;
     write_summary(json.open('{'), names, status, salvo).key("routes").open('[');
     for (const RouteResult& route : salvo.result.routes)
-      write_route(json.open('{'), route, names)
+      write_route(json.open('{'), salvo.result, &route - salvo.result.routes.data(),
+                  status.as_run(salvo, route), names)
           .key("result")
           .plain(word(status.progress(salvo, route)))
           .close('}');
@@ -84,7 +85,7 @@ void undo(const Front& front, const Call& call, const web::Reply& reply) {
 
 bool is_open(const StatusSnapshot& status, const Record& salvo) {
   return std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {
-    if (route.state == RouteState::cancelled) return false;
+    if (!is_pending(route.state)) return false;
     const Progress progress = status.progress(salvo, route);
     return progress == Progress::waiting || progress == Progress::missed || progress == Progress::unconfirmed;
   });

@@ -36,7 +36,8 @@ std::string who_asks(const web::Request& request);
 // Each writes members into an object that is open.
 JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& plant);
 JsonText& write_destination_of(JsonText& json, const RouteResult& route, const Names& names);
-JsonText& write_route(JsonText& json, const RouteResult& route, const Names& names);
+JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t place, const RouteResult& route,
+                      const Names& names);
 
 enum class SalvoVerb : std::uint8_t { submit, look_up, cancel };
 

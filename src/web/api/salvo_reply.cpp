@@ -1,4 +1,5 @@
 #include "web/api/json_text.h"
+#include "web/api/level_runs.h"
 #include "web/api/salvo_json.h"
 #include "web/api/words.h"
 
@@ -15,6 +16,44 @@ int http_status(const SalvoResult& result, SalvoVerb verb) {
   return result.refusal == Refusal::id_reused || verb == SalvoVerb::cancel ? 409 : 200;
 }
 
+std::string explain(const Stoppage& each) {
+  if (!is_called_off(each.state) && each.state != TakeState::closing)
+    return fmt::format("salvo \"{}\" was already under way, and still cuts", each.salvo);
+  return fmt::format("cancelled {}salvo \"{}\"{}", each.whole ? "the whole of " : "its take in ", each.salvo,
+                     each.who.empty() ? "" : fmt::format(" of {}", user_of(each.who)));
+}
+
+// The reason, with what is in doubt about a cancelled take, or about those that a lock's route stopped.
+void write_reason(JsonText& json, const RouteResult& route, std::span<const Stoppage> stopped) {
+  std::string reason = route.reason;
+  bool fired = route.state == TakeState::reverted;
+  bool unconfirmed = is_one_of(route.state, {TakeState::withdrawn, TakeState::lost});
+  for (const Stoppage& each : stopped) {
+    if (!each.salvo.empty()) reason += (reason.empty() ? "" : "; ") + explain(each);
+    fired = fired || each.state == TakeState::reverted;
+    unconfirmed =
+        unconfirmed || is_one_of(each.state, {TakeState::closing, TakeState::withdrawn, TakeState::lost});
+  }
+  if (fired) {
+    json.key("reason").text(reason + ", but the take had cut, and is put back").key("fired").flag(true);
+  } else if (unconfirmed) {
+    json.key("reason").text(reason + ", but a node has not confirmed that it stopped the take");
+    json.key("unconfirmed").flag(true);
+  } else if (!reason.empty()) {
+    json.key("reason").text(reason);
+  }
+}
+
+void write_withdrew(JsonText& json, std::span<const Stoppage> stopped) {
+  json.key("withdrew").open('[');
+  for (const Stoppage& each : stopped) {
+    if (each.salvo.empty()) continue;
+    json.open('{').key("salvo").text(each.salvo).key("who").text(each.who).key("whole").flag(each.whole);
+    json.key("state").plain(word(each.state)).close('}');
+  }
+  json.close(']');
+}
+
 }  // namespace
 
 JsonText& write_destination_of(JsonText& json, const RouteResult& route, const Names& names) {
@@ -23,20 +62,16 @@ JsonText& write_destination_of(JsonText& json, const RouteResult& route, const N
                                              : json.raw(names.quoted_destination(route.destination));
 }
 
-JsonText& write_route(JsonText& json, const RouteResult& route, const Names& names) {
+JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t place, const RouteResult& route,
+                      const Names& names) {
   write_destination_of(json, route, names).key("state").plain(word(route.state)).key("frame");
-  route.state == RouteState::rejected || route.frame.value == 0 ? json.null()
-                                                                : json.number(route.frame.value);
+  route.state == TakeState::rejected || route.frame.value == 0 ? json.null() : json.number(route.frame.value);
   if (route.renamed) json.key("renamed").flag(true);
-  if (route.doubt == Doubt::fired) {
-    json.key("reason").text(route.reason + ", but the take had cut, and is put back").key("fired").flag(true);
-  } else if (route.doubt != Doubt::none) {
-    json.key("reason").text(route.reason + ", but a node has not confirmed that it stopped the take");
-    json.key("unconfirmed").flag(true);
-  } else if (!route.reason.empty()) {
-    json.key("reason").text(route.reason);
-  }
-  if (route.replaced) json.key("replaced").flag(true);
+  const std::span stopped = std::ranges::equal_range(salvo.stopped, place, {}, &Stoppage::route);
+  write_reason(json, route, stopped);
+  if (!stopped.empty()) write_withdrew(json, stopped);
+  if (route.state == TakeState::replaced) json.key("replaced").flag(true);
+  if (!route.levels.empty()) write_level_runs(json.key("levels"), level_runs(names, salvo, route));
   if (route.locked) json.key("locked").flag(true);
   return json;
 }
@@ -63,9 +98,10 @@ JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& 
 web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names) {
   JsonText json;
   write_heading(json.open('{'), result, names.plant());
-  json.key("rejected").number(std::ranges::count(result.routes, RouteState::rejected, &RouteResult::state));
+  json.key("rejected").number(std::ranges::count(result.routes, TakeState::rejected, &RouteResult::state));
   json.key("routes").open('[');
-  for (const RouteResult& route : result.routes) write_route(json.open('{'), route, names).close('}');
+  for (std::size_t i = 0; i < result.routes.size(); ++i)
+    write_route(json.open('{'), result, i, result.routes[i], names).close('}');
   web::Response response = json.close(']').close('}').finish(http_status(result, verb));
   response.headers["fabric-time-zone"] = names.plant().time_zone.name();
   return response;

@@ -15,15 +15,13 @@ inline constexpr std::string_view kAlignmentWords[] = {"none", "proven", "assume
 inline constexpr std::string_view kProtectionWords[] = {"none", "single", "both"};
 inline constexpr std::string_view kPresenceWords[] = {"present", "absent", "unknown"};
 inline constexpr std::string_view kOutcomeWords[] = {"accepted", "rejected", "unknown", "not_found"};
-inline constexpr std::string_view kRouteStateWords[] = {"accepted", "rejected", "cancelled", "failed",
-                                                        "accepted"};
 inline constexpr std::string_view kRefusalWords[] = {"none", "invalid", "id_reused", "too_late",
                                                      "unavailable"};
 inline constexpr std::string_view kVerbWords[] = {"take",   "fire",  "undo",    "lock",  "unlock",     "save",
                                                   "delete", "drain", "undrain", "apply", "acknowledge"};
-inline constexpr std::string_view kProgressWords[] = {"waiting",  "cut",       "missed",  "unconfirmed",
-                                                      "rejected", "cancelled", "failed",  "done",
-                                                      "relayed",  "replaced",  "reverted"};
+inline constexpr std::string_view kProgressWords[] = {"waiting",  "cut",       "missed",   "unconfirmed",
+                                                      "rejected", "cancelled", "failed",   "done",
+                                                      "relayed",  "replaced",  "reverted", "resumed"};
 inline constexpr std::string_view kDrainWords[] = {"none", "draining", "drained"};
 
 constexpr std::string_view word(Drain value) { return kDrainWords[static_cast<int>(value)]; }
@@ -35,7 +33,10 @@ constexpr std::string_view word(Alignment value) { return kAlignmentWords[static
 constexpr std::string_view word(Protection value) { return kProtectionWords[static_cast<int>(value)]; }
 constexpr std::string_view word(Presence value) { return kPresenceWords[static_cast<int>(value)]; }
 constexpr std::string_view word(Outcome value) { return kOutcomeWords[static_cast<int>(value)]; }
-constexpr std::string_view word(RouteState value) { return kRouteStateWords[static_cast<int>(value)]; }
+constexpr std::string_view word(TakeState value) {
+  if (is_called_off(value)) return "cancelled";
+  return value == TakeState::rejected ? "rejected" : value == TakeState::failed ? "failed" : "accepted";
+}
 constexpr std::string_view word(Refusal value) { return kRefusalWords[static_cast<int>(value)]; }
 
 // SECONDS:NANOSECONDS, as NMOS writes a time. A count of nanoseconds would not survive JavaScript.

@@ -144,7 +144,7 @@ void Registrar::apply(const pb::Entry& entry, std::span<const DestinationId> cha
   if (entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::acknowledge))
     apply_acknowledgement(entry.salvo());
   if (entry.salvo().settings_size() > 0) senders_.look_again();
-  if (entry.has_cancel() && !entry.cancel().too_late())
+  if (entry.has_cancel() && !entry.cancel().near())
     ledger_.drop_orders([&](const stored::Order& order) { return order.salvo() == entry.cancel().key(); });
   if (entry.salvo().has_intent())
     ledger_.drop_orders(std::bind_front(&Registrar::is_cancelled, this));  // by a lock
@@ -205,7 +205,7 @@ void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
 bool Registrar::is_cancelled(const stored::Order& order) const {
   const auto record = context_.state.history().record(order.salvo());
   return record && std::ranges::any_of(record->result.routes, [&](const RouteResult& route) {
-           return route.state == RouteState::cancelled && route.name == order.name();
+           return route.state == TakeState::cancelled && route.name == order.name();
          });
 }
 

@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "control/codec.h"
+
 namespace fabric {
 namespace {
 
@@ -61,6 +63,16 @@ class Takes : public testing::Test, private MediaAccess {
     return report;
   }
 
+  std::vector<pb::TakeReport> said(TakeState state) const {
+    const pb::Report all = report();
+    std::vector<pb::TakeReport> found;
+    for (const pb::TakeReport& each : all.takes()) {
+      if (each.state() == static_cast<std::uint32_t>(state)) found.push_back(each);
+    }
+    return found;
+  }
+  std::vector<pb::TakeReport> misses() const { return said(TakeState::missed); }
+
   FrameNumber next{100};
   Held held;
   std::set<FlowId> absent;
@@ -106,12 +118,12 @@ TEST_F(Takes, WithoutEveryEssenceItStaysWhollyOldAndNeverFiresLate) {
   EXPECT_EQ(play_through(105), (Route{0, 1}));
   push({renamed(first, 160)});
   play_through(160);
-  EXPECT_EQ(Nanos{report().misses(0).starved()}, 1100ms);
+  EXPECT_EQ(Nanos{misses().at(0).starved()}, 1100ms);
 
   absent.clear();
   EXPECT_EQ(play_through(170), (Route{0, 1}));
   push({renamed(first, 175)});
-  EXPECT_EQ(report().misses_size(), 0);
+  EXPECT_EQ(misses().size(), 0);
   EXPECT_EQ(play_through(175), (Route{2, 3}));
 }
 
@@ -129,7 +141,7 @@ TEST_F(Takes, ALatePushFiresNothingButATimelyOneWinsInEitherOrder) {
   late.late = true;
   push({late}, 10);
   EXPECT_EQ(play_through(105), (Route{0, 1}));
-  EXPECT_EQ(report().misses_size(), 1);
+  EXPECT_EQ(misses().size(), 1);
 
   push({renamed(late, 110)}, 12);
   push({renamed(take(1, 105, {2, 3}), 110)}, 11);
@@ -153,18 +165,18 @@ TEST_F(Takes, OneThatIsRenamedOntoAnothersFrameAndStillStarvesMissesAlone) {
   play_through(105);
   push({renamed(starving, 110), take(2, 110, {kKeep, 5})});
   EXPECT_EQ(play_through(110), (Route{0, 5}));
-  ASSERT_EQ(report().misses_size(), 1);
-  EXPECT_EQ(report().misses(0).entry(), 1);
-  EXPECT_EQ(Nanos{report().misses(0).starved()}, 140ms);
+  ASSERT_EQ(misses().size(), 1);
+  EXPECT_EQ(misses().at(0).key(), 1);
+  EXPECT_EQ(Nanos{misses().at(0).starved()}, 140ms);
 }
 
 TEST_F(Takes, OfSeveralMissedTakesOnlyTheLastAsksForAFrameUnlessItFails) {
   push({take(1, 90, {2, 3}), take(2, 95, {4, 5})});
-  ASSERT_EQ(report().misses_size(), 1);
-  EXPECT_EQ(report().misses(0).entry(), 2);
+  ASSERT_EQ(misses().size(), 1);
+  EXPECT_EQ(misses().at(0).key(), 2);
   push({take(1, 90, {2, 3})});
-  ASSERT_EQ(report().misses_size(), 1);
-  EXPECT_EQ(report().misses(0).entry(), 1);
+  ASSERT_EQ(misses().size(), 1);
+  EXPECT_EQ(misses().at(0).key(), 1);
 }
 
 TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
@@ -175,7 +187,7 @@ TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
   EXPECT_EQ(report().strays_size(), 1);
 
   Take back = take(2, 125, {kKeep, kKeep});
-  back.put_back = true;
+  back.repair = true;
   push({back});
   EXPECT_EQ(report().strays_size(), 0);
   EXPECT_EQ(play_through(124), (Route{2, 3}));
@@ -184,16 +196,31 @@ TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
 }
 
 TEST_F(Takes, AReplacedTakeIsWantedAgainIfWhatReplacedItIsCancelled) {
-  const Take missed = take(1, 90, {2, 3});
+  play_through(101);
+  const Take missed = take(1, 101, {2, 3});
   push({missed, take(2, 105, {4, 5})});
   EXPECT_EQ(play_through(105), (Route{4, 5}));
-  EXPECT_EQ(report().overtaken_size(), 1);
+  EXPECT_EQ(said(TakeState::replaced).size(), 1);
   push({missed});
-  EXPECT_EQ(report().overtaken_size(), 0);
-  EXPECT_EQ(report().misses_size(), 1);
+  EXPECT_EQ(said(TakeState::replaced).size(), 0);
+  EXPECT_EQ(misses().size(), 1);
   push({renamed(missed, 110)});
   EXPECT_EQ(play_through(110), (Route{2, 3}));
   EXPECT_FALSE(crosspoint.needs_new_frame());
+}
+
+TEST_F(Takes, SaysNothingOfAPlainCutAndWhatAnyOtherAired) {
+  push({take(1, 105, {2, 3})});
+  play_through(105);
+  EXPECT_EQ(report().takes_size(), 0);
+
+  push({take(1, 105, {2, 3}), take(2, 110, {6, kKeep}), take(3, 110, {6, 7}), take(4, 110, {4, kKeep})});
+  EXPECT_EQ(play_through(110), (Route{4, 7}));
+  EXPECT_EQ(said(TakeState::replaced).at(0).key(), 2);
+  const auto cuts = said(TakeState::cut);
+  ASSERT_EQ(cuts.size(), 2);
+  EXPECT_EQ(decode_flows(cuts[0].to()), (Flows{kKeep, 7}));
+  EXPECT_EQ(decode_flows(cuts[1].from()), (Flows{2, kKeep}));
 }
 
 TEST_F(Takes, AHintJoinsAndHoldsFramesBackButCutsNothingAndExpires) {

@@ -1,57 +1,11 @@
-#include <gmock/gmock.h>
+#include "tests/registry/core/operations.h"
 
 #include "registry/core/intents.h"
-#include "tests/registry/core/rig.h"
 
 namespace fabric::test {
 namespace {
 
 using testing::HasSubstr;
-
-class Operations : public testing::Test, public Rig {
- protected:
-  void SetUp() override { start(); }
-
-  SalvoRequest by(const std::string& user, std::vector<RouteRequest> routes, Intent intent = {}) {
-    return {.id = "s" + std::to_string(++ids_),
-            .who = user + " at 127.0.0.1",
-            .routes = std::move(routes),
-            .intent = std::move(intent)};
-  }
-  SalvoRequest lock(const std::string& user, const std::string& destination, Verb verb = Verb::lock) {
-    return by(user, {{plant.destination_ids.at(destination)}},
-              verb == Verb::lock ? Intent(ask::Lock{"on air"}) : ask::Unlock{});
-  }
-  SalvoRequest later(SalvoRequest request) const {
-    request.frame = frame_in(2s);
-    return request;
-  }
-  static SalvoRequest overriding(SalvoRequest request) {
-    request.override_locks = true;
-    return request;
-  }
-  Answer undo(const std::string& user) { return submit(by(user, {}, ask::Undo{})); }
-
-  // Returns a replica that survives.
-  ProcessId fail_over() {
-    const ProcessId survivor = follower();
-    sim.kill(leader(), true);
-    run(2s);
-    return survivor;
-  }
-
-  Progress progress(const std::string& id) {
-    const auto now = status(follower());
-    const auto& records = now->contents().records;
-    for (std::size_t at = records.first(); at < records.end(); ++at) {
-      if (records[at]->result.id == id) return now->progress(*records[at], records[at]->result.routes.at(0));
-    }
-    throw std::runtime_error("not on record");
-  }
-
- private:
-  int ids_ = 0;
-};
 
 TEST_F(Operations, ALockStopsEveryoneOnEveryInterfaceAndOutlastsTheLeader) {
   ASSERT_EQ(submit(lock("ada", "mon1"))->outcome, Outcome::accepted);
@@ -94,7 +48,10 @@ TEST_F(Operations, ALockCancelsScheduledTakesAndWholeSalvosThatRequireAll) {
   submit(any);
   submit(all);
   EXPECT_EQ(progress(any.id), Progress::waiting);
-  EXPECT_THAT(submit(lock("ada", "mon1"))->routes.at(0).reason, HasSubstr(all.id));
+  std::map<std::string, bool> whole;
+  const Answer answer = submit(lock("ada", "mon1"));
+  for (const Stoppage& each : answer->stopped) whole[each.salvo] = each.whole;
+  EXPECT_EQ(whole, (std::map<std::string, bool>{{any.id, false}, {all.id, true}}));
   run(3s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   EXPECT_EQ(playing("mon2"), "cam2 cam2");
@@ -112,10 +69,10 @@ TEST_F(Operations, ATakeThatALockCannotStopIsNamedInItsAnswer) {
     take.frame = frame_in(200ms);
     const PlantTime cut = submit(take)->time;
     sim.run_until(TrueTime{cut.time_since_epoch()} - ms * 1ms - 3ms);
-    const std::string note = submit(lock("ada", "mon1"))->routes.at(0).reason;
+    const TakeState said = submit(lock("ada", "mon1"))->stopped.at(0).state;
     run(500ms);
     outcomes.insert(playing("mon1") == before);
-    EXPECT_THAT(note, HasSubstr(playing("mon1") == before ? "cancelled" : "still cuts")) << ms;
+    EXPECT_EQ(said, playing("mon1") == before ? TakeState::cancelled : TakeState::cut) << ms;
     submit(lock("ada", "mon1", Verb::unlock));
   }
   EXPECT_EQ(outcomes.size(), 2);
@@ -145,8 +102,10 @@ TEST_F(Operations, ACancelOrALockThatIsHeldUpSaysWhetherTheTakeCut) {
       const bool cut = counter(process("out1"), "takes_fired") > before;
       outcomes.insert(cut);
       EXPECT_EQ(answer->outcome, cut && !locks ? Outcome::rejected : Outcome::accepted);
-      for (const Answer& each : {answer, lookup(answer->id), lookup(take.id)})
-        EXPECT_EQ(each->routes.at(0).doubt, cut ? Doubt::fired : Doubt::none);
+      for (const Answer& each : {answer, lookup(answer->id), lookup(take.id)}) {
+        EXPECT_EQ(each->verb == Verb::lock ? each->stopped.at(0).state : each->routes.at(0).state,
+                  cut ? TakeState::reverted : TakeState::cancelled);
+      }
       EXPECT_EQ(progress(take.id), cut ? Progress::reverted : Progress::cancelled);
       EXPECT_EQ(playing("mon1"), "cam1 cam1");
       submit(lock("ada", "mon1", Verb::unlock));
@@ -164,8 +123,8 @@ TEST_F(Operations, ACancelSaysWhichNodesAreCutOffAndTheRecordWhatTheyDid) {
   };
   const Answer answer = cancel(take.id);
   EXPECT_EQ(answer->outcome, Outcome::accepted);
-  EXPECT_EQ(answer->routes.at(0).doubt, Doubt::none);
-  EXPECT_EQ(answer->routes.at(1).doubt, Doubt::open);
+  EXPECT_EQ(answer->routes.at(0).state, TakeState::cancelled);
+  EXPECT_EQ(answer->routes.at(1).state, TakeState::withdrawn);
   run(1500ms);
   EXPECT_EQ(cancel(take.id)->outcome, Outcome::unknown);
   EXPECT_EQ(playing("far1"), "cam2 cam2");
@@ -176,7 +135,7 @@ TEST_F(Operations, ACancelSaysWhichNodesAreCutOffAndTheRecordWhatTheyDid) {
   tap = {};
   run(3s);
   EXPECT_EQ(playing("far1"), "cam1 cam1");
-  EXPECT_EQ(lookup(take.id)->routes.at(1).doubt, Doubt::fired);
+  EXPECT_EQ(lookup(take.id)->routes.at(1).state, TakeState::reverted);
 }
 
 TEST_F(Operations, ANodeThatRestartsAfterTheFrameCannotConfirmACancel) {
@@ -192,7 +151,7 @@ TEST_F(Operations, ANodeThatRestartsAfterTheFrameCannotConfirmACancel) {
   sim.start(process("out1"));
   run(3s);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
-  EXPECT_EQ(lookup(take.id)->routes.at(0).doubt, Doubt::lost);
+  EXPECT_EQ(lookup(take.id)->routes.at(0).state, TakeState::lost);
   EXPECT_EQ(cancel(take.id)->refusal, Refusal::too_late);
 }
 
@@ -216,12 +175,13 @@ TEST_F(Operations, ATakeThatMissedAndWasOvertakenIsNeverSaidToHaveCut) {
   submit(second);
   for (int i = 0; i < 100; ++i, run(5ms)) ASSERT_NE(progress(first.id), Progress::cut) << i;
   EXPECT_EQ(progress(first.id), Progress::replaced);
-  EXPECT_TRUE(lookup(first.id)->routes.at(0).replaced);
+  EXPECT_EQ(lookup(first.id)->routes.at(0).state, TakeState::replaced);
   EXPECT_EQ(progress(second.id), Progress::cut);
 }
 
 TEST_F(Operations, UndoSkipsWhatOthersChangedAndWorksAfterAFailover) {
   submit(by("ada", {route("mon1", "cam4")}));
+  run(60ms);  // so that it plays
   const SalvoRequest mine = by("ada", {route("mon1", "cam2"), route("mon2", "cam2"), route("mon3", "cam2")});
   submit(mine);
   submit(by("bob", {route("mon2", "cam3")}));

@@ -75,7 +75,7 @@ TEST_F(Salvo, ABadRouteIsRejectedAloneUnlessAllAreRequired) {
   request.id = "some";
   request.require_all = false;
   const Answer answer = submit(request);
-  EXPECT_EQ(answer->routes[0].state, RouteState::accepted);
+  EXPECT_EQ(answer->routes[0].state, TakeState::accepted);
   EXPECT_THAT(answer->routes[1].reason, HasSubstr("formats differ"));
   EXPECT_EQ(answer->routes[2].name, "moon");
   EXPECT_THAT(answer->routes[3].reason, HasSubstr("earlier route"));
@@ -267,18 +267,18 @@ TEST_F(Salvo, ATakeThatACancelledOneReplacedStillPlaysAndIsOnRecordWithItsFrame)
   tap = deaf;
   on(follower(), [&](LocalTime now) { registry(follower()).cancel(now, "dropped", "ada", [](auto) {}); });
   run(400ms);
-  ASSERT_EQ(lookup("dropped")->routes[0].state, RouteState::cancelled);
+  ASSERT_EQ(lookup("dropped")->routes[0].state, TakeState::withdrawn);
   deliver(held.at(0).first, process("out1"), held.at(0).second);
   run(500ms);
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
-  EXPECT_FALSE(lookup("lost")->routes[0].replaced);
+  EXPECT_EQ(lookup("lost")->routes[0].state, TakeState::accepted);
 
   tap = {};
   const FrameNumber healed = first_due(plant.destinations[0], PlantTime{sim.now().time_since_epoch()});
   run(1s);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
   const RouteResult record = lookup("lost")->routes[0];
-  EXPECT_FALSE(record.replaced);
+  EXPECT_EQ(record.state, TakeState::cut);
   EXPECT_GT(record.frame, healed);
 }
 
@@ -300,7 +300,7 @@ TEST_F(Salvo, AForcedTakeCutsToAnAbsentSourceAfterASecondOrAtOnceIfThatIsKnown) 
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
   run(300ms);
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
-  EXPECT_EQ(lookup("a")->routes[0].state, RouteState::accepted);
+  EXPECT_TRUE(stands(lookup("a")->routes[0].state));
 
   submit({.id = "b", .force = true, .routes = {route("mon1", "cam3")}});
   run(60ms);

@@ -20,10 +20,10 @@ class EntryMaker {
   pb::Entry next(const State& state) {
     pb::Entry entry;
     entry.set_format(kStoredFormat);
-    entry.set_confirms(below(2) == 0);
     switch (below(8)) {
       case 0:
         entry.mutable_cancel()->set_key(digest(some_id()));
+        entry.mutable_cancel()->set_near(below(2) == 0);
         break;
       case 1:
         amend(*entry.mutable_amend());
@@ -31,6 +31,8 @@ class EntryMaker {
       case 2:
         fill(*entry.mutable_settle()->mutable_destinations(), 10);
         fill(*entry.mutable_settle()->mutable_entries(), state.revision() + 1);
+        if (below(2) == 0) entry.mutable_settle()->add_reported(below(2));
+        if (below(2) == 0) report(*entry.mutable_settle()->add_reports());
         break;
       case 3:
         entry.mutable_catalog()->set_catalog(some_catalog());
@@ -61,8 +63,15 @@ class EntryMaker {
     fill(*entry.mutable_renamed(), 10);
     fill(*entry.mutable_frames(), 1000);
     fill(*entry.mutable_failed(), 10);
-    fill(*entry.mutable_confirmed(), 10);
-    fill(*entry.mutable_doubts(), 6);
+    fill(*entry.mutable_withdrawn(), 10);
+    if (below(2) == 0) report(*entry.add_confirmed());
+  }
+
+  void report(pb::TakeReport& report) {
+    report.set_destination(below(10));
+    report.set_state(below(18));
+    fill(*report.mutable_from(), 15);
+    fill(*report.mutable_to(), 15);
   }
 
   void salvo(pb::SalvoEntry& entry, const State& state) {

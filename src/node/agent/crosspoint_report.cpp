@@ -1,0 +1,56 @@
+// What a node says of one destination's takes. Nearly all go as foretold, and cost its report nothing.
+#include "control/codec.h"
+#include "node/agent/crosspoint.h"
+
+namespace fabric {
+namespace {
+
+// Whether a take aired every level that it sets, each in place of what the takes before it had set.
+bool as_foretold(const Take& take, const Flows& before, const Flows& from, const Flows& to) {
+  return to == take.flows && std::ranges::equal(from, before, [](FlowId was, FlowId foretold) {
+           return was == kKeepFlow || was == foretold;
+         });
+}
+
+}  // namespace
+
+void Crosspoint::report(pb::Report& report) const {
+  Flows before = timeline_.base;
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    const Take& take = timeline_.takes[i];
+    const Run& run = runs_[i];
+    const bool plain = run.state == TakeState::cut && as_foretold(take, before, run.from, run.to);
+    if (has_fired(i)) overlay(before, take.flows);
+    const bool undecided = run.state == TakeState::accepted ||
+                           (run.state == TakeState::resumed && media_.next_frame(id_) <= run.frame);
+    if (undecided)
+      report.set_decided_through(std::min(report.decided_through(), epoch_ns(due_at(spec_, take.frame)) - 1));
+    // A replica that has yet to apply a take's new frame would read silence as a cut on the old one.
+    if (plain || (undecided && take.frame == take.place)) continue;
+    pb::TakeReport& word = add_word(take.key, undecided ? Run{} : run, report);
+    word.set_named_by(take.named_by);
+    if (run.state == TakeState::missed && run.short_of_media) word.set_starved(starved(i).count());
+  }
+  for (std::size_t i = 0; i < dropped_.size(); ++i) {
+    if (dropped_[i].state != TakeState::cancelled) add_word(timeline_.withdrawn[i].key, dropped_[i], report);
+  }
+  if (std::ranges::count(runs_, TakeState::missed, &Run::state) == 0 && needs_new_frame()) {
+    pb::Stray& stray = *report.add_strays();
+    stray.set_destination(id_);
+    stray.set_revision(timeline_.revision);
+  }
+}
+
+pb::TakeReport& Crosspoint::add_word(SalvoKey key, const Run& run, pb::Report& report) const {
+  pb::TakeReport& word = *report.add_takes();
+  word.set_destination(id_);
+  word.set_key(key);
+  word.set_state(static_cast<std::uint32_t>(run.state));
+  if (!has_aired(run.state)) return word;
+  append_flows(*word.mutable_from(), run.from);
+  append_flows(*word.mutable_to(), run.to);
+  word.set_frame(run.frame.value);
+  return word;
+}
+
+}  // namespace fabric

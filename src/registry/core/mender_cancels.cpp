@@ -1,0 +1,74 @@
+// Seeing a cancel or a lock through: each take that it stopped either cut, or ends withdrawn and confirmed.
+#include "control/timing.h"
+#include "registry/core/mender.h"
+
+namespace fabric::registry {
+
+void Mender::close_takes() {
+  const SteadyTime now = context_.steady();
+  auto before = std::exchange(closings_, {});
+  std::set<ProcessId> awaited;
+  for (const SalvoKey key : context_.state.closing()) {
+    SteadyTime& since = closings_[key] = before.try_emplace(key, now).first->second;
+    const auto salvo = context_.state.history().record(key);
+    if (salvo && !amending_.contains(key)) close_takes(*salvo, since, awaited);
+  }
+  if (awaited.empty() || now < next_probe_) return;
+  next_probe_ = now + kProbeRepeat;
+  for (const ProcessId node : awaited) courier_.probe(node);
+}
+
+void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited) {
+  std::vector<DestinationId> closing;
+  for (const auto& [id, cause] : salvo.closed_by) closing.push_back(id);
+  const PlantTime reachable = planner_.earliest(closing);
+  const bool overdue = context_.steady() - awaited_since > timing::kContact;
+  pb::Entry entry;
+  for (const DestinationId id : closing) {
+    const Destination& destination = context_.plant.destinations[id];
+    const Take* take = context_.state.timeline(id).find(salvo.entry);
+    assert(take != nullptr);
+    const TakeState said = word_on(id, *take).state;
+    const PlantTime due = due_at(destination, take->frame);
+    const bool still_ahead = take->frame != take->place && due >= reachable;  // it has missed before
+    if (is_over(said)) {
+      next_settle_ = {};
+    } else if (has_missed(said) || still_ahead || overdue ||
+               context_.evidence.silent_for(destination.node, timing::kContact)) {
+      entry.mutable_amend()->add_withdrawn(id);
+    } else if (due > context_.time()) {
+      awaited_since = context_.steady();
+    } else {
+      awaited.insert(destination.node);
+    }
+  }
+  if (!entry.has_amend()) return;
+  entry.mutable_amend()->set_key(salvo.key);
+  propose_amend(entry);
+}
+
+void Mender::confirm_cancels() {
+  std::map<SalvoKey, pb::Entry> entries;
+  for (DestinationId id : context_.state.in_doubt()) {
+    for (const Withdrawal& withdrawal : context_.state.timeline(id).withdrawn) {
+      const NodeWord word = context_.evidence.takes().of(context_.plant, context_.era(), id, withdrawal);
+      if (word.state == TakeState::withdrawn || confirming_.contains(withdrawal.key)) continue;
+      pb::AmendEntry& amend = *entries[withdrawal.key].mutable_amend();
+      amend.set_key(withdrawal.key);
+      if (word.report != nullptr && amend.confirmed_size() >= kMaxReportsAtOnce) continue;
+      pb::TakeReport& report = *amend.add_confirmed();
+      if (word.report != nullptr) report = *word.report;
+      report.set_destination(id);
+      report.set_state(static_cast<std::uint32_t>(word.state));
+    }
+  }
+  for (auto& [key, entry] : entries) {
+    const auto again = [this, salvo = key] {
+      confirming_.erase(salvo);
+      news_ = true;
+    };
+    if (leader_.propose(entry, again)) confirming_.insert(key);
+  }
+}
+
+}  // namespace fabric::registry

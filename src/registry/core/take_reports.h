@@ -1,0 +1,46 @@
+// What nodes have said of their takes. Copies are cheap, and any thread may read one.
+#pragma once
+
+#include <map>
+
+#include "control/control.pb.h"
+#include "control/timeline.h"
+
+namespace fabric::registry {
+
+// A take's state at its node, as far as this replica knows.
+struct NodeWord {
+  TakeState state = TakeState::accepted;
+  const pb::TakeReport* report = nullptr;  // null where the node's silence says it
+};
+
+class TakeReports {
+ public:
+  // From one node's latest report.
+  struct OfNode {
+    Era era;
+    Revision revision = 0;
+    PlantTime decided_through;
+    std::map<std::pair<DestinationId, SalvoKey>, pb::TakeReport> takes;
+    std::vector<pb::Stray> strays;
+  };
+  using Nodes = std::map<ProcessId, std::shared_ptr<const OfNode>>;
+
+  void hear(const Plant& plant, ProcessId from, const pb::Report& report);
+  void forget_removed(const Plant& plant);
+
+  const Nodes& nodes() const { return nodes_; }
+
+  // `accepted` until the node has said what became of the frame that is named now.
+  NodeWord of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
+
+  // `withdrawn` until the node has heard of it.
+  NodeWord of(const Plant& plant, Era era, DestinationId destination, const Withdrawal& withdrawal) const;
+
+ private:
+  const OfNode* since(ProcessId node, Era era, Revision entry) const;
+
+  Nodes nodes_;
+};
+
+}  // namespace fabric::registry

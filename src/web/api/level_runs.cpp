@@ -1,0 +1,49 @@
+#include "web/api/level_runs.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr const char* kAdded = "(added)";  // since the edition that the names are from
+
+std::string name_level(const Names& names, const SalvoResult& salvo, DestinationId id, std::uint32_t level) {
+  if (is_former(level)) return std::string(former_name(salvo, level));
+  if (id >= names.plant().destinations.size() || level >= names.levels_of(id).size()) return kAdded;
+  return names.levels_of(id)[level];
+}
+
+std::string name_played(const Names& names, const SalvoResult& salvo, FlowId flow, std::string_view level) {
+  if (flow == kNoFlow) return {};
+  if (is_former(flow)) return std::string(former_name(salvo, flow));
+  const Plant& plant = names.plant();
+  if (flow >= plant.flows.size()) return kAdded;
+  const std::string& source = plant.source_of(flow).name;
+  return names.flow_for(plant.flow_sources[flow], level) == flow ? source
+                                                                 : source + ':' + plant.flows[flow].level;
+}
+
+}  // namespace
+
+std::vector<LevelRun> level_runs(const Names& names, const SalvoResult& salvo, const RouteResult& route) {
+  std::vector<LevelRun> runs;
+  for (const LevelChange& change : route.levels) {
+    const std::string level = name_level(names, salvo, route.destination, change.level);
+    runs.push_back({level, name_played(names, salvo, change.from, level),
+                    name_played(names, salvo, change.to, level),
+                    change.aired ? std::optional(route.aired_from) : std::nullopt});
+  }
+  return runs;
+}
+
+JsonText& write_level_runs(JsonText& json, std::span<const LevelRun> runs) {
+  json.open('[');
+  for (const LevelRun& run : runs) {
+    json.open('{').key("level").text(run.level);
+    run.from.empty() ? json.key("from").null() : json.key("from").text(run.from);
+    run.to.empty() ? json.key("to").null() : json.key("to").text(run.to);
+    run.frame ? json.key("frame").number(run.frame->value) : json.key("frame").null();
+    json.close('}');
+  }
+  return json.close(']');
+}
+
+}  // namespace fabric::api
