@@ -296,6 +296,8 @@ Verdict Judge::finish(TrueTime now) {
   check_frames(hearing);
   check_salvos(hearing);
   check_refusals(hearing);
+  check_withdrawals(hearing);
+  check_as_run(hearing);
   check_status(hearing);
   check_warnings(hearing);
   time_takes(hearing);

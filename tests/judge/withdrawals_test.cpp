@@ -1,0 +1,81 @@
+// Locks and cancels stop takes, and the history says what played.
+#include <fmt/format.h>
+
+#include "tests/judge/stage.h"
+
+namespace fabric::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = FaultNote::Kind;
+
+std::vector<std::string> cut_on(Stage& stage, std::int64_t frame) {
+  stage.play(300, on("mon1", frame, frame + 1, [](Shot& shot) { shot.show("cam2"); }));
+  return kinds(stage.finish());
+}
+
+TEST(Withdrawals, ATakeIsAcceptedOnALockedDestinationOnlyWithOverride) {
+  const auto judged = [](std::int64_t unlocked, bool overrides) {
+    Stage stage;
+    stage.change_lock("locks", "mon1", 10);
+    stage.change_lock("unlock", "mon1", unlocked);
+    stage.record(
+        "POST", "/api/v1/salvos",
+        fmt::format(
+            R"({{"id": "a", "override": {}, "routes": [{{"destination": "mon1", "source": "cam2"}}]}})",
+            overrides),
+        50, 201, stage.reply("a", "accepted", 50, {{"mon1"}}));
+    return cut_on(stage, 50);
+  };
+  EXPECT_THAT(judged(100, false), ElementsAre("cut_through_lock"));
+  EXPECT_THAT(judged(100, true), IsEmpty());
+  EXPECT_THAT(judged(40, false), IsEmpty());
+}
+
+TEST(Withdrawals, ATakeThatMissedGetsNoNewFrameAfterALockOrACancel) {
+  const auto judged = [](bool by_lock, std::int64_t stopped) {
+    Stage stage;
+    stage.fault(Kind::partition, {"out"}, 10, 195);
+    stage.post("a", 10, "accepted", 10, {{"mon1", "cam2"}});
+    by_lock ? stage.change_lock("locks", "mon1", stopped)
+            : stage.record("DELETE", "/api/v1/salvos/a", "", stopped, 409, R"({"outcome": "rejected"})");
+    stage.ask("GET", "a", 250, "accepted", 10, {{"mon1", "cam2", "accepted", 200}});
+    return cut_on(stage, 200);
+  };
+  EXPECT_THAT(judged(true, 100), ElementsAre("cut_through_lock"));
+  EXPECT_THAT(judged(false, 100), ElementsAre("cut_after_cancel"));
+  EXPECT_THAT(judged(true, 200), IsEmpty());
+  EXPECT_THAT(judged(false, 200), IsEmpty());
+}
+
+TEST(Withdrawals, ACancelledTakeIsNeverRenamed) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 50, {{"mon1", "cam2"}});
+  stage.ask("DELETE", "a", 20, "accepted", 50, {{"mon1", "cam2", "cancelled"}});
+  stage.ask("GET", "a", 250, "accepted", 50, {{"mon1", "cam2", "cancelled", 200}});
+  EXPECT_THAT(cut_on(stage, 300), ElementsAre("withdrawn_renamed"));
+}
+
+// Two takes name frame 50, and the second wins it.
+TEST(AsRun, NamesOnlyTheTakeThatPlayedWithItsSourcesAndFrame) {
+  const auto judged = [](const std::string& id, const std::string& from, const std::string& to,
+                         std::int64_t frame) {
+    Stage stage;
+    stage.post("beaten", 10, "accepted", 50, {{"mon1", "cam3"}});
+    stage.post("winner", 20, "accepted", 50, {{"mon1", "cam2"}});
+    stage.record("GET", std::string(kAsRun) + id, "", 290, 200,
+                 fmt::format(R"({{"id": "{}", "routes": [{{"result": "cut", "levels": [)"
+                             R"({{"level": "audio", "from": "{}", "to": "{}", "frame": {}}}]}}]}})",
+                             id, from, to, stage.absolute(frame)));
+    return cut_on(stage, 50);
+  };
+  EXPECT_THAT(judged("winner", "cam1", "cam2", 50), IsEmpty());
+  EXPECT_THAT(judged("beaten", "cam1", "cam3", 50), ElementsAre("false_history"));
+  EXPECT_THAT(judged("winner", "cam3", "cam2", 50), ElementsAre("false_history"));
+  EXPECT_THAT(judged("winner", "cam1", "cam2", 49), ElementsAre("false_history"));
+  EXPECT_THAT(judged("winner", "cam1", "cam2", 51), ElementsAre("false_history"));
+}
+
+}  // namespace
+}  // namespace fabric::lab
