@@ -22,8 +22,10 @@ constexpr Nanos kAfterLastEvent = 3s;
 constexpr Nanos kFaultNotice = 30ms;
 
 bool allowed(const boost::json::value& wanted, const boost::json::value& shown) {
-  const auto* choices = wanted.if_array();
-  return choices != nullptr ? std::ranges::find(*choices, shown) != choices->end() : wanted == shown;
+  if (const auto* choices = wanted.if_array())
+    return std::ranges::any_of(*choices, [&](const auto& choice) { return allowed(choice, shown); });
+  if (!wanted.is_string() || !shown.is_object()) return wanted == shown;
+  return std::ranges::all_of(shown.get_object(), [&](const auto& level) { return level.value() == wanted; });
 }
 
 }  // namespace
