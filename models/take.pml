@@ -19,7 +19,7 @@ mtype = { accepted, cancelled, failed, relayed, closing, withdrawn, reverted, lo
 #define log_withdrawn(s) (s == cancelled || s == reverted || s == lost)
 #define node_accepted(s) (s == cancelled || s == lost || s == cut || s == resumed || s == replaced || s == unknown || s == missed)
 #define node_cut(s) (s == reverted)
-#define node_resumed(s) (s == reverted)
+#define node_resumed(s) (s == reverted || s == unknown)
 #define node_replaced(s) (s == accepted || s == cancelled)
 #define node_unknown(s) (s == accepted || s == lost)
 #define node_missed(s) (s == accepted || s == cancelled || s == lost || s == replaced || s == unknown || s == overtaken)

@@ -65,8 +65,9 @@ constexpr bool may_become(Holder holder, TakeState from, TakeState to) {
     case unknown:
       return is_one_of(to, {accepted, lost});
     case cut:
-    case resumed:
       return to == reverted;
+    case resumed:
+      return is_one_of(to, {reverted, unknown});
     default:
       return false;
   }

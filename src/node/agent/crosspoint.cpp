@@ -200,7 +200,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
     run.from = run.to = own_levels(i);
     for (std::size_t level = 0; level < cut_.size(); ++level) {
       if (timeline_.takes[i].repair && cut_[level] != active_[level]) run.to[level] = cut_[level];
-      if (run.to[level] != kKeepFlow) run.from[level] = active_[level];
+      if (run.to[level] != kKeepFlow) run.from[level] = frame > starts_ ? active_[level] : kKeepFlow;
     }
     run.frame = frame;
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;
@@ -208,6 +208,12 @@ void Crosspoint::note_cut(FrameNumber frame) {
     ++counts_.fired;
   }
   active_ = cut_;
+  // What it started on has not been fetched yet, and so never plays on the levels that have just cut.
+  for (std::size_t i = 0; frame <= starts_ && i < runs_.size(); ++i) {
+    if (runs_[i].state != TakeState::resumed) continue;
+    runs_[i].to = own_levels(i);
+    if (keeps_all(runs_[i].to)) runs_[i].become(TakeState::unknown);
+  }
 }
 
 void Crosspoint::note_misses(FrameNumber next) {

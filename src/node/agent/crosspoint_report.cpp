@@ -20,7 +20,10 @@ void Crosspoint::report(pb::Report& report) const {
     const Take& take = timeline_.takes[i];
     const Run& run = runs_[i];
     const bool plain = run.state == TakeState::cut && as_foretold(take, before, run.from, run.to);
-    if (has_fired(i)) overlay(before, take.flows);
+    for (std::size_t level = 0; has_fired(i) && level < before.size(); ++level) {
+      // After a take that set a level without airing it, nothing is foretold there.
+      if (take.flows[level] != kKeepFlow) before[level] = has_aired(run.state) ? run.to[level] : kKeepFlow;
+    }
     const bool undecided = run.state == TakeState::accepted ||
                            (run.state == TakeState::resumed && media_.next_frame(id_) <= run.frame);
     if (undecided)

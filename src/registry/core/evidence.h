@@ -46,7 +46,10 @@ class Evidence {
   bool hear(ProcessId from, const pb::Report& report, pb::Grant& grant);
 
   // Its last report counts as one from another registry's node, for it has followed a history that is lost.
-  void estrange(ProcessId node) { testimony_[node].era.lineage = ~testimony_[node].era.lineage; }
+  void estrange(ProcessId node) {
+    testimony_[node].era.lineage = ~testimony_[node].era.lineage;
+    takes_.forget(node);
+  }
 
   const Testimony& of(ProcessId process) const { return testimony_[process]; }
   Nanos age(ProcessId process) const { return clock_.now() - testimony_[process].proved; }

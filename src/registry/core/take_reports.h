@@ -27,6 +27,7 @@ class TakeReports {
   using Nodes = std::map<ProcessId, std::shared_ptr<const OfNode>>;
 
   void hear(const Plant& plant, ProcessId from, const pb::Report& report);
+  void forget(ProcessId node) { nodes_.erase(node); }
   void forget_removed(const Plant& plant);
 
   const Nodes& nodes() const { return nodes_; }
