@@ -54,10 +54,13 @@ edge::FlowOutput& Edges::flow_output(const Plant& plant, FlowId flow) {
   return flow_outputs_.try_emplace(flow, plant, flow, outbox(), counts_).first->second;
 }
 
+std::size_t Edges::first_level(DestinationId destination) const {
+  return std::ranges::lower_bound(levels_, destination, {}, &SentLevel::destination) - levels_.begin();
+}
+
 void Edges::write(const OutputFrame& frame) {
   if (!outbox_) return;
-  std::size_t i =
-      std::ranges::lower_bound(levels_, frame.destination, {}, &SentLevel::destination) - levels_.begin();
+  std::size_t i = first_level(frame.destination);
   for (; i < levels_.size() && levels_[i].destination == frame.destination; ++i) {
     if (i + 2 < outputs_.size()) prefetch<true>(&outputs_[i + 2], sizeof(edge::RtpOutput));
     const OutputLevel& level = frame.levels[levels_[i].level];
@@ -85,10 +88,10 @@ PlantTime Edges::poll(PlantTime now) {
 }
 
 Protection Edges::legs_sent(DestinationId destination) const {
-  const auto own = std::ranges::equal_range(levels_, destination, {}, &SentLevel::destination);
   Protection least = Protection::both;
-  for (const edge::RtpOutput& output : std::span(outputs_).subspan(own.begin() - levels_.begin(), own.size()))
-    least = std::min(least, output.legs_sent());
+  for (std::size_t i = first_level(destination); i < levels_.size() && levels_[i].destination == destination;
+       ++i)
+    least = std::min(least, outputs_[i].legs_sent());
   return least;
 }
 

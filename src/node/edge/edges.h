@@ -51,6 +51,7 @@ class Edges {
   };
 
   edge::Outbox& outbox();
+  std::size_t first_level(DestinationId destination) const;
   void set_outputs(const Plant& plant, ProcessId self);
 
   edge::Counts counts_;

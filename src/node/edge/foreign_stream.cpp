@@ -1,5 +1,5 @@
-// A foreign stream's place on the timeline, and what it tells of itself. See foreign_intake.cpp for its
-// packets.
+// A foreign stream's place on the timeline, and what it tells of itself. See foreign_intake.cpp and
+// foreign_steps.cpp for its packets.
 #include "node/edge/foreign_stream.h"
 
 #include <algorithm>
@@ -17,7 +17,7 @@ constexpr Nanos kReportTrailsBy = 1s;
 }  // namespace
 
 ForeignStream::ForeignStream(const Flow& flow, Counts& counts)
-    : flow_(flow), counts_(counts), placement_(flow), survey_(flow.format) {
+    : flow_(flow), counts_(counts), placement_(flow) {
   reset(flow, {});
 }
 
@@ -31,7 +31,7 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   running_ = false;
   legs_.clear();
   for (const LegAddress& address : binding) legs_.push_back({address});
-  survey_ = Survey(flow.format);
+  surveys_.assign(binding.size(), Survey(flow.format));
   troubles_ = {};
   last_heard_.reset();
 }
@@ -41,7 +41,8 @@ bool ForeignStream::active(PlantTime now) const {
 }
 
 bool ForeignStream::assumed() const {
-  return !flow_.locked_within || displaced_ || last_arrival_ < doubted_until_;
+  if (!flow_.locked_within || has_stepped_ || last_arrival_ < doubted_until_) return true;
+  return !framed() && running_ && origin() != locked_origin_;  // it has been moved to stay with its picture
 }
 
 bool ForeignStream::unprotected(PlantTime now) const {
@@ -95,7 +96,7 @@ bool ForeignStream::move_to(PlantTime now, PlantTime origin, Nanos longer_gap) {
   playing ? placement_.move(now, origin, longer_gap) : placement_.put(origin);
   if (this->origin() == before) return false;
   read_by_ = {};
-  if (flow_.locked_within) displaced_ = true;
+  doubted_until_ = now + flow_.lag + kTroubleLasts;
   if (playing) troubles_.note(now, InputFault::slipped);
   return playing;
 }

@@ -68,6 +68,9 @@ class ForeignStream final : public Input {
   Nanos bridged() const { return time_of(bridged_); }  // all its steps together
 
  private:
+  // A timestamp this far from where its arrival puts it is of another timeline.
+  static constexpr Nanos kFarJump = 1s;
+
   struct Piece;  // a packet, with what the stream makes of it
 
   std::optional<Piece> read(PlantTime arrived, const Leg& leg, Bytes bytes) const;
@@ -137,10 +140,11 @@ class ForeignStream final : public Input {
 
   // Of a locked stream.
   PlantTime doubted_until_;
-  bool displaced_ = false;  // it has stepped, or has been moved to stay with its picture
+  PlantTime locked_origin_;
+  bool has_stepped_ = false;
 
   boost::container::static_vector<Leg, kMaxLegs> legs_;
-  Survey survey_;
+  std::vector<Survey> surveys_;  // by leg
   Troubles troubles_;
   ReportedClock reported_;
 

@@ -83,7 +83,7 @@ void Inputs::open(Foreign& foreign, const Flow& flow, const Binding& binding) {
   foreign.stream->reset(flow, {legs.begin(), legs.end()});
   for (std::uint8_t leg = 0; const LegAddress& address : legs)
     foreign.sockets.push_back(listen(address.port, {&foreign, leg++, false}));
-  foreign.sockets.erase(std::ranges::unique(foreign.sockets).begin(), foreign.sockets.end());
+  if (legs.size() == 2 && legs[0].port == legs[1].port) foreign.sockets.pop_back();
   for (std::uint8_t leg = 0; LegAddress address : legs) {
     try {
       if (++address.port.port != 0) listen(address.port, {&foreign, leg, true});

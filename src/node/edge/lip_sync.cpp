@@ -1,6 +1,7 @@
 #include "node/edge/lip_sync.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fabric::edge {
 namespace {

@@ -1,6 +1,8 @@
 // Gathers a node's outgoing packets, so that many leave in one call.
 #pragma once
 
+#include <utility>
+
 #include "base/io/io.h"
 
 namespace fabric::edge {

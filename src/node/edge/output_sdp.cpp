@@ -1,5 +1,7 @@
 #include "node/edge/output_sdp.h"
 
+#include <utility>
+
 #include "node/edge/packetizer.h"
 #include "plant/networks.h"
 

@@ -1,14 +1,16 @@
 #include "node/edge/sequence.h"
 
 #include <cmath>
+#include <utility>
 
 namespace fabric::edge {
 
-// Packets differ in size, and those of a frame share a timestamp, so the match is a loose one.
+// The packets of a frame share a timestamp, and some senders' packets of sound differ in size.
 bool Sequence::accounts_for(const Place& place) const {
   const double expected =
       static_cast<double>(place.ticks - newest_.value_or(place).ticks) * packets_per_tick_;
-  const double tolerance = 2 + std::abs(expected) / 2 + static_cast<double>(frame_ticks_) * packets_per_tick_;
+  const double tolerance = (uneven_ ? 2 + std::abs(expected) / 2 : 0.5 + std::abs(expected) / 8) +
+                           static_cast<double>(frame_ticks_) * packets_per_tick_;
   return packets_per_tick_ == 0 ||
          std::abs(std::remainder(lead(place.sequence) - expected, 65'536)) <= tolerance;
 }
@@ -39,6 +41,7 @@ void Sequence::add(const Place& place) {
   if (advances && place.ticks - first_ticks_ > 2 * frame_ticks_)
     packets_per_tick_ =
         static_cast<double>(number - first_number_) / static_cast<double>(place.ticks - first_ticks_);
+  if (frame_ticks_ == 0 && newest_) uneven_ |= place.next - place.ticks != newest_->next - newest_->ticks;
   newest_ = place;
   number_ = number;
 }

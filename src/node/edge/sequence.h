@@ -18,9 +18,10 @@ struct Place {
 
 class Sequence {
  public:
-  // `frame_ticks` is 0 for sound.
   Sequence() = default;
-  explicit Sequence(std::int64_t frame_ticks) : frame_ticks_(frame_ticks) {}
+
+  // `frame_ticks` is 0 for sound. Data is uneven: its frames have any number of packets.
+  Sequence(std::int64_t frame_ticks, bool uneven) : frame_ticks_(frame_ticks), uneven_(uneven) {}
 
   // How far a packet's timestamp is from where the leg had got to. It is 0 where the sequence number accounts
   // for that, as after loss, reordering or a repeat.
@@ -47,6 +48,7 @@ class Sequence {
   std::int64_t first_number_ = 0;
   std::int64_t first_ticks_ = 0;
   double packets_per_tick_ = 0;
+  bool uneven_ = false;
 
   Coverage heard_;
   std::optional<Run> unsettled_;  // the numbers that the next settling judges

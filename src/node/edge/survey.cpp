@@ -1,5 +1,7 @@
 #include "node/edge/survey.h"
 
+#include <utility>
+
 #include "base/wire/video.h"
 
 namespace fabric::edge {

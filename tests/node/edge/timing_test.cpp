@@ -160,6 +160,16 @@ TEST(Locked, ThatChangesItsPhaseIsPutBackInStep) {
   expect_recovers(studio, 2500ms);
 }
 
+TEST(Locked, IsProvenAgainWhenItsPictureRestartsOnTheGrid) {
+  Studio studio(kLocked);
+  studio.video({.until = 1s, .phase = 12ms});
+  studio.video({.from = 1500ms, .ssrc = 2});
+  studio.audio({});
+  expect_nothing_wrong(studio.play(5500ms));
+  const Played last = studio.play(5800ms).back();
+  EXPECT_TRUE(last.clean() && !last.assumed);
+}
+
 TEST(Locked, SoundStampedAheadIsNotPlayed) {
   for (const Nanos ahead : {10ms, 100ms, 400ms, 1000ms, 60'000ms}) {
     Studio studio(kLocked);
@@ -206,6 +216,9 @@ TEST(Drawn, SendersNeverPlayWrongAndAlwaysRecover) {
     studio.video(picture);
     studio.audio(sound);
 
+    SCOPED_TRACE(testing::Message() << "step " << step / 1ms << " ms, delays " << picture.delay / 1ms
+                                    << " and " << sound.delay / 1ms << " ms, clock " << clock / 1s
+                                    << " s, rate " << rate.num);
     const auto any_packet = [&] {
       return studio.arrivals.lower_bound(kBegin + 500ms + below(2'500'000) * 1us);
     };

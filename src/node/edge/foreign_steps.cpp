@@ -1,0 +1,136 @@
+// How a foreign stream tells a step of its timestamps from loss, reordering or a pause, and comes through it.
+#include <algorithm>
+#include <utility>
+
+#include "node/edge/foreign_stream.h"
+
+namespace fabric::edge {
+namespace {
+
+// Smaller jumps of sound are filed by their timestamps, since arrival cannot tell them from a pause.
+constexpr Nanos kLeastStep = 2ms;
+
+// With no sequence number to say that nothing is missing at a step, it must come this near to its time.
+constexpr Nanos kInCadence = 8ms;
+
+constexpr Nanos kRounding = 1ms;  // senders that play from a file round their timestamps to this
+constexpr int kSureOfPhase = 3;   // frames
+
+}  // namespace
+
+bool ForeignStream::is_plausible(const Piece& piece) const {
+  return abs(arrival_origin_ - piece.punctual_origin) < std::max(kFarJump, headroom());
+}
+
+// A sender that has paused comes back as late as its timestamps say. One whose clock has stepped does not.
+bool ForeignStream::is_step(const Piece& piece) const {
+  const Nanos earliness = arrival_origin_ - piece.punctual_origin;
+  if (!is_plausible(piece)) return true;
+  if (piece.jump == 0 || flow_.locked_within) return false;
+  const Nanos jump = time_of(piece.jump);
+  return abs(jump) > (framed() ? frame() / 2 + kLeastStep : kLeastStep) &&
+         (jump < 0ns || earliness > jump / 2);
+}
+
+// Two packets in a row must agree before they change anything.
+bool ForeignStream::confirms_stray(const Leg& leg, const Piece& piece) const {
+  const std::optional<Piece> stray = leg.stray.empty() ? std::nullopt : read(leg.strayed, leg, leg.stray);
+  if (!stray || stray->packet.header.ssrc != piece.packet.header.ssrc) return false;
+  if (wrapped_lead(piece.place.sequence, stray->place.sequence) != 1) return false;
+  const std::int64_t advance = wrapped_lead(piece.packet.header.timestamp, stray->packet.header.timestamp);
+  const auto near = [&](std::int64_t ticks) { return abs(time_of(advance - ticks)) <= kRounding; };
+  // A stranger need only be sending. A step of the stream's own must be kept to.
+  if (leg.ssrc != piece.packet.header.ssrc || !is_plausible(piece)) return abs(time_of(advance)) < kFarJump;
+  if (!framed()) return near(stray->place.next - stray->place.ticks);
+  return advance == 0 ||
+         (stray->packet.header.marker && (near(ticks_in(frame())) || near(ticks_in(frame() / 2))));
+}
+
+ForeignStream::Event ForeignStream::take_stray(Leg& leg, Piece confirming) {
+  const std::vector<std::uint8_t> bytes = std::exchange(leg.stray, {});
+  const std::optional<Piece> stray = read(leg.strayed, leg, bytes);
+  if (!stray || stray->second_field) return Event::none;
+  const bool bridged = leg.ssrc == stray->packet.header.ssrc && bridge(leg, *stray);
+  if (!bridged && !(may_restart(leg, confirming) && start(leg, *stray))) return Event::none;
+  locate(confirming, leg);
+  if (!is_step(confirming)) follow(leg, confirming);
+  return bridged ? Event::stepped : Event::started;
+}
+
+bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
+  const Nanos tolerance = leg.sequence.is_next(piece.place.sequence) ? patience() : kInCadence;
+  const Nanos lateness = piece.punctual_origin + time_of(piece.jump) - arrival_origin_;
+  if (flow_.locked_within || piece.jump == 0 || abs(lateness) > tolerance) return false;
+  // After a few packets of another's, the stream is just where it was.
+  const bool returns =
+      !leg.sequence.is_next(piece.place.sequence) && abs(time_of(piece.jump + last_step_)) < frame();
+  const std::int64_t step = returns && piece.arrived - disturbed_ < kFarJump ? -last_step_ : piece.jump;
+  first_timestamp_ = leg.first_timestamp += static_cast<std::uint32_t>(step);
+  bridged_ += last_step_ = step;
+  Piece first = piece;
+  locate(first, leg);
+  withheld_ = first.place.ticks;
+  leg.sequence.add(first.place);
+  note_step(piece.arrived);
+  return true;
+}
+
+void ForeignStream::note_step(PlantTime now) {
+  ++counts_.jumps;
+  disturbed_ = now;
+  has_stepped_ = true;
+  troubles_.note(now, InputFault::jumped);
+}
+
+ForeignStream::Event ForeignStream::follow(Leg& leg, Piece piece) {
+  leg.stray.clear();
+  // Some senders round each timestamp of sound by itself.
+  if (!framed() && !flow_.locked_within && std::abs(piece.jump) == 1) {
+    piece.place.next -= piece.jump;
+    piece.place.ticks -= std::exchange(piece.jump, 0);
+  }
+  // A pause leaves a hole, which outputs mark. Sound that overlaps is given one.
+  const bool overlaps =
+      piece.jump < 0 && (!framed() || (flow_.locked_within && -time_of(piece.jump) > frame() / 2));
+  const bool early = arrival_origin_ - piece.punctual_origin > time_of(piece.jump) / 2;
+  const bool leaps =
+      piece.jump > 0 && (framed() ? flow_.locked_within && early && time_of(piece.jump) > frame() / 2
+                                  : early || !flow_.locked_within);
+  if (overlaps) withheld_ = piece.place.ticks - piece.jump;
+  if (overlaps || leaps) note_step(piece.arrived);
+  const bool rephased = framed() && follow_phase(piece);
+  if (rephased) locate(piece, leg);
+  take(leg, piece);
+  return overlaps || leaps || rephased ? Event::stepped : Event::none;
+}
+
+// Pictures that have left their grid by less than a frame, and keep to another. If they come as they did
+// before, only the timestamps have stepped. Otherwise they are captured at another phase.
+bool ForeignStream::follow_phase(const Piece& piece) {
+  const std::int64_t ticks = piece.place.ticks;
+  if (piece.second_field || ticks <= drifted_.ticks) return false;
+  const std::int64_t change = off_grid(ticks - phase_ticks_);
+  const bool on_grid = std::abs(change) <= 2 + (flow_.locked_within ? 0 : ticks_in(kRounding));
+  if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2)
+    drifted_ = {.phase = off_grid(ticks), .punctual_origin = piece.punctual_origin};
+  drifted_.ticks = ticks;
+  drifted_.punctual_origin = std::min(drifted_.punctual_origin, piece.punctual_origin);
+  if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
+
+  const Nanos earliness = arrival_origin_ - drifted_.punctual_origin;
+  const bool stepped = !flow_.locked_within && abs(earliness - time_of(change)) < abs(earliness);
+  if (stepped) {
+    for (Leg& leg : legs_) leg.first_timestamp += static_cast<std::uint32_t>(change);
+    first_timestamp_ += static_cast<std::uint32_t>(change);
+    bridged_ += change;
+  } else {
+    phase_ticks_ = flow_.locked_within ? off_grid(ticks) : phase_ticks_ + change;
+    placement_.set_phase(time_of(phase_ticks_));
+  }
+  drifted_ = {.ticks = ticks};
+  withheld_ = ticks - (stepped ? change : 0);
+  note_step(piece.arrived);
+  return true;
+}
+
+}  // namespace fabric::edge
