@@ -365,5 +365,16 @@ TEST(Excuses, ALopsidedLinkExcusesOnlyClockMutesOfRoutesThatRestOnIt) {
   EXPECT_FALSE(excused("in2", 100us, lose));
 }
 
+TEST(Excuses, ATakeThatHasCutMayBeWithdrawnOnlyIfAFaultHeldUpItsReport) {
+  for (const std::int64_t cut_off : {25, 60}) {
+    Stage stage;
+    stage.fault(Kind::partition, {"out"}, cut_off, 160);
+    stage.post("a", 10, "accepted", 20, {{"mon1", "cam2"}});
+    stage.ask("DELETE", "a", 110, "accepted", 20, {{"mon1", "cam2", "cancelled"}});
+    stage.play(350, on("mon1", 20, 350, [](Shot& shot) { shot.show(shot.number < 170 ? "cam2" : "cam1"); }));
+    EXPECT_EQ(kinds(stage.finish()).empty(), cut_off == 25);
+  }
+}
+
 }  // namespace
 }  // namespace fabric::lab
