@@ -17,12 +17,11 @@ constexpr PortId kAnyPort = kMaxPorts;
 
 void Disputes::compare(LocalTime now, const Comparison& comparison) {
   const std::pair<PortId, PortId> ports = std::minmax(comparison.chosen, comparison.other);
-  const double reach = comparison.chosen_error + comparison.other_error;
-  if (comparison.apart > reach) {
+  if (comparison.doubt > 0) {
     auto dispute = std::ranges::find(disputes_, ports, &Dispute::ports);
     if (dispute == disputes_.end()) dispute = disputes_.insert(dispute, {ports, now});
     dispute->apart = comparison.apart;
-    dispute->doubt = comparison.apart + comparison.other_error - comparison.chosen_error;
+    dispute->doubt = comparison.doubt;
     dispute->lasting = dispute->lasting || (comparison.independent && abs(now - dispute->began) > kPassing);
     return;
   }
@@ -30,7 +29,8 @@ void Disputes::compare(LocalTime now, const Comparison& comparison) {
   std::erase_if(disputes_, [&](const Dispute& dispute) {
     const bool concerned = dispute.ports == ports || dispute.ports == std::pair(ports.first, kAnyPort) ||
                            dispute.ports == std::pair(ports.second, kAnyPort);
-    const bool telling = comparison.independent && (comparison.apart < dispute.apart / 2 || reach < kNarrow);
+    const bool telling =
+        comparison.independent && (comparison.apart < dispute.apart / 2 || comparison.reach < kNarrow);
     return concerned && (telling || !dispute.lasting);
   });
 }

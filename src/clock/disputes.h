@@ -15,8 +15,8 @@ class Disputes {
     PortId chosen;
     PortId other;
     double apart;
-    double chosen_error;
-    double other_error;
+    double reach;      // of the two together
+    double doubt;      // nothing if they meet
     bool independent;  // the other does not take its time from this clock, or by way of a node
   };
   void compare(LocalTime now, const Comparison& comparison);

@@ -28,6 +28,12 @@ Nanos turn(std::uint32_t place) { return kTurn * std::min(place, kLastTurn); }
 // The best leader's time should be the plant's, even if its process starts a little late.
 Nanos founding_wait(std::uint32_t place) { return kTurn + turn(place) + (place > 0 ? 600ms : 0ms); }
 
+// Two intervals that do not meet cannot both be right, and nothing says which is. This much more covers both.
+double doubt_from(const Estimate<BaseTime>& own, const Estimate<BaseTime>& other) {
+  const double apart = to_double(abs(other.value - own.value));
+  return apart > own.error + other.error ? apart + other.error - own.error : 0;
+}
+
 }  // namespace
 
 Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assumed, Io& io)
@@ -159,6 +165,13 @@ void Follower::follow(LocalTime now, const Era& era) {
   if (best == nullptr || (holding && cost(timescale_, now) < best->cost)) {
     parent_.reset();
     checker_.reset();
+    // What is held over may have stepped with a neighbour, and then only the others' offers can tell.
+    for (const Offer& offer : offers_) {
+      if (member && offer.direct)
+        timescale_.doubt =
+            std::max(timescale_.doubt,
+                     doubt_from(timescale_.base.moved_to(now, assumed_.wander), offer.timescale.base));
+    }
     return;
   }
   if (!member) joined_ = now;
@@ -193,18 +206,23 @@ void Follower::check_continuity(LocalTime now, const Timescale& next) {
   lurched_ = now;
 }
 
-// Two intervals that do not meet cannot both be right, and nothing says which is. The bound covers both.
 void Follower::cross_check(LocalTime now, const Offer& chosen) {
   const Estimate<BaseTime>& base = chosen.timescale.base;
   const Offer* second = nullptr;
   for (const Offer& offer : offers_) {
     const Estimate<BaseTime>& other = offer.timescale.base;
-    if (&offer == &chosen || !offer.direct) continue;
-    if (second == nullptr || offer.cost < second->cost) second = &offer;
-    const double apart = to_double(abs(other.value - base.value));
+    if (&offer == &chosen) continue;
+    const double doubt = doubt_from(base, other);
+    if (offer.direct) {
+      if (second == nullptr || offer.cost < second->cost) second = &offer;
+      timescale_.doubt = std::max(timescale_.doubt, doubt);
+    }
+    // A leaf's time is second hand, so a dispute with one is not remembered.
+    if (doubt > 0 && !(offer.direct && chosen.direct)) continue;
     const bool independent =
         offer.hops <= chosen.hops + 1 && offer.timescale.detours <= chosen.timescale.detours;
-    disputes_.compare(now, {chosen.port, offer.port, apart, base.error, other.error, independent});
+    disputes_.compare(now, {chosen.port, offer.port, to_double(abs(other.value - base.value)),
+                            base.error + other.error, doubt, independent});
   }
   timescale_.doubt = std::max(timescale_.doubt, disputes_.doubt_of(chosen.port));
   checker_ = second != nullptr ? std::optional(second->port) : std::nullopt;

@@ -208,12 +208,14 @@ bool LinkFilter::spans_a_step() const {
 // a path that is not yet known, it may be the one block from before a queue.
 bool LinkFilter::has_stray_block() const {
   const std::optional<RoundTrip>& known = first_delay_ ? first_delay_ : told_;
-  if (!known || floor_ > known->value - known->doubt - to_double(kAgreement)) return false;
+  const double lowest = std::min(floor_, round_trip(best_));
+  if (!known || lowest > known->value - known->doubt - to_double(kAgreement)) return false;
   std::vector<double> trips;
   for (const Pair& block : std::span(blocks_).first(warm_blocks_)) trips.push_back(round_trip(block));
   std::ranges::sort(trips);
-  const double usual = trips[trips.size() / 2];
-  return usual - trips.front() > to_double(kAgreement) + 2 * (trips[trips.size() - 2] - trips[1]);
+  const std::size_t quarter = trips.size() / 4;
+  const double scatter = trips[trips.size() - 1 - quarter] - trips[quarter];
+  return trips[trips.size() / 2] - lowest > to_double(kAgreement) + 3 * scatter;
 }
 
 void LinkFilter::keep_better(Pair& kept, const Pair& pair, double decay) const {
