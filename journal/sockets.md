@@ -36,7 +36,8 @@ each plane has its own, at the price of two more reads at each wake-up. Peers be
 `sendmsg` succeeds for a host that does not answer ARP, and by default also when the interface's queue drops the packet. `IP_RECVERR` reports
 the second. The first plan was to read "host unreachable" from its error queue too. But those errors are ICMP, which the kernel limits to
 bursts of 50 for the whole host, so of 100 dead receivers most would never be named. A node that sends beyond loopback reads the kernel's
-ARP table once a second instead, off the media thread. `IP_RECVERR` makes any ICMP error fail the next send, to any host, so such a send is tried again.
+ARP table once a second instead, off the media thread. `IP_RECVERR` makes any ICMP error fail the next send, to any host, so such a send is tried again with the option off.
+Three plain retries came first, and the two-network test then lost 5 packets once: ARP gives up on a whole queue at a time, and its errors can outlast them. On 4 busy cores 5 of 12 runs failed a send, and now 0 of 12.
 
 ## Debian's 208 KiB
 

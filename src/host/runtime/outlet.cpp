@@ -13,8 +13,8 @@ constexpr Nanos kFailureStands = 3s;  // as far back as `live` speaks for
 // A buffer with less in it has room for a batch on any host. To guess wrong costs only another twin.
 constexpr std::size_t kNearlyEmpty = kMaxBatchBytes;
 
-// One for each thing that can be overcome: a full buffer, the MTU, and an error left by an earlier send.
-constexpr int kMostRetries = 3;
+// One for each thing that can be overcome: a full buffer, and the MTU.
+constexpr int kMostRetries = 2;
 
 }  // namespace
 
@@ -42,7 +42,10 @@ bool Outlet::attempt(const Address& to, Datagrams datagrams, Offer offer) {
     const std::size_t size = datagrams.bytes.size();
     const std::size_t segment = datagrams.segment == 0 ? size : std::min(size, datagrams.segment);
     const std::size_t packet_bytes = segment + wire::kIpAndUdpBytes;
-    const int error = offer(trouble != nullptr ? *trouble->twin : shared_, datagrams);
+    UdpSocket& socket = trouble != nullptr ? *trouble->twin : shared_;
+    int error = offer(socket, datagrams);
+    if (reports_drops_ && error != 0 && error != EAGAIN && error != ENOBUFS)
+      error = socket.past_icmp_errors([&] { return offer(socket, datagrams); });
     if (error == 0) {
       if (trouble != nullptr && trouble->mtu != 0 && packet_bytes > trouble->mtu)
         counts_.fragmented += size / segment + (size % segment + wire::kIpAndUdpBytes > trouble->mtu ? 1 : 0);
@@ -69,8 +72,7 @@ bool Outlet::overcome(int error, const Address& to, std::size_t packet_bytes) {
         to.host_text(), mtu, packet_bytes);
     return true;
   }
-  // An ICMP error fails the next send, whichever host that is for.
-  return reports_drops_ && error != ENOBUFS;
+  return false;
 }
 
 Outlet::Trouble* Outlet::set_apart(const Address& to) try {

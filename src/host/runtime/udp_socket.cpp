@@ -142,7 +142,7 @@ UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool 
   checked(use_interface(number, options.interface), "cannot use the interface " + options.interface);
   if (options.may_be_absent) set_option(number, IPPROTO_IP, IP_FREEBIND, 1);
   if (options.reports_drops) {
-    set_option(number, IPPROTO_IP, IP_RECVERR, 1);
+    hear_errors(true);
     set_option(number, SOL_SOCKET, SO_RCVBUF, 0);  // nobody reads the errors that this queues
   }
 
@@ -184,6 +184,11 @@ void UdpSocket::receive_batches() { set_option(socket_.get(), SOL_UDP, UDP_GRO, 
 
 void UdpSocket::allow_fragments() {
   set_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
+}
+
+void UdpSocket::hear_errors(bool on) {
+  set_option(socket_.get(), IPPROTO_IP, IP_RECVERR, int{on});
+  if (!on) get_option(socket_.get(), SOL_SOCKET, SO_ERROR);  // to read one clears it
 }
 
 int UdpSocket::offer(const Address& to, Datagrams& datagrams) {

@@ -93,6 +93,15 @@ class UdpSocket {
   void send_without_offload() { offload_ = false; }
   void allow_fragments();
 
+  // With `reports_drops`, an ICMP error fails the next send, whichever host that is for, and they come in
+  // bursts. This runs `send` clear of them.
+  int past_icmp_errors(const auto& send) {
+    hear_errors(false);
+    const int error = send();
+    hear_errors(true);
+    return error;
+  }
+
   // These return errno, or 0 if the kernel took everything. `datagrams` is left with what it did not take.
   int offer(const Address& to, Datagrams& datagrams);
   int offer_stamped(const Address& to, Bytes datagram);  // it returns on the error queue, with its stamp
@@ -114,6 +123,7 @@ class UdpSocket {
 
  private:
   UdpSocket(const Address& address, const SocketOptions& options, bool twin);
+  void hear_errors(bool on);
   std::uint32_t memory(int figure) const;
 
   Descriptor socket_;

@@ -12,7 +12,9 @@ import sys
 import tempfile
 import time
 import unittest
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 from urllib.request import Request, urlopen
 
 FABRIC, SMALL_BUFFERS = sys.argv[1:3]
@@ -21,71 +23,88 @@ CABLES = {"red": "192.0.2", "blue": "203.0.113", "office": "198.51.100"}
 STUDIO = "ip netns exec studio"
 
 
-def shell(command):
+def shell(command: str) -> None:
     subprocess.run(command, shell=True, check=True)
 
 
 class TwoNetworks(unittest.TestCase):
-    def setUp(self):
-        shell("mount -t tmpfs none /run && ip netns add studio && ip link set lo up && ip -n studio link set lo up")
+    def setUp(self) -> None:
+        shell("mount -t tmpfs none /run && ip netns add studio")
+        shell("ip link set lo up && ip -n studio link set lo up")
         for name, network in CABLES.items():
             shell(f"ip link add name {name} type veth peer name {name} netns studio")
-            for ip, host in (("ip -n studio", 1), ("ip", 2)):
-                shell(f"{ip} address add {network}.{host}/24 dev {name} && {ip} link set {name} up")
+            for ip, end in (("ip -n studio", 1), ("ip", 2)):
+                shell(f"{ip} address add {network}.{end}/24 dev {name} && {ip} link set {name} up")
         self.work = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.secrets = self.work / "secrets"
         subprocess.run([FABRIC, "credentials", PLANT, self.secrets], check=True)
         small = {**os.environ, "LD_PRELOAD": SMALL_BUFFERS, "ASAN_OPTIONS": "verify_asan_link_order=0"}
-        for host, prefix in (("studio", STUDIO.split()), ("gallery", [])):
-            options = ["--host", host, "--dir", self.work / host, "--credentials", self.secrets]
-            up = self.enterContext(subprocess.Popen([*prefix, FABRIC, "up", PLANT, *options], env=small))
+        for host, prefix in (("studio", STUDIO), ("gallery", "")):
+            options = ["--host", host, "--dir", str(self.work / host), "--credentials", str(self.secrets)]
+            up = self.enterContext(subprocess.Popen([*prefix.split(), FABRIC, "up", PLANT, *options], env=small))
             self.addCleanup(up.terminate)
         listings = [self.work / host / "plant.json" for host in ("studio", "gallery")]
         self.eventually(lambda: all(listing.exists() for listing in listings))
-        self.urls = {p["name"]: p["url"] for listing in listings for p in json.loads(listing.read_text())["processes"]}
+        processes = [each for listing in listings for each in json.loads(listing.read_text())["processes"]]
+        self.urls = {process["name"]: process["url"] for process in processes}
 
-    def eventually(self, condition):
+    def eventually(self, condition: Callable[[], object]) -> None:
         deadline = time.monotonic() + 60
         while not condition():
             self.assertLess(time.monotonic(), deadline)
             time.sleep(0.1)
 
-    def get(self, process, path):
+    def get(self, process: str, path: str) -> str:
         token = (self.secrets / "viewer.token").read_text().strip()
         request = Request(self.urls[process] + path, headers={"Authorization": f"Bearer {token}"})
-        with urlopen(request, context=ssl.create_default_context(cafile=self.secrets / "authority.pem")) as answer:
-            return answer.read().decode()
+        context = ssl.create_default_context(cafile=self.secrets / "authority.pem")
+        with urlopen(request, context=context) as answer:
+            return str(answer.read(), "utf-8")
 
-    def count(self, process, name):
-        return float(re.search(rf"^fabric_{name}\b\S* (\S+)", self.get(process, "/metrics"), re.MULTILINE)[1])
+    def count(self, process: str, name: str) -> float:
+        return float(re.findall(rf"(?m)^fabric_{name}\b\S* (\S+)", self.get(process, "/metrics"))[0])
 
-    def destinations(self):
+    def destinations(self) -> dict[str, Any]:
         return {row["name"]: row for row in json.loads(self.get("reg", "/api/v1/destinations"))}
 
-    def live(self):
+    def live(self) -> set[str]:
         return {name for name, row in self.destinations().items() if row["status"] == "live"}
 
-    def assert_every_packet_is_sent(self):
+    def assert_every_packet_is_sent(self) -> None:
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as listener:
             listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
             listener.bind(("192.0.2.2", 6000))
             listener.settimeout(20)
             numbers = [int.from_bytes(listener.recv(2000)[2:4], "big") for _ in range(2000)]
+        self.assertEqual(self.count("out", "edge_sends_failed"), 0)
         self.assertEqual((numbers[-1] - numbers[0]) % 65536, len(numbers) - 1)
 
-    def assert_no_frame_is_marked(self, fault):
+    def assert_no_frame_is_marked(self, fault: str) -> None:
         before = self.count("out", "frames_marked")
         shell(fault)
         time.sleep(3)
         self.assertEqual(self.count("out", "frames_marked"), before)
 
-    def test_trouble_with_one_peer_stays_with_it(self):
+    def assert_each_leg_names_its_own_address(self) -> None:
+        addresses = ["192.0.2.1", "203.0.113.1"]
+        senders = "/x-nmos/connection/v1.1/single/senders/"
+        sender = senders + json.loads(self.get("in", senders))[0]
+        active, constraints = (json.loads(self.get("in", sender + end)) for end in ("active", "constraints"))
+        self.assertEqual([leg["source_ip"] for leg in active["transport_params"]], addresses)
+        self.assertEqual([leg["source_ip"]["enum"][0] for leg in constraints], addresses)
+        sdp = self.get("reg", "/api/v1/destinations/send/sdp")
+        self.assertIn("a=group:DUP audio audio-blue", sdp)
+        self.assertEqual(re.findall(r"source-filter: incl IN IP4 239.1.1.1 (\S+)", sdp), addresses)
+
+    def test_trouble_with_one_peer_stays_with_it(self) -> None:
         self.eventually(lambda: self.live() == {"mon1", "mon2", "send", "back", "heard"})
         self.assertEqual(self.destinations()["off101"]["reason"], "its plain RTP is not being sent")
+        self.assert_each_leg_names_its_own_address()
         self.assert_every_packet_is_sent()
         self.assertGreater(self.count("out", "edge_hosts_set_apart"), 0)
 
-        self.assert_no_frame_is_marked(f"{STUDIO} tc qdisc add dev red root tbf rate 8mbit burst 32k limit 1500k")
+        half_the_media = "tbf rate 8mbit burst 32k limit 1500k"
+        self.assert_no_frame_is_marked(f"{STUDIO} tc qdisc add dev red root {half_the_media}")
         self.eventually(lambda: self.destinations()["mon1"]["protection"] == "single")
         shell(f"{STUDIO} tc qdisc del dev red root")
         self.eventually(lambda: self.destinations()["mon1"]["protection"] == "both")
@@ -96,7 +115,8 @@ class TwoNetworks(unittest.TestCase):
         self.assertEqual(self.count("in", "datagrams_fragmented"), 0)
         self.assert_no_frame_is_marked("ip -n studio link set red mtu 1280")
         self.assertGreater(self.count("in", "datagrams_fragmented"), 0)
-        self.assertIn("the path to 192.0.2.2 has an MTU of 1280", (self.work / "studio/logs/in.log").read_text())
+        log = (self.work / "studio/logs/in.log").read_text()
+        self.assertIn("the path to 192.0.2.2 has an MTU of 1280", log)
 
 
 if __name__ == "__main__":

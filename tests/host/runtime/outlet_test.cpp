@@ -115,6 +115,20 @@ TEST_F(TwoCables, APortThatNobodyListensOnCostsAnotherNothing) {
   EXPECT_EQ(outlet.counts().failed, 0);
 }
 
+// Another thread sends to a closed port from the same socket, so the errors come at any moment.
+TEST_F(TwoCables, ABurstOfIcmpErrorsCostsAnotherNothing) {
+  Outlet outlet = with_debians_buffer({.reports_drops = true});
+  UdpSocket healthy({"203.0.113.1", 0});
+  const std::jthread errors([&](const std::stop_token& stop) {
+    const Address closed("192.0.2.1", 5000);
+    while (!stop.stop_requested())
+      sendto(outlet.socket().descriptor(), "x", 1, 0, closed.generic(), sizeof(sockaddr_in));
+  });
+  const Address to = healthy.address();
+  for (int turn = 0; turn < 20'000; ++turn) outlet.send(to, datagram);
+  EXPECT_EQ(outlet.counts().failed, 0);
+}
+
 TEST_F(TwoCables, AGroupIsSentAndJoinedInOnePlaneEvenIfItsAddressComesLate) {
   shell("ip address flush dev blue");
   Edges edges({.interfaces = {Interface{"192.0.2.1", "red"}, Interface{"203.0.113.1"}}}, {});
@@ -180,7 +194,8 @@ TEST(Planes, EachLinkUsesItsPlanesAddressesAndEachKindItsDscp) {
   const std::pair<std::string, std::string> ends[] = {
       {"127.0.1.1", "127.0.1.2"}, {"127.0.2.1", "127.0.2.2"}, {"127.0.0.1", "127.0.0.1"}};
   for (PortId link = 0; link < std::size(ends); ++link) {
-    const auto& [from, to] = ends[link];
+    const std::string& from = ends[link].first;
+    const std::string& to = ends[link].second;
     const UdpSocket media = listener(to, link, Traffic::live);
     const UdpSocket clock = listener(to, link, Traffic::clock);
     a.run([&] {
