@@ -683,7 +683,7 @@ components:
               renamed: {const: true}
               reason: {type: string}
               replaced: {const: true, description: "It never played, since a later take cut first or on the same frame"}
-              levels: &levels
+              levels: &level_runs
                 description: In a look-up, each level that the take sets. While it waits, `from` is a forecast
                 type: array
                 items:
@@ -831,7 +831,7 @@ components:
           additionalProperties: {type: integer}
         routes:
           type: array
-          items: {type: object, required: [destination, state, frame, result], properties: {result: *result, levels: *levels}}
+          items: {type: object, required: [destination, state, frame, result], properties: {result: *result, levels: *level_runs}}
     Plant:
       type: object
       additionalProperties: false
