@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
+#include <set>
 
 #include "host/faults/json_fields.h"
 #include "lab/drill/outcome.h"
@@ -221,10 +222,15 @@ std::string summarise(const boost::json::object& report) {
                         std::string{entry.key()}, serialize(takes.at("count")), serialize(takes.at("failed")),
                         time("p50"), time("p99"), time("max"));
   }
-  for (const auto& violation : std::span{violations}.first(std::min(violations.size(), kViolationsShown))) {
+  std::set<std::string> kinds;  // so that a flood of one kind hides no other
+  std::size_t shown = 0;
+  for (const auto& violation : violations) {
+    if (!kinds.insert(value_to<std::string>(violation.at("kind"))).second && shown >= kViolationsShown)
+      continue;
     text += "  " + describe_violation(violation) + "\n";
+    ++shown;
   }
-  if (violations.size() > kViolationsShown) text += "  and more, in the report\n";
+  if (violations.size() > shown) text += "  and more, in the report\n";
   return text;
 }
 
