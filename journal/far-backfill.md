@@ -34,6 +34,9 @@ The registry took a flow to be playing from its take's frame, and timed other ro
 A flow now counts only once its node reports it, and while that node is heard. Reports are 200 ms apart, so for that long a newly fetched flow is timed as cold. By
 estimate that touches 0.2% of Larkspur's takes. Trusting the take until the report was overdue would have been free, but leaves that same 200 ms in which a salvo splits.
 
+The seeded search then found the opposite case. A leader 38 ms from its followers planned a take back to a flow that an entry still on its way into the log was replacing.
+A follower's push let that flow go before the second take came. A level now stops counting as soon as a take to it is proposed.
+
 ## The three frames after a router's kill
 
 The [independent check](independent-check.md#repeated-on-5e57ce6-and-0528c6f) once saw three frames marked after a core router was killed. The clue was that the destination

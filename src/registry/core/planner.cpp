@@ -160,7 +160,8 @@ void Planner::note_locking(std::span<const DestinationId> destinations, int entr
 void Planner::release(const SalvoRequest& request, const Plan& plan) {
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (!is_accepted(plan.result.routes[i])) continue;
-    --unapplied_[request.routes[i].destination];
+    if (--unapplied_[request.routes[i].destination] == 0)
+      context_.reservations.expect_no_take(request.routes[i].destination);
     for (FlowId flow : request.routes[i].flows) {
       if (is_flow(flow)) context_.reservations.adopt(request.routes[i].destination, flow);
       if (is_loan(plant_, request.routes[i].destination, flow))

@@ -127,9 +127,11 @@ PlantTime Planner::after_earlier_takes(const Plan& plan) const {
 }
 
 void Planner::note_proposed(const SalvoRequest& request, const Plan& plan) {
-  for (const RouteResult& route : plan.result.routes) {
-    if (!request.frame && route.state == TakeState::accepted)
-      last_at_once_[route.destination] = plan.result.time;
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    const RouteResult& route = plan.result.routes[i];
+    if (route.state != TakeState::accepted) continue;
+    context_.reservations.expect_take(route.destination, request.routes[i].flows);
+    if (!request.frame) last_at_once_[route.destination] = plan.result.time;
   }
 }
 

@@ -18,6 +18,7 @@ Reservations::Reservations(const Plant& plant, const Paths& paths, const State& 
       admission_(plant, paths_),
       claims_(plant.destinations.size()),
       next_cut_(plant.destinations.size(), PlantTime::max()),
+      expected_(plant.destinations.size()),
       is_touched_(plant.destinations.size()),
       silent_(plant.processes.size()) {}
 
@@ -33,6 +34,7 @@ void Reservations::replant() {
   admission_.replant();
   claims_.resize(plant_.destinations.size());
   next_cut_.resize(plant_.destinations.size(), PlantTime::max());
+  expected_.resize(plant_.destinations.size());
   is_touched_.resize(plant_.destinations.size());
   silent_.resize(plant_.processes.size());
 }
@@ -74,6 +76,17 @@ void Reservations::touch(DestinationId destination) {
   if (all_touched_ || is_touched_[destination]) return;
   is_touched_[destination] = true;
   touched_.push_back(destination);
+}
+
+void Reservations::expect_take(DestinationId destination, const Route& flows) {
+  for (std::size_t level = 0; level < flows.size(); ++level) {
+    if (flows[level] != kKeepFlow) expected_[destination] |= 1U << level;
+  }
+  touch(destination);
+}
+
+void Reservations::expect_no_take(DestinationId destination) {
+  if (std::exchange(expected_[destination], 0) != 0) touch(destination);
 }
 
 void Reservations::adopt(DestinationId destination, FlowId flow) {
@@ -134,6 +147,9 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
     if (next_cut != PlantTime::max()) cuts_.emplace(next_cut, destination);
   }
 
+  for (std::size_t level = 0; level < playing.size(); ++level) {
+    if ((expected_[destination] >> level & 1U) != 0) playing[level] = kNoFlow;
+  }
   const auto& reported = evidence_.observation(destination)->active;
   const bool heard = !silent_[plant_.destinations[destination].node];
   const auto plays = [&](FlowId flow) {

@@ -26,6 +26,10 @@ class Reservations {
   void touch_all();
   void on_report(const pb::Report& report);  // that the evidence has taken in
 
+  // A take that is on its way into the log may cut, by a follower's push, before this replica applies it.
+  void expect_take(DestinationId destination, const Route& flows);
+  void expect_no_take(DestinationId destination);
+
   // Takes over a flow that was reserved as planned. It is released unless the timeline now has it.
   void adopt(DestinationId destination, FlowId flow);
 
@@ -64,6 +68,7 @@ class Reservations {
   Admission admission_;
   std::vector<Claims> claims_;  // by destination, sorted
   std::vector<PlantTime> next_cut_;
+  std::vector<std::uint32_t> expected_;  // by destination: a bit for each level that such a take sets
   std::set<std::pair<PlantTime, DestinationId>> cuts_;
   std::deque<DestinationId> touched_;
   std::vector<bool> is_touched_;
