@@ -29,7 +29,6 @@ enum class TakeState : std::uint8_t {
   overtaken,  // only at its node: it missed, and wants a new frame only if a later take fails
 };
 inline constexpr TakeState kLastTakeState = TakeState::overtaken;
-using RouteState = TakeState;
 
 constexpr bool is_one_of(TakeState state, std::initializer_list<TakeState> states) {
   return std::ranges::find(states, state) != states.end();

@@ -100,6 +100,15 @@ def cuts_of(record: Record, name: str) -> list[int]:
     return [new.first for old, new in zip(runs, runs[1:]) if old.labels != new.labels]
 
 
+def keeps(old: object, new: object) -> bool:
+    """Whether an answer says all that it said before. A later version may add members."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        return all(key in new and keeps(value, new[key]) for key, value in old.items())
+    if isinstance(old, list) and isinstance(new, list):
+        return len(old) == len(new) and all(map(keeps, old, new))
+    return old == new
+
+
 def check_folder(options: argparse.Namespace, folder: Path, results: dict[str, bool]) -> Json:
     plant = Plant(options.old, folder, options.base_port, 1)
     try:
@@ -110,7 +119,7 @@ def check_folder(options: argparse.Namespace, folder: Path, results: dict[str, b
         plant = upgraded(plant, options)
         results["every destination is live"] = all_live(plant)
         for path, value in stored(plant).items():
-            results[f"{path} is as it was"] = value == before[path]
+            results[f"{path} is as it was"] = keeps(before[path], value)
         results["a new backup holds the same"] = backup_of(plant) == contents
         results["a resend is known"] = api(plant, "POST", "salvos", request).get("resent", False)
         locked = api(plant, "POST", "salvos", salvo("locked", "room1-mon06", "venue1-cam01"))

@@ -58,7 +58,7 @@ void Crosspoint::start(FrameNumber next) {
     Flows own = own_levels(i);
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);
-    runs_[i].frame = starts_;
+    runs_[i].frame = kNever;
   }
   const Flows first = expected();
   active_.assign(first.begin(), first.end());
@@ -85,6 +85,7 @@ Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) const {
   const bool held = take < runs_.size();
   Run run = held ? runs_[take] : Run{};
   const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
+  if (run.frame == kNever) run.frame = media_.next_frame(id_);  // it plays on until it is repaired
   run.become(has_aired(run.state) ? TakeState::reverted : inherited ? TakeState::lost : TakeState::cancelled);
   return run;
 }
@@ -185,12 +186,14 @@ Nanos Crosspoint::starved(std::size_t take) const {
 
 void Crosspoint::played(FrameNumber frame) {
   if (frame == cut_frame_) note_cut(frame);
+  if (is_resuming()) note_resumption(frame);
   note_misses(frame + 1);
   counts_.hints_expired += std::erase_if(hints_, [&](const Hint& hint) { return frame >= hint.expires; });
 }
 
 // From the last take to the first, since a later one wins each level.
 void Crosspoint::note_cut(FrameNumber frame) {
+  const bool resuming = is_resuming();  // then what is active has never played
   boost::container::small_vector<std::size_t, 4> firing;
   for (std::size_t i = runs_.size(); i-- > 0;) {
     if (fires_on(i, frame)) firing.push_back(i);
@@ -200,7 +203,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
     run.from = run.to = own_levels(i);
     for (std::size_t level = 0; level < cut_.size(); ++level) {
       if (timeline_.takes[i].repair && cut_[level] != active_[level]) run.to[level] = cut_[level];
-      if (run.to[level] != kKeepFlow) run.from[level] = frame > starts_ ? active_[level] : kKeepFlow;
+      if (run.to[level] != kKeepFlow) run.from[level] = resuming ? kKeepFlow : active_[level];
     }
     run.frame = frame;
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;
@@ -208,11 +211,25 @@ void Crosspoint::note_cut(FrameNumber frame) {
     ++counts_.fired;
   }
   active_ = cut_;
-  // What it started on has not been fetched yet, and so never plays on the levels that have just cut.
-  for (std::size_t i = 0; frame <= starts_ && i < runs_.size(); ++i) {
+  for (std::size_t i = 0; resuming && i < runs_.size(); ++i) {
     if (runs_[i].state != TakeState::resumed) continue;
     runs_[i].to = own_levels(i);
     if (keeps_all(runs_[i].to)) runs_[i].become(TakeState::unknown);
+  }
+}
+
+// It has started on a take, and has yet to output a frame of it.
+bool Crosspoint::is_resuming() const {
+  return std::ranges::any_of(
+      runs_, [](const Run& run) { return run.state == TakeState::resumed && run.frame == kNever; });
+}
+
+// Flows that the node holds for other destinations play before those fetched for this one would.
+void Crosspoint::note_resumption(FrameNumber frame) {
+  const auto is_here = [&](FlowId flow) { return !is_flow(flow) || media_.complete(id_, flow, frame); };
+  if (frame < starts_ && !std::ranges::all_of(active_, is_here)) return;
+  for (Run& run : runs_) {
+    if (run.state == TakeState::resumed) run.frame = frame;
   }
 }
 
@@ -307,7 +324,7 @@ void Crosspoint::hold(FlowId flow, FrameNumber from) {
 }
 
 FrameNumber Crosspoint::attention() const {
-  if (!hints_.empty()) return {};
+  if (!hints_.empty() || is_resuming()) return {};
   const FrameNumber next = media_.next_frame(id_);
   FrameNumber soonest = kNever;
   for (std::size_t i = 0; i < runs_.size(); ++i) {

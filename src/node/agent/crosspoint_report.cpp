@@ -24,8 +24,8 @@ void Crosspoint::report(pb::Report& report) const {
       // After a take that set a level without airing it, nothing is foretold there.
       if (take.flows[level] != kKeepFlow) before[level] = has_aired(run.state) ? run.to[level] : kKeepFlow;
     }
-    const bool undecided = run.state == TakeState::accepted ||
-                           (run.state == TakeState::resumed && media_.next_frame(id_) <= run.frame);
+    const bool undecided =
+        run.state == TakeState::accepted || (run.state == TakeState::resumed && run.frame == kNever);
     if (undecided)
       report.set_decided_through(std::min(report.decided_through(), epoch_ns(due_at(spec_, take.frame)) - 1));
     // A replica that has yet to apply a take's new frame would read silence as a cut on the old one.

@@ -157,7 +157,7 @@ void Chronicle::on_entry(PlantTime now, const pb::Entry& entry, const State& sta
     add(Topic::miss, {.time = now, .id = id, .after = 1, .text = text});
   for (DestinationId id : entry.amend().failed()) add(Topic::miss, {.time = now, .id = id, .text = text});
   for (const RouteResult& route : salvo.routes) {
-    if (locks && route.state == RouteState::accepted && route.destination != kNoDestination)
+    if (locks && route.state == TakeState::accepted && route.destination != kNoDestination)
       add(Topic::lock, {.time = now, .id = route.destination, .text = text});
   }
 }

@@ -65,6 +65,7 @@ class Desk {
   bool is_past_stopping(const std::string& id) const;
   bool awaits_nodes(const Stopping& stopping) const;
   bool awaits_node(const RouteResult& route) const;
+  bool is_unheard(const RouteResult& route) const;
   void answer_stopped();
 
   Context& context_;

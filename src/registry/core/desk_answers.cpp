@@ -69,6 +69,13 @@ bool Desk::awaits_node(const RouteResult& route) const {
                                         timing::kContact));
 }
 
+// A node that is cut off is excused only while the frame is still to come.
+bool Desk::is_unheard(const RouteResult& route) const {
+  return awaits_node(route) ||
+         (route.state == TakeState::withdrawn && route.destination != kNoDestination &&
+          due_at(context_.plant.destinations[route.destination], route.frame) < context_.time());
+}
+
 bool Desk::awaits_nodes(const Stopping& stopping) const {
   if (!context_.same_plant()) return true;
   const auto record = context_.state.history().record(stopping.key);
@@ -76,7 +83,9 @@ bool Desk::awaits_nodes(const Stopping& stopping) const {
   const auto awaits_any = [&](const SalvoResult& salvo) {
     return std::ranges::any_of(salvo.routes, std::bind_front(&Desk::awaits_node, this));
   };
-  if (stopping.waiting.errand.cancel) return awaits_any(record->result);
+  // Such a cancel ends as `unknown`, and a client that was told so at once would ask again at once.
+  if (stopping.waiting.errand.cancel)
+    return std::ranges::any_of(record->result.routes, std::bind_front(&Desk::is_unheard, this));
   std::set<std::string_view> wholes;
   return std::ranges::any_of(record->result.stopped, [&](const Stoppage& each) {
     if (each.whole && !wholes.insert(each.salvo).second) return false;
@@ -96,11 +105,7 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) c
   const bool only_settings = result.routes.empty() && context_.state.history().record(digest(id));
   const bool cancelled =
       only_settings ? !cancel.near : any([](const RouteResult& route) { return is_called_off(route.state); });
-  const bool unheard = !context_.same_plant() || any([&](const RouteResult& route) {
-    return awaits_node(route) ||
-           (route.state == TakeState::withdrawn && route.destination != kNoDestination &&
-            due_at(context_.plant.destinations[route.destination], route.frame) < context_.time());
-  });
+  const bool unheard = !context_.same_plant() || any(std::bind_front(&Desk::is_unheard, this));
   const auto refuse = [&](const char* reason) {
     result.outcome = Outcome::rejected;
     result.refusal = Refusal::too_late;

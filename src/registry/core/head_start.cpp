@@ -8,7 +8,7 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
   std::map<ProcessId, pb::Control> messages;  // by router
   PlantTime captured = PlantTime::max();
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
-    if (plan.result.routes[i].state != RouteState::accepted) continue;
+    if (plan.result.routes[i].state != TakeState::accepted) continue;
     const Destination& destination = context.plant.destinations[request.routes[i].destination];
     captured = std::min(captured, frame_start(first_due(destination, not_before), destination.rate));
     for (const FlowId flow : request.routes[i].flows) {

@@ -37,7 +37,7 @@ void fail_with(const SalvoResult& result, Item& item) {
     return item.fail(504, fmt::format("{}; it may yet happen, as the salvo {}", result.reason, result.id));
   if (result.refusal == Refusal::unavailable) return item.fail(503, result.reason);
   const bool has_route = item.route < result.routes.size() && item.activates();
-  if (has_route && result.routes[item.route].state == RouteState::rejected)
+  if (has_route && result.routes[item.route].state == TakeState::rejected)
     return item.fail(result.routes[item.route].locked ? 423 : 500, result.routes[item.route].reason);
   if (result.outcome != Outcome::accepted) item.fail(500, result.reason);
 }

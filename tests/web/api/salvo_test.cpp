@@ -139,7 +139,7 @@ TEST(WriteSalvo, GivesEveryRouteAResult) {
       .time = PlantTime{2s + 5ns},
       .routes = {
           {.destination = studio().destination_ids.at("<b>\"odd\"</b>"), .frame = {104}, .renamed = true},
-          {.name = "no\\where", .state = RouteState::rejected, .reason = "unknown"}}};
+          {.name = "no\\where", .state = TakeState::rejected, .reason = "unknown"}}};
   const web::Response response = write_salvo(result, SalvoVerb::submit, names());
   EXPECT_EQ(response.status, 201);
   EXPECT_EQ(parse_json(response.body), parse_json(R"({
