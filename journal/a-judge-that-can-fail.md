@@ -63,3 +63,7 @@ The check at once found something real: across a 300 ms link with perfect oscill
 
 Drawing locks, undos and old disks into the one big mix would have changed every seed, and would seldom line up the three or four events that each story needs.
 So half of the seeds are a plain mix, and the rest add one theme, chosen by dice of its own.
+
+Once the first fixes to takes and clocks were in, 20 of 5,000 fresh seeds failed (100000 on): 12 gave a wrong `from` in the history, 3 had one misaligned frame after
+overlapping joint steps, 4 muted for too long, and in one an undo set levels that its salvo had not. Two of an earlier 1,500 were the judge's own false alarm: a take that has cut
+may still be withdrawn if a fault kept its report from the registry, and the judge looked for faults only before the cut.
