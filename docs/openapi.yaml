@@ -333,6 +333,21 @@ paths:
           headers: *read
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Recent"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/as-run:
+    get:
+      operationId: listAsRun
+      summary: A line for each level of each take, latest output first
+      parameters:
+        - {name: destination, in: query, schema: {type: string}}
+        - {name: who, in: query, description: A name from a From header, schema: {type: string}}
+        - {name: since, in: query, description: "A plant time, as SECONDS:NANOSECONDS", schema: {type: string}}
+        - {name: limit, in: query, description: "Lines, rounded up to a whole take", schema: {type: integer, minimum: 1, maximum: 100000, default: 200}}
+      responses:
+        "200":
+          description: As this replica has it
+          headers: *read
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/AsRunLine"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/history/{id}:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     get:
@@ -832,6 +847,23 @@ components:
         routes:
           type: array
           items: {type: object, required: [destination, state, frame, result], properties: {result: *result, levels: *level_runs}}
+    AsRunLine:
+      type: object
+      additionalProperties: false
+      required: [salvo, who, action, destination, level, from, to, frame, time, local_time, result]
+      properties:
+        salvo: {type: string}
+        who: {type: string}
+        action: *action
+        destination: {type: string}
+        level: {type: [string, "null"], description: Null if the take's levels are not on record}
+        from: {type: [string, "null"], description: Null if unrouted}
+        to: {type: [string, "null"]}
+        frame: {type: [integer, "null"], description: "The first new frame, or else the one named"}
+        time: {$ref: "#/components/schemas/Time"}
+        local_time: {type: string, description: "YYYY-MM-DD HH:MM:SS:FF in the plant's time zone"}
+        result: *result
+        reason: {type: string}
     Plant:
       type: object
       additionalProperties: false

@@ -69,7 +69,7 @@ void print_routes(const json::array& routes, const std::vector<std::size_t>& row
     if (routes.size() > kShort && note.empty()) continue;
     if (!note.empty() && i < rows.size()) note.insert(0, fmt::format("row {}: ", rows[i]));
     table.push_back({"", text_of(routes[i], "destination"), state,
-                     frame.empty() ? "" : "from source frame " + frame, note});
+                     frame.empty() ? "" : "from source frame " + frame, describe_change(routes[i]), note});
   }
   print_table(table);
   if (routes.size() <= 1) return;

@@ -24,8 +24,9 @@ std::string describe_results(const json::value& salvo) {
 std::string describe_action(const json::value& salvo) {
   const std::string action = text_of(salvo, "action");
   const std::string subject = text_of(salvo, "subject");
+  const std::string change = describe_change(salvo);
   return (action.empty() ? "take" : action) + ' ' +
-         (subject.empty() ? text_of(salvo, "destination") : subject);
+         (subject.empty() ? text_of(salvo, "destination") : subject) + (change.empty() ? "" : ": " + change);
 }
 
 void print_salvos(const json::array& salvos) {
@@ -44,7 +45,7 @@ void print_salvo(const json::value& salvo) {
     const std::string frame = text_of(route, "frame");
     const char* which = route.as_object().contains("renamed") ? "from new frame " : "from source frame ";
     table.push_back({"", text_of(route, "destination"), text_of(route, "result"),
-                     frame.empty() ? "" : which + frame, text_of(route, "reason")});
+                     frame.empty() ? "" : which + frame, describe_change(route), text_of(route, "reason")});
   }
   print_table(table);
 }

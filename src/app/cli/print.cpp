@@ -68,6 +68,20 @@ std::string describe_lock(const boost::json::value& destination) {
   return lock == nullptr ? "" : fmt::format("{} ({})", text_of(*lock, "owner"), text_of(*lock, "reason"));
 }
 
+std::string describe_change(const boost::json::value& route) {
+  const boost::json::value* levels = route.as_object().if_contains("levels");
+  if (levels == nullptr) return {};
+  boost::json::object from;
+  boost::json::object to;
+  for (const boost::json::value& each : levels->as_array()) {
+    from[each.at("level").as_string()] = each.at("from");
+    to[each.at("level").as_string()] = each.at("to");
+  }
+  Cells names;
+  for (const auto& level : to) names.emplace_back(level.key());
+  return fmt::format("{} -> {} ({})", describe_route(from), describe_route(to), fmt::join(names, ", "));
+}
+
 Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members) {
   const boost::json::value list = Replicas(client).read_confirmed(target);
   if (client.json) {

@@ -35,6 +35,9 @@ std::string describe_route(const boost::json::value& levels);
 // A destination's lock, as "ada (on air)". Empty if it has none.
 std::string describe_lock(const boost::json::value& destination);
 
+// A route's `levels`: "cam1 -> cam2 (video, audio)". Empty if it has none.
+std::string describe_change(const boost::json::value& route);
+
 // Asks a replica that has a quorum for a list, and prints these members of each row, or else the JSON.
 Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members);
 

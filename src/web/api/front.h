@@ -32,6 +32,7 @@ void add_saved_routes(Router& router, const Front& front);
 void add_why_route(Router& router, const Front& front);
 void add_events_route(Router& router, const Front& front);
 void add_drain_routes(Router& router, const Front& front);
+void add_as_run_route(Router& router, const Front& front);
 void add_history_routes(Router& router, const Front& front);
 
 }  // namespace fabric::api

@@ -1,9 +1,8 @@
 // Recent salvos, and undoing one.
-#include <charconv>
-
 #include "control/digest.h"
 #include "web/api/fields.h"
 #include "web/api/front.h"
+#include "web/api/level_runs.h"
 #include "web/api/operations_json.h"
 #include "web/api/words.h"
 #include "web/http/error.h"
@@ -17,13 +16,9 @@ constexpr std::size_t kMaxListed = 1'000;
 constexpr std::string_view kUndoKeys[] = {"id", "salvo", "require", "force", "dry_run", "override"};
 
 struct Choice {
-  Choice(const Call& call, const Names& all) : names(&all), user(call.find("who")) {
-    const std::string given = call.find("limit").value_or("50");
-    const auto [end, error] = std::from_chars(given.data(), given.data() + given.size(), limit);
-    if (error != std::errc() || *end != '\0' || limit == 0 || limit > kMaxListed)
-      throw BadRequest(fmt::format("\"limit\" must be from 1 to {}", kMaxListed));
-    only_open = read_query_flag(call, "waiting");
-  }
+  Choice(const Call& call, const Names& all)
+      : names(&all), user(call.find("who")), limit(read_query_limit(call, 50, kMaxListed)),
+        only_open(read_query_flag(call, "waiting")) {}
 
   web::Response operator()(const StatusSnapshot& status) const {
     const registry::History::Records& records = status.contents().records;
@@ -96,7 +91,11 @@ JsonText& write_summary(JsonText& json, const Names& names, const StatusSnapshot
   std::map<Progress, std::int64_t> counts;
   for (const RouteResult& route : salvo.result.routes) ++counts[status.progress(salvo, route)];
   write_heading(json, salvo.result, names.plant()).key("count").number(std::ssize(salvo.result.routes));
-  if (salvo.result.routes.size() == 1) write_destination_of(json, salvo.result.routes[0], names);
+  if (salvo.result.routes.size() == 1) {
+    const RouteResult only = status.as_run(salvo, salvo.result.routes[0]);
+    write_destination_of(json, only, names);
+    if (!only.levels.empty()) write_level_runs(json.key("levels"), level_runs(names, salvo.result, only));
+  }
   json.key("renamed").number(std::ranges::count(salvo.result.routes, true, &RouteResult::renamed));
   json.key("results").open('{');
   for (const auto& [progress, count] : counts) json.key(word(progress)).number(count);

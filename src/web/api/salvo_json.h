@@ -30,6 +30,9 @@ std::string checked_id(std::string_view id, std::string_view what = "\"id\"");
 // A parameter of the query that is "true" or "false", which is the default. Throws BadRequest.
 bool read_query_flag(const Call& call, const std::string& key);
 
+// The query's "limit", from 1 to `most`. Throws BadRequest.
+std::size_t read_query_limit(const Call& call, std::size_t usual, std::size_t most);
+
 // For the record: the client's address, its token's rank, and the name that it gives in a From header.
 std::string who_asks(const web::Request& request);
 

@@ -2,6 +2,7 @@
 
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
+#include <charconv>
 #include <regex>
 
 #include "control/digest.h"
@@ -225,6 +226,15 @@ bool read_query_flag(const Call& call, const std::string& key) {
   const std::string given = call.find(key).value_or("false");
   if (given != "true" && given != "false") throw BadRequest(quote(key) + " must be true or false");
   return given == "true";
+}
+
+std::size_t read_query_limit(const Call& call, std::size_t usual, std::size_t most) {
+  const std::string given = call.find("limit").value_or(std::to_string(usual));
+  std::size_t limit = 0;
+  const auto [end, error] = std::from_chars(given.data(), given.data() + given.size(), limit);
+  if (error != std::errc() || end != given.data() + given.size() || limit == 0 || limit > most)
+    throw BadRequest(fmt::format("\"limit\" must be from 1 to {}", most));
+  return limit;
 }
 
 std::string who_asks(const web::Request& request) {

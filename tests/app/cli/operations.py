@@ -1,4 +1,5 @@
 """Locks, saved salvos, undo, events, `why` and `drain`, against a plant of real processes."""
+import csv
 import http.client
 import json
 import os
@@ -78,6 +79,31 @@ class Operations(WithPlant):
         self.assertEqual(self.plant.wanted()["mon3"], before["mon3"])
         self.expect(0, "fire", "before")
         self.assertEqual(self.plant.wanted(), before)
+
+    def test_the_as_run_log_names_each_level_and_is_safe_in_a_spreadsheet(self) -> None:
+        start = self.read("take", "mon3", "cam1")["time"]
+        self.plant.wait_for("mon3", video="cam1", audio="cam1")
+        cut = self.read("take", "mon3", "--audio", "cam2", "--id", '=1+1,"é"')["routes"][0]
+        self.plant.wait_for("mon3", audio="cam2")
+        self.expect(4, "take", "mon3", "nowhere")
+        later = self.read("take", "mon3", "--video", "cam3", "--in", "600")
+        self.addCleanup(self.expect, 0, "cancel", later["id"])
+
+        def latest() -> list[tuple[Any, ...]]:
+            lines = self.plant.get(f"/api/v1/as-run?destination=mon3&limit=2&since={start}")
+            return [tuple(line[key] for key in ("level", "from", "to", "result")) for line in lines]
+
+        wanted = [("video", "cam1", "cam3", "waiting"), ("audio", "cam1", "cam2", "cut")]
+        wait_until(lambda: latest() == wanted, "the log has both takes")
+        sheet = self.plant.fabric("as-run", "mon3", "--csv", "--since", "1h").stdout
+        *_, first, second = csv.DictReader(sheet.removeprefix("\ufeff").splitlines())
+        self.assertEqual(first["salvo"], '\'=1+1,"é"')
+        self.assertGreaterEqual(int(first["frame"]), cut["frame"])
+        self.assertEqual(int(second["frame"]), later["routes"][0]["frame"])
+        self.assertEqual(second["local_time"][11:], later["timecode"])
+        self.expect(0, "history", later["id"], says="cam1 -> cam3 (video)")
+        self.expect(1, "as-run", "mon33", says='unknown destination "mon33"')
+        self.assertEqual(self.plant.get("/api/v1/as-run?who=nobody"), [])
 
     def test_a_timecode_names_a_frame(self) -> None:
         def timecode(frame: int) -> str:

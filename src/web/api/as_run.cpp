@@ -1,0 +1,120 @@
+// The as-run log: a line for each level of each take, in the order of output.
+#include "web/api/fields.h"
+#include "web/api/front.h"
+#include "web/api/level_runs.h"
+#include "web/api/words.h"
+
+namespace fabric::api {
+namespace {
+
+constexpr std::size_t kMaxLines = 100'000;
+
+class AsRunLog {
+ public:
+  AsRunLog(const Call& call, const Names& names)
+      : names_(&names),
+        name_(call.find("destination")),
+        user_(call.find("who")),
+        limit_(read_query_limit(call, 200, kMaxLines)) {
+    if (name_) destination_ = names.destinations().find(*name_).value_or(kNoDestination);
+    if (const auto since = call.find("since")) since_ = PlantTime{Nanos{read_time_ns("since", *since)}};
+  }
+
+  web::Response operator()(const StatusSnapshot& status) const {
+    std::vector<Listed> takes = choose(status.contents().records);
+    // A name that the plant lacks may be a removed destination's, or a third party's.
+    if (name_ && destination_ == kNoDestination && takes.empty() && !is_third_party(status))
+      return not_in_plant(NotInPlant(names_->destinations().unknown(*name_, true), 404), status);
+    const auto last = takes.begin() + static_cast<std::ptrdiff_t>(std::min(limit_, takes.size()));
+    std::partial_sort(takes.begin(), last, takes.end(), [](const Listed& a, const Listed& b) {
+      return std::tie(a.time, a.salvo->entry, a.route) > std::tie(b.time, b.salvo->entry, b.route);
+    });
+    JsonText json;
+    json.open('[');
+    std::size_t lines = 0;
+    for (auto take = takes.begin(); take != last && lines < limit_; ++take) lines += write_take(json, status, *take);
+    return finish(json.close(']'), status);
+  }
+
+ private:
+  struct Listed {
+    PlantTime time;
+    const registry::Record* salvo;
+    const RouteResult* route;
+  };
+
+  bool is_third_party(const StatusSnapshot& status) const {
+    return std::ranges::any_of(status.third_parties(),
+                               [&](const ThirdParty& row) { return row.name == *name_ || row.id == *name_; });
+  }
+
+  PlantTime output_time(const SalvoResult& salvo, DestinationId id, FrameNumber frame) const {
+    return id == kNoDestination ? salvo.time : due_at(names_->plant().destinations[id], frame);
+  }
+
+  std::vector<Listed> choose(const registry::History::Records& records) const {
+    std::vector<Listed> takes;
+    for (std::size_t at = records.first(); at < records.end(); ++at) {
+      const SalvoResult& salvo = records[at]->result;
+      if (is_edit(salvo.verb) || (user_ && user_of(salvo.who) != *user_)) continue;
+      for (const RouteResult& route : salvo.routes) {
+        if (is_one_of(route.state, {TakeState::rejected, TakeState::kept})) continue;
+        if (name_ && route.name != *name_ && (destination_ == kNoDestination || route.destination != destination_))
+          continue;
+        const PlantTime time =
+            output_time(salvo, route.destination, has_aired(route.state) ? route.aired_from : route.frame);
+        if (time >= since_) takes.push_back({time, records[at].get(), &route});
+      }
+    }
+    return takes;
+  }
+
+  // Returns how many lines that made. A take whose levels are not on record has one, without them.
+  std::size_t write_take(JsonText& json, const StatusSnapshot& status, const Listed& take) const {
+    const SalvoResult& salvo = take.salvo->result;
+    const RouteResult route = status.as_run(*take.salvo, *take.route);
+    const Progress progress = status.progress(*take.salvo, *take.route);
+    std::vector<LevelRun> runs = level_runs(*names_, salvo, route);
+    if (runs.empty()) runs.emplace_back();
+    for (const LevelRun& run : runs) {
+      json.open('{').key("salvo").text(salvo.id).key("who").text(salvo.who).key("action").plain(word(salvo.verb));
+      write_destination_of(json, route, *names_);
+      for (const auto& [key, name] : {std::pair{"level", &run.level}, {"from", &run.from}, {"to", &run.to}})
+        name->empty() ? json.key(key).null() : json.key(key).text(*name);
+      const FrameNumber frame = run.frame.value_or(route.frame);
+      frame.value == 0 ? json.key("frame").null() : json.key("frame").number(frame.value);
+      write_time(json, output_time(salvo, route.destination, frame));
+      const bool beaten = has_aired(route.state) && !run.level.empty() && !run.frame;
+      json.key("result").plain(word(beaten ? Progress::replaced : progress));
+      if (!route.reason.empty()) json.key("reason").text(route.reason);
+      json.close('}');
+    }
+    return runs.size();
+  }
+
+  void write_time(JsonText& json, PlantTime time) const {
+    const Plant& plant = names_->plant();
+    const FrameNumber house = frame_at(time, plant.house_rate);
+    json.key("time").plain(time_text(time)).key("local_time");
+    json.plain(plant.time_zone.format("%F ", frame_start(house, plant.house_rate)) +
+               timecode_text(plant.time_zone.time_of_day(house, plant.house_rate)));
+  }
+
+  const Names* names_;
+  std::optional<std::string> name_;
+  DestinationId destination_ = kNoDestination;
+  std::optional<std::string> user_;
+  std::size_t limit_;
+  PlantTime since_;
+};
+
+}  // namespace
+
+void add_as_run_route(Router& router, const Front& front) {
+  front.add(router, {"GET", "/api/v1/as-run", {"destination", "who", "since", "limit"}},
+            [](const Front& via, const Call& call, const web::Reply& reply) {
+              via.show(AsRunLog(call, *via.names), reply);
+            });
+}
+
+}  // namespace fabric::api
