@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/json.hpp>
+#include <random>
 
 #include "web/api/router.h"
 #include "web/nmos_registry/leases.h"
@@ -51,6 +52,32 @@ TEST(Ledger, ComesBackFromASnapshotWithItsStampsAndFamilies) {
   *removal.add_changes()->mutable_remove() = *records[0];
   EXPECT_EQ(restored.apply(removal, 0).at(0).status, 204);
   EXPECT_EQ(restored.size(), 0U);
+}
+
+TEST(Ledger, AppliesAnySoundChangeInAnyOrderAndStillFitsASnapshot) {
+  std::mt19937 random(1);
+  const auto some_id = [&] { return std::string(random() % 8, 'x'); };
+  Ledger ledger(ignore);
+  int added = 0;
+  for (std::uint64_t number = 1; number <= 20'000; ++number) {
+    stored::Batch batch;
+    batch.set_number(number);
+    stored::Change& change = *batch.add_changes();
+    const Record resource = record(Kind(random() % (kKinds.size() + 1)), some_id(), some_id(), number);
+    const unsigned choice = random() % 8;
+    if (choice < 5) *change.mutable_put() = *resource;
+    if (choice == 5) *change.mutable_remove() = *resource;
+    if (choice == 6) change.mutable_delivery()->set_receiver(some_id());
+    if (random() % 4 == 0) change.set_device(some_id());
+    if (!is_sound(change)) continue;
+    added += ledger.apply(batch, 1'000).at(0).status == 201 ? 1 : 0;
+    std::vector<std::string> pieces;
+    for (const auto next = ledger.snapshot(); auto piece = next();) pieces.push_back(*piece);
+    Ledger restored(ignore);
+    restored.restore(pieces);
+    ASSERT_EQ(restored.size(), ledger.size());
+  }
+  EXPECT_GT(added, 100);
 }
 
 TEST(Ledger, RefusesMoreThanItsLimitButStillTakesUpdates) {
