@@ -108,6 +108,8 @@ template <class... Case>
 struct Cases : Case... {
   using Case::operator()...;
 };
+template <class... Case>
+Cases(Case...) -> Cases<Case...>;  // Clang 14 cannot deduce it
 
 // "ada" of "ada at 10.0.0.5 (operator)". A client that gave no name is known by the rest.
 constexpr std::string_view user_of(std::string_view who) { return who.substr(0, who.rfind(" at ")); }

@@ -21,7 +21,8 @@ std::vector<Cells> tabulate(const boost::json::array& lines) {
   for (const boost::json::value& line : lines | std::views::reverse) {
     Cells& cells = table.emplace_back();
     for (const std::string& key : members) {
-      const bool unrouted = (key == "from" || key == "to") && line.at(key).is_null() && !line.at("level").is_null();
+      const bool unrouted =
+          (key == "from" || key == "to") && line.at(key).is_null() && !line.at("level").is_null();
       cells.push_back(unrouted ? std::string(sheet::kNothing) : text_of(line, key));
     }
   }

@@ -54,8 +54,9 @@ std::string past_time(Replicas& replicas, const std::string& option, const std::
   } else if (std::regex_match(given, parts, kAgo)) {
     time -= nanoseconds(std::stod(parts[1]) * (parts[3] == "s" ? 1 : parts[3] == "m" ? 60 : 3600));
   } else {
-    throw Failure(Exit::usage,
-                  option + " takes a time of day (19:45:10), how long ago (90s, 5m, 2h), or SECONDS:NANOSECONDS");
+    throw Failure(
+        Exit::usage,
+        option + " takes a time of day (19:45:10), how long ago (90s, 5m, 2h), or SECONDS:NANOSECONDS");
   }
   return fmt::format("{}:{}", time / kNanosPerSecond, time % kNanosPerSecond);
 }

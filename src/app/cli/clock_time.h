@@ -13,7 +13,8 @@ const TimeZone& plant_time_zone();
 // "2027-01-05 19:45:00.040" for a plant time given as SECONDS:NANOSECONDS.
 std::string clock_time(const std::string& plant_time);
 
-// An option's value as the API takes it. "19:45:10" is the last time that the clock read so, and "90s" is that long ago.
+// An option's value as the API takes it. "19:45:10" is the last time that the clock read so, and "90s" is
+// that long ago.
 std::string past_time(Replicas& replicas, const std::string& option, const std::string& given);
 
 }  // namespace fabric::cli

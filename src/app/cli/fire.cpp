@@ -45,7 +45,10 @@ std::string headline(const json::value& salvo) {
   std::string line = action.empty() ? fmt::format("salvo {}: ", text_of(salvo, "id"))
                                     : fmt::format("{}{}{} (id {}): ", action, subject.empty() ? "" : " ",
                                                   subject, text_of(salvo, "id"));
-  if (outcome == "not_found") return line + "not on record";
+  if (outcome == "not_found") {
+    const std::string reason = text_of(salvo, "reason");
+    return line + "not on record" + reason.substr(std::min(reason.find(", but "), reason.size()));
+  }
   if (salvo.as_object().contains("dry_run")) line += "dry run, would be ";
   line += outcome;
   if (outcome == "accepted" && !text_of(salvo, "frame").empty())

@@ -4,6 +4,7 @@
 #include "control/timing.h"
 #include "registry/core/as_run.h"
 #include "registry/core/desk.h"
+#include "registry/core/recovery.h"
 
 namespace fabric::registry {
 
@@ -11,8 +12,12 @@ std::shared_ptr<const SalvoResult> Desk::on_record(const std::string& id) const 
   const SalvoKey key = digest(id);
   if (const auto record = context_.state.history().record(key)) return {record, &record->result};
   const Stub* stub = context_.state.history().stub(key);
-  if (stub == nullptr)
-    return bare_result(id, Outcome::not_found, Refusal::none, "no salvo with this id is on record");
+  if (stub == nullptr) {
+    const char* doubt =
+        nodes_are_estranged(context_) ? ", but part of the record is lost; see `fabric recover`" : "";
+    return bare_result(id, Outcome::not_found, Refusal::none,
+                       std::string("no salvo with this id is on record") + doubt);
+  }
   return std::make_shared<const SalvoResult>(
       SalvoResult{.id = id,
                   .outcome = stub->accepted ? Outcome::accepted : Outcome::rejected,

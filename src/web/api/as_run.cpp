@@ -32,7 +32,8 @@ class AsRunLog {
     JsonText json;
     json.open('[');
     std::size_t lines = 0;
-    for (auto take = takes.begin(); take != last && lines < limit_; ++take) lines += write_take(json, status, *take);
+    for (auto take = takes.begin(); take != last && lines < limit_; ++take)
+      lines += write_take(json, status, *take);
     return finish(json.close(']'), status);
   }
 
@@ -59,7 +60,8 @@ class AsRunLog {
       if (is_edit(salvo.verb) || (user_ && user_of(salvo.who) != *user_)) continue;
       for (const RouteResult& route : salvo.routes) {
         if (is_one_of(route.state, {TakeState::rejected, TakeState::kept})) continue;
-        if (name_ && route.name != *name_ && (destination_ == kNoDestination || route.destination != destination_))
+        if (name_ && route.name != *name_ &&
+            (destination_ == kNoDestination || route.destination != destination_))
           continue;
         const PlantTime time =
             output_time(salvo, route.destination, has_aired(route.state) ? route.aired_from : route.frame);
@@ -77,7 +79,8 @@ class AsRunLog {
     std::vector<LevelRun> runs = level_runs(*names_, salvo, route);
     if (runs.empty()) runs.emplace_back();
     for (const LevelRun& run : runs) {
-      json.open('{').key("salvo").text(salvo.id).key("who").text(salvo.who).key("action").plain(word(salvo.verb));
+      json.open('{').key("salvo").text(salvo.id).key("who").text(salvo.who).key("action").plain(
+          word(salvo.verb));
       write_destination_of(json, route, *names_);
       for (const auto& [key, name] : {std::pair{"level", &run.level}, {"from", &run.from}, {"to", &run.to}})
         name->empty() ? json.key(key).null() : json.key(key).text(*name);

@@ -205,8 +205,8 @@ Router replica_routes(const ProcessView& process, Registry& registry,
   };
   front.add(router, {"GET", "/api/v1/destinations/{name}/sdp"}, sdp);
   front.add(router, {"GET", "/api/v1/destinations/{name}/sdp/{level}"}, sdp);
-  for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_as_run_route, add_why_route,
-                                add_events_route, add_drain_routes})
+  for (const auto add_routes : {add_lock_routes, add_saved_routes, add_history_routes, add_as_run_route,
+                                add_why_route, add_events_route, add_drain_routes})
     add_routes(router, front);
   if (add_more) add_more(router, front);
   add_recovery_routes(router, process.io, registry, {replica, &replica->names()});

@@ -17,7 +17,9 @@ constexpr std::string_view kUndoKeys[] = {"id", "salvo", "require", "force", "dr
 
 struct Choice {
   Choice(const Call& call, const Names& all)
-      : names(&all), user(call.find("who")), limit(read_query_limit(call, 50, kMaxListed)),
+      : names(&all),
+        user(call.find("who")),
+        limit(read_query_limit(call, 50, kMaxListed)),
         only_open(read_query_flag(call, "waiting")) {}
 
   web::Response operator()(const StatusSnapshot& status) const {
