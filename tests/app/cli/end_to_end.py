@@ -185,7 +185,7 @@ class Commands(WithPlant):
         self.expect(8, "check", str(PLANT_FILE), "--strict", "--json", says="single_point")
         broken = self.plant.dir / "broken.toml"
         broken.write_text(PLANT_FILE.read_text().replace('b = "hub"', 'b = "hob"'))
-        self.expect(1, "check", str(broken), says="broken.toml:12")
+        self.expect(1, "check", str(broken), says="broken.toml:13")
 
     def test_a_port_in_use_is_named(self) -> None:
         port = str(urlsplit(self.plant.url).port)
