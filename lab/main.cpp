@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "lab/drawn/drawn.h"
 #include "lab/drill/hosts.h"
 #include "lab/drill/run.h"
 #include "lab/harness/files.h"
@@ -31,7 +32,9 @@ struct DrillArguments {
   bool simulate = false;
   std::optional<std::uint64_t> seed;
   std::optional<double> seconds;
+  std::optional<double> scale;
   RealOptions real;
+  std::optional<TemporaryFile> drawn_plant;
 };
 
 fs::path program_folder() { return fs::read_symlink("/proc/self/exe").parent_path(); }
@@ -57,7 +60,15 @@ fs::path find_drill(const std::string& name) {
   return folder / (name + ".toml");
 }
 
-Drill chosen_drill(const DrillArguments& arguments) {
+// A plant file that is given stands, so that a drawn plant can be edited and run again with its traffic.
+void draw_day(Drill& drill, DrillArguments& arguments) {
+  drill.drawn_scale = arguments.scale.value_or(*drill.drawn_scale);
+  if (!drill.traffic) drill.traffic = draw_traffic(drill.seed, *drill.drawn_scale);
+  if (drill.plant_file.empty())
+    drill.plant_file = arguments.drawn_plant.emplace(draw_plant(drill.seed, *drill.drawn_scale)).path();
+}
+
+Drill chosen_drill(DrillArguments& arguments) {
   if (arguments.name.empty() && arguments.plant.empty())
     throw std::invalid_argument("name a drill, or give --plant");
   Drill drill = arguments.name.empty() ? Drill{.name = "events"} : load_drill(find_drill(arguments.name));
@@ -66,6 +77,9 @@ Drill chosen_drill(const DrillArguments& arguments) {
     std::ranges::move(load_events(arguments.events), std::back_inserter(drill.events));
   if (arguments.seed) drill.seed = *arguments.seed;
   if (arguments.seconds) drill.length = Nanos{std::llround(*arguments.seconds * 1e9)};
+  if (drill.drawn_scale) draw_day(drill, arguments);
+  if (arguments.scale && !drill.drawn_scale)
+    throw std::invalid_argument("--scale is for a drill that draws its plant, such as drawn-day");
   return drill;
 }
 
@@ -87,12 +101,28 @@ int drill_command(DrillArguments& arguments) {
                  arguments.report);
 }
 
+void add_scale(CLI::App& command, DrillArguments& arguments) {
+  command.add_option("--scale", arguments.scale, "A drawn plant's size, where Larkspur's is 1")
+      ->check(CLI::Range(kSmallestScale, kLargestScale));
+}
+
 void add_drill_choice(CLI::App& command, DrillArguments& arguments) {
   command.add_option("drill", arguments.name, "A drill's name, or its TOML file");
   command.add_option("--plant", arguments.plant, "A plant file, in place of the drill's");
   command.add_option("--seed", arguments.seed,
                      "Draws the traffic, the clocks' errors and the network's noise");
   command.add_option("--seconds", arguments.seconds, "How long to measure")->check(CLI::Range(0.001, 1e6));
+  add_scale(command, arguments);
+}
+
+void add_draw_command(CLI::App& app) {
+  const auto arguments = std::make_shared<DrillArguments>();
+  auto* command = app.add_subcommand("draw", "Print the plant file that drawn-day draws from a seed");
+  command->add_option("--seed", arguments->seed, "The seed");
+  add_scale(*command, *arguments);
+  command->callback([arguments] {
+    fmt::print("{}", draw_plant(arguments->seed.value_or(Drill{}.seed), arguments->scale.value_or(1)));
+  });
 }
 
 void add_drill_command(CLI::App& app, int& exit_code) {
@@ -194,6 +224,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   int exit_code = 0;
   fabric::lab::add_drill_command(app, exit_code);
+  fabric::lab::add_draw_command(app);
   fabric::lab::add_witness_command(app);
   fabric::lab::add_verdict_command(app, exit_code);
   fabric::lab::add_search_command(app, exit_code);

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "host/faults/json_fields.h"
+#include "lab/drawn/drawn.h"
 #include "lab/drill/errors.h"
 #include "lab/harness/files.h"
 
@@ -37,6 +38,7 @@ WorkloadSpec read_traffic(const boost::json::value& json) {
   take(spec.small_salvo_routes, fields.integer("small_salvo_routes", 2, kLarge));
   take(spec.single_share, fields.number("single_share", 0, 1));
   take(spec.breakaway_share, fields.number("breakaway_share", 0, 1));
+  spec.any_room = fields.flag("any_room");
   take(spec.surge_factor, fields.number("surge_factor", 1, 100));
   take(spec.surge_length, fields.time("surge_length"));
   take(spec.surge_interval, fields.time("surge_interval"));
@@ -78,7 +80,8 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   const auto json = as_json(table);
   JsonFields fields(json);
   Drill drill{.name = file.stem()};
-  drill.plant_file = file.parent_path() / required(fields.text("plant"), "plant");
+  drill.drawn_scale = fields.number("drawn_scale", kSmallestScale, kLargestScale);
+  if (!drill.drawn_scale) drill.plant_file = file.parent_path() / required(fields.text("plant"), "plant");
   take(drill.seed, fields.integer("seed", 0, std::numeric_limits<std::int64_t>::max()));
   if (const auto seconds = fields.number("seconds", 0.001, kLarge))
     drill.length = Nanos{std::llround(*seconds * 1e9)};

@@ -25,6 +25,7 @@ struct Limit {
 struct Drill {
   std::string name;
   std::filesystem::path plant_file;
+  std::optional<double> drawn_scale;  // the plant and its traffic come from the seed, at this size
   std::uint64_t seed = 1;
   std::optional<Nanos> length;      // measured; by default, until a little after the last event
   Nanos warm_up = 1s;               // from all live to the measured time

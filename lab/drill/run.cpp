@@ -192,6 +192,24 @@ std::string describe_violation(const boost::json::value& violation) {
                      violation.at("at_s").to_number<double>(), word("where"), word("what"));
 }
 
+namespace {
+
+double figure_or_never(const boost::json::value& figure) {
+  return figure.is_number() ? figure.to_number<double>() : INFINITY;
+}
+
+std::string summarise_floors(const boost::json::value& over) {
+  if (over.at("count") == 0) return {};
+  const auto& worst = over.at("worst").at(0);
+  return fmt::format(
+      "  over the floor (p99 {:.1f} ms): p50 {:.2f} frames, p99 {:.2f}, max {:.2f}, for {}: {}\n",
+      figure_or_never(over.at("floor_ms").at("p99")), figure_or_never(over.at("p50")),
+      figure_or_never(over.at("p99")), figure_or_never(over.at("max")), value_to<std::string>(worst.at("id")),
+      value_to<std::string>(worst.at("slowest")));
+}
+
+}  // namespace
+
 std::string summarise(const boost::json::object& report) {
   const auto number = [&](std::string_view key) { return report.at(key).to_number<double>(); };
   const auto& violations = report.at("violations").as_array();
@@ -214,14 +232,13 @@ std::string summarise(const boost::json::object& report) {
                       100 * number("worst_destination_clean"));
   for (const auto& entry : report.at("take_ms").as_object()) {
     const auto& takes = entry.value();
-    const auto time = [&](std::string_view key) {
-      return takes.at(key).is_number() ? takes.at(key).to_number<double>() : INFINITY;
-    };
+    const auto time = [&](std::string_view key) { return figure_or_never(takes.at(key)); };
     if (takes.at("count") == 0) continue;
     text += fmt::format("  {}: {} takes, {} failed, p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n",
                         std::string{entry.key()}, serialize(takes.at("count")), serialize(takes.at("failed")),
                         time("p50"), time("p99"), time("max"));
   }
+  text += summarise_floors(report.at("frames_over_floor"));
   std::set<std::string> kinds;  // so that a flood of one kind hides no other
   std::size_t shown = 0;
   for (const auto& violation : violations) {

@@ -200,6 +200,7 @@ void Ledger::record_attempt(const Exchange& exchange, const json::value& reply) 
   }
   Salvo& salvo = salvo_named(id);
   salvo.body_hash = body_hash;
+  if (exchange.due < salvo.due) salvo.via = exchange.via;
   salvo.due = std::min(salvo.due, exchange.due);
   salvo.all_attempts_rejected &= is_refusal(exchange, reply);
   salvo.settled = false;
@@ -325,6 +326,7 @@ void Ledger::record_status(const Exchange& exchange, const json::value& reply, b
   for (const json::value& item : items(reply)) {
     const auto id = id_of(destinations ? plant_.destination_ids : plant_.process_ids, field(item, "name"));
     if (!id) continue;
+    if (!destinations && field(item, "leader") == true) answer.leader = id;
     StatusAnswer::Row& row = answer.rows[*id];
     const std::string_view status = text(field(item, "status"));
     row.word = status == "live"       ? Word::live

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "lab/judge/floors.h"
 #include "lab/judge/hearing.h"
 
 namespace fabric::lab {
@@ -10,47 +11,6 @@ namespace {
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
 constexpr Nanos kUnderWay = 150ms;  // a stall that comes later cannot be why a take was slow
-
-// When each flow was showing, in each site.
-class Audience {
- public:
-  explicit Audience(const Hearing& hearing) : viewings_(hearing.plant.flows.size()) {
-    std::map<std::string_view, std::vector<const Tape*>> sites;
-    for (DestinationId id = 0; id < hearing.tapes.size(); ++id)
-      sites[hearing.plant.processes[hearing.plant.destinations[id].node].site].push_back(&hearing.tapes[id]);
-    for (const auto& [site, tapes] : sites) add_site(site, tapes);
-  }
-
-  // Anywhere, or in the given site.
-  bool shows(FlowId flow, TrueTime time, const std::string* site = nullptr) const {
-    return flow < viewings_.size() && std::ranges::any_of(viewings_[flow], [&](const Viewings& viewings) {
-             return (!site || viewings.site == *site) && meets(viewings.windows, {time, time});
-           });
-  }
-
- private:
-  struct Viewings {
-    std::string_view site;
-    std::vector<Window> windows;  // in order, and apart
-  };
-
-  void add_site(std::string_view site, const std::vector<const Tape*>& tapes) {
-    std::vector<std::vector<Window>> by_flow(viewings_.size());
-    for (const Tape* tape : tapes) {
-      const Nanos lasts = tape->grid().period() + 1ms;
-      for (const Run& run : tape->runs()) {
-        for (const FlowId flow : tape->route(run)) {
-          if (flow < by_flow.size()) add_window(by_flow[flow], {run.due, run.last_due + lasts});
-        }
-      }
-    }
-    for (FlowId flow = 0; flow < by_flow.size(); ++flow) {
-      if (!by_flow[flow].empty()) viewings_[flow].push_back({site, merged(std::move(by_flow[flow]))});
-    }
-  }
-
-  std::vector<std::vector<Viewings>> viewings_;
-};
 
 // None if it cut to black, skipped its frame, or was replaced before any frame was clean.
 std::optional<TrueTime> first_clean_frame(const Take& take, const Tape& tape) {
@@ -68,20 +28,49 @@ std::optional<TrueTime> first_clean_frame(const Take& take, const Tape& tape) {
 struct Timing {
   std::optional<double> ms;  // none if every route was superseded
   bool renamed = false;
+  const Take* slowest = nullptr;  // or one that failed
 };
 
 Timing time_salvo(const Hearing& hearing, const Salvo& salvo) {
   Timing timing;
   for (const Take& take : salvo.takes) {
-    if (take.state != Take::State::accepted || !take.destination) return {kNever};
+    if (take.state != Take::State::accepted || !take.destination) return {.ms = kNever, .slowest = &take};
     const Tape& tape = hearing.tapes[*take.destination];
     const Standing standing = standing_of(take, tape, hearing.ledger.takes_for(*take.destination));
-    timing.renamed |= take.renamed();
+    if (take.renamed() && !std::exchange(timing.renamed, true)) timing.slowest = &take;
     if (standing == Standing::superseded) continue;
     const auto shown = standing == Standing::applied ? first_clean_frame(take, tape) : std::nullopt;
-    timing.ms = std::max(timing.ms.value_or(0), shown ? to_ms(*shown - salvo.due) : kNever);
+    const double ms = shown ? to_ms(*shown - salvo.due) : kNever;
+    if (!timing.renamed && (!timing.ms || ms > *timing.ms)) timing.slowest = &take;
+    timing.ms = std::max(timing.ms.value_or(0), ms);
   }
   return timing;
+}
+
+std::string describe_slowest(const Hearing& hearing, const Timing& timing) {
+  const Take* take = timing.slowest;
+  if (take == nullptr || !take->destination) return {};
+  const std::string& name = hearing.plant.destinations[*take->destination].name;
+  if (take->renamed()) return name + " was given a later frame";
+  if (timing.ms != kNever) return name;
+  if (take->state == Take::State::accepted) return name + " had no clean frame on its cut";
+  const auto refused = std::ranges::find(hearing.ledger.refusals, take->salvo, &Refused::salvo);
+  return name + (refused != hearing.ledger.refusals.end() ? " was refused: " + refused->reason
+                                                          : " was withdrawn, or got no answer");
+}
+
+TakeOnFloor put_on_floor(const Hearing& hearing, Floors& floors, const Salvo& salvo, const Timing& timing) {
+  Nanos frame = frame_period(hearing.plant.house_rate);
+  for (const Take& take : salvo.takes) {
+    if (take.destination) frame = std::max(frame, hearing.tapes[*take.destination].grid().period());
+  }
+  return {.id = salvo.id,
+          .at_s = to_seconds(salvo.due - hearing.measured.from),
+          .routes = salvo.takes.size(),
+          .take_ms = timing.renamed ? kNever : timing.ms.value_or(kNever),
+          .floor_ms = to_ms(floors.of(salvo)),
+          .frame_ms = to_ms(frame),
+          .slowest = describe_slowest(hearing, timing)};
 }
 
 std::vector<const char*> classes_of(const Hearing& hearing, const Audience& audience, const Salvo& salvo) {
@@ -108,7 +97,8 @@ std::vector<const char*> classes_of(const Hearing& hearing, const Audience& audi
 
 void time_takes(Hearing& hearing) {
   Verdict& verdict = hearing.verdict;
-  const Audience audience(hearing);
+  const Audience audience(hearing.plant, hearing.tapes);
+  Floors floors(hearing.plant, hearing.ledger, audience);
   for (const Salvo& salvo : hearing.ledger.salvos) {
     if (salvo.due < hearing.measured.from || salvo.due >= hearing.measured.until) continue;
     verdict.route_changes += salvo.takes.size();
@@ -125,9 +115,10 @@ void time_takes(Hearing& hearing) {
       ++verdict.superseded_takes;
       continue;
     }
-    for (const char* name : classes_of(hearing, audience, salvo)) {
-      add(name, timing.renamed ? kNever : timing.ms.value_or(kNever));
-    }
+    const TakeOnFloor& take = verdict.floors.emplace_back(put_on_floor(hearing, floors, salvo, timing));
+    verdict.spared.floors.push_back(
+        {.take_ms = spoiled ? 0 : take.take_ms - take.floor_ms, .frame_ms = take.frame_ms});
+    for (const char* name : classes_of(hearing, audience, salvo)) add(name, take.take_ms);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/json.hpp>
 #include <cmath>
+#include <span>
 
 #include "lab/judge/grid.h"
 
@@ -40,6 +41,31 @@ json::object summarise(const std::map<std::string, TakeSamples>& classes) {
   return takes;
 }
 
+json::object against_floors(std::vector<TakeOnFloor> takes) {
+  constexpr std::size_t kWorstListed = 20;
+  TakeSamples over;
+  TakeSamples floors;
+  for (const TakeOnFloor& take : takes) {
+    over.push_back(take.frames_over());
+    floors.push_back(take.floor_ms);
+  }
+  json::object figures = summarise(std::move(over));
+  figures["failed_share"] =
+      figures["failed"].to_number<double>() / static_cast<double>(std::max(takes.size(), 1UL));
+  figures["floor_ms"] = summarise(std::move(floors));
+  std::ranges::stable_sort(takes, std::greater{}, &TakeOnFloor::frames_over);
+  json::array& worst = figures["worst"].emplace_array();
+  for (const TakeOnFloor& take : std::span(takes).first(std::min(takes.size(), kWorstListed))) {
+    worst.push_back({{"id", take.id},
+                     {"at_s", take.at_s},
+                     {"routes", take.routes},
+                     {"take_ms", milliseconds(take.take_ms)},
+                     {"floor_ms", milliseconds(take.floor_ms)},
+                     {"slowest", take.slowest}});
+  }
+  return figures;
+}
+
 double share(std::uint64_t frames, const Verdict& verdict) {
   return static_cast<double>(frames) / static_cast<double>(std::max(verdict.frames, 1UL));
 }
@@ -48,12 +74,15 @@ json::object but_for_stalls(const Verdict& verdict) {
   const Spared& spared = verdict.spared;
   json::object takes = summarise(spared.take_ms);
   for (auto& entry : takes) entry.value().as_object().erase("samples");
+  json::object over = against_floors(spared.floors);
+  for (const char* list : {"samples", "floor_ms", "worst"}) over.erase(list);
   return {{"frames", {{"clean", spared.clean}, {"marked", spared.marked}, {"unexcused", spared.unexcused}}},
           {"clean_share", share(spared.clean, verdict)},
           {"unexcused_share", share(spared.unexcused, verdict)},
           {"worst_destination_clean", spared.worst_destination_clean},
           {"split_salvos", spared.split_salvos},
-          {"take_ms", std::move(takes)}};
+          {"take_ms", std::move(takes)},
+          {"frames_over_floor", std::move(over)}};
 }
 
 }  // namespace
@@ -95,6 +124,7 @@ json::object to_json(const Verdict& verdict) {
       {"unproven", {{"frames", verdict.unproven_frames}, {"salvos", verdict.unproven_salvos}}},
       {"judge", {{"stalls", verdict.judge_stalls}, {"longest_stall_ms", to_ms(verdict.longest_judge_stall)}}},
       {"take_ms", summarise(verdict.take_ms)},
+      {"frames_over_floor", against_floors(verdict.floors)},
       {"but_for_stalls", but_for_stalls(verdict)}};
 }
 

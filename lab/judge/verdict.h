@@ -24,6 +24,19 @@ boost::json::object to_json(const Violation& violation);
 // Milliseconds, in no order. A failed take is infinite.
 using TakeSamples = std::vector<double>;
 
+// One take beside the least time that the plant's delays allow it.
+struct TakeOnFloor {
+  std::string id;
+  double at_s = 0;
+  std::size_t routes = 0;
+  double take_ms = 0;  // infinite if it failed
+  double floor_ms = 0;
+  double frame_ms = 0;  // the longest of the house's and its destinations'
+  std::string slowest;  // the destination that came last, and how it failed if it did
+
+  double frames_over() const { return (take_ms - floor_ms) / frame_ms; }
+};
+
 // The figures as they would be if all that the host may have spoiled had gone well.
 struct Spared {
   std::uint64_t clean = 0;
@@ -32,6 +45,7 @@ struct Spared {
   double worst_destination_clean = 1;
   std::uint64_t split_salvos = 0;
   std::map<std::string, TakeSamples> take_ms;
+  std::vector<TakeOnFloor> floors;
 };
 
 struct Verdict {
@@ -54,6 +68,7 @@ struct Verdict {
   // By class: salvo (cold ones too), cold_salvo, small_salvo, single, single_in_room, and renamed, which
   // has the real times of takes that count as failed in their own class.
   std::map<std::string, TakeSamples> take_ms;
+  std::vector<TakeOnFloor> floors;
   std::uint64_t superseded_takes = 0;  // every route was overtaken by a later take on the same frame
   std::uint64_t split_salvos = 0;      // excused by faults or not
 

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <boost/json/value.hpp>
 #include <cmath>
+#include <set>
 #include <tuple>
 
-#include "plant/describe.h"
+#include "lab/workload/reach.h"
 
 namespace fabric::lab {
 namespace {
@@ -26,11 +27,47 @@ bool fits(const Plant& plant, SourceId source, const Destination& destination) {
   });
 }
 
-// Puts `count` items, drawn at random, at the front.
-template <class Item>
-void shuffle_front(std::vector<Item>& items, std::size_t count, Dice& dice) {
-  for (std::size_t i = 0; i < count; ++i) std::swap(items[i], items[i + dice.below(items.size() - i)]);
+using Shape = std::vector<std::pair<std::string, decltype(shape_of({}))>>;
+using Sources = std::vector<SourceId>;
+
+Shape shape_of_levels(const Destination& destination) {
+  Shape shape;
+  for (const Level& level : destination.levels) shape.emplace_back(level.name, shape_of(level.format));
+  return shape;
 }
+
+// What each destination can be asked for. Most share their answers with others on their node.
+class Choices {
+ public:
+  explicit Choices(const Plant& plant) : plant_(plant), reach_(plant) {}
+
+  // Equal lists of one shape are the same object.
+  const Sources& of(const Destination& destination, bool mixed) {
+    const auto [entry, added] = shapes_.try_emplace(shape_of_levels(destination));
+    OfShape& known = entry->second;
+    for (SourceId id = 0; added && id < plant_.sources.size(); ++id) {
+      if (fits(plant_, id, destination)) known.fitting.push_back(id);
+    }
+    const Sources*& answer = known.answers[{destination.node, destination.link_offset, mixed}];
+    if (answer != nullptr) return *answer;
+    Sources near;
+    std::ranges::copy_if(known.fitting, std::back_inserter(near), [&](SourceId id) {
+      return reach_.needs(destination.node, id, mixed) <= destination.link_offset;
+    });
+    return *(answer = &*known.lists.insert(std::move(near)).first);
+  }
+
+ private:
+  struct OfShape {
+    Sources fitting;
+    std::set<Sources> lists;
+    std::map<std::tuple<ProcessId, Nanos, bool>, const Sources*> answers;
+  };
+
+  const Plant& plant_;
+  Reach reach_;
+  std::map<Shape, OfShape> shapes_;
+};
 
 }  // namespace
 
@@ -38,6 +75,7 @@ Desk::Desk(const Plant& plant, const WorkloadSpec& spec, Dice dice)
     : plant_(plant),
       spec_(spec),
       dice_(dice),
+      popularity_(plant.sources.size(), spec.zipf),
       outputs_(plant.destinations.size()),
       watches_(plant.sources.size()) {
   for (DestinationId id = 0; id < outputs_.size(); ++id) {
@@ -49,29 +87,42 @@ Desk::Desk(const Plant& plant, const WorkloadSpec& spec, Dice dice)
           plant.flow_sources[flow];
     }
   }
-
-  std::map<std::vector<std::pair<std::string, decltype(shape_of({}))>>, std::size_t> pool_of_shape;
+  assign_pools();
   for (DestinationId id = 0; id < outputs_.size(); ++id) {
-    const Destination& destination = plant.destinations[id];
-    decltype(pool_of_shape)::key_type shape;
-    for (const Level& level : destination.levels) shape.emplace_back(level.name, shape_of(level.format));
-    const auto [known, added] = pool_of_shape.emplace(shape, pools_.size());
-    for (std::size_t region = 0; added && region < spec.regions; ++region)
-      pools_.push_back(make_pool(destination, region));
-    outputs_[id].pool = known->second + id * spec.regions / outputs_.size();
-
     const bool fixed = std::floor((id + 1) * spec.fixed_share) > std::floor(id * spec.fixed_share);
     if (fixed || pools_[outputs_[id].pool].warm.empty()) continue;
     switching_.push_back(id);
-    switching_by_site_[plant.processes[destination.node].site].push_back(id);
+    switching_by_site_[plant.processes[plant.destinations[id].node].site].push_back(id);
   }
 }
 
-Desk::Pool Desk::make_pool(const Destination& destination, std::size_t region) {
+// Where some sources are in reach only by themselves, every other destination takes those too, and no
+// breakaways. So each request is valid in whatever order they arrive.
+void Desk::assign_pools() {
+  Choices choices(plant_);
+  std::map<const Sources*, std::size_t> first_pools;
+  for (DestinationId id = 0; id < outputs_.size(); ++id) {
+    const Destination& destination = plant_.destinations[id];
+    Output& output = outputs_[id];
+    const Sources& alone = choices.of(destination, false);
+    const Sources& mixed = choices.of(destination, true);
+    const auto may_mix = [&](SourceId shown) {
+      return shown == kNothing || std::ranges::binary_search(mixed, shown);
+    };
+    output.mixes =
+        &alone == &mixed || (id % 2 == 0 && mixed.size() > 1 && std::ranges::all_of(output.showing, may_mix));
+    const auto [known, added] = first_pools.emplace(output.mixes ? &mixed : &alone, pools_.size());
+    for (std::size_t region = 0; added && region < spec_.regions; ++region)
+      pools_.push_back(make_pool(*known->first, region));
+    output.pool = known->second + id * spec_.regions / outputs_.size();
+  }
+}
+
+Desk::Pool Desk::make_pool(const std::vector<SourceId>& sources, std::size_t region) {
   Pool pool;
-  for (SourceId id = 0; id < plant_.sources.size(); ++id) {
-    if (id * spec_.regions / plant_.sources.size() != region) continue;
-    if (fits(plant_, id, destination)) (watches_[id].cold ? pool.cold : pool.warm).push_back(id);
+  for (const SourceId id : sources) {
+    if (id * spec_.regions / plant_.sources.size() == region)
+      (watches_[id].cold ? pool.cold : pool.warm).push_back(id);
   }
   // A take needs a choice of at least two.
   while (pool.warm.size() < 2 && !pool.cold.empty()) {
@@ -80,10 +131,6 @@ Desk::Pool Desk::make_pool(const Destination& destination, std::size_t region) {
     pool.cold.pop_back();
   }
   shuffle_front(pool.warm, pool.warm.size(), dice_);
-  double total = 0;
-  for (std::size_t rank = 1; rank <= pool.warm.size(); ++rank) {
-    pool.cumulative_weight.push_back(total += std::pow(rank, -spec_.zipf));
-  }
   return pool;
 }
 
@@ -113,9 +160,7 @@ bool Desk::cold_ready(Nanos now) const {
 
 SourceId Desk::popular_source(const Output& output, Essence essence) {
   const Pool& pool = pools_[draw_pool(output)];
-  const auto drawn =
-      std::ranges::lower_bound(pool.cumulative_weight, dice_.fraction() * pool.cumulative_weight.back());
-  const std::size_t rank = drawn - pool.cumulative_weight.begin();
+  const std::size_t rank = popularity_.draw(pool.warm.size(), dice_);
   const bool already_shown = pool.warm[rank] == output.showing[static_cast<std::size_t>(essence)];
   return pool.warm[(rank + already_shown) % pool.warm.size()];
 }
@@ -163,7 +208,7 @@ boost::json::array Desk::big_salvo(Nanos now, std::size_t routes, bool cold) {
 }
 
 boost::json::array Desk::small_salvo(Nanos now, std::size_t routes, const std::string& site) {
-  const auto room = spec_.regions == 1
+  const auto room = spec_.regions == 1 && !spec_.any_room
                         ? switching_by_site_.find(site)
                         : std::next(switching_by_site_.begin(), dice_.below(switching_by_site_.size()));
   auto& near = room != switching_by_site_.end() && room->second.size() >= routes ? room->second : switching_;
@@ -172,7 +217,8 @@ boost::json::array Desk::small_salvo(Nanos now, std::size_t routes, const std::s
   for (std::size_t i = 0; i < routes; ++i) {
     const DestinationId id = near[i];
     const Essence first = plant_.destinations[id].levels.front().format.essence;
-    const bool breaks_away = dice_.chance(spec_.breakaway_share) && !outputs_[id].on_cold;
+    const bool breaks_away =
+        dice_.chance(spec_.breakaway_share) && !outputs_[id].on_cold && outputs_[id].mixes;
     list.push_back(breaks_away ? breakaway(id) : take(now, id, popular_source(outputs_[id], first)));
   }
   return list;

@@ -5,7 +5,7 @@
 #include <boost/json/array.hpp>
 #include <map>
 
-#include "host/faults/dice.h"
+#include "lab/workload/popularity.h"
 #include "lab/workload/workload.h"
 
 namespace fabric::lab {
@@ -22,16 +22,15 @@ class Desk {
   // All over the plant. Destinations on cold sources go first, which frees those for the next cold salvo.
   boost::json::array big_salvo(Nanos now, std::size_t routes, bool cold);
 
-  // In the operator's room, or with several regions in any one room.
+  // In the operator's room, or in any one room if there are several regions or `any_room` is set.
   boost::json::array small_salvo(Nanos now, std::size_t routes, const std::string& site);
 
   void shift_popularity();
 
  private:
-  // The sources that fit destinations of one format, in one region. A format's pools lie side by side.
+  // The sources that fit destinations of one format and reach, in one region. Its regions lie side by side.
   struct Pool {
     std::vector<SourceId> warm;  // most popular first
-    std::vector<double> cumulative_weight;
     std::vector<SourceId> cold;
   };
 
@@ -39,6 +38,7 @@ class Desk {
     std::size_t pool = 0;
     std::array<SourceId, 3> showing{};  // by essence
     bool on_cold = false;
+    bool mixes = true;  // any two sources of its pool may be put together
   };
 
   struct Watch {
@@ -47,7 +47,8 @@ class Desk {
     Nanos left_at = -1h;
   };
 
-  Pool make_pool(const Destination& destination, std::size_t region);
+  void assign_pools();
+  Pool make_pool(const std::vector<SourceId>& sources, std::size_t region);
   std::size_t draw_pool(const Output& output);
   bool unwatched(SourceId source, Nanos now) const;
   std::vector<SourceId> cold_choices(const Pool& pool, Nanos now) const;
@@ -58,6 +59,7 @@ class Desk {
   const Plant& plant_;
   WorkloadSpec spec_;
   Dice dice_;
+  Popularity popularity_;
   std::vector<Pool> pools_;
   std::vector<Output> outputs_;
   std::vector<Watch> watches_;

@@ -18,6 +18,7 @@ struct WorkloadSpec {
   std::size_t small_salvo_routes = 16;  // at most
   double single_share = 0.6;            // of those requests
   double breakaway_share = 0.05;        // of their routes
+  bool any_room = false;                // each goes to any one site, and not to the operator's
 
   // They come `surge_factor` times as fast for `surge_length`, once in each `surge_interval`.
   double surge_factor = 5;
@@ -44,7 +45,7 @@ struct TimedSalvo {
   bool cold = false;
 };
 
-// In order of time. It starts from the plant's first routes.
+// In order of time. It starts from the plant's first routes, and asks only for what is in reach (reach.h).
 std::vector<TimedSalvo> make_workload(const Plant& plant, const WorkloadSpec& spec, Nanos length,
                                       std::uint64_t seed);
 

@@ -1,0 +1,1 @@
+fabric_library(drawn fabric_workload)
