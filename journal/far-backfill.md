@@ -25,8 +25,8 @@ The windows were mended together, so their separate gains were not measured.
 **Wrong guess.** The last failures all had the tightest frame that could be named, so a slow disk was suspected. Three replicas failed on the same takes,
 which ruled that out, and printing the two sums showed the mismatch.
 
-**Left.** With the venues' links cut to 60 Mbit/s, which their live flows can all but fill, 3, 31 and 31 takes still fail (from 22, 47 and 255), and 2 frames are marked at each
-of the longer distances. Admission counts a salvo's own backfill, but not that of earlier salvos still on the link, which is the likely cause.
+**Left.** With the venues' links cut to 60 Mbit/s, which their live flows can all but fill, 3, 17 and 32 takes still fail (from 22, 47 and 255), and 2 frames are marked at
+300 ms. Admission counts a salvo's own backfill, but not that of earlier salvos still on the link, which is the likely cause.
 
 ## A flow that was never joined
 

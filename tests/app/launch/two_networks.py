@@ -41,7 +41,8 @@ class TwoNetworks(unittest.TestCase):
         small = {**os.environ, "LD_PRELOAD": SMALL_BUFFERS, "ASAN_OPTIONS": "verify_asan_link_order=0"}
         for host, prefix in (("studio", STUDIO), ("gallery", "")):
             options = ["--host", host, "--dir", str(self.work / host), "--credentials", str(self.secrets)]
-            up = self.enterContext(subprocess.Popen([*prefix.split(), FABRIC, "up", PLANT, *options], env=small))
+            command = [*prefix.split(), FABRIC, "up", str(PLANT), *options]
+            up = self.enterContext(subprocess.Popen(command, env=small))
             self.addCleanup(up.terminate)
         listings = [self.work / host / "plant.json" for host in ("studio", "gallery")]
         self.eventually(lambda: all(listing.exists() for listing in listings))
