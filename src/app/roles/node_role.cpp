@@ -54,6 +54,7 @@ void NodeRole::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) {
 
 LocalTime NodeRole::work(LocalTime now, bool tick) {
   now_ = now;
+  if (clock().locked()) edges_.send(clock().plant_time(now));  // first, since pacing goes by `now`
   capture_.watch(now);
   if (tick && clock().locked()) edges_.inputs().read_due(clock().plant_time(now));
   if (tick) capture_.poll(now);
@@ -61,7 +62,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);
   if (tick) feeds_.repair(now);
-  const PlantTime edge_due = clock().locked() ? edges_.poll(clock().plant_time(now)) : PlantTime::max();
+  const PlantTime edge_due = clock().locked() ? edges_.next_due() : PlantTime::max();
   return std::min({frame_due, agent_due,
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
 }

@@ -70,10 +70,9 @@ void Edges::write(const OutputFrame& frame) {
   outbox_->send();
 }
 
-PlantTime Edges::poll(PlantTime now) {
-  PlantTime next = PlantTime::max();
-  for (auto& [flow, output] : flow_outputs_) next = std::min(next, output.poll(now));
-  if (!outbox_ || due_.empty()) return next;
+void Edges::send(PlantTime now) {
+  for (auto& [flow, output] : flow_outputs_) output.send(now);
+  if (!outbox_ || due_.empty()) return;
   sending_.clear();
   for (std::size_t i = 0; i < due_.size(); ++i) {
     if (due_[i] <= now) sending_.push_back(i);
@@ -84,7 +83,12 @@ PlantTime Edges::poll(PlantTime now) {
     due_[sending_[i]] = outputs_[sending_[i]].poll(now);
   }
   outbox_->send();
-  return std::min(next, std::ranges::min(due_));
+}
+
+PlantTime Edges::next_due() const {
+  PlantTime next = due_.empty() ? PlantTime::max() : std::ranges::min(due_);
+  for (const auto& [flow, output] : flow_outputs_) next = std::min(next, output.next_due());
+  return next;
 }
 
 Protection Edges::legs_sent(DestinationId destination) const {

@@ -35,8 +35,8 @@ class Edges {
   // Takes every frame that the node outputs, and notes the levels that are to be sent.
   void write(const OutputFrame& frame);
 
-  // Sends what is due, and returns when more will be, or PlantTime::max().
-  PlantTime poll(PlantTime now);
+  void send(PlantTime now);    // what is due
+  PlantTime next_due() const;  // or PlantTime::max()
 
   // The least of its levels' RtpOutput::legs_sent, or `both` if it has no plain RTP.
   Protection legs_sent(DestinationId destination) const;

@@ -80,16 +80,14 @@ void FlowOutput::send_frame(std::optional<PlantTime> now) {
   outbox_.send();  // the schedule, which has the addresses, may change
 }
 
-PlantTime FlowOutput::poll(PlantTime now) {
-  if (!packets_) return PlantTime::max();
+void FlowOutput::send(PlantTime now) {
+  while (next_due() <= now) send_frame(now);
+}
+
+PlantTime FlowOutput::next_due() const {
+  if (!packets_ || packets_->due() == PlantTime::max()) return PlantTime::max();
   const std::int64_t turn = packets_->longest_turn(1ms);
-  const auto next_turn = [&] {
-    const PlantTime due = packets_->due();
-    return due == PlantTime::max() ? due
-                                   : std::max(due + (turn - 1) * packets_->spacing(), packets_->ready(turn));
-  };
-  while (next_turn() <= now) send_frame(now);
-  return next_turn();
+  return std::max(packets_->due() + (turn - 1) * packets_->spacing(), packets_->ready(turn));
 }
 
 }  // namespace fabric::edge

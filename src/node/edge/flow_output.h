@@ -25,8 +25,8 @@ class FlowOutput final : public Tap {
   void take(PlantTime captured, Bytes packet) override;
   void take_picture(FrameNumber frame, Bytes picture) override;
 
-  // Sends what is due, and returns when more will be.
-  PlantTime poll(PlantTime now);
+  void send(PlantTime now);  // what is due
+  PlantTime next_due() const;
 
  private:
   using Picture = std::vector<std::uint8_t>;

@@ -15,6 +15,10 @@ std::string on_air(const std::string& edit) {
   return fmt::format("set {} in the plant file and run `fabric apply`, which takes effect on air", edit);
 }
 
+std::string describe_amount(std::chrono::milliseconds amount) {
+  return amount < 10s ? describe_ms(amount) : fmt::format("{} s", amount / 1s);
+}
+
 Words wrong_format(const Flow& flow, const std::string& sent) {
   return {fmt::format("comes as {}, but the source takes {}", sent, describe(flow.format)),
           fmt::format("set the sender to {}; it then plays by itself", describe(flow.format))};
@@ -33,13 +37,13 @@ Words wrong_type(const Flow& flow, std::int64_t type) {
 Words mistimed(const Flow& flow, bool early, std::chrono::milliseconds amount) {
   if (flow.locked_within && (early || amount > flow.input_buffer + 1s)) {
     return {fmt::format("is stamped up to {} {} plant time, though it is declared to be locked",
-                        describe_ms(amount), early ? "ahead of" : "behind"),
+                        describe_amount(amount), early ? "ahead of" : "behind"),
             "lock the sender to the plant's time, which is TAI, and check its SDP's mediaclk; or take "
             "locked_within off the source"};
   }
-  const std::string cause = fmt::format("comes up to {} {}, and its input_buffer is {}", describe_ms(amount),
-                                        early ? "ahead of the rest of its source, or of real time" : "late",
-                                        describe_ms(flow.input_buffer));
+  const std::string cause = fmt::format(
+      "comes up to {} {}, and its input_buffer is {}", describe_amount(amount),
+      early ? "ahead of the rest of its source, or of real time" : "late", describe_ms(flow.input_buffer));
   const std::string steady = "make the sender keep to real time, with picture and sound together";
   if (amount > kLongestBuffer) return {cause, steady};
   const std::int64_t enough = std::min(amount + amount / 2, kLongestBuffer).count();
@@ -56,8 +60,7 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
                                             sent.interlaced ? 'i' : 'p', sent.depth));
     }
     case InputFault::wrong_sound:
-      return wrong_format(flow, fmt::format("{} bytes a sample for all its channels, not {}", detail,
-                                            flow.format.instant_bytes()));
+      return wrong_format(flow, fmt::format("sound of {} bytes a sample over all its channels", detail));
     case InputFault::wrong_rate:
       return wrong_format(
           flow, fmt::format("{:.4g} frames/s", double{kVideoClockRate} / static_cast<double>(detail)));

@@ -13,6 +13,11 @@ namespace {
 constexpr Rate kRate{60'000, 1001};
 constexpr FrameNumber kFirst{107'892'107'893};
 
+PlantTime poll(Edges& edges, PlantTime now) {
+  edges.send(now);
+  return edges.next_due();
+}
+
 class Output : public testing::TestWithParam<const char*>, public EdgeBench {
  protected:
   Output() : EdgeBench("59.94", GetParam()) {}
@@ -43,9 +48,9 @@ class Output : public testing::TestWithParam<const char*>, public EdgeBench {
   void play(int frames) {
     for (FrameNumber frame = kFirst; frame < kFirst + frames; ++frame) {
       write(frame);
-      edges.poll(due(frame + 1) - 6ms);
+      poll(edges, due(frame + 1) - 6ms);
     }
-    edges.poll(due(kFirst + frames + 1));
+    poll(edges, due(kFirst + frames + 1));
   }
 
   // Checks that the SSRC stays and the sequence runs on.
@@ -68,12 +73,12 @@ class Output : public testing::TestWithParam<const char*>, public EdgeBench {
 
 TEST_P(Output, NothingLeavesEarlyAndPacketsAreSpreadOverTheFrame) {
   write(kFirst);
-  EXPECT_EQ(edges.poll(due(kFirst) - 1ns), due(kFirst));
+  EXPECT_EQ(poll(edges, due(kFirst) - 1ns), due(kFirst));
   EXPECT_EQ(count("edge_packets_sent"), 0);
-  edges.poll(due(kFirst) + 8ms);
+  poll(edges, due(kFirst) + 8ms);
   EXPECT_EQ(io.sent[kVideo].size(), 2);
   EXPECT_EQ(io.sent[kAudio].size(), 7);
-  EXPECT_EQ(edges.poll(due(kFirst + 1) + 1ms), PlantTime::max());
+  EXPECT_EQ(poll(edges, due(kFirst + 1) + 1ms), PlantTime::max());
   EXPECT_EQ(io.sent[kVideo].size(), 4);
 }
 
@@ -95,7 +100,7 @@ TEST_P(Output, MarkedDataIsAnEmptyPayloadWhateverWasSentBefore) {
   const Packet video = picture(kFirst);
   const OutputLevel levels[] = {{0, Mark::none, video}, {}, {2, Mark::none, timecode}};
   edges.write({.frame = kFirst - 1, .levels = levels});
-  edges.poll(due(kFirst) - 1ns);
+  poll(edges, due(kFirst) - 1ns);
   play(1);
   const Bytes payload = stream(kData).at(1).payload;
   EXPECT_THAT(Packet(payload.begin() + 2, payload.end()), testing::ElementsAre(0, 0, 0, 0, 0, 0));
@@ -103,7 +108,7 @@ TEST_P(Output, MarkedDataIsAnEmptyPayloadWhateverWasSentBefore) {
 
 TEST_P(Output, SamplesKeepTheirTimestampsAcrossSkippedFrames) {
   for (const int offset : {0, 1, 9, 10}) write(kFirst + offset);
-  edges.poll(due(kFirst + 12));
+  poll(edges, due(kFirst + 12));
   const std::vector<wire::RtpPacket> packets = stream(kAudio);
   EXPECT_EQ(packets.size(), 2 * (1601 / 48));
   for (const wire::RtpPacket& packet : packets)
@@ -125,7 +130,7 @@ TEST_P(Output, AnotherNodeTakesThePicturesBackIn) {
 
 TEST_P(Output, AStallLosesNoPacket) {
   for (FrameNumber frame = kFirst; frame < kFirst + 10; ++frame) write(frame);
-  edges.poll(due(kFirst + 11));
+  poll(edges, due(kFirst + 11));
   EXPECT_EQ(stream(kVideo).size(), 40);
   for (const wire::RtpPacket& packet : stream(kAudio))
     ASSERT_EQ(Packet(packet.payload.begin(), packet.payload.end()),
@@ -180,7 +185,7 @@ TEST(ManyOutputs, TakeTurnsWithinTheJitterThatAes67Allows) {
   const PlantTime first_due = frame_due(kFirst, plant.house_rate, 40ms) + 1ms;
   for (int elapsed = 0; elapsed < 32; ++elapsed) {
     const std::size_t calls_before = io.calls;
-    edges.poll(first_due + elapsed * 1ms);
+    poll(edges, first_due + elapsed * 1ms);
     // An output's first turn sends its report too.
     EXPECT_LE(io.calls - calls_before, kOutputs / 12 * (elapsed < 12 ? 2 : 1));
     for (DestinationId i = 0; i < kOutputs; ++i) {
@@ -208,7 +213,7 @@ TEST(ManyOutputs, FillEveryTurnAndWakeTheNodeOnlyWhenPacketsAreDue) {
     ASSERT_EQ((now - first_due) % 4ms, 0ns);
     const std::int64_t due = (now - first_due) / 4ms + 1;
     const auto before = io.sent;
-    now = edges.poll(now);
+    now = poll(edges, now);
     for (const auto& [port, packets] : before) {
       if (port % 2 == 1) continue;
       ASSERT_THAT(io.sent[port].size() - packets.size(), testing::AnyOf(0, 3));
@@ -238,7 +243,7 @@ TEST(ManyOutputs, EachSendsItsOwnSoundWhoeverElsePlaysIt) {
     }
   }
   std::ranges::fill(slots.front(), 0xFF);  // as when the first destination has run on
-  edges.poll(frame_due(kFirst + kFrames + 1, plant.house_rate, 40ms));
+  poll(edges, frame_due(kFirst + kFrames + 1, plant.house_rate, 40ms));
 
   for (DestinationId i = 1; i < kOutputs; ++i) {
     const std::vector<Packet>& sent = io.sent[2'000 + 2 * i];
@@ -260,7 +265,7 @@ destination = [{ name = "d", node = "n", )" +
   const Packet content(plant.destinations[0].levels[0].format.max_frame_bytes());
   const OutputLevel levels[] = {{0, Mark::none, content}};
   edges.write({.frame = FrameNumber{800}, .levels = levels});
-  for (PlantTime now; now != PlantTime::max();) now = edges.poll(now);
+  for (PlantTime now; now != PlantTime::max();) now = poll(edges, now);
   return io.calls - 1;  // a report
 }
 
@@ -341,7 +346,7 @@ destination = [{ name = "d", node = "n", video = { format = "v", output = 10, bu
       edges.flow_output(plant, 0).take_picture(frame, picture);
     }
     for (PlantTime now{15s}, next; now != PlantTime::max(); now = next) {
-      next = edges.poll(now);
+      next = poll(edges, now);
       if (next != PlantTime::max() && next.time_since_epoch() / 30ms != now.time_since_epoch() / 30ms)
         next += 1ms;
       for (auto& [port, judge] : judges) {
