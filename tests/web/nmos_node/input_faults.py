@@ -4,6 +4,7 @@ import struct
 import tempfile
 import unittest
 from pathlib import Path
+from typing import Any, ContextManager
 
 from nmos_plant import free_port, rtp, sending
 from running_plant import RunningPlant, wait_until
@@ -34,20 +35,22 @@ class InputFaults(unittest.TestCase):
         self.plant = RunningPlant(self.file)
         self.addCleanup(self.plant.stop)
 
-    def pictures(self, width=32, height=18, payload_type=96, frames_late=0, legs=1):
-        def frame(tick):
+    def pictures(
+        self, width: int = 32, height: int = 18, payload_type: int = 96, frames_late: int = 0, legs: int = 1
+    ) -> ContextManager[None]:
+        def frame(tick: int) -> list[tuple[bytes, tuple[str, int]]]:
             number = tick - frames_late
             rows = [struct.pack(">2xHHH", 2 * width, row, 0) + bytes(2 * width) for row in range(height)]
-            return [
-                (rtp(payload_type, number * height + i, number * 3600, row, i == height - 1), ("127.0.0.1", port))
-                for port in self.ports[:legs]
+            packets = [
+                rtp(payload_type, number * height + i, number * 3600, row, i == height - 1)
                 for i, row in enumerate(rows)
             ]
+            return [(packet, ("127.0.0.1", port)) for port in self.ports[:legs] for packet in packets]
 
         return sending(25, frame)
 
     def remedy_for(self, cause: str) -> str:
-        found = []
+        found: list[str] = []
 
         def named() -> bool:
             findings = self.plant.get("/api/v1/destinations/pgm/why")["findings"]
@@ -58,7 +61,7 @@ class InputFaults(unittest.TestCase):
         return found[0]
 
     def follow(self, remedy: str) -> None:
-        key, value = re.search(r"(\w+) = (\S+) in the plant file", remedy).groups()
+        key, value = re.findall(r"(\w+) = (\S+) in the plant file", remedy)[0]
         self.file.write_text(re.sub(rf'{key} = [\w"]+', f"{key} = {value}", self.file.read_text()))
         applied = self.plant.fabric("apply", str(self.file))
         self.assertEqual(applied.returncode, 0, applied.stdout + applied.stderr)
@@ -78,7 +81,10 @@ class InputFaults(unittest.TestCase):
 
     def test_a_dead_leg(self) -> None:
         self.start(legs=2)
-        protection = lambda: self.plant.get("/api/v1/destinations/pgm")["protection"]
+
+        def protection() -> Any:
+            return self.plant.get("/api/v1/destinations/pgm")["protection"]
+
         with self.pictures(legs=2):
             wait_until(lambda: protection() == "both", "both legs deliver")
         with self.pictures(legs=1):
