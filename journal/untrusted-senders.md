@@ -48,6 +48,9 @@ A window of 2 s would let such streams be muted when they are too far apart, but
 Reports that part the streams by more than the buffers hold cannot be told from a picture that really is that late. They used to be ignored. Up to 2 s, the largest
 input buffer, the sound is now muted, since that is never wrong and `why` can give a remedy.
 
+Timestamps from the epoch can lie slowly too, as when a sender reads the time once and then counts on its own crystal. Paths change suddenly and clocks do not, so
+only parting of under 5 ms in half a second counts as drift. Enough of it disqualifies the timestamps until a stream starts again.
+
 ## Marking a slip
 
 A frame synchroniser repeats a picture and says nothing. Keeping the picture and muting only the sound was considered, but a destination that takes only the picture

@@ -33,10 +33,10 @@ Nanos from_plant_time(const ForeignStream& stream) {
 
 Nanos holdable(const Flow& flow) { return flow.input_buffer / 2 + frame_period(flow.format.rate) + 200ms; }
 
-LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const ForeignStream& leader) {
+LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const ForeignStream& leader) const {
   const PlantTime stamped = leader.origin() + (stream.stamped_origin() - leader.stamped_origin());
   const Nanos apart = parted(stream, leader, stamped);
-  if (std::max(from_plant_time(stream), from_plant_time(leader)) < kNearPlantTime &&
+  if (!two_clocks_ && std::max(from_plant_time(stream), from_plant_time(leader)) < kNearPlantTime &&
       abs(apart) < kMostApartByEpoch)
     return {Basis::plant_epoch, stamped};
   const std::optional<Nanos> own = stream.reported().origin();
@@ -46,17 +46,18 @@ LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const Fore
     if (abs(parted(stream, leader, reported)) < kMostApartByReports) return {Basis::reports, reported};
   }
   const Nanos wraps = scale_floor((apart + kCommonWrap / 2).count(), 1, kCommonWrap.count()) * kCommonWrap;
-  if (abs(apart - wraps) < holdable(stream.flow()) + stream.flow().input_buffer / 2)
+  if (!two_clocks_ && abs(apart - wraps) < holdable(stream.flow()) + stream.flow().input_buffer / 2)
     return {Basis::common_epoch, stamped + wraps + 1us};  // the wraps are rounded
   return {Basis::arrival, stream.origin() + parted(stream, leader, stream.origin())};
 }
 
 PlantTime LipSync::place(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
                          bool afresh) {
+  const bool anew = afresh || leader_ != &leader;
+  if (anew) *this = {};
   const Evidence best = best_evidence(stream, leader);
   const Nanos bridged = stream.bridged() - leader.bridged();
-  if (afresh || leader_ != &leader) {
-    *this = {};
+  if (anew) {
     leader_ = &leader;
     basis_ = best.basis;
     leader_phase_ = leader.phase();
@@ -82,15 +83,22 @@ PlantTime LipSync::review(PlantTime now, const ForeignStream& stream, const Fore
   const auto adopt = [&] {
     basis_ = best.basis;
     proposal_.reset();
+    usual_ = parted(stream, leader, best.origin);
+    parted_ = sudden_ = 0ns;
     return best.origin;
   };
   const Nanos change = best.origin - here;
   const bool erratic = stream.reported().erratic() || leader.reported().erratic();
   if (basis_ == Basis::reports && erratic) return adopt();
   if (best.basis > basis_ && (together || calm)) return adopt();
+  if (const Nanos by = basis_ == Basis::reports ? 0ns : drift(now, stream, leader); by != 0ns) {
+    basis_ = Basis::arrival;
+    two_clocks_ = true;
+    return here + by;
+  }
   switch (best.basis) {
     case Basis::arrival:
-      return basis_ == Basis::arrival && has_drifted(now, stream, leader) ? adopt() : here;
+      return here;
     case Basis::reports:
       return reports_insist(now, stream, leader, change) ? adopt() : here;
     default: {
@@ -117,17 +125,19 @@ bool LipSync::reports_insist(PlantTime now, const ForeignStream& stream, const F
 }
 
 // Streams that part slowly are on two clocks, and arrival is right. If they part suddenly, a path has
-// changed, and their timestamps are right. A sender's first moments are no guide.
-bool LipSync::has_drifted(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {
-  const Nanos apart = parted(stream, leader, stream.origin());
+// changed, and their timestamps are right. A sender's first moments are no guide. Returns the move that is
+// due.
+Nanos LipSync::drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader) {
+  const bool young = now - std::max(stream.started(), leader.started()) < 3 * kTogether / 2;
+  if (young && basis_ != Basis::arrival) usual_ = parted(stream, leader, stream.origin());
+  const Nanos apart = parted(stream, leader, stream.origin()) - usual_;
   const Nanos change = apart - std::exchange(parted_, apart);
-  if (abs(change) > kSudden && now - std::max(stream.started(), leader.started()) > 3 * kTogether / 2)
-    sudden_ += change;
+  if (abs(change) > kSudden && !young) sudden_ += change;
   sudden_ = std::clamp(sudden_, std::min(apart, 0ns), std::max(apart, 0ns));
-  if (abs(apart - sudden_) <= stream.flow().input_buffer / 2 + frame_period(stream.flow().format.rate))
-    return false;
-  parted_ = sudden_ = 0ns;
-  return true;
+  const Nanos slow = apart - sudden_;
+  if (abs(slow) <= stream.flow().input_buffer / 2 + frame_period(stream.flow().format.rate)) return 0ns;
+  parted_ = sudden_;
+  return slow;
 }
 
 }  // namespace fabric::edge

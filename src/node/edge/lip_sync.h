@@ -32,19 +32,21 @@ class LipSync {
     Nanos change{0};
   };
 
-  static Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader);
+  Evidence best_evidence(const ForeignStream& stream, const ForeignStream& leader) const;
   PlantTime review(PlantTime now, const ForeignStream& stream, const ForeignStream& leader,
                    const Evidence& best);
   bool reports_insist(PlantTime now, const ForeignStream& stream, const ForeignStream& leader, Nanos change);
-  bool has_drifted(PlantTime now, const ForeignStream& stream, const ForeignStream& leader);
+  Nanos drift(PlantTime now, const ForeignStream& stream, const ForeignStream& leader);
 
   const ForeignStream* leader_ = nullptr;
   Basis basis_ = Basis::arrival;
   Nanos leader_phase_{0};
   Nanos bridged_{0};  // how much more of it had been bridged than of its leader
   std::optional<Proposal> proposal_;
-  Nanos parted_{0};  // how much later than its leader it came
-  Nanos sudden_{0};  // how much of that came suddenly
+  Nanos usual_{0};           // how much later than its leader it came, when it was placed
+  Nanos parted_{0};          // and how much more than that since
+  Nanos sudden_{0};          // of which so much came suddenly
+  bool two_clocks_ = false;  // they have drifted apart, so their timestamps say nothing of each other
 };
 
 }  // namespace fabric::edge

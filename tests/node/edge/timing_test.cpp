@@ -51,6 +51,23 @@ TEST(LipSync, APathThatGetsSlowerMovesNothing) {
   EXPECT_GE(studio.count("edge_stream_slips"), 1);
 }
 
+TEST(LipSync, SoundOnAClockOfItsOwnIsBroughtBackWhateverItsTimestampsCountFrom) {
+  for (const std::uint32_t offset : {0U, kRandom}) {
+    Studio studio;
+    studio.audio({.until = 100s, .offset = offset});
+    for (auto& [time, packet] : std::exchange(studio.arrivals, {}))
+      studio.arrivals.insert({time + (time - kBegin) / 250, std::move(packet)});
+    studio.video({.until = 100s});
+    studio.play(95s);
+    // What was sent 380 ms late was captured that late too, and is to play with the picture of its time.
+    const std::vector<Played> frames = studio.play(97s);
+    EXPECT_LE(marked(frames), 2);
+    for (const Played& frame : frames) {
+      EXPECT_TRUE(!frame.clean() || std::abs(frame.sync_error() + 380 * 48) < 110 * 48) << frame.sync_error();
+    }
+  }
+}
+
 TEST(LipSync, SurvivesAStepOfEitherOrBothStreamsTimestamps) {
   for (const Nanos step : {5ms, 15ms, 30ms, 40ms, 100ms, 500ms, 990ms, 5'010ms, 3'600'000ms}) {
     for (int variant = 0; variant < 24; ++variant) {
