@@ -5,6 +5,7 @@ import { Dialog } from "./parts/Dialog";
 import { Banners, Counts, HouseClock, Registry, StandingNotice } from "./parts/Header";
 import { useKeys, useSession } from "./parts/hooks";
 import { Veil } from "./parts/Veil";
+import { AsRun } from "./views/AsRun";
 import { Clocks } from "./views/Clocks";
 import { MapView } from "./views/MapView";
 import { Multiviewer } from "./views/Multiviewer";
@@ -21,11 +22,12 @@ const VIEWS = {
   multiviewer: Multiviewer,
   map: MapView,
   clocks: Clocks,
+  "as-run": AsRun,
 };
 const NAMES = Object.keys(VIEWS) as (keyof typeof VIEWS)[];
 
 const KEYS = {
-  "1 to 7": "Change the view",
+  "1 to 8": "Change the view",
   "D, S": "Search destinations, or sources",
   Enter: "Pick the first match, and move on",
   "Shift+Enter, Ctrl+A": "Select every destination found",

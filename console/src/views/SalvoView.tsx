@@ -14,6 +14,7 @@ import {
 import { frameStart } from "../model/time";
 import { CancelButton, Fates } from "../parts/Fates";
 import { Grid } from "../parts/Grid";
+import { Headings } from "../parts/Headings";
 import { usePoll, useSession } from "../parts/hooks";
 import { Badge } from "../parts/Shape";
 
@@ -105,11 +106,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
           ) : null,
         )}
       </dl>
-      <div className="columns routes head">
-        {HEADINGS.map((name) => (
-          <span key={name}>{name}</span>
-        ))}
-      </div>
+      <Headings columns="routes" names={HEADINGS} />
       <Grid
         label="Routes"
         items={[...routes].sort((a, b) => rank(a) - rank(b))}

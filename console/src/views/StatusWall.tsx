@@ -9,6 +9,7 @@ import { listed } from "../model/words";
 import { useFinder } from "../parts/Finder";
 import { useSettled } from "../parts/gestures";
 import { Grid } from "../parts/Grid";
+import { Headings } from "../parts/Headings";
 import { classes, useKeys, useSession } from "../parts/hooks";
 import { Padlock } from "../parts/Locks";
 import { Badge, Shape } from "../parts/Shape";
@@ -123,11 +124,7 @@ export function StatusWall({ alarms }: { alarms: Alarm[] }): React.JSX.Element {
             Trouble only
           </button>
         </header>
-        <div className="columns states head">
-          {HEADINGS.map((name) => (
-            <span key={name}>{name}</span>
-          ))}
-        </div>
+        <Headings columns="states" names={HEADINGS} />
         <Grid
           label="Status"
           items={shown}

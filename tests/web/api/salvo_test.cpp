@@ -131,6 +131,14 @@ TEST(Names, SuggestsAsNearANameAsAFullSearchOfALargePlant) {
   }
 }
 
+TEST(NameIndex, FindsANameHoweverEitherSideStoresItsAccents) {
+  const NameIndex::Ids ids{{"r\u00E9gie", 0}, {"Bu\u0308hne", 1}};
+  const NameIndex index("destination", ids);
+  EXPECT_EQ(index.find("re\u0301gie"), 0U);
+  EXPECT_EQ(index.find("B\u00DCHNE"), 1U);
+  EXPECT_EQ(index.find("regie"), std::nullopt);
+}
+
 TEST(WriteSalvo, GivesEveryRouteAResult) {
   const SalvoResult result{
       .id = "a\"b",

@@ -97,7 +97,7 @@ class LongNames(WithConsole):
         self.page.take()
         self.page.see(".preset-row .bad")
         self.page.click(".banner button", "Cut a link")
-        for key, part in zip("1234567", "panel salvos saved wall multiviewer map clocks".split()):
+        for key, part in zip("12345678", "panel salvos saved wall multiviewer map clocks as-run".split()):
             self.page.type(key)
             self.page.see(f".{part}")
             if part == "saved":

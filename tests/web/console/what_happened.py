@@ -61,6 +61,20 @@ class Log(WithConsole):
         self.page.type(Keys.ESCAPE, "2")
         self.page.see(".facts .large", f"{due:%H:%M:%S}:07")
         self.page.see(named(".routes", "mon3"), f"{due:%H:%M:%S}:07")
+        self.page.see(named(".routes", "mon3"), "A cam3 → cam1")
+
+    def test_the_as_run_log_has_every_level_that_cut(self) -> None:
+        routes = [{"destination": "mon1", "source": "cam2"}, {"destination": "mon2", "audio": None}]
+        salvo = self.change("POST", "salvos", routes=routes)
+        self.open("as-run")
+        frames = [route["frame"] for route in salvo["routes"]]
+        for level in ("video", "audio", "data"):
+            self.page.see(".log", f"{salvo['timecode']}mon1{level}cam1cam2{frames[0]}cut")
+        self.page.see(".log", f"mon2audiocam2—{frames[1]}cut")
+        self.page.type("d", "mon2", Keys.ENTER)
+        wait_until(lambda: self.page.texts(".log b") == ["mon2"], "only mon2 is listed")
+        self.page.click(named(".log", "mon2"))
+        self.page.see(named(".routes", "mon1"), "cam1 → cam2")
 
 
 if __name__ == "__main__":
