@@ -39,6 +39,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   role.machine = std::move(machine);
   role.editions->follow_with({.take_up = std::bind_front(&Station::replant, &replica)});
   replica.registry().on_edition(std::bind_front(&Editions::adopt, role.editions.get()));
+  replica.registry().on_restored(options.hooks.tidy);
   replant::rejudge_changes(replica.registry(), io, now);
   const auto worker = std::make_shared<api::Worker>();
   role.worker = worker;

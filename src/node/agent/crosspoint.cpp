@@ -186,7 +186,9 @@ Nanos Crosspoint::starved(std::size_t take) const {
 
 void Crosspoint::played(FrameNumber frame) {
   if (frame == cut_frame_) note_cut(frame);
-  if (is_resuming()) note_resumption(frame);
+  for (Run& run : runs_) {
+    if (run.state == TakeState::resumed) run.frame = std::min(run.frame, frame);
+  }
   note_misses(frame + 1);
   counts_.hints_expired += std::erase_if(hints_, [&](const Hint& hint) { return frame >= hint.expires; });
 }
@@ -222,15 +224,6 @@ void Crosspoint::note_cut(FrameNumber frame) {
 bool Crosspoint::is_resuming() const {
   return std::ranges::any_of(
       runs_, [](const Run& run) { return run.state == TakeState::resumed && run.frame == kNever; });
-}
-
-// Flows that the node holds for other destinations play before those fetched for this one would.
-void Crosspoint::note_resumption(FrameNumber frame) {
-  const auto is_here = [&](FlowId flow) { return !is_flow(flow) || media_.complete(id_, flow, frame); };
-  if (frame < starts_ && !std::ranges::all_of(active_, is_here)) return;
-  for (Run& run : runs_) {
-    if (run.state == TakeState::resumed) run.frame = frame;
-  }
 }
 
 void Crosspoint::note_misses(FrameNumber next) {

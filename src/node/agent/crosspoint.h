@@ -74,7 +74,6 @@ class Crosspoint {
   void start(FrameNumber next);
   void note_cut(FrameNumber frame);
   bool is_resuming() const;
-  void note_resumption(FrameNumber frame);
   bool predates_start(std::size_t take) const { return timeline_.takes[take].place < started_; }
   void accept_vouching(const Timeline& older);
   bool fires_on(std::size_t take, FrameNumber frame) const;

@@ -18,11 +18,11 @@ std::uint32_t state_of_doubt(std::uint32_t doubt) {
   return number_of(kStates[std::min<std::size_t>(doubt, kStates.size() - 1)]);
 }
 
-using Held =
+using HeldTakes =
     std::set<std::pair<std::uint32_t, Revision>>;  // destinations, as results write them, and entries
 
 // An accepted route that no timeline held had cut.
-void migrate_takes(pb::Record& record, const Held& held) {
+void migrate_takes(pb::Record& record, const HeldTakes& held) {
   pb::Result& result = *record.mutable_result();
   std::map<std::uint32_t, pb::Note*> notes;
   for (pb::Note& note : *result.mutable_notes()) notes[note.route()] = &note;
@@ -87,7 +87,7 @@ std::vector<std::string> from_format1(std::span<const std::string> pieces) {
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     if (!snapshot[i].ParseFromString(pieces[i])) throw FormatError();
   }
-  Held held;
+  HeldTakes held;
   std::vector<std::pair<DestinationId, const pb::Withdrawal*>> withdrawn;
   std::map<SalvoKey, pb::Record*> records;
   for (pb::Piece& piece : snapshot) {  // timelines come before records

@@ -20,6 +20,8 @@ Registry::Registry(const Plant& plant, ProcessId self, Io& io, const Clock& cloc
 
 Registry::~Registry() = default;
 
+void Registry::on_restored(std::function<void()> tidy) { replica_->tidy = std::move(tidy); }
+
 void Registry::on_edition(std::function<void(LocalTime now, const std::string& record)> adopt) {
   replica_->adopt = std::move(adopt);
 }

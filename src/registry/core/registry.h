@@ -31,6 +31,10 @@ class Registry {
   void on_edition(std::function<void(LocalTime now, const std::string& record)> adopt);
   void replant(const Plant& plant);
 
+  // Run off the machine's thread after a snapshot has replaced the state. For a moment the replica held both,
+  // and the allocator would keep those pages for good.
+  void on_restored(std::function<void()> tidy);
+
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
   void count(const CounterSink& sink) const;

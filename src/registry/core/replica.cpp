@@ -88,6 +88,10 @@ LocalTime Replica::poll() {
     const bool informed = in_service_ && context.log->has_quorum(context.now, timing::kEvidenceAge);
     chronicle.poll(dated_, context.evidence, context.state, informed);
   }
+  if (tidy_at_ && context.steady() >= *tidy_at_) {
+    tidy_at_.reset();
+    context.io.aside(tidy, {});
+  }
   status_.reset();
   return std::exchange(poll_again_, false) ? context.now : next;
 }

@@ -55,6 +55,7 @@ void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const s
   if (context.annex != nullptr) context.annex->restore(pieces);
   publish_library();
   leave_service();
+  if (tidy && !pieces.empty()) tidy_at_ = context.steady() + 1s;
 }
 
 void Replica::on_leading(LocalTime /*now*/, bool leading) {
