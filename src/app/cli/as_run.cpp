@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/range/adaptor/reversed.hpp>
 #include <iostream>
-#include <ranges>
 
 #include "app/cli/options.h"
 #include "app/cli/print.h"
@@ -18,7 +18,7 @@ std::vector<Cells> tabulate(const boost::json::array& lines) {
   const Cells members{"local_time", "destination", "level", "from",   "to",    "frame",
                       "result",     "salvo",       "who",   "action", "reason"};
   std::vector<Cells> table{members};
-  for (const boost::json::value& line : lines | std::views::reverse) {
+  for (const boost::json::value& line : boost::adaptors::reverse(lines)) {
     Cells& cells = table.emplace_back();
     for (const std::string& key : members) {
       const bool unrouted =

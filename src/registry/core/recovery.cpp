@@ -104,8 +104,8 @@ void replace_settings(State& state, const std::vector<pb::Setting>& restored) {
   state.set_settings(std::move(settings));
 }
 
-Held wanted_routes(const Context& context, const State& state) {
-  Held held;
+Salvaged wanted_routes(const Context& context, const State& state) {
+  Salvaged held;
   for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
     const Flows flows = wanted_at(state.timeline(id), last_due(context, id));
     held.routes.emplace_back(flows.begin(), flows.end());
@@ -121,7 +121,7 @@ bool nodes_are_estranged(const Context& context) {
                              [&](const Testimony& said) { return shuns(said.era, context.era()); });
 }
 
-Held held_routes(Context& context) {
+Salvaged held_routes(Context& context) {
   // Salvage copies the whole state, which a replica that is taking salvos has no time for.
   const bool sound = context.in_service() && context.log->has_quorum(context.now, timing::kLease) &&
                      !nodes_are_estranged(context);

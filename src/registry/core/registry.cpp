@@ -89,7 +89,7 @@ Annals Registry::annals() { return replica_->chronicle.freeze(); }
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
 
-Held Registry::held_routes(LocalTime now) {
+Salvaged Registry::held_routes(LocalTime now) {
   replica_->wake(now);
   return registry::held_routes(replica_->context);
 }

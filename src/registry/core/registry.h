@@ -62,7 +62,7 @@ class Registry {
   // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();
   bool nodes_are_estranged() const;
-  registry::Held held_routes(LocalTime now);
+  registry::Salvaged held_routes(LocalTime now);
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
 
  private:

@@ -10,7 +10,7 @@ namespace fabric::registry {
 using Locks = std::map<DestinationId, std::shared_ptr<const pb::Lock>>;
 
 // What a forced recovery would start from.
-struct Held {
+struct Salvaged {
   std::vector<Route> routes;  // by destination
   Locks locks;
 };

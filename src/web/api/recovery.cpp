@@ -114,7 +114,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (const std::string cause = objection(*plan); !cause.empty()) {
       return plan->reply(web::Ready{http::error_response(409, cause)});
     }
-    registry::Held held = registry_.held_routes(now);
+    registry::Salvaged held = registry_.held_routes(now);
     plan->routes = std::move(held.routes);
     plan->locks = std::move(held.locks);
     plan->settings = all_settings();

@@ -159,7 +159,7 @@ class Recovery(unittest.TestCase):
         lock = {"id": "l", "destinations": ["mon1", "mon3"], "reason": "on air"}
         self.assertEqual(self.plant.call("POST", "/api/v1/locks", lock, {"From": "ada"})[0], 201)
         self.run_fabric(0, "restore", self.backup, says="May be lost: the lock on mon3: locked by ada")
-        self.run_fabric(0, "restore", self.backup, "--confirm", says="as it plays: mon1: locked by ada: on air")
+        self.run_fabric(0, "restore", self.backup, "--confirm", says="plays: mon1: locked by ada: on air")
         self.plant.wait_for("mon2", video="cam1")
         self.plant.wait_for("mon1", video="cam3")
         self.wait_for_all()
@@ -168,6 +168,12 @@ class Recovery(unittest.TestCase):
         self.run_fabric(0, "restore", self.backup, "--confirm", "--override", says="ada (on air)")
         self.plant.wait_for("mon1", video="cam1")
         self.assertEqual([each["destination"] for each in self.plant.get("/api/v1/overrides")], ["mon1"])
+        cut = {"level": "video", "from": "cam3", "to": "cam1", "result": "cut"}
+        log = "/api/v1/as-run?destination=mon1"
+        wait_until(
+            lambda: any(cut.items() <= line.items() for line in self.plant.get(log)),
+            "the as-run log has the restore's cut",
+        )
 
     def test_replicas_that_all_come_back_old_refuse_takes_until_a_recovery(self) -> None:
         data, copy = self.plant.dir / "data", self.plant.dir / "copy"

@@ -14,7 +14,7 @@ class GoneBack : public testing::Test, public Rig {
   void SetUp() override { start(); }
 
   Answer take(const std::string& destination, const std::string& source) {
-    const Answer answer = submit({.id = std::to_string(++ids_), .routes = {route(destination, source)}});
+    Answer answer = submit({.id = std::to_string(++ids_), .routes = {route(destination, source)}});
     run(200ms);
     return answer;
   }
