@@ -3,7 +3,6 @@
 #include <limits>
 #include <span>
 #include <utility>
-#include <vector>
 
 #include "base/io/sabotage.h"
 #include "plant/timing.h"
@@ -96,6 +95,8 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
 
   confirmed_ = first ? when : std::max(confirmed_, when);
   agreed_at_ = in.here;
+  in_doubt_ = false;
+  last_excess_in_ = 0;
   recovered_ = std::exchange(slipping_, false);
   if (first) {
     // A long link's estimate is a round trip old, so its rate must be known that much better.
@@ -150,6 +151,8 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
     least_out = settled_ == 0 ? excess_out : std::min(least_out, excess_out);
     ++settled_;
   }
+  const double change_in = excess_in - std::exchange(last_excess_in_, excess_in);
+  in_doubt_ = in_doubt_ || (std::abs(excess_in) > 2 * tolerance_ && std::abs(change_in) < tolerance_ / 2);
   const bool alike = std::abs(excess_in - excess_out) < tolerance_;
   const bool early = !alike && std::min(excess_in, excess_out) < -blind_spot();
   if (early) {
@@ -210,12 +213,11 @@ bool LinkFilter::has_stray_block() const {
   const std::optional<RoundTrip>& known = first_delay_ ? first_delay_ : told_;
   const double lowest = std::min(floor_, round_trip(best_));
   if (!known || lowest > known->value - known->doubt - to_double(kAgreement)) return false;
-  std::vector<double> trips;
-  for (const Pair& block : std::span(blocks_).first(warm_blocks_)) trips.push_back(round_trip(block));
-  std::ranges::sort(trips);
-  const std::size_t quarter = trips.size() / 4;
-  const double scatter = trips[trips.size() - 1 - quarter] - trips[quarter];
-  return trips[trips.size() / 2] - lowest > to_double(kAgreement) + 3 * scatter;
+  // If the path were shorter, no block would have the old round trip. The rate is spoiled, so it is left out.
+  return std::ranges::any_of(std::span(blocks_).first(warm_blocks_), [&](const Pair& block) {
+    return std::abs(block.in.transit + block.out.transit - known->value) <
+           known->doubt + to_double(kAgreement);
+  });
 }
 
 void LinkFilter::keep_better(Pair& kept, const Pair& pair, double decay) const {
@@ -229,7 +231,8 @@ void LinkFilter::close_block(LocalTime now) {
   measure_noise();
   if (blocks_seen_ > 1) measure_rate(since_origin(now));
   if (blocks_seen_ == warm_blocks_) {
-    if (has_stray_block()) return restart();
+    strayed_ = !strayed_ && has_stray_block();
+    if (strayed_) return restart();
     ready_since_ = now;
   }
   if (ready()) compare_delay();

@@ -55,6 +55,9 @@ class LinkFilter {
   // by `time`.
   bool was_out_after(LocalTime time) const { return recovered_ && time <= slipped_at_; }
 
+  // Two messages running have come in out by the same amount, which noise does not cause.
+  bool in_doubt() const { return in_doubt_; }
+
   // When the latest message that agreed came in.
   LocalTime agreed_at() const { return agreed_at_; }
 
@@ -141,6 +144,9 @@ class LinkFilter {
   Nanos slip_{0};
   bool slipping_ = false;
   bool recovered_ = false;
+  double last_excess_in_ = 0;
+  bool in_doubt_ = false;
+  bool strayed_ = false;  // the last warm-up was thrown away
   int disagreement_ = 0;
   int opposed_ = 0;  // of those, with one way longer by what the other lost
   int settled_ = 0;  // of those, wholly after the change

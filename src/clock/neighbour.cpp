@@ -144,7 +144,9 @@ void Neighbour::time_out() {
   restart();
 }
 
-bool Neighbour::agrees(LocalTime now) const { return abs(now - link_.agreed_at()) < kSilence; }
+bool Neighbour::agrees(LocalTime now) const {
+  return !link_.in_doubt() && abs(now - link_.agreed_at()) < kSilence;
+}
 
 bool Neighbour::kept_step(LocalTime since, LocalTime now, Nanos margin) const {
   return former_ && former_->at <= since && link_.ready() &&

@@ -98,6 +98,7 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
   if (std::ranges::none_of(records_, slipped)) return;
 
   std::vector<bool> broken(plant_->links.size());
+  std::vector<bool> missing(plant_->processes.size());  // it may be dead, and so speaks for no part
   for (const Record& record : records_) {
     const Testimony& testimony = record.testimony;
     // A link was blind before anyone asked about it, and so perhaps before its testimony begins.
@@ -105,9 +106,14 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
                          (start <= record.until ? testimony.blind & ~testimony.slipped : 0);
     const std::vector<Port>& ports = plant_->processes[testimony.witness].ports;
     for (; mask != 0; mask &= mask - 1) {
-      if (const std::size_t port = std::countr_zero(mask); port < ports.size())
-        broken[ports[port].link] = true;
+      const std::size_t port = std::countr_zero(mask);
+      if (port >= ports.size()) break;
+      broken[ports[port].link] = true;
+      if ((testimony.slipped >> port & 1) == 0) missing[ports[port].peer] = true;
     }
+  }
+  for (const Record& record : records_) {
+    if (start <= record.until) missing[record.testimony.witness] = false;
   }
   const std::size_t count = plant_->processes.size();
   boost::disjoint_sets_with_storage<> sets(count);
@@ -125,7 +131,7 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
   std::size_t all = 0;
   for (ProcessId id = 0; id < count; ++id) {
     if (!may_join_sources(*plant_, ranking_, id)) continue;
-    ++sizes[parts_[id]];
+    sizes[parts_[id]] += missing[id] ? 0 : 1;
     ++all;
   }
   for (ProcessId& part : parts_) part = 2 * sizes[part] > all ? part : kAstray;
