@@ -39,6 +39,7 @@ Larkspur, simulated, with 600 changes a second: three steps of the furthest venu
 | the search | A source that stepped with one router held its old time over while the root was silent, and never compared it with the offers that it turned down. | It does. |
 | a step of 300 ms | The step came back while the link was warming up. One block's round trip was short by the step, and stood as the best for 4 s. | The link starts again. At first that also threw away the only block from before a queue, so it needs a known round trip. |
 | the search | A dispute with a node's second-hand time could never be cleared. | Only disputes between routers are remembered. |
+| seed 200693 | A venue stepped just after its links grew by more than the step, so no message was early. | Three exchanges late both ways by the same unlike amounts are a slip too. |
 | seed 4100315 | A link back from a pause counted as a fresh step at the source. | Only a measured slip holds a frame. |
 | reading | When a root steps with its neighbours, clocks move to its new time one by one, each with a narrow bound. | A clock whose time moves by more than it had proved adds the move to its bound for 0.6 s. |
 

@@ -140,7 +140,7 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
                                          double excess_out) {
   if (disagreement_++ == 0) {
     disagreeing_since_ = in.here;
-    settled_ = opposed_ = 0;
+    settled_ = opposed_ = skewed_ = 0;
   }
   // Exchanges straddle the change for a round trip, or for as long as a step back makes readings repeat.
   const bool straddles = out.here < disagreeing_since_ && in.here >= disagreeing_since_;
@@ -154,12 +154,17 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
   const double change_in = excess_in - std::exchange(last_excess_in_, excess_in);
   in_doubt_ = in_doubt_ || (std::abs(excess_in) > 2 * tolerance_ && std::abs(change_in) < tolerance_ / 2);
   const bool alike = std::abs(excess_in - excess_out) < tolerance_;
-  const bool early = !alike && std::min(excess_in, excess_out) < -blind_spot();
+  // On a path that has just grown, a step makes neither way early.
+  const double skew = (excess_in - excess_out) / 2;
+  const bool steady = std::abs(skew - std::exchange(last_skew_, skew)) < tolerance_ / 2;
+  const bool both_late = std::min(excess_in, excess_out) > 2 * tolerance_;
+  skewed_ = both_late && steady && std::abs(skew) > blind_spot() ? skewed_ + 1 : 0;
+  const bool early = skewed_ > 1 || (!alike && std::min(excess_in, excess_out) < -blind_spot());
   if (early) {
     opposed_ += 4 * std::abs(excess_in + excess_out) < std::abs(excess_in - excess_out) ? 1 : 0;
     // Readings from while the oscillator was behind are too early.
     slipped_at_ = std::max(std::exchange(slipping_, true) ? slipped_at_ : agreed_at_, in.here);
-    slip_ = to_nanos(-std::min(excess_in, excess_out));
+    slip_ = to_nanos(both_late ? std::abs(skew) : -std::min(excess_in, excess_out));
   }
   if (disagreement_ >= kJumpCount && settled_ >= kJumpCount / 2 &&
       abs(in.here - disagreeing_since_) >= kJumpSpan)

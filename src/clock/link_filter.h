@@ -23,7 +23,7 @@ class LinkFilter {
   enum class Verdict : std::uint8_t {
     agreed,
     discarded,  // it was late, as by noise or a queue
-    slipped,    // one way was early, which takes a step or a shorter path
+    slipped,    // one way was early, or both are late by unlike amounts: a step, or another path
     shifted,    // both ways changed alike, so the path did and the clocks did not
 
     // So many have disagreed that the link must be measured afresh: call restart().
@@ -145,6 +145,8 @@ class LinkFilter {
   bool slipping_ = false;
   bool recovered_ = false;
   double last_excess_in_ = 0;
+  double last_skew_ = 0;
+  int skewed_ = 0;  // exchanges running in which both ways were late, and by amounts that differ alike
   bool in_doubt_ = false;
   bool strayed_ = false;  // the last warm-up was thrown away
   int disagreement_ = 0;
