@@ -703,10 +703,10 @@ components:
                 type: array
                 items:
                   type: object
-                  required: [level, from, to, frame]
+                  required: [level, to, frame]
                   properties:
                     level: {type: string}
-                    from: {type: [string, "null"]}
+                    from: {type: [string, "null"], description: "Absent if a restart left it unknown"}
                     to: {type: [string, "null"]}
                     frame: {type: [integer, "null"], description: "From which it played, if it has"}
               withdrew:

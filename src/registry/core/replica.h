@@ -67,8 +67,9 @@ class Replica final : public log::Application {
   Loans loans_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
-  std::optional<SteadyTime> tidy_at_;  // once the snapshot before has been let go too
-  bool behind_ = false;                // the log holds a later edition, which it has failed to take up
+  std::optional<SteadyTime> tidy_at_;
+  bool tidy_again_ = false;
+  bool behind_ = false;  // the log holds a later edition, which it has failed to take up
   std::uint64_t catalog_tried_ = 0;
   SteadyTime next_try_;
   PlantTime dated_;  // for the chronicle: it stands still while the time is lost

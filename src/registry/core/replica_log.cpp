@@ -6,6 +6,11 @@
 #include "registry/core/soundness.h"
 
 namespace fabric::registry {
+namespace {
+
+constexpr Nanos kTimeToLetGo = 2s;  // of the snapshot before
+
+}  // namespace
 
 void Replica::apply(LocalTime now, const log::Committed& committed) {
   wake(now);
@@ -40,6 +45,8 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
 }
 
 log::SnapshotPieces Replica::snapshot() {
+  // The snapshot that was installed is let go only when the next is built.
+  if (std::exchange(tidy_again_, false)) tidy_at_ = context.steady() + kTimeToLetGo;
   return [own = context.state.snapshot(),
           annexed = context.annex != nullptr ? context.annex->snapshot() : nullptr,
           last = std::optional(context.sittings.piece())]() mutable {
@@ -55,7 +62,9 @@ void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const s
   if (context.annex != nullptr) context.annex->restore(pieces);
   publish_library();
   leave_service();
-  if (tidy && !pieces.empty()) tidy_at_ = context.steady() + 1s;
+  if (!tidy || pieces.empty()) return;
+  tidy_at_ = context.steady() + kTimeToLetGo;
+  tidy_again_ = true;
 }
 
 void Replica::on_leading(LocalTime /*now*/, bool leading) {

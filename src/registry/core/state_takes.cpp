@@ -1,4 +1,6 @@
 // The entries that move takes on, by what their nodes have said.
+#include <bitset>
+
 #include "base/io/sabotage.h"
 #include "control/codec.h"
 #include "registry/core/as_run.h"
@@ -83,7 +85,8 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
     throw FormatError();
   Drafts drafts(history_);
   Changed changed;
-  Flows played;  // the base, without what this entry has folded into it that never aired
+  Flows played;                    // the base, without what this entry has folded into it that never aired
+  std::bitset<kMaxLevels> unsure;  // levels that a take may have changed since
   for (int i = 0, odd = 0; i < entry.destinations_size(); ++i) {
     const bool reported = odd < entry.reported_size() && std::cmp_equal(entry.reported(odd), i);
     const NodeWord word = reported ? word_in(entry.reports(odd++)) : NodeWord{TakeState::cut};
@@ -95,6 +98,7 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
     if (changed.empty() || changed.back() != destination) {
       changed.push_back(destination);
       played = timeline.base;
+      unsure.reset();
     }
 
     RouteResult unrecorded;
@@ -103,9 +107,15 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
     route->levels = level_changes(played, take.flows);
     conclude(*route, word);
     Flows before = played;
-    for (const LevelChange& change : route->levels) {
-      if (!change.aired || change.level >= played.size()) continue;
+    for (LevelChange& change : route->levels) {
+      if (change.level >= played.size()) continue;
+      if (!change.aired && is_one_of(word.state, {TakeState::unknown, TakeState::resumed}))
+        unsure[change.level] = true;
+      if (!change.aired) continue;
       before[change.level] = change.from;
+      // An undo still goes back to the last source that is known to have played.
+      if (unsure[change.level] && change.from == played[change.level]) change.from = kKeepFlow;
+      unsure[change.level] = false;
       played[change.level] = change.to;
     }
     if (has_aired(word.state) && !take.repair) {

@@ -88,7 +88,10 @@ class AsRunLog {
       frame.value == 0 ? json.key("frame").null() : json.key("frame").number(frame.value);
       write_time(json, output_time(salvo, route.destination, frame));
       const bool beaten = has_aired(route.state) && !run.level.empty() && !run.frame;
-      json.key("result").plain(word(beaten ? Progress::replaced : progress));
+      // A node that restarted cannot tell whether the take had played on a level that it did not resume.
+      const Progress if_beaten =
+          route.state == TakeState::resumed ? Progress::unconfirmed : Progress::replaced;
+      json.key("result").plain(word(beaten ? if_beaten : progress));
       if (!route.reason.empty()) json.key("reason").text(route.reason);
       json.close('}');
     }

@@ -3,6 +3,7 @@
 namespace fabric::api {
 namespace {
 
+constexpr const char* kNotKnown = "(unknown)";
 constexpr const char* kAdded = "(added)";  // since the edition that the names are from
 
 std::string name_level(const Names& names, const SalvoResult& salvo, DestinationId id, std::uint32_t level) {
@@ -13,6 +14,7 @@ std::string name_level(const Names& names, const SalvoResult& salvo, Destination
 
 std::string name_played(const Names& names, const SalvoResult& salvo, FlowId flow, std::string_view level) {
   if (flow == kNoFlow) return {};
+  if (flow == kKeepFlow) return kNotKnown;
   if (is_former(flow)) return std::string(former_name(salvo, flow));
   const Plant& plant = names.plant();
   if (flow >= plant.flows.size()) return kAdded;
@@ -38,7 +40,7 @@ JsonText& write_level_runs(JsonText& json, std::span<const LevelRun> runs) {
   json.open('[');
   for (const LevelRun& run : runs) {
     json.open('{').key("level").text(run.level);
-    run.from.empty() ? json.key("from").null() : json.key("from").text(run.from);
+    if (run.from != kNotKnown) run.from.empty() ? json.key("from").null() : json.key("from").text(run.from);
     run.to.empty() ? json.key("to").null() : json.key("to").text(run.to);
     run.frame ? json.key("frame").number(run.frame->value) : json.key("frame").null();
     json.close('}');

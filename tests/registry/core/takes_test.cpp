@@ -42,7 +42,8 @@ class Life : public Operations {
     const Answer answer = lookup(id);
     std::vector<std::string> levels;
     for (const LevelChange& change : answer->routes.at(0).levels) {
-      const std::string text = plant.source_of(change.from).name + ">" + plant.source_of(change.to).name;
+      const std::string text = (change.from == kKeepFlow ? "?" : plant.source_of(change.from).name) + ">" +
+                               plant.source_of(change.to).name;
       levels.push_back(change.aired ? text : "(" + text + ")");
     }
     return levels;
@@ -204,7 +205,7 @@ TEST_F(Life, ANodeThatWasDownForTwoTakesCutsNeither) {
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
   EXPECT_EQ(state(first), unknown);
   EXPECT_EQ(progress(second), Progress::resumed);
-  EXPECT_THAT(as_run(second), ElementsAre("cam1>cam3", "cam1>cam3"));
+  EXPECT_THAT(as_run(second), ElementsAre("?>cam3", "?>cam3"));
   EXPECT_GT(lookup(second)->routes.at(0).aired_from, back);
   undo("ada");
   run(200ms);
