@@ -108,6 +108,7 @@ std::vector<std::string> from_format1(std::span<const std::string> pieces) {
   }
   snapshot.front().set_format(2);
   std::vector<std::string> migrated;
+  migrated.reserve(snapshot.size());
   for (const pb::Piece& piece : snapshot) migrated.push_back(piece.SerializeAsString());
   return migrated;
 }
