@@ -113,3 +113,15 @@ def full_pictures(flows: int, nodes: int) -> str:
         video = "hd"
         plane = "red"
     """
+
+
+def quarter() -> str:
+    """A quarter of the sources and destinations, on as many routers. An output node does as much as before."""
+    return changed(
+        ("node{1..4}", "node{1..2}"),
+        ("cam{001..400}", "cam{001..100}"),
+        ("mon{0001..3000}", "mon{0001..0750}"),
+        ("node{01..12}", "node{01..03}"),
+        ('"{01..06}"', '"{01..02}"'),
+        ('"{07..12}"', '"03"'),
+    )

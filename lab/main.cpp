@@ -33,6 +33,7 @@ struct DrillArguments {
   std::optional<std::uint64_t> seed;
   std::optional<double> seconds;
   std::optional<double> scale;
+  std::optional<double> cpus;
   RealOptions real;
   std::optional<TemporaryFile> drawn_plant;
 };
@@ -76,6 +77,7 @@ Drill chosen_drill(DrillArguments& arguments) {
   if (!arguments.events.empty())
     std::ranges::move(load_events(arguments.events), std::back_inserter(drill.events));
   if (arguments.seed) drill.seed = *arguments.seed;
+  if (arguments.cpus) drill.cpus = arguments.cpus;
   if (arguments.seconds) drill.length = Nanos{std::llround(*arguments.seconds * 1e9)};
   if (drill.drawn_scale) draw_day(drill, arguments);
   if (arguments.scale && !drill.drawn_scale)
@@ -131,6 +133,8 @@ void add_drill_command(CLI::App& app, int& exit_code) {
       app.add_subcommand("drill", "Run a plant through traffic and faults, and judge its outputs");
   add_drill_choice(*command, *arguments);
   command->add_option("--events", arguments->events, "An events file, added to the drill's events");
+  command->add_option("--cpus", arguments->cpus, "Give the plant only this many CPUs")
+      ->check(CLI::Range(kFewestCpus, kMostCpus));
   command->add_option("--report", arguments->report, "Where to write the report, as JSON");
   auto* simulate =
       command->add_flag("--simulate", arguments->simulate, "Run in virtual time, in this process");

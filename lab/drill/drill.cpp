@@ -9,6 +9,7 @@
 #include "lab/drawn/drawn.h"
 #include "lab/drill/errors.h"
 #include "lab/harness/files.h"
+#include "lab/sim/weather.h"
 
 namespace fabric::lab {
 namespace {
@@ -88,6 +89,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
   take(drill.warm_up, fields.time("warm_up"));
   take(drill.settle, fields.time("settle"));
   drill.poll = std::max<Nanos>(fields.time("poll").value_or(drill.poll), 10ms);
+  drill.cpus = fields.number("cpus", kFewestCpus, kMostCpus);
   drill.control_only = fields.flag("control_only");
   drill.linearizable = fields.flag("linearizable");
   drill.wrap_after = fields.time("wrap_after");

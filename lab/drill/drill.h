@@ -33,6 +33,8 @@ struct Drill {
   Nanos poll = 1s;                  // between lists of destinations
   std::optional<Nanos> wrap_after;  // simulated: from the launch until both RTP timestamps wrap
 
+  std::optional<double> cpus;  // all that the plant has, and a real plant's judge too
+
   bool control_only = false;  // the plant carries less media than the one that it stands for
   bool linearizable = false;  // also check the history of routes; for small plants
   std::optional<WorkloadSpec> traffic;

@@ -106,6 +106,20 @@ ProcessChange read_change(const Plant& plant, JsonFields& fields, ProcessChange:
   return change;
 }
 
+Weather read_weather(const Plant& plant, JsonFields& fields, bool stalls) {
+  Weather weather{.targets = fields.processes("target", plant)};
+  if (weather.targets.empty()) weather.targets = present(plant.processes);
+  if (!stalls) {
+    weather.trouble = Squeeze{required(fields.number("cpus", kFewestCpus, kMostCpus), "cpus")};
+    return weather;
+  }
+  const Nanos longest = required(fields.time("longest"), "longest_ms");
+  if (longest <= kShortestStall) throw std::invalid_argument("\"longest_ms\" must be over 0.5");
+  weather.trouble =
+      Stalls{required(fields.number("share", 0.0001, 0.99), "share"), longest, fields.flag("together")};
+  return weather;
+}
+
 void read_action(const Plant& plant, JsonFields& fields, Event& event) {
   const std::string kind = required(fields.text("kind"), "kind");
   if (const auto call = position(kCalls, kind)) {
@@ -114,6 +128,9 @@ void read_action(const Plant& plant, JsonFields& fields, Event& event) {
     const auto change = read_change(plant, fields, static_cast<ProcessChange::Kind>(*found));
     event.duration = change.duration.value_or(0ns);
     event.action = change;
+  } else if (kind == "stall" || kind == "squeeze") {
+    event.action = read_weather(plant, fields, kind == "stall");
+    event.duration = fields.time("duration").value_or(0ns);
   } else if (kind == "expect") {
     event.action = read_expectation(plant, fields);
   } else {

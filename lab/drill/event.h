@@ -48,9 +48,9 @@ struct Event {
   Anchor anchor = Anchor::start;
   std::string anchor_id;  // of a salvo
   Nanos at{0};
-  Nanos spread{0};                                               // a seeded extra wait, up to this
-  Nanos duration{0};                                             // where it has one
-  std::variant<Call, Expectation, ProcessChange, Fault> action;  // a fault starts at time zero
+  Nanos spread{0};                                                        // a seeded extra wait, up to this
+  Nanos duration{0};                                                      // where it has one
+  std::variant<Call, Expectation, ProcessChange, Fault, Weather> action;  // a fault starts at time zero
 };
 
 // `leader` is what `registry:leader` means just now. Throws std::invalid_argument with the line and cause.

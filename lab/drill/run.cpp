@@ -8,9 +8,11 @@
 #include <set>
 
 #include "host/faults/json_fields.h"
+#include "host/runtime/pin.h"
 #include "lab/drill/outcome.h"
 #include "lab/drill/script.h"
 #include "lab/drill/steps.h"
+#include "lab/harness/real_weather.h"
 #include "lab/judge/grid.h"
 
 namespace fabric::lab {
@@ -94,6 +96,7 @@ boost::json::object report_head(const Plant& plant, const Drill& drill, bool sim
           {"seed", drill.seed},
           {"simulated", simulated},
           {"control_only", drill.control_only},
+          {"weather", false},
           {"routers", std::ranges::count(plant.processes, Role::router, &Process::role)},
           {"sources", plant.sources.size()},
           {"destinations", plant.destinations.size()}};
@@ -165,15 +168,23 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   const Plant& whole = script.editions().whole();
   JudgeOptions options = judge_options(script.editions().lasting(), drill, real.has_value());
   script.editions().note_stays(options);
-  options.hitless = real && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();
+  // Weather is no fault, so it excuses nothing. It only makes times figures, as they are on a real host.
+  const bool weather = script.has_weather() || drill.cpus;
+  options.strict &= !weather;
+  options.hitless =
+      real && !weather && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();
   options.host_unwatched = real && real->timing == Timing::ignore;
-  const Leeway leeway = !real || real->timing == Timing::strict ? Leeway::none
-                        : real->timing == Timing::judge         ? Leeway::stalls
-                                                                : Leeway::any;
+  const Leeway leeway = options.host_unwatched                              ? Leeway::any
+                        : real && !weather && real->timing == Timing::judge ? Leeway::stalls
+                                                                            : Leeway::none;
+  if (real && drill.cpus) runtime::keep_to(first_cpus(*drill.cpus));
   Judge judge(whole, options);
   const auto harness = real ? launch_plant(whole, drill.seed, *real, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
+  if (weather) harness->charge_for_work();
+  if (!real && drill.cpus) harness->begin({present(plant.processes), Squeeze{*drill.cpus}, TrueTime::max()});
   boost::json::object report = report_head(plant, drill, !real);
+  report["weather"] = weather;
   try {
     const auto findings = conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls);
     report.insert(findings.begin(), findings.end());
@@ -219,7 +230,9 @@ std::string summarise(const boost::json::object& report) {
                   value_to<std::string>(report.at("drill")),
                   outcome == "passed" ? outcome : boost::to_upper_copy(outcome), number("seconds"),
                   number("route_changes_per_s"), number("cores"), number("rss_mib"),
-                  report.at("simulated") == true ? " (of the simulator)" : "");
+                  report.at("simulated") == false ? ""
+                  : report.at("weather") == true  ? " (the cores are the model's)"
+                                                  : " (of the simulator)");
   if (report.at("control_only") == true) text += "  a test of control only: the plant carried less media\n";
   if (const auto& host = report.at("host"); host.at("stalls") != 0) {
     text += fmt::format("  the host stalled {} times, for {:.0f} ms in all\n", serialize(host.at("stalls")),

@@ -37,6 +37,7 @@ Script::Script(const Plant& plant, const Drill& drill)
   for (const EventLine& line : drill.events) {
     Event& event = cues.emplace_back(Cue{&line, parse_event(plant_, line, plant.replicas.at(0))}).event;
     event.at += dice_.between(0ns, event.spread);
+    has_weather_ |= std::holds_alternative<Weather>(event.action);
     if (auto* call = std::get_if<Call>(&event.action); call != nullptr && call->kind == Call::Kind::salvo) {
       if (call->drawn_routes > 0) placed(line.where, [&] { draw_routes(*call); });
       salvo_times[call->id] =
@@ -113,6 +114,10 @@ void Script::fire(const Cue& cue, TrueTime due) {
   if (auto* call = std::get_if<Call>(&event.action)) send(cue, std::move(*call), due);
   if (const auto* expectation = std::get_if<Expectation>(&event.action)) check(cue, *expectation);
   if (const auto* change = std::get_if<ProcessChange>(&event.action)) injuries_->change(*change);
+  if (auto* weather = std::get_if<Weather>(&event.action)) {
+    weather->until = event.duration > 0ns ? due + event.duration : start_ + length_;
+    harness_->begin(*weather);
+  }
   if (auto* fault = std::get_if<Fault>(&event.action)) {
     if (fault->end != TrueTime::max()) fault->end = due + event.duration;
     fault->start = due;

@@ -14,6 +14,7 @@ class Script {
   const Editions& editions() const { return editions_; }
 
   Nanos length() const { return length_; }
+  bool has_weather() const { return has_weather_; }
   void play(Harness& harness, Clients& clients, Injuries& injuries);
 
   // The events' own expectations that were not met.
@@ -38,6 +39,7 @@ class Script {
   const Drill& drill_;
   Dice dice_;
   Nanos length_{0};
+  bool has_weather_ = false;
   std::vector<TimedSalvo> traffic_;
   std::multimap<std::pair<Event::Anchor, std::string>, Cue> cues_;
   std::map<std::string, boost::json::value> drawn_;  // routes, by salvo

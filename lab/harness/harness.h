@@ -47,6 +47,9 @@ class Harness {
   virtual void request(ProcessId to, web::Request request, OnResponse done) = 0;
 
   virtual void inject(const Fault& fault) = 0;
+  virtual void begin(const Weather& /*weather*/) {
+    throw std::invalid_argument("this plant's weather cannot be changed");
+  }
   virtual void start(ProcessId process) = 0;
   virtual void kill(ProcessId process, bool power_loss) = 0;
   virtual void set_paused(ProcessId process, bool paused) = 0;
@@ -68,7 +71,10 @@ class Harness {
   virtual void watch_host() {}
   virtual std::vector<Window> host_stalls() { return {}; }
 
-  // So far, of all the plant's processes; in a simulation, of the simulator.
+  // In a simulation, work then takes time.
+  virtual void charge_for_work() {}
+
+  // So far, of all the plant's processes. In a simulation, of the simulator, but for work that is charged.
   virtual Usage usage() = 0;
 };
 

@@ -4,6 +4,7 @@
 #include "host/runtime/true_clock.h"
 #include "lab/harness/processes.h"
 #include "lab/harness/real_time.h"
+#include "lab/harness/real_weather.h"
 #include "lab/harness/stall_watch.h"
 
 namespace fabric::lab {
@@ -15,7 +16,11 @@ constexpr Nanos kRetryAfter = 5ms;
 class RealPlant final : public RealTime {
  public:
   RealPlant(const Plant& plant, std::uint64_t seed, const RealOptions& options, Judge& judge)
-      : plant_(plant), processes_(plant, options.keep), told_(plant.processes.size()), judge_(judge) {
+      : plant_(plant),
+        processes_(plant, options.keep),
+        told_(plant.processes.size()),
+        judge_(judge),
+        weather_(seed) {
     processes_.launch(options, seed);
     while (!processes_.found()) {
       if (now() > launched() + kLongestLaunch) throw std::runtime_error("the plant did not start in time");
@@ -31,19 +36,26 @@ class RealPlant final : public RealTime {
     for (ProcessId id = 0; id < plant_.processes.size(); ++id) tell(id);
   }
 
+  void begin(const Weather& weather) override { weather_.begin(weather); }
+
   void start(ProcessId process) override {
     processes_.start(process);
+    weather_.follow(process, processes_.pid(process));
     if (stalls_) stalls_->follow(processes_.pid(process));
     tell(process);
   }
 
   // Only a simulation can drop unsynced writes: here the page cache survives.
   void kill(ProcessId process, bool /*power_loss*/) override {
+    weather_.follow(process, 0);
     processes_.kill(process);
     told_[process] = {.life = told_[process].life + 1};
   }
 
-  void set_paused(ProcessId process, bool paused) override { processes_.set_paused(process, paused); }
+  void set_paused(ProcessId process, bool paused) override {
+    weather_.follow(process, paused ? 0 : processes_.pid(process));
+    processes_.set_paused(process, paused);
+  }
   void change_disk(ProcessId replica, DiskChange change) override { processes_.change_disk(replica, change); }
   void replant(const Plant& edition) override {
     for (ProcessId id = 0; id < edition.processes.size(); ++id) {
@@ -72,8 +84,10 @@ class RealPlant final : public RealTime {
   };
 
   void connect_found() {
-    for (; connected_ < plant_.processes.size() && !processes_.url(connected_).empty(); tell(connected_++))
+    for (; connected_ < plant_.processes.size() && !processes_.url(connected_).empty(); tell(connected_++)) {
       connect(processes_.url(connected_), {});
+      weather_.follow(connected_, processes_.pid(connected_));
+    }
   }
 
   void find_added(const Plant& edition) {
@@ -113,6 +127,7 @@ class RealPlant final : public RealTime {
   std::set<ProcessId> removed_;
   std::vector<Told> told_;
   Judge& judge_;
+  RealWeather weather_;
   ProcessId connected_ = 0;
   DestinationId watched_ = plant_.edition.first.destinations;
   std::optional<StallWatch> stalls_;

@@ -2,6 +2,7 @@
 
 #include "lab/harness/harness.h"
 #include "lab/harness/usage.h"
+#include "lab/judge/grid.h"
 #include "plant/change.h"
 #include "plant/timing.h"
 
@@ -41,6 +42,8 @@ class SimulatedPlant final : public Harness {
   }
 
   void inject(const Fault& fault) override { world_.inject(fault); }
+  void begin(const Weather& weather) override { world_.begin(weather); }
+  void charge_for_work() override { world_.charge_for_work(); }
   void start(ProcessId process) override { world_.start(process); }
   void kill(ProcessId process, bool power_loss) override { world_.kill(process, power_loss); }
   void set_paused(ProcessId process, bool paused) override { world_.set_paused(process, paused); }
@@ -61,7 +64,11 @@ class SimulatedPlant final : public Harness {
     for (const ProcessId id : processes.removed) at(now() + time_to_stop, [this, id] { kill(id, false); });
   }
 
-  Usage usage() override { return usage_of(getpid()); }
+  Usage usage() override {
+    Usage usage = usage_of(getpid());
+    if (world_.work_costs_time()) usage.cpu_seconds = to_seconds(world_.work_done());
+    return usage;
+  }
 
  private:
   Simulation world_;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "lab/sim/costs.h"
 #include "lab/sim/simulation.h"
 
 namespace fabric::lab {
@@ -16,7 +17,8 @@ constexpr Nanos kLatestTimer = 150us;
 constexpr Nanos kQuickestWrite = 300us;
 constexpr Nanos kSlowestWrite = 600us;
 
-constexpr std::size_t kPausedSocketBytes = 4U << 20U;
+constexpr std::size_t kSocketBytes = 4U << 20U;
+constexpr Nanos kLeftUnread = 10ms;  // longer than any tick
 
 std::shared_ptr<std::uint8_t[]> copy_of(Bytes bytes) {
   auto copy = std::make_shared_for_overwrite<std::uint8_t[]>(bytes.size());
@@ -34,6 +36,8 @@ SimulatedProcess::SimulatedProcess(Simulation& world, ProcessId self, std::uint6
       oscillator_(world.plant_of(self).processes[self].clock, world.started(),
                   Dice(world.seed(), self).next()),
       faults_(world.plant_of(self), self, seed + 1),
+      relays_(world.plant_of(self).processes[self].role == Role::router),
+      captures_(!world.plant_of(self).processes[self].flows.empty()),
       timer_(world.now()) {}
 
 void SimulatedProcess::boot() {
@@ -52,6 +56,18 @@ void SimulatedProcess::set_paused(bool paused) {
   schedule();
 }
 
+void SimulatedProcess::stall_until(TrueTime time) {
+  held_until_ = std::max(held_until_, time);
+  schedule();
+}
+
+void SimulatedProcess::charge(Nanos cost) {
+  if (world_.work_costs_time()) spent_ += cost;
+}
+
+// How far this wake-up's work has got.
+TrueTime SimulatedProcess::working_time() const { return world_.now() + world_.stretched(self_, spent_); }
+
 void SimulatedProcess::finish_write() {
   if (!jobs_.empty()) run_job();
 }
@@ -61,12 +77,24 @@ void SimulatedProcess::lose_messages_from(ProcessId sender) { waking_.drop_contr
 void SimulatedProcess::schedule() {
   TrueTime next = std::min({timer_, waking_.next(), faults_.next_change()});
   if (!jobs_.empty()) next = std::min(next, jobs_.front().due);
-  if (!posted_.empty()) next = world_.now();
-  world_.wake_at(self_, paused_ ? TrueTime::max() : std::max(next, world_.now()));
+  if (!posted_.empty() || taken_in_) next = world_.now();
+  world_.wake_at(self_, paused_ ? TrueTime::max() : std::max({next, world_.now(), held_until_}));
 }
 
+// Where work costs time, the poll is a wake-up of its own, so that it reads the time afresh as a real one
+// does.
 void SimulatedProcess::wake() {
   const TrueTime now = world_.now();
+  const bool polls = taken_in_ || !world_.work_costs_time();
+  if (!taken_in_) take_in(now);
+  if (polls) poll(now);
+  taken_in_ = !polls;
+  held_until_ = world_.work(self_, std::exchange(spent_, 0ns));
+  schedule();
+}
+
+void SimulatedProcess::take_in(TrueTime now) {
+  charge(cost::kWakeUp);
   faults_.act_out(now, oscillator_, *role_.machine);
   const LocalTime local = oscillator_.read(now);
   while (std::min(quiet_.next(), waking_.next()) <= now) {
@@ -74,25 +102,31 @@ void SimulatedProcess::wake() {
   }
   while (!jobs_.empty() && jobs_.front().due <= now) run_job();
   for (; !posted_.empty(); posted_.pop_front()) posted_.front()(local);
+}
 
+void SimulatedProcess::poll(TrueTime now) {
+  const LocalTime local = oscillator_.read(now);
   // Drift is nothing beside a timer's lateness, so the wait is not converted.
   const Nanos wait = std::min(std::max(role_.machine->poll(local), local) - local, Nanos{1h});
   for (std::size_t i = 0; i < departures_.size(); ++i) {  // each may add another
-    role_.machine->on_clock_sent(departures_[i].first, departures_[i].second, local);
+    const Departure departure = departures_[i];
+    role_.machine->on_clock_sent(departure.port, departure.token, oscillator_.read(departure.at));
   }
   departures_.clear();
   timer_ = now + wait + dice_.between(kEarliestTimer, kLatestTimer);
-  schedule();
 }
 
 void SimulatedProcess::deliver(const Arrival& arrival, LocalTime now) {
   Machine& machine = *role_.machine;
   switch (arrival.kind) {
     case Arrival::Kind::trunk:
+      charge((relays_ ? cost::kTrunkRelayed : cost::kTrunkPlayed).of(arrival.bytes.size()));
       return machine.on_trunk(now, arrival.from, {arrival.bytes, arrival.segment}, arrival.hold);
     case Arrival::Kind::clock:
+      charge(cost::kClock.each);
       return machine.on_clock(now, arrival.from, arrival.bytes, oscillator_.read(arrival.at));
     case Arrival::Kind::control:
+      charge(cost::kControlReceived.of(arrival.bytes.size()));
       return machine.on_control(now, arrival.from,
                                 {reinterpret_cast<const char*>(arrival.bytes.data()), arrival.bytes.size()});
   }
@@ -108,7 +142,8 @@ void SimulatedProcess::run_job() {
 
 void SimulatedProcess::receive(Arrival arrival, bool wakes) {
   Inbox& inbox = wakes ? waking_ : quiet_;
-  if (paused_ && arrival.kind != Arrival::Kind::control && inbox.bytes() > kPausedSocketBytes) return;
+  const bool unread = paused_ || (world_.work_costs_time() && inbox.next() < world_.now() - kLeftUnread);
+  if (unread && arrival.kind != Arrival::Kind::control && inbox.bytes() > kSocketBytes) return;
   if (wakes) arrival.at += kMessageWakeUp;
   inbox.put(std::move(arrival));
   if (wakes) schedule();
@@ -116,12 +151,13 @@ void SimulatedProcess::receive(Arrival arrival, bool wakes) {
 
 void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
   assert(datagrams.bytes.size() <= kMaxBatchBytes && count_of(datagrams) <= kMaxBatchDatagrams);
+  charge((captures_ ? cost::kTrunkCaptured : cost::kTrunkSent).of(datagrams.bytes.size()));
   const Port& end = ports_[port];
   SimulatedProcess* peer = world_.process(end.peer);
   if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
   const bool urgent = lane == Lane::urgent;
   const Passage passage = peer->faults_.pass(end.peer_port, urgent ? Traffic::urgent : Traffic::live,
-                                             world_.now(), count_of(datagrams), datagrams.bytes.size());
+                                             working_time(), count_of(datagrams), datagrams.bytes.size());
   const auto arrive = [&](TrueTime at, Datagrams run) {
     auto copy = copy_of(run.bytes);
     const auto segment = static_cast<std::uint32_t>(run.segment);
@@ -143,7 +179,8 @@ Nanos SimulatedProcess::stamp_noise() {
 }
 
 void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t token) {
-  if (token != 0) departures_.emplace_back(port, token);
+  charge(cost::kClock.each);
+  if (token != 0) departures_.push_back({port, token, world_.now()});
   const Port& end = ports_[port];
   SimulatedProcess* peer = world_.process(end.peer);
   if (peer == nullptr || end.peer_port >= peer->ports_.size()) return;
@@ -159,9 +196,10 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
 }
 
 void SimulatedProcess::send_control(ProcessId to, std::string message) {
+  charge(cost::kControlSent.of(message.size()));
   SimulatedProcess* peer = world_.process(to);
   if (peer == nullptr) return;
-  const auto passage = peer->faults_.pass_control(self_, world_.now());
+  const auto passage = peer->faults_.pass_control(self_, working_time());
   if (!passage) return;
   const auto text = std::make_shared<const std::string>(std::move(message));
   const Bytes bytes{reinterpret_cast<const std::uint8_t*>(text->data()), text->size()};

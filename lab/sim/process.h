@@ -19,9 +19,12 @@ class SimulatedProcess final : public Io {
   void boot();
   void add_fault(const Fault& fault);
   void set_paused(bool paused);
+  void stall_until(TrueTime time);
   void finish_write();  // a killed process's write still reaches the disk
   void lose_messages_from(ProcessId sender);
   void wake();
+  void schedule();
+  void charge(Nanos cost);  // for the work of this wake-up, if work costs time
 
   const web::Handler& web() const { return role_.web; }
 
@@ -46,10 +49,18 @@ class SimulatedProcess final : public Io {
     std::function<void(LocalTime)> done;
   };
 
+  struct Departure {
+    PortId port = 0;
+    std::uint32_t token = 0;
+    TrueTime at;
+  };
+
   void receive(Arrival arrival, bool wakes);
   void deliver(const Arrival& arrival, LocalTime now);
   void run_job();
-  void schedule();
+  void take_in(TrueTime now);
+  void poll(TrueTime now);
+  TrueTime working_time() const;
   Nanos stamp_noise();
 
   Simulation& world_;
@@ -60,10 +71,15 @@ class SimulatedProcess final : public Io {
   FaultInjector faults_;
 
   bool paused_ = false;
+  bool taken_in_ = false;  // and it polls once that work is done
+  TrueTime held_until_;    // by its work, or a stall
+  Nanos spent_{0};         // in this wake-up
+  bool relays_;
+  bool captures_;
   TrueTime timer_;
   EdgeSocket edges_ = 0;
   std::array<TrueTime, kMaxPorts> last_clock_arrival_{};
-  std::vector<std::pair<PortId, std::uint32_t>> departures_;  // clock messages of this wake-up
+  std::vector<Departure> departures_;  // clock messages of this wake-up
   Inbox quiet_;
   Inbox waking_;
 

@@ -2,6 +2,8 @@
 
 #include <cassert>
 
+#include "lab/sim/costs.h"
+
 namespace fabric::lab {
 
 Simulation::Simulation(const Plant& plant, std::uint64_t seed, TrueTime start, StartRole start_role)
@@ -10,7 +12,8 @@ Simulation::Simulation(const Plant& plant, std::uint64_t seed, TrueTime start, S
       started_(start),
       now_(start),
       start_role_(std::move(start_role)),
-      dice_(seed, plant.processes.size()) {
+      dice_(seed, plant.processes.size()),
+      weather_dice_(~seed) {
   add_processes(plant);
 }
 
@@ -34,11 +37,83 @@ void Simulation::run_until(TrueTime time) {
       tasks_.extract(tasks_.begin()).mapped()();
       continue;
     }
-    const auto id = static_cast<ProcessId>(first - wake_ups_.begin());
-    hosts_[id].process->wake();
-    if (on_output && !(hosts_[id].ring.empty() && hosts_[id].added_rings.empty())) on_output(id);
+    run(static_cast<ProcessId>(first - wake_ups_.begin()));
   }
   now_ = std::max(now_, time);
+}
+
+void Simulation::run(ProcessId process) {
+  Host& host = hosts_[process];
+  host.in_line = host.cpus && !host.cpus->take(process, now_);
+  if (host.in_line) {
+    wake_ups_[process] = TrueTime::max();
+    return call_next(*host.cpus);
+  }
+  host.process->wake();
+  if (on_output && !(host.ring.empty() && host.added_rings.empty())) on_output(process);
+}
+
+void Simulation::wake_at(ProcessId process, TrueTime time) {
+  if (hosts_[process].in_line && time <= now_) return;
+  leave_line(process);
+  wake_ups_[process] = time;
+}
+
+void Simulation::leave_line(ProcessId process) {
+  Host& host = hosts_[process];
+  if (!std::exchange(host.in_line, false)) return;
+  host.cpus->leave(process);
+  call_next(*host.cpus);
+}
+
+void Simulation::call_next(const Cpus& cpus) {
+  if (const auto next = cpus.first()) wake_ups_[*next] = std::max(now_, cpus.next_free());
+}
+
+Nanos Simulation::stretched(ProcessId process, Nanos cost) const {
+  return hosts_[process].cpus ? hosts_[process].cpus->stretched(cost) : cost;
+}
+
+TrueTime Simulation::work(ProcessId process, Nanos cost) {
+  work_done_ += cost;
+  Cpus* cpus = hosts_[process].cpus.get();
+  if (cpus == nullptr) return now_ + cost;
+  const TrueTime done = cpus->work(now_, cost);
+  call_next(*cpus);
+  return done;
+}
+
+void Simulation::begin(const Weather& weather) {
+  if (const auto* stalls = std::get_if<Stalls>(&weather.trouble)) {
+    for (const auto& set : stalled_sets(weather)) stall_later(set, *stalls, now_, weather.until);
+    return;
+  }
+  std::vector<ProcessId> targets = weather.targets;
+  std::erase_if(targets, [&](ProcessId id) { return id >= hosts_.size(); });
+  const auto before = targets.empty() ? nullptr : hosts_[targets.front()].cpus;
+  share(targets, std::make_shared<Cpus>(std::get<Squeeze>(weather.trouble).cpus));
+  at(weather.until, [this, targets, before] { share(targets, before); });
+}
+
+void Simulation::share(const std::vector<ProcessId>& processes, const std::shared_ptr<Cpus>& cpus) {
+  for (const ProcessId id : processes) {
+    leave_line(id);
+    hosts_[id].cpus = cpus;
+    if (hosts_[id].process) hosts_[id].process->schedule();
+  }
+}
+
+void Simulation::stall_later(const std::vector<ProcessId>& set, const Stalls& stalls, TrueTime from,
+                             TrueTime until) {
+  const TrueTime start = from + stalls.draw_gap(weather_dice_);
+  if (start >= until) return;
+  at(start, [=, this] {
+    const TrueTime end = now_ + stalls.draw_length(weather_dice_);
+    for (const ProcessId id : set) {
+      if (SimulatedProcess* running = process(id)) running->stall_until(end);
+    }
+    stall_later(set, stalls, end, until);
+  });
 }
 
 void Simulation::start(ProcessId process) {
@@ -54,7 +129,7 @@ void Simulation::kill(ProcessId process, bool power_loss) {
   if (!host.process) return;
   if (!power_loss) host.process->finish_write();
   host.process.reset();
-  wake_ups_[process] = TrueTime::max();
+  wake_at(process, TrueTime::max());
   // A wake-up takes no time here, so this stands for dying halfway through its sends.
   for (Host& peer : hosts_) {
     if (peer.process && dice_.chance(0.5)) peer.process->lose_messages_from(process);
@@ -80,6 +155,7 @@ void Simulation::request(ProcessId to, web::Request request, OnResponse done) {
   if (server == nullptr) return respond(to, id, std::nullopt);
   request.peer = "127.0.0.1";
   server->post([this, to, id, server, request = std::move(request)](LocalTime) mutable {
+    server->charge(cost::kRequest.of(request.body.size()));
     server->web()(std::move(request),
                   [this, to, id](const std::function<web::Response()>& build) { respond(to, id, build()); });
   });

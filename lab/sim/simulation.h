@@ -3,7 +3,9 @@
 
 #include <map>
 
+#include "lab/sim/cpus.h"
 #include "lab/sim/process.h"
+#include "lab/sim/weather.h"
 #include "registry/log/memory_storage.h"
 
 namespace fabric::lab {
@@ -31,8 +33,14 @@ class Simulation {
   void kill(ProcessId process, bool power_loss);
   void set_paused(ProcessId process, bool paused);
   void inject(const Fault& fault);
+  void begin(const Weather& weather);
   void request(ProcessId to, web::Request request, OnResponse done);
   log::MemoryStorage& disk(ProcessId process) { return hosts_[process].disk; }
+
+  // From now on work takes time (costs.h), on a CPU of the process's own unless it is squeezed.
+  void charge_for_work() { work_costs_time_ = true; }
+  bool work_costs_time() const { return work_costs_time_; }
+  Nanos work_done() const { return work_done_; }
 
   std::function<void(ProcessId node, Bytes ring)> on_ring;  // when it is first mapped
   std::function<void(DestinationId, Bytes ring)> on_added_ring;
@@ -47,7 +55,9 @@ class Simulation {
   SimulatedProcess* process(ProcessId process) {  // null if dead
     return process < hosts_.size() ? hosts_[process].process.get() : nullptr;
   }
-  void wake_at(ProcessId process, TrueTime time) { wake_ups_[process] = time; }
+  void wake_at(ProcessId process, TrueTime time);
+  Nanos stretched(ProcessId process, Nanos cost) const;
+  TrueTime work(ProcessId process, Nanos cost);  // returns when it is done
   MutableBytes map_ring(ProcessId node, std::size_t size);
   MutableBytes map_added_ring(ProcessId node, DestinationId destination, std::size_t size);
 
@@ -60,8 +70,15 @@ class Simulation {
     std::vector<std::uint8_t> ring;
     std::map<std::uint64_t, OnResponse> requests;
     std::unique_ptr<SimulatedProcess> process;
+    std::shared_ptr<Cpus> cpus;  // if it shares them
+    bool in_line = false;        // for one of them
   };
 
+  void run(ProcessId process);
+  void leave_line(ProcessId process);
+  void call_next(const Cpus& cpus);
+  void share(const std::vector<ProcessId>& processes, const std::shared_ptr<Cpus>& cpus);
+  void stall_later(const std::vector<ProcessId>& set, const Stalls& stalls, TrueTime from, TrueTime until);
   void respond(ProcessId process, std::uint64_t request, std::optional<web::Response> response);
 
   const Plant& plant_;
@@ -70,6 +87,9 @@ class Simulation {
   TrueTime now_;
   StartRole start_role_;
   Dice dice_;
+  Dice weather_dice_;
+  bool work_costs_time_ = false;
+  Nanos work_done_{0};
   std::uint64_t requests_ = 0;
   std::vector<Fault> faults_;
   std::vector<TrueTime> wake_ups_;

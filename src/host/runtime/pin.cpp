@@ -20,11 +20,13 @@ std::vector<int> allowed_cpus() {
   return cpus;
 }
 
-void keep_to(std::span<const int> cpus) {
+void keep_to(std::span<const int> cpus, pid_t process) {
   if (cpus.empty()) return;
   cpu_set_t set{};
   for (const int cpu : cpus) CPU_SET(cpu, &set);
-  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task"))
+  std::error_code gone;
+  for (const auto& thread :
+       std::filesystem::directory_iterator("/proc/" + std::to_string(process) + "/task", gone))
     sched_setaffinity(std::stoi(thread.path().filename()), sizeof set, &set);
 }
 

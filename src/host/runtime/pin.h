@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <span>
 #include <vector>
@@ -13,8 +14,8 @@ namespace fabric::runtime {
 // The CPUs that this thread may use.
 std::vector<int> allowed_cpus();
 
-// Moves every thread of this process to `cpus`, and so any that they start. Does nothing if there are none.
-void keep_to(std::span<const int> cpus);
+// Moves every thread of a process to `cpus`, and so any that they start. Does nothing if there are none.
+void keep_to(std::span<const int> cpus, pid_t process = getpid());
 
 // Keeps a thread on one CPU, unless that CPU proves too busy for it.
 class Pin {

@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Runs match day in each weather, and on fewer and fewer CPUs. Give it a machine that does nothing else.
+
+A case is a drill's name (match-day, noisy, stormy, slow-machine), a number of CPUs, or `burst:N`, which takes all
+but N CPUs away for the second fifth of the run and shows the frames lost in each second.
+"""
+import argparse
+import json
+import random
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import variants
+from plants import BUILD, ROOT
+
+CASES = ["match-day", "noisy", "stormy", "slow-machine", "24", "16", "14", "12", "10", "8", "burst:6"]
+
+
+def drill_text(case: str, plant: Path, options: argparse.Namespace) -> str:
+    squeezed = case.isdigit() or case.startswith("burst:")
+    text = (ROOT / "drills" / f"{'match-day' if squeezed else case}.toml").read_text()
+    text = re.sub(r"^plant = .*", f'plant = "{plant}"', text, flags=re.MULTILINE)
+    if options.quarter:
+        text = text.replace("changes_per_s = 600", "changes_per_s = 150")
+        text = text.replace("salvo_routes = 500", "salvo_routes = 125")
+    if case.startswith("burst:"):
+        fifth = options.seconds / 5
+        return f'event = [{{ kind = "squeeze", cpus = {case[6:]}, at_s = {fifth}, duration_s = {fifth} }}]\n{text}'
+    return f"cpus = {case}\n{text}" if squeezed else text
+
+
+def withheld_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / 100
+
+
+def run(case: str, options: argparse.Namespace) -> Any:
+    with tempfile.TemporaryDirectory() as name:
+        plant, drill, report = (Path(name) / file for file in ("plant.toml", "drill.toml", "report.json"))
+        plant.write_text(variants.quarter() if options.quarter else variants.LARKSPUR)
+        drill.write_text(drill_text(case, plant, options))
+        command = [BUILD / "fabric-lab", "drill", drill, "--seconds", options.seconds, "--seed", options.seed,
+                   "--report", report, *(["--simulate"] if options.simulate else [])]
+        subprocess.run([str(word) for word in command], stdout=subprocess.DEVNULL, check=False)
+        return json.loads(report.read_text() or "null")
+
+
+def describe(report: Any) -> str:
+    takes = (f"{kind} {times['failed']}/{times['count']} failed, p50 {times['p50']}, p99 {times['p99']}"
+             for kind, times in report["take_ms"].items() if kind in ("salvo", "single"))
+    unclean = ", ".join(f"{count} {flaw}" for flaw, count in report["frames"]["unclean"].items())
+    return (f"{'; '.join(takes)}; {report['clean_share']:.4%} clean ({unclean}); {report['cores']:.1f} cores; "
+            f"broken {report['violation_counts']}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", default=CASES)
+    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
+    parser.add_argument("--quarter", action="store_true", help="use a quarter of Larkspur's media and traffic")
+    parser.add_argument("--simulate", action="store_true")
+    options = parser.parse_args()
+    print(f"seed {options.seed}")
+    for case in options.cases:
+        before = withheld_seconds()
+        report = run(case, options)
+        figures = describe(report) if report else "it did not run"
+        print(f"{case}: {figures}; {withheld_seconds() - before:.0f} s withheld", flush=True)
+        if report and case.startswith("burst:"):
+            print(f"  frames lost, by second: {report['unexcused_by_second']}", flush=True)
+
+
+if __name__ == "__main__":
+    main()

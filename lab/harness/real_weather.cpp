@@ -1,0 +1,87 @@
+#include "lab/harness/real_weather.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <csignal>
+#include <filesystem>
+
+#include "host/runtime/pin.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/true_clock.h"
+
+namespace fabric::lab {
+
+std::vector<int> first_cpus(double count) {
+  std::vector<int> cpus = runtime::allowed_cpus();
+  if (count != std::floor(count) || count > static_cast<double>(cpus.size())) {
+    throw std::invalid_argument(
+        fmt::format("\"cpus\" is {}, but real processes need a whole number up to {}", count, cpus.size()));
+  }
+  cpus.resize(static_cast<std::size_t>(count));
+  return cpus;
+}
+
+RealWeather::RealWeather(std::uint64_t seed) : dice_(seed, 5) {
+  boost::asio::post(worker_.context(), [] {
+    prctl(PR_SET_TIMERSLACK, 1);
+    runtime::run_in_real_time(runtime::Urgency::witness);
+  });
+}
+
+void RealWeather::follow(ProcessId process, pid_t pid) {
+  const std::lock_guard lock(mutex_);
+  Subject& subject = subjects_[process];
+  subject.pid = pid;
+  subject.handle = runtime::Descriptor{pid == 0 ? -1 : static_cast<int>(syscall(SYS_pidfd_open, pid, 0))};
+}
+
+void RealWeather::begin(const Weather& weather) {
+  const auto* stalls = std::get_if<Stalls>(&weather.trouble);
+  if (stalls == nullptr) return squeeze(weather);
+  after(0ns, [this, sets = stalled_sets(weather), stalls = *stalls, until = weather.until] {
+    for (const auto& set : sets) stall_later(set, stalls, until);
+  });
+}
+
+void RealWeather::after(Nanos wait, std::function<void()> task) {
+  auto timer = std::make_shared<boost::asio::steady_timer>(worker_.context(), wait);
+  timer->async_wait([timer, task = std::move(task)](const auto&) { task(); });
+}
+
+void RealWeather::stall_later(const std::vector<ProcessId>& set, const Stalls& stalls, TrueTime until) {
+  after(stalls.draw_gap(dice_), [=, this] {
+    if (runtime::true_now() >= until) return;
+    hold(set, true);
+    after(stalls.draw_length(dice_), [=, this] {
+      hold(set, false);
+      stall_later(set, stalls, until);
+    });
+  });
+}
+
+void RealWeather::hold(const std::vector<ProcessId>& set, bool held) {
+  const std::lock_guard lock(mutex_);
+  for (const ProcessId id : set) {
+    Subject& subject = subjects_[id];
+    subject.stalls += held ? 1 : -1;
+    if (subject.pid != 0 && subject.stalls == (held ? 1 : 0))
+      syscall(SYS_pidfd_send_signal, subject.handle.get(), held ? SIGSTOP : SIGCONT, nullptr, 0);
+  }
+}
+
+void RealWeather::squeeze(const Weather& weather) {
+  const auto keep_to = [this, targets = weather.targets](const std::vector<int>& cpus) {
+    const std::lock_guard lock(mutex_);
+    for (const ProcessId id : targets) {
+      if (subjects_[id].pid != 0) runtime::keep_to(cpus, subjects_[id].pid);
+    }
+  };
+  keep_to(first_cpus(std::get<Squeeze>(weather.trouble).cpus));
+  after(weather.until - runtime::true_now(), [keep_to, all = runtime::allowed_cpus()] { keep_to(all); });
+}
+
+}  // namespace fabric::lab

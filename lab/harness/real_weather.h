@@ -1,0 +1,46 @@
+// Weather for real processes: signals hold them up, and their affinity squeezes them.
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "host/runtime/system.h"
+#include "host/runtime/worker.h"
+#include "lab/sim/weather.h"
+
+namespace fabric::lab {
+
+class RealWeather {
+ public:
+  explicit RealWeather(std::uint64_t seed);
+  ~RealWeather() { worker_.stop(); }
+
+  // Pid 0 for a process that is dead, or that the drill has paused and so must not be woken.
+  void follow(ProcessId process, pid_t pid);
+  void begin(const Weather& weather);
+
+ private:
+  struct Subject {
+    pid_t pid = 0;
+    runtime::Descriptor handle;  // so that no signal can reach a later process with its number
+    int stalls = 0;              // under way
+  };
+
+  void after(Nanos wait, std::function<void()> task);
+  void stall_later(const std::vector<ProcessId>& set, const Stalls& stalls, TrueTime until);
+  void hold(const std::vector<ProcessId>& set, bool held);
+  void squeeze(const Weather& weather);
+
+  Dice dice_;
+  std::mutex mutex_;
+  std::map<ProcessId, Subject> subjects_;
+  runtime::Worker worker_{"weather"};
+};
+
+// The first of the CPUs that this thread may use. Throws if there are too few, or `count` is not whole.
+std::vector<int> first_cpus(double count);
+
+}  // namespace fabric::lab
