@@ -10,7 +10,9 @@ from pathlib import Path
 from . import doctor, rings
 from .checker import check
 from .clients import Clients
+from .cues import Cues
 from .engineers import Engineers
+from .epilogue import Epilogue
 from .faults import Faults
 from .follower import Follower
 from .plant import Plant, free_ports
@@ -26,14 +28,16 @@ def run(options: argparse.Namespace, folder: Path) -> Record:
         engineers = Engineers(clients, options.seed)
         faults = Faults(engineers, options.seed)
         others = [Follower(clients, options.seed).follow, Surge(clients, faults, options.seed).run]
+        others += Cues(engineers, faults, options.seed).tasks()
         with rings.reading(folder, record):
             record.began = now()
             with clients.working([*engineers.tasks(), *others]):
                 faults.run(options.seconds, not options.no_opening, options.only)
-            clients.settle()
+            clients.settle(engineers.acknowledge_failures)
             engineers.settle()
             time.sleep(0.3)
             record.ended = now()
+        Epilogue(faults).run()
     finally:
         plant.stop()
     record.save(folder / "record.json.gz")
@@ -42,7 +46,7 @@ def run(options: argparse.Namespace, folder: Path) -> Record:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.independent", description=__doc__)
-    parser.add_argument("--seconds", type=float, default=30, help="of faults; the opening takes about 38")
+    parser.add_argument("--seconds", type=float, default=30, help="of faults; the opening takes about 40")
     parser.add_argument("--seed", type=int, default=1, help="draws the requests, faults and clock errors")
     parser.add_argument("--no-opening", action="store_true", help="draw every fault at random")
     parser.add_argument("--only", default="", help="draw only faults of this KIND or KIND:ROLE")

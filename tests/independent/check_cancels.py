@@ -5,7 +5,7 @@ import re
 from .check_answers import told
 from .history import Salvo, Take
 from .lives import spans_of
-from .reach import aftermath
+from .reach import aftermath, died_about
 from .record import CLOCK_SLACK, NEVER, Call, Json, Record
 from .verdict import Verdict
 
@@ -32,7 +32,7 @@ def check_status(record: Record, call: Call, takes: Routes, verdict: Verdict) ->
         name = route["destination"]
         if name in takes and route["state"] != "rejected":
             to_come = call.sent - CLOCK_SLACK < record.destinations[name].due(takes[name].frame)
-            right = route["state"] != "accepted" and not route.get("fired")
+            right = (route["state"] != "accepted" or route.get("replaced")) and not route.get("fired")
             verdict.expect(
                 "cancel answer",
                 right and (to_come or not route.get("unconfirmed")),
@@ -85,6 +85,10 @@ def check_ending(record: Record, name: str, take: Take, verdict: Verdict) -> Non
             "accepted": "replaced" if take.replaced else "cut",
             "cancelled": "reverted" if take.fired else "unconfirmed" if take.unconfirmed else "cancelled",
         }.get(take.state, take.state)
+        destination = record.destinations[name]
+        if take.state == "accepted" and result in ("resumed", "unconfirmed"):
+            span = destination.due(take.place), destination.due(take.frame)
+            fitting = result if died_about(record, destination.node, *span) else fitting
         verdict.expect(
             "P4 history",
             result == fitting and not (result in NEVER_CUTS and take.cuts),

@@ -4,7 +4,8 @@ from bisect import bisect_right
 from dataclasses import replace
 
 from .lives import spans_of
-from .reach import CUTS, STEPS, aftermath, harms_media, is_of_one_plane, is_of_registry, until_routed
+from .reach import CUTS, LONGEST_BLIP, STEPS, aftermath, harms_media, is_of_one_plane, is_of_registry
+from .reach import until_routed
 from .record import CLOCK_MARKS, CLOCK_SLACK, FRAME, MS, NEVER, SECOND, STARTING, Record, Run
 from .verdict import Verdict
 
@@ -38,13 +39,17 @@ def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> Non
     clocks = clocks_of(record, run, unmarked=True)
     if len(clocks) > 1:
         verdict.expect("P3 two_clocks", run.skew <= ONE_SAMPLE, evidence, frames)
+        for fault in record.during(run.first * FRAME - SECOND, (run.last + 1) * FRAME):
+            if fault.kind in ("clock_blip", "joint_step") and clocks & set(fault.targets):
+                verdict.expect("P3 stepped", run.skew <= ONE_SAMPLE, evidence)
     elif run.marks.count(0) > 1:
         # When a source's own clock steps, so does the signal's notion of true time, within one frame.
         captured = run.first * FRAME
         stepped = frames <= 2 and any(
             fault.kind in STEPS
-            and clocks == set(fault.targets)
-            and fault.earliest - 2 * FRAME - CLOCK_SLACK < captured < fault.start + CLOCK_SLACK
+            and clocks <= set(fault.targets)
+            and fault.earliest - 2 * FRAME - CLOCK_SLACK < captured
+            and captured < fault.start + CLOCK_SLACK + LONGEST_BLIP * (fault.kind == "clock_blip")
             for fault in record.faults
         )
         # A clock that makes up a jump runs up to 4% off, so only the frame's start can be compared.

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from . import check_answers, check_cancels, check_cuts, check_drains, check_edits, check_frames
-from . import check_overload, check_status
+from . import check_as_run, check_epilogue, check_health, check_overload, check_status, check_withdrawals
 from .history import Salvo, salvos_of, takes_of
 from .record import MS, Record
 from .verdict import Verdict
@@ -57,6 +57,10 @@ def check(record: Record) -> Verdict:
     check_drains.check(record, takes, verdict)
     check_frames.check(serving, verdict)
     check_status.check(record, takes, verdict)
+    check_withdrawals.check(record, salvos, takes, verdict)
+    check_as_run.check(record, salvos, takes, verdict)
+    check_health.check(serving, takes, verdict)
+    check_epilogue.check(record, verdict)
     verdict.expect("no crash", not record.crashes, lambda: "; ".join(record.crashes))
     verdict.summary = summary(record, salvos)
     return verdict

@@ -6,9 +6,10 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from urllib.parse import quote
 
 from .plant import Plant, wait_for
-from .record import FRAME, LEVELS, SECOND, Call, Json, Listing, Record, now
+from .record import FRAME, LEVELS, SECOND, Call, Json, Line, Listing, Record, now
 
 OPERATORS = 8
 LATECOMERS = 2
@@ -33,6 +34,7 @@ class Clients:
             names[2::12] + names[4::12] + names[6::12],
         )
         self.benches = names[8::96]  # one for each engineer
+        self.spare = [name for name in names[8::12] if name not in self.benches]  # some are taken on cue
         self.doubted = names[10::12]
         # Each destination gets the sources in turn, so that an output shows which request it came from.
         shuffler = random.Random(seed)
@@ -152,13 +154,31 @@ class Clients:
             self.read_status(via, "destinations")
             self.read_status(via, "nodes")
 
+    def read_is04(self, via: str) -> None:
+        """Its nodes, and one receiver of each node that has any."""
+        first = {each.node: name for name, each in reversed(list(self.record.destinations.items()))}
+        nodes = {f"{name} video": node for node, name in first.items() if node in self.record.roles}
+        receivers = f"query.rql=in(label,({','.join(map(quote, nodes))}))"
+        for what, query in (("nodes", "paging.limit=1000"), ("receivers", receivers)):
+            sent = now()
+            answer = self.plant.ask(via, "GET", f"/x-nmos/query/v1.3/{what}?{query}", timeout=0.5)
+            if answer.status == 200:
+                rows = {nodes.get(row["label"], row["label"]): [what] for row in answer.body}
+                self.record.is04.append(Listing(what, via, sent, now(), True, rows))
+
+    def watch_is04(self) -> None:
+        for via in itertools.cycle(self.replicas):
+            if self.stopping.wait(0.3):
+                return
+            self.read_is04(via)
+
     @contextmanager
     def working(self, others: list[Callable[[], None]]) -> Iterator[None]:
-        with ThreadPoolExecutor(OPERATORS + len(self.replicas) + len(others) + 1 + LATECOMERS) as pool:
+        with ThreadPoolExecutor(OPERATORS + len(self.replicas) + len(others) + 2 + LATECOMERS) as pool:
             tasks = [pool.submit(self.operate, number) for number in range(OPERATORS)]
             tasks += [pool.submit(self.think_late, number) for number in range(LATECOMERS)]
             tasks += [pool.submit(self.watch, replica) for replica in self.replicas]
-            tasks += [pool.submit(other) for other in (self.think_again, *others)]
+            tasks += [pool.submit(other) for other in (self.think_again, self.watch_is04, *others)]
             try:
                 yield
             finally:
@@ -166,28 +186,36 @@ class Clients:
         for task in tasks:
             task.result()
 
-    def all_well(self, via: str) -> bool:
+    def all_well(self, via: str, acknowledge: Callable[[], None]) -> bool:
+        acknowledge()
         rows = self.read_status(via, "destinations")
         return bool(rows) and all(row[:2] == ["live", "both"] for row in rows.values())
 
-    def settle(self) -> None:
+    def settle(self, acknowledge: Callable[[], None]) -> None:
         """Lets the last scheduled salvo fire and the plant recover, then looks up every id."""
         last_frame: int = max(call.body.get("frame", 0) for call in self.record.calls)
         wait_for(lambda: now() // FRAME > last_frame + 10, 10)
         for replica in self.replicas:
-            wait_for(lambda: self.all_well(replica), 30)
+            wait_for(lambda: self.all_well(replica, acknowledge), 30)
         self.record.healed = now()
-        with ThreadPoolExecutor(12) as pool:
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(self.read_as_run, self.turns, itertools.cycle(self.replicas)))
             list(
                 pool.map(
                     self.look_up, {call.id for call in self.record.calls}, itertools.cycle(self.replicas)
                 )
             )
+        self.read_is04(self.replicas[0])
         history = "/api/v1/history"
         for row in self.plant.ask(self.replicas[0], "GET", f"{history}?who=registry&limit=1000").body:
             for route in self.plant.ask(self.replicas[0], "GET", f"{history}/{row['id']}").body["routes"]:
                 if route["frame"] is not None:
                     self.record.put_backs.setdefault(route["destination"], []).append(route["frame"])
+
+    def read_as_run(self, name: str, via: str) -> None:
+        lines = self.plant.ask(via, "GET", f"/api/v1/as-run?destination={name}&limit=100000", timeout=30).body
+        keys = ("salvo", "level", "from", "to", "frame", "result")
+        self.record.as_run[name] = [Line(*(line.get(key) for key in keys)) for line in lines]
 
     def look_up(self, salvo: str, via: str) -> None:
         wait_for(lambda: self.call(via, "GET", salvo).status in VERDICTS, 30)

@@ -8,6 +8,7 @@ from . import payload
 from .checker import check
 from .doctor_cancels import forged_cancels, forged_dates, forged_drains, forged_overload
 from .doctor_edits import Forgery, concerned, forged_changes, forged_cuts, forged_locks
+from .doctor_truth import forged_as_run, forged_epilogue, forged_health, forged_withdrawals
 from .history import Salvo, Take, salvos_of, takes_of
 from .record import SECOND, STARTING, Call, Fault, Listing, Record, Run
 from .verdict import Verdict
@@ -104,6 +105,7 @@ def forged_outputs(record: Record, name: str, index: int, take: Take) -> Iterato
     )
     yield "P3 aligned", skewed
     yield "P3 two_clocks", skewed
+    yield "P3 stepped", with_fault(skewed, "joint_step", record.named("node"))
     muted = replace(
         record,
         outputs={
@@ -187,6 +189,7 @@ def narrowed(record: Record, chosen: set[str]) -> Record:
         calls=[call for call in record.calls if call.id in ids],
         listings=listings,
         outputs={key: record.outputs[key] for key in names},
+        as_run={key: lines for key, lines in record.as_run.items() if key in names},
         results={key: row for key, row in record.results.items() if key in ids},
     )
 
@@ -208,6 +211,10 @@ def unnoticed(whole: Record) -> tuple[int, list[str]]:
         *forged_dates(record),
         *forged_overload(record, salvos[take.salvo]),
         *forged_drains(record),
+        *forged_withdrawals(record, salvos[take.salvo], name),
+        *forged_as_run(record, take.salvo, name),
+        *forged_health(record, name),
+        *forged_epilogue(record),
     ]
     verdicts: dict[int, Verdict] = {}
     missed = damage_unseen(record)

@@ -19,7 +19,14 @@ def concerned(record: Record) -> set[str]:
         if "guest" in route.get("source", "")
     }
     locked = sorted(set(locks_of(record)) - set(added))
-    return {*added, *benches, *locked[:2], *list(record.put_backs)[:3]}
+    undone = [call.body["routes"][0]["destination"] for call in record.calls if "undoes" in call.body]
+    failed = [
+        route["destination"]
+        for call in record.calls
+        for route in call.reply.get("routes", [])
+        if route["state"] == "failed" and call.id.startswith("cue")
+    ]
+    return {*added, *benches, *undone[:1], *failed[:1], *locked[:2], *list(record.put_backs)[:1]}
 
 
 def with_edits(record: Record, method: str, key: str, reply: Json) -> Record:

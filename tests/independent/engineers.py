@@ -17,6 +17,7 @@ from .record import ADDED_OFFSET, CLOCK_SLACK, FRAME, SECOND, Call, Destination,
 
 PATHS = {
     "apply": "admin/plant",
+    "acknowledge": "acknowledge",
     "lock": "locks",
     "unlock": "unlock",
     "drain": "nodes/{processes[0]}/drain",
@@ -211,6 +212,11 @@ class Engineers:
             self.edit(draw, "lock", {"destinations": names, "reason": "on air"})
             self.stopping.wait(draw.uniform(0, 1.5))
             self.edit(draw, "unlock", {"destinations": names})
+
+    def acknowledge_failures(self) -> None:
+        rows = self.clients.read_status(self.clients.replicas[0], "destinations")
+        if failed := [name for name, row in rows.items() if row[0] == "failed"]:
+            self.edit(random.Random(self.seed), "acknowledge", {"destinations": failed})
 
     def settle(self) -> None:
         """Once the plant has healed: who is behind, who lingers, and what each edit's look-up says."""

@@ -1,5 +1,6 @@
 """Breaks the plant, one episode after another, and records when."""
 
+import queue
 import random
 import shutil
 import signal
@@ -8,14 +9,15 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from .engineers import Engineers
-from .plant import wait_for
-from .reach import CORES, STEPS
+from .plant import Answer, wait_for
+from .reach import CORES, LONGEST_BLIP, STEPS
 from .record import LEVELS, MS, SECOND, Fault, Json, now
 
 Step = tuple[str, list[str]]
 Episode = tuple[float, list[Step]]
 
 JUMPS_MS = (-4000, -1500, -200, -30, -3, 3, 30, 200, 1500, 4000)
+STEPS_US = (-700, -60, -30, 30, 60, 700)
 KILLS = ("kill", "old_disk")
 # The record's name for each injected fault, and its fields.
 INJECTED: dict[str, Json] = {
@@ -28,6 +30,10 @@ INJECTED: dict[str, Json] = {
     "essence_loss": {"kind": "essence_loss"},
     "clock_step": {"kind": "clock_step", "amount_us": 60},
     "clock_jump": {"kind": "clock_step"},
+    "clock_blip": {"kind": "clock_step"},
+    "joint_step": {"kind": "clock_step"},
+    "lossy": {"kind": "link_impair", "loss": 0.4, "one_way": True},
+    "starve": {"kind": "link_impair", "loss": 0.15},
     "slow_disk": {"kind": "disk_slow", "amount_ms": 150},
     "down": {"kind": "down"},
 }
@@ -43,6 +49,7 @@ class Faults:
         self.senders = [node for node in record.named("node") if node not in self.players]
         self.sources = list(record.sources)  # those that are added come and go
         self.halted: dict[str, Fault] = {}
+        self.coming: queue.Queue[Fault] = queue.Queue()  # each injected fault, just before it starts
         self.slow_disks = range(0)  # when they last were, or are about to be
 
     def leader(self) -> str:
@@ -58,6 +65,15 @@ class Faults:
     def site(self, name: str) -> list[str]:
         return [other for other in self.record.roles if other.split("-")[0] == name.split("-")[0]]
 
+    def together(self) -> list[str]:
+        """A source node with one or both of its routers, or its whole venue."""
+        sender = self.one(self.senders)
+        routers = [name for name in self.site(sender[0]) if self.record.roles[name] == "router"]
+        return self.draw.choice([sender + self.one(routers), sender + routers, self.site(sender[0])])
+
+    def all_ready(self) -> bool:
+        return all(self.plant.ask(name, "GET", "/readyz").status == 200 for name in self.replicas)
+
     def essentials(self) -> Iterator[Episode]:
         """Enough to exercise every promise in under a minute."""
         yield 1, [("kill", [self.leader()])]
@@ -72,16 +88,20 @@ class Faults:
         ]
         yield 0.3, [("kill", self.one(self.players))]
         yield 1, [("drain", CORES)]
-        yield 1.5, [("delay", self.one(self.players))]
-        yield 1.5, [("slow_disk", self.replicas)]
+        yield 1.5, [("delay", self.one(self.players)), ("clock_blip", self.one(self.senders))]
+        yield 3, [("lossy", self.one(CORES)), ("starve", self.one(self.players))]
+        yield 1.5, [("slow_disk", self.replicas), ("joint_step", self.together())]
         yield 1, [("clock_jump", self.one(self.replicas))]
 
     def random_episode(self) -> Episode:
         leader, router = [self.leader()], self.one(self.record.named("router"))
         player, sender, replica = self.one(self.players), self.one(self.senders), self.one(self.replicas)
         pair = self.draw.sample(self.replicas, 2)
-        if self.draw.random() < 0.12:  # the promise allows one clock fault at a time, some seconds apart
+        if self.draw.random() < 0.12:
             return 2.5, [("clock_jump", self.draw.choice([sender, sender, player, router, replica]))]
+        if self.draw.random() < 0.15:
+            kind = self.draw.choice(["clock_blip", "joint_step"])
+            return 1.5, [(kind, self.draw.choice([sender, self.together()]))]
         if self.draw.random() < 0.06:
             return self.draw.choice([0.3, 4.5]), [("drain", self.draw.choice([CORES, pair]))]
         halt = self.draw.choice(["kill", "pause"])
@@ -106,6 +126,8 @@ class Faults:
             [(cut, self.site(sender[0]))],
             [(cut, player), (halt, leader)],
             [("replay", player), ("replay", leader)],
+            [("lossy", self.one(CORES))],
+            [("starve", player)],
             [("delay", player)],
             [("delay", leader)],
             [("slow_disk", self.draw.choice([leader, self.replicas]))],
@@ -166,10 +188,7 @@ class Faults:
         time.sleep(max(0, until - now()) / SECOND)
         self.revive([name for _, names in halts for name in names])
         if any(kind == "old_disk" for kind, _ in halts):  # the promise allows one bad disk at a time
-            wait_for(
-                lambda: all(self.plant.ask(name, "GET", "/readyz").status == 200 for name in self.replicas),
-                30,
-            )
+            wait_for(self.all_ready, 30)
         time.sleep(self.draw.uniform(0.3, 1.8))
 
     def inject(self, steps: list[Step], seconds: float) -> int:
@@ -181,6 +200,12 @@ class Faults:
             if kind == "clock_jump":
                 self.record.jumps_ms.append(self.draw.choice(JUMPS_MS))
                 event["amount_us"] = 1000 * self.record.jumps_ms[-1]
+            elif kind in ("clock_blip", "joint_step"):
+                event["amount_us"] = self.draw.choice(STEPS_US)
+            if kind == "clock_blip":
+                back = start + LONGEST_BLIP // self.draw.choice([10, 5, 2, 1])
+                events.append(event | {"target": names, "start_ns": back, "amount_us": -event["amount_us"]})
+            self.coming.put(Fault(kind, names, start, start, end, end))
             if kind == "essence_loss":
                 events += [event | {"target": name} for name in names]
             elif kind == "link_cut":
@@ -190,10 +215,13 @@ class Faults:
         if any(kind == "slow_disk" for kind, _ in steps):
             self.slow_disks = range(start, end)
         running = [name for name in list(self.plant.processes) if name not in self.halted]
+
+        def tell(name: str) -> Answer:  # an added process may be paused, and reads it when it wakes
+            timeout = 20 if name in self.record.roles else 0.1
+            return self.plant.ask(name, "POST", "/debug/faults", events, timeout)
+
         with ThreadPoolExecutor(len(running)) as pool:
-            answers = list(
-                pool.map(lambda name: self.plant.ask(name, "POST", "/debug/faults", events, 20), running)
-            )
+            answers = list(pool.map(tell, running))
         self.record.crashes += [
             f"{name} answered a fault with {answer.status} {answer.body}"
             for name, answer in zip(running, answers)

@@ -49,6 +49,7 @@ class Take:
     sent: int
     acknowledged: int = NEVER
     cancelled: int = NEVER
+    failed: int = NEVER  # when an answer first said so
     state: str = "rejected"  # as last looked up; also for dry runs and ids that are not on record
     replaced: bool = False  # a look-up said that it never played
     fired: bool = False  # an answer said that it cut, though cancelled
@@ -89,6 +90,8 @@ def learn(record: Record, takes: dict[str, Take], call: Call) -> None:
         take.unconfirmed = route.get("unconfirmed", False)
         if take.state == "cancelled":
             take.cancelled = min(take.cancelled, call.done)
+        if take.state == "failed":
+            take.failed = min(take.failed, call.done)
         if take.state != "rejected":
             take.acknowledged = min(take.acknowledged, call.done)
             take.place = record.destinations[route["destination"]].first_due_from(call.reply["time_ns"])

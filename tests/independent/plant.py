@@ -124,7 +124,7 @@ class Plant:
     def ask(self, name: str, method: str, path: str, body: Any = None, timeout: float = 3) -> Answer:
         connection = self.connect(name, timeout)
         try:
-            connection.request(method, path, json.dumps(body) if body else None)
+            connection.request(method, path, json.dumps(body) if isinstance(body, (dict, list)) else body)
             response = connection.getresponse()
             confirmed = response.getheader("Fabric-Confirmed") == "true"
             return Answer(response.status, json.loads(response.read()), confirmed)

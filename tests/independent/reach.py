@@ -1,9 +1,10 @@
 """What the recorded faults mean for each process and frame."""
 
-from .record import SECOND, Fault, Record
+from .record import MS, SECOND, Fault, Record
 
 HALTS = ("kill", "old_disk", "pause")
-STEPS = ("clock_step", "clock_jump")
+STEPS = ("clock_step", "clock_jump", "clock_blip", "joint_step")
+LONGEST_BLIP = 100 * MS
 CORES = ["core-red", "core-blue"]
 CUTS = ("isolate", "cut_control", "cut_sending")
 
@@ -30,9 +31,11 @@ def harms_media(record: Record, fault: Fault, nodes: set[str]) -> bool:
     """Whether the fault may cost frames on a route that runs between these nodes."""
     if fault.kind == "essence_loss":
         return any(nodes & set(record.sources[target.split("/")[0]]) for target in fault.targets)
+    if fault.kind in ("clock_blip", "joint_step"):  # a node whose routers step has only slipped links
+        nodes = nodes | {f"{node.split('-')[0]}-{plane}" for node in nodes for plane in ("red", "blue")}
     if fault.kind == "isolate":  # an added node loses its site's routers
         nodes = nodes | {f"{node.split('-')[0]}-red" for node in nodes}
-    return fault.kind in (*HALTS, "isolate", *STEPS) and bool(nodes & set(fault.targets))
+    return fault.kind in (*HALTS, "isolate", "starve", *STEPS) and bool(nodes & set(fault.targets))
 
 
 def until_routed(record: Record, fault: Fault) -> Fault:
@@ -45,6 +48,16 @@ def until_routed(record: Record, fault: Fault) -> Fault:
         return fault
     barring = [other for other in others if is_of_registry(record, other) or other.kind in CUTS]
     return fault._replace(latest=max(each.latest for each in [fault, *barring]))
+
+
+def died_about(record: Record, node: str, start: int, end: int) -> bool:
+    """Whether the node was killed too soon after this span to report it, or was starting again during it."""
+    for fault in (until_routed(record, each) for each in record.faults if each.targets == [node]):
+        if fault.kind == "kill" and start < fault.latest + SECOND:
+            unheard = without_quorum(record, node, record.during(end, end + SECOND))
+            if fault.earliest < end + (6 if unheard else 1) * SECOND:  # no cut lasts over 5 s
+                return True
+    return False
 
 
 def aftermath(record: Record, start: int, end: int) -> list[Fault]:

@@ -84,6 +84,17 @@ class Run(NamedTuple):
     skew_at_start: int = 0  # the same, without the end of the audio
 
 
+class Line(NamedTuple):
+    """Of the as-run log."""
+
+    salvo: str
+    level: str
+    was: str | None
+    to: str | None
+    frame: int
+    result: str
+
+
 class Destination(NamedTuple):
     node: str
     link_offset: int
@@ -117,6 +128,9 @@ class Record:
     resumed_ticks: int = 0
     denials: list[str] = field(default_factory=list)  # edits that got 404
     results: dict[str, dict[str, str]] = field(default_factory=dict)  # the history, by id and destination
+    as_run: dict[str, list[Line]] = field(default_factory=dict)
+    is04: list[Listing] = field(default_factory=list)  # the nodes that it lists, or whose receivers it lists
+    epilogue: list[Call] = field(default_factory=list)  # `method` is the step, and `reply` an extract
 
     def named(self, role: str) -> list[str]:
         return [name for name, its_role in self.roles.items() if its_role == role]
@@ -140,6 +154,7 @@ def load(path: Path) -> Record:
     saved = json.loads(gzip.decompress(path.read_bytes()))
     saved["destinations"] = {name: Destination(*row) for name, row in saved["destinations"].items()}
     saved["outputs"] = {name: [Run(*row) for row in rows] for name, rows in saved["outputs"].items()}
-    for key, kind in (("calls", Call), ("edits", Call), ("listings", Listing), ("faults", Fault)):
-        saved[key] = [kind(*row) for row in saved.get(key, [])]
+    saved["as_run"] = {name: [Line(*row) for row in rows] for name, rows in saved["as_run"].items()}
+    for kind, keys in ((Call, "calls edits epilogue"), (Listing, "listings is04"), (Fault, "faults")):
+        saved |= {key: [kind(*row) for row in saved[key]] for key in keys.split()}
     return Record(**saved)

@@ -1,0 +1,88 @@
+"""Holds the as-run log, and what each undo chose, against the rings."""
+
+from bisect import bisect_left
+
+from .history import Salvo, Take
+from .reach import died_about
+from .record import LEVELS, STARTING, Record, Run
+from .verdict import Verdict
+
+
+def shown(runs: list[Run], level: int, frame: int) -> str | None:
+    """The source on this level, if the frame was read and its node had routes."""
+    index = bisect_left(runs, frame, key=lambda run: run.last)
+    if index == len(runs) or runs[index].first > frame or STARTING in runs[index].marks:
+        return None
+    return runs[index].labels[level]
+
+
+def is_unknown(record: Record, name: str, level: int, source: str | None) -> bool:
+    """Whether a restart left it unknown that this source played. What follows it then need not name it."""
+    return (LEVELS[level], source, "unconfirmed") in (
+        (line.level, line.to, line.result) for line in record.as_run.get(name, [])
+    )
+
+
+def check_log(record: Record, name: str, verdict: Verdict) -> None:
+    runs, lines = record.outputs[name], record.as_run[name]
+    destination = record.destinations[name]
+
+    def restarting(frame: int) -> bool:
+        return died_about(record, destination.node, destination.due(frame), destination.due(frame))
+
+    played = [line for line in lines if line.result in ("cut", "resumed", "reverted") and line.frame]
+    for line in played:
+        level = LEVELS.index(line.level)
+        before, after = shown(runs, level, line.frame - 1), shown(runs, level, line.frame)
+        if line.result == "resumed":  # its frame is one by which it was playing
+            before = None
+        elif line.was is None and is_unknown(record, name, level, before):
+            before = None
+        elif before and before != line.was and restarting(line.frame):
+            # A node that starts has its routes before their media, so what came before may be only blanks.
+            before = None if next(run for run in runs if run.last >= line.frame - 1).marks[level] else before
+        if after:
+            verdict.expect(
+                "as-run true",
+                after == line.to and before in (None, line.was),
+                lambda: f"{name} went from {before} to {after} at "
+                f"{record.at(destination.due(line.frame))}, but the log has {line}",
+            )
+    listed = {(line.level, line.frame, line.to) for line in played}
+    # What a node did just before it died cannot be known, but must not be denied.
+    doubted = {(line.level, line.to) for line in lines if line.result in ("unconfirmed", "resumed")}
+    for old, new in zip(runs, runs[1:]):
+        for level, key in enumerate(LEVELS):
+            before, after = shown(runs, level, new.first - 1), shown(runs, level, new.first)
+            if before and after and before != after:
+                verdict.expect(
+                    "as-run whole",
+                    (key, new.first, after) in listed or ((key, after) in doubted and restarting(new.first)),
+                    lambda: f"{name} {key} went from {before} to {after} on {new.first}, at "
+                    f"{record.at(destination.due(new.first))}; the log has "
+                    f"{[line for line in lines if (line.level, line.to) == (key, after)][-2:]}",
+                )
+
+
+def check_undo(record: Record, name: str, undo: Take, undone: Take, verdict: Verdict) -> None:
+    runs = record.outputs[name]
+    for level, source in undo.levels.items():
+        before = shown(runs, level, undone.cuts[0] - 1) if undone.cuts else None
+        before = None if is_unknown(record, name, level, before) else before
+        earlier = {run.labels[level] for run in runs if run.first < undo.place}
+        verdict.expect(
+            "undo played",
+            source == before if before else source in earlier,
+            lambda: f"{name}: {undo} undid {undone}, before which level {level} played {before}",
+        )
+
+
+def check(record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]], verdict: Verdict) -> None:
+    """Call it once the cuts have been explained."""
+    for name, its_takes in takes.items():
+        if name in record.as_run:
+            check_log(record, name, verdict)
+        by_id = {take.salvo: take for take in its_takes}
+        for take in its_takes:
+            if take.salvo in salvos and (undone := salvos[take.salvo].body.get("undoes")):
+                check_undo(record, name, take, by_id[undone], verdict)
