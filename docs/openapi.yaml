@@ -668,6 +668,7 @@ components:
               kind: {enum: [registry, router, node, link, source, destination]}
               name: {type: string}
         objections: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}, description: Sources that would newly be out of reach}
         unprotected: {type: integer, description: Destinations that would lose their second plane}
         settling: {const: true, description: The only objection is a cut that has yet to be reported}
         id: {type: string}

@@ -4,6 +4,7 @@
 #include "lab/judge/inspector.h"
 #include "lab/judge/stays.h"
 #include "plant/describe.h"
+#include "plant/readiness.h"
 #include "plant/timing.h"
 
 namespace fabric::lab {
@@ -199,9 +200,11 @@ class Grounds {
            });
   }
 
+  const Paths& intact_paths() const { return faults_.intact_paths({window_.until, window_.until}); }
+
   std::vector<Port> path(FlowId flow, Plane plane) const {
     if (!destination().planes.has(plane)) return {};
-    return faults_.intact_paths({window_.until, window_.until}).path(destination().node, flow, plane);
+    return intact_paths().path(destination().node, flow, plane);
   }
 
   // A replica that is cut off, or has just started, may not know of links that are up.
@@ -216,12 +219,7 @@ class Grounds {
 
   bool is_too_far() const {
     if (!refused_.destination) return false;
-    const Route flows = whole();
-    const Nanos room = destination().link_offset - (on_one_clock(plant_, flows) ? 0ns : kTwoClockAllowance);
-    return paths_may_differ() || std::ranges::any_of(flows, [&](FlowId flow) {
-             return std::ranges::any_of(
-                 kPlanes, [&](Plane plane) { return live_transit(plant_, flow, path(flow, plane)) > room; });
-           });
+    return paths_may_differ() || readiness(plant_, intact_paths(), destination(), whole()).unmet;
   }
 
   // The link that it names must be too small for all the flows that anyone has asked for.

@@ -5,7 +5,7 @@
 
 #include "lab/judge/hearing.h"
 #include "lab/judge/stays.h"
-#include "plant/timing.h"
+#include "plant/readiness.h"
 
 namespace fabric::lab {
 namespace {
@@ -169,14 +169,13 @@ class RowCheck {
 
   bool reaches(std::span<const FlowId> flows, Window window, bool in_time) const {
     const Paths& paths = hearing_.faults.paths(window, in_time ? fewest_links(window) : most_links(window));
+    const PlaneSet late = in_time ? readiness(hearing_.plant, paths, destination_, flows).late : PlaneSet{};
     for (const FlowId flow : flows) {
       if (flow >= hearing_.plant.flows.size()) continue;
       if (hearing_.plant.flows[flow].node == destination_.node) return !in_time;
       for (const Plane plane : kPlanes) {
         if (!paths.upstream(destination_.node, flow, plane)) return false;
-        if (!in_time) continue;
-        const Nanos transit = live_transit(hearing_.plant, flow, paths.path(destination_.node, flow, plane));
-        if (!destination_.planes.has(plane) || transit > destination_.link_offset) return false;
+        if (in_time && (!destination_.planes.has(plane) || late.has(plane))) return false;
       }
       if (in_time && planes_meet(paths, flow)) return false;
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "plant/cheapest.h"
+
 namespace fabric::lab {
 namespace {
 
@@ -10,16 +12,11 @@ constexpr Nanos kNoWay = 1h;
 
 template <class Cost>
 std::vector<Cost> least_costs(const Plant& plant, ProcessId from, Cost no_way, const auto& cost) {
-  std::vector<Cost> best(plant.processes.size(), no_way);
-  best[from] = {};
-  for (std::set<std::pair<Cost, ProcessId>> frontier{{Cost{}, from}}; !frontier.empty();) {
-    const ProcessId at = frontier.extract(frontier.begin()).value().second;
-    for (const Port& port : plant.processes[at].ports) {
-      if (best[at] + cost(at, port) < best[port.peer])
-        frontier.emplace(best[port.peer] = best[at] + cost(at, port), port.peer);
-    }
-  }
-  return best;
+  const auto step = [&](ProcessId at, const Port& port, Cost so_far) { return so_far + cost(at, port); };
+  std::vector<Cost> costs;
+  for (const auto& way : cheapest_ways<Cost>(plant, from, step))
+    costs.push_back(way ? std::min(way->cost, no_way) : no_way);
+  return costs;
 }
 
 bool is_router(const Plant& plant, ProcessId id) { return plant.processes[id].role == Role::router; }

@@ -4,6 +4,7 @@
 
 #include "lab/judge/inspector.h"
 #include "lab/judge/stays.h"
+#include "plant/readiness.h"
 #include "plant/timing.h"
 
 namespace fabric::lab {
@@ -320,8 +321,11 @@ bool Excuses::plane_fails(FlowId flow, Plane plane, TrueTime due) const {
   const Nanos guessed = guessed_delay(flow, due);
   if (hearing_.plant.flows[flow].node == destination_.node) return is_too_late(flow, {}, guessed);
   return std::ranges::any_of(stages_at(due), [&](Changes stage) {
-    const std::vector<Port> path = faults_.intact_paths(stage).path(destination_.node, flow, plane);
-    return path_fails(flow, plane, path, due) || is_too_late(flow, path, guessed);
+    const Paths& paths = faults_.intact_paths(stage);
+    const std::vector<Port> path = paths.path(destination_.node, flow, plane);
+    const Readiness ready = readiness(hearing_.plant, paths, destination_, route_);
+    return (ready.late.has(plane) && !ready.unmet) || path_fails(flow, plane, path, due) ||
+           is_too_late(flow, path, guessed);
   });
 }
 

@@ -1,7 +1,6 @@
 #include "lab/workload/reach.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "plant/timing.h"
 
@@ -21,20 +20,11 @@ const std::vector<Nanos>& Reach::transits_from(ProcessId origin) const {
   std::vector<Nanos>& worst = transits_[origin];
   if (!worst.empty()) return worst;
   worst.resize(plant_.processes.size());
-  std::vector<ProcessId> order(worst.size());
-  std::iota(order.begin(), order.end(), 0);
+  const auto hop = [&](const Port& port) { return worst_delay(inbound(plant_, port)) + kEachProcess; };
   for (const Plane plane : kPlanes) {
-    const Paths::Hops& hops = paths_.hops_to(origin, plane);
-    std::ranges::sort(order, {}, [&](ProcessId id) { return hops[id]; });
-    std::vector<Nanos> transit(worst.size(), kEachProcess);
-    for (const ProcessId at : order) {
-      for (const Port& port : plant_.processes[at].ports) {
-        if (!paths_.leads_closer(at, port, plane, hops)) continue;
-        transit[at] =
-            std::max(transit[at], transit[port.peer] + worst_delay(inbound(plant_, port)) + kEachProcess);
-      }
-      worst[at] = std::max(worst[at], transit[at]);
-    }
+    const auto slowest = paths_.slowest_from(origin, plane, hop);
+    for (ProcessId at = 0; at < worst.size(); ++at)
+      worst[at] = std::max(worst[at], kEachProcess + slowest[at].value_or(0ns));
   }
   return worst;
 }

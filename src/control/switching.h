@@ -30,6 +30,9 @@ class MediaAccess {
   // Of a held flow, by which planes have lately delivered all of it in time.
   virtual Protection protection(DestinationId destination, FlowId flow) const = 0;
 
+  // Whether the paths bring the whole route within the link offset on one plane only.
+  virtual bool has_late_plane(DestinationId, std::span<const FlowId>) const { return false; }
+
   // Of its plain RTP: `none` if a level is not leaving the host, and `single` if one of two legs is not.
   virtual Protection legs_sent(DestinationId /*destination*/) const { return Protection::both; }
 

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "plant/timing.h"
-
 namespace fabric {
 
 std::string describe(Rate rate) {
@@ -30,15 +28,6 @@ std::string describe_link(const Plant& plant, LinkId link) {
 
 std::string describe_flow(const Plant& plant, FlowId flow) {
   return fmt::format("the {} of \"{}\"", plant.flows[flow].level, plant.source_of(flow).name);
-}
-
-std::string describe_late(const Plant& plant, FlowId flow, Plane plane, Nanos transit, bool two_clocks,
-                          const Destination& destination) {
-  return fmt::format(
-      "{} takes up to {} on the {} plane{}, but the link offset of \"{}\" is {}", describe_flow(plant, flow),
-      describe_ms(transit), plane == Plane::red ? "red" : "blue",
-      two_clocks ? fmt::format(" and {} to confirm two clocks", describe_ms(kTwoClockAllowance)) : "",
-      destination.name, describe_ms(destination.link_offset));
 }
 
 }  // namespace fabric

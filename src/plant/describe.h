@@ -17,8 +17,4 @@ std::string describe_link(const Plant& plant, LinkId link);  // "core-red - stud
 // For example: the audio of "cam1"
 std::string describe_flow(const Plant& plant, FlowId flow);
 
-// Why a flow that takes `transit` in one plane cannot meet a destination's link offset.
-std::string describe_late(const Plant& plant, FlowId flow, Plane plane, Nanos transit, bool two_clocks,
-                          const Destination& destination);
-
 }  // namespace fabric

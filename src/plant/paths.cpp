@@ -101,6 +101,23 @@ bool Paths::leads_closer(ProcessId at, const Port& port, Plane plane, const Hops
   return distance + 1 == hops[at] && usable(port.link, plane) && (distance == 0 || forwards_[port.peer]);
 }
 
+std::vector<std::optional<Nanos>> Paths::slowest_from(ProcessId node, Plane plane,
+                                                      const std::function<Nanos(const Port&)>& cost) const {
+  const Hops& hops = hops_to(node, plane);
+  std::vector<std::optional<Nanos>> slowest(hops.size());
+  slowest[node] = 0ns;
+  std::vector<ProcessId> queue{node};
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    for (const Port& port : plant_->processes[queue[next]].ports) {
+      const Port& back = plant_->processes[port.peer].ports[port.peer_port];
+      if (!leads_closer(port.peer, back, plane, hops)) continue;
+      if (!slowest[port.peer]) queue.push_back(port.peer);
+      slowest[port.peer] = std::max(slowest[port.peer].value_or(0ns), *slowest[queue[next]] + cost(back));
+    }
+  }
+  return slowest;
+}
+
 // Rendezvous hashing: a flow ranks neighbours alike wherever it is asked, so its branches merge early, and
 // losing a link moves only the flows that used it. Blue takes red's last choice, which keeps them apart.
 std::optional<PortId> Paths::descend(ProcessId at, FlowId flow, Plane plane, const Hops& hops) const {

@@ -1,6 +1,7 @@
 // The one path function, for routers, nodes and the registry.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -44,6 +45,11 @@ class Paths {
 
   // Whether a port of `at` is on one of the shortest paths that `hops` describes.
   bool leads_closer(ProcessId at, const Port& port, Plane plane, const Hops& hops) const;
+
+  // To each process, the most that `cost` sums to over any of the shortest paths from `node`. It is asked
+  // about the port by which each hop receives. Nothing where there is no path.
+  std::vector<std::optional<Nanos>> slowest_from(ProcessId node, Plane plane,
+                                                 const std::function<Nanos(const Port&)>& cost) const;
 
  private:
   // What is known of the way to one node in one plane.

@@ -65,8 +65,9 @@ class EndpointReader {
                               "split_audio", "spare", "sender", "locked_within"});
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
-    const std::vector<LevelSpec> levels = read_levels(
-        entry, {"node", "lag", "via", "input", "sdp", "payload_type"}, "input", attached_, plant_);
+    const std::vector<LevelSpec> levels =
+        read_levels(entry, {"node", "lag", "via", "input", "sdp", "payload_type", "bytes_per_frame"}, "input",
+                    attached_, plant_);
     const double split = entry.number("split_audio", 0, 1, 0);
     if (split > 0 && nodes.size() < 2) entry.fail("split_audio", "it needs two or more nodes in `node`");
     const std::string label = entry.text("label", "");
@@ -99,6 +100,19 @@ class EndpointReader {
       entry.fail("sender", fmt::format("all sources that take \"{}\" must be on one node", sender));
   }
 
+  // A foreign stream that declares nothing may be as large as any.
+  static void read_data_size(const Fields& level, Flow& flow) {
+    constexpr std::int64_t kOneTimecode = 40;
+    const bool foreign = flow.input || flow.spare;
+    const bool data = flow.format.essence == Essence::data;
+    if (level.has("bytes_per_frame") && !(data && foreign))
+      level.fail("bytes_per_frame", "it is for foreign data streams only");
+    if (!data) return;
+    flow.format.data_bytes =
+        foreign ? level.integer("bytes_per_frame", kOneTimecode, kMaxDataBytes, kMaxDataBytes)
+                : kGeneratedDataBytes;
+  }
+
   Flow read_flow(const Fields& entry, const LevelSpec& level, Nanos backlog) const {
     const Nanos lag = entry.duration("lag", 0s, 1s, 0s);
     Flow flow{.level = level.name,
@@ -119,6 +133,7 @@ class EndpointReader {
       flow.locked_within = entry.duration("locked_within", 1ns, 1ms, 0s);
       flow.lag += flow.input_buffer;  // its timestamps stay, so the wait comes out of the link offset
     }
+    read_data_size(level.fields, flow);
     if (level.fields.has("via")) flow.via = read_process_ids(level.fields, "via", plant_, Role::router);
     const std::int64_t packets = scale_ceil(packets_per_frame(flow.format), backlog.count(), frame.count());
     if (packets > kMaxBacklogPackets) {

@@ -12,7 +12,6 @@ constexpr std::size_t kRtpHeaderBytes = 12 + 20;             // with the longer 
 constexpr std::size_t kTrunkOverhead = 1500 - kMaxRtpBytes;  // IP, UDP, trunk header and label
 constexpr std::size_t kExtendedSequenceBytes = 2;
 constexpr std::size_t kRowHeaderBytes = 6;
-constexpr std::size_t kTimecodePayloadBytes = 8 + 32;
 
 constexpr Nanos kShortestTick = 500us;
 constexpr Nanos kLateWakeUps = 2ms;
@@ -116,17 +115,14 @@ std::int64_t packets_per_frame(const Format& format, std::size_t max_bytes) {
 
 std::size_t largest_packet(const Format& format) {
   if (format.essence == Essence::video) return video_packet_bytes(format, packets_per_frame(format));
-  if (format.essence == Essence::data) return kRtpHeaderBytes + kMaxDataBytes;
+  if (format.essence == Essence::data) return kRtpHeaderBytes + format.data_bytes;
   return kRtpHeaderBytes + format.samples_per_packet * format.instant_bytes();
 }
 
 std::size_t packet_room(const Link& link) { return std::min(link.mtu - kTrunkOverhead, kMaxRtpBytes); }
 
-// Data is counted as the one timecode packet that sources generate.
 std::int64_t trunk_bit_rate(const Format& format) {
-  const bool data = format.essence == Essence::data;
-  const std::size_t bytes = data ? kRtpHeaderBytes + kTimecodePayloadBytes : largest_packet(format);
-  const auto bits = static_cast<std::int64_t>(8 * (kLabelBytes + bytes));
+  const auto bits = static_cast<std::int64_t>(8 * (kLabelBytes + largest_packet(format)));
   if (format.essence == Essence::audio) return scale_ceil(bits, kSampleRate, format.samples_per_packet);
   return scale_ceil(bits * packets_per_frame(format), format.rate.num, format.rate.den);
 }
@@ -145,6 +141,17 @@ Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path) 
   Nanos transit = plant.flows[flow].lag + plant.tick;
   for (const Port& port : path) transit += worst_delay(inbound(plant, port)) + plant.tick;
   return transit;
+}
+
+// Two exchanges, since noise spoils one in a hundred and a parent may be lost, and the furthest parent's
+// answer.
+Nanos confirmation_time(const Plant& plant, ProcessId node) {
+  constexpr Nanos kBetweenExchanges = 2ms;
+  Nanos furthest{0};
+  for (const Port& port : plant.processes[node].ports) {
+    if (!plant.links[port.link].removed) furthest = std::max(furthest, round_trip(plant, {&port, 1}));
+  }
+  return 2 * std::max(kBetweenExchanges, plant.tick) + furthest;
 }
 
 Nanos round_trip(const Plant& plant, std::span<const Port> path) {

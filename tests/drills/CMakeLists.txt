@@ -27,6 +27,11 @@ cmake_language(DEFER CALL label_long_drills)
 add_test(NAME drills.every-event COMMAND fabric-lab drill ${every_event} --simulate)
 add_test(NAME drills.search COMMAND fabric-lab search --seeds 40 --jobs 1)
 
+# On drawn plants no frame or take may fail. How fast the takes are is for `drawn-day` to say.
+foreach(seed RANGE 1 6)
+  add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
+endforeach()
+
 # The search must find each of these planted bugs.
 foreach(bug fire-late rename-goes-last trust-disk unconfirmed-status lone-push clock-skips-confirmation)
   add_test(NAME drills.search.${bug} COMMAND fabric-lab-sabotaged search --seeds 1000 --jobs 1 --stop-after 1)

@@ -30,6 +30,8 @@ void print_changes(const json::value& answer) {
     std::cout << "and " << changes.size() - kMostShown << " more; --json lists them all\n";
   if (const auto count = answer.at("unprotected").as_int64(); count > 0)
     std::cout << "This leaves " << counted(count, "destination") << " on one plane only.\n";
+  for (const json::value& warning : answer.at("warnings").as_array())
+    std::cout << "Warning: " << printable(warning.as_string()) << '\n';
 }
 
 struct Apply {

@@ -8,11 +8,21 @@
 namespace fabric::cli {
 namespace {
 
-constexpr std::string_view kKinds[] = {"cut_off", "first_route", "no_path", "link_offset", "single_point"};
+constexpr std::string_view kKinds[] = {"cut_off",     "first_route",  "no_path",
+                                       "link_offset", "single_point", "reach"};
 
-// A plant may be built with one of something on purpose.
-bool is_warning(const Finding& finding) { return finding.kind == Finding::Kind::single_point; }
-const char* severity(const Finding& finding) { return is_warning(finding) ? "warning" : "error"; }
+enum class Severity : std::uint8_t { note, warning, error };
+constexpr std::string_view kSeverities[] = {"note", "warning", "error"};
+
+// A plant may be built with one of something on purpose, and a tight monitor is not meant for far sources.
+Severity severity_of(const Finding& finding) {
+  if (finding.kind == Finding::Kind::reach) return Severity::note;
+  return finding.kind == Finding::Kind::single_point ? Severity::warning : Severity::error;
+}
+
+std::string_view severity(const Finding& finding) {
+  return kSeverities[static_cast<int>(severity_of(finding))];
+}
 
 void print_as_json(const Plant& plant, const std::vector<Finding>& findings) {
   boost::json::array listed;
@@ -49,7 +59,9 @@ struct Check {
     const Plant plant = load_plant(file);
     const std::vector<Finding> findings = check_plant(plant);
     (json ? print_as_json : print_as_text)(plant, findings);
-    const bool passes = strict ? findings.empty() : std::ranges::all_of(findings, is_warning);
+    const Severity failing = strict ? Severity::warning : Severity::error;
+    const bool passes =
+        std::ranges::all_of(findings, [&](const Finding& each) { return severity_of(each) < failing; });
     return passes ? Exit::ok : Exit::unhealthy;
   }
 
@@ -61,7 +73,7 @@ struct Check {
 }  // namespace
 
 void add_check(Commands& commands) {
-  commands.add<Check>("check", "Find mistakes, slow paths and single points of failure in a plant file",
+  commands.add<Check>("check", "Find mistakes and single points of failure in a plant file, and list reaches",
                       "  fabric check plants/demo.toml\n"
                       "  fabric check plants/larkspur.toml --strict --json");
 }

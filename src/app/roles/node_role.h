@@ -4,6 +4,7 @@
 #include "mesh/station.h"
 #include "node/agent/agent.h"
 #include "node/core/capture.h"
+#include "node/core/late_planes.h"
 #include "node/core/playout.h"
 #include "node/edge/edges.h"
 #include "web/nmos_node/panel.h"
@@ -33,6 +34,9 @@ class NodeRole final : public Station, private MediaAccess {
   bool complete(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   FrameNumber next_frame(DestinationId destination) const override;
   Protection protection(DestinationId destination, FlowId flow) const override;
+  bool has_late_plane(DestinationId destination, std::span<const FlowId> route) const override {
+    return late_planes_.leave_one(*plant_, paths(), destination, route);
+  }
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;
@@ -43,6 +47,7 @@ class NodeRole final : public Station, private MediaAccess {
   bool test_signal_;
   LocalTime now_;
   std::map<FlowId, std::unique_ptr<Input>> generators_;
+  mutable LatePlanes late_planes_;
   Edges edges_;
   Feeds feeds_;
   Capture capture_;

@@ -43,6 +43,9 @@ struct Format {
   std::uint32_t sample_bytes = 2;  // 2 for L16, 3 for L24
   std::uint32_t samples_per_packet = 48;
 
+  // Data: the most that a flow has in one frame. Any destination takes any size.
+  std::uint32_t data_bytes = kMaxDataBytes;
+
   constexpr bool operator==(const Format&) const = default;
 
   constexpr std::size_t group_bytes() const { return depth == 8 ? 4 : 5; }  // of two pixels

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
-#include <queue>
 #include <stdexcept>
 
 #include "host/oscillator/oscillator.h"
+#include "plant/cheapest.h"
 
 namespace fabric {
 namespace {
@@ -135,24 +135,16 @@ void FaultInjector::find_control_paths(TrueTime now) {
                     held.fault.aims_at(process);
            });
   };
-  hops_.assign(plant_->processes.size(), std::nullopt);
-  std::vector<Nanos> best(plant_->processes.size(), Nanos::max());
-  using Reached = std::pair<Nanos, ProcessId>;
-  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
-  frontier.emplace(best[self_] = 0ns, self_);
-  while (!frontier.empty()) {
-    const auto [delay, at] = frontier.top();
-    frontier.pop();
-    if (delay > best[at] || (at != self_ && !carries(at))) continue;
-    for (const Port& port : plant_->processes[at].ports) {
-      const std::size_t way = way_from(port.peer, port.link);
-      const auto& [impairment, cut, queue] = ways_[way];
-      const Nanos total = delay + impairment.delay + (impairment.jitter + impairment.clump) / 2 + 1ns;
-      if (plant_->links[port.link].removed) continue;
-      if (cut || impairment.loss >= 1 || total >= best[port.peer]) continue;
-      hops_[port.peer] = Hop{way, at};
-      frontier.emplace(best[port.peer] = total, port.peer);
-    }
+  const auto step = [&](ProcessId at, const Port& port, Nanos so_far) -> std::optional<Nanos> {
+    const auto& [impairment, cut, queue] = ways_[way_from(port.peer, port.link)];
+    if (plant_->links[port.link].removed || cut || impairment.loss >= 1 || (at != self_ && !carries(at)))
+      return {};
+    return so_far + impairment.delay + (impairment.jitter + impairment.clump) / 2 + 1ns;
+  };
+  const auto ways = cheapest_ways<Nanos>(*plant_, self_, step);
+  hops_.assign(ways.size(), std::nullopt);
+  for (ProcessId id = 0; id < ways.size(); ++id) {
+    if (ways[id] && id != self_) hops_[id] = Hop{way_from(id, ways[id]->link), ways[id]->from};
   }
 }
 

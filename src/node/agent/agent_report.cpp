@@ -71,6 +71,9 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
     if (is_flow(flow))
       weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, flow));
   }
+  if (weakest == Protection::both &&
+      media_.has_late_plane(destination, {seen.active.data(), seen.active.size()}))
+    weakest = Protection::single;
   const Protection sent = media_.legs_sent(destination);
   seen.protection = std::min(weakest.value_or(Protection::none), sent);
   seen.unsent = sent == Protection::none;

@@ -15,14 +15,14 @@ using wire::AncField;
 class DataFrames {
  public:
   Buffer::Stored store(std::int64_t index, const wire::RtpHeader& header, const wire::AncPayload& anc,
-                       std::int64_t frames_kept) {
+                       std::int64_t frames_kept, std::size_t most_bytes) {
     frames_.erase(frames_.begin(), frames_.upper_bound(index - frames_kept));
     if (!frames_.empty() && index <= frames_.rbegin()->first - frames_kept) return Buffer::Stored::repeated;
     Frame& frame = frames_[index];
     const auto place = std::ranges::find_if(
         frame.parts, [&](const Part& part) { return wrapped_lead(part.sequence, header.sequence) >= 0; });
     if (place != frame.parts.end() && place->sequence == header.sequence) return Buffer::Stored::repeated;
-    if (wire::kAncHeaderBytes + frame.bytes.size() + anc.packets.size() > kMaxDataBytes ||
+    if (wire::kAncHeaderBytes + frame.bytes.size() + anc.packets.size() > most_bytes ||
         frame.count + anc.count > 255 || frame.parts.size() > 255) {
       frame.overfull = true;
       return Buffer::Stored::malformed;
@@ -104,7 +104,8 @@ class DataBuffer final : public Buffer {
     if (!anc || wire::kAncHeaderBytes + anc->packets.size() > kMaxDataBytes) return Stored::malformed;
     if (senders_[0].ssrc != packet.header.ssrc) std::swap(senders_[0], senders_[1]);
     if (senders_[0].ssrc != packet.header.ssrc) senders_[0] = {packet.header.ssrc};
-    return senders_[0].frames.store(frame_index(format_, ticks), packet.header, *anc, frames_kept_);
+    return senders_[0].frames.store(frame_index(format_, ticks), packet.header, *anc, frames_kept_,
+                                    format_.data_bytes);
   }
 
   std::size_t fetch(std::int64_t index, MutableBytes out) const override {

@@ -2,8 +2,7 @@
 
 #include <utility>
 
-#include "plant/describe.h"
-#include "plant/timing.h"
+#include "plant/readiness.h"
 
 namespace fabric {
 
@@ -31,21 +30,12 @@ void AddedLinks::refresh() {
   }
 }
 
-std::string AddedLinks::check(DestinationId id, const Route& route, bool two_clocks) {
+std::string AddedLinks::check(DestinationId id, const Route& route) {
   refresh();
   if (!once_up_) return {};
   const Destination& destination = plant_.destinations[id];
-  for (const FlowId flow : route) {
-    for (const Plane plane : kPlanes) {
-      if (flow == kNoFlow || !destination.planes.has(plane)) continue;
-      const std::vector<Port> path = once_up_->path(destination.node, flow, plane);
-      const Nanos transit = live_transit(plant_, flow, path);
-      if (!path.empty() && transit + (two_clocks ? kTwoClockAllowance : 0ms) > destination.link_offset)
-        return "once the added links are up, " +
-               describe_late(plant_, flow, plane, transit, two_clocks, destination);
-    }
-  }
-  return {};
+  const std::optional<Need> unmet = readiness(plant_, *once_up_, destination, route).unmet;
+  return unmet ? "once the added links are up, " + describe_late(plant_, *unmet, destination) : "";
 }
 
 }  // namespace fabric

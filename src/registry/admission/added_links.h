@@ -16,7 +16,7 @@ class AddedLinks {
   AddedLinks(const Plant& plant, const Paths& paths) : plant_(plant), paths_(paths) {}
 
   // Why the route would be late once they are all up, or nothing.
-  std::string check(DestinationId destination, const Route& route, bool two_clocks);
+  std::string check(DestinationId destination, const Route& route);
 
  private:
   void refresh();

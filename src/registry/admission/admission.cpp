@@ -28,12 +28,6 @@ bool has_two_clocks(const FlowTrees& trees, const Route& route) {
   return false;
 }
 
-void keep_faster(std::optional<Fetch>& best, const FlowTrees::Survey& survey) {
-  if (!best || std::pair{survey.round_trip, survey.hops} < std::pair{best->round_trip, best->hops}) {
-    best = Fetch{survey.round_trip, survey.hops};
-  }
-}
-
 double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
 
 std::int64_t heaviest_flow(const Plant& plant) {
@@ -84,6 +78,38 @@ std::string Admission::check_capacity(const Destination& destination) const {
   return {};
 }
 
+void Admission::clear_survey() {
+  trees_.refresh();
+  demands_.clear();
+  transits_.clear();
+  fetches_.clear();
+}
+
+void Admission::survey_flow(const Destination& destination, FlowId flow) {
+  Transits& transits = transits_.emplace_back(Transits{flow});
+  auto& fetches = fetches_.emplace_back();
+  for (const Plane plane : kPlanes) {
+    if (!destination.planes.has(plane)) continue;
+    const auto survey = trees_.survey(destination.node, flow, plane, demands_);
+    if (!survey) continue;
+    transits.in_plane[static_cast<int>(plane)] = survey->transit;
+    fetches[static_cast<int>(plane)] = {survey->round_trip, survey->hops};
+  }
+}
+
+// A late plane may have the flow nearer, but could not keep it playing.
+std::optional<Fetch> Admission::fastest_fetch(std::size_t flow, PlaneSet late) const {
+  const Transits& transits = transits_[flow];
+  const std::optional<Plane> fastest = transits.fastest();
+  if (!fastest) return std::nullopt;
+  const Fetch& usual = fetches_[flow][static_cast<int>(*fastest)];
+  const int other = 1 - static_cast<int>(*fastest);
+  if (!transits.in_plane[other] || late.has(static_cast<Plane>(other))) return usual;
+  return std::ranges::min(usual, fetches_[flow][other], {}, [](const Fetch& fetch) {
+    return std::pair{fetch.round_trip, fetch.hops};
+  });
+}
+
 Admitted Admission::check(DestinationId id, const Route& route) {
   const Destination& destination = plant_.destinations[id];
   for (const FlowId flow : route) {
@@ -93,25 +119,20 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   }
   Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(trees_, route)};
   if (!result.refusal.empty()) return result;
-  trees_.refresh();
-  demands_.clear();
-  const Nanos allowance = result.two_clocks ? kTwoClockAllowance : 0ms;
-  FlowId cut_off = kNoFlow;
+  clear_survey();
   for (auto flow = route.begin(); flow != route.end(); ++flow) {
-    if (*flow == kNoFlow || std::find(route.begin(), flow, *flow) != flow) continue;
-    std::optional<Fetch> fetch;
-    for (const Plane plane : kPlanes) {
-      if (!destination.planes.has(plane)) continue;
-      const auto survey = trees_.survey(destination.node, *flow, plane, demands_);
-      if (!survey) continue;
-      if (survey->transit + allowance > destination.link_offset) {
-        result.refusal = describe_late(plant_, *flow, plane, survey->transit, result.two_clocks, destination);
-        return result;
-      }
-      keep_faster(fetch, *survey);
-    }
+    if (*flow != kNoFlow && std::find(route.begin(), flow, *flow) == flow) survey_flow(destination, *flow);
+  }
+  const Readiness ready = readiness(plant_, destination, transits_);
+  if (ready.unmet) {
+    result.refusal = describe_late(plant_, *ready.unmet, destination);
+    return result;
+  }
+  FlowId cut_off = kNoFlow;
+  for (std::size_t flow = 0; flow < transits_.size(); ++flow) {
+    const std::optional<Fetch> fetch = fastest_fetch(flow, ready.late);
     if (!fetch) {
-      cut_off = *flow;
+      cut_off = transits_[flow].flow;
       continue;
     }
     result.fetch = {std::max(result.fetch.round_trip, fetch->round_trip),
@@ -194,15 +215,9 @@ void Admission::release(DestinationId id, FlowId flow, Use use) {
 
 std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow) {
   const Destination& destination = plant_.destinations[id];
-  trees_.refresh();
-  demands_.clear();
-  std::optional<Fetch> fetch;
-  for (const Plane plane : kPlanes) {
-    if (!destination.planes.has(plane)) continue;
-    if (const auto survey = trees_.survey(destination.node, flow, plane, demands_))
-      keep_faster(fetch, *survey);
-  }
-  return fetch;
+  clear_survey();
+  survey_flow(destination, flow);
+  return fastest_fetch(0, readiness(plant_, destination, transits_).late);
 }
 
 std::int64_t Admission::load(LinkId link) {

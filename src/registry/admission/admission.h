@@ -3,11 +3,12 @@
 
 #include <string>
 
+#include "plant/readiness.h"
 #include "registry/admission/trees.h"
 
 namespace fabric {
 
-// What a join with backfill needs on the faster surviving plane.
+// What a join with backfill needs on the faster surviving plane that is in time.
 struct Fetch {
   Nanos round_trip{0};     // worst delays and jitter, to the first hop where the flow is playing
   std::uint32_t hops = 0;  // links to that hop; 0 if the node has the flow already
@@ -34,8 +35,8 @@ class Admission {
   void replant();  // the plant has become its next edition, and the paths have followed
 
   // `route` is the whole route as it would be after the change, with kNoFlow on empty levels. Checks formats,
-  // the link offset in each plane, and that the flows fit beside all that is reserved. Reserves nothing, so
-  // reserve each admitted route of a salvo before checking the next.
+  // that a plane brings it within the link offset, and that the flows fit beside all that is reserved.
+  // Reserves nothing, so reserve each admitted route of a salvo before checking the next.
   Admitted check(DestinationId destination, const Route& route);
 
   // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
@@ -63,14 +64,19 @@ class Admission {
 
  private:
   std::string check_formats(const Destination& destination, const Route& route) const;
+  void survey_flow(const Destination& destination, FlowId flow);
+  std::optional<Fetch> fastest_fetch(std::size_t flow, PlaneSet late) const;
+  void clear_survey();
   std::string check_capacity(const Destination& destination) const;
 
   const Plant& plant_;
   FlowTrees trees_;
-  std::int64_t heaviest_ = 0;               // bit rate
-  std::vector<FlowTrees::Demand> demands_;  // of the route being checked
-  std::vector<std::int64_t> joining_;       // by way: the bit rate that this salvo adds
-  std::vector<Nanos> work_;                 // by process: for this salvo's backfill
+  std::int64_t heaviest_ = 0;                  // bit rate
+  std::vector<FlowTrees::Demand> demands_;     // of the route being checked
+  std::vector<Transits> transits_;             // likewise, by flow
+  std::vector<std::array<Fetch, 2>> fetches_;  // and in each plane
+  std::vector<std::int64_t> joining_;          // by way: the bit rate that this salvo adds
+  std::vector<Nanos> work_;                    // by process: for this salvo's backfill
   Nanos most_work_{0};
 };
 

@@ -7,8 +7,8 @@
 #include <set>
 
 #include "plant/describe.h"
-#include "plant/timing.h"
 #include "registry/admission/admission.h"
+#include "registry/admission/reach.h"
 
 namespace fabric {
 namespace {
@@ -25,10 +25,11 @@ class Checker {
     check_first_routes();
     const std::vector<FlowId> flows = sample_flows();
     for (const Process& node : plant_.processes) {
-      for (const Destination* destination : tightest_destinations(node)) {
+      for (const Destination* destination : sample_destinations(node)) {
         for (const FlowId flow : flows) check_paths(*destination, flow);
       }
     }
+    check_reaches();
     std::ranges::stable_sort(findings_, {}, &Finding::kind);
     return std::move(findings_);
   }
@@ -77,46 +78,66 @@ class Checker {
     }
   }
 
+  void check_reaches() {
+    const std::vector<ShortReach> reaches = find_short_reaches(plant_);
+    for (std::string& line : describe_reaches(plant_, reaches))
+      findings_.push_back({Kind::reach, std::move(line)});
+    std::map<Nanos, std::pair<const ShortReach*, std::size_t>> on_one_plane;
+    for (const ShortReach& reach : reaches) {
+      const DestinationId id = reach.destinations.front();
+      const Destination& destination = plant_.destinations[id];
+      if (reach.beyond.size() == reach.fitting && fresh(Kind::link_offset, id)) {
+        findings_.push_back(
+            {Kind::link_offset, fmt::format("\"{}\" can play no source that fits it: {}", destination.name,
+                                            why_beyond(plant_, paths_, id, reach.beyond.front()))});
+      }
+      if (!reach.one_plane.empty()) {
+        auto& [example, count] = on_one_plane.try_emplace(destination.link_offset, &reach, 0).first->second;
+        count += reach.destinations.size();
+      }
+    }
+    for (const auto& [offset, found] : on_one_plane) {
+      const auto& [example, count] = found;
+      findings_.push_back(
+          {Kind::single_point,
+           fmt::format("some sources are in time on one plane only for {} of the destinations with a link "
+                       "offset of {}, such as \"{}\" for \"{}\"",
+                       count, describe_ms(offset), plant_.sources[example->one_plane.front()].name,
+                       plant_.destinations[example->destinations.front()].name)});
+    }
+  }
+
   std::vector<FlowId> sample_flows() const {
     std::vector<FlowId> sample;
     for (const Process& node : plant_.processes) {
-      std::map<std::pair<Nanos, std::vector<ProcessId>>, std::size_t> taken;
+      std::map<std::vector<ProcessId>, std::size_t> taken;
       for (const FlowId flow : node.flows) {
-        if (taken[{plant_.flows[flow].lag, plant_.flows[flow].via}]++ < kSampledFlows) sample.push_back(flow);
+        if (taken[plant_.flows[flow].via]++ < kSampledFlows) sample.push_back(flow);
       }
     }
     return sample;
   }
 
   // One for each choice of planes.
-  std::vector<const Destination*> tightest_destinations(const Process& node) const {
-    std::vector<const Destination*> tightest(4);
+  std::vector<const Destination*> sample_destinations(const Process& node) const {
+    std::vector<const Destination*> sample(4);
     for (const DestinationId id : node.destinations) {
       const Destination& destination = plant_.destinations[id];
-      const Destination*& best = tightest[destination.planes.red * 2 + destination.planes.blue];
-      if (!best || destination.link_offset < best->link_offset) best = &destination;
+      const Destination*& first = sample[destination.planes.red * 2 + destination.planes.blue];
+      if (first == nullptr) first = &destination;
     }
-    std::erase(tightest, nullptr);
-    return tightest;
+    std::erase(sample, nullptr);
+    return sample;
   }
 
   void check_paths(const Destination& destination, FlowId flow) {
     const ProcessId origin = plant_.flows[flow].node;
     if (origin == destination.node) return;
     const std::uint64_t pair = std::uint64_t{origin} << 32 | destination.node;
-    const bool two_clocks = std::ranges::any_of(
-        plant_.source_of(flow).flows, [&](FlowId other) { return plant_.flows[other].node != origin; });
     std::vector<std::vector<Port>> paths;
     for (const Plane plane : kPlanes) {
       std::vector<Port> path = paths_.path(destination.node, flow, plane);
-      if (!destination.planes.has(plane) || path.empty()) continue;
-      const Nanos transit = live_transit(plant_, flow, path);
-      if (transit + (two_clocks ? kTwoClockAllowance : 0ms) > destination.link_offset &&
-          fresh(Kind::link_offset, pair)) {
-        findings_.push_back(
-            {Kind::link_offset, describe_late(plant_, flow, plane, transit, two_clocks, destination)});
-      }
-      paths.push_back(std::move(path));
+      if (destination.planes.has(plane) && !path.empty()) paths.push_back(std::move(path));
     }
     if (!paths.empty()) return check_shared(destination, flow, paths.front(), paths.back());
     if (fresh(Kind::no_path, pair)) {

@@ -13,8 +13,9 @@ struct Finding {
     cut_off,       // a process has no links that lead to a replica
     first_route,   // admission would refuse a destination's first route
     no_path,       // between a node with flows and a node with destinations
-    link_offset,   // a route between two such nodes would be refused as too slow
+    link_offset,   // a destination can play none of the sources that fit it
     single_point,  // one router, link or replica whose loss interrupts something
+    reach,         // a destination is too tight for some sources, which is no mistake
   };
 
   Kind kind = Kind::cut_off;
@@ -22,7 +23,7 @@ struct Finding {
 };
 
 // Paths are examined for each pair of nodes, with a sample of each node's flows that includes every distinct
-// lag and `via`. Findings that share a cause are given once.
+// `via`. Reach is worked out for every source. Findings that share a cause are given once.
 std::vector<Finding> check_plant(const Plant& plant);
 
 }  // namespace fabric

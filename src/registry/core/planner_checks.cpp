@@ -190,8 +190,7 @@ std::string Planner::check_network(const SalvoRequest& request, const RouteReque
   if (context_.steady() < moving_until_)
     fetch += time_to_move(plant_.destinations[route.destination], route_);
   if (admitted.unreachable && request.force) warning = std::exchange(admitted.refusal, {});
-  if (admitted.refusal.empty())
-    admitted.refusal = added_links_.check(route.destination, route_, admitted.two_clocks);
+  if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
   if (admitted.refusal.empty())
     backfill = context_.reservations.admission().add_backfill(route.destination, admitted.fetch);
   return std::move(admitted.refusal);

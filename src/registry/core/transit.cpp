@@ -1,8 +1,7 @@
 #include "registry/core/transit.h"
 
-#include <queue>
-
 #include "control/timing.h"
+#include "plant/cheapest.h"
 #include "plant/timing.h"
 
 namespace fabric::registry {
@@ -18,22 +17,14 @@ const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
   std::vector<Times>& times = times_[replica];
   if (!times.empty()) return times;
 
-  times.resize(plant_.processes.size());
-  using Step = std::tuple<Nanos, Nanos, ProcessId>;  // least delay, worst delay, and where it leads
-  std::priority_queue<Step, std::vector<Step>, std::greater<>> frontier;
-  frontier.emplace(0ns, 0ns, replica);
-  while (!frontier.empty()) {
-    const auto [least, most, at] = frontier.top();
-    frontier.pop();
-    if (times[at].most) continue;
-    times[at] = {least, most};
-    if (at != replica && plant_.processes[at].role != Role::router) continue;
-    for (const Port& port : plant_.processes[at].ports) {
-      if (!paths_.link_up(port.link)) continue;
-      const Impairment& way = outbound(plant_, port);
-      frontier.emplace(least + way.delay, most + worst_delay(way), port.peer);
-    }
-  }
+  using Delays = std::pair<Nanos, Nanos>;  // the least, which decides the way, and the worst
+  const auto step = [&](ProcessId at, const Port& port, Delays so_far) -> std::optional<Delays> {
+    if (!paths_.link_up(port.link) || (at != replica && plant_.processes[at].role != Role::router)) return {};
+    const Impairment& way = outbound(plant_, port);
+    return Delays{so_far.first + way.delay, so_far.second + worst_delay(way)};
+  };
+  for (const auto& way : cheapest_ways<Delays>(plant_, replica, step))
+    times.push_back(way ? Times{way->cost.first, way->cost.second} : Times{});
   return times;
 }
 

@@ -67,7 +67,8 @@ bool Remainder::has_both_planes(DestinationId destination, const Route& route) c
     return paths_.hops_to(plant_.flows[flow].node, plane)[plant_.destinations[destination].node] !=
            Paths::kUnreachable;
   };
-  return std::ranges::all_of(route, [&](FlowId flow) {
+  const PlaneSet late = readiness(plant_, paths_, plant_.destinations[destination], route).late;
+  return !late.red && !late.blue && std::ranges::all_of(route, [&](FlowId flow) {
     return !is_flow(flow) || (reaches(flow, Plane::red) && reaches(flow, Plane::blue));
   });
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "plant/describe.h"
+#include "plant/readiness.h"
 #include "plant/timing.h"
 #include "registry/diagnosis/inputs.h"
 
@@ -97,14 +98,14 @@ std::vector<Finding> Scene::obstacles(FlowId flow) const {
   }
   std::vector<Finding> findings;
   for (const Plane plane : kPlanes) {
-    const std::vector<Port> path = paths_.path(destination_.node, flow, plane);
     if (auto broken = break_in(flow, plane)) findings.push_back(std::move(*broken));
-    if (path.empty() || !destination_.planes.has(plane)) continue;
-    const Nanos transit = live_transit(plant_, flow, path);
-    if (transit <= destination_.link_offset) return {};
-    findings.push_back({.cause = describe_late(plant_, flow, plane, transit, false, destination_),
-                        .remedy = "mend the shorter path, or raise the destination's link_offset"});
   }
+  const Transits ways = transits(plant_, paths_, destination_, flow);
+  if (!ways.fastest()) return findings;
+  const std::optional<Need> unmet = readiness(plant_, destination_, {&ways, 1}).unmet;
+  if (!unmet) return {};
+  findings.push_back({.cause = describe_late(plant_, *unmet, destination_),
+                      .remedy = "mend the shorter path, or raise the destination's link_offset"});
   return findings;
 }
 

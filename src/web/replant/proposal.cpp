@@ -6,6 +6,7 @@
 #include "control/catalog.h"
 #include "plant/change.h"
 #include "plant/describe.h"
+#include "registry/admission/reach.h"
 #include "registry/core/removals.h"
 #include "registry/diagnosis/change.h"
 #include "web/nmos_node/keys.h"
@@ -64,6 +65,7 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
   if (hooks.vet) object(hooks.vet(running, *next));
   if (after.ByteSizeLong() > kMaxCatalogBytes)
     object("the plant file and its names are too large for the registry to store");
+  proposal.warnings = warn_of_reach(running, *next);
   proposal.unprotected = harm.unprotected;
   proposal.settling = use.settling && proposal.objections.size() == 1;
   if (proposal.objections.empty()) proposal.catalog = after.SerializeAsString();

@@ -18,8 +18,9 @@ struct Proposal {
   std::uint32_t edition = 0;  // that the plant would then run
   std::vector<Difference> differences;
   std::vector<std::string> objections;
-  bool settling = false;        // the only objection will pass in a moment
-  std::size_t unprotected = 0;  // destinations that would be left on one plane
+  std::vector<std::string> warnings;  // of sources that would be out of reach
+  bool settling = false;              // the only objection will pass in a moment
+  std::size_t unprotected = 0;        // destinations that would be left on one plane
 
   std::uint64_t running_catalog = 0;
   std::string catalog;  // for the log; empty if the file says nothing new, or is objected to

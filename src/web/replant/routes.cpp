@@ -58,6 +58,8 @@ web::Response write_outcome(const SalvoResult& result, const Proposal& proposal,
         .close('}');
   json.close(']').key("objections").open('[');
   for (const std::string& objection : proposal.objections) json.text(objection);
+  json.close(']').key("warnings").open('[');
+  for (const std::string& warning : proposal.warnings) json.text(warning);
   json.close(']').key("unprotected").number(static_cast<std::int64_t>(proposal.unprotected));
   if (proposal.settling) json.key("settling").flag(true);
   return json.close('}').finish(api::write_salvo(result, api::SalvoVerb::submit, names).status);

@@ -1,5 +1,6 @@
 #include "registry/admission/admission.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -8,6 +9,7 @@
 #include "plant/seeded.h"
 #include "plant/timing.h"
 #include "registry/admission/check_plant.h"
+#include "registry/admission/reach.h"
 #include "tests/plant/small_plant.h"
 
 namespace fabric {
@@ -50,15 +52,63 @@ TEST(Admission, RefusesOtherFormats) {
   EXPECT_EQ(bench.refusal(0, {kNoFlow, kNoFlow}), "");
 }
 
-TEST(Admission, TheSlowerPlaneAndTwoClocksMustFitTheLinkOffset) {
-  EXPECT_THAT(Bench{two_planes("1Gbit/s", "11ms")}.refusal(0, {0, 1}),
-              HasSubstr("takes up to 12 ms on the blue plane"));
-  Bench bench{two_planes("1Gbit/s", "19ms")};
+TEST(Admission, OnePlaneMustFitTheLinkOffset) {
+  EXPECT_THAT(Bench{two_planes("1Gbit/s", "9ms")}.refusal(0, {0, 1}),
+              HasSubstr("takes up to 10 ms on the red plane, but"));
+  Bench bench{two_planes("1Gbit/s", "11ms")};
   EXPECT_EQ(bench.refusal(0, {0, 3}), "");
   EXPECT_EQ(bench.refusal(2, {0, 1}), "");
-  bench.reserve(1, {0, 5}, Use::playing);
-  EXPECT_THAT(bench.refusal(0, {0, 5}), HasSubstr("12 ms on the blue plane and 8 ms to confirm two clocks"));
-  EXPECT_EQ(Bench{two_planes("1Gbit/s", "20ms")}.refusal(0, {0, 5}), "");
+  bench.paths.set_link_up(0, false);
+  EXPECT_THAT(bench.refusal(0, {0, 1}), HasSubstr("takes up to 12 ms on the blue plane"));
+}
+
+TEST(Admission, TwoClocksNeedTheTimeToConfirmThem) {
+  const Plant plant = two_planes("1Gbit/s", "40ms");
+  const Nanos need =
+      10ms + std::chrono::ceil<std::chrono::milliseconds>(confirmation_time(plant, plant.flows[5].node));
+  Bench tight{two_planes("1Gbit/s", fmt::format("{}ms", need / 1ms - 1))};
+  tight.reserve(1, {0, 5}, Use::playing);
+  EXPECT_THAT(tight.refusal(0, {0, 5}),
+              testing::ContainsRegex(
+                  R"(audio of "c" takes up to 10 ms on the red plane and . ms to confirm two clocks)"));
+  EXPECT_EQ(Bench{two_planes("1Gbit/s", fmt::format("{}ms", need / 1ms))}.refusal(0, {0, 5}), "");
+}
+
+TEST(Admission, AudioWaitsForThePacketThatStraddlesTheFramesEnd) {
+  const auto after_end = [](std::uint32_t samples, Rate rate) {
+    return sent_after_end({.essence = Essence::audio, .samples_per_packet = samples}, rate);
+  };
+  EXPECT_EQ(after_end(192, {50, 1}), 0ms);
+  EXPECT_EQ(after_end(144, {50, 1}), 2ms);
+  EXPECT_EQ(after_end(192, {60'000, 1'001}) / 10us, 398);
+}
+
+TEST(Admission, AFetchIgnoresAPlaneThatIsTooLate) {
+  const auto fetch = [](const std::string& link_offset) {
+    Bench bench{small_plant(R"(link = [{ a = "r1", b = "{in,out,out2}", plane = "red", delay = "2ms" },
+        { a = "r2", b = "in", plane = "blue", delay = "30ms" }, { a = "r2", b = "{out,out2}", plane = "blue" }]
+source = [{ name = "a" }]
+destination = [{ name = "blue", node = "out2", plane = "blue" }, { name = "d", link_offset = ")" +
+                            link_offset + "\" }]")};
+    bench.reserve(0, {0, 1}, Use::playing);
+    return bench.admission.check(1, {0, 1}).fetch.round_trip;
+  };
+  EXPECT_EQ(fetch("60ms"), 0ms);
+  EXPECT_EQ(fetch("20ms"), 8ms);
+}
+
+TEST(Admission, ADataFlowCountsAsWhatItDeclares) {
+  const auto refusal = [](const std::string& data) {
+    return Bench{small_plant(R"(link = [{ a = "r1", b = "{in,out}", capacity = "500kbit/s", plane = "red" }]
+destination = [{ name = "d", video = false, audio = false, data = true }]
+source = [{ name = "s", video = false, audio = false, data = )" +
+                             data + " }]")}
+        .refusal(0, {0});
+  };
+  EXPECT_EQ(refusal("true"), "");
+  EXPECT_THAT(refusal("{ input = 5000 }"), HasSubstr("lacks capacity"));
+  EXPECT_EQ(refusal("{ input = 5000, bytes_per_frame = 1000 }"), "");
+  EXPECT_THROW(refusal("{ bytes_per_frame = 1000 }"), PlantError);
 }
 
 TEST(Admission, CountsAFlowOnceALinkAndOldAndNewTogether) {
@@ -175,6 +225,36 @@ TEST(CheckPlant, ANodeIsNoWayToTheRegistry) {
       HasSubstr(R"(no links lead from "out2")"));
 }
 
+Plant with_talent(const std::string& more_sources) {
+  return small_plant(
+      R"(link = [{ a = "r1", b = ["{in,out,out2,reg}", "r{2..6}"] }, { a = "r1", b = "in2", delay = "20ms" }]
+destination = [{ name = "talent{1,2}", node = "{out,out2}", link_offset = "12ms" }, { name = "wall", link_offset = "60ms" }]
+source = [{ name = "near" }, { name = "other", rate = 25 })" +
+      more_sources + "]");
+}
+
+TEST(CheckPlant, ListsATightMonitorsReachAsNoError) {
+  std::vector<std::string> reaches;
+  for (const Finding& finding : check_plant(with_talent(R"(, { name = "far{1..3}", node = "in2" })"))) {
+    if (finding.kind != Finding::Kind::single_point) reaches.push_back(finding.message);
+    EXPECT_THAT(finding.kind, testing::AnyOf(Finding::Kind::reach, Finding::Kind::single_point));
+  }
+  EXPECT_THAT(
+      reaches,
+      testing::ElementsAre(HasSubstr(
+          R"("talent1" and 1 like it can play 1 of the 4 sources that fit, in "in"; for example, the video of "far1" takes)")));
+}
+
+TEST(Reach, AnEditionWarnsOnlyOfWhatItNewlyLeavesOut) {
+  const Plant far = with_talent(R"(, { name = "far{1..3}", node = "in2" })");
+  EXPECT_THAT(warn_of_reach(with_talent(""), far),
+              testing::ElementsAre(HasSubstr(R"("in2" has 3 sources out of reach of 1 destination in "out")"),
+                                   HasSubstr(R"(in "out2")")));
+  EXPECT_THAT(
+      warn_of_reach(far, with_talent(R"(, { name = "far{1..3}", node = "in2" }, { name = "close" })")),
+      testing::IsEmpty());
+}
+
 TEST(CheckPlant, NamesSlowPathsAndSinglePoints) {
   const std::string found = findings(small_plant(R"(tick = "1ms"
 link = [{ a = "r1", b = "{in,out,reg}", delay = "30ms" }]
@@ -183,7 +263,8 @@ destination = [{ name = "d", route = "a" }, { name = "island", node = "out2" }])
   for (const char* expected :
        {R"(no links lead from "out2")", R"(first route: the video of "a" takes up to 63 ms)",
         R"(no path leads from "in" to "island")", R"(losing router "r1")",
-        R"(losing the link between "r1" and "in")", "the only replica"}) {
+        R"("d" can play no source that fits it)", R"(losing the link between "r1" and "in")",
+        "the only replica"}) {
     EXPECT_THAT(found, HasSubstr(expected));
   }
 }

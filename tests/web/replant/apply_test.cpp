@@ -96,6 +96,15 @@ TEST_F(Apply, RefusesWhatWouldLoseAnOutput) {
   EXPECT_EQ(get("/api/v1/plant").at("edition"), 0);
 }
 
+TEST_F(Apply, WarnsOfASiteThatIsOutOfReach) {
+  const json::value reply = await(
+      order(follower(), {{"{in,out1,out2}\" }", R"({in,out1,out2}" }, { name = "truck", site = "tokyo" })"},
+                         {"link = [", R"(link = [{ a = "hub", b = "truck", delay = "150ms" },)"},
+                         {"source = [", R"(source = [{ name = "far{1,2}", node = "truck" },)"}}));
+  EXPECT_EQ(verdict(reply), "\"accepted\"");
+  EXPECT_THAT(serialize(reply.at("warnings")), HasSubstr(R"(tokyo\" has 2 sources out of reach)"));
+}
+
 TEST_F(Apply, AnAddedLinkIsReliedOnOnlyOnceItIsUp) {
   const std::pair<std::string_view, std::string_view> added{"link = [",
                                                             R"(link = [{ a = "hub", b = "out1" },)"};

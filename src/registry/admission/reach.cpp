@@ -1,0 +1,231 @@
+#include "registry/admission/reach.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "plant/describe.h"
+#include "plant/readiness.h"
+#include "plant/timing.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::size_t kMostPlacesNamed = 6;
+constexpr std::size_t kMostWarnings = 20;
+
+// The flows that taking the whole source would give it. Empty if the formats differ.
+Route whole_take(const Plant& plant, SourceId source, const Destination& destination) {
+  Route route;
+  for (const Level& level : destination.levels) {
+    const FlowId flow = flow_on_level(plant, source, level.name);
+    if (flow == kNoFlow) continue;
+    if (!can_feed(plant.flows[flow].format, level.format)) return {};
+    route.push_back(flow);
+  }
+  return route;
+}
+
+// Groups the rows that are present. Only those of one node are compared.
+template <class Table>
+std::vector<std::vector<std::uint32_t>> group_alike(const Table& table, const auto& alike) {
+  std::vector<std::vector<std::uint32_t>> groups;
+  std::map<ProcessId, std::vector<std::size_t>> groups_of_node;
+  for (const std::uint32_t id : present(table)) {
+    std::vector<std::size_t>& known = groups_of_node[table[id].node];
+    auto group =
+        std::ranges::find_if(known, [&](std::size_t at) { return alike(table[groups[at][0]], table[id]); });
+    if (group == known.end()) {
+      group = known.insert(group, groups.size());
+      groups.emplace_back();
+    }
+    groups[*group].push_back(id);
+  }
+  return groups;
+}
+
+// Sources of a kind differ only in which of several equal paths their flows take. So most kinds are cleared
+// at once, by the slowest of those.
+class ReachSurvey {
+ public:
+  explicit ReachSurvey(const Plant& plant) : plant_(plant), paths_(plant), slowest_(plant.processes.size()) {
+    kinds_ = group_alike(plant.sources, [&](const Source& a, const Source& b) {
+      return std::ranges::equal(a.flows, b.flows,
+                                [&](FlowId x, FlowId y) { return plant.flows[x] == plant.flows[y]; });
+    });
+  }
+
+  ShortReach of(std::vector<DestinationId> destinations) {
+    const Destination& destination = plant_.destinations[destinations.front()];
+    ShortReach reach{std::move(destinations)};
+    for (const std::vector<SourceId>& kind : kinds_) {
+      const Route route = whole_take(plant_, kind.front(), destination);
+      if (route.empty()) continue;
+      reach.fitting += kind.size();
+      if (surely_in_time(destination, route)) continue;
+      for (const SourceId source : kind) examine(destination, source, reach);
+    }
+    std::ranges::sort(reach.beyond);
+    return reach;
+  }
+
+ private:
+  bool surely_in_time(const Destination& destination, const Route& route) {
+    std::vector<Transits> flows;
+    for (const FlowId flow : route) {
+      Transits& slowest = flows.emplace_back(Transits{flow});
+      for (const Plane plane : kPlanes) {
+        const std::optional<Nanos> hops = slowest_hops(flow, plane)[destination.node];
+        if (hops && destination.planes.has(plane))
+          slowest.in_plane[static_cast<int>(plane)] = live_transit(plant_, flow, {}) + *hops;
+      }
+      if (!slowest.fastest() || !plant_.flows[flow].via.empty()) return false;
+    }
+    const PlaneSet late = readiness(plant_, destination, flows).late;
+    return !late.red && !late.blue;
+  }
+
+  const std::vector<std::optional<Nanos>>& slowest_hops(FlowId flow, Plane plane) {
+    const ProcessId origin = plant_.flows[flow].node;
+    auto& known = slowest_[origin][static_cast<int>(plane)];
+    if (!known.empty()) return known;
+    return known = paths_.slowest_from(origin, plane, [&](const Port& port) {
+      return live_transit(plant_, flow, {&port, 1}) - live_transit(plant_, flow, {});
+    });
+  }
+
+  void examine(const Destination& destination, SourceId source, ShortReach& reach) const {
+    std::vector<Transits> flows;
+    for (const FlowId flow : whole_take(plant_, source, destination))
+      flows.push_back(transits(plant_, paths_, destination, flow));
+    const Readiness found = readiness(plant_, destination, flows);
+    if (found.unmet || std::ranges::any_of(flows, [](const Transits& each) { return !each.fastest(); })) {
+      reach.beyond.push_back(source);
+    } else if (found.late.red || found.late.blue) {
+      reach.one_plane.push_back(source);
+    }
+  }
+
+  const Plant& plant_;
+  Paths paths_;
+  std::vector<std::vector<SourceId>> kinds_;
+  std::vector<std::array<std::vector<std::optional<Nanos>>, 2>> slowest_;  // by origin, plane and process
+};
+
+// A node's site, or its own name if it has none.
+const std::string& site_of(const Plant& plant, ProcessId node) {
+  const Process& process = plant.processes[node];
+  return process.site.empty() ? process.name : process.site;
+}
+
+std::string list_places(const std::set<std::string_view>& places) {
+  const std::size_t named = std::min(places.size(), kMostPlacesNamed);
+  return fmt::format("\"{}\"{}", fmt::join(places.begin(), std::next(places.begin(), named), "\", \""),
+                     places.size() > named ? fmt::format(" and {} more", places.size() - named) : "");
+}
+
+std::string describe_reach(const Plant& plant, const Paths& paths, const ShortReach& reach,
+                           std::size_t alike) {
+  const Destination& first = plant.destinations[reach.destinations.front()];
+  std::set<std::string_view> places;
+  for (const SourceId source : present(plant.sources)) {
+    if (!std::ranges::binary_search(reach.beyond, source) && !whole_take(plant, source, first).empty())
+      places.insert(site_of(plant, plant.sources[source].node));
+  }
+  return fmt::format("\"{}\"{} can play {} of the {} sources that fit, in {}; for example, {}", first.name,
+                     alike > 1 ? fmt::format(" and {} like it", alike - 1) : "",
+                     reach.fitting - reach.beyond.size(), reach.fitting, list_places(places),
+                     why_beyond(plant, paths, reach.destinations.front(), reach.beyond.front()));
+}
+
+}  // namespace
+
+std::string why_beyond(const Plant& plant, const Paths& paths, DestinationId id, SourceId source) {
+  const Destination& destination = plant.destinations[id];
+  const auto unmet = readiness(plant, paths, destination, whole_take(plant, source, destination)).unmet;
+  return unmet
+             ? describe_late(plant, *unmet, destination)
+             : fmt::format("no path carries \"{}\" to \"{}\"", plant.sources[source].name, destination.name);
+}
+
+std::vector<ShortReach> find_short_reaches(const Plant& plant) {
+  const auto alike = [](const Destination& a, const Destination& b) {
+    const auto same = [](const Level& x, const Level& y) { return x.name == y.name && x.format == y.format; };
+    return a.link_offset == b.link_offset && a.planes == b.planes && a.rate == b.rate &&
+           std::ranges::equal(a.levels, b.levels, same);
+  };
+  ReachSurvey survey(plant);
+  std::vector<ShortReach> reaches;
+  for (std::vector<DestinationId>& group : group_alike(plant.destinations, alike)) {
+    ShortReach reach = survey.of(std::move(group));
+    if (!reach.beyond.empty() || !reach.one_plane.empty()) reaches.push_back(std::move(reach));
+  }
+  return reaches;
+}
+
+std::vector<std::string> describe_reaches(const Plant& plant, const std::vector<ShortReach>& reaches) {
+  std::map<std::tuple<Nanos, std::size_t, std::vector<SourceId>>, std::size_t> lines;
+  std::vector<std::pair<const ShortReach*, std::size_t>> sets;  // the first of each, and its destinations
+  for (const ShortReach& reach : reaches) {
+    if (reach.beyond.empty() || reach.beyond.size() == reach.fitting) continue;
+    const Nanos offset = plant.destinations[reach.destinations.front()].link_offset;
+    const auto [line, added] = lines.try_emplace({offset, reach.fitting, reach.beyond}, sets.size());
+    if (added) sets.emplace_back(&reach, 0);
+    sets[line->second].second += reach.destinations.size();
+  }
+  const Paths paths(plant);
+  std::vector<std::string> described;
+  described.reserve(sets.size());
+  for (const auto& [reach, alike] : sets) described.push_back(describe_reach(plant, paths, *reach, alike));
+  return described;
+}
+
+std::vector<std::string> warn_of_reach(const Plant& running, const Plant& next) {
+  const std::vector<ShortReach> after = find_short_reaches(next);
+  const std::vector<ShortReach> before = after.empty() ? after : find_short_reaches(running);
+  std::map<DestinationId, const ShortReach*> reach_before;
+  for (const ShortReach& reach : before) {
+    for (const DestinationId id : reach.destinations) reach_before[id] = &reach;
+  }
+
+  struct Gap {
+    std::set<SourceId> sources;
+    std::set<DestinationId> destinations;
+    std::pair<DestinationId, SourceId> example;
+  };
+  std::map<std::pair<std::string_view, std::string_view>, Gap> gaps;
+  for (const ShortReach& reach : after) {
+    // Added destinations come last. They are no news where one like them was as short before.
+    const DestinationId first = reach.destinations.front();
+    const auto was = reach_before.find(first);
+    for (const SourceId source : reach.beyond) {
+      if (was != reach_before.end() && std::ranges::binary_search(was->second->beyond, source)) continue;
+      Gap& gap =
+          gaps[{site_of(next, next.sources[source].node), site_of(next, next.destinations[first].node)}];
+      if (gap.sources.empty()) gap.example = {first, source};
+      gap.sources.insert(source);
+      if (!gap.destinations.contains(first))
+        gap.destinations.insert(reach.destinations.begin(), reach.destinations.end());
+    }
+  }
+
+  const Paths paths(next);
+  const auto plural = [](const auto& set) { return set.size() == 1 ? "" : "s"; };
+  std::vector<std::string> warnings;
+  for (const auto& [places, gap] : gaps) {
+    if (warnings.size() == kMostWarnings) {
+      warnings.push_back(fmt::format("so are {} more pairs of sites; `fabric check` lists every reach",
+                                     gaps.size() - kMostWarnings));
+      break;
+    }
+    warnings.push_back(fmt::format(
+        "\"{}\" has {} source{} out of reach of {} destination{} in \"{}\"; for example, {}", places.first,
+        gap.sources.size(), plural(gap.sources), gap.destinations.size(), plural(gap.destinations),
+        places.second, why_beyond(next, paths, gap.example.first, gap.example.second)));
+  }
+  return warnings;
+}
+
+}  // namespace fabric
