@@ -217,9 +217,16 @@ class Grounds {
            });
   }
 
+  // What it would have played beside the flows asked for is not known for sure, so any two are tried.
   bool is_too_far() const {
     if (!refused_.destination) return false;
-    return paths_may_differ() || readiness(plant_, intact_paths(), destination(), whole()).unmet;
+    const Route flows = whole();
+    const auto too_late_with = [&](FlowId one) {
+      return std::ranges::any_of(flows, [&](FlowId other) {
+        return readiness(plant_, intact_paths(), destination(), std::array{one, other}).unmet.has_value();
+      });
+    };
+    return paths_may_differ() || std::ranges::any_of(flows, too_late_with);
   }
 
   // The link that it names must be too small for all the flows that anyone has asked for.

@@ -43,14 +43,14 @@ struct Carried {
 };
 
 // Every packet carries the latest word of its clock, so the first to bring it will do. Audio must be vouched
-// for to the frame's end. The rest need only its middle, when clocks are checked half as often.
+// for to the frame's end. The rest need only its middle.
 Need confirmation(const Plant& plant, Rate rate, std::span<const Carried> route, ProcessId clock) {
   const auto is_its_audio = [&](const Carried& each) {
     return each.spec->node == clock && each.spec->format.essence == Essence::audio;
   };
-  const Nanos checking = confirmation_time(plant, clock);
-  const Nanos known =
-      std::ranges::any_of(route, is_its_audio) ? checking : 2 * checking - frame_period(rate) / 2;
+  const Nanos known = std::ranges::any_of(route, is_its_audio)
+                          ? confirmation_time(plant, clock, FramePoint::end)
+                          : confirmation_time(plant, clock, FramePoint::middle) - frame_period(rate) / 2;
   Need first{.link_offset = Nanos::max()};
   for (const Carried& each : route) {
     if (each.spec->node != clock) continue;

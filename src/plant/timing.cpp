@@ -145,13 +145,13 @@ Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path) 
 
 // Two exchanges, since noise spoils one in a hundred and a parent may be lost, and the furthest parent's
 // answer.
-Nanos confirmation_time(const Plant& plant, ProcessId node) {
-  constexpr Nanos kBetweenExchanges = 2ms;
+Nanos confirmation_time(const Plant& plant, ProcessId node, FramePoint point) {
+  const Nanos between_exchanges = point == FramePoint::end ? 2ms : 4ms;
   Nanos furthest{0};
   for (const Port& port : plant.processes[node].ports) {
     if (!plant.links[port.link].removed) furthest = std::max(furthest, round_trip(plant, {&port, 1}));
   }
-  return 2 * std::max(kBetweenExchanges, plant.tick) + furthest;
+  return 2 * std::max(between_exchanges, plant.tick) + furthest;
 }
 
 Nanos round_trip(const Plant& plant, std::span<const Port> path) {

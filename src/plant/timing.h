@@ -37,8 +37,11 @@ inline Nanos worst_delay(const Impairment& way) { return way.steady_delay() + wa
 // flow's lag, a tick at the sender, and each link's worst delay and a tick.
 Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path);
 
-// From a frame's end until the packets that a source node sends vouch for its clock through that instant.
-Nanos confirmation_time(const Plant& plant, ProcessId node);
+enum class FramePoint : std::uint8_t { middle, end };
+
+// From a point in a frame until the packets that a source node sends vouch for its clock through that
+// instant.
+Nanos confirmation_time(const Plant& plant, ProcessId node, FramePoint point = FramePoint::end);
 
 // There and back over `path`, with each link at its worst.
 Nanos round_trip(const Plant& plant, std::span<const Port> path);

@@ -106,18 +106,19 @@ class AtTheLimit : public testing::TestWithParam<std::uint64_t> {
   }
 
   // Each process's wait and each link's jitter; when a clock is asked; and where a picture's last packet
-  // falls.
+  // falls. Word of a
+  // clock may also come sooner by another destination's flows.
   static Nanos unsure_of(const Plant& plant, const Paths& paths, const Destination& probe, const Need& need) {
     const Flow& flow = plant.flows[need.flow];
     Nanos sure = flow.lag;
     for (const Port& port : paths.path(probe.node, need.flow, need.plane))
       sure += inbound(plant, port).steady_delay();
     const bool confirms = need.wait == Need::Wait::confirmation;
-    const Nanos packet = flow.format.essence == Essence::video
-                             ? frame_period(probe.rate) / packets_per_frame(flow.format)
-                         : flow.format.essence == Essence::data ? 2ms
-                         : confirms                             ? flow.format.packet_time()
-                                                                : 0ms;
+    const Nanos packet =
+        flow.format.essence == Essence::video  ? frame_period(probe.rate) / packets_per_frame(flow.format)
+        : flow.format.essence == Essence::data ? (confirms ? frame_period(probe.rate) / 2 : 2ms)
+        : confirms                             ? flow.format.packet_time()
+                                               : 0ms;
     return need.transit - sure + packet + (confirms ? confirmation_time(plant, flow.node) : 0ms);
   }
 
