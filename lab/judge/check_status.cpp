@@ -97,7 +97,9 @@ class RowCheck {
     const Run* run = steady_run(window);
     if (!run || (row_.word == Word::failed && may_have_failed())) return;
     if (row_.word != Word::live) {
-      if (!hearing_.faults.any(window) && !hearing_.faults.may_have_lost_log({TrueTime::min(), window.until}))
+      const bool may_be_pending =
+          row_.word == Word::other && hearing_.faults.may_have_lost_log({TrueTime::min(), window.until});
+      if (!hearing_.faults.any(window) && !may_be_pending)
         accuse("P4", "not_live", "it had played cleanly for 5 s with no fault, and was not live");
       return;
     }
@@ -132,7 +134,16 @@ class RowCheck {
   bool may_have_failed() const {
     return std::ranges::any_of(hearing_.ledger.takes_for(id_), [&](const Take* take) {
       const bool unheard = !take->fired && !take->rejected() && take->salvo->out_of_sight(answer_.asked);
-      return take->salvo->due < answer_.answered && (take->state == Take::State::failed || unheard);
+      return take->salvo->due < answer_.answered && (take->state == Take::State::failed || unheard) &&
+             !was_taken_over(*take);
+    });
+  }
+
+  // By a take that was asked for when this one had long failed, and that clears the failure.
+  bool was_taken_over(const Take& take) const {
+    return !take.named.empty() && std::ranges::any_of(hearing_.ledger.takes_for(id_), [&](const Take* next) {
+      return next->fired && next->salvo->due > tape_.due(take.named.back()) + kSettleWithin &&
+             next->salvo->acknowledged < answer_.asked;
     });
   }
 

@@ -39,17 +39,23 @@ Excuses::Excuses(const Hearing& hearing, const Destination& destination, const T
       unprovable_(run.flaw == Flaw::marked && run.clock_levels == run.marked_levels &&
                   rests_on_doubtful_link()) {}
 
-// With no fault at all: one that is more lopsided than the plant file says, or a real one of which it says
-// nothing.
+// With no fault at all: links that are more lopsided than the plant file says, or real ones of which it says
+// nothing. Half of that widens a bound, and any plant's bounds have a few microseconds to spare.
 bool Excuses::rests_on_doubtful_link() const {
+  constexpr Nanos kBearable = 8us;
   const Plant& plant = hearing_.plant;
-  return !on_one_clock(plant, route_) && std::ranges::any_of(plant.links, [&](const Link& link) {
-    const bool real = plant.processes[link.a].host != plant.processes[link.b].host ||
-                      link.a_to_b.latency + link.b_to_a.latency > 0ns;
-    const bool lopsided = std::chrono::abs(link.a_to_b.delay - link.b_to_a.delay) > link.max_asymmetry;
-    return (lopsided || (real && !link.asymmetry_stated)) && hearing_.clock_ways.passes(route_, link.a) &&
-           hearing_.clock_ways.passes(route_, link.b);
-  });
+  if (on_one_clock(plant, route_)) return false;
+  Nanos doubt{0};
+  for (const Link& link : plant.links) {
+    Nanos its = std::max(std::chrono::abs(link.a_to_b.delay - link.b_to_a.delay) - link.max_asymmetry, 0ns);
+    if (!link.asymmetry_stated) {
+      const bool between_hosts = plant.processes[link.a].host != plant.processes[link.b].host;
+      its += between_hosts ? 1s : link.a_to_b.latency + link.b_to_a.latency;
+    }
+    if (its > 0ns && hearing_.clock_ways.passes(route_, link.a) && hearing_.clock_ways.passes(route_, link.b))
+      doubt += its;
+  }
+  return doubt > kBearable;
 }
 
 bool Excuses::cover(TrueTime due) const {

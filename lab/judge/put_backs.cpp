@@ -9,11 +9,16 @@ bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) cons
   const TrueTime withdrawn = take.state == Take::State::cancelled
                                  ? take.salvo->cancel_sent.value_or(take.salvo->due)
                                  : take.salvo->due;
-  // One that had cut may still be withdrawn, if a fault kept the report of that from the registry.
+  const ProcessId node = hearing_.plant.destinations[id_].node;
+  // One that had cut may still be withdrawn, if a fault kept the report of that from the registry until then.
   constexpr Nanos kReporting = 500ms;
-  const bool afterwards = std::max(take.salvo->cancel_sent, take.salvo->cancel_unanswered) > until;
+  const auto unreported_at = [&](std::optional<TrueTime> asked) {
+    return asked > until && hearing_.faults.may_hold_up(node, {*asked - kRecovery - kReporting, *asked});
+  };
+  const bool afterwards =
+      unreported_at(take.salvo->cancel_sent) || unreported_at(take.salvo->cancel_unanswered);
   const Window window{std::min(withdrawn, until) - kRecovery, until + (afterwards ? kReporting : 0ns)};
-  return !take.stopped && hearing_.faults.may_hold_up(hearing_.plant.destinations[id_].node, window);
+  return !take.stopped && hearing_.faults.may_hold_up(node, window);
 }
 
 bool PutBacks::may_be_astray(std::size_t level, FlowId flow, std::int64_t frame) const {

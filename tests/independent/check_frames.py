@@ -21,10 +21,10 @@ def clocks_of(record: Record, run: Run, unmarked: bool = False) -> set[str]:
     }
 
 
-def just_jumped(record: Record, clocks: set[str], run: Run) -> bool:
+def just_jumped(record: Record, clocks: set[str], run: Run, kinds: list[str]) -> bool:
     """Whether all the run was captured as this one clock jumped, or while it recovered."""
     faults = aftermath(record, run.last * FRAME, (run.first + 2) * FRAME + CLOCK_SLACK)
-    return any(fault.kind == "clock_jump" and clocks == set(fault.targets) for fault in faults)
+    return any(fault.kind in kinds and clocks <= set(fault.targets) for fault in faults)
 
 
 def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> None:
@@ -53,11 +53,12 @@ def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> Non
             for fault in record.faults
         )
         # A clock that makes up a jump runs up to 4% off, so only the frame's start can be compared.
-        skew = run.skew_at_start if stepped or just_jumped(record, clocks, run) else run.skew
+        turning = just_jumped(record, clocks, run, ["clock_jump", "clock_blip", "joint_step"])
+        skew = run.skew_at_start if stepped or turning else run.skew
         verdict.expect("P3 aligned", skew <= ONE_SAMPLE, evidence, frames)
     if any(mark in CLOCK_MARKS for mark in run.marks):
         clocks = clocks_of(record, run)
-        parted = frames <= 2 and just_jumped(record, clocks, run)
+        parted = frames <= 2 and just_jumped(record, clocks, run, ["clock_jump"])
         right_mark = run.marks[0] not in CLOCK_MARKS and (len(clocks) > 1 or parted)
         verdict.expect("P3 marks", right_mark, evidence, frames)
 

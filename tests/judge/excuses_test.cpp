@@ -361,18 +361,19 @@ TEST(Excuses, ALopsidedLinkExcusesOnlyClockMutesOfRoutesThatRestOnIt) {
   };
   EXPECT_TRUE(excused("in2", 100us, mute_for_clock));
   EXPECT_FALSE(excused("in2", 1us, mute_for_clock));
+  EXPECT_FALSE(excused("in2", 5us, mute_for_clock));
   EXPECT_FALSE(excused("red2", 100us, mute_for_clock));
   EXPECT_FALSE(excused("in2", 100us, lose));
 }
 
 TEST(Excuses, ATakeThatHasCutMayBeWithdrawnOnlyIfAFaultHeldUpItsReport) {
-  for (const std::int64_t cut_off : {25, 60}) {
+  for (const auto& [cut_off, healed] : {std::pair{25, 160}, {60, 160}, {25, 30}}) {
     Stage stage;
-    stage.fault(Kind::partition, {"out"}, cut_off, 160);
+    stage.fault(Kind::partition, {"out"}, cut_off, healed);
     stage.post("a", 10, "accepted", 20, {{"mon1", "cam2"}});
     stage.ask("DELETE", "a", 110, "accepted", 20, {{"mon1", "cam2", "cancelled"}});
     stage.play(350, on("mon1", 20, 350, [](Shot& shot) { shot.show(shot.number < 170 ? "cam2" : "cam1"); }));
-    EXPECT_EQ(kinds(stage.finish()).empty(), cut_off == 25);
+    EXPECT_EQ(kinds(stage.finish()).empty(), cut_off == 25 && healed == 160) << healed;
   }
 }
 

@@ -41,6 +41,27 @@ TEST(Warnings, AFailedTakeShowsUntilItIsAcknowledged) {
   EXPECT_THAT(judged("failed", false, false), ElementsAre("not_live"));
 }
 
+TEST(Warnings, AFailureDoesNotOutlastTheNextTake) {
+  Stage stage;
+  stage.post("a", 10, "accepted", 10, {{"mon1", "cam2"}});
+  stage.ask("GET", "a", 70, "accepted", 10, {{"mon1", "cam2", "failed"}});
+  stage.post("b", 300, "accepted", 300, {{"mon1", "cam3"}});
+  stage.play(700, on("mon1", 300, 700, [](Shot& shot) { shot.show("cam3"); }));
+  stage.status(690, "failed", "cam3");
+  EXPECT_THAT(kinds(stage.finish()), ElementsAre("not_live"));
+}
+
+TEST(Warnings, ARegistryThatWentBackExcusesOnlyPending) {
+  for (const std::string_view word : {"pending", "stale", "degraded"}) {
+    Stage stage;
+    for (const ProcessId replica : stage.plant().replicas)
+      stage.judge().note({Kind::disk, stage.due(5), stage.due(5), {replica}});
+    stage.play(400);
+    stage.status(390, word, "cam1");
+    EXPECT_EQ(kinds(stage.finish()).empty(), word == "pending") << word;
+  }
+}
+
 TEST(Warnings, APlaneThatLosesTooMuchOnItsWayInProtectsNothing) {
   const auto judged = [](std::string_view protection, const std::string& sender) {
     Stage stage;
