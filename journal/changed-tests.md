@@ -188,3 +188,51 @@ By reading only:
 | `unasked` replaces `unnamed_cut`, `lost_change` or `false_live` where no late enough look-up was answered | The drill fails as before. Only the name differs, so `unasked` can be a real fault of the product, and needs looking into as much. |
 | the crowded-host test no longer waits for the plant to play | The same three assertions. It now looks just before the media thread would raise its priority, so a fault in that step alone could slip by. It no longer shows that such a plant plays. |
 | the query fuzzer takes a whole subscription | Wider. The parameters are inside it. |
+
+## The sixth reading
+
+Every listed change from 8404864 to d64f7ce, by a reader who had written none of them but the last table's. Each must be as strict as what it replaced, or be required by the promises.
+
+### The judge's looser rules
+
+| Change | Required? | What it also let by | Now |
+|---|---|---|---|
+| over 1% of frames unchecked or lost in a stall is inconclusive, not failed | Yes: a run that the host spoiled has an exit code of its own. | Nothing. It is never `passed`, the benchmarks keep it apart, and over half still fails. | Kept. |
+| clock mutes are excused on a lopsided link, or a real one that states no asymmetry | Yes: P3 mutes what cannot be proved. | A link 1 us over its limit excused every mute for good, though the bounds still prove such a route. | **Tightened.** The route's links must hide over 8 us between them. `asymmetry-forgotten` passes. |
+| the same, while a break keeps a clock fault from being measured again | Yes: doubt stands until a measurement clears it. | Judged from the manual's table only. | Kept. |
+| a take that had cut may be put back, if a fault began within 500 ms | Yes: P2 withdraws a take that is not *known* to have cut. | The cancel could come any time later, when the fault was long over and the cut known. | **Tightened.** A fault must also have acted within 1.5 s before the cancel. |
+| `protection_not_restored` waits five round trips after a change to a far plant | Yes: each plane really is out, and P4 forbids saying better. | A refused change counted too. | **Tightened**, with no test of its own. It still covers routes that the change did not move. |
+| `failed` is no `not_live` after a failed take | Yes, by P4. | Any failure ever, so `failed` could outlast the next take. | **Tightened.** The judge still lets it outlast an acknowledgement; the independent check does not. |
+| no `forgotten` or `not_live` once most disks were bad | Yes: P1 allows one bad disk, and such a registry must refuse. | Any status at all, for good. | **Tightened.** `stale`, `degraded` and `failed` are accused again. |
+| real drills show as skipped on exit 3; `two_hosts.sh` accepts 3 and any share of late frames; `drills.real` has no limits on take time | CI may accept an inconclusive run. | The limits never bound those runs, and the simulated drill keeps them. A host that always stalls would skip for ever, in plain sight. | Kept. |
+
+With all five tightened, the judge's 121 tests pass, and 1,497 of seeds 1 to 1,500. The other three (761, 887 and 1205) are long mutes that fail in the same way without them.
+
+### The others, by reading
+
+| Change | Verdict |
+|---|---|
+| the crowded host must play and switch once it has every CPU | Stricter. It does not show that one CPU carries it, and never did. |
+| a step excuses 3 s, not 10; a restart's lost frames count as two runs; refusals need a cause | Stricter. |
+| `salvo-order` expects `failed`, not `live`; a foreign stream's slip is one marked frame; a sheet is all or nothing; timecodes follow the wall clock | Required. Each is as exact as before. |
+| an undo test waits 60 ms between its takes | Required: it had expected undo to air what never played. |
+| a missed take's frame is after its node's start | Required: one from before is now `unknown`. The same three steps are asserted. |
+| flags became states in the registry's tests | As strict, and in places more: `cut` where it was "not replaced". |
+| the HTTP server's limit is filled by connections at work | Required, since idle ones are displaced. The same 503s. The second test sees the other address reach the handler, not its 200. |
+| the clock rig also mutes where a testimony parts two clocks | Follows playout. The limits on mutes are the same. |
+| sheets in Windows-1252 and UTF-16 are read; the browser's window is smaller; `Outlet`; an Announce's size | As strict or more. |
+| a removed process stops later on far plants in simulation; one seed in six is a clock scenario; a drill's `active` may be one name | No assertion changed. Kept seeds are files. These were judged from their notes only. |
+| the upgrade check lets an answer gain members | Required by the as-run record. Every old member must be equal. |
+
+The `drills.search.<bug>` tests accept any failing seed, so they prove little while unsabotaged seeds below 1,000 fail.
+
+### In the independent check
+
+These were made by this reader, and **have had no second reading**.
+
+| Change | Why |
+|---|---|
+| failures are acknowledged before `P4 recovers` | P4 keeps `failed` until then. `P4 failed` and `P4 cleared` check both sides. |
+| `P4 history` accepts `resumed` and `unconfirmed` about a restart | The record no longer says `cut` without the node's word. |
+| a cancel's 200 may list a `replaced` route | It never plays, which `P4 history` checks. |
+| after a blip or joint step, one clock's essences are compared at the frame's start | As after a jump. These faults are new. |

@@ -144,3 +144,47 @@ The ring reader fell behind, leaving 2,288 to 3,108 gaps a run, and the frames i
   SIGHUP in the same way. The plant now runs in a session of its own.
 - A salvo seemed split because its routes fell in two house frames. They were 30 ms apart, with different link offsets, which one instant
   explains. The check now asks that all lie within one frame period.
+
+## The promises as widened
+
+**Problem.** P1, P2, P4 and P6 gained claims, and the manual more. The check covered none of these, and took a rightly shown `failed` for a plant that had
+not recovered. Seventeen statements were added from the promises and the manual, and all were written and run before the judge's source was opened. The product's source was not read.
+Two repairs of the check's own mistakes (the last two under *wrong guesses*) came after. All 105 forgeries are caught.
+
+| Claim | What provokes it | Statements |
+|---|---|---|
+| a cancel or lock withdraws a take at a cut-off node | two takes 60 ms into each cut; a cancel and a lock 1.2 s in, past their frame | `cancel no_frame`, `cancel cut_off`, `lock withdraws` |
+| undo airs only what played | two takes on one frame, and then an undo of either | `undo played`; the undo is also checked as a salvo |
+| the as-run log is true | all the traffic | `as-run true`, `as-run whole`: every line against the ring, and every cut against the log |
+| `failed` lasts until a take or an acknowledgement | takes scheduled onto sources that are about to fall silent | `P4 failed`, `P4 cleared` |
+| `degraded`; a lossy plane protects nothing | 15% loss on all of a node's links; 40% from one core router | `P4 degraded`, `P6 lossy` |
+| IS-04 drops a dead node | the node that is dead for 13 s | `P4 is04`, `P4 is04_back` |
+| blips and joint steps | 30 to 700 us, in a source with one router, both, or its venue | `P3 stepped` |
+| no request ends a process; a registry that went back refuses | after the run, since they would spoil it | `hostile refused`, `hostile survived`, `old refuses`, `old recovers` |
+
+Random traffic seldom meets these, so operators act on a cue from the faults. Loss was first put on one room's link, where an added spare router bypassed it
+in both runs and left no case. Every route passes a core router.
+
+Eleven runs gave a verdict (seeds 1 and 801 to 810, 30 to 45 s, two or three at a time, at load averages of 30 to 52), on builds from c661749 to d64f7ce.
+The upgrade from 8404864 held its 24 statements. `sample.json.gz` is seed 803 cut down by `doctor.narrowed`, with one status read in seven.
+
+### Found, and open when this was written
+
+- **Misaligned and unmarked (P3), seed 807.** A source node and one of its routers stepped 700 us. After 0.3 s of mute, one frame on each of 57 two-clock routes
+  played 700 us out. All were due within 10 ms of each other, whatever their link offset, which suggests that a testimony lapsed; that was not shown.
+  It came in one of the eight joint steps of the mixed runs. Fifteen more (seed 809) and fifteen blips (810) leaked nothing.
+- **The as-run log says `replaced` of a level that aired** (seeds 1, 801 and 802). The take had cut within 0.2 s of its node's kill. The node restarted on
+  some of its levels, and the others were put down as never played, not as `unconfirmed`. It did not recur in the three openings run since cfacc32, but it needs luck, and no fix was seen.
+- **Mutes outlast the manual's 2 s.** One 60 us step muted about 55 routes for 7 s (806), and a venue's step for over 6 s (805). Those count only as timing here.
+- **`protection` is `both` for one report after a cut, on a plane that has been losing 40% for 2 s** (802, 803, 807). Loss is counted for each flow, as the manual says, so a new flow starts
+  with a clean record. P6 asks for more. The statement spares a route's first 0.5 s, and the report counts such reads.
+
+Seed 801 also had a `from` that named the source from before a restart, and not the one just output. cfacc32 makes that `(unknown)`.
+
+### Wrong guesses
+
+- A cancel's 200 seemed to leave routes standing (804). They were `replaced`, and never play.
+- An added destination seemed `live` while it lost frames (803). One of its two runs was the black before its first frame.
+- Seed 802 met no case at a cut-off node. Telling a paused added process of the fault had held up the record of its start. The check now waits 0.1 s for those.
+- One clock's essences seemed 100 us apart at the frame's end (807). The clock was turning back after its step, as after a jump, and is now compared in the same way.
+- `resumed` seemed to have no restart behind it (808). The node had been cut off before it got its routes. The ring's own mark now says how long a start lasts.

@@ -28,7 +28,7 @@ def check_log(record: Record, name: str, verdict: Verdict) -> None:
     destination = record.destinations[name]
 
     def restarting(frame: int) -> bool:
-        return died_about(record, destination.node, destination.due(frame), destination.due(frame))
+        return died_about(record, name, destination.due(frame), destination.due(frame))
 
     played = [line for line in lines if line.result in ("cut", "resumed", "reverted") and line.frame]
     for line in played:
@@ -36,7 +36,7 @@ def check_log(record: Record, name: str, verdict: Verdict) -> None:
         before, after = shown(runs, level, line.frame - 1), shown(runs, level, line.frame)
         if line.result == "resumed":  # its frame is one by which it was playing
             before = None
-        elif line.was is None and is_unknown(record, name, level, before):
+        elif line.was == "(unknown)" and is_unknown(record, name, level, before):
             before = None
         elif before and before != line.was and restarting(line.frame):
             # A node that starts has its routes before their media, so what came before may be only blanks.

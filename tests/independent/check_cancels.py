@@ -88,7 +88,7 @@ def check_ending(record: Record, name: str, take: Take, verdict: Verdict) -> Non
         destination = record.destinations[name]
         if take.state == "accepted" and result in ("resumed", "unconfirmed"):
             span = destination.due(take.place), destination.due(take.frame)
-            fitting = result if died_about(record, destination.node, *span) else fitting
+            fitting = result if died_about(record, name, *span) else fitting
         verdict.expect(
             "P4 history",
             result == fitting and not (result in NEVER_CUTS and take.cuts),

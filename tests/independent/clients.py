@@ -215,7 +215,7 @@ class Clients:
     def read_as_run(self, name: str, via: str) -> None:
         lines = self.plant.ask(via, "GET", f"/api/v1/as-run?destination={name}&limit=100000", timeout=30).body
         keys = ("salvo", "level", "from", "to", "frame", "result")
-        self.record.as_run[name] = [Line(*(line.get(key) for key in keys)) for line in lines]
+        self.record.as_run[name] = [Line(*(line[key] for key in keys)) for line in lines]
 
     def look_up(self, salvo: str, via: str) -> None:
         wait_for(lambda: self.call(via, "GET", salvo).status in VERDICTS, 30)

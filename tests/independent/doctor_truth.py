@@ -55,7 +55,7 @@ def forged_as_run(record: Record, salvo: str, name: str) -> Iterator[Forgery]:
 
     yield "as-run true", logged(lambda line: line._replace(was=line.to))
     yield "as-run true", logged(lambda line: line._replace(to=line.was))
-    yield "as-run true", logged(lambda line: line._replace(was=None))
+    yield "as-run true", logged(lambda line: line._replace(was="(unknown)"))
     for slip in (-1, 1):
         yield "as-run true", logged(lambda line: line._replace(frame=line.frame + slip))
     yield "as-run whole", logged(lambda line: line._replace(result="replaced"))

@@ -1,6 +1,6 @@
 """What the recorded faults mean for each process and frame."""
 
-from .record import MS, SECOND, Fault, Record
+from .record import MS, SECOND, STARTING, Fault, Record
 
 HALTS = ("kill", "old_disk", "pause")
 STEPS = ("clock_step", "clock_jump", "clock_blip", "joint_step")
@@ -50,9 +50,14 @@ def until_routed(record: Record, fault: Fault) -> Fault:
     return fault._replace(latest=max(each.latest for each in [fault, *barring]))
 
 
-def died_about(record: Record, node: str, start: int, end: int) -> bool:
-    """Whether the node was killed too soon after this span to report it, or was starting again during it."""
-    for fault in (until_routed(record, each) for each in record.faults if each.targets == [node]):
+def died_about(record: Record, name: str, start: int, end: int) -> bool:
+    """Whether the destination's node was killed too soon after this span to report it, or was starting."""
+    destination = record.destinations[name]
+    node = destination.node
+    for run in (run for run in record.outputs[name] if STARTING in run.marks):
+        if destination.due(run.first) <= end and start < destination.due(run.last) + SECOND:
+            return True
+    for fault in (each for each in record.faults if each.targets == [node]):
         if fault.kind == "kill" and start < fault.latest + SECOND:
             unheard = without_quorum(record, node, record.during(end, end + SECOND))
             if fault.earliest < end + (6 if unheard else 1) * SECOND:  # no cut lasts over 5 s
