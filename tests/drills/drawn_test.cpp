@@ -44,6 +44,29 @@ TEST(Drawn, CheckFindsNoErrorAtAnyScale) {
   }
 }
 
+TEST(Drawn, ATakesFloorIsTheLongerOfItsFlowsWayAndTheLogs) {
+  const Plant plant = parse_plant(R"(
+    defaults.source.audio = true
+    defaults.destination = { audio = true, link_offset = "100ms" }
+    registry = [{ name = "registry" }]
+    router = [{ name = "{room,venue}" }]
+    node = [{ name = "{cameras,wall1,wall2}" }]
+    link = [{ a = "room", b = "registry", delay = "1ms" }, { a = "room", b = "wall{1,2}", delay = "2ms" },
+            { a = "room", b = "venue", delay = "20ms" }, { a = "venue", b = "cameras" }]
+    source = [{ name = "{warm,cold}", node = "cameras" }]
+    destination = [{ name = "mon1", node = "wall1", route = "warm" }, { name = "mon2", node = "wall2" }])");
+  const auto report = run_drill(plant, parse_drill(R"(
+    plant = "given"
+    settle_s = 1
+    event = [{ at_s = 0.1, kind = "salvo", id = "a", routes = [{ destination = "mon2", source = "warm" }] },
+             { at_s = 0.5, kind = "salvo", id = "b", routes = [{ destination = "mon2", source = "cold" }] }])",
+                                                   "floors.toml"));
+  const auto& over = report.at("frames_over_floor");
+  EXPECT_EQ(over.at("floor_ms").at("samples"), (boost::json::array{3.0, 43.0}));
+  EXPECT_EQ(over.at("failed"), 0);
+  for (const auto& sample : over.at("samples").as_array()) EXPECT_GE(sample.as_double(), 0);
+}
+
 std::string level_in_toml(const Flow& flow) {
   const Format& format = flow.format;
   if (format.essence == Essence::data) return "data = true\n";

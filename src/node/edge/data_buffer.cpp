@@ -101,7 +101,7 @@ class DataBuffer final : public Buffer {
 
   Stored store(std::int64_t ticks, const wire::RtpPacket& packet) override {
     const std::optional<wire::AncPayload> anc = wire::parse_anc(packet.payload);
-    if (!anc || wire::kAncHeaderBytes + anc->packets.size() > kMaxDataBytes) return Stored::malformed;
+    if (!anc || wire::kAncHeaderBytes + anc->packets.size() > format_.data_bytes) return Stored::malformed;
     if (senders_[0].ssrc != packet.header.ssrc) std::swap(senders_[0], senders_[1]);
     if (senders_[0].ssrc != packet.header.ssrc) senders_[0] = {packet.header.ssrc};
     return senders_[0].frames.store(frame_index(format_, ticks), packet.header, *anc, frames_kept_,

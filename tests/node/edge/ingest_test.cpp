@@ -223,6 +223,29 @@ TEST_F(Ingest, AFramesDataPacketsAreJoined) {
   EXPECT_EQ(Packet(out.begin(), out.begin() + 5), (Packet{0, 0, 0, 36, 3}));
 }
 
+TEST(DeclaredData, AFrameThatIsLargerIsNotPlayedAndTheNextIs) {
+  EdgeBench bench("25", "", ", data.bytes_per_frame = 40");
+  std::uint16_t sequence = 0;
+  const auto send = [&](std::uint32_t frame, std::uint8_t ancillaries, bool last) {
+    Packet payload{0, 0, 0, static_cast<std::uint8_t>(12 * ancillaries), ancillaries, 0, 0, 0};
+    for (int i = 0; i < ancillaries; ++i)
+      payload.insert(payload.end(), {0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0, 0, 0, 0, 0});
+    bench.edges.on_packet(kStart + 40ms * frame, EdgeBench::kData,
+                          rtp_packet({last, 98, ++sequence, 3600 * frame}, payload));
+  };
+  send(0, 2, true);
+  send(1, 3, true);
+  send(2, 1, true);
+  send(3, 2, false);
+  send(3, 1, true);
+  send(4, 2, true);
+  std::vector<std::size_t> sizes;
+  Packet out(kMaxDataBytes);
+  for (int frame = 0; frame < 5; ++frame)
+    sizes.push_back(bench.edges.input(2)->data(frame_at(kStart + 120ms, {25, 1}) + frame, {}, out));
+  EXPECT_EQ(sizes, (std::vector<std::size_t>{32, 0, 20, 0, 32}));
+}
+
 TEST_F(Ingest, AFrameOfDataThatLacksItsFirstOrLastPacketIsNotPlayed) {
   Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
   const auto send = [&](std::uint32_t frame, std::uint16_t sequence, bool marker) {
