@@ -345,9 +345,15 @@ bool Excuses::path_fails(FlowId flow, Plane plane, std::span<const Port> path, T
     if (hops == 0) continue;
     if (FaultLog::breaks_links(fault) && !rerouted(flow, plane, due)) return true;
     if (fault.kind == Kind::loss && !hearing_.options.loss_is_repaired) return true;
-    if (fault.kind == Kind::delay && overlaps(fault, lately(due, fault.amount + two_frames))) {
-      delay += fault.amount * hops;
+    if (fault.kind != Kind::delay) continue;
+    // The last packets that it delayed have still to travel from the fault to the destination.
+    Nanos way{0};
+    Nanos onward{0};
+    for (const Port& port : path) {
+      way += inbound(hearing_.plant, port).steady_delay();
+      if (faults_.touches(fault, port.link)) onward = way;
     }
+    if (overlaps(fault, lately(due, fault.amount + onward + two_frames))) delay += fault.amount * hops;
   }
   return path.empty() || is_too_late(flow, path, delay) || (delay > 0ns && cut_to_within(flow, delay, due));
 }
