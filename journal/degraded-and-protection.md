@@ -49,7 +49,11 @@ Two lossy planes give `none` though the output is `live`, since neither would ca
 The legs of a foreign stream are seen only at its source's node. Its report names the flows that lack one, and a replica lowers the
 protection of whatever plays them. A flag in each packet would have needed no registry, but status needs the registry anyway.
 
-**Left.** Loss is kept by flow, so for a report or two after a take a lossy plane still counts. Loss rarer than once in 3 s shows
+Loss was at first kept by flow alone, and the independent check saw `both` for one report after a cut, on a plane that had been losing 40% for 2 s.
+A node cannot tell which link loses, so a flow in its first 3 s now bears the doubt of every other on its plane. That understates
+protection for so long after a take, while some other path of the plane is lossy.
+
+**Left.** Loss rarer than once in 3 s shows
 only part of the time; `fabric_packets_lost_red` and `_blue` count all of it. A plane that is late only now and then is seen only
 when two looks running catch it.
 

@@ -91,6 +91,7 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
   if (fresh) open(flow, cadence, shelf, first);
   const std::size_t index = index_[flow];
   Held& held = held_[index];
+  if (fresh) held.opened_at = time;
   held.useful_for = std::max(held.useful_for, destination.link_offset + frame_period(destination.rate));
   const PacketNumber had_from = held.wanted_from;
 

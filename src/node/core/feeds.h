@@ -62,6 +62,7 @@ class Feeds {
     PacketNumber wanted_from;
     PacketNumber whole_to;                 // unless gapless: every packet up to here has come, or is past use
     std::array<std::uint32_t, 2> holds{};  // by plane
+    PlantTime opened_at;
     PlantTime joined_at;
     PlantTime quiet_until;  // a join's answer may be on its way
     PlantTime ask_again_at;

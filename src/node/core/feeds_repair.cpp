@@ -91,7 +91,7 @@ bool Feeds::would_carry(std::size_t index, Plane plane, Nanos link_offset, Plant
   const Nanos lag = held_[index].lags[static_cast<int>(plane)].look(
       now, now - line.feed.packing().packet_start(awaited + 1));
   return lag <= link_offset && delivers(index, plane, now) &&
-         !plane_loss_.is_losing(held_[index].flow, plane, now);
+         !plane_loss_.is_losing(held_[index].flow, plane, held_[index].opened_at, now);
 }
 
 // Returns when to look again.

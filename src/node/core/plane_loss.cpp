@@ -85,6 +85,7 @@ bool PlaneLoss::settle(PlantTime now, Watch& watch, const Subject& subject) {
       if (!has_any(*subject.feed, gap->first, gap->end)) continue;
       lost_[plane] += gap->end - gap->first;
       leg.lost_before = is_within(kMemory, std::exchange(leg.lost_at, now), now);
+      if (leg.lost_before) lossy_at_[plane] = now;
     }
     leg.gaps.erase(leg.gaps.begin(), gap);
     std::erase_if(leg.backfilled, is_past_use);
@@ -93,7 +94,9 @@ bool PlaneLoss::settle(PlantTime now, Watch& watch, const Subject& subject) {
   return watched;
 }
 
-bool PlaneLoss::is_losing(FlowId flow, Plane plane, PlantTime now) const {
+bool PlaneLoss::is_losing(FlowId flow, Plane plane, PlantTime watched_since, PlantTime now) const {
+  if (is_within(kDoubt, watched_since, now) && is_within(kDoubt, lossy_at_[static_cast<int>(plane)], now))
+    return true;
   const auto found = watches_.find(flow);
   if (found == watches_.end()) return false;
   const Leg& leg = found->second[static_cast<int>(plane)];

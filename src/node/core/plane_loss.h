@@ -35,7 +35,8 @@ class PlaneLoss {
       each = settle(now, each->second, find(each->first)) ? std::next(each) : watches_.erase(each);
   }
 
-  bool is_losing(FlowId flow, Plane plane, PlantTime now) const;
+  // A flow that has not yet been watched for kDoubt is not cleared of what its plane has done to others.
+  bool is_losing(FlowId flow, Plane plane, PlantTime watched_since, PlantTime now) const;
   void count(const CounterSink& sink) const;
 
  private:
@@ -56,6 +57,7 @@ class PlaneLoss {
   bool settle(PlantTime now, Watch& watch, const Subject& subject);  // false if there is no more to watch
 
   std::map<FlowId, Watch> watches_;
+  std::array<PlantTime, std::size(kPlanes)> lossy_at_{};  // for any flow, though it be held no longer
   std::array<std::uint64_t, std::size(kPlanes)> lost_{};
 };
 
