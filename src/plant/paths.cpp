@@ -112,7 +112,7 @@ std::vector<std::optional<Nanos>> Paths::slowest_from(ProcessId node, Plane plan
       const Port& back = plant_->processes[port.peer].ports[port.peer_port];
       if (!leads_closer(port.peer, back, plane, hops)) continue;
       if (!slowest[port.peer]) queue.push_back(port.peer);
-      slowest[port.peer] = std::max(slowest[port.peer].value_or(0ns), *slowest[queue[next]] + cost(back));
+      slowest[port.peer] = std::max(slowest[port.peer].value_or(Nanos::min()), *slowest[queue[next]] + cost(back));
     }
   }
   return slowest;

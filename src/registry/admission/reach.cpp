@@ -46,11 +46,17 @@ std::vector<std::vector<std::uint32_t>> group_alike(const Table& table, const au
   return groups;
 }
 
-// Sources of a kind differ only in which of several equal paths their flows take. So most kinds are cleared
-// at once, by the slowest of those.
+bool take_alike(const Destination& a, const Destination& b) {
+  const auto same = [](const Level& x, const Level& y) { return x.name == y.name && x.format == y.format; };
+  return a.rate == b.rate && std::ranges::equal(a.levels, b.levels, same);
+}
+
+// Sources of a kind differ only in which of several equal paths their flows take. So most kinds are settled
+// at once, by the slowest or the fastest of those.
 class ReachSurvey {
  public:
-  explicit ReachSurvey(const Plant& plant) : plant_(plant), paths_(plant), slowest_(plant.processes.size()) {
+  explicit ReachSurvey(const Plant& plant)
+      : plant_(plant), paths_(plant), hop_times_(4 * plant.processes.size()) {
     kinds_ = group_alike(plant.sources, [&](const Source& a, const Source& b) {
       return std::ranges::equal(a.flows, b.flows,
                                 [&](FlowId x, FlowId y) { return plant.flows[x] == plant.flows[y]; });
@@ -60,39 +66,59 @@ class ReachSurvey {
   ShortReach of(std::vector<DestinationId> destinations) {
     const Destination& destination = plant_.destinations[destinations.front()];
     ShortReach reach{std::move(destinations)};
-    for (const std::vector<SourceId>& kind : kinds_) {
-      const Route route = whole_take(plant_, kind.front(), destination);
-      if (route.empty()) continue;
-      reach.fitting += kind.size();
-      if (surely_in_time(destination, route)) continue;
-      for (const SourceId source : kind) examine(destination, source, reach);
+    for (const auto& [sources, route] : kinds_that_fit(destination)) {
+      reach.fitting += sources->size();
+      const std::optional<Readiness> at_worst = on_paths(Pick::slowest, destination, route);
+      if (at_worst && !at_worst->late.red && !at_worst->late.blue) continue;
+      if (at_worst && on_paths(Pick::fastest, destination, route).value_or(Readiness{}).unmet) {
+        reach.beyond.insert(reach.beyond.end(), sources->begin(), sources->end());
+        continue;
+      }
+      for (const SourceId source : *sources) examine(destination, source, reach);
     }
     std::ranges::sort(reach.beyond);
     return reach;
   }
 
  private:
-  bool surely_in_time(const Destination& destination, const Route& route) {
-    std::vector<Transits> flows;
-    for (const FlowId flow : route) {
-      Transits& slowest = flows.emplace_back(Transits{flow});
-      for (const Plane plane : kPlanes) {
-        const std::optional<Nanos> hops = slowest_hops(flow, plane)[destination.node];
-        if (hops && destination.planes.has(plane))
-          slowest.in_plane[static_cast<int>(plane)] = live_transit(plant_, flow, {}) + *hops;
-      }
-      if (!slowest.fastest() || !plant_.flows[flow].via.empty()) return false;
+  enum class Pick : std::uint8_t { slowest, fastest };
+  using Fitting = std::vector<std::pair<const std::vector<SourceId>*, Route>>;  // with the first one's flows
+
+  const Fitting& kinds_that_fit(const Destination& destination) {
+    for (const auto& [model, known] : fitting_) {
+      if (take_alike(*model, destination)) return known;
     }
-    const PlaneSet late = readiness(plant_, destination, flows).late;
-    return !late.red && !late.blue;
+    Fitting& found = fitting_.emplace_back(&destination, Fitting{}).second;
+    for (const std::vector<SourceId>& kind : kinds_) {
+      if (Route route = whole_take(plant_, kind.front(), destination); !route.empty())
+        found.emplace_back(&kind, std::move(route));
+    }
+    return found;
   }
 
-  const std::vector<std::optional<Nanos>>& slowest_hops(FlowId flow, Plane plane) {
+  // Nothing if a flow has no path, or a way of its own.
+  std::optional<Readiness> on_paths(Pick pick, const Destination& destination, const Route& route) {
+    flows_.clear();
+    for (const FlowId flow : route) {
+      Transits& ways = flows_.emplace_back(Transits{flow});
+      for (const Plane plane : kPlanes) {
+        const std::optional<Nanos> hops = hop_times(pick, flow, plane)[destination.node];
+        if (hops && destination.planes.has(plane))
+          ways.in_plane[static_cast<int>(plane)] = live_transit(plant_, flow, {}) + abs(*hops);
+      }
+      if (!ways.fastest() || !plant_.flows[flow].via.empty()) return std::nullopt;
+    }
+    return readiness(plant_, destination, flows_);
+  }
+
+  // The fastest path is the slowest when every time is negated.
+  const std::vector<std::optional<Nanos>>& hop_times(Pick pick, FlowId flow, Plane plane) {
     const ProcessId origin = plant_.flows[flow].node;
-    auto& known = slowest_[origin][static_cast<int>(plane)];
+    auto& known = hop_times_[4 * origin + 2 * static_cast<unsigned>(pick) + static_cast<unsigned>(plane)];
     if (!known.empty()) return known;
     return known = paths_.slowest_from(origin, plane, [&](const Port& port) {
-      return live_transit(plant_, flow, {&port, 1}) - live_transit(plant_, flow, {});
+      const Nanos time = live_transit(plant_, flow, {&port, 1}) - live_transit(plant_, flow, {});
+      return pick == Pick::slowest ? time : -time;
     });
   }
 
@@ -111,7 +137,10 @@ class ReachSurvey {
   const Plant& plant_;
   Paths paths_;
   std::vector<std::vector<SourceId>> kinds_;
-  std::vector<std::array<std::vector<std::optional<Nanos>>, 2>> slowest_;  // by origin, plane and process
+  std::vector<std::pair<const Destination*, Fitting>> fitting_;
+  std::vector<std::vector<std::optional<Nanos>>>
+      hop_times_;                // by origin, pick and plane, and then by process
+  std::vector<Transits> flows_;  // within on_paths()
 };
 
 // A node's site, or its own name if it has none.
@@ -152,9 +181,7 @@ std::string why_beyond(const Plant& plant, const Paths& paths, DestinationId id,
 
 std::vector<ShortReach> find_short_reaches(const Plant& plant) {
   const auto alike = [](const Destination& a, const Destination& b) {
-    const auto same = [](const Level& x, const Level& y) { return x.name == y.name && x.format == y.format; };
-    return a.link_offset == b.link_offset && a.planes == b.planes && a.rate == b.rate &&
-           std::ranges::equal(a.levels, b.levels, same);
+    return a.link_offset == b.link_offset && a.planes == b.planes && take_alike(a, b);
   };
   ReachSurvey survey(plant);
   std::vector<ShortReach> reaches;
