@@ -81,7 +81,7 @@ class ClockAuthor {
     const int blue = between(0, 3000);
     const int jitter = between(0, 500);
     longest_us_ = std::max(east, west) + blue;
-    const int offset = longest_us_ / 1000 + between(30, 80);
+    const int offset = longest_us_ / 1000 + (dice_.chance(0.5) ? between(12, 30) : between(30, 80));
     return fmt::format(kVenuesPlant, fmt::arg("rate", rate), fmt::arg("offset", offset),
                        fmt::arg("east", east), fmt::arg("west", west), fmt::arg("blue", blue),
                        fmt::arg("jitter", jitter));

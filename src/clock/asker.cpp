@@ -1,5 +1,7 @@
 #include "clock/asker.h"
 
+#include "clock/stamp.h"
+
 namespace fabric::clock {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Nanos kOuterPeriod = 40ms;  // on a link that no two sources' clocks d
 constexpr Nanos kSourcePeriod = 2ms;
 constexpr Nanos kMidFramePeriod = 4ms;
 constexpr Nanos kFrameEnd = 3 * kSourcePeriod;
+constexpr Nanos kPastEnd{2 << ClockStamp::kTimeShift};  // a stamp rounds its time down
 
 }  // namespace
 
@@ -29,12 +32,21 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
 }
 
 void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry) {
+  // A frame is confirmed once every parent has been heard since it ended, and one has agreed.
+  const Nanos since_end = duty_ == Duty::source ? since_frame_end(time) : kFrameEnd;
+  const auto agreed = [&](const Neighbour& each) { return each.link().confirmed() > now - since_end; };
+  const bool awaited = since_end < kFrameEnd && std::ranges::none_of(neighbours, agreed);
+  for (Neighbour& neighbour : neighbours) {
+    if (since_end >= kFrameEnd || since_end < kPastEnd || neighbour.asked() >= now - since_end + kPastEnd)
+      continue;
+    neighbour.send_sync(now);
+    asked_ = now;
+  }
   if (duty_ == Duty::source && due(now, asked_, kSourcePeriod)) {
     const bool troubled = std::ranges::any_of(neighbours, [](const Neighbour& neighbour) {
       return neighbour.link().slipping() || (neighbour.link().measuring() && !neighbour.link().ready());
     });
-    if (due(now, asked_, kMidFramePeriod) || hurry || troubled || frame_just_ended(time))
-      ask_next_parent(now, neighbours);
+    if (due(now, asked_, kMidFramePeriod) || hurry || troubled || awaited) ask_next_parent(now, neighbours);
   }
   for (PortId port = 0; port < neighbours.size(); ++port) {
     Neighbour& neighbour = neighbours[port];
@@ -50,9 +62,10 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
   }
 }
 
-bool Asker::frame_just_ended(PlantTime time) const {
-  return std::ranges::any_of(
-      rates_, [time](Rate rate) { return time - frame_start(frame_at(time, rate), rate) < kFrameEnd; });
+Nanos Asker::since_frame_end(PlantTime time) const {
+  Nanos least = Nanos::max();
+  for (const Rate rate : rates_) least = std::min(least, time - frame_start(frame_at(time, rate), rate));
+  return least;
 }
 
 // At the nearest tick.

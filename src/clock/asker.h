@@ -21,7 +21,7 @@ class Asker {
 
  private:
   bool due(LocalTime now, LocalTime last, Nanos period) const;
-  bool frame_just_ended(PlantTime time) const;
+  Nanos since_frame_end(PlantTime time) const;
   void ask_next_parent(LocalTime now, std::span<Neighbour> neighbours);
 
   Duty duty_;

@@ -37,7 +37,7 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       follower_(plant, self, assumed_, io),
       asker_(plant, self, follower_.ranking(), assumed_),
       witness_(self, assumed_, io),
-      rifts_(plant, follower_.ranking()),
+      rifts_(plant, self, follower_.ranking()),
       custody_(static_cast<std::uint8_t>(io.random())),
       recent_bounds_(assumed_.longest_lag + 2 * kUpdatePeriod),
       latest_(now) {
@@ -263,6 +263,9 @@ bool Clock::may_be_far_ahead() const {
 LocalTime Clock::surely_passed(LocalTime now) const { return now - std::max(leap(now) - Leaps::kLeast, 0ns); }
 
 bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const {
+  // Silence is consent only once word of a step at the frame's end could have come.
+  const PlantTime told_by = end + assumed_.showing() + std::max(rifts_.way_from(a), rifts_.way_from(b));
+  if (!last_chance && plant_time(latest_) < told_by) return true;
   if (rifts_.empty()) return false;
   const LocalTime since = latest_ - assumed_.showing();
   if (!last_chance) return rifts_.heard_lately(since - assumed_.longest_link, end);
@@ -303,7 +306,8 @@ ClockStamp Clock::stamp(LocalTime now) const {
   const Timescale& timescale = follower_.timescale();
   const bool proving = confirmed(now) && follower_.trusted();
   const double bridge = follower_.fresh(now) ? std::min(timescale.bridge, kUnknown) : kUnknown;
-  const LocalTime through = SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.through();
+  const LocalTime through =
+      SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.vouched(now, neighbours_);
   return ClockStamp::of({.clock = self_,
                          .pass = pass_,
                          .run = custody_.run(),

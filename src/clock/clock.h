@@ -63,8 +63,8 @@ class Clock {
     return rifts_.parted(a, b, start, end);
   }
 
-  // Whether a link has just slipped, so that more testimony about that frame may be on its way. At the
-  // `last_chance` only a slip between one of the two and a parent counts.
+  // Whether testimony about that frame may still be on its way: it is too soon for any, or a link has just
+  // slipped. At the `last_chance` only a slip between one of the two and a parent counts.
   bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const;
 
   // A node that has only guessed the time must neither capture early nor output late. If it has sources it

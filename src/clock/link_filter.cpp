@@ -82,6 +82,7 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
   };
   const Pair pair{{since_origin(in.here), -offset(in)}, {since_origin(out.here), offset(out)}};
   const LocalTime when = std::min(in.here, out.here);
+  checked_ = when;
 
   // A step delays one direction and advances the other. Noise can hide the advance, but never the delay.
   if (ready() && !SABOTAGED("clock-follows-steps")) {

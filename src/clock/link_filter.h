@@ -45,6 +45,9 @@ class LinkFilter {
 
   // Both directions have agreed at or after this time.
   LocalTime confirmed() const { return confirmed_; }
+
+  // Likewise, whether they agreed or not: a step before this would have shown as a slip.
+  LocalTime checked() const { return checked_; }
   LocalTime disagreeing_since() const { return disagreeing_since_; }
 
   // An exchange has slipped, and none has agreed since. The size is that of the latest.
@@ -138,6 +141,7 @@ class LinkFilter {
 
   LocalTime ready_since_;
   LocalTime confirmed_;
+  LocalTime checked_;
   LocalTime disagreeing_since_;
   LocalTime agreed_at_;
   LocalTime slipped_at_;

@@ -11,8 +11,10 @@ constexpr unsigned kFurthestWord = 8;          // in hops
 // Several exchanges on a link that joins sources, so that noise and the odd loss do not count.
 constexpr Nanos kSilence = 60ms;
 
+constexpr Nanos kLateAnswer = 3ms;
+
 Nanos answer_time(const Plant& plant, const Link& link) {
-  return 3ms + plant.tick + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
+  return kLateAnswer + plant.tick + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
 }
 
 }  // namespace
@@ -42,6 +44,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
+      prompt_answer_(answer_time_ - kLateAnswer + plant.tick),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),
       departures_(std::bit_ceil<std::size_t>(200 + answer_time_ / 1ms)) {
   replant(plant);
@@ -94,6 +97,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_departure(const ptp::Stamped& s
   const auto arrived = arrivals_.take(sent.sequence);
   if (!arrived || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
+  unanswered_.reset();
   return link_.add({*arrived, sent.time}, out_);
 }
 
@@ -106,6 +110,7 @@ void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
 
 void Neighbour::send_sync(LocalTime now) {
   asked_ = now;
+  unanswered_ = unanswered_.value_or(now);
   ++sync_sequence_;
   send(sync_sequence_, next_sync_, kSyncToken | sync_sequence_);
 }

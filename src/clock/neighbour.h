@@ -36,6 +36,11 @@ class Neighbour {
 
   bool answers() const { return answers_; }
   bool responsive() const { return asked_ - heard_ < answer_time_; }
+
+  // It has just been asked. One that takes longer than this is as good as lost.
+  bool about_to_answer(LocalTime now) const {
+    return unanswered_ && abs(now - *unanswered_) <= prompt_answer_;
+  }
   LocalTime asked() const { return asked_; }
   void send_sync(LocalTime now);
   void announce(Advert advert, double doubt);
@@ -109,6 +114,7 @@ class Neighbour {
   LinkFilter link_;
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
+  Nanos prompt_answer_;
   bool removed_ = false;
   bool needs_testimony_ = false;
   bool timed_out_ = false;
@@ -122,6 +128,7 @@ class Neighbour {
   int out_uses_left_ = 0;
 
   LocalTime asked_;
+  std::optional<LocalTime> unanswered_;  // the first Sync since the last exchange
   LocalTime heard_;
   Advert advert_;
   double kept_doubt_ = 0;  // from its last advert with the time

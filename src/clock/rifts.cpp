@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/io/sabotage.h"
+#include "plant/cheapest.h"
 #include "plant/timing.h"
 
 namespace fabric::clock {
@@ -20,6 +21,17 @@ void Rifts::replant(const Plant& plant) {
   plant_ = &plant;
   memory_ = kLease + kLargestSlip + backlog_time(plant);
   asked_.reset();
+  ways_.assign(plant.processes[self_].destinations.empty() ? 0 : plant.processes.size(), 0ns);
+  if (ways_.empty()) return;
+  for (const Plane plane : kPlanes) {
+    const auto step = [&](ProcessId, const Port& port, Nanos so_far) -> std::optional<Nanos> {
+      if (plant.links[port.link].removed || !plant.links[port.link].planes.has(plane)) return std::nullopt;
+      return so_far + worst_delay(inbound(plant, port));
+    };
+    const auto reached = cheapest_ways<Nanos>(plant, self_, step);
+    for (ProcessId id = 0; id < ways_.size(); ++id)
+      ways_[id] = std::max(ways_[id], reached[id] ? reached[id]->cost : 0ns);
+  }
 }
 
 void Rifts::hear(LocalTime now, PlantTime time, const Testimony& testimony, std::optional<PortId> port) {

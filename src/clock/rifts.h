@@ -13,7 +13,9 @@ namespace fabric::clock {
 // are in step if some path between them has no link that slipped, and none that could not have shown it.
 class Rifts {
  public:
-  Rifts(const Plant& plant, const Ranking& ranking) : ranking_(ranking) { replant(plant); }
+  Rifts(const Plant& plant, ProcessId self, const Ranking& ranking) : ranking_(ranking), self_(self) {
+    replant(plant);
+  }
 
   void replant(const Plant& plant);
 
@@ -25,6 +27,9 @@ class Rifts {
 
   // Closes testimonies that are no longer repeated, and forgets those that no frame can still need.
   void expire(LocalTime now, PlantTime time);
+
+  // How long word from beside that clock takes to come here, by the slower plane.
+  Nanos way_from(ProcessId clock) const { return clock < ways_.size() ? ways_[clock] : 0ns; }
 
   bool empty() const { return records_.empty(); }
   bool any_open() const;
@@ -51,7 +56,9 @@ class Rifts {
   void find_parts(PlantTime start, PlantTime end) const;
 
   const Ranking& ranking_;
+  ProcessId self_;
   const Plant* plant_ = nullptr;
+  std::vector<Nanos> ways_;  // by process, at a node with destinations
   Nanos memory_{0};
   std::vector<Record> records_;
 
