@@ -60,3 +60,17 @@ which that media can wait for. A step then lets through at most 10 ms of early m
 
 phc2sys keeps the kernel synchronised to an interface that nothing steers. The process now asks ptp4l, ten times a second and without waiting. Against two real ptp4l 3.1.1 on a veth pair, free running,
 it said `lost` 0.8 s after the grandmaster was killed and `following` 1.5 s after its return. chrony is not asked: it stops updating the kernel, which was already seen.
+
+## What 18,000 more seeds and real processes found
+
+Two seeds of 18,000 were misaligned and twenty muted for too long. The independent check saw one misaligned frame in 23 joint steps. Printing each testimony as a destination heard it gave the causes.
+
+| Found by | Fault | Change |
+|---|---|---|
+| 1 of 250 drawn steps, at link offsets of 9 and 11 ms; none at 14 to 60 | The parent that stepped with the source confirmed it before the other had been asked. | All parents are asked as the frame ends, and the stamp waits for each that has a question outstanding. Waiting for every parent's latest check, asked or not, muted frames under 1% loss. |
+| reading | A frame could be written 8 ms early, before a testimony was due. | It waits, but never past its due time. |
+| the independent check | Every room played one frame 700 us out at the same instant, whatever its link offset. We guessed that a testimony had lapsed. It was an `apply`: a link that nobody had yet called blind joined the two parts. A drill then showed it at 3 of 6 phases. | An added link counts as broken for 2 s. |
+| seed 8004719 | A venue's blip began 5 ms before one of its routers died. Its silence took 60 ms to count, by when the slip had closed and nobody asked. | Silence counts after 20 ms, and links answer for 100 ms after a slip closes. |
+| seed 9004121 | A venue's blip came while both its links were being measured afresh, and its own two sources played on. | A minority behind such links is muted, though no step was seen. |
+| ten seeds | A router that had just restarted called all its neighbours blind. They were taken for dead, so the healthy part had no majority. | A witness with no sound link of its own accuses nobody. |
+| nine seeds | A second step fell between two blocks of a warm-up. Each round trip was whole, so nothing was thrown away, and the rate was wrong for 4 s. | A warm-up that no single rate fits starts again. |

@@ -57,7 +57,7 @@ void Clock::replant(const Plant& plant) {
   recent_bounds_.set_span(assumed_.longest_lag + 2 * kUpdatePeriod);
   follower_.replant(plant);
   asker_ = Asker(plant, self_, follower_.ranking(), assumed_);
-  rifts_.replant(plant);
+  rifts_.replant(plant, plant_time(latest_));
   while (neighbours_.size() < plant.processes[self_].ports.size())
     neighbours_.emplace_back(plant, assumed_, self_, neighbours_.size(), io_);
   for (Neighbour& neighbour : neighbours_) neighbour.replant(plant);
@@ -95,7 +95,7 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   }
   ++discarded_;
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
-  if (verdict == shifted || (verdict == rerouted && on_hosts())) witness_.excuse(port);
+  if (verdict == shifted || (verdict == rerouted && on_hosts())) witness_.excuse(port, link.ready_since());
   if (verdict == rerouted) note_slip(now, port, 0ns);
   if (verdict != stepped && verdict != rerouted) return;
   ++jumps_;
@@ -118,7 +118,7 @@ void Clock::testify(LocalTime now) {
   if (asker_.duty() == Duty::listener || (rifts_.empty() && !witness_.busy())) return;
   const PlantTime time = plant_time(now);
   const Witness::Charge charge{
-      .watched = asker_.watched(), .asked = rifts_.any_open(), .gross_only = on_hosts()};
+      .watched = asker_.watched(), .asked = rifts_.any_open(now), .gross_only = on_hosts()};
   if (const auto testimony = witness_.review(now, time, neighbours_, charge))
     rifts_.hear(now, time, *testimony, std::nullopt);
   rifts_.relay(neighbours_);

@@ -3,6 +3,7 @@
 #include <limits>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "base/io/sabotage.h"
 #include "plant/timing.h"
@@ -13,13 +14,15 @@ namespace {
 constexpr std::size_t kBlockSize = 8;
 constexpr double kBlockSpan = 50e6;
 constexpr std::size_t kNoiseBlocks = 16;
-constexpr double kAnyRate = 2500e-6;
 
 // A best sample gives way at least this fast, so that a step too small to detect is soon measured.
 constexpr double kLeastDecay = 1e-6;
 
 // Beyond this round trip, the two directions of one exchange are blocks apart.
 constexpr double kLongRoundTrip = 100e6;
+
+// Warm-ups that are thrown away in a row, before what they show is taken for the nature of the path.
+constexpr int kMostStrays = 3;
 
 constexpr int kJumpCount = 8;
 constexpr Nanos kJumpSpan = 100ms;
@@ -226,6 +229,24 @@ bool LinkFilter::has_stray_block() const {
   });
 }
 
+// A step between two blocks leaves each round trip whole, but then no one rate leads through them all. It
+// would spoil the rate for as long as those blocks are kept.
+bool LinkFilter::fits_no_rate() const {
+  const std::optional<RoundTrip>& known = first_delay_ ? first_delay_ : told_;
+  if (!known) return false;
+  const auto blocks = std::span(blocks_).first(warm_blocks_);
+  std::vector<double> trips;
+  for (const Pair& block : blocks) trips.push_back(block.in.transit + block.out.transit);
+  std::ranges::sort(trips);
+  const double lowest =
+      std::min(known->value - known->doubt, trips[trips.size() / 2]) - to_double(kAgreement);
+  RateLimits limits;
+  for (const Pair& old : blocks) {
+    for (const Pair& recent : blocks) limit_rate(limits, old, recent, lowest, block_.in.at);
+  }
+  return limits.low > limits.high;
+}
+
 void LinkFilter::keep_better(Pair& kept, const Pair& pair, double decay) const {
   if (level_in(pair.in) <= level_in(kept.in) + decay * (pair.in.at - kept.in.at)) kept.in = pair.in;
   if (level_out(pair.out) <= level_out(kept.out) + decay * (pair.out.at - kept.out.at)) kept.out = pair.out;
@@ -237,8 +258,8 @@ void LinkFilter::close_block(LocalTime now) {
   measure_noise();
   if (blocks_seen_ > 1) measure_rate(since_origin(now));
   if (blocks_seen_ == warm_blocks_) {
-    strayed_ = !strayed_ && has_stray_block();
-    if (strayed_) return restart();
+    strays_ = strays_ < kMostStrays && (has_stray_block() || fits_no_rate()) ? strays_ + 1 : 0;
+    if (strays_ > 0) return restart();
     ready_since_ = now;
   }
   if (ready()) compare_delay();
@@ -272,21 +293,24 @@ double LinkFilter::usual_round_trip() const {
 double LinkFilter::lowest_round_trip() const { return std::min(floor_, round_trip(best_)) - slack_; }
 
 // An old crossing one way and a new one the other way limit the mean rate between them.
+void LinkFilter::limit_rate(RateLimits& limits, const Pair& old, const Pair& recent, double lowest,
+                            double now) const {
+  const auto limit = [&](const Sample& from, const Sample& to) {
+    const double span = to.at - from.at;
+    if (span < kBlockSpan / 2) return kAnyRate;
+    return (from.transit + to.transit - lowest) / span + wander_ * (now - (from.at + to.at) / 2);
+  };
+  limits.high = std::min(limits.high, limit(old.in, recent.out));
+  limits.low = std::max(limits.low, -limit(old.out, recent.in));
+}
+
 void LinkFilter::measure_rate(double now) {
   const double lowest = lowest_round_trip();
-  const auto limit = [&](const Sample& old, const Sample& recent) {
-    const double span = recent.at - old.at;
-    if (span < kBlockSpan / 2) return kAnyRate;
-    return (old.transit + recent.transit - lowest) / span + wander_ * (now - (old.at + recent.at) / 2);
-  };
-  double high = kAnyRate;
-  double low = -kAnyRate;
-  for (const Pair& block : std::span(blocks_).first(std::min(blocks_seen_, kBlocks))) {
-    high = std::min(high, limit(block.in, best_.out));
-    low = std::max(low, -limit(block.out, best_.in));
-  }
-  rate_ = std::clamp((high + low) / 2, -kAnyRate, kAnyRate);
-  rate_error_ = std::min(std::abs(high - low) / 2, kAnyRate);
+  RateLimits limits;
+  for (const Pair& block : std::span(blocks_).first(std::min(blocks_seen_, kBlocks)))
+    limit_rate(limits, block, best_, lowest, now);
+  rate_ = std::clamp((limits.high + limits.low) / 2, -kAnyRate, kAnyRate);
+  rate_error_ = std::min(std::abs(limits.high - limits.low) / 2, kAnyRate);
   rate_at_ = now;
 }
 

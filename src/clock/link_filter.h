@@ -73,6 +73,7 @@ class LinkFilter {
  private:
   static constexpr std::size_t kWarmBlocks = 8;
   static constexpr std::size_t kBlocks = 64;
+  static constexpr double kAnyRate = 2500e-6;
 
   // A crossing as nanoseconds from the origin. Inward, `transit` is delay - offset; outward, delay + offset.
   struct Sample {
@@ -82,6 +83,10 @@ class LinkFilter {
   struct Pair {
     Sample in;
     Sample out;
+  };
+  struct RateLimits {
+    double low = -kAnyRate;
+    double high = kAnyRate;
   };
 
   double since_origin(LocalTime time) const { return to_double(time - origin_.here); }
@@ -102,6 +107,8 @@ class LinkFilter {
   Verdict measure(LocalTime now, const Pair& pair);
   bool spans_a_step() const;
   bool has_stray_block() const;
+  bool fits_no_rate() const;
+  void limit_rate(RateLimits& limits, const Pair& old, const Pair& recent, double lowest, double now) const;
   void keep_better(Pair& kept, const Pair& pair, double decay) const;
   void close_block(LocalTime now);
   void measure_noise();
@@ -152,7 +159,7 @@ class LinkFilter {
   double last_skew_ = 0;
   int skewed_ = 0;  // exchanges running in which both ways were late, and by amounts that differ alike
   bool in_doubt_ = false;
-  bool strayed_ = false;  // the last warm-up was thrown away
+  int strays_ = 0;  // warm-ups thrown away in a row
   int disagreement_ = 0;
   int opposed_ = 0;  // of those, with one way longer by what the other lost
   int settled_ = 0;  // of those, wholly after the change

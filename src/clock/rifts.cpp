@@ -13,12 +13,27 @@ namespace {
 
 constexpr Nanos kLease = 4 * kTestimonyPeriod;
 
+// A step that comes back may be over before a link that died with it is missed.
+constexpr Nanos kAftermath = 100ms;
+
+// By now both ends of an added link have its edition, and say so themselves if it is blind.
+constexpr Nanos kAdoption = 2s;
+
 constexpr ProcessId kAstray = kMaxProcesses;  // in place of a part
 
 }  // namespace
 
-void Rifts::replant(const Plant& plant) {
+void Rifts::replant(const Plant& plant, PlantTime time) {
+  if (plant.links.size() > known_links_) {
+    if (time > added_until_ + memory_) settled_links_ = known_links_;
+    added_until_ = time + kAdoption;
+  }
+  take_plant(plant);
+}
+
+void Rifts::take_plant(const Plant& plant) {
   plant_ = &plant;
+  known_links_ = plant.links.size();
   memory_ = kLease + kLargestSlip + backlog_time(plant);
   asked_.reset();
   ways_.assign(plant.processes[self_].destinations.empty() ? 0 : plant.processes.size(), 0ns);
@@ -76,9 +91,10 @@ void Rifts::expire(LocalTime now, PlantTime time) {
   asked_.reset();
 }
 
-bool Rifts::any_open() const {
-  return std::ranges::any_of(records_, [](const Record& record) {
-    return record.testimony.slipped != 0 && record.until == PlantTime::max();
+bool Rifts::any_open(LocalTime now) const {
+  return std::ranges::any_of(records_, [now](const Record& record) {
+    return record.testimony.slipped != 0 &&
+           (record.until == PlantTime::max() || abs(now - record.heard) < kAftermath);
   });
 }
 
@@ -110,7 +126,8 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
   if (std::ranges::none_of(records_, slipped)) return;
 
   std::vector<bool> broken(plant_->links.size());
-  std::vector<bool> missing(plant_->processes.size());  // it may be dead, and so speaks for no part
+  if (start <= added_until_) std::fill(broken.begin() + settled_links_, broken.end(), true);
+  std::vector<std::pair<ProcessId, ProcessId>> unheard;  // a witness, and the neighbour that it lacks
   for (const Record& record : records_) {
     const Testimony& testimony = record.testimony;
     // A link was blind before anyone asked about it, and so perhaps before its testimony begins.
@@ -121,11 +138,8 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
       const std::size_t port = std::countr_zero(mask);
       if (port >= ports.size()) break;
       broken[ports[port].link] = true;
-      if ((testimony.slipped >> port & 1) == 0) missing[ports[port].peer] = true;
+      if ((testimony.slipped >> port & 1) == 0) unheard.emplace_back(testimony.witness, ports[port].peer);
     }
-  }
-  for (const Record& record : records_) {
-    if (start <= record.until) missing[record.testimony.witness] = false;
   }
   const std::size_t count = plant_->processes.size();
   boost::disjoint_sets_with_storage<> sets(count);
@@ -137,8 +151,14 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
 
   // Two clocks that step together put the rest of a frame's sound out against its picture. The step is taken
   // to be outside the part that has most of the clocks, if any has.
-  const auto stepped = [&](const Record& record) { return slipped(record) && record.testimony.shows_step(); };
-  if (std::ranges::none_of(records_, stepped)) return;
+  // A clock that may be dead speaks for no part. But one that has just started lacks all its neighbours.
+  std::vector<bool> missing(count);
+  for (const auto& [witness, neighbour] : unheard) {
+    if (std::ranges::count(parts_, parts_[witness]) > 1) missing[neighbour] = true;
+  }
+  for (const Record& record : records_) {
+    if (start <= record.until) missing[record.testimony.witness] = false;
+  }
   std::vector<std::size_t> sizes(count);
   std::size_t all = 0;
   for (ProcessId id = 0; id < count; ++id) {

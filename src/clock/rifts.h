@@ -14,10 +14,10 @@ namespace fabric::clock {
 class Rifts {
  public:
   Rifts(const Plant& plant, ProcessId self, const Ranking& ranking) : ranking_(ranking), self_(self) {
-    replant(plant);
+    take_plant(plant);
   }
 
-  void replant(const Plant& plant);
+  void replant(const Plant& plant, PlantTime time);
 
   // `port` is the one that it came by, if any.
   void hear(LocalTime now, PlantTime time, const Testimony& testimony, std::optional<PortId> port);
@@ -32,7 +32,7 @@ class Rifts {
   Nanos way_from(ProcessId clock) const { return clock < ways_.size() ? ways_[clock] : 0ns; }
 
   bool empty() const { return records_.empty(); }
-  bool any_open() const;
+  bool any_open(LocalTime now) const;  // or only just closed
 
   // Whether the two may have been out of step at any time from `start` to `end`.
   bool parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const;
@@ -53,6 +53,7 @@ class Rifts {
     bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }
   };
 
+  void take_plant(const Plant& plant);
   void find_parts(PlantTime start, PlantTime end) const;
 
   const Ranking& ranking_;
@@ -61,6 +62,11 @@ class Rifts {
   std::vector<Nanos> ways_;  // by process, at a node with destinations
   Nanos memory_{0};
   std::vector<Record> records_;
+
+  // A link that has just been added has measured nothing, and so joins no parts.
+  std::size_t known_links_ = 0;
+  std::size_t settled_links_ = 0;
+  PlantTime added_until_ = PlantTime::min();
 
   // The frame last asked about, and for each process the part of the plant that it was then in step with.
   mutable std::optional<std::pair<PlantTime, PlantTime>> asked_;

@@ -8,6 +8,9 @@ namespace {
 // Repeats begin quickly, since a frame that is written before the word comes cannot be taken back.
 constexpr Nanos kFirstRepeat = 4ms;
 
+// A source asks each parent at least this often, with a wake-up to spare.
+constexpr Nanos kShortestSilence = 20ms;
+
 // A link that slipped and was then lost: by now its far side counts from another root, too far to bridge.
 constexpr Nanos kLostForGood = 8s;
 
@@ -15,12 +18,14 @@ constexpr Nanos kLostForGood = 8s;
 
 void Witness::on_slip(LocalTime now, PortId port, PlantTime from, Nanos size) {
   auto slip = std::ranges::find(slips_, port, &Slip::port);
-  if (slip == slips_.end()) slip = slips_.insert(slip, {port, now, from, 0ns});
-  *slip = {port, now, slip->from, std::clamp(size, slip->size, kLargestSlip)};
+  if (slip == slips_.end()) slip = slips_.insert(slip, {port, now, now, from, 0ns});
+  *slip = {port, slip->first_seen, now, slip->from, std::clamp(size, slip->size, kLargestSlip)};
 }
 
-void Witness::excuse(PortId port) {
-  std::erase_if(slips_, [port](const Slip& slip) { return slip.port == port && !slip.over; });
+void Witness::excuse(PortId port, LocalTime measured_since) {
+  std::erase_if(slips_, [&](const Slip& slip) {
+    return slip.port == port && !slip.over && slip.first_seen >= measured_since;
+  });
 }
 
 // A link that was measured afresh knows nothing of what went before, until its clocks have compared times.
@@ -42,10 +47,12 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
     next.from = std::min(next.from, slip.from);
     next.size = std::max(next.size, slip.size);
   }
+  const Nanos silence = std::max(assumed_.showing(), kShortestSilence);
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const Neighbour& neighbour = neighbours[port];
     const bool sharp = charge.gross_only || neighbour.link().blind_spot() * kSampleRate < kNanosPerSecond;
-    if ((charge.watched >> port & 1) != 0 && !(sharp && sees(now, neighbour)))
+    if ((charge.watched >> port & 1) != 0 &&
+        !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence))
       next.blind |= std::uint64_t{1} << port;
   }
   // Slips that are over close the episode, or they would be held against the media that follows.

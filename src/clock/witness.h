@@ -17,8 +17,8 @@ class Witness {
   // The link's clocks were last known to be in step at `from`.
   void on_slip(LocalTime now, PortId port, PlantTime from, Nanos size);
 
-  // It was the path that changed, and no clock.
-  void excuse(PortId port);
+  // It was the path that changed, and no clock. A measurement clears no slip from before it began.
+  void excuse(PortId port, LocalTime measured_since);
 
   struct Charge {
     std::uint64_t watched;  // the ports that join sources
@@ -35,6 +35,7 @@ class Witness {
  private:
   struct Slip {
     PortId port;
+    LocalTime first_seen;
     LocalTime seen;  // most lately
     PlantTime from;
     Nanos size;
