@@ -6,12 +6,12 @@ namespace fabric {
 
 void Backlog::keep(LocalTime now, const BufferHold& hold) {
   if (kept_.empty() || kept_.back().time != now || kept_.back().hold != hold)
-    kept_.push_back({hold, now, next_});
+    kept_.push_back({hold, now, next_, packets_});
 }
 
 void Backlog::expire(LocalTime now, std::uint64_t most) {
   while (!kept_.empty() && abs(now - kept_.front().time) > retention_) kept_.pop_front();
-  while (kept_.size() > 1 && next_ - kept_[1].first >= most) kept_.pop_front();
+  while (kept_.size() > 1 && packets_ - kept_[1].packets_before >= most) kept_.pop_front();
   oldest_ = kept_.empty() ? next_ : kept_.front().first;
 }
 
@@ -33,39 +33,50 @@ void Backlog::walk(Chain chain, Visit visit) const {
 }
 
 Backlog::Found Backlog::find(Chain chain, PacketRange range) {
+  const auto offset = [&](const Run& run) { return std::int64_t{wrapped_lead(run.first, range.first)}; };
+  const std::int64_t length = range.length();
   found_.clear();
   bool reaches_back = false;  // to before the range, so an open range that is empty lies in the future
   walk(chain, [&](const Entry& entry) {
-    if (range.contains(entry.sequence)) {
-      const std::size_t offset = range.offset(entry.sequence);
-      if (offset >= found_.size()) found_.resize(offset + 1);
-      found_[offset] = Bytes(entry.data, entry.size_and_order >> 1);
-      __builtin_prefetch(entry.data);
+    const std::int64_t first = offset(entry.run);
+    if (first < length && first + entry.run.count > 0) {
+      found_.push_back(entry.run);
+      __builtin_prefetch(entry.run.data);
     }
-    reaches_back = entry.in_order() && wrapped_lead(entry.sequence, range.first) < 0;
+    reaches_back = entry.in_order && first < 0;
     return !reaches_back;
   });
+  std::ranges::reverse(found_);
+  if (!std::ranges::is_sorted(found_, {}, offset)) std::ranges::sort(found_, {}, offset);
 
   Found found;
-  if (range.count != 0) found_.resize(range.count);
-  const auto absent = [](Bytes packet) { return packet.empty(); };
-  const auto first = std::find_if(found_.begin(), found_.end(), absent);
-  if (first != found_.end()) {
-    const auto end = std::find_if(found_.rbegin(), found_.rend(), absent).base();
-    found.missing = PacketRange{static_cast<std::uint16_t>(range.first + (first - found_.begin())),
-                                static_cast<std::uint16_t>(end - first)};
-    std::erase_if(found_, absent);
-  } else if (found_.empty() && !reaches_back) {
-    found.missing = range;
+  std::int64_t next = 0;
+  const auto lacks_until = [&](std::int64_t end) {
+    if (end <= next) return;
+    if (!found.missing) found.missing = PacketRange{static_cast<std::uint32_t>(range.first + next)};
+    found.missing->count = end - range.offset(found.missing->first);
+    next = end;
+  };
+  std::size_t kept = 0;
+  for (const Run& run : found_) {
+    const std::int64_t first = offset(run);
+    const std::int64_t end = std::min(first + run.count, length);
+    lacks_until(first);
+    if (end <= next) continue;
+    found_[kept++] = run.part(next - first, end - next);
+    next = end;
   }
-  found.packets = found_;
+  found_.resize(kept);
+  lacks_until(range.count);
+  if (range.count == 0 && found_.empty() && !reaches_back) found.missing = range;
+  found.runs = found_;
   return found;
 }
 
-std::optional<std::uint16_t> Backlog::next_sequence(Chain chain) const {
-  std::optional<std::uint16_t> next;
+std::optional<std::uint32_t> Backlog::next_sequence(Chain chain) const {
+  std::optional<std::uint32_t> next;
   walk(chain, [&](const Entry& entry) {
-    if (entry.in_order()) next = entry.sequence + 1;
+    if (entry.in_order) next = entry.run.end();
     return !next;
   });
   return next;

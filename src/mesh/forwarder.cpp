@@ -55,27 +55,29 @@ void Forwarder::replant(LocalTime now, const Plant& plant) {
   }
 }
 
-void Forwarder::forward_backlog(StreamId stream, Bytes packet) {
-  backlog_.add(fanouts_[stream].chain, packet, false);
+void Forwarder::forward_backlog(const Run& run) {
+  const StreamId stream = run.stream;
+  backlog_.add(fanouts_[stream].chain, run, false);
   for (PortMask ports = asked_[stream].ports & fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
     const PortId port = std::countr_zero(ports);
     if (has_room(port)) {
-      trunks_.backlog(port).add(stream, packet);
+      trunks_.backlog(port).add(run);
     } else {
-      defer(downstreams_[port], stream, wire::rtp_sequence(packet.data()));
+      defer(downstreams_[port], run);
     }
   }
 }
 
 // Several upstream links can fill a downstream one, so relayed backfill waits its turn like any other.
-void Forwarder::defer(Downstream& downstream, StreamId stream, std::uint16_t sequence) {
+void Forwarder::defer(Downstream& downstream, const Run& run) {
   Request* last = downstream.requests.empty() ? nullptr : &downstream.requests.back();
-  if (last != nullptr && last->stream == stream && last->range.count != 0 &&
-      last->range.count < PacketRange::kLongest && last->range.offset(sequence) == last->range.count) {
-    ++last->range.count;
+  if (last != nullptr && last->stream == run.stream && last->range.count != 0 &&
+      last->range.count < PacketRange::kLongest - run.count &&
+      last->range.offset(run.first) == last->range.count) {
+    last->range.count += run.count;
   } else if (downstream.requests.size() < kMaxRequests) {
-    downstream.requests.push_back({stream, {sequence, 1}, downstream.drained_at});
-    downstream.deferred.add(stream);
+    downstream.requests.push_back({run.stream, {run.first, run.count}, downstream.drained_at});
+    downstream.deferred.add(run.stream);
   } else {
     ++requests_expired_;
   }
@@ -114,7 +116,7 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
     return;
   }
   subscribe(port, stream);
-  const PacketRange range{static_cast<std::uint16_t>(want.first()), static_cast<std::uint16_t>(want.count())};
+  const PacketRange range{want.first(), want.count()};
   if (relays_ && !joins_.joined(stream)) {
     join_upstream(now, stream, want.has_first() ? std::optional(range.first) : std::nullopt, port_bit(port));
   } else if (want.has_first() && !downstream.deferred.has(stream)) {
@@ -122,14 +124,14 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
   }
 }
 
-void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<std::uint16_t> first,
+void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<std::uint32_t> first,
                               PortMask waiting) {
   joins_.join(stream, first);
   await(now, stream, waiting);
   if (first) asked_[stream].range = PacketRange{*first};
 }
 
-void Forwarder::join_early(LocalTime now, StreamId stream, std::uint16_t first) {
+void Forwarder::join_early(LocalTime now, StreamId stream, std::uint32_t first) {
   join_upstream(now, stream, first, 0);
   joined_early_.emplace_back(now, stream);
   ++early_joins_;
@@ -178,9 +180,9 @@ void Forwarder::leave_if_unwanted(StreamId stream) {
   fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
 }
 
-void Forwarder::set_quota(StreamId stream, std::uint16_t packets) {
+void Forwarder::set_quota(StreamId stream, std::uint32_t packets) {
   quotas_.resize(streams_.count());
-  quota_ += packets - std::exchange(quotas_[stream], packets);
+  quota_ += std::uint64_t{packets} - std::exchange(quotas_[stream], packets);
   largest_quota_ = std::max(largest_quota_, quota_);
 }
 
@@ -202,7 +204,7 @@ void Forwarder::drop_subscriptions(PortId port) {
   downstream.sequence = 0;
 }
 
-std::optional<std::uint16_t> Forwarder::resume(LocalTime now, StreamId stream) {
+std::optional<std::uint32_t> Forwarder::resume(LocalTime now, StreamId stream) {
   if (!relays_) return std::nullopt;
   // What was asked of the old path may not have come, and now never will.
   const auto unanswered =
@@ -239,7 +241,7 @@ bool Forwarder::serve(LocalTime now) {
 
 void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
   const Backlog::Found found = backlog_.find(fanouts_[request.stream].chain, request.range);
-  for (const Bytes packet : found.packets) trunks_.backlog(port).add(request.stream, packet);
+  for (const Run& run : found.runs) trunks_.backlog(port).add(run);
   // An earlier join's answer may have come only in part, and nothing shows that its end is missing.
   if (relays_ && request.range.count == 0) asked_[request.stream].ports |= port_bit(port);
   if (relays_ && found.missing) ask_upstream(now, port_bit(port), request.stream, *found.missing);

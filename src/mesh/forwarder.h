@@ -15,35 +15,35 @@ class Forwarder {
 
   void replant(LocalTime now, const Plant& plant);
 
-  // Names the buffer that the next packets lie in.
+  // Names the buffer that the next runs lie in.
   void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }
 
   void expect(StreamId stream) const { __builtin_prefetch(&fanouts_[stream], 1); }
 
-  [[gnu::always_inline]] void forward_live(StreamId stream, Bytes packet) {
-    Fanout& fanout = fanouts_[stream];
-    backlog_.add(fanout.chain, packet, true);
+  [[gnu::always_inline]] void forward_live(const Run& run) {
+    Fanout& fanout = fanouts_[run.stream];
+    backlog_.add(fanout.chain, run, true);
     for (PortMask ports = fanout.ports; ports != 0; ports &= ports - 1) {
-      trunks_.live(std::countr_zero(ports)).add(stream, packet);
+      trunks_.live(std::countr_zero(ports)).add(run);
     }
   }
 
   // An answer from upstream goes only to those who asked.
-  void forward_backlog(StreamId stream, Bytes packet);
+  void forward_backlog(const Run& run);
 
   // For a node's own destinations.
-  std::span<const Bytes> recall(StreamId stream, PacketRange range) {
-    return backlog_.find(fanouts_[stream].chain, range).packets;
+  std::span<const Run> recall(StreamId stream, PacketRange range) {
+    return backlog_.find(fanouts_[stream].chain, range).runs;
   }
 
   void on_message(LocalTime now, PortId port, const wire::TrunkMessage& message);
   void drop_subscriptions(PortId port);
 
   // A router joins a stream that it lacks ahead of its neighbours, and leaves it if none soon follows.
-  void join_early(LocalTime now, StreamId stream, std::uint16_t first);
+  void join_early(LocalTime now, StreamId stream, std::uint32_t first);
 
   // Where a stream that has moved to another path should take up again.
-  std::optional<std::uint16_t> resume(LocalTime now, StreamId stream);
+  std::optional<std::uint32_t> resume(LocalTime now, StreamId stream);
 
   // Answers requests as far as each link's spare capacity allows. True if some still wait.
   bool serve(LocalTime now);
@@ -90,11 +90,11 @@ class Forwarder {
   void on_restatement(PortId port, const wire::Hello& hello);
   void subscribe(PortId port, StreamId stream);
   void unsubscribe(PortId port, StreamId stream);
-  void join_upstream(LocalTime now, StreamId stream, std::optional<std::uint16_t> first, PortMask waiting);
+  void join_upstream(LocalTime now, StreamId stream, std::optional<std::uint32_t> first, PortMask waiting);
   void leave_if_unwanted(StreamId stream);
-  void set_quota(StreamId stream, std::uint16_t packets);
+  void set_quota(StreamId stream, std::uint32_t packets);
   void answer(LocalTime now, PortId port, const Request& request);
-  void defer(Downstream& downstream, StreamId stream, std::uint16_t sequence);
+  void defer(Downstream& downstream, const Run& run);
   bool has_room(PortId port) const;
   void ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range);
   void await(LocalTime now, StreamId stream, PortMask ports);
@@ -116,7 +116,7 @@ class Forwarder {
   std::vector<Asked> asked_;
   std::vector<Downstream> downstreams_;
   std::deque<std::pair<LocalTime, StreamId>> joined_early_;
-  std::vector<std::uint16_t> quotas_;  // the packets in each joined stream's backlog time
+  std::vector<std::uint32_t> quotas_;  // the packets in each joined stream's backlog time
   std::uint64_t quota_ = 0;            // their sum
   std::uint64_t largest_quota_ = 0;    // ever, since memory is not given back
   std::uint64_t requests_answered_ = 0;

@@ -22,7 +22,7 @@ std::uint8_t Joins::port_toward(StreamId stream) const {
   return paths_.upstream(self_, streams_.flow(stream), streams_.plane(stream)).value_or(kNoPath);
 }
 
-void Joins::join(StreamId stream, std::optional<std::uint16_t> from) {
+void Joins::join(StreamId stream, std::optional<std::uint32_t> from) {
   const std::uint8_t port = port_of_[stream] = port_toward(stream);
   if (port == kNoPath) return;
   upstreams_[port].joined.add(stream);
@@ -49,7 +49,7 @@ void Joins::request(StreamId stream, PacketRange range) {
   want.set_count(range.count);
 }
 
-void Joins::follow_paths(const std::function<std::optional<std::uint16_t>(StreamId)>& resume) {
+void Joins::follow_paths(const std::function<std::optional<std::uint32_t>(StreamId)>& resume) {
   if (std::exchange(paths_version_, paths_.version()) == paths_.version()) return;
   std::vector<StreamId> moved;
   for (StreamId stream = 0; stream < port_of_.size(); ++stream) {
@@ -60,7 +60,7 @@ void Joins::follow_paths(const std::function<std::optional<std::uint16_t>(Stream
 }
 
 wire::TrunkMessage& Joins::message_with_room(PortId port) {
-  constexpr std::size_t kWantBytes = 16;
+  constexpr std::size_t kWantBytes = 18;
   constexpr std::size_t kLeaveBytes = 3;
   wire::TrunkMessage& message = upstreams_[port].unsent;
   const std::size_t size = (message.wants_size() + 1) * kWantBytes + message.leaves_size() * kLeaveBytes;

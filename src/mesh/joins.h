@@ -19,14 +19,14 @@ class Joins {
   bool comes_from(StreamId stream, PortId port) const { return port_of_[stream] == port; }
 
   // Joins toward the stream's source, or as soon as there is a path. `from` asks for backfill too.
-  void join(StreamId stream, std::optional<std::uint16_t> from);
+  void join(StreamId stream, std::optional<std::uint32_t> from);
   void leave(StreamId stream);
 
   // Asks again for packets of a joined stream.
   void request(StreamId stream, PacketRange range);
 
   // Moves the joins whose path has changed. `resume` says where a moved stream should take up again.
-  void follow_paths(const std::function<std::optional<std::uint16_t>(StreamId)>& resume);
+  void follow_paths(const std::function<std::optional<std::uint32_t>(StreamId)>& resume);
 
   // Sends the joins and requests made since the last call. Leaves wait for one of those, or for a hello.
   void flush();

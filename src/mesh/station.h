@@ -30,34 +30,29 @@ class Station : public Machine {
   // The role's share of a poll. Returns when it must run again at the latest; the next tick comes anyway.
   virtual LocalTime work(LocalTime now, bool tick) = 0;
 
-  // Acts on control datagrams, and calls media(packets, live) for the rest. Every stream is first shown to
+  // Acts on control datagrams, and calls media(runs, live) for the rest. Every stream is first shown to
   // `expect`, so that the tables it needs can be fetched while the other labels are read.
   template <class Expect, class Media>
   void receive(LocalTime now, PortId port, Datagrams datagrams, Expect expect, Media media) {
     link_states_.heard(now, port);
-    if (const std::size_t most = datagrams.bytes.size() / wire::kRtpHeaderBytes; most > packets_.size()) {
-      packets_.resize(most);
-    }
-    TrunkPacket* end = packets_.data();
-    wire::TrunkKind gathered = wire::TrunkKind::live;
+    runs_.resize(std::max(runs_.size(), wire::most_runs(datagrams.bytes.size())));
+    Run* end = runs_.data();
+    bool live = true;
     const auto hand_over = [&] {
-      if (end != packets_.data())
-        media(std::span<const TrunkPacket>(packets_.data(), end), gathered == wire::TrunkKind::live);
-      end = packets_.data();
+      if (end != runs_.data()) media(std::span<const Run>(runs_.data(), end), live);
+      end = runs_.data();
     };
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
-      if (kind != gathered) hand_over();
-      gathered = kind;
-      const auto gather = [&](StreamId stream, Bytes packet) {
-        // Each label says where the next is, so without this the walk would wait for every one.
-        for (std::size_t line = 0; line < 3; ++line)
-          __builtin_prefetch(packet.data() + 2048 + line * kCacheLine);
-        expect(stream);
-        *end++ = {packet.data(), static_cast<std::uint32_t>(packet.size()), stream};
-      };
-      const bool good = kind == wire::TrunkKind::live || kind == wire::TrunkKind::backlog
-                            ? wire::for_each_packet(body, streams_.count(), gather)
+      if (wire::is_live(kind) != live) hand_over();
+      live = wire::is_live(kind);
+      const Run* const start = end;
+      const bool good = live || kind == wire::TrunkKind::backlog
+                            ? wire::read_runs(body, streams_.count(), end)
                             : kind == wire::TrunkKind::control && on_trunk_control(now, port, body);
+      for (const Run* run = start; run != end; ++run) expect(run->stream);
+      // Each label says where the next is, so without this the walk would wait for every one.
+      prefetch(body.data() + 2 * (body.size() + wire::kKindBytes) - wire::kKindBytes,
+               end - start > 1 ? body.size() : 1);
       if (!good) ++datagrams_malformed_;
     });
     hand_over();
@@ -89,7 +84,7 @@ class Station : public Machine {
   LocalTime next_tick_;
   LocalTime next_hello_;
   wire::TrunkMessage message_;
-  Table<TrunkPacket> packets_;
+  Table<Run> runs_;
   std::uint64_t datagrams_malformed_ = 0;
 };
 

@@ -9,6 +9,7 @@
 
 namespace fabric {
 
+using wire::Run;
 using wire::StreamId;
 using PortMask = std::uint64_t;
 
@@ -42,14 +43,6 @@ class Streams {
   std::uint32_t first_;
 };
 
-struct TrunkPacket {
-  const std::uint8_t* data;
-  std::uint32_t size;
-  StreamId stream;
-
-  Bytes bytes() const { return {data, size}; }
-};
-
 // A set of streams, in the form that hellos carry.
 class StreamSet {
  public:
@@ -66,16 +59,16 @@ class StreamSet {
   std::vector<std::uint8_t> bits_;
 };
 
-// A run of one stream's packets, by RTP sequence number.
+// Some of one stream's packets, by the low bits of their numbers.
 struct PacketRange {
-  static constexpr std::uint16_t kLongest = 0x7FFF;
+  static constexpr std::uint32_t kLongest = 0x7FFF'FFFF;
 
-  std::uint16_t first = 0;
-  std::uint16_t count = 0;  // 0: up to the newest
+  std::uint32_t first = 0;
+  std::uint32_t count = 0;  // 0: up to the newest
 
-  std::uint16_t length() const { return count == 0 ? kLongest : count; }
-  bool contains(std::uint16_t sequence) const { return offset(sequence) < length(); }
-  std::uint16_t offset(std::uint16_t sequence) const { return sequence - first; }
+  std::uint32_t length() const { return count == 0 ? kLongest : count; }
+  bool contains(std::uint32_t sequence) const { return offset(sequence) < length(); }
+  std::uint32_t offset(std::uint32_t sequence) const { return sequence - first; }
   bool covers(PacketRange other) const {
     return contains(other.first) && (count == 0 || offset(other.first) + other.length() <= count);
   }

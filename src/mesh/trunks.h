@@ -3,17 +3,18 @@
 
 #include "base/io/counters.h"
 #include "base/wire/trunk.pb.h"
+#include "mesh/run_packer.h"
 #include "mesh/streams.h"
 
 namespace fabric {
 
-// The packets waiting for one lane of one trunk. Their bytes stay where they are until they are sent.
+// The runs waiting for one lane of one trunk. Their bytes stay where they are until they are sent.
 class TrunkQueue {
  public:
-  void add(StreamId stream, Bytes packet) {
-    packets_.push_back({packet.data(), static_cast<std::uint32_t>(packet.size()), stream});
-    __builtin_prefetch(&packets_.back() + 32, 1);
-    bytes_ += wire::kLabelBytes + packet.size();
+  void add(const Run& run) {
+    runs_.push_back(run);
+    __builtin_prefetch(&runs_.back() + 16, 1);
+    bytes_ += wire::kRunLabelBytes + run.size();
   }
 
   std::uint64_t bytes() const { return bytes_; }  // ever queued
@@ -21,7 +22,7 @@ class TrunkQueue {
  private:
   friend class Trunks;
 
-  Table<TrunkPacket> packets_;
+  Table<Run> runs_;
   std::uint64_t bytes_ = 0;
 };
 
@@ -43,11 +44,12 @@ class Trunks {
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
 
   void flush_live();
+  void flush_live(PortId port, std::uint8_t cue);  // which is sent even if nothing else is
   void flush_backlog();
   void count(const CounterSink& sink) const;
 
  private:
-  void flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind);
+  void flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind, wire::TrunkKind last_kind);
 
   Io& io_;
   std::vector<TrunkQueue> live_;

@@ -60,7 +60,7 @@ class EndpointReader {
     }
   }
 
-  void add_sources(const Fields& entry, Nanos backlog) {
+  void add_sources(const Fields& entry) {
     allow_with_levels(entry, {"each", "name", "label", "node", "rate", "signal", "lag", "input_buffer",
                               "split_audio", "spare", "sender", "locked_within"});
     const std::vector<std::string> names = entry.names("name");
@@ -75,7 +75,7 @@ class EndpointReader {
     if (entry.has("sender")) check_sender(entry, nodes);
     std::vector<Flow> models;
     models.reserve(levels.size());
-    for (const LevelSpec& level : levels) models.push_back(read_flow(entry, level, backlog));
+    for (const LevelSpec& level : levels) models.push_back(read_flow(entry, level));
     for (std::size_t i = 0; i < names.size(); ++i) {
       add_name(entry, names[i], plant_.source_ids);
       const std::size_t host = host_index(i, names.size(), nodes.size());
@@ -113,7 +113,7 @@ class EndpointReader {
                 : kGeneratedDataBytes;
   }
 
-  Flow read_flow(const Fields& entry, const LevelSpec& level, Nanos backlog) const {
+  Flow read_flow(const Fields& entry, const LevelSpec& level) const {
     const Nanos lag = entry.duration("lag", 0s, 1s, 0s);
     Flow flow{.level = level.name,
               .format = level.format,
@@ -135,13 +135,6 @@ class EndpointReader {
     }
     read_data_size(level.fields, flow);
     if (level.fields.has("via")) flow.via = read_process_ids(level.fields, "via", plant_, Role::router);
-    const std::int64_t packets = scale_ceil(packets_per_frame(flow.format), backlog.count(), frame.count());
-    if (packets > kMaxBacklogPackets) {
-      entry.fail(level.name,
-                 fmt::format("{} sends {} packets in the {} of backlog (the largest link offset and "
-                             "two frames), and the limit is {}",
-                             describe(flow.format), packets, describe_ms(backlog), kMaxBacklogPackets));
-    }
     return flow;
   }
 
@@ -184,12 +177,10 @@ class EndpointReader {
 
 }  // namespace
 
-// Destinations come first: their link offsets set the backlog that each source must fit.
 void read_endpoints(const Fields& root, const Attachments& attached, Plant& plant) {
   EndpointReader reader(attached, plant);
   for (const Fields& entry : root.entries("destination", "destination")) reader.add_destinations(entry);
-  const Nanos backlog = backlog_time(plant);
-  for (const Fields& entry : root.entries("source", "source")) reader.add_sources(entry, backlog);
+  for (const Fields& entry : root.entries("source", "source")) reader.add_sources(entry);
   plant.source_levels = SourceLevels(plant);
 }
 

@@ -7,8 +7,6 @@
 
 namespace fabric {
 
-inline constexpr std::int64_t kMaxBacklogPackets = 30'000;  // under half the sequence number's range
-
 // Media from two clocks waits this long for the exchanges that confirm them.
 inline constexpr Nanos kTwoClockAllowance = 8ms;
 

@@ -1,4 +1,4 @@
-// Trunk datagrams, at a router and at a node: labels, control messages, RTP and each essence's payload.
+// Trunk datagrams, at a router and at a node: labels, control messages, and each essence's payload.
 #include "mesh/station.h"
 #include "node/core/feeds.h"
 #include "plant/load.h"
@@ -24,18 +24,15 @@ class Target final : public Station {
   Target(const Plant& plant, Io& io, LocalTime now)
       : Station(plant, plant.process_ids.at("hub"), io, now), streams_(plant), ledger_(plant) {
     for (const Flow& flow : plant.flows)
-      feeds_.emplace_back(shelves_.emplace_back(flow.format, 80ms), PacketNumber{65536});
+      feeds_.emplace_back(packings_.emplace_back(flow.format), 80ms, PacketNumber{65536});
   }
 
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override {
     forwarder().keep(now, hold);
-    const auto take = [&](std::span<const TrunkPacket> packets, bool live) {
-      for (const TrunkPacket& packet : packets) {
-        live ? forwarder().forward_live(packet.stream, packet.bytes())
-             : forwarder().forward_backlog(packet.stream, packet.bytes());
-        Feed& feed = feeds_[streams_.flow(packet.stream)];
-        const PacketNumber number = feed.number_of(wire::rtp_sequence(packet.data));
-        if (!feed.has(number)) feed.store(number, packet.bytes(), ledger_);
+    const auto take = [&](std::span<const Run> runs, bool live) {
+      for (const Run& run : runs) {
+        live ? forwarder().forward_live(run) : forwarder().forward_backlog(run);
+        feeds_[streams_.flow(run.stream)].store(run, ledger_);
       }
     };
     receive(
@@ -47,7 +44,7 @@ class Target final : public Station {
 
   Streams streams_;
   ClockLedger ledger_;
-  std::deque<FeedShelf> shelves_;
+  std::deque<Packing> packings_;
   std::vector<Feed> feeds_;
 };
 

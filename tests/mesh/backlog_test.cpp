@@ -2,34 +2,42 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 namespace fabric {
 namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
+constexpr std::uint32_t kLast = 0xFFFF'FFFF;
+
 class BacklogTest : public ::testing::Test {
  protected:
-  void add(Backlog::Chain& chain, std::initializer_list<std::uint16_t> sequences, bool in_order = true) {
-    for (const std::uint16_t sequence : sequences) {
-      auto packet = std::make_shared<std::array<std::uint8_t, wire::kRtpHeaderBytes>>();
-      wire::write_rtp_header(packet->data(), {.sequence = sequence});
-      backlog.keep(now, packet);
-      backlog.add(chain, *packet, in_order);
-    }
+  // Each packet is one byte: the low bits of its number.
+  void add_run(Backlog::Chain& chain, std::uint32_t first, std::uint8_t count, bool in_order = true) {
+    auto bytes = std::make_shared<std::vector<std::uint8_t>>(count);
+    std::iota(bytes->begin(), bytes->end(), first);
+    backlog.keep(now, bytes);
+    backlog.add(chain, {.data = bytes->data(), .first = first, .packet_bytes = 1, .count = count}, in_order);
   }
 
-  std::vector<int> found(PacketRange range) {
-    std::vector<int> sequences;
-    for (const Bytes packet : backlog.find(stream, range).packets) {
-      sequences.push_back(wire::rtp_sequence(packet.data()));
+  void add(Backlog::Chain& chain, std::initializer_list<std::uint32_t> sequences, bool in_order = true) {
+    for (const std::uint32_t sequence : sequences) add_run(chain, sequence, 1, in_order);
+  }
+
+  std::vector<std::uint32_t> found(PacketRange range) {
+    std::vector<std::uint32_t> sequences;
+    for (const wire::Run& run : backlog.find(stream, range).runs) {
+      for (std::uint32_t i = 0; i < run.count; ++i)
+        EXPECT_EQ(run.data[i], sequences.emplace_back(run.first + i) & 0xFF);
     }
     return sequences;
   }
 
-  std::vector<int> missing(PacketRange range) {
+  std::vector<std::uint32_t> missing(PacketRange range) {
     const auto gap = backlog.find(stream, range).missing;
-    return gap ? std::vector<int>{gap->first, gap->count} : std::vector<int>{};
+    return gap ? std::vector<std::uint32_t>{gap->first, gap->count} : std::vector<std::uint32_t>{};
   }
 
   LocalTime now{1s};
@@ -39,12 +47,12 @@ class BacklogTest : public ::testing::Test {
 };
 
 TEST_F(BacklogTest, GivesOneStreamInOrderAcrossTheWrap) {
-  add(stream, {65535, 0});
+  add(stream, {kLast, 0});
   add(other, {0, 1, 2});
   add(stream, {1});
-  add(stream, {65533, 65534, 65535}, false);
-  EXPECT_THAT(found({65534}), ElementsAre(65534, 65535, 0, 1));
-  EXPECT_THAT(missing({65534}), IsEmpty());
+  add(stream, {kLast - 2, kLast - 1, kLast}, false);
+  EXPECT_THAT(found({kLast - 1}), ElementsAre(kLast - 1, kLast, 0, 1));
+  EXPECT_THAT(missing({kLast - 1}), IsEmpty());
   EXPECT_EQ(backlog.next_sequence(stream), 2);
 }
 
@@ -59,13 +67,30 @@ TEST_F(BacklogTest, NamesWhatItLacks) {
 TEST_F(BacklogTest, ForgetsByAgeAndGrowsWithoutLoss) {
   add(stream, {1, 2});
   now += 50ms;
-  for (std::uint16_t i = 0; i < 1000; ++i) add(other, {i});
+  for (std::uint32_t i = 0; i < 1000; ++i) add(other, {i});
   add(stream, {3});
   EXPECT_THAT(found({1}), ElementsAre(1, 2, 3));
   backlog.expire(now + 40ms);
   EXPECT_THAT(found({1}), ElementsAre(3));
   backlog.expire(now + 90ms);
   EXPECT_THAT(found({1}), IsEmpty());
+}
+
+TEST_F(BacklogTest, CutsOverlappingRunsToTheRange) {
+  add_run(stream, 10, 4);
+  add_run(stream, 20, 5);
+  add_run(stream, 12, 5, false);
+  EXPECT_THAT(found({11, 11}), ElementsAre(11, 12, 13, 14, 15, 16, 20, 21));
+  EXPECT_THAT(missing({11, 11}), ElementsAre(17, 3));
+  EXPECT_THAT(found({22}), ElementsAre(22, 23, 24));
+  EXPECT_THAT(missing({22}), IsEmpty());
+  EXPECT_EQ(backlog.next_sequence(stream), 25);
+}
+
+TEST_F(BacklogTest, HoldsMoreOfAStreamThanSixteenBitsNumber) {
+  for (std::uint32_t first = 0; first < 100'000; first += 250) add_run(stream, first, 250);
+  EXPECT_EQ(found({1}).size(), 99'999);
+  EXPECT_THAT(found({70'000, 2}), ElementsAre(70'000, 70'001));
 }
 
 TEST_F(BacklogTest, KeepsOnlyTheEndOfABurst) {

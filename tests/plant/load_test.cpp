@@ -49,9 +49,6 @@ TEST(PlantFile, MistakesGiveFileLineAndCause) {
       {"source = [{name = 'a', video.width = 320}]", "packets_per_frame: 320x18p50 8-bit would need packets"},
       {"link = [{a = 'r1', b = 'r2', mtu = 600}]\nsource = [{name = 'a', audio.channels = 8}]",
        "the smallest link mtu leaves 552"},
-      {"formats.uhd = {width = 3840, height = 2160}\nsource = [{name = 'a', video = 'uhd'}]\ndestination = "
-       "[{name = 'b'}]",
-       "in the 80 ms of backlog (the largest link offset and two frames), and the limit is 30000"},
       {"source = [{name = 'a', video.input = 5004, audio.input = 5005}]", "port 5005 is used twice"},
       {"source = [{name = 'a', video.input = '239.1.1:5004'}]", "is not an IPv4 address"},
       {"source = [{name = 'a', spare = true, video.input = 5004}]", "given its address later"},

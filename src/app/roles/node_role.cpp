@@ -40,7 +40,7 @@ Input* NodeRole::open_input(FlowId flow) {
 void NodeRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) {
   receive(
       now, port, datagrams, [&](StreamId stream) { feeds_.expect(stream); },
-      [&](std::span<const TrunkPacket> packets, bool live) { feeds_.receive(packets, live); });
+      [&](std::span<const Run> runs, bool live) { feeds_.receive(runs, live); });
 }
 
 void NodeRole::on_control(LocalTime now, ProcessId from, std::string_view message) {

@@ -25,7 +25,7 @@ class ReplicaRole final : public Station {
 
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) override {
     receive(
-        now, port, datagrams, [](StreamId) {}, [](std::span<const TrunkPacket>, bool) {});
+        now, port, datagrams, [](StreamId) {}, [](std::span<const Run>, bool) {});
   }
 
   void on_control(LocalTime now, ProcessId from, std::string_view message) override {

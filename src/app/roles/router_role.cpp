@@ -33,17 +33,17 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
     joins().expect(stream);
     forwarder().expect(stream);
   };
-  receive(now, port, datagrams, expect, [&](std::span<const TrunkPacket> packets, bool live) {
-    for (const TrunkPacket& packet : packets) {
-      if (!joins().comes_from(packet.stream, port)) {
-        ++packets_unwanted_;
+  receive(now, port, datagrams, expect, [&](std::span<const Run> runs, bool live) {
+    for (const Run& run : runs) {
+      packets_received_ += run.count;
+      if (!joins().comes_from(run.stream, port)) {
+        packets_unwanted_ += run.count;
       } else if (live) {
-        forwarder().forward_live(packet.stream, packet.bytes());
+        forwarder().forward_live(run);
       } else {
-        forwarder().forward_backlog(packet.stream, packet.bytes());
+        forwarder().forward_backlog(run);
       }
     }
-    packets_received_ += packets.size();
   });
   queued_bytes_ += datagrams.bytes.size();
   if (queued_bytes_ < kMostQueuedBytes) return;
@@ -64,7 +64,7 @@ void RouterRole::on_head_start(LocalTime now, const pb::HeadStart& start) {
     for (const FlowId flow : plane == Plane::red ? start.red() : start.blue()) {
       if (flow >= plant_->flows.size() || joins().joined(streams().of(flow, plane))) continue;
       const PacketNumber first = Packing(plant_->flows[flow].format).first_at(captured);
-      forwarder().join_early(now, streams().of(flow, plane), static_cast<std::uint16_t>(first.value));
+      forwarder().join_early(now, streams().of(flow, plane), static_cast<std::uint32_t>(first.value));
     }
   }
 }

@@ -3,6 +3,7 @@
 
 #include "base/io/bytes.h"
 #include "base/time/instant.h"
+#include "base/wire/rtp.h"
 
 namespace fabric {
 
@@ -10,10 +11,10 @@ class Tap {
  public:
   virtual ~Tap() = default;
 
-  // `captured` is the instant of the packet's frame, or of its first sample.
-  virtual void take(PlantTime captured, Bytes packet) = 0;
+  // A packet of sound or data. `captured` is the instant of its frame, or of its first sample.
+  virtual void take(PlantTime captured, wire::RtpHeader header, Bytes payload) = 0;
 
-  // Each picture comes whole, before its first packet.
+  // Each picture comes whole.
   virtual void take_picture(FrameNumber frame, Bytes picture) = 0;
 };
 

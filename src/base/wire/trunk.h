@@ -1,14 +1,16 @@
 // Trunk datagrams.
 //
-//   media:    kind 8 | label | RTP packet | label | RTP packet | ... | zeros
-//   label:    stream 20 | the packet's size 12
+//   media:    kind 8 | label | content | label | content | ... | zeros
+//   label:    stream 20 | a packet's size 12 | first packet's number 32 | count of packets 8 | clock stamp 88
 //   control:  kind 8 | a TrunkMessage
 //
-// A stream is a flow on one plane. A control datagram is always sent alone, and leaves kControlSpare bytes of
-// the MTU free for a runtime to authenticate it.
+// A stream is a flow on one plane. A label's content is a run of its packets, with no header between them: a
+// packet's number gives all that RTP would say of it. A control datagram is always sent alone, and leaves
+// kControlSpare bytes of the MTU free for a runtime to authenticate it.
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "base/io/io.h"
 #include "base/wire/rtp.h"
@@ -17,15 +19,56 @@ namespace fabric::wire {
 
 enum class TrunkKind : std::uint8_t { live = 1, backlog = 2, control = 3 };
 
-using fabric::kLabelBytes;
+// The last datagram of some live media may have a cue for its kind, which tells the receiver when to act.
+constexpr bool is_cue(TrunkKind kind) { return kind == TrunkKind{4} || kind >= TrunkKind{0x80}; }
+constexpr bool is_live(TrunkKind kind) { return kind == TrunkKind::live || is_cue(kind); }
+
 using StreamId = std::uint32_t;
+using RunStamp = std::array<std::uint8_t, 11>;
 
 inline constexpr std::size_t kKindBytes = 1;
+inline constexpr std::size_t kRunLabelBytes = 9 + sizeof(RunStamp);
+inline constexpr std::size_t kLongestRun = 255;
 inline constexpr std::size_t kControlSpare = 32;
 inline constexpr std::size_t kIpAndUdpBytes = 28;
 
-inline void write_label(std::uint8_t* out, StreamId stream, std::size_t size) {
-  put32(out, stream << 12 | size);
+// Consecutive packets of one stream, of one size and under one stamp. It may be cut between any two.
+struct Run {
+  const std::uint8_t* data = nullptr;
+  StreamId stream = 0;
+  std::uint32_t first = 0;  // the low bits of a packet number
+  std::uint16_t packet_bytes = 0;
+  std::uint16_t datagram_bytes = 0;  // of the received datagram that it lies in, if that holds nothing else
+  std::uint8_t count = 0;
+  RunStamp stamp{};
+
+  std::size_t size() const { return std::size_t{count} * packet_bytes; }
+  Bytes bytes() const { return {data, size()}; }
+  std::uint32_t end() const { return first + count; }
+
+  Run part(std::size_t skipped, std::size_t packets) const {
+    Run run = *this;
+    run.data += skipped * packet_bytes;
+    run.first += skipped;
+    run.count = packets;
+    run.datagram_bytes = 0;
+    return run;
+  }
+
+  // Whether one label could stand for both.
+  bool follows(const Run& earlier) const {
+    return stream == earlier.stream && first == earlier.end() && packet_bytes == earlier.packet_bytes &&
+           stamp == earlier.stamp;
+  }
+};
+
+inline std::uint8_t& label_count(std::uint8_t* label) { return label[8]; }
+
+inline void write_label(std::uint8_t* out, const Run& run) {
+  put32(out, run.stream << 12 | run.packet_bytes);
+  put32(out + 4, run.first);
+  label_count(out) = run.count;
+  std::memcpy(out + 9, run.stamp.data(), sizeof run.stamp);
 }
 
 // Calls visit(kind, body) for each datagram.
@@ -38,19 +81,28 @@ void for_each_datagram(Datagrams datagrams, Visit&& visit) {
   }
 }
 
-// Calls visit(stream, packet) for each packet of a media datagram's body. False if it stopped at a bad label.
-template <class Visit>
-bool for_each_packet(Bytes body, std::size_t stream_count, Visit&& visit) {
-  while (body.size() >= kLabelBytes) {
-    const std::uint32_t label = get32(body.data());
-    if (label == 0) break;
-    const StreamId stream = label >> 12;
-    const std::size_t size = label & 0xFFF;
-    const bool sized = size >= kRtpHeaderBytes && size <= kMaxRtpBytes && kLabelBytes + size <= body.size();
-    if (stream >= stream_count || !sized) return false;
-    visit(stream, body.subspan(kLabelBytes, size));
-    body = body.subspan(kLabelBytes + size);
+// The most runs that this many bytes of datagrams can hold.
+constexpr std::size_t most_runs(std::size_t bytes) { return bytes / (kRunLabelBytes + 1); }
+
+// Writes the runs of a media datagram's body at `out`, and moves that on. False if it stopped at a bad label.
+inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
+  Run* const start = out;
+  for (Bytes rest = body; rest.size() > kRunLabelBytes;) {
+    const std::uint32_t word = get32(rest.data());
+    if (word == 0) break;
+    const std::size_t size = (word & 0xFFF) * rest[8];
+    if (word >> 12 >= stream_count || size == 0 || kRunLabelBytes + size > rest.size()) return false;
+    out->data = &rest[kRunLabelBytes];
+    out->stream = word >> 12;
+    out->first = get32(&rest[4]);
+    out->packet_bytes = word & 0xFFF;
+    out->datagram_bytes = 0;
+    out->count = rest[8];
+    std::memcpy(out->stamp.data(), &rest[9], sizeof(RunStamp));
+    ++out;
+    rest = rest.subspan(kRunLabelBytes + size);
   }
+  if (out == start + 1) start->datagram_bytes = kKindBytes + body.size();
   return true;
 }
 

@@ -6,9 +6,8 @@ namespace fabric::runtime {
 namespace {
 
 constexpr std::size_t kHugePage = 2 << 20;
-constexpr std::size_t kTouchedAtOnce = 256 << 10;          // on a huge page, the first touch brings it all
-constexpr std::size_t kArenaBytes = std::size_t{2} << 30;  // of address space; more comes from the heap
-constexpr std::size_t kSmallestSpare = 4096;
+constexpr std::size_t kTouchedAtOnce = 256 << 10;           // on a huge page, the first touch brings it all
+constexpr std::size_t kArenaBytes = std::size_t{16} << 30;  // of address space; more comes from the heap
 constexpr std::size_t kStop = ~std::size_t{0};
 
 // Enough for one salvo's backfill or new feeds.
@@ -25,7 +24,6 @@ MutableBytes aligned(MutableBytes bytes) {
 HugePages::HugePages()
     : mapping_(kArenaBytes + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1),
       bytes_(aligned(mapping_.bytes())),
-      arena_(bytes_.data(), bytes_.size(), std::pmr::new_delete_resource()),
       toucher_([this] { touch_ahead(); }) {
   madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE);
   std::pmr::set_default_resource(this);
@@ -37,22 +35,55 @@ HugePages::~HugePages() {
   wanted_.notify_one();
 }
 
+// The smallest gap that fits, and of those the lowest, so that the arena's top is the first to come free.
 void* HugePages::do_allocate(std::size_t size, std::size_t alignment) {
-  size = round_up(size, kCacheLine);
-  alignment = std::max(alignment, kCacheLine);
-  if (const auto fit = spare_.lower_bound(size); fit != spare_.end() && alignment == kCacheLine) {
+  const std::size_t taken = round_up(std::max<std::size_t>(size, 1), kCacheLine);
+  const std::scoped_lock lock(mutex_);
+  const auto fit = by_size_.lower_bound({taken, 0});
+  if (alignment > kCacheLine || (fit == by_size_.end() && used_ + taken > kArenaBytes))
+    return std::pmr::new_delete_resource()->allocate(size, alignment);
+  if (fit != by_size_.end()) {
     const auto [room, start] = *fit;
-    spare_.erase(fit);
-    do_deallocate(start + size, room - size, alignment);
-    return start;
+    remove_gap(start, room);
+    if (room > taken) add_gap(start + taken, room - taken);
+    return &bytes_[start];
   }
-  used_ += size;
+  used_ += taken;
   want_enough();
-  return arena_.allocate(size, alignment);
+  return &bytes_[used_ - taken];
 }
 
-void HugePages::do_deallocate(void* start, std::size_t size, std::size_t /*alignment*/) {
-  if (size >= kSmallestSpare) spare_.emplace(round_up(size, kCacheLine), static_cast<std::uint8_t*>(start));
+void HugePages::do_deallocate(void* address, std::size_t size, std::size_t alignment) {
+  std::size_t start =
+      reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(&bytes_[0]);
+  if (start >= kArenaBytes) return std::pmr::new_delete_resource()->deallocate(address, size, alignment);
+  std::size_t end = start + round_up(std::max<std::size_t>(size, 1), kCacheLine);
+  const std::scoped_lock lock(mutex_);
+  if (const auto after = gaps_.find(end); after != gaps_.end()) {
+    end += after->second;
+    remove_gap(after->first, after->second);
+  }
+  if (auto before = gaps_.lower_bound(start); before != gaps_.begin()) {
+    if (--before; before->first + before->second == start) {
+      start = before->first;
+      remove_gap(before->first, before->second);
+    }
+  }
+  if (end == used_) {
+    used_ = start;
+  } else {
+    add_gap(start, end - start);
+  }
+}
+
+void HugePages::add_gap(std::size_t start, std::size_t size) {
+  gaps_.emplace(start, size);
+  by_size_.emplace(size, start);
+}
+
+void HugePages::remove_gap(std::size_t start, std::size_t size) {
+  gaps_.erase(start);
+  by_size_.erase({size, start});
 }
 
 // What is made ready ends on small pages, so that it is not rounded up to a huge one.
@@ -60,6 +91,7 @@ void HugePages::expect(std::size_t bytes) {
   const std::size_t from = bytes / kHugePage * kHugePage;
   const std::size_t to = round_up(bytes + headroom(bytes), kHugePage);
   if (to <= kArenaBytes) madvise(&bytes_[from], to - from, MADV_NOHUGEPAGE);
+  const std::scoped_lock lock(mutex_);
   expected_ = bytes;
   want_enough();
 }
@@ -67,7 +99,9 @@ void HugePages::expect(std::size_t bytes) {
 void HugePages::want_enough() {
   const std::size_t enough = round_up(std::max(used_ + headroom(used_), expected_), kTouchedAtOnce);
   const std::size_t wanted = std::min(enough, kArenaBytes);
-  if (wanted_.exchange(wanted) != wanted) wanted_.notify_one();
+  if (wanted <= wanted_) return;
+  wanted_ = wanted;
+  wanted_.notify_one();
 }
 
 void HugePages::touch_ahead() {

@@ -5,14 +5,16 @@
 #include <atomic>
 #include <map>
 #include <memory_resource>
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "host/runtime/mapping.h"
 
 namespace fabric::runtime {
 
-// While this lives, std::pmr containers take their memory here and it never goes back to the system. They are
-// for the machine's thread. The first touch of a huge page can take 10 ms, so another thread touches pages
+// While this lives, std::pmr containers take their memory here and it never goes back to the system. The
+// first touch of a huge page can take 10 ms, so another thread touches pages
 // ahead.
 class HugePages final : private std::pmr::memory_resource {
  public:
@@ -26,13 +28,16 @@ class HugePages final : private std::pmr::memory_resource {
   void* do_allocate(std::size_t size, std::size_t alignment) override;
   void do_deallocate(void* start, std::size_t size, std::size_t alignment) override;
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+  void add_gap(std::size_t start, std::size_t size);
+  void remove_gap(std::size_t start, std::size_t size);
   void want_enough();
   void touch_ahead();
 
   Mapping mapping_;
   MutableBytes bytes_;
-  std::pmr::monotonic_buffer_resource arena_;
-  std::multimap<std::size_t, std::uint8_t*> spare_;  // by size: what tables have outgrown
+  std::mutex mutex_;
+  std::map<std::size_t, std::size_t> gaps_;  // the size of each free stretch below `used_`, by its start
+  std::set<std::pair<std::size_t, std::size_t>> by_size_;  // their sizes and starts
   std::size_t expected_ = 0;
   std::size_t used_ = 0;
   std::atomic<std::size_t> wanted_{0};  // bytes that should be touched

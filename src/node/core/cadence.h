@@ -1,6 +1,6 @@
 // When each packet of a flow is sent, and what it holds.
 //
-// A flow's packets are numbered from the epoch, and the number's low bits are the RTP sequence number. So a
+// A flow's packets are numbered from the epoch, so a
 // sender that restarts carries on where it would have been, and a receiver can name any packet that it lacks.
 #pragma once
 
@@ -31,6 +31,9 @@ class Packing {
     return format_.essence == Essence::video ? packet.value / per_unit_ : packet.value;
   }
   std::size_t unit_bytes() const { return unit_bytes_; }
+
+  // A picture is cut into equal parts as it lies in memory, and the last is padded. Data may be shorter.
+  std::size_t packet_bytes() const { return packet_bytes_; }
   Rate unit_rate() const { return unit_rate_; }
   Rate packet_rate() const { return {unit_rate_.num * per_unit_, unit_rate_.den}; }
   PlantTime capture_time(std::int64_t unit) const { return frame_start(FrameNumber{unit}, unit_rate_); }
@@ -51,6 +54,7 @@ class Packing {
   Format format_;
   std::int64_t per_unit_;
   std::size_t unit_bytes_;
+  std::size_t packet_bytes_;
   Rate unit_rate_;
 };
 

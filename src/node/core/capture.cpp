@@ -7,11 +7,10 @@
 namespace fabric {
 namespace {
 
-constexpr std::size_t kChunkBytes = 128 << 10;
-constexpr std::size_t kWriteLead = 2048;
 constexpr Nanos kLately = 200ms;
 constexpr Nanos kLongestWait = 1s;
-constexpr std::uint8_t kPayloadTypes[] = {96, 97, 100};  // by Essence
+
+static_assert(std::is_same_v<decltype(ClockStamp::bytes), wire::RunStamp>);
 
 }  // namespace
 
@@ -39,17 +38,12 @@ void Capture::replant(const Plant& plant, ProcessId self, const InputOf& input_o
       continue;
     }
     const Format& format = plant.flows[flow].format;
-    auto shape =
-        std::ranges::find(shapes_, format, [](const Shape& known) { return known.packing.format(); });
-    if (shape == shapes_.end()) shape = shapes_.insert(shape, {Packing(format)});
+    auto packing = std::ranges::find(packings_, format, &Packing::format);
+    if (packing == packings_.end()) packing = packings_.insert(packing, Packing(format));
     Sender& sender = senders_.emplace_back(
-        Sender{.cadence = {shape->packing, plant, flow}, .input = input_of(flow), .flow = flow});
+        Sender{.cadence = {*packing, plant, flow}, .input = input_of(flow), .flow = flow});
     sender.foreign_bound = plant.flows[flow].locked_within.value_or(0ns);
     if (format.essence != Essence::audio) shutter_.add_rate(format.rate);
-    if (format.essence != Essence::video) continue;
-    sender.packer =
-        shape->packer ? &*shape->packer : &shape->packer.emplace(format, shape->packing.packets_per_unit());
-    sender.picture.resize(format.max_frame_bytes());
   }
 }
 
@@ -76,9 +70,6 @@ void Capture::watch(LocalTime now) {
 void Capture::poll(LocalTime now) {
   if (!running()) return;
   polled_ = clock_.plant_time(clock_.surely_passed(now));
-  if (chunks_.empty()) start_chunk(now);
-  forwarder_.keep(now, chunks_.back());
-
   const ClockStamp stamp = polled_ > doubted_until_ ? clock_.stamp(now) : clock_.stamp(now).unbounded();
   const ClockStamp assumed = stamp.as_assumed();
   prefetch<true>(senders_.data(), senders_.size() * sizeof(Sender));
@@ -86,79 +77,105 @@ void Capture::poll(LocalTime now) {
     if (sender.due > polled_) continue;
     __builtin_prefetch(sender.input);
     for (const Plane plane : kPlanes) forwarder_.expect(streams_.of(sender.flow, plane));
-    if (sender.packer != nullptr)
-      prefetch(sender.picture.data(), std::min(sender.picture.size(), kMaxRtpBytes));
   }
   for (Sender& sender : senders_) {
     if (sender.due > polled_) continue;
-    if (polled_ - sender.due > retention_) {  // no destination could still use these
-      const bool starting = sender.next == PacketNumber{};
-      const PacketNumber next = sender.cadence.next_after(starting ? polled_ : polled_ - retention_);
-      packets_skipped_ += starting ? 0 : next - sender.next;
-      sender.next = next;
-      sender.due = sender.cadence.send_time(next);
-    }
-    const ClockStamp own = sender.input->assumed()      ? assumed
-                           : sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound)
-                                                        : stamp;
-    for (; sender.due <= polled_; sender.due = sender.cadence.send_time(++sender.next)) {
-      if (sender.present) send_next(now, sender, own);
-    }
+    send_due(now, sender,
+             sender.input->assumed()      ? assumed
+             : sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound)
+                                          : stamp);
   }
 }
 
-void Capture::send_next(LocalTime now, Sender& sender, const ClockStamp& stamp) {
-  constexpr std::size_t kHeaderBytes = wire::rtp_header_bytes(ClockStamp::kBytes);
-  if (chunk_used_ + kMaxRtpBytes + kWriteLead > kChunkBytes) start_chunk(now);
-  std::uint8_t* out = chunks_.back()->data() + chunk_used_;
+void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
+  const PacketNumber end = sender.cadence.next_after(polled_);
+  if (sender.next == PacketNumber{}) {
+    sender.next = end;
+  } else if (polled_ - sender.due > retention_) {  // no destination could still use these
+    const PacketNumber next = sender.cadence.next_after(polled_ - retention_);
+    packets_skipped_ += next - sender.next;
+    sender.next = next;
+  }
+  if (!sender.present) sender.next = std::max(sender.next, end);
+  while (sender.next < end) {
+    Run run = capture_run(now, sender, std::min<std::size_t>(end - sender.next, wire::kLongestRun));
+    run.stamp = stamp.bytes;
+    if (run.data != nullptr) send(sender, run);
+    sender.next = sender.next + run.count;
+  }
+  sender.due = sender.cadence.send_time(sender.next);
+}
 
+// The next packets, `most` at most. They have no data where the input has nothing.
+Run Capture::capture_run(LocalTime now, Sender& sender, std::size_t most) {
   const Packing& packing = sender.cadence.packing();
   const std::int64_t unit = packing.unit_of(sender.next);
-  wire::RtpHeader header{.payload_type = kPayloadTypes[static_cast<int>(packing.format().essence)],
-                         .sequence = static_cast<std::uint16_t>(sender.next.value),
-                         .timestamp = packing.timestamp(unit),
-                         .ssrc = sender.flow + 1};
-  const std::size_t payload_bytes = write_payload(sender, unit, header, out + kHeaderBytes);
-  if (payload_bytes == 0) return;
-  wire::write_rtp_header(out, header, stamp.bytes);
+  const std::size_t packet_bytes = packing.packet_bytes();
+  Run run{.first = static_cast<std::uint32_t>(sender.next.value),
+          .packet_bytes = static_cast<std::uint16_t>(packet_bytes)};
+  if (packing.format().essence == Essence::video) {
+    if (std::exchange(sender.picture_frame, unit) != unit) capture_picture(sender, unit);
+    const std::size_t part = sender.next.value - unit * packing.packets_per_unit();
+    run.count = std::min<std::size_t>(most, packing.packets_per_unit() - part);
+    if (sender.picture == nullptr) return run;
+    run.data = sender.picture + part * packet_bytes;
+    forwarder_.keep(now, sender.picture_hold);
+    return run;
+  }
 
-  const Bytes packet(out, kHeaderBytes + payload_bytes);
-  chunk_used_ += packet.size();
-  prefetch<true>(out + kWriteLead, packet.size());
-  for (const Plane plane : kPlanes) forwarder_.forward_live(streams_.of(sender.flow, plane), packet);
-  feeds_.receive_local(sender.flow, packet);
-  if (sender.tap != nullptr) sender.tap->take(packing.capture_time(unit), packet);
-  sender.last_sent = polled_;
-  ++packets_sent_;
+  const bool sound = packing.format().essence == Essence::audio;
+  most = sound ? std::min(most, SendBuffers::kLargestShared / packet_bytes) : 1;
+  const SendBuffers::Room room = buffers_.take(most * packet_bytes);
+  if (sound) {
+    while (run.count < most && write_samples(sender, unit + run.count, room.data + run.size())) ++run.count;
+  } else {
+    const TrueTime captured = shutter_.frame(packing.capture_time(unit));
+    run.packet_bytes = sender.input->data(FrameNumber{unit}, captured, {room.data, packet_bytes});
+    run.count = run.packet_bytes == 0 ? 0 : 1;
+    wire::put16(room.data, unit >> 16);
+  }
+  buffers_.give_back(most * packet_bytes - run.size());
+  if (run.count == 0) return {.count = 1};
+  run.data = room.data;
+  forwarder_.keep(now, room.hold);
+  return run;
 }
 
-// Returns 0 where the input has nothing.
-std::size_t Capture::write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header,
-                                   std::uint8_t* out) {
+// The input writes it where the backlog will keep it.
+void Capture::capture_picture(Sender& sender, std::int64_t unit) {
   const Packing& packing = sender.cadence.packing();
-  const auto captured = [&] { return shutter_.frame(packing.capture_time(unit)); };
-  switch (packing.format().essence) {
-    case Essence::audio:
-      return write_samples(sender, unit, out) ? packing.unit_bytes() : 0;
-    case Essence::data: {
-      header.marker = true;
-      const std::size_t size = sender.input->data(FrameNumber{unit}, captured(), {out, kMaxDataBytes});
-      wire::put16(out, unit >> 16);
-      return size;
-    }
-    case Essence::video: {
-      const std::size_t part = sender.next.value - unit * packing.packets_per_unit();
-      if (std::exchange(sender.picture_frame, unit) != unit) {
-        sender.has_picture = sender.input->picture(FrameNumber{unit}, captured(), sender.picture);
-        if (sender.has_picture && sender.tap != nullptr)
-          sender.tap->take_picture(FrameNumber{unit}, sender.picture);
-      }
-      header.marker = sender.packer->ends_field(part);
-      header.timestamp += sender.packer->tick_offset(part);
-      return sender.has_picture ? sender.packer->pack(part, sender.picture, sender.next.value, out) : 0;
-    }
+  const std::size_t padded = packing.packets_per_unit() * packing.packet_bytes();
+  sender.picture_hold.reset();
+  const SendBuffers::Room room = buffers_.take(padded);
+  const MutableBytes picture(room.data, packing.unit_bytes());
+  const bool given =
+      sender.input->picture(FrameNumber{unit}, shutter_.frame(packing.capture_time(unit)), picture);
+  sender.picture = given ? room.data : nullptr;
+  if (!given) return;
+  std::fill(room.data + picture.size(), room.data + padded, 0);
+  sender.picture_hold = room.hold;
+  if (sender.tap != nullptr) sender.tap->take_picture(FrameNumber{unit}, picture);
+}
+
+void Capture::send(Sender& sender, Run& run) {
+  for (const Plane plane : kPlanes) {
+    run.stream = streams_.of(sender.flow, plane);
+    forwarder_.forward_live(run);
   }
-  return 0;
+  feeds_.receive_local(sender.flow, run);
+  sender.last_sent = polled_;
+  packets_sent_ += run.count;
+
+  const Packing& packing = sender.cadence.packing();
+  if (sender.tap == nullptr || packing.format().essence == Essence::video) return;
+  for (std::size_t i = 0; i < run.count; ++i) {
+    const std::int64_t unit = (sender.next + i).value;
+    const wire::RtpHeader header{.marker = packing.format().essence == Essence::data,
+                                 .sequence = static_cast<std::uint16_t>(unit),
+                                 .timestamp = packing.timestamp(unit),
+                                 .ssrc = sender.flow + 1};
+    sender.tap->take(packing.capture_time(unit), header, run.part(i, 1).bytes());
+  }
 }
 
 // A millisecond at a time: while a clock makes up for a step, true time cannot be carried across a longer
@@ -175,17 +192,6 @@ bool Capture::write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out
       return false;
   }
   return true;
-}
-
-void Capture::start_chunk(LocalTime now) {
-  if (!chunks_.empty() && chunks_.front().use_count() == 1) {
-    chunks_.push_back(std::move(chunks_.front()));
-    chunks_.pop_front();
-  } else {
-    chunks_.push_back(std::make_shared<Table<std::uint8_t>>(kChunkBytes));
-  }
-  chunk_used_ = 0;
-  forwarder_.keep(now, chunks_.back());
 }
 
 std::size_t Capture::index_of(FlowId flow) const {

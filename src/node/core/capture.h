@@ -1,4 +1,4 @@
-// A node's senders: they pull each flow's content from its input, and stamp and pace its packets.
+// A node's senders: they pull each flow's content from its input, and stamp and pace it in runs.
 #pragma once
 
 #include <deque>
@@ -6,10 +6,10 @@
 
 #include "base/media/input.h"
 #include "base/media/tap.h"
-#include "base/wire/video.h"
 #include "clock/clock.h"
 #include "mesh/forwarder.h"
 #include "node/core/cadence.h"
+#include "node/core/send_buffers.h"
 #include "node/core/shutter.h"
 
 namespace fabric {
@@ -28,7 +28,7 @@ class Capture {
   // At every wake-up, before poll().
   void watch(LocalTime now);
 
-  // Sends every packet that is due.
+  // Sends every packet that is due, each flow's as one run.
   void poll(LocalTime now);
 
   bool capturing(FlowId flow) const;
@@ -42,11 +42,6 @@ class Capture {
   void count(const CounterSink& sink) const;
 
  private:
-  struct Shape {
-    Packing packing;
-    std::optional<wire::VideoPacker> packer;
-  };
-
   struct Sender {
     PlantTime due;
     PacketNumber next;
@@ -59,18 +54,17 @@ class Capture {
     Tap* tap = nullptr;
 
     // Video only.
-    const wire::VideoPacker* packer = nullptr;
-    Table<std::uint8_t> picture;
+    BufferHold picture_hold;
+    const std::uint8_t* picture = nullptr;  // null if the input had none
     std::int64_t picture_frame = -1;
-    bool has_picture = false;
   };
-  using Chunk = std::shared_ptr<Table<std::uint8_t>>;
 
   bool running() const;
-  void send_next(LocalTime now, Sender& sender, const ClockStamp& stamp);
-  std::size_t write_payload(Sender& sender, std::int64_t unit, wire::RtpHeader& header, std::uint8_t* out);
+  void send_due(LocalTime now, Sender& sender, const ClockStamp& stamp);
+  Run capture_run(LocalTime now, Sender& sender, std::size_t most);
+  void capture_picture(Sender& sender, std::int64_t unit);
   bool write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out);
-  void start_chunk(LocalTime now);
+  void send(Sender& sender, Run& run);
   std::size_t index_of(FlowId flow) const;
 
   const Clock& clock_;
@@ -80,9 +74,8 @@ class Capture {
   Nanos retention_;
   Shutter shutter_;
   std::vector<Sender> senders_;  // in order of flow
-  std::deque<Shape> shapes_;
-  std::deque<Chunk> chunks_;  // packets are written to the last, and the backlog holds on to them there
-  std::size_t chunk_used_ = 0;
+  std::deque<Packing> packings_;
+  SendBuffers buffers_;
   PlantTime polled_;
   PlantTime doubted_until_;  // media that was captured before the clock went back may still be unsent
   std::uint64_t packets_sent_ = 0;

@@ -1,10 +1,11 @@
 // One flow as a node receives it: the first copy of each packet, from either plane, kept until playout.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 
-#include "base/io/bytes.h"
 #include "base/media/mark.h"
+#include "base/wire/trunk.h"
 #include "clock/stamp.h"
 #include "node/core/cadence.h"
 
@@ -12,64 +13,31 @@ namespace fabric {
 
 enum class Arrival : std::uint8_t { stored, repeated, late, malformed };
 
-// The layout that the feeds of one format share, and their memory, which is reused so that a take touches no
-// new page. It must outlive them.
-class FeedShelf {
- public:
-  // Each feed keeps at least `retention` of its flow.
-  FeedShelf(const Format& format, Nanos retention, std::size_t data_bytes = kMaxDataBytes);
-
-  const Packing& packing() const { return packing_; }
-
- private:
-  friend class Feed;
-
-  struct Record {
-    std::uint32_t tag;
-    ClockStamp stamp;
-  };
-  struct Return {
-    FeedShelf* shelf;
-    void operator()(Record* block) const { shelf->spare_.push_back(block); }
-  };
-
-  struct Free {
-    std::pmr::polymorphic_allocator<Record> allocator;
-    std::size_t size = 0;
-    void operator()(Record* block) { allocator.deallocate(block, size); }
-  };
-
-  // One feed's records, all empty, followed by room for its content.
-  using Block = std::unique_ptr<Record, Return>;
-  Block take();
-
-  Packing packing_;
-  std::size_t units_;
-  std::size_t records_;
-  std::int64_t reach_;  // how many packets back from the newest are still intact
-  std::vector<std::unique_ptr<Record, Free>> blocks_;
-  std::vector<Record*> spare_;
-};
-
+// The packets lie end to end in a ring, as playout wants them. A list says which of them are there, and is
+// one item long while nothing is lost and the sender's claim about its clock stays the same.
 class Feed {
  public:
-  // Expects the flow from packet `first` on.
-  Feed(FeedShelf& shelf, PacketNumber first) : newest_(first - 1), block_(shelf.take()) {}
+  // Expects the flow from packet `first` on, and keeps at least `retention` of it. `packing` must outlive it.
+  Feed(const Packing& packing, Nanos retention, PacketNumber first);
 
-  const Packing& packing() const { return shelf().packing_; }
+  // Keeps at least this much from now on.
+  void lengthen(Nanos retention);
+
+  const Packing& packing() const { return *packing_; }
   PacketNumber newest() const { return newest_; }
-  PacketNumber number_of(std::uint16_t sequence) const { return unwrap(sequence, newest_); }
+  PacketNumber oldest() const { return newest_ + 1 - reach_; }  // that it has room for
+  PacketNumber number_of(std::uint32_t low_bits) const { return unwrap(low_bits, newest_); }
 
-  // Half of all packets are second copies, so this test reads nothing outside the feed itself if it can.
-  bool has(PacketNumber packet) const {
-    const std::int64_t age = newest_ - packet;
-    if (age < kWindow) return age >= 0 && (window_ >> age & 1) != 0;
-    return record(packet).tag == tag_of(packet);
-  }
+  bool has(PacketNumber packet) const { return next_missing(packet) != packet; }
 
-  Arrival store(PacketNumber number, Bytes packet, ClockLedger& ledger);
+  // The first packet from `packet` on that is not here, and the first that is (or `end`, if that is sooner).
+  PacketNumber next_missing(PacketNumber packet) const;
+  PacketNumber next_present(PacketNumber packet, PacketNumber end) const;
 
-  // Sequence numbers are unwrapped against the newest packet, so a silent flow must be moved along.
+  // Takes the packets that it lacks. A second copy's bytes are not touched.
+  Arrival store(const wire::Run& run, ClockLedger& ledger);
+
+  // Packet numbers are unwrapped against the newest, so a silent flow must be moved along.
   void keep_near(PacketNumber expected);
 
   // Mark::none once every packet of the frame is here. `stamps` then sums up their clock stamps.
@@ -78,26 +46,44 @@ class Feed {
   // Of a frame that check() has just found complete. Returns the size.
   std::size_t copy(const FrameParts& parts, MutableBytes out) const;
 
-  // Fetch the memory that store(), or check() and copy(), are about to use.
-  void expect_store(PacketNumber number) const;
+  // Fetch the memory that store(), or copy(), is about to use.
+  void expect_store(const wire::Run& run) const;
   void expect_copy(const FrameParts& parts) const;
 
  private:
-  using Record = FeedShelf::Record;
-  static constexpr std::int64_t kWindow = 64;
+  // Packets that are here, with one claim.
+  struct Stretch {
+    PacketNumber end;
+    std::uint32_t count;
+    ClockStamp stamp;
 
-  static std::uint32_t tag_of(PacketNumber packet) { return packet.value << 1 | 1; }
-  const FeedShelf& shelf() const { return *block_.get_deleter().shelf; }
-  Record& record(PacketNumber packet) const { return block_.get()[packet.value & (shelf().records_ - 1)]; }
-  std::uint8_t* content(std::int64_t unit) const {
-    auto* start = reinterpret_cast<std::uint8_t*>(block_.get() + shelf().records_);
-    return start + (unit & (shelf().units_ - 1)) * packing().unit_bytes();
+    PacketNumber first() const { return end - count; }
+  };
+  using Stretches = boost::container::small_vector<Stretch, 2>;
+
+  struct Free {
+    std::pmr::memory_resource* resource;
+    std::size_t size;
+    void operator()(std::uint8_t* ring) const { resource->deallocate(ring, size); }
+  };
+  using Ring = std::unique_ptr<std::uint8_t, Free>;
+
+  std::size_t ring_bytes() const { return ring_.get_deleter().size; }
+  std::size_t offset_of(PacketNumber packet) const {
+    return static_cast<std::uint64_t>(packet.value) % reach_ * packet_bytes_;
   }
-  bool store_payload(std::int64_t unit, std::uint32_t timestamp, Bytes payload);
+  Stretches::const_iterator stretch_from(PacketNumber packet) const;  // the first that ends after it
+  bool is_sound(const wire::Run& run) const;
+  void advance_to(PacketNumber newest);
+  void write(PacketNumber first, const wire::Run& run);
+  void note(PacketNumber first, PacketNumber end, const ClockStamp& stamp);
 
   PacketNumber newest_;
-  std::uint64_t window_ = 0;  // bit n: the packet n before the newest is here
-  FeedShelf::Block block_;
+  std::uint32_t reach_ = 0;  // the ring's size, in packets
+  std::uint32_t packet_bytes_;
+  Stretches stretches_;  // in order
+  const Packing* packing_;
+  Ring ring_{nullptr, {}};
 };
 
 }  // namespace fabric

@@ -24,75 +24,78 @@ void Feeds::replant(const Plant& plant) {
   ledger_.replant(plant);
 }
 
-// Each packet's line is fetched well ahead of it, and then, once the line can say where, its place in the
-// feed.
-void Feeds::receive(std::span<const TrunkPacket> packets, bool live) {
-  constexpr std::size_t kLead = 12;
+// Each run's line is fetched well ahead of it, and then, once the line can say where, its place in the feed.
+void Feeds::receive(std::span<const Run> runs, bool live) {
+  constexpr std::size_t kLead = 4;
   const auto index_at = [&](std::size_t at) {
-    return at < packets.size() ? index_[streams_.flow(packets[at].stream)] : kNotHeld;
+    return at < runs.size() ? index_[streams_.flow(runs[at].stream)] : kNotHeld;
   };
-  for (std::size_t ahead = 0; ahead < packets.size() + 2 * kLead; ++ahead) {
-    if (const std::uint32_t index = index_at(ahead); index != kNotHeld) __builtin_prefetch(&lines_[index], 1);
-    if (const std::uint32_t index = index_at(ahead - kLead); index != kNotHeld) {
-      const Feed& feed = lines_[index].feed;
-      const PacketNumber number = feed.number_of(wire::rtp_sequence(packets[ahead - kLead].data));
-      if (number > feed.newest() || !live) feed.expect_store(number);
-    }
-    if (ahead < 2 * kLead) continue;
+  for (std::size_t ahead = 0; ahead < runs.size() + 3 * kLead; ++ahead) {
+    if (const std::uint32_t index = index_at(ahead); index != kNotHeld)
+      prefetch<true>(&lines_[index], sizeof(Line));
+    if (const std::uint32_t index = index_at(ahead - 2 * kLead); index != kNotHeld)
+      lines_[index].feed.expect_store(runs[ahead - 2 * kLead]);
+    if (ahead < 3 * kLead) continue;
 
-    const TrunkPacket& packet = packets[ahead - 2 * kLead];
-    const std::uint32_t index = index_at(ahead - 2 * kLead);
-    if (index == kNotHeld) {
-      ++packets_unwanted_;
-      continue;
-    }
-    const PacketNumber number = lines_[index].feed.number_of(wire::rtp_sequence(packet.data));
-    const Plane plane = streams_.plane(packet.stream);
-    PacketNumber& delivered = lines_[index].delivered[static_cast<int>(plane)];
-    if (!live) {
-      plane_loss_.note_backfill(streams_.flow(packet.stream), plane, delivered, number);
-    } else if (number == delivered + 1) [[likely]] {
-      delivered = number;
+    const Run& run = runs[ahead - 3 * kLead];
+    if (const std::uint32_t index = index_at(ahead - 3 * kLead); index != kNotHeld) {
+      note_delivery(lines_[index], run, live);
+      accept(index, run);
     } else {
-      delivered = plane_loss_.note_jump(streams_.flow(packet.stream), plane, delivered, number);
+      packets_unwanted_ += run.count;
     }
-    accept(index, number, packet.bytes());
   }
 }
 
-void Feeds::loop_back(FlowId flow, Bytes packet) {
-  Line& line = lines_[index_[flow]];
-  const PacketNumber number = line.feed.number_of(wire::rtp_sequence(packet.data()));
-  line.delivered = {number, number};
-  accept(index_[flow], number, packet);
-}
-
-inline void Feeds::accept(std::size_t index, PacketNumber number, Bytes packet) {
-  Line& line = lines_[index];
-  if (line.feed.has(number)) {
-    ++arrivals_[static_cast<int>(Arrival::repeated)];
+inline void Feeds::note_delivery(Line& line, const Run& run, bool live) {
+  const FlowId flow = streams_.flow(run.stream);
+  const Plane plane = streams_.plane(run.stream);
+  PacketNumber& delivered = line.delivered[static_cast<int>(plane)];
+  PacketNumber packet = line.feed.number_of(run.first);
+  const PacketNumber end = packet + run.count;
+  if (!live) {
+    for (; packet < end; ++packet) plane_loss_.note_backfill(flow, plane, delivered, packet);
     return;
   }
-  if (line.gapless && number - line.feed.newest() > 1) {
+  for (; packet < end && packet != delivered + 1; ++packet)
+    delivered = plane_loss_.note_jump(flow, plane, delivered, packet);
+  if (packet < end) delivered = end - 1;
+}
+
+void Feeds::loop_back(FlowId flow, const Run& run) {
+  Line& line = lines_[index_[flow]];
+  line.delivered.fill(line.feed.number_of(run.end() - 1));
+  accept(index_[flow], run);
+}
+
+inline void Feeds::accept(std::size_t index, const Run& run) {
+  Line& line = lines_[index];
+  if (line.gapless && line.feed.number_of(run.first) - line.feed.newest() > 1) {
     line.gapless = false;
     held_[index].whole_to = line.feed.newest() + 1;
     check_at_[index] = {};
   }
-  ++arrivals_[static_cast<int>(line.feed.store(number, packet, ledger_))];
+  arrivals_[static_cast<int>(line.feed.store(run, ledger_))] += run.count;
 }
 
 void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, FrameNumber from) {
   const PlantTime time = clock_.plant_time(now);
-  FeedShelf& shelf = shelf_for(plant_->flows[flow]);
-  const Cadence cadence(shelf.packing(), *plant_, flow);
-  const PacketNumber first = std::clamp(shelf.packing().parts(from, destination.rate).first,
-                                        cadence.next_after(time - retention_), cadence.next_after(time));
+  const Packing& packing = packing_for(plant_->flows[flow]);
+  const Cadence cadence(packing, *plant_, flow);
+  const Nanos useful_for = destination.link_offset + frame_period(destination.rate);
+  const Nanos retention = useful_for + kKeptPastUse;
+  const PacketNumber first = std::clamp(packing.parts(from, destination.rate).first,
+                                        cadence.next_after(time - retention), cadence.next_after(time));
   const bool fresh = index_[flow] == kNotHeld;
-  if (fresh) open(flow, cadence, shelf, first);
+  if (fresh) open(flow, cadence, retention, first);
   const std::size_t index = index_[flow];
   Held& held = held_[index];
   if (fresh) held.opened_at = time;
-  held.useful_for = std::max(held.useful_for, destination.link_offset + frame_period(destination.rate));
+  if (useful_for > held.useful_for) {
+    held.useful_for = useful_for;
+    held.wanted_from = std::max(held.wanted_from, lines_[index].feed.oldest());
+    lines_[index].feed.lengthen(retention);
+  }
   const PacketNumber had_from = held.wanted_from;
 
   bool asked = false;
@@ -114,9 +117,8 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
     lines_[index].gapless = false;
   }
   if (is_local(flow)) {
-    const PacketRange range{static_cast<std::uint16_t>(first.value)};
-    for (const Bytes packet : forwarder_.recall(streams_.of(flow, Plane::red), range))
-      loop_back(flow, packet);
+    const PacketRange range{static_cast<std::uint32_t>(first.value)};
+    for (const Run& run : forwarder_.recall(streams_.of(flow, Plane::red), range)) loop_back(flow, run);
   }
   held.joined_at = time;
   held.quiet_until = {};  // the next check works it out, once the join has left
@@ -134,18 +136,18 @@ void Feeds::release(const Destination& destination, FlowId flow) {
   if (held.holds[0] + held.holds[1] == 0) close(index_[flow]);
 }
 
-FeedShelf& Feeds::shelf_for(const Flow& flow) {
+const Packing& Feeds::packing_for(const Flow& flow) {
   const std::size_t data_bytes = flow.input || flow.spare ? kMaxDataBytes : kGeneratedDataBytes;
-  const auto found = std::ranges::find_if(shelves_, [&](const FeedShelf& shelf) {
-    return shelf.packing().format() == flow.format &&
-           (flow.format.essence != Essence::data || shelf.packing().unit_bytes() == data_bytes);
+  const auto found = std::ranges::find_if(packings_, [&](const Packing& packing) {
+    return packing.format() == flow.format &&
+           (flow.format.essence != Essence::data || packing.unit_bytes() == data_bytes);
   });
-  return found != shelves_.end() ? *found : shelves_.emplace_back(flow.format, retention_, data_bytes);
+  return found != packings_.end() ? *found : packings_.emplace_back(flow.format, data_bytes);
 }
 
-void Feeds::open(FlowId flow, const Cadence& cadence, FeedShelf& shelf, PacketNumber first) {
+void Feeds::open(FlowId flow, const Cadence& cadence, Nanos retention, PacketNumber first) {
   index_[flow] = lines_.size();
-  lines_.push_back({Feed(shelf, first)});
+  lines_.push_back({Feed(cadence.packing(), retention, first)});
   held_.push_back({.flow = flow, .cadence = cadence, .wanted_from = first, .whole_to = first});
   check_at_.emplace_back();
 }

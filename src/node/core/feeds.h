@@ -10,8 +10,8 @@
 namespace fabric {
 
 inline PacketRange range_of(PacketNumber first, PacketNumber end) {
-  return {static_cast<std::uint16_t>(first.value),
-          static_cast<std::uint16_t>(std::min<std::int64_t>(end - first, PacketRange::kLongest))};
+  return {static_cast<std::uint32_t>(first.value),
+          static_cast<std::uint32_t>(std::min<std::int64_t>(end - first, PacketRange::kLongest))};
 }
 
 class Feeds {
@@ -32,11 +32,11 @@ class Feeds {
   const ClockLedger& ledger() const { return ledger_; }
 
   void expect(StreamId stream) const { __builtin_prefetch(&index_[streams_.flow(stream)]); }
-  void receive(std::span<const TrunkPacket> packets, bool live);
+  void receive(std::span<const Run> runs, bool live);
 
-  // A packet captured on this node.
-  void receive_local(FlowId flow, Bytes packet) {
-    if (!lines_.empty() && index_[flow] != kNotHeld) loop_back(flow, packet);
+  // A run captured on this node.
+  void receive_local(FlowId flow, const Run& run) {
+    if (!lines_.empty() && index_[flow] != kNotHeld) loop_back(flow, run);
   }
 
   // Asks for the packets that should have come by now.
@@ -45,9 +45,10 @@ class Feeds {
 
  private:
   static constexpr Nanos kShortestRetry = 4ms;  // under a receiver's tick, or it would wait for two
+  static constexpr Nanos kKeptPastUse = 40ms;   // so that a node which wakes this late still has its frames
   static constexpr std::uint32_t kNotHeld = ~std::uint32_t{0};
 
-  // All that a healthy flow's packets touch, in one cache line.
+  // All that a healthy flow's runs touch.
   struct alignas(kCacheLine) Line {
     Feed feed;
     std::array<PacketNumber, 2> delivered;  // each plane's latest live packet
@@ -73,11 +74,12 @@ class Feeds {
     mutable std::array<LastingLag, 2> lags{};  // by plane
   };
 
-  void accept(std::size_t index, PacketNumber number, Bytes packet);
-  void loop_back(FlowId flow, Bytes packet);
-  void open(FlowId flow, const Cadence& cadence, FeedShelf& shelf, PacketNumber first);
+  void note_delivery(Line& line, const Run& run, bool live);
+  void accept(std::size_t index, const Run& run);
+  void loop_back(FlowId flow, const Run& run);
+  void open(FlowId flow, const Cadence& cadence, Nanos retention, PacketNumber first);
   void close(std::size_t index);
-  FeedShelf& shelf_for(const Flow& flow);
+  const Packing& packing_for(const Flow& flow);
   void measure_paths(std::size_t index);
   bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;
@@ -87,7 +89,7 @@ class Feeds {
   PlantTime check_gaps(std::size_t index, PlantTime now);
   void request_missing(std::size_t index, PacketNumber next, PacketNumber end);
 
-  std::deque<FeedShelf> shelves_;
+  std::deque<Packing> packings_;
   Table<std::uint32_t> index_;  // by flow, into the next three
   Table<Line> lines_;
   Table<Held> held_;

@@ -118,7 +118,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   line.feed.keep_near(cadence.next_after(now));
   held.whole_to =
       std::clamp(held.whole_to, cadence.next_after(now - held.useful_for), cadence.next_after(now));
-  while (line.feed.has(held.whole_to)) ++held.whole_to;
+  held.whole_to = line.feed.next_missing(held.whole_to);
   const PlantTime overdue_at = cadence.send_time(held.whole_to) + held.transit;
   if (overdue_at > now && held.whole_to == line.feed.newest() + 1) {
     line.gapless = true;
@@ -143,7 +143,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   const bool again = now >= held.ask_again_at;
   if (again) held.ask_again_at = now + std::max(kShortestRetry, held.round_trip / 2);
   PacketNumber first = again ? held.whole_to : std::max(held.whole_to, held.asked_to);
-  while (first < lost_to && line.feed.has(first)) ++first;
+  first = line.feed.next_missing(first);
   if (!SABOTAGED("no-repair")) request_missing(index, first, lost_to);
   held.asked_to = lost_to;
   return held.quiet_until = now + kShortestRetry;
@@ -154,11 +154,11 @@ void Feeds::request_missing(std::size_t index, PacketNumber next, PacketNumber e
   const Held& held = held_[index];
   for (int gap = 1; next < end; ++gap) {
     const PacketNumber first = next;
-    while (next < end && (gap == kMaxGapsAsked || !feed.has(next))) ++next;
+    next = gap == kMaxGapsAsked ? end : feed.next_present(next, end);
     for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range_of(first, next));
     repair_budget_ -= next - first;
     repairs_asked_ += next - first;
-    while (next < end && feed.has(next)) ++next;
+    next = feed.next_missing(next);
   }
 }
 

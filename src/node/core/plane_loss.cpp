@@ -9,16 +9,6 @@ namespace {
 // Gaps last only until they are past use, so this many is heavy loss, which the earlier ones will show.
 constexpr std::size_t kMostOpenGaps = 256;
 
-// A feed has forgotten the start of a long gap, so only its end is looked up.
-constexpr std::int64_t kGapPacketsSought = 64;
-
-bool has_any(const Feed& feed, PacketNumber first, PacketNumber end) {
-  for (PacketNumber packet = std::max(first, end - kGapPacketsSought); packet < end; ++packet) {
-    if (feed.has(packet)) return true;
-  }
-  return false;
-}
-
 // The clock may have gone back since.
 bool is_within(Nanos span, PlantTime then, PlantTime now) { return abs(now - then) < span; }
 
@@ -82,7 +72,7 @@ bool PlaneLoss::settle(PlantTime now, Watch& watch, const Subject& subject) {
       leg = {.lost_at = leg.lost_at, .lost_before = leg.lost_before};
     auto gap = leg.gaps.begin();
     for (; gap != leg.gaps.end() && is_past_use(*gap); ++gap) {
-      if (!has_any(*subject.feed, gap->first, gap->end)) continue;
+      if (subject.feed->next_present(gap->first, gap->end) == gap->end) continue;
       lost_[plane] += gap->end - gap->first;
       leg.lost_before = is_within(kMemory, std::exchange(leg.lost_at, now), now);
       if (leg.lost_before) lossy_at_[plane] = now;

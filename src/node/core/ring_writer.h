@@ -1,9 +1,11 @@
 // Writes a node's output ring (media/ring_layout.h).
 #pragma once
 
+#include "base/io/format.h"
 #include "base/io/io.h"
 #include "base/media/output.h"
 #include "base/media/ring_layout.h"
+#include "plant/plant.h"
 
 namespace fabric {
 

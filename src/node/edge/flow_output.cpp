@@ -33,16 +33,14 @@ const FlowOutput::Legs* FlowOutput::legs_at(PlantTime captured) const {
   return legs != nullptr && !legs->empty() ? legs : nullptr;
 }
 
-void FlowOutput::take(PlantTime captured, Bytes packet) {
-  const Legs* legs = packets_ ? nullptr : legs_at(captured);
-  std::optional<wire::RtpPacket> parts = legs != nullptr ? wire::parse_rtp(packet) : std::nullopt;
-  if (!parts) return;
-  parts->header.payload_type = legs->front().payload_type;
+void FlowOutput::take(PlantTime captured, wire::RtpHeader header, Bytes payload) {
+  const Legs* legs = legs_at(captured);
+  if (legs == nullptr) return;
+  header.payload_type = legs->front().payload_type;
   std::array<std::uint8_t, wire::kMaxRtpBytes> plain;
-  const std::size_t header = wire::write_rtp_header(plain.data(), parts->header);
-  std::ranges::copy(parts->payload, &plain[header]);
-  for (const EdgeAddress& leg : *legs)
-    outbox_.send_alone(leg, {plain.data(), header + parts->payload.size()});
+  const std::size_t header_bytes = wire::write_rtp_header(plain.data(), header);
+  std::ranges::copy(payload, &plain[header_bytes]);
+  for (const EdgeAddress& leg : *legs) outbox_.send_alone(leg, {plain.data(), header_bytes + payload.size()});
   counts_.sent += legs->size();
 }
 

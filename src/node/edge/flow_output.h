@@ -22,7 +22,7 @@ class FlowOutput final : public Tap {
 
   void replant(const Plant& plant, FlowId flow);  // its lag may have changed
   void set(Schedule<Legs> schedule) { schedule_ = std::move(schedule); }
-  void take(PlantTime captured, Bytes packet) override;
+  void take(PlantTime captured, wire::RtpHeader header, Bytes payload) override;
   void take_picture(FrameNumber frame, Bytes picture) override;
 
   void send(PlantTime now);  // what is due

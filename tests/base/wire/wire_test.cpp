@@ -69,15 +69,19 @@ TEST(Video, OnlyAnInterlacedPictureHasASecondField) {
 }
 
 TEST(Trunk, StopsAtALabelThatDoesNotFit) {
-  Buffer body(40);
-  write_label(body.data(), 3, 12);
-  int seen = 0;
-  const auto visit = [&](StreamId, Bytes) { ++seen; };
-  EXPECT_TRUE(for_each_packet(body, 4, visit));
-  EXPECT_FALSE(for_each_packet(body, 3, visit));
-  write_label(&body[16], 1, 21);
-  EXPECT_FALSE(for_each_packet(body, 4, visit));
-  EXPECT_EQ(seen, 2);
+  Buffer body(80);
+  const wire::Run sent{.stream = 3, .first = 0xF1020304, .packet_bytes = 4, .count = 3, .stamp = {1, 2, 3}};
+  write_label(body.data(), sent);
+  std::array<wire::Run, most_runs(80)> runs;
+  wire::Run* end = runs.data();
+  EXPECT_FALSE(read_runs(body, 3, end));
+  EXPECT_TRUE(read_runs(body, 4, end));
+  ASSERT_EQ(end - runs.data(), 1);
+  EXPECT_TRUE(runs[0].follows(sent.part(0, 0)));
+  EXPECT_EQ(runs[0].bytes().size(), 12);
+  write_label(&body[32], {.stream = 1, .packet_bytes = 29, .count = 1});
+  EXPECT_FALSE(read_runs(body, 4, end));
+  EXPECT_EQ(end - runs.data(), 2);
 }
 
 }  // namespace

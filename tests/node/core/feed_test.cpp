@@ -4,8 +4,7 @@
 
 #include <algorithm>
 #include <random>
-
-#include "base/wire/rtp.h"
+#include <set>
 
 namespace fabric {
 namespace {
@@ -18,26 +17,35 @@ constexpr Rate kRate{60000, 1001};
 class AudioFeed {
  public:
   AudioFeed(std::uint32_t samples_per_packet, FrameNumber from)
-      : shelf({.essence = Essence::audio, .channels = 1, .samples_per_packet = samples_per_packet}, 80ms),
-        feed(shelf, packing.parts(from, kRate).first) {}
+      : packing({.essence = Essence::audio, .channels = 1, .samples_per_packet = samples_per_packet}),
+        feed(packing, 80ms, packing.parts(from, kRate).first) {}
 
-  Buffer packet(PacketNumber number) const {
-    const ClockStamp stamp;
-    Buffer bytes(wire::rtp_header_bytes(ClockStamp::kBytes) + packing.unit_bytes());
-    const std::uint32_t first = packing.timestamp(number.value);
-    const wire::RtpHeader header{.sequence = static_cast<std::uint16_t>(number.value), .timestamp = first};
-    std::uint8_t* out = &bytes[wire::write_rtp_header(bytes.data(), header, stamp.bytes)];
-    for (std::size_t i = 0; i < packing.unit_bytes() / 2; ++i) wire::put16(out + 2 * i, first + i);
-    return bytes;
+  Arrival give(PacketNumber number, std::uint8_t count = 1, const ClockStamp& stamp = {}, int short_by = 0) {
+    Buffer bytes(count * packing.packet_bytes());
+    for (std::size_t i = 0; i < bytes.size() / 2; ++i)
+      wire::put16(&bytes[2 * i], packing.timestamp(number.value) + i);
+    return feed.store({.data = bytes.data(),
+                       .first = static_cast<std::uint32_t>(number.value),
+                       .packet_bytes = static_cast<std::uint16_t>(packing.packet_bytes() - short_by),
+                       .count = count,
+                       .stamp = stamp.bytes},
+                      ledger);
   }
 
-  Arrival give(const Buffer& bytes) {
-    const PacketNumber number = feed.number_of(wire::rtp_sequence(bytes.data()));
-    return feed.has(number) ? Arrival::repeated : feed.store(number, bytes, ledger);
+  bool plays(FrameNumber frame) const {
+    const FrameParts parts = packing.parts(frame, kRate);
+    StampSpan stamps;
+    if (feed.check(parts, stamps) != Mark::none) return false;
+    Buffer out(2 * max_samples_per_frame(kRate));
+    const SampleNumber first = first_sample(frame, kRate);
+    const std::int64_t count = first_sample(frame + 1, kRate) - first;
+    EXPECT_EQ(feed.copy(parts, out), 2 * count);
+    for (std::int64_t i = 0; i < count; ++i)
+      EXPECT_EQ(wire::get16(&out[2 * i]), static_cast<std::uint16_t>(first.value + i));
+    return true;
   }
 
-  FeedShelf shelf;
-  const Packing& packing = shelf.packing();
+  Packing packing;
   Feed feed;
   ClockLedger ledger{Plant{}};
 };
@@ -60,30 +68,63 @@ TEST(Feed, CutsFramesOnTheSampleWhateverThePacketSizeAndOrder) {
       StampSpan stamps;
       for (const PacketNumber number : lacking) {
         ASSERT_NE(audio.feed.check(parts, stamps), Mark::none);
-        ASSERT_EQ(audio.give(audio.packet(number)), Arrival::stored);
-        ASSERT_EQ(audio.give(audio.packet(number)), Arrival::repeated);
+        ASSERT_EQ(audio.give(number), Arrival::stored);
+        ASSERT_EQ(audio.give(number), Arrival::repeated);
       }
-      ASSERT_EQ(audio.feed.check(parts, stamps), Mark::none);
-      Buffer out(2 * max_samples_per_frame(kRate));
-      const SampleNumber first = first_sample(frame, kRate);
-      const std::int64_t count = first_sample(frame + 1, kRate) - first;
-      ASSERT_EQ(audio.feed.copy(parts, out), 2 * count);
-      for (std::int64_t i = 0; i < count; ++i) {
-        ASSERT_EQ(wire::get16(&out[2 * i]), static_cast<std::uint16_t>(first.value + i));
-      }
+      ASSERT_TRUE(audio.plays(frame));
     }
   }
+}
+
+// The planes cut a flow differently, and each loses runs.
+TEST(Feed, HasExactlyThePacketsOfTheRunsThatCame) {
+  std::mt19937 random(2);
+  const FrameNumber start = frame_of(SampleNumber{std::int64_t{48} << 32}, kRate) - 100;  // numbers wrap
+  AudioFeed audio(48, start);
+  std::set<PacketNumber> given;
+  int played = 0;
+  for (FrameNumber frame = start; frame < start + 500; ++frame) {
+    const FrameParts parts = audio.packing.parts(frame, kRate);
+    if (frame == start + 250) audio.feed.lengthen(130ms);
+    for (int run = 0; run < 14; ++run) {
+      const PacketNumber first = parts.first - 8 + random() % 28;
+      const std::uint8_t count = 1 + random() % 9;
+      audio.give(first, count, ClockStamp::of({.bound = 100ns * (random() % 2)}));
+      for (int i = 0; i < count; ++i) given.insert(first + i);
+    }
+    bool whole = true;
+    for (PacketNumber packet = parts.first - 30; packet < parts.end + 30; ++packet) {
+      ASSERT_EQ(audio.feed.has(packet), given.contains(packet));
+      whole &= packet < parts.first || packet >= parts.end || given.contains(packet);
+    }
+    ASSERT_EQ(audio.plays(frame), whole);
+    played += whole ? 1 : 0;
+  }
+  EXPECT_GT(played, 50);
+  EXPECT_LT(played, 450);
+}
+
+TEST(Feed, SumsUpTheStampsOfAllAFramesRuns) {
+  const FrameNumber frame{60'000};
+  AudioFeed audio(48, frame);
+  const FrameParts parts = audio.packing.parts(frame, kRate);
+  audio.give(parts.first, 5);
+  audio.give(parts.first + 6, 30);
+  audio.give(parts.first, 20, ClockStamp{}.as_assumed());
+  StampSpan stamps;
+  ASSERT_EQ(audio.feed.check(parts, stamps), Mark::none);
+  EXPECT_EQ(audio.ledger.judge(stamps, stamps, {}, {}), Agreement::assumed);
+  ASSERT_EQ(audio.feed.check(audio.packing.parts(frame + 1, kRate), stamps), Mark::none);
+  EXPECT_EQ(audio.ledger.judge(stamps, stamps, {}, {}), Agreement::proven);
 }
 
 TEST(Feed, ALateOrMalformedPacketChangesNothing) {
   AudioFeed audio(48, {60'000});
   const PacketNumber first = audio.feed.newest() + 1;
-  ASSERT_EQ(audio.give(audio.packet(first + 500)), Arrival::stored);
-  EXPECT_EQ(audio.give(audio.packet(first + 500 - 128)), Arrival::late);
-  EXPECT_EQ(audio.give(audio.packet(first + 501 + 65536)), Arrival::malformed) << "from a minute later";
-  Buffer short_one = audio.packet(first + 501);
-  short_one.pop_back();
-  EXPECT_EQ(audio.give(short_one), Arrival::malformed);
+  ASSERT_EQ(audio.give(first + 500), Arrival::stored);
+  EXPECT_EQ(audio.give(first + 500 - 128), Arrival::late);
+  EXPECT_EQ(audio.give(first + 501 + 65536), Arrival::malformed) << "from a minute later";
+  EXPECT_EQ(audio.give(first + 501, 1, {}, 1), Arrival::malformed);
   EXPECT_EQ(audio.feed.newest(), first + 500);
 }
 

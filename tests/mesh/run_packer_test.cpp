@@ -1,0 +1,125 @@
+#include "mesh/run_packer.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <random>
+
+namespace fabric {
+namespace {
+
+using Buffer = std::vector<std::uint8_t>;
+using wire::TrunkKind;
+
+// What the far end of a trunk receives.
+struct Hop {
+  Hop(std::span<const wire::Run> sent, std::size_t room, TrunkKind kind = TrunkKind::live) {
+    Buffer scratch(kMaxBatchBytes);
+    pack_runs(sent, {room, kind}, scratch, [&](Datagrams batch) {
+      EXPECT_LE(batch.segment, room);
+      EXPECT_LE(batch.bytes.size(), std::min(kMaxBatchBytes, kMaxBatchDatagrams * batch.segment));
+      sent_from.push_back(batch.bytes.data());
+      bytes += batch.bytes.size();
+      const Buffer& copy = batches.emplace_back(batch.bytes.begin(), batch.bytes.end());
+      wire::for_each_datagram({copy, batch.segment}, [&](TrunkKind stated, Bytes body) {
+        EXPECT_EQ(stated, kind);
+        std::vector<wire::Run> some(wire::most_runs(body.size()));
+        wire::Run* end = some.data();
+        EXPECT_TRUE(wire::read_runs(body, 4, end));
+        runs.insert(runs.end(), some.data(), end);
+      });
+    });
+  }
+
+  std::deque<Buffer> batches;
+  std::vector<const std::uint8_t*> sent_from;
+  std::vector<wire::Run> runs;
+  std::size_t bytes = 0;
+};
+
+auto packets_of(std::span<const wire::Run> runs) {
+  std::vector<std::tuple<wire::StreamId, std::uint32_t, wire::RunStamp, Buffer>> packets;
+  for (const wire::Run& run : runs) {
+    for (std::size_t i = 0; i < run.count; ++i) {
+      const Bytes bytes = run.part(i, 1).bytes();
+      packets.emplace_back(run.stream, run.first + i, run.stamp, Buffer(bytes.begin(), bytes.end()));
+    }
+  }
+  return packets;
+}
+
+Buffer noise() {
+  Buffer bytes(400'000);
+  std::ranges::generate(bytes, std::mt19937(1));
+  return bytes;
+}
+
+TEST(RunPacker, GivesEveryPacketBackOverAnyMtus) {
+  const Buffer content = noise();
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 50; ++trial) {
+    std::vector<wire::Run> runs;
+    std::uint32_t next = 0xFFFF'FF00;
+    while (runs.size() < 60) {
+      runs.push_back({.data = &content[random() % 1000],
+                      .stream = static_cast<wire::StreamId>(random() % 2),
+                      .first = next,
+                      .packet_bytes = std::array<std::uint16_t, 3>{2, 96, 551}[random() % 3],
+                      .count = static_cast<std::uint8_t>(1 + random() % 255),
+                      .stamp = {static_cast<std::uint8_t>(random() % 2)}});
+      next = runs.back().end() + random() % 2;
+    }
+    const Hop first(runs, 1472);
+    const Hop second(first.runs, 8972);
+    const Hop third(second.runs, 572);
+    ASSERT_EQ(packets_of(third.runs), packets_of(runs));
+  }
+}
+
+TEST(RunPacker, JoinsWhatAnEarlierHopCut) {
+  const Buffer content = noise();
+  const wire::Run run{.data = content.data(), .packet_bytes = 96, .count = 20};
+  const Hop narrow({&run, 1}, 572);
+  EXPECT_EQ(narrow.runs.size(), 4);
+  EXPECT_EQ(Hop(narrow.runs, 8972).bytes, 1 + 20 + 20 * 96);
+}
+
+TEST(RunPacker, PadsDatagramsOnlyToTheFullest) {
+  const Buffer content = noise();
+  std::vector<wire::Run> runs;
+  for (const std::uint16_t size : {1000, 900, 100, 800})
+    runs.push_back({.data = content.data(), .packet_bytes = size, .count = 1});
+  const Hop hop(runs, 1472);
+  EXPECT_EQ(packets_of(hop.runs), packets_of(runs));
+  EXPECT_EQ(hop.bytes, 2 * (1 + 920 + 120) + 1 + 820);
+}
+
+TEST(RunPacker, PutsACueOnTheLastDatagramOrSendsItAlone) {
+  const Buffer content = noise();
+  const wire::Run run{.data = content.data(), .packet_bytes = 96, .count = 20};
+  Buffer scratch(kMaxBatchBytes);
+  std::vector<int> kinds;
+  for (const std::size_t runs : {1, 0}) {
+    pack_runs({&run, runs}, {.room = 1472, .last_kind = TrunkKind{4}}, scratch, [&](Datagrams batch) {
+      wire::for_each_datagram(batch, [&](TrunkKind kind, Bytes) { kinds.push_back(static_cast<int>(kind)); });
+    });
+  }
+  EXPECT_THAT(kinds, testing::ElementsAre(1, 4, 4));
+}
+
+TEST(RunPacker, SendsBigPacketsOnFromWhereTheyArrived) {
+  const Buffer content = noise();
+  const wire::Run run{.data = content.data(), .packet_bytes = 1400, .count = 80};
+  const Hop first({&run, 1}, 1472);
+  const Hop second(first.runs, 1472);
+  EXPECT_THAT(second.sent_from, testing::ElementsAre(first.batches[0].data(), first.batches[1].data()));
+  EXPECT_EQ(packets_of(second.runs), packets_of({&run, 1}));
+
+  std::vector<wire::Run> all_but_one = first.runs;
+  all_but_one.erase(all_but_one.begin() + 30);
+  EXPECT_EQ(packets_of(Hop(all_but_one, 1472).runs), packets_of(all_but_one));
+  EXPECT_EQ(packets_of(Hop(first.runs, 1472, TrunkKind::backlog).runs), packets_of({&run, 1}));
+}
+
+}  // namespace
+}  // namespace fabric
