@@ -10,26 +10,19 @@ namespace {
 
 using Buffer = std::vector<std::uint8_t>;
 
-TEST(Rtp, RoundTripsAHeaderWithAStampAndRefusesEveryTruncation) {
-  const Buffer stamp{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
-  Buffer bytes(rtp_header_bytes(stamp.size()) + 3, 7);
-  const std::size_t size = write_rtp_header(bytes.data(), {true, 97, 65535, 0xFFFFFFFE, 42}, stamp);
-  ASSERT_EQ(size, 28);
+TEST(Rtp, RoundTripsAHeaderSkipsItsExtensionAndRefusesEveryTruncation) {
+  constexpr std::size_t size = 28;
+  Buffer bytes(size + 3, 7);
+  ASSERT_EQ(write_rtp_header(bytes.data(), {true, 97, 65535, 0xFFFFFFFE, 42}), 12);
+  bytes[0] |= 0x10;
+  put16(&bytes[14], 3);
   const RtpPacket packet = parse_rtp(bytes).value_or(RtpPacket{});
   EXPECT_TRUE(packet.header.marker);
   EXPECT_EQ(packet.header.payload_type, 97);
   EXPECT_EQ(packet.header.sequence, 65535);
   EXPECT_EQ(packet.header.timestamp, 0xFFFFFFFE);
   EXPECT_EQ(packet.payload.size(), 3);
-  EXPECT_TRUE(std::ranges::equal(find_element(packet.elements, kStampElement), stamp));
-  EXPECT_TRUE(find_element(packet.elements, 2).empty());
   for (std::size_t cut = 0; cut < size; ++cut) EXPECT_FALSE(parse_rtp(Bytes(bytes).first(cut)));
-}
-
-TEST(Rtp, ElementsEndAtAReservedIdButNotAtPadding) {
-  EXPECT_EQ(find_element(Buffer{0, 0, 0x10, 7}, 1).size(), 1);
-  EXPECT_TRUE(find_element(Buffer{0xF0, 0, 0x10, 7}, 1).empty());
-  EXPECT_TRUE(find_element(Buffer{0x01, 0, 0, 0x10, 7}, 1).empty());
 }
 
 TEST(Video, PacketsRebuildThePicture) {
