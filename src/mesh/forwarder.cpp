@@ -22,8 +22,7 @@ std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
 // A packet is past every due time one frame short of the backlog time, even if it came here with no delay.
 Forwarder::Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
                      LocalTime now)
-    : fanouts_(Streams(plant).count()),
-      backlog_(backlog_time(plant) - frame_period(plant.house_rate) * 3 / 4),
+    : backlog_(backlog_time(plant) - frame_period(plant.house_rate) * 3 / 4),
       paths_(paths),
       trunks_(trunks),
       joins_(joins),
@@ -31,16 +30,16 @@ Forwarder::Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Tru
       self_(self),
       relays_(plant.processes[self].role == Role::router),
       streams_(plant),
-      retention_(backlog_time(plant)),
-      asked_(relays_ ? streams_.count() : 0) {
+      retention_(backlog_time(plant)) {
   replant(now, plant);
 }
 
 void Forwarder::replant(LocalTime now, const Plant& plant) {
   plant_ = &plant;
   streams_ = Streams(plant);
-  fanouts_.resize(streams_.count());
-  asked_.resize(relays_ ? streams_.count() : 0);
+  fanouts_.grow(streams_);
+  asked_.grow(streams_);
+  quotas_.grow(streams_);
   for (Downstream& downstream : downstreams_) {
     downstream.joined.grow(streams_);
     downstream.deferred.grow(streams_);
@@ -181,7 +180,6 @@ void Forwarder::leave_if_unwanted(StreamId stream) {
 }
 
 void Forwarder::set_quota(StreamId stream, std::uint32_t packets) {
-  quotas_.resize(streams_.count());
   quota_ += std::uint64_t{packets} - std::exchange(quotas_[stream], packets);
   largest_quota_ = std::max(largest_quota_, quota_);
 }

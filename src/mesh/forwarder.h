@@ -5,6 +5,7 @@
 
 #include "mesh/backlog.h"
 #include "mesh/joins.h"
+#include "mesh/stream_table.h"
 
 namespace fabric {
 
@@ -103,7 +104,7 @@ class Forwarder {
   // For a path that is not known here. No route is admitted that takes the backlog time one way.
   Nanos longest_round_trip() const { return 2 * retention_; }
 
-  Table<Fanout> fanouts_;
+  StreamTable<Fanout> fanouts_;
   Backlog backlog_;
   const Paths& paths_;
   Trunks& trunks_;
@@ -113,12 +114,12 @@ class Forwarder {
   bool relays_;  // a router; any other process sends only its own flows
   Streams streams_;
   Nanos retention_;
-  std::vector<Asked> asked_;
+  StreamTable<Asked> asked_;
   std::vector<Downstream> downstreams_;
   std::deque<std::pair<LocalTime, StreamId>> joined_early_;
-  std::vector<std::uint32_t> quotas_;  // the packets in each joined stream's backlog time
+  StreamTable<std::uint32_t> quotas_;  // the packets in each joined stream's backlog time
   std::uint64_t quota_ = 0;            // their sum
-  std::uint64_t largest_quota_ = 0;    // ever, since memory is not given back
+  std::uint64_t largest_quota_ = 0;    // ever, so that streams which leave do not evict those that stay
   std::uint64_t requests_answered_ = 0;
   std::uint64_t requests_expired_ = 0;
   std::uint64_t wants_refused_ = 0;

@@ -17,13 +17,13 @@ constexpr double kPerPlainPacket = 3e-6;  // taken in or sent out
 
 // Media memory, in backlog times of each stream. If too little is ready when a plant starts, page faults
 // stall its processes, and the bursts that follow take far more.
-constexpr double kKeptByForwarder = 1.15;  // with its index
-constexpr double kKeptByFeed = 2;
-constexpr double kTableBytes = 2 << 20;  // queues and the like, in a process that is not nearly idle
+constexpr double kKeptByForwarder = 0.9;  // with its index
+constexpr double kKeptByFeed = 1.05;
+constexpr double kTableBytes = 1 << 20;  // queues and the like, in a process that is not nearly idle
 
 // A salvo to sources that nobody watches needs its memory all at once.
 constexpr std::size_t kSalvoRoutes = 500;
-constexpr double kSalvoInTransit = 1.5;  // its backfill also fills receive buffers
+constexpr double kSalvoInTransit = 1.25;  // its backfill also fills receive buffers
 constexpr double kMostForSalvo = 32 << 20;
 
 double plain_rtp_load(const Format& format) {

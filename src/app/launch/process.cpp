@@ -111,7 +111,7 @@ int run_process(const ProcessOptions& options) {
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   keep_what_is_needed(plant, self);
   raise_file_limit();
-  runtime::HugePages media_memory;
+  runtime::HugePages media_memory(options.reserve_mib << 20);
   runtime::adopt_time_anchor(options.plant.dir);
 
   if (options.real_time && !runtime::run_in_real_time(runtime::Urgency::control)) {
@@ -186,7 +186,7 @@ int run_process(const ProcessOptions& options) {
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
   if (!replica) runtime::keep_heap_tight();  // a replica's large replies would fault their pages in each time
   give_back_heap(options);
-  media_memory.expect(options.reserve_mib << 20);  // only now, so as not to add to the peak of starting
+  media_memory.make_ready();  // only now, so as not to add to the peak of starting
   loop.run(*role.machine, take_place(options));
   worker.stop();
   spdlog::info("stopped");

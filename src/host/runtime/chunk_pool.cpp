@@ -1,5 +1,7 @@
 #include "host/runtime/chunk_pool.h"
 
+#include <algorithm>
+
 #include "host/runtime/udp_socket.h"
 
 namespace fabric::runtime {
@@ -24,13 +26,27 @@ const BufferHold& ChunkPool::keep(std::size_t size) {
 
 void ChunkPool::open_chunk() {
   hold_.reset();
-  if (free_.empty() && chunks_.size() < most_chunks_)
-    free_.push_back(chunks_.emplace_back(kChunkBytes).data());
+  if (free_.empty() && chunks_.size() < most_chunks_) {
+    Table<std::uint8_t> chunk(kChunkBytes);
+    free_.push_back(chunk.data());
+    chunks_.emplace(free_.back(), std::move(chunk));
+  }
   if (free_.empty()) return;
   chunk_ = free_.back();
   free_.pop_back();
+  least_free_ = std::min(least_free_, free_.size());
   used_ = 0;
-  hold_ = BufferHold(chunk_, [this](std::uint8_t* chunk) { free_.push_back(chunk); });
+  hold_ = BufferHold(chunk_, [this](std::uint8_t* chunk) {
+    free_.insert(std::ranges::upper_bound(free_, chunk, std::greater()), chunk);
+  });
+}
+
+void ChunkPool::tend() {
+  constexpr int kIdleTendings = 15;
+  if (++tendings_ % kIdleTendings != 0) return;
+  for (std::uint8_t* const chunk : std::span(free_).first(least_free_)) chunks_.erase(chunk);
+  free_.erase(free_.begin(), free_.begin() + static_cast<std::ptrdiff_t>(least_free_));
+  least_free_ = free_.size();
 }
 
 }  // namespace fabric::runtime

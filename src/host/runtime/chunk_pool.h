@@ -1,14 +1,15 @@
 // The memory that trunks are received into, and that routers then keep as their store of the recent past.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/io/io.h"
 
 namespace fabric::runtime {
 
-// Chunks are filled end to end and return when their last hold goes. The latest returned is reused first,
-// since it is the likeliest to be in cache. For one thread; every hold must go before the pool does.
+// Chunks are filled end to end and return when their last hold goes. The lowest is reused first, so that
+// those which only a burst needed fall idle. For one thread; every hold must go before the pool does.
 class ChunkPool {
  public:
   static constexpr std::size_t kChunkBytes = 512 << 10;
@@ -22,12 +23,17 @@ class ChunkPool {
   // Keeps the first `size` bytes of the last space() for as long as a copy of the result is held.
   const BufferHold& keep(std::size_t size);
 
+  // Frees the chunks that have been idle through the last few calls. Call it about once a second.
+  void tend();
+
  private:
   void open_chunk();
 
   std::size_t most_chunks_;
-  std::vector<Table<std::uint8_t>> chunks_;
-  std::vector<std::uint8_t*> free_;
+  std::map<std::uint8_t*, Table<std::uint8_t>> chunks_;
+  std::vector<std::uint8_t*> free_;  // from the highest down
+  std::size_t least_free_ = 0;       // since chunks were last freed
+  int tendings_ = 0;
   std::uint8_t* chunk_ = nullptr;
   std::size_t used_ = 0;
   BufferHold hold_;

@@ -1,6 +1,8 @@
 #include "host/runtime/huge_pages.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 namespace fabric::runtime {
 namespace {
@@ -8,12 +10,17 @@ namespace {
 constexpr std::size_t kHugePage = 2 << 20;
 constexpr std::size_t kTouchedAtOnce = 256 << 10;           // on a huge page, the first touch brings it all
 constexpr std::size_t kArenaBytes = std::size_t{16} << 30;  // of address space; more comes from the heap
-constexpr std::size_t kStop = ~std::size_t{0};
 
-// Enough for one salvo's backfill or new feeds.
-constexpr std::size_t headroom(std::size_t used) { return std::min(used, kHugePage / 2) + used / 16; }
+// Below this, only what is expected is on huge pages, since rounding up to one would add too large a share.
+constexpr std::size_t kAlwaysHuge = 32 << 20;
+
+// For the next receive chunk, or a few new feeds.
+constexpr std::size_t headroom(std::size_t used) { return std::min(used / 4, kHugePage / 4) + used / 32; }
 
 constexpr std::size_t round_up(std::size_t size, std::size_t unit) { return (size + unit - 1) / unit * unit; }
+constexpr std::size_t taken_for(std::size_t size) {
+  return round_up(std::max<std::size_t>(size, 1), kCacheLine);
+}
 
 MutableBytes aligned(MutableBytes bytes) {
   return bytes.subspan(kHugePage - reinterpret_cast<std::uintptr_t>(bytes.data()) % kHugePage, kArenaBytes);
@@ -21,95 +28,81 @@ MutableBytes aligned(MutableBytes bytes) {
 
 }  // namespace
 
-HugePages::HugePages()
+HugePages::HugePages(std::size_t expected, std::chrono::milliseconds patience)
     : mapping_(kArenaBytes + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1),
       bytes_(aligned(mapping_.bytes())),
-      toucher_([this] { touch_ahead(); }) {
+      expected_(std::min(expected, kArenaBytes)),
+      patience_(patience) {
   madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE);
+  if (const std::size_t from = expected_ / kHugePage * kHugePage; from < kAlwaysHuge)
+    madvise(&bytes_[from], kAlwaysHuge - from, MADV_NOHUGEPAGE);
+  keeper_ = std::jthread(std::bind_front(&HugePages::keep, this));
   std::pmr::set_default_resource(this);
 }
 
-HugePages::~HugePages() {
-  std::pmr::set_default_resource(nullptr);
-  wanted_ = kStop;
-  wanted_.notify_one();
+HugePages::~HugePages() { std::pmr::set_default_resource(nullptr); }
+
+void HugePages::make_ready() {
+  const std::scoped_lock lock(mutex_);
+  ready_ = expected_;
+  changed_.notify_one();
 }
 
-// The smallest gap that fits, and of those the lowest, so that the arena's top is the first to come free.
 void* HugePages::do_allocate(std::size_t size, std::size_t alignment) {
-  const std::size_t taken = round_up(std::max<std::size_t>(size, 1), kCacheLine);
   const std::scoped_lock lock(mutex_);
-  const auto fit = by_size_.lower_bound({taken, 0});
-  if (alignment > kCacheLine || (fit == by_size_.end() && used_ + taken > kArenaBytes))
+  if (alignment > kCacheLine || extents_.top() + taken_for(size) > kArenaBytes)
     return std::pmr::new_delete_resource()->allocate(size, alignment);
-  if (fit != by_size_.end()) {
-    const auto [room, start] = *fit;
-    remove_gap(start, room);
-    if (room > taken) add_gap(start + taken, room - taken);
-    return &bytes_[start];
-  }
-  used_ += taken;
-  want_enough();
-  return &bytes_[used_ - taken];
+  const std::size_t start = extents_.take(taken_for(size));
+  if (wanted() > touched_) changed_.notify_one();
+  return &bytes_[start];
 }
 
 void HugePages::do_deallocate(void* address, std::size_t size, std::size_t alignment) {
-  std::size_t start =
-      reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(&bytes_[0]);
+  const std::size_t start =
+      reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(bytes_.data());
   if (start >= kArenaBytes) return std::pmr::new_delete_resource()->deallocate(address, size, alignment);
-  std::size_t end = start + round_up(std::max<std::size_t>(size, 1), kCacheLine);
   const std::scoped_lock lock(mutex_);
-  if (const auto after = gaps_.find(end); after != gaps_.end()) {
-    end += after->second;
-    remove_gap(after->first, after->second);
-  }
-  if (auto before = gaps_.lower_bound(start); before != gaps_.begin()) {
-    if (--before; before->first + before->second == start) {
-      start = before->first;
-      remove_gap(before->first, before->second);
+  extents_.give({start, taken_for(size)});
+  if (size >= kTouchedAtOnce && large_frees_++ == 0) changed_.notify_one();
+}
+
+std::size_t HugePages::wanted() const {
+  const std::size_t top = extents_.top();
+  return std::min(round_up(std::max(top + headroom(top), ready_), kTouchedAtOnce), kArenaBytes);
+}
+
+// While large blocks come and go, as big pictures' feeds do, what is free will soon be needed again.
+void HugePages::keep(const std::stop_token& stop) {
+  const auto short_of_pages = [this] { return wanted() > touched_; };
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [&] { return short_of_pages() || large_frees_ > 0; }) &&
+         !stop.stop_requested()) {
+    if (const std::uint64_t frees = large_frees_; changed_.wait_for(lock, stop, patience_, short_of_pages)) {
+      const std::size_t from = std::exchange(touched_, touched_ + kTouchedAtOnce);
+      lock.unlock();
+      madvise(&bytes_[from], kTouchedAtOnce, MADV_POPULATE_WRITE);
+      lock.lock();
+    } else if (frees == large_frees_) {
+      give_back(lock);
     }
   }
-  if (end == used_) {
-    used_ = start;
-  } else {
-    add_gap(start, end - start);
+}
+
+// Free extents are taken for the while, so that the lock need not be held through the system calls.
+void HugePages::give_back(std::unique_lock<std::mutex>& lock) {
+  large_frees_ = 0;
+  const std::size_t kept = wanted();
+  const std::size_t top = extents_.top();
+  const std::vector<Extent> unused = extents_.take_all(kTouchedAtOnce, round_up(touched_, kHugePage));
+  touched_ = std::min(touched_, kept);
+  lock.unlock();
+  for (const auto [start, size] : unused) {
+    const std::size_t from = round_up(std::max(start, start >= top ? kept : expected_), kTouchedAtOnce);
+    const std::size_t to = (start + size) / kTouchedAtOnce * kTouchedAtOnce;
+    if (from < to) madvise(&bytes_[from], to - from, MADV_DONTNEED);
   }
-}
-
-void HugePages::add_gap(std::size_t start, std::size_t size) {
-  gaps_.emplace(start, size);
-  by_size_.emplace(size, start);
-}
-
-void HugePages::remove_gap(std::size_t start, std::size_t size) {
-  gaps_.erase(start);
-  by_size_.erase({size, start});
-}
-
-// What is made ready ends on small pages, so that it is not rounded up to a huge one.
-void HugePages::expect(std::size_t bytes) {
-  const std::size_t from = bytes / kHugePage * kHugePage;
-  const std::size_t to = round_up(bytes + headroom(bytes), kHugePage);
-  if (to <= kArenaBytes) madvise(&bytes_[from], to - from, MADV_NOHUGEPAGE);
-  const std::scoped_lock lock(mutex_);
-  expected_ = bytes;
-  want_enough();
-}
-
-void HugePages::want_enough() {
-  const std::size_t enough = round_up(std::max(used_ + headroom(used_), expected_), kTouchedAtOnce);
-  const std::size_t wanted = std::min(enough, kArenaBytes);
-  if (wanted <= wanted_) return;
-  wanted_ = wanted;
-  wanted_.notify_one();
-}
-
-void HugePages::touch_ahead() {
-  for (std::size_t touched = 0;; touched += kTouchedAtOnce) {
-    wanted_.wait(touched);
-    if (wanted_ == kStop) return;
-    madvise(&bytes_[touched], kTouchedAtOnce, MADV_POPULATE_WRITE);
-  }
+  lock.lock();
+  for (const Extent extent : unused) extents_.give(extent);
 }
 
 }  // namespace fabric::runtime

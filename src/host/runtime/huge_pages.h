@@ -1,47 +1,48 @@
-// The media path's memory. It is on huge pages, since that path touches many pages a little and a virtual
-// machine's TLB misses are slow.
+// The media path's memory. Where there is much, it is on huge pages, since that path touches many pages a
+// little and a virtual machine's TLB misses are slow.
 #pragma once
 
-#include <atomic>
-#include <map>
+#include <chrono>
+#include <condition_variable>
 #include <memory_resource>
 #include <mutex>
-#include <set>
 #include <thread>
 
+#include "host/runtime/extents.h"
 #include "host/runtime/mapping.h"
 
 namespace fabric::runtime {
 
-// While this lives, std::pmr containers take their memory here and it never goes back to the system. The
-// first touch of a huge page can take 10 ms, so another thread touches pages
-// ahead.
+// While this lives, std::pmr containers take their memory here. The first touch of a huge page can take 10
+// ms, so another thread touches pages ahead. It also gives back those that have lain unused for `patience`.
 class HugePages final : private std::pmr::memory_resource {
  public:
-  HugePages();
+  // `expected` bytes are kept ready, however little is in use.
+  explicit HugePages(std::size_t expected = 0, std::chrono::milliseconds patience = std::chrono::seconds(10));
   ~HugePages() override;
 
-  // Has this much made ready, however little is in use.
-  void expect(std::size_t bytes);
+  // Until this is called, only what is in use is made ready.
+  void make_ready();
 
  private:
   void* do_allocate(std::size_t size, std::size_t alignment) override;
-  void do_deallocate(void* start, std::size_t size, std::size_t alignment) override;
+  void do_deallocate(void* address, std::size_t size, std::size_t alignment) override;
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
-  void add_gap(std::size_t start, std::size_t size);
-  void remove_gap(std::size_t start, std::size_t size);
-  void want_enough();
-  void touch_ahead();
+  std::size_t wanted() const;  // bytes that should be touched
+  void keep(const std::stop_token& stop);
+  void give_back(std::unique_lock<std::mutex>& lock);
 
   Mapping mapping_;
   MutableBytes bytes_;
+  std::size_t expected_;
+  std::chrono::milliseconds patience_;
   std::mutex mutex_;
-  std::map<std::size_t, std::size_t> gaps_;  // the size of each free stretch below `used_`, by its start
-  std::set<std::pair<std::size_t, std::size_t>> by_size_;  // their sizes and starts
-  std::size_t expected_ = 0;
-  std::size_t used_ = 0;
-  std::atomic<std::size_t> wanted_{0};  // bytes that should be touched
-  std::jthread toucher_;
+  std::condition_variable_any changed_;
+  Extents extents_;
+  std::size_t ready_ = 0;
+  std::size_t touched_ = 0;
+  std::uint64_t large_frees_ = 0;  // since memory was last given back
+  std::jthread keeper_;
 };
 
 }  // namespace fabric::runtime

@@ -312,6 +312,7 @@ void Links::hand_over(TrueTime now, const Oscillator& oscillator, Machine& machi
 }
 
 void Links::tend(TrueTime now) {
+  pool_.tend();
   for (Socket& socket : sockets_) socket.outlet.tend(now);
 }
 

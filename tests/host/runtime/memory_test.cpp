@@ -8,6 +8,12 @@
 namespace fabric::runtime {
 namespace {
 
+std::size_t resident(void* start, std::size_t size) {
+  std::vector<unsigned char> pages(size / getpagesize());
+  checked(mincore(start, size, pages.data()), "cannot examine memory");
+  return static_cast<std::size_t>(std::ranges::count(pages, 1)) * getpagesize();
+}
+
 TEST(ChunkPool, PacksWhatIsHeldAndRewindsWhenNothingIs) {
   ChunkPool pool(ChunkPool::kChunkBytes);
   std::uint8_t* const start = pool.space().data();
@@ -17,7 +23,7 @@ TEST(ChunkPool, PacksWhatIsHeldAndRewindsWhenNothingIs) {
   EXPECT_EQ(pool.space().data(), start);
 }
 
-TEST(ChunkPool, IsBoundedAndReusesTheLastFreedFirst) {
+TEST(ChunkPool, IsBoundedAndReusesTheLowestFirst) {
   ChunkPool pool(3 * ChunkPool::kChunkBytes);
   std::vector<BufferHold> chunks;
   while (!pool.space().empty()) {
@@ -25,10 +31,10 @@ TEST(ChunkPool, IsBoundedAndReusesTheLastFreedFirst) {
     if (chunks.empty() || chunks.back() != hold) chunks.push_back(hold);
   }
   ASSERT_EQ(chunks.size(), 3U);
-  const void* const middle = chunks[1].get();
+  const void* const lower = std::min(chunks[0].get(), chunks[1].get(), std::less());
   chunks[0].reset();
   chunks[1].reset();
-  EXPECT_EQ(pool.space().data(), middle);
+  EXPECT_EQ(pool.space().data(), lower);
 }
 
 TEST(HugePages, WhatATableHasOutgrownIsUsedAgain) {
@@ -46,16 +52,27 @@ TEST(HugePages, WhatATableHasOutgrownIsUsedAgain) {
 
 TEST(HugePages, WhatIsExpectedIsMadeReadyAndNotRoundedUpToAHugePage) {
   constexpr std::size_t kExpected = 5 << 20;
-  HugePages memory;
-  memory.expect(kExpected);
+  HugePages memory(kExpected);
+  memory.make_ready();
   Table<std::uint8_t> first(1);
-  std::vector<unsigned char> pages(2 * kExpected / getpagesize());
-  const auto resident = [&] {
-    checked(mincore(first.data(), 2 * kExpected, pages.data()), "cannot examine memory");
-    return static_cast<std::size_t>(std::ranges::count(pages, 1)) * getpagesize();
-  };
-  while (resident() < kExpected) std::this_thread::yield();
-  EXPECT_EQ(resident(), kExpected);
+  while (resident(first.data(), 2 * kExpected) < kExpected) std::this_thread::yield();
+  EXPECT_EQ(resident(first.data(), 2 * kExpected), kExpected);
+}
+
+TEST(HugePages, WhatABurstTookGoesBackAndWhatIsInUseStays) {
+  constexpr std::size_t kBurst = 24 << 20;
+  const HugePages memory(0, 1ms);
+  Table<std::uint8_t> below(4096, 1);
+  ChunkPool pool(kBurst);
+  std::vector<BufferHold> burst;
+  while (!pool.space().empty()) burst.push_back(pool.keep(60'000));
+  const Table<std::uint8_t> above(4096, 2);
+  EXPECT_GE(resident(below.data(), 2 * kBurst), kBurst);
+  burst.clear();
+  for (int second = 0; second < 30; ++second) pool.tend();
+  while (resident(below.data(), 2 * kBurst) > kBurst / 8) std::this_thread::yield();
+  EXPECT_EQ(std::ranges::count(below, 1) + std::ranges::count(above, 2), 8192);
+  EXPECT_FALSE(pool.space().empty());
 }
 
 TEST(RingFile, IsKeptAtTheSameSizeAndReplacedAtAnother) {
