@@ -8,12 +8,12 @@ constexpr Nanos kDataSpread = 2ms;
 
 }  // namespace
 
-Packing::Packing(const Format& format, std::size_t data_bytes)
+Packing::Packing(const Format& format)
     : format_(format),
       per_unit_(format.essence == Essence::video ? packets_per_frame(format) : 1),
       unit_bytes_(format.essence == Essence::audio   ? format.samples_per_packet * format.instant_bytes()
                   : format.essence == Essence::video ? format.max_frame_bytes()
-                                                     : data_bytes),
+                                                     : format.data_bytes),
       packet_bytes_((unit_bytes_ + per_unit_ - 1) / per_unit_),
       unit_rate_(format.essence == Essence::audio ? Rate{kSampleRate, format.samples_per_packet}
                                                   : format.rate) {}

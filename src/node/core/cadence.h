@@ -21,7 +21,7 @@ struct FrameParts {
 // What all flows of one format share.
 class Packing {
  public:
-  explicit Packing(const Format& format, std::size_t data_bytes = kMaxDataBytes);
+  explicit Packing(const Format& format);
 
   const Format& format() const { return format_; }
 

@@ -137,12 +137,8 @@ void Feeds::release(const Destination& destination, FlowId flow) {
 }
 
 const Packing& Feeds::packing_for(const Flow& flow) {
-  const std::size_t data_bytes = flow.input || flow.spare ? kMaxDataBytes : kGeneratedDataBytes;
-  const auto found = std::ranges::find_if(packings_, [&](const Packing& packing) {
-    return packing.format() == flow.format &&
-           (flow.format.essence != Essence::data || packing.unit_bytes() == data_bytes);
-  });
-  return found != packings_.end() ? *found : packings_.emplace_back(flow.format, data_bytes);
+  const auto found = std::ranges::find(packings_, flow.format, &Packing::format);
+  return found != packings_.end() ? *found : packings_.emplace_back(flow.format);
 }
 
 void Feeds::open(FlowId flow, const Cadence& cadence, Nanos retention, PacketNumber first) {
