@@ -10,7 +10,7 @@ from pathlib import Path
 
 from plants import BASE_PORT, BUILD, started
 
-COLUMNS = ("media", "heap", "rings", "program", "libraries")
+COLUMNS = ("media", "heap", "rings", "program", "libraries", "peak", "pss", "reserved")
 
 
 def children(pid: int) -> list[int]:
@@ -51,15 +51,16 @@ def main(drill: str, seconds: str = "10") -> None:
         with started([*command, "--base-port", BASE_PORT], stdout=subprocess.DEVNULL) as lab:
             time.sleep(float(seconds) + 2)
             for pid in children(lab.pid):
-                role = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1]
-                if role in ("registry", "router", "node"):
-                    roles[role].append(sizes := resident_mib(pid))
+                argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                if argv[1] in ("registry", "router", "node"):
+                    roles[argv[1]].append(sizes := resident_mib(pid))
+                    sizes["reserved"] = int(dict(zip(argv, argv[1:])).get("--reserve-mib", 0))
                     roles["all"].append(sizes)
             lab.wait()
         figures = json.loads(Path(report.name).read_text())
-    print(f"{'MiB':14}", *(f"{column:>9}" for column in (*COLUMNS, "peak", "pss")))
+    print(f"{'MiB':14}", *(f"{column:>9}" for column in COLUMNS))
     for role, processes in sorted(roles.items(), reverse=True):
-        sums = (sum(each[column] for each in processes) for column in (*COLUMNS, "peak", "pss"))
+        sums = (sum(each[column] for each in processes) for column in COLUMNS)
         print(f"{len(processes):4} {role:9}", *(f"{total:9.0f}" for total in sums))
     frames, salvos = figures["frames"], figures["take_ms"]["salvo"]
     print(f"{figures['cores']:.2f} cores, {figures['rss_mib']:.0f} MiB,", end=" ")
