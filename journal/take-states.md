@@ -66,3 +66,11 @@ and thousands of single takes a second, on a busy machine. These are MiB of priv
 It holds two states and two snapshots for a moment, and the allocator keeps the pages. One trim a second after the install was not enough: 182 against 135 and 145.
 The installed snapshot is let go only when the next is built, so there is now a second trim then.
 In a shorter run of each (150,000 takes, the two long stalls, 15 s more), the stalled replica ended 23 and 25 MiB above the other two before, and 4 and 5 above them after.
+
+## What 20,000 more seeds found
+
+- **A repair took the credit for a take on its own frame** (8006899, 9002586). It claimed every level that changed, so the take was recorded as
+  changing nothing, and its undo did nothing. Takes are now credited first, and a repair gets what is left.
+- **Undo guessed** (8007625). A take aired, its node was killed before a quorum had heard, and it restarted on a later take. Undo went back to the last source
+  *known* to have played, which had been off air for a second. Going back to the unknown take's source is as wrong when the node was down for both. The registry cannot tell
+  the two cases apart, since a silent node may be dead or only cut off, so undo now skips that destination and says why.

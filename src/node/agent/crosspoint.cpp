@@ -1,5 +1,7 @@
 #include "node/agent/crosspoint.h"
 
+#include <bitset>
+
 #include "base/io/sabotage.h"
 #include "control/timing.h"
 
@@ -200,12 +202,18 @@ void Crosspoint::note_cut(FrameNumber frame) {
   for (std::size_t i = runs_.size(); i-- > 0;) {
     if (fires_on(i, frame)) firing.push_back(i);
   }
+  // A repair is credited only with the changes that no take of this frame accounts for.
+  std::ranges::stable_partition(firing, [&](std::size_t i) { return !timeline_.takes[i].repair; });
+  std::bitset<kMaxLevels> credited;
   for (const std::size_t i : firing) {
     Run& run = runs_[i];
     run.from = run.to = own_levels(i);
     for (std::size_t level = 0; level < cut_.size(); ++level) {
-      if (timeline_.takes[i].repair && cut_[level] != active_[level]) run.to[level] = cut_[level];
-      if (run.to[level] != kKeepFlow) run.from[level] = resuming ? kKeepFlow : active_[level];
+      if (timeline_.takes[i].repair && !credited[level] && cut_[level] != active_[level])
+        run.to[level] = cut_[level];
+      if (run.to[level] == kKeepFlow) continue;
+      run.from[level] = resuming ? kKeepFlow : active_[level];
+      credited[level] = true;
     }
     run.frame = frame;
     if (SABOTAGED("fire-late")) run.state = TakeState::accepted;

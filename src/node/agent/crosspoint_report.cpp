@@ -23,6 +23,9 @@ void Crosspoint::report(pb::Report& report) const {
     for (std::size_t level = 0; has_fired(i) && level < before.size(); ++level) {
       // After a take that set a level without airing it, nothing is foretold there.
       if (take.flows[level] != kKeepFlow) before[level] = has_aired(run.state) ? run.to[level] : kKeepFlow;
+      // Nor after a repair that put on something else, as one that was renamed past a later take does.
+      if (take.repair && has_aired(run.state) && run.to[level] != kKeepFlow && run.to[level] != before[level])
+        before[level] = kKeepFlow;
     }
     const bool undecided =
         run.state == TakeState::accepted || (run.state == TakeState::resumed && run.frame == kNever);

@@ -112,9 +112,8 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
       if (!change.aired && is_one_of(word.state, {TakeState::unknown, TakeState::resumed}))
         unsure[change.level] = true;
       if (!change.aired) continue;
-      before[change.level] = change.from;
-      // An undo still goes back to the last source that is known to have played.
       if (unsure[change.level] && change.from == played[change.level]) change.from = kKeepFlow;
+      before[change.level] = change.from;
       unsure[change.level] = false;
       played[change.level] = change.to;
     }

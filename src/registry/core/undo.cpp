@@ -11,7 +11,7 @@ constexpr std::string_view kUnreported = "skipped: its node has not reported wha
 // The last salvo to have changed a destination, or to be doing so.
 struct LastChange {
   SalvoKey salvo = 0;
-  Flows before;
+  Flows before;  // kKeepFlow where nobody can say what played
   Flows after;
   bool certain = true;  // that `before` played
 };
@@ -22,19 +22,22 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
   LastChange last{timeline.last_salvo, timeline.before_last, timeline.base};
   Flows played = timeline.base;
   bool certain = true;
+  bool restarted = false;  // then only the log works out which levels are in doubt
   for (const Take& take : timeline.takes) {
     if (take.repair || (!take.immediate && take.place > last_due)) continue;
     const NodeWord word = context.evidence.takes().of(context.plant, context.era(), id, take);
+    restarted = restarted || word.state == TakeState::unknown;
     if (word.state == TakeState::overtaken || (is_over(word.state) && !has_aired(word.state))) continue;
     RouteResult run{.levels = level_changes(played, take.flows)};
     if (has_aired(word.state)) conclude(run, word);
-    last = {take.key, played, played, certain || word.state == TakeState::cut};
+    last = {take.key, played, played, !restarted && (certain || word.state == TakeState::cut)};
     for (const LevelChange& change : run.levels) {
       last.before[change.level] = change.from;
       last.after[change.level] = change.to;
       if (change.aired) played[change.level] = change.to;
     }
     certain = certain && word.state != TakeState::accepted;
+    restarted = restarted || word.state == TakeState::resumed;
   }
   return last;
 }
@@ -54,6 +57,9 @@ std::string undo_route(const Context& context, SalvoKey salvo, RouteRequest& rou
                  : "skipped: changed since";
   }
   if (!last.certain) return std::string(kUnreported);
+  // Either guess could put a source on air that was not there.
+  if (std::ranges::count(last.before, kKeepFlow) != 0)
+    return "skipped: its node restarted, so nobody can say what played before; take the source that you want";
   for (std::size_t level = 0; level < last.before.size(); ++level) {
     if (last.before[level] != last.after[level] || last.before == last.after)
       route.flows[level] = last.before[level];

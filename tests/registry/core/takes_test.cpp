@@ -207,6 +207,17 @@ TEST_F(Life, ANodeThatWasDownForTwoTakesCutsNeither) {
   EXPECT_EQ(progress(second), Progress::resumed);
   EXPECT_THAT(as_run(second), ElementsAre("?>cam3", "?>cam3"));
   EXPECT_GT(lookup(second)->routes.at(0).aired_from, back);
+  EXPECT_THAT(undo("ada")->routes.at(0).reason, HasSubstr("nobody can say what played before"));
+  run(200ms);
+  EXPECT_EQ(playing("mon1"), "cam3 cam3");
+}
+
+TEST_F(Life, UndoAfterARestartGoesBackIfOnlyOneSourceCanHavePlayedBefore) {
+  take("cam2", 500ms);
+  sim.kill(process("out1"), false);
+  run(1s);
+  sim.start(process("out1"));
+  run(3s);
   undo("ada");
   run(200ms);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
