@@ -74,3 +74,5 @@ In a shorter run of each (150,000 takes, the two long stalls, 15 s more), the st
 - **Undo guessed** (8007625). A take aired, its node was killed before a quorum had heard, and it restarted on a later take. Undo went back to the last source
   *known* to have played, which had been off air for a second. Going back to the unknown take's source is as wrong when the node was down for both. The registry cannot tell
   the two cases apart, since a silent node may be dead or only cut off, so undo now skips that destination and says why.
+- **The undo of a take that changed nothing set every level** (31002326, 31003796, 31008180, in the next 10,000 seeds). On the frame of a scheduled take it beat that take.
+  It now sets only the levels that its salvo set.

@@ -42,8 +42,17 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
   return last;
 }
 
+// A record from format 1 lists no levels.
+bool sets_level(const State& state, const Record& salvo, const RouteResult& cut, std::uint32_t level) {
+  if (const Take* take = state.timeline(cut.destination).find(salvo.entry))
+    return take->flows[level] != kKeepFlow;
+  return cut.levels.empty() || std::ranges::count(cut.levels, level, &LevelChange::level) != 0;
+}
+
 // Returns why the destination is to be left alone, or else fills in the route.
-std::string undo_route(const Context& context, SalvoKey salvo, RouteRequest& route) {
+std::string undo_route(const Context& context, const Record& undone, const RouteResult& cut,
+                       RouteRequest& route) {
+  const SalvoKey salvo = undone.key;
   const FrameNumber last_due = first_due(context.plant.destinations[route.destination], context.time()) - 1;
   for (const Take& take : context.state.timeline(route.destination).takes) {
     if (take.key == salvo && !take.immediate && take.place > last_due)
@@ -60,8 +69,10 @@ std::string undo_route(const Context& context, SalvoKey salvo, RouteRequest& rou
   // Either guess could put a source on air that was not there.
   if (std::ranges::count(last.before, kKeepFlow) != 0)
     return "skipped: its node restarted, so nobody can say what played before; take the source that you want";
-  for (std::size_t level = 0; level < last.before.size(); ++level) {
-    if (last.before[level] != last.after[level] || last.before == last.after)
+  // If it changed nothing, it is repeated. Setting other levels too could beat a take on the same frame.
+  const bool same = last.before == last.after;
+  for (std::uint32_t level = 0; level < last.before.size(); ++level) {
+    if (same ? sets_level(context.state, undone, cut, level) : last.before[level] != last.after[level])
       route.flows[level] = last.before[level];
   }
   return {};
@@ -107,7 +118,7 @@ std::string add_undo_routes(const Context& context, const Planner& planner, Salv
     route.destination = cut.destination;
     route.flows.assign(context.plant.destinations[cut.destination].levels.size(), kKeepFlow);
     route.refusal = planner.is_changing(cut.destination) ? "skipped: another salvo is changing it"
-                                                         : undo_route(context, record->key, route);
+                                                         : undo_route(context, *record, cut, route);
   }
   return request.routes.empty() ? fmt::format("\"{}\" changed no route, so there is nothing to undo", subject)
                                 : "";
