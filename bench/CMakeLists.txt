@@ -32,10 +32,13 @@ target_link_libraries(paths_bench PRIVATE fabric_plant benchmark::benchmark_main
 target_compile_definitions(paths_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
 find_package(CLI11 REQUIRED)
-foreach(program baseline_relay rtp_load)
+foreach(program baseline_relay pacing_check rtp_load)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE fabric_runtime CLI11::CLI11)
 endforeach()
+
+add_executable(trunk_load trunk_load.cpp)
+target_link_libraries(trunk_load PRIVATE fabric_runtime fabric_node CLI11::CLI11)
 
 add_executable(surge_bench surge/main.cpp surge/replica.cpp surge/crowd.cpp surge/operators.cpp)
 target_link_libraries(surge_bench PRIVATE fabric_launch fabric_workload CLI11::CLI11)

@@ -20,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from typing import Callable, Iterator, Optional
 
-from plants import BUILD, Plant, cpu_seconds, running, started, wait_until
+from plants import BUILD, Plant, cpu_seconds, pinned, running, started, wait_until
 
 # Inputs, outputs, and milliseconds in a packet. The last overloads 32 cores, so it runs only when named.
 SHAPES = {
@@ -73,10 +73,6 @@ class Relay:
         for name, pid in zip(names, self.pids):
             times[name.rstrip(string.digits)] += cpu_seconds([pid])
         return times
-
-
-def pinned(cpus: list[int]) -> list[str]:
-    return ["taskset", "-c", ",".join(map(str, cpus))]
 
 
 # These two agree with relay_ports.h.

@@ -23,6 +23,10 @@ def started(command: Sequence[object], **options: Any) -> Iterator["subprocess.P
             process.terminate()
 
 
+def pinned(cpus: list[int]) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cpus))]
+
+
 def wait_until(condition: Callable[[], object], what: str, patience_s: float = 30) -> None:
     deadline = time.monotonic() + patience_s
     while not condition():

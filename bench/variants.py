@@ -96,21 +96,22 @@ def with_destinations(count: int) -> str:
     return changed(("{0001..3000}", f"{{0001..{count // 3:04}}}"))
 
 
-def full_pictures(flows: int, nodes: int) -> str:
-    """1080p50 10-bit flows on one plane through one router, dealt to that many nodes at each end."""
+def full_pictures(flows: int, senders: int, receivers: int, lines: int = 1080, offset_ms: int = 40) -> str:
+    """10-bit flows at 50 frames a second on one plane through one router, dealt to the nodes at each end."""
     return f"""
-        formats.hd = {{ width = 1920, height = 1080, depth = 10 }}
+        formats.hd = {{ width = {lines * 16 // 9}, height = {lines}, depth = 10 }}
         defaults.link.capacity = "100Gbit/s"
         registry = [{{ name = "registry" }}]
         router = [{{ name = "hub" }}]
-        node = [{{ name = "{{in,out}}{{1..{nodes}}}" }}]
-        link = [{{ a = "hub", b = ["registry", "{{in,out}}{{1..{nodes}}}"] }}]
-        source = [{{ name = "cam{{1..{flows}}}", node = "in{{1..{nodes}}}", video = "hd" }}]
+        node = [{{ name = ["in{{1..{senders}}}", "out{{1..{receivers}}}"] }}]
+        link = [{{ a = "hub", b = ["registry", "in{{1..{senders}}}", "out{{1..{receivers}}}"] }}]
+        source = [{{ name = "cam{{1..{flows}}}", node = "in{{1..{senders}}}", video = "hd" }}]
         [[destination]]
         name = "mon{{1..{flows}}}"
-        node = "out{{1..{nodes}}}"
+        node = "out{{1..{receivers}}}"
         route = "cam{{1..{flows}}}"
         video = "hd"
+        link_offset = "{offset_ms}ms"
         plane = "red"
     """
 

@@ -19,6 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable, Optional
 
+import pictures
 import variants
 from plants import BASE_PORT, BUILD, ROOT, Plant, cpu_seconds, fetch, running, started, wait_until
 from variants import LARKSPUR
@@ -271,18 +272,85 @@ def sizes(seconds: float) -> str:
     )
 
 
-def most_pictures(seconds: float, counts: tuple[int, ...], one_node: bool) -> str:
+def hd_router(seconds: float) -> str:
+    """The router has 8 CPUs to itself, or 4 on a small host. The search ends on a step that is not clean."""
+    cores = 8 if len(pictures.CPUS) >= 24 else min(4, len(pictures.CPUS) // 2)
     best = "none clean"
-    for flows in counts:
+    for flows_a_core in (1, 2, 4, 6, 8, 9, 10):
+        flows = flows_a_core * cores
+        passage = pictures.through_router(flows, cores, seconds / 2)
+        check(not passage.tally["wrong"], f"{flows} flows: {passage}")
+        if not passage.clean:
+            return f"{best}; {flows} {passage}"
+        best = f"{flows} clean on {cores} router cores ({passage})"
+    return best
+
+
+def hd_processes(seconds: float) -> str:
+    """One router's threads against as many routers, on the same 8 CPUs."""
+    return "; ".join(f"64 through {routers}: {pictures.through_router(64, 8, seconds, routers)}" for routers in (1, 8))
+
+
+def through_node(node: str, flows: int, seconds: float) -> tuple[Any, float]:
+    """The node has 4 CPUs to itself, and all the flows. Returns the report, and the cores that it used."""
+    used = []
+
+    def beside(plant: Plant) -> None:
+        own = [process["pid"] for process in plant.processes if process["name"] == node]
+        pictures.keep_to(set(plant.each("pid")) - set(own), pictures.CPUS[4:])
+        pictures.keep_to(own, pictures.CPUS[:4])
+        before = cpu_seconds(own)
+        time.sleep(seconds)
+        used.append((cpu_seconds(own) - before) / seconds)
+
+    others = -(-flows // pictures.FLOWS_A_STAND_IN)
+    plant = variants.full_pictures(flows, *((1, others) if node == "in1" else (others, 1)))
+    return drill(plant, "", seconds, beside), used[0]
+
+
+def most_pictures(node: str, seconds: float) -> str:
+    best = "none clean"
+    for flows in (4, 8, 16, 24, 32, 40):
         try:
-            report = drill(variants.full_pictures(flows, 1 if one_node else flows), "", seconds / 2)
+            report, used = through_node(node, flows, seconds / 2)
         except (ChildProcessError, subprocess.TimeoutExpired):  # it never went live
             return f"{best}; {flows} never live"
         if report["clean_share"] < 1:
             outcomes.pop()  # the search ends on a step that is not clean
-            return f"{best}; {flows} {cost(report)}"
-        best = f"{flows} clean on {report['cores']:.1f}c"
+            return f"{best}; {flows} {used:.1f}c used, plant {cost(report)}"
+        best = f"{flows} clean on 4 cores ({used:.1f}c used)"
     return best
+
+
+def hd_node(seconds: float) -> str:
+    return f"out of a node {most_pictures('in1', seconds)}. Into a node {most_pictures('out1', seconds)}"
+
+
+def hd_salvo(seconds: float) -> str:
+    """Eight monitors on two nodes cut together each second, to sources that nobody was watching."""
+    events = ""
+    for at in range(int(seconds)):
+        routes = ", ".join(f'{{ destination = "mon{n}", source = "{"cam" if at % 2 else "spare"}{n}" }}' for n in range(1, 9))
+        events += f'[[event]]\nkind = "salvo"\nid = "s{at}"\nat_s = {at}\nspread_ms = 20\nroutes = [{routes}]\n'
+    plant = variants.full_pictures(8, 2, 2).replace('"cam{1..8}", node', '["cam{1..8}", "spare{1..8}"], node')
+    return summary(drill(plant, f"judge.big_salvo = 8\n{events}", seconds))
+
+
+def paced(lines: int, packets: int, outputs: int, seconds: float) -> str:
+    """Plain RTP out of one node, which also makes the picture. A frame leaves in that many packets."""
+    ports = [int(BASE_PORT) + 200 + 2 * index for index in range(outputs)]
+    text = variants.full_pictures(1, 1, 1, lines).replace('node = "in{1..1}"', 'node = "out1"')
+    for port in ports:
+        text += f'[[destination]]\nname = "to{port}"\nnode = "out1"\nroute = "cam1"\nvideo = {{ format = "hd", output = {port} }}\n'
+    with running(text):
+        time.sleep(1)
+        command = [BUILD / "pacing_check", *ports, "--packet-rate", 50 * packets, "--measure-ms", int(seconds * 1000)]
+        return f"{outputs} of {lines}p: {subprocess.check_output(list(map(str, command)), text=True).strip()}"
+
+
+def hd_pacing(seconds: float) -> str:
+    shapes = ((720, 2880, 1), (1080, 4320, 1), (1080, 4320, 4), (2160, 17280, 1))
+    return "; ".join(paced(*shape, seconds / 2) for shape in shapes)
 
 
 def idle_demo(seconds: float) -> str:
@@ -331,12 +399,17 @@ CASES: dict[str, Callable[[float], str]] = {
     "mixed-rates": variant(variants.mixed_rates),
     "far-venues": variant(variants.far_venues),
     "10ms-offsets": variant(variants.short_offsets),
-    "hd-node": lambda seconds: most_pictures(seconds, (3, 4, 5, 6, 8), one_node=True),
-    "hd-router": lambda seconds: most_pictures(seconds, (4, 6, 8, 10, 12), one_node=False),
+    "hd-node": hd_node,
+    "hd-router": hd_router,
+    "hd-salvo": hd_salvo,
+    "hd-pacing": hd_pacing,
+    "hd-long-offset": variant(lambda: variants.full_pictures(4, 1, 1, offset_ms=400), ""),
+    "uhd": variant(lambda: variants.full_pictures(2, 1, 1, lines=2160), ""),
     "sizes": sizes,
     "idle-demo": idle_demo,
 }
 NAMED_CASES: dict[str, Callable[[float], str]] = {
+    "hd-processes": hd_processes,
     "memory": lambda seconds: memory(seconds, LARKSPUR, "traffic = {}"),
     "memory-demo": lambda seconds: memory(
         seconds, (ROOT / "plants/demo.toml").read_text(), "traffic = { changes_per_s = 20, salvo_routes = 4 }"

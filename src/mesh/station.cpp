@@ -77,6 +77,7 @@ LocalTime Station::poll(LocalTime now) {
   if (tick) trunks_.flush_live();
   if (forwarder_.serve(now)) wake = std::min(wake, now + kBackfillPause);
   trunks_.flush_backlog();
+  trunks_.big().send();
   if (tick) watch_links(now);
   joins_.flush();
   return wake;
@@ -85,6 +86,7 @@ LocalTime Station::poll(LocalTime now) {
 void Station::flush_early(LocalTime now) {
   trunks_.flush_live();
   trunks_.flush_backlog();
+  pass_on();
   forwarder_.expire(now);
 }
 

@@ -13,6 +13,7 @@ class Station : public Machine {
   void on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) final;
   void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) final;
   void on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool insist) final;
+  void pass_on() final { trunks_.big().hand_off(); }
   LocalTime poll(LocalTime now) final;
 
   // Moves on to a later edition, which lives until the next.

@@ -6,16 +6,18 @@ namespace fabric {
 
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
-    : io_(io), sequence_(epoch_ns(now)) {
+    : io_(io), big_(io), sequence_(epoch_ns(now)) {
   replant(plant, self);
 }
 
 void Trunks::replant(const Plant& plant, ProcessId self) {
   for (const Port& port : std::span(plant.processes[self].ports).subspan(port_count())) {
     datagram_bytes_.push_back(std::min(plant.links[port.link].mtu - wire::kIpAndUdpBytes, kMaxBatchBytes));
+    BigRuns::Way way{static_cast<PortId>(port_count()), static_cast<std::uint16_t>(datagram_bytes_.back())};
+    live_.emplace_back(big_, way);
+    way.kind = wire::TrunkKind::backlog;
+    backlog_.emplace_back(big_, way);
   }
-  live_.resize(datagram_bytes_.size());
-  backlog_.resize(datagram_bytes_.size());
   batch_.resize(kMaxBatchBytes);
 }
 
@@ -62,7 +64,7 @@ void Trunks::count(const CounterSink& sink) const {
   };
   sink("live_bytes_sent", bytes(live_));
   sink("backlog_bytes_sent", bytes(backlog_));
-  sink("packets_over_mtu", oversized_);
+  sink("packets_over_mtu", oversized_ + big_.oversized());
 }
 
 }  // namespace fabric

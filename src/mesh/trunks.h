@@ -3,6 +3,7 @@
 
 #include "base/io/counters.h"
 #include "base/wire/trunk.pb.h"
+#include "mesh/big_runs.h"
 #include "mesh/run_packer.h"
 #include "mesh/streams.h"
 
@@ -11,10 +12,14 @@ namespace fabric {
 // The runs waiting for one lane of one trunk. Their bytes stay where they are until they are sent.
 class TrunkQueue {
  public:
+  TrunkQueue(BigRuns& big, const BigRuns::Way& way) : big_(&big), way_(way) {}
+
   void add(const Run& run) {
+    bytes_ += wire::kRunLabelBytes + run.size();
+    if (run.big) [[unlikely]]
+      return big_->add(way_, run);
     runs_.push_back(run);
     __builtin_prefetch(&runs_.back() + 16, 1);
-    bytes_ += wire::kRunLabelBytes + run.size();
   }
 
   std::uint64_t bytes() const { return bytes_; }  // ever queued
@@ -24,6 +29,8 @@ class TrunkQueue {
 
   Table<Run> runs_;
   std::uint64_t bytes_ = 0;
+  BigRuns* big_;
+  BigRuns::Way way_;
 };
 
 class Trunks {
@@ -46,12 +53,14 @@ class Trunks {
   void flush_live();
   void flush_live(PortId port, std::uint8_t cue);  // which is sent even if nothing else is
   void flush_backlog();
+  BigRuns& big() { return big_; }  // which those leave waiting
   void count(const CounterSink& sink) const;
 
  private:
   void flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind, wire::TrunkKind last_kind);
 
   Io& io_;
+  BigRuns big_;
   std::vector<TrunkQueue> live_;
   std::vector<TrunkQueue> backlog_;
   Table<std::uint8_t> batch_;  // every trunk is packed in this one, which so stays in the cache

@@ -14,6 +14,7 @@ constexpr double kPerTick = 40e-6;
 constexpr double kPerBitCaptured = 0.15e-9;
 constexpr double kPerBitPlayed = 0.1e-9;
 constexpr double kPerPlainPacket = 3e-6;  // taken in or sent out
+constexpr double kBigShare = 0.4;         // of the costs a bit, for a big picture
 
 // Media memory, in backlog times of each stream. If too little is ready when a plant starts, page faults
 // stall its processes, and the bursts that follow take far more.
@@ -25,6 +26,8 @@ constexpr double kTableBytes = 1 << 20;  // queues and the like, in a process th
 constexpr std::size_t kSalvoRoutes = 500;
 constexpr double kSalvoInTransit = 1.25;  // its backfill also fills receive buffers
 constexpr double kMostForSalvo = 32 << 20;
+
+double cost_share(const Format& format) { return format.big() ? kBigShare : 1; }
 
 double plain_rtp_load(const Format& format) {
   return kPerPlainPacket * static_cast<double>(packets_per_frame(format)) /
@@ -45,13 +48,14 @@ class Tally {
 
   void capture(const Flow& flow) {
     const auto bits = static_cast<double>(trunk_bit_rate(flow.format));
-    sum.load[flow.node] += kPerBitCaptured * bits + (flow.input ? plain_rtp_load(flow.format) : 0);
+    sum.load[flow.node] +=
+        kPerBitCaptured * cost_share(flow.format) * bits + (flow.input ? plain_rtp_load(flow.format) : 0);
     sum.memory[flow.node] += kKeptByForwarder * kept_per_bit_ * bits;
   }
 
   void play(const Destination& destination, FlowId flow) {
     const auto bits = static_cast<double>(trunk_bit_rate(plant_.flows[flow].format));
-    sum.load[destination.node] += kPerBitPlayed * bits;
+    sum.load[destination.node] += kPerBitPlayed * cost_share(plant_.flows[flow].format) * bits;
     if (feeds_.emplace(destination.node, flow).second)
       sum.memory[destination.node] += kKeptByFeed * kept_per_bit_ * bits;
     for (const Plane plane : kPlanes) {
@@ -69,7 +73,8 @@ class Tally {
       seen = true;
       const Port& hop = plant_.processes[at].ports[*port];
       sum.link_bits[hop.link] += bits;
-      for (const ProcessId end : {at, hop.peer}) sum.load[end] += kPerBit * bits;
+      for (const ProcessId end : {at, hop.peer})
+        sum.load[end] += kPerBit * cost_share(plant_.flows[flow].format) * bits;
       if (plant_.processes[at].role == Role::router)
         sum.memory[at] += kKeptByForwarder * kept_per_bit_ * bits;
       at = hop.peer;

@@ -11,7 +11,7 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
       test_signal_(test_signal),
       now_(now),
       edges_(plant, self, io),
-      feeds_(plant, self, clock(), paths(), joins(), forwarder()),
+      feeds_(plant, self, io, clock(), paths(), joins(), forwarder()),
       capture_(plant, self, io, clock(), forwarder(), feeds_, std::bind_front(&NodeRole::open_input, this)),
       playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
       agent_(plant, self, io, clock(), *this, now),
@@ -54,7 +54,10 @@ void NodeRole::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) {
 
 LocalTime NodeRole::work(LocalTime now, bool tick) {
   now_ = now;
-  if (clock().locked()) edges_.send(clock().plant_time(now));  // first, since pacing goes by `now`
+  if (clock().locked()) {
+    edges_.keep_time(now, clock().plant_time(now));
+    edges_.send(clock().plant_time(now));  // first, since pacing goes by `now`
+  }
   capture_.watch(now);
   if (tick && clock().locked()) edges_.inputs().read_due(clock().plant_time(now));
   if (tick) capture_.poll(now);

@@ -45,6 +45,7 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
       }
     }
   });
+  if (wire::is_big(datagrams.bytes)) return;
   queued_bytes_ += datagrams.bytes.size();
   if (queued_bytes_ < kMostQueuedBytes) return;
   queued_bytes_ = 0;

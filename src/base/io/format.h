@@ -59,6 +59,11 @@ struct Format {
     if (essence == Essence::audio) return max_samples_per_frame(rate) * instant_bytes();
     return kMaxDataBytes;
   }
+
+  // A picture of 200 Mbit/s or more. It fills batches by itself, and is worth the waking of other threads.
+  constexpr bool big() const {
+    return essence == Essence::video && max_frame_bytes() * rate.num >= 25'000'000ULL * rate.den;
+  }
 };
 
 // Whether a level can play a flow. Packet sizes need not match, nor need audio's frame rate.

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/io/bytes.h"
 #include "base/io/counters.h"
@@ -54,12 +55,46 @@ struct HostTime {
   Nanos offset{0};  // TAI by the host, less this process's oscillator. It changes only when the host steps
 };
 
+// Calls one step of the machine's on a thread that keeps time to microseconds, and sends what that step
+// packs. The step runs only while this is not locked, and soon after each unlock.
+class Metronome {
+ public:
+  using Step = std::function<PlantTime(PlantTime now)>;  // returns when to run next, or PlantTime::max()
+
+  virtual ~Metronome() = default;
+
+  virtual void lock() = 0;
+  virtual void unlock() = 0;
+  virtual void set_time(LocalTime local, PlantTime plant) = 0;  // two readings of one instant
+
+  virtual PlantTime now() const = 0;
+
+  // For the step, or while locked. As Io::send_edges and Io::edge_unsent.
+  virtual void send(std::span<const EdgeBatch> batches) = 0;
+  virtual bool unsent(const EdgeAddress& to) const = 0;
+};
+
 // What a state machine may ask of its runtime. No call blocks, and every send may be lost.
 class Io {
  public:
   virtual ~Io() = default;
 
   virtual void send_trunk(PortId port, Lane lane, Datagrams datagrams) = 0;
+
+  // Big pictures are moved by jobs, which decide nothing and so may run on other threads. Only a job may call
+  // send_big, and it may call nothing else here.
+  virtual void send_big(PortId port, Lane lane, std::uint32_t /*stream*/, Datagrams datagrams) {
+    send_trunk(port, lane, datagrams);
+  }
+
+  // Returns once `job` has run for every number below `count`, in any order.
+  virtual void spread(std::size_t count, const std::function<void(std::size_t)>& job) {
+    for (std::size_t number = 0; number < count; ++number) job(number);
+  }
+
+  // For a job that reads only what on_trunk has just been given, which stays valid for it. It may outlast the
+  // call, but on a node has ended before any call other than on_trunk and pass_on.
+  virtual void hand_off(std::function<void()> job) { std::exchange(job, nullptr)(); }
 
   // A PTP message. With a nonzero `token`, Machine::on_clock_sent later says when it left.
   virtual void send_clock(PortId port, Bytes message, std::uint32_t token) = 0;
@@ -80,6 +115,13 @@ class Io {
 
   // Whether packets for this receiver have lately failed to leave the host.
   virtual bool edge_unsent(const EdgeAddress& /*to*/) const { return false; }
+
+  // For so many packets a second, from the port of a socket that only sends. Null if there is no thread to be
+  // had.
+  virtual std::unique_ptr<Metronome> open_metronome(EdgeSocket /*like*/, std::int64_t /*packet_rate*/,
+                                                    const Metronome::Step& /*step*/) {
+    return nullptr;
+  }
 
   // A socket that is left is read only by read_edge, which calls Machine::on_edge before it returns.
   virtual void leave_edge(EdgeSocket /*socket*/, bool /*left*/) {}
@@ -122,12 +164,16 @@ class Io {
   virtual void count(const CounterSink& /*sink*/) const {}
 };
 
-// One process's logic, on one thread. At each wake-up the runtime delivers all that is due, then polls.
+// One process's logic, on one thread at a time. At each wake-up the runtime delivers all that is due, then
+// polls.
 class Machine {
  public:
   virtual ~Machine() = default;
 
   virtual void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) = 0;
+
+  // Big pictures may be delivered between wake-ups. This call then follows, in place of a poll.
+  virtual void pass_on() {}
 
   // Clock messages and their stamps wake nobody: the stamps keep the timing.
   virtual void on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) = 0;

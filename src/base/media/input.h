@@ -20,6 +20,9 @@ class Input {
   // Writes a whole RFC 8331 payload, with its 8-byte header, and returns its size.
   virtual std::size_t data(FrameNumber /*frame*/, TrueTime /*captured*/, MutableBytes /*out*/) { return 0; }
 
+  // Whether picture() may run on any thread, beside that of any other input.
+  virtual bool stands_alone() const { return false; }
+
   // Whether the content was put on this node's timeline without proof.
   virtual bool assumed() const { return false; }
 

@@ -1,12 +1,13 @@
 // Trunk datagrams.
 //
 //   media:    kind 8 | label | content | label | content | ... | zeros
-//   label:    stream 20 | a packet's size 12 | first packet's number 32 | count of packets 8 | clock stamp 88
-//   control:  kind 8 | a TrunkMessage
+//   label:    stream 20 | big 1 | a packet's size 11 | first packet's number 32 | count of packets 8 | clock
+//   stamp 88 control:  kind 8 | a TrunkMessage
 //
 // A stream is a flow on one plane. A label's content is a run of its packets, with no header between them: a
 // packet's number gives all that RTP would say of it. A control datagram is always sent alone, and leaves
-// kControlSpare bytes of the MTU free for a runtime to authenticate it.
+// kControlSpare bytes of the MTU free for a runtime to authenticate it. A big flow (Format::big) has batches
+// to itself, so that a runtime can sort them by their first label.
 #pragma once
 
 #include <algorithm>
@@ -28,6 +29,8 @@ using RunStamp = std::array<std::uint8_t, 11>;
 
 inline constexpr std::size_t kKindBytes = 1;
 inline constexpr std::size_t kRunLabelBytes = 9 + sizeof(RunStamp);
+inline constexpr std::uint32_t kBigBit = 1 << 11;  // of a label's first word
+inline constexpr int kStreamShift = 12;
 inline constexpr std::size_t kLongestRun = 255;
 inline constexpr std::size_t kControlSpare = 32;
 inline constexpr std::size_t kIpAndUdpBytes = 28;
@@ -38,7 +41,8 @@ struct Run {
   StreamId stream = 0;
   std::uint32_t first = 0;  // the low bits of a packet number
   std::uint16_t packet_bytes = 0;
-  std::uint16_t datagram_bytes = 0;  // of the received datagram that it lies in, if that holds nothing else
+  std::uint16_t datagram_bytes : 15 = 0;  // of the received datagram that it lies in, if that holds no other
+  bool big : 1 = false;
   std::uint8_t count = 0;
   RunStamp stamp{};
 
@@ -65,7 +69,7 @@ struct Run {
 inline std::uint8_t& label_count(std::uint8_t* label) { return label[8]; }
 
 inline void write_label(std::uint8_t* out, const Run& run) {
-  put32(out, run.stream << 12 | run.packet_bytes);
+  put32(out, run.stream << kStreamShift | (run.big ? kBigBit : 0) | run.packet_bytes);
   put32(out + 4, run.first);
   label_count(out) = run.count;
   std::memcpy(out + 9, run.stamp.data(), sizeof run.stamp);
@@ -81,6 +85,12 @@ void for_each_datagram(Datagrams datagrams, Visit&& visit) {
   }
 }
 
+// Whether a datagram begins with a big flow's run.
+inline bool is_big(Bytes datagram) {
+  return datagram.size() > kKindBytes + kRunLabelBytes && TrunkKind{datagram[0]} != TrunkKind::control &&
+         (get32(&datagram[kKindBytes]) & kBigBit) != 0;
+}
+
 // The most runs that this many bytes of datagrams can hold.
 constexpr std::size_t most_runs(std::size_t bytes) { return bytes / (kRunLabelBytes + 1); }
 
@@ -90,19 +100,22 @@ inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
   for (Bytes rest = body; rest.size() > kRunLabelBytes;) {
     const std::uint32_t word = get32(rest.data());
     if (word == 0) break;
-    const std::size_t size = (word & 0xFFF) * rest[8];
-    if (word >> 12 >= stream_count || size == 0 || kRunLabelBytes + size > rest.size()) return false;
+    const std::size_t size = word % kBigBit * rest[8];
+    if (word >> kStreamShift >= stream_count || size == 0 || kRunLabelBytes + size > rest.size())
+      return false;
     out->data = &rest[kRunLabelBytes];
-    out->stream = word >> 12;
+    out->stream = word >> kStreamShift;
     out->first = get32(&rest[4]);
-    out->packet_bytes = word & 0xFFF;
+    out->packet_bytes = word % kBigBit;
+    out->big = (word & kBigBit) != 0;
     out->datagram_bytes = 0;
     out->count = rest[8];
     std::memcpy(out->stamp.data(), &rest[9], sizeof(RunStamp));
     ++out;
     rest = rest.subspan(kRunLabelBytes + size);
   }
-  if (out == start + 1) start->datagram_bytes = kKindBytes + body.size();
+  if (out == start + 1 && kKindBytes + body.size() < 1 << 15)
+    start->datagram_bytes = kKindBytes + body.size();
   return true;
 }
 

@@ -26,19 +26,25 @@ const BufferHold& ChunkPool::keep(std::size_t size) {
 
 void ChunkPool::open_chunk() {
   hold_.reset();
+  Chunk chunk = take();
+  chunk_ = chunk.data;
+  hold_ = std::move(chunk.hold);
+  used_ = 0;
+}
+
+ChunkPool::Chunk ChunkPool::take() {
   if (free_.empty() && chunks_.size() < most_chunks_) {
     Table<std::uint8_t> chunk(kChunkBytes);
     free_.push_back(chunk.data());
     chunks_.emplace(free_.back(), std::move(chunk));
   }
-  if (free_.empty()) return;
-  chunk_ = free_.back();
+  if (free_.empty()) return {};
+  std::uint8_t* const data = free_.back();
   free_.pop_back();
   least_free_ = std::min(least_free_, free_.size());
-  used_ = 0;
-  hold_ = BufferHold(chunk_, [this](std::uint8_t* chunk) {
-    free_.insert(std::ranges::upper_bound(free_, chunk, std::greater()), chunk);
-  });
+  return {data, BufferHold(data, [this](std::uint8_t* chunk) {
+            free_.insert(std::ranges::upper_bound(free_, chunk, std::greater()), chunk);
+          })};
 }
 
 void ChunkPool::tend() {

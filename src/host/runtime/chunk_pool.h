@@ -23,6 +23,13 @@ class ChunkPool {
   // Keeps the first `size` bytes of the last space() for as long as a copy of the result is held.
   const BufferHold& keep(std::size_t size);
 
+  // A whole chunk, for a caller that fills it by itself. It has no hold if every chunk is held.
+  struct Chunk {
+    std::uint8_t* data = nullptr;
+    BufferHold hold;
+  };
+  Chunk take();
+
   // Frees the chunks that have been idle through the last few calls. Call it about once a second.
   void tend();
 

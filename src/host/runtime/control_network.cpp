@@ -247,7 +247,7 @@ class ControlNetwork::Exchange {
   std::atomic<std::uint64_t> sent_, unconnected_, overflowed_, made_, refused_;
 
   Worker worker_{"control"};
-  Gang gang_{"writer"};
+  Gang gang_{"writer", /*jobs_for_a_helper=*/24, /*most_helpers=*/3};
   std::optional<tcp::acceptor> acceptor_;
   std::vector<std::shared_ptr<ControlConnection>> connections_;  // by peer
 };

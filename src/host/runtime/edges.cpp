@@ -102,21 +102,33 @@ void Edges::send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) 
 }
 
 void Edges::send(EdgeSocket socket, std::span<const EdgeBatch> batches) {
-  Sender& sender = senders_.at(socket);
+  send(senders_.at(socket), batches, outgoing_);
+}
+
+Edges::Sender Edges::twin(EdgeSocket socket) const {
+  Sender twin;
+  for (const Outlet& outlet : senders_.at(socket)) twin.push_back(outlet.twin());
+  return twin;
+}
+
+bool Edges::failing(const Sender& sender, const EdgeAddress& to) {
+  return outlet_of(sender, to).failing({to.address, to.port});
+}
+
+void Edges::send(Sender& sender, std::span<const EdgeBatch> batches, std::vector<Outgoing>& scratch) {
   for (Outlet& outlet : sender) {
-    outgoing_.clear();
+    scratch.clear();
     for (const auto& [to, datagrams] : batches) {
-      if (&outlet_of(sender, *to) == &outlet) outgoing_.push_back({{to->address, to->port}, datagrams});
+      if (&outlet_of(sender, *to) == &outlet) scratch.push_back({{to->address, to->port}, datagrams});
     }
-    outlet.send(outgoing_);
+    outlet.send(scratch);
   }
 }
 
 bool Edges::unsent(const EdgeAddress& to) const {
   const Address address(to.address, to.port);
   return std::ranges::binary_search(switched_off_, address.host()) ||
-         std::ranges::any_of(senders_,
-                             [&](const auto& each) { return outlet_of(each.second, to).failing(address); });
+         std::ranges::any_of(senders_, [&](const auto& each) { return failing(each.second, to); });
 }
 
 void Edges::tend(TrueTime now) {
@@ -173,8 +185,8 @@ std::uint64_t Edges::overflows() const {
   return overflows;
 }
 
-void Edges::count(const CounterSink& sink) const {
-  Outlet::Counts sent = counts_;
+void Edges::count(const CounterSink& sink, Outlet::Counts beside) const {
+  Outlet::Counts sent = beside += counts_;
   for (const auto& [id, sender] : senders_) {
     for (const Outlet& outlet : sender) sent += outlet.counts();
   }

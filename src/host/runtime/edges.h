@@ -17,6 +17,13 @@ class Edges {
  public:
   Edges(Process process, Dscp dscp);
 
+  using Sender = std::vector<Outlet>;  // red's, and then blue's if that is another
+
+  // For another thread: one that sends from the same ports. Throws if there can be none.
+  Sender twin(EdgeSocket socket) const;
+  static void send(Sender& sender, std::span<const EdgeBatch> batches, std::vector<Outgoing>& scratch);
+  static bool failing(const Sender& sender, const EdgeAddress& to);
+
   // With port 0 it only sends, from the same port in each plane.
   EdgeSocket open(const EdgePort& at);
   EdgeSocket listen(const EdgePort& at);
@@ -37,11 +44,9 @@ class Edges {
   void note_unresolved(std::vector<std::uint32_t> hosts);
 
   std::uint64_t overflows() const;
-  void count(const CounterSink& sink) const;
+  void count(const CounterSink& sink, Outlet::Counts beside) const;
 
  private:
-  using Sender = std::vector<Outlet>;  // red's, and then blue's if that is another
-
   Sender open_sender() const;
   int join(UdpSocket& socket, const EdgePort& at) const;
 

@@ -13,13 +13,20 @@ namespace fabric::runtime {
 
 class Gang {
  public:
-  explicit Gang(const char* name) : name_(name) {}
+  // Each helper calls `prepare` as it starts.
+  Gang(
+      const char* name, std::size_t jobs_for_a_helper, std::size_t most_helpers,
+      std::function<void()> prepare = [] {})
+      : name_(name),
+        jobs_for_a_helper_(jobs_for_a_helper),
+        most_helpers_(most_helpers),
+        prepare_(std::move(prepare)) {}
 
   // Returns once `job` has run for every number below `count`. A helper that wakes late holds up nothing.
   void run(std::size_t count, std::function<void(std::size_t)> job) {
     const auto round = std::make_shared<Round>(count, std::move(job));
-    for (std::size_t helper = 0; helper < std::min(count / kJobsForAHelper, kMostHelpers); ++helper) {
-      if (helper == helpers_.size()) helpers_.emplace_back(name_);
+    for (std::size_t helper = 0; helper < std::min(count / jobs_for_a_helper_, most_helpers_); ++helper) {
+      if (helper == helpers_.size()) boost::asio::post(helpers_.emplace_back(name_).context(), prepare_);
       boost::asio::post(helpers_[helper].context(), [round] { round->work(); });
     }
     round->work();
@@ -27,9 +34,6 @@ class Gang {
   }
 
  private:
-  static constexpr std::size_t kJobsForAHelper = 24;
-  static constexpr std::size_t kMostHelpers = 3;
-
   struct Round {
     Round(std::size_t jobs, std::function<void(std::size_t)> each)
         : count(jobs), job(std::move(each)), done(static_cast<std::ptrdiff_t>(jobs)) {}
@@ -48,6 +52,9 @@ class Gang {
   };
 
   const char* name_;
+  std::size_t jobs_for_a_helper_;
+  std::size_t most_helpers_;
+  std::function<void()> prepare_;
   std::deque<Worker> helpers_;
 };
 

@@ -11,7 +11,7 @@
 namespace fabric::runtime {
 namespace {
 
-constexpr std::size_t kPoolBytes = std::size_t{1} << 30;
+constexpr std::size_t kPoolBytes = std::size_t{12} << 30;
 constexpr std::size_t kMaxHeldBack = 1 << 18;
 constexpr std::size_t kMaxClockBytes = 1536;  // on the error queue a message has its link headers too
 constexpr std::size_t kMaxDepartures = 256;
@@ -220,7 +220,30 @@ void Links::receive_clocks(Socket& socket) {
   }
 }
 
+Outlet* Links::trunk_outlet(std::size_t socket) {
+  return kTraffic[socket % kChannels] == Traffic::clock ? nullptr : &sockets_[socket].outlet;
+}
+
+std::pair<std::size_t, Address> Links::way_to(PortId port, Lane lane) const {
+  const std::size_t channel = index(lane == Lane::live ? Traffic::live : Traffic::urgent);
+  return {neighbours_[port].group * kChannels + channel, neighbours_[port].addresses[channel]};
+}
+
+// What a shard receives is no torrent for the machine's own thread.
+void Links::admit(std::size_t socket, const Received& received, const BufferHold& hold,
+                  DueQueue<Arrival>& queue) {
+  const std::uint64_t before = counts_.bytes_received;
+  admit(sockets_[socket], kTraffic[socket % kChannels], received, hold, queue);
+  bytes_before_window_ += counts_.bytes_received - before;
+}
+
 void Links::admit(const Socket& socket, Traffic traffic, const Received& received) {
+  admit(socket, traffic, received, pool_.keep(received.bytes.size()),
+        traffic == Traffic::urgent ? urgent_ : patient_);
+}
+
+void Links::admit(const Socket& socket, Traffic traffic, const Received& received, const BufferHold& hold,
+                  DueQueue<Arrival>& queue) {
   const auto port = socket.ports.find(received.from.key());
   if (port == socket.ports.end()) {
     ++counts_.strangers;
@@ -241,7 +264,8 @@ void Links::admit(const Socket& socket, Traffic traffic, const Received& receive
   // A stamp from before the host's date was set back reads as the future, and must not hold up the link.
   const TrueTime now = true_now();
   const TrueTime came = received.stamp ? std::min(now, TrueTime{*received.stamp + realtime_to_true_}) : now;
-  const Entry entry{port->second, traffic, came, pool_.keep(received.bytes.size())};
+  const Entry entry{port->second, traffic, came, hold, queue};
+  heard_big_ |= traffic != Traffic::clock && wire::is_big(received.bytes);
   const std::size_t most = received.segment * kMaxBatchDatagrams;
   for (std::size_t at = 0; at < received.bytes.size(); at += most) {
     const MutableBytes part = received.bytes.subspan(at, std::min(most, received.bytes.size() - at));
@@ -271,8 +295,8 @@ void Links::unseal(const Entry& entry, MutableBytes bytes, std::size_t segment) 
 }
 
 void Links::hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment) {
-  DueQueue<Arrival>& queue = entry.traffic == Traffic::urgent ? urgent_ : patient_;
-  urgent_events_ += entry.traffic == Traffic::urgent ? 1 : 0;
+  DueQueue<Arrival>& queue = entry.queue;
+  urgent_events_ += &queue == &urgent_ ? 1 : 0;
   if (queue.size() >= kMaxHeldBack) {
     ++counts_.no_memory;
     return;
@@ -322,16 +346,16 @@ std::uint64_t Links::overflows() const {
   return overflows;
 }
 
-void Links::count(const CounterSink& sink) const {
-  Outlet::Counts sent;
+void Links::count(const CounterSink& sink, const Beside& beside) const {
+  Outlet::Counts sent = beside.outlets;
   for (const Socket& socket : sockets_) sent += socket.outlet.counts();
-  sink("socket_overflows", overflows());
-  sink("socket_sends", counts_.sends);
+  sink("socket_overflows", overflows() + beside.overflows);
+  sink("socket_sends", counts_.sends + beside.sends);
   sink("socket_sends_failed", sent.failed);
   sink("socket_hosts_set_apart", sent.set_apart);
   sink("datagrams_fragmented", sent.fragmented);
   sink("socket_receives", counts_.receives);
-  sink("socket_bytes_sent", counts_.bytes_sent);
+  sink("socket_bytes_sent", counts_.bytes_sent + beside.bytes_sent);
   sink("socket_bytes_received", counts_.bytes_received);
   sink("datagrams_from_strangers", counts_.strangers);
   sink("datagrams_forged", counts_.forged);

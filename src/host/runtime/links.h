@@ -18,6 +18,13 @@ namespace fabric::runtime {
 
 class Links {
  public:
+  struct Arrival {
+    PortId port = 0;
+    Traffic traffic = Traffic::live;
+    Datagrams datagrams;
+    BufferHold hold;
+  };
+
   // With a `key`, clock messages and trunk control datagrams are sealed.
   Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults, std::string key);
 
@@ -40,26 +47,34 @@ class Links {
   TrueTime urgent_due() const { return urgent_.next_due(); }
   std::uint64_t urgent_events() const { return urgent_events_; }  // arrivals and deliveries
 
+  // For shards.h, which numbers the sockets as this does.
+  bool heard_big() const { return heard_big_; }
+  std::size_t socket_count() const { return sockets_.size(); }
+  Outlet* trunk_outlet(std::size_t socket);  // null for a clock's
+  std::pair<std::size_t, Address> way_to(PortId port, Lane lane) const;
+  ChunkPool& pool() { return pool_; }
+  void admit(std::size_t socket, const Received& received, const BufferHold& hold, DueQueue<Arrival>& queue);
+
   void tend(TrueTime now);  // about once a second
   std::uint64_t overflows() const;
-  void count(const CounterSink& sink) const;
+
+  struct Beside {  // what other sockets on the same ports have counted
+    Outlet::Counts outlets;
+    std::uint64_t sends = 0, bytes_sent = 0, overflows = 0;
+  };
+  void count(const CounterSink& sink, const Beside& beside) const;
 
  private:
   struct Neighbour {
     std::size_t group = 0;
     std::array<Address, kChannels> addresses;
   };
-  struct Arrival {
-    PortId port = 0;
-    Traffic traffic = Traffic::live;
-    Datagrams datagrams;
-    BufferHold hold;
-  };
   struct Entry {  // how a batch came in
     PortId port = 0;
     Traffic traffic = Traffic::live;
     TrueTime came;
     const BufferHold& hold;
+    DueQueue<Arrival>& queue;
   };
   struct Departure {  // a clock message that awaits its transmit stamp
     PortId port = 0;
@@ -85,6 +100,8 @@ class Links {
   void hand_over(TrueTime now, const Oscillator& oscillator, Machine& machine);
   void receive_clocks(Socket& socket);
   void admit(const Socket& socket, Traffic traffic, const Received& received);
+  void admit(const Socket& socket, Traffic traffic, const Received& received, const BufferHold& hold,
+             DueQueue<Arrival>& queue);
   void unseal(const Entry& entry, MutableBytes bytes, std::size_t segment);
   void hold_back(const Entry& entry, MutableBytes bytes, std::size_t segment);
 
@@ -107,6 +124,7 @@ class Links {
   TrueTime window_start_;
   std::uint64_t bytes_before_window_ = 0;
   bool torrent_ = false;
+  bool heard_big_ = false;
 
   struct {
     std::uint64_t sends = 0, bytes_sent = 0, receives = 0, bytes_received = 0;

@@ -38,7 +38,9 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
       faults_(plant, self, options.seed),
       links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : ""),
+      shards_(links_, oscillator_),
       edges_(process_, plant.dscp),
+      metronomes_(oscillator_),
       inbox_(plant, self, faults_, mailbox_),
       network_(plant, self, layout_,
                options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
@@ -51,7 +53,9 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
 }
 
 void Loop::replant(const Plant& plant) {
+  shards_.await_jobs();
   links_.replant(plant, self_, PortLayout(plant, base_port_));
+  shards_.replant();
   faults_.replant(plant);
   inbox_.replant(plant);
   network_.replant(plant);
@@ -67,8 +71,10 @@ void Loop::watch_sockets() {
 void Loop::tend_sockets(TrueTime now) {
   tend_at_ = now + 1s;
   links_.tend(now);
+  shards_.tend(now);
   edges_.tend(now);
-  if (buffers_.limit_is_low()) buffers_.note(now, links_.overflows() + edges_.overflows());
+  if (buffers_.limit_is_low())
+    buffers_.note(now, links_.overflows() + shards_.counts().overflows + edges_.overflows());
   if (!edges_.sends_afar()) return;
   const auto hosts = std::make_shared<std::vector<std::uint32_t>>();
   aside([hosts] { *hosts = unresolved_hosts(); },
@@ -91,6 +97,7 @@ void Loop::run(Machine& machine, std::optional<Pin> pin) {
   };
   for (; running_; urgent = sleep(plan)) understudy_ ? understudy_->lead(turn) : void(turn());
   if (understudy_) understudy_->stop();
+  shards_.stop();
   if (disk_) disk_->stop();
   if (aside_) aside_->stop();
 }
@@ -107,11 +114,14 @@ void Loop::apply_brake(TrueTime now) {
 
 // Returns when to wake next.
 TrueTime Loop::step(Machine& machine, bool urgent) {
+  const std::lock_guard stage(shards_.stage());
+  if (process_.role == Role::node) shards_.await_jobs();
   ++wake_ups_;
   const std::uint64_t urgent_before = links_.urgent_events();
   const bool woke_for_live = links_.wakes_for_live();
   links_.receive(urgent);
   if (links_.wakes_for_live() != woke_for_live) watch_sockets();
+  if (links_.heard_big()) shards_.receive_for(machine);
   const TrueTime woke = true_now();
   if (brake_) apply_brake(woke);
   faults_.act_out(woke, oscillator_, machine);
@@ -234,8 +244,9 @@ void Loop::count(const CounterSink& sink) const {
   sink("real_time_given_up", brake_ ? brake_->uses() : 0);
   sink("turns_by_understudy", understudy_ ? understudy_->turns() : 0);
   sink("overflows_under_low_limit", buffers_.blamed());
-  links_.count(sink);
-  edges_.count(sink);
+  sink("turns_by_shards", shards_.turns());
+  links_.count(sink, shards_.counts());
+  edges_.count(sink, metronomes_.counts());
   inbox_.count(sink);
   network_.count(sink);
 }

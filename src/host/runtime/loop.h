@@ -16,7 +16,9 @@
 #include "host/runtime/links.h"
 #include "host/runtime/lull.h"
 #include "host/runtime/mapping.h"
+#include "host/runtime/metronomes.h"
 #include "host/runtime/pin.h"
+#include "host/runtime/shards.h"
 #include "host/runtime/understudy.h"
 #include "host/runtime/worker.h"
 #include "host/security/credentials.h"
@@ -50,6 +52,13 @@ class Loop final : public Io {
   FaultInjector& faults() { return faults_; }
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;
+  void send_big(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams) override {
+    shards_.send(port, lane, stream, datagrams);
+  }
+  void spread(std::size_t count, const std::function<void(std::size_t)>& job) override {
+    shards_.spread(count, job);
+  }
+  void hand_off(std::function<void()> job) override { shards_.hand_off(std::move(job)); }
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
   void send_control(ProcessId to, std::string message) override;
   EdgeSocket open_edge(const std::string& address, std::uint16_t port) override;
@@ -61,6 +70,10 @@ class Loop final : public Io {
     edges_.send(socket, batches);
   }
   bool edge_unsent(const EdgeAddress& to) const override { return edges_.unsent(to); }
+  std::unique_ptr<Metronome> open_metronome(EdgeSocket like, std::int64_t packet_rate,
+                                            const Metronome::Step& step) override {
+    return metronomes_.open(edges_, like, packet_rate, step);
+  }
   void leave_edge(EdgeSocket socket, bool left) override { edges_.leave(socket, left); }
   void read_edge(EdgeSocket socket) override { edges_.drain(socket, oscillator_, *machine_); }
   MutableBytes map_ring(std::size_t size) override;
@@ -102,7 +115,9 @@ class Loop final : public Io {
   FaultInjector faults_;
   Mailbox mailbox_;
   Links links_;
+  Shards shards_;
   Edges edges_;
+  Metronomes metronomes_;
   BufferWatch buffers_;
   TrueTime tend_at_;
   ControlInbox inbox_;

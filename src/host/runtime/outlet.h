@@ -23,6 +23,10 @@ class Outlet {
   // Throws if the address cannot be had.
   Outlet(const Address& address, const SocketOptions& options);
 
+  // Another on the same port, for another thread. Throws if there can be none.
+  Outlet twin() const { return {shared_.twin(), reports_drops_}; }
+  void drop_twins() { troubles_.clear(); }  // those that it made for itself
+
   // The one that receives.
   UdpSocket& socket() { return shared_; }
   const UdpSocket& socket() const { return shared_; }
@@ -55,6 +59,8 @@ class Outlet {
     std::size_t mtu = 0;  // of a path that was found too small
     TrueTime failed_at;
   };
+
+  Outlet(UdpSocket socket, bool reports_drops) : shared_(std::move(socket)), reports_drops_(reports_drops) {}
 
   Trouble* apart(const Address& to);
   template <class Offer>

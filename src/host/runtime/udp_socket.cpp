@@ -162,6 +162,17 @@ void UdpSocket::expect_twins() {
     set_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 0);
 }
 
+void UdpSocket::share_with_twins(std::span<const sock_filter> filter) {
+  const sock_fprog program{static_cast<std::uint16_t>(filter.size()),
+                           const_cast<sock_filter*>(filter.data())};
+  checked(set_option(socket_.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program), "cannot share a port");
+}
+
+void UdpSocket::ask_to_hold(int bytes) {
+  if (receive_limit() < static_cast<std::size_t>(bytes))
+    set_option(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, bytes);
+}
+
 int UdpSocket::join(const Address& group, const Address& interface, const std::optional<Address>& source) {
   const int number = socket_.get();
   const in_addr name = group.raw().sin_addr;

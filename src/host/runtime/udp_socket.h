@@ -1,6 +1,7 @@
 // A UDP socket that never blocks, with segmentation offload and kernel timestamps.
 #pragma once
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <sys/socket.h>
 
@@ -80,6 +81,11 @@ class UdpSocket {
   // Throws if there can be none. `expect_twins` must come first.
   UdpSocket twin() const { return {address(), options_, true}; }
   void expect_twins();
+
+  // From now on `filter`, which sees a datagram's payload, says which receives it: 0 for this, then each twin
+  // by age. Throws if it cannot be set.
+  void share_with_twins(std::span<const sock_filter> filter);
+  void ask_to_hold(int bytes);  // beyond the host's limit, if this process may
 
   int descriptor() const { return socket_.get(); }
   Address address() const;

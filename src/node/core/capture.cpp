@@ -16,7 +16,8 @@ static_assert(std::is_same_v<decltype(ClockStamp::bytes), wire::RunStamp>);
 
 Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Forwarder& forwarder,
                  Feeds& feeds, const InputOf& input_of)
-    : clock_(clock),
+    : io_(io),
+      clock_(clock),
       forwarder_(forwarder),
       feeds_(feeds),
       streams_(plant),
@@ -71,7 +72,6 @@ void Capture::poll(LocalTime now) {
   if (!running()) return;
   polled_ = clock_.plant_time(clock_.surely_passed(now));
   const ClockStamp stamp = polled_ > doubted_until_ ? clock_.stamp(now) : clock_.stamp(now).unbounded();
-  const ClockStamp assumed = stamp.as_assumed();
   prefetch<true>(senders_.data(), senders_.size() * sizeof(Sender));
   for (const Sender& sender : senders_) {
     if (sender.due > polled_) continue;
@@ -79,15 +79,17 @@ void Capture::poll(LocalTime now) {
     for (const Plane plane : kPlanes) forwarder_.expect(streams_.of(sender.flow, plane));
   }
   for (Sender& sender : senders_) {
-    if (sender.due > polled_) continue;
-    send_due(now, sender,
-             sender.input->assumed()      ? assumed
-             : sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound)
-                                          : stamp);
+    if (sender.due <= polled_) send_due(now, sender, stamp);
   }
+  take_big_pictures(now, stamp);
 }
 
 void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
+  const ClockStamp own = sender.input->assumed()      ? stamp.as_assumed()
+                         : sender.foreign_bound > 0ns ? stamp.widened(sender.foreign_bound)
+                                                      : stamp;
+  const Packing& packing = sender.cadence.packing();
+  const bool big = packing.format().big();
   const PacketNumber end = sender.cadence.next_after(polled_);
   if (sender.next == PacketNumber{}) {
     sender.next = end;
@@ -98,8 +100,13 @@ void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
   }
   if (!sender.present) sender.next = std::max(sender.next, end);
   while (sender.next < end) {
+    if (big && packing.unit_of(sender.next) != sender.picture_frame && sender.input->stands_alone()) {
+      big_shots_.push_back(aim(sender, packing.unit_of(sender.next)));
+      break;
+    }
     Run run = capture_run(now, sender, std::min<std::size_t>(end - sender.next, wire::kLongestRun));
-    run.stamp = stamp.bytes;
+    run.stamp = own.bytes;
+    run.big = big;
     if (run.data != nullptr) send(sender, run);
     sender.next = sender.next + run.count;
   }
@@ -114,7 +121,10 @@ Run Capture::capture_run(LocalTime now, Sender& sender, std::size_t most) {
   Run run{.first = static_cast<std::uint32_t>(sender.next.value),
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes)};
   if (packing.format().essence == Essence::video) {
-    if (std::exchange(sender.picture_frame, unit) != unit) capture_picture(sender, unit);
+    if (sender.picture_frame != unit) {
+      take(aim(sender, unit));
+      show_to_tap(sender);
+    }
     const std::size_t part = sender.next.value - unit * packing.packets_per_unit();
     run.count = std::min<std::size_t>(most, packing.packets_per_unit() - part);
     if (sender.picture == nullptr) return run;
@@ -142,19 +152,39 @@ Run Capture::capture_run(LocalTime now, Sender& sender, std::size_t most) {
 }
 
 // The input writes it where the backlog will keep it.
-void Capture::capture_picture(Sender& sender, std::int64_t unit) {
+Capture::Shot Capture::aim(Sender& sender, std::int64_t unit) {
   const Packing& packing = sender.cadence.packing();
   const std::size_t padded = packing.packets_per_unit() * packing.packet_bytes();
+  sender.picture_frame = unit;
   sender.picture_hold.reset();
   const SendBuffers::Room room = buffers_.take(padded);
-  const MutableBytes picture(room.data, packing.unit_bytes());
-  const bool given =
-      sender.input->picture(FrameNumber{unit}, shutter_.frame(packing.capture_time(unit)), picture);
-  sender.picture = given ? room.data : nullptr;
-  if (!given) return;
-  std::fill(room.data + picture.size(), room.data + padded, 0);
   sender.picture_hold = room.hold;
-  if (sender.tap != nullptr) sender.tap->take_picture(FrameNumber{unit}, picture);
+  std::fill(room.data + packing.unit_bytes(), room.data + padded, 0);
+  return {&sender, shutter_.frame(packing.capture_time(unit)), {room.data, packing.unit_bytes()}};
+}
+
+void Capture::take(const Shot& shot) {
+  Sender& sender = *shot.sender;
+  const bool given = sender.input->picture(FrameNumber{sender.picture_frame}, shot.captured, shot.room);
+  sender.picture = given ? shot.room.data() : nullptr;
+}
+
+void Capture::show_to_tap(const Sender& sender) {
+  if (sender.picture == nullptr || sender.tap == nullptr) return;
+  sender.tap->take_picture(FrameNumber{sender.picture_frame},
+                           {sender.picture, sender.cadence.packing().unit_bytes()});
+}
+
+// After a stall, a sender may need several in turn.
+void Capture::take_big_pictures(LocalTime now, const ClockStamp& stamp) {
+  while (!big_shots_.empty()) {
+    const std::vector<Shot> shots = std::exchange(big_shots_, {});
+    io_.spread(shots.size(), [&](std::size_t number) { take(shots[number]); });
+    for (const Shot& shot : shots) {
+      show_to_tap(*shot.sender);
+      send_due(now, *shot.sender, stamp);
+    }
+  }
 }
 
 void Capture::send(Sender& sender, Run& run) {

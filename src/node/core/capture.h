@@ -59,14 +59,25 @@ class Capture {
     std::int64_t picture_frame = -1;
   };
 
+  // A picture that is about to be taken.
+  struct Shot {
+    Sender* sender;
+    TrueTime captured;
+    MutableBytes room;
+  };
+
   bool running() const;
   void send_due(LocalTime now, Sender& sender, const ClockStamp& stamp);
+  void take_big_pictures(LocalTime now, const ClockStamp& stamp);
   Run capture_run(LocalTime now, Sender& sender, std::size_t most);
-  void capture_picture(Sender& sender, std::int64_t unit);
+  Shot aim(Sender& sender, std::int64_t unit);
+  static void take(const Shot& shot);
+  static void show_to_tap(const Sender& sender);
   bool write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out);
   void send(Sender& sender, Run& run);
   std::size_t index_of(FlowId flow) const;
 
+  Io& io_;
   const Clock& clock_;
   Forwarder& forwarder_;
   Feeds& feeds_;
@@ -76,6 +87,7 @@ class Capture {
   std::vector<Sender> senders_;  // in order of flow
   std::deque<Packing> packings_;
   SendBuffers buffers_;
+  std::vector<Shot> big_shots_;  // their senders wait for them
   PlantTime polled_;
   PlantTime doubted_until_;  // media that was captured before the clock went back may still be unsent
   std::uint64_t packets_sent_ = 0;

@@ -80,7 +80,7 @@ bool Feed::is_sound(const wire::Run& run) const {
   return true;
 }
 
-Arrival Feed::store(const wire::Run& run, ClockLedger& ledger) {
+Arrival Feed::store(const wire::Run& run, ClockLedger& ledger, Copies* later) {
   const PacketNumber first = number_of(run.first);
   const PacketNumber end = first + run.count;
   if (end <= oldest()) return Arrival::late;
@@ -92,7 +92,7 @@ Arrival Feed::store(const wire::Run& run, ClockLedger& ledger) {
   if (end - 1 > newest_) advance_to(end - 1);
   for (PacketNumber from = next_missing(std::max(first, oldest())); from < end;) {
     const PacketNumber to = next_present(from, end);
-    write(from, run.part(from - first, to - from));
+    write(from, run.part(from - first, to - from), later);
     note(from, to, stamp);
     from = to == end ? end : next_missing(to);
   }
@@ -109,7 +109,7 @@ void Feed::advance_to(PacketNumber newest) {
   front.count = std::min<std::int64_t>(front.count, front.end - oldest());
 }
 
-void Feed::write(PacketNumber first, const wire::Run& run) {
+void Feed::write(PacketNumber first, const wire::Run& run, Copies* later) {
   if (run.packet_bytes != packet_bytes_) {  // data, which seldom fills its place
     for (std::size_t i = 0; i < run.count; ++i)
       copy_short(ring_.get() + offset_of(first + i), run.part(i, 1).bytes());
@@ -117,8 +117,11 @@ void Feed::write(PacketNumber first, const wire::Run& run) {
   }
   const std::size_t at = offset_of(first);
   const std::size_t before_wrap = std::min(run.size(), ring_bytes() - at);
-  copy_short(ring_.get() + at, run.bytes().first(before_wrap));
-  if (before_wrap < run.size()) copy_short(ring_.get(), run.bytes().subspan(before_wrap));
+  const auto put = [later](std::uint8_t* to, Bytes from) {
+    later != nullptr ? later->add(to, from) : copy_short(to, from);
+  };
+  put(ring_.get() + at, run.bytes().first(before_wrap));
+  if (before_wrap < run.size()) put(ring_.get(), run.bytes().subspan(before_wrap));
 }
 
 void Feed::note(PacketNumber first, PacketNumber end, const ClockStamp& stamp) {

@@ -8,6 +8,7 @@
 #include "base/wire/trunk.h"
 #include "clock/stamp.h"
 #include "node/core/cadence.h"
+#include "node/core/copies.h"
 
 namespace fabric {
 
@@ -34,8 +35,9 @@ class Feed {
   PacketNumber next_missing(PacketNumber packet) const;
   PacketNumber next_present(PacketNumber packet, PacketNumber end) const;
 
-  // Takes the packets that it lacks. A second copy's bytes are not touched.
-  Arrival store(const wire::Run& run, ClockLedger& ledger);
+  // Takes the packets that it lacks. A second copy's bytes are not touched. With `later`, their bytes are
+  // left to be copied from there, before anything but another store() is asked of the feed.
+  Arrival store(const wire::Run& run, ClockLedger& ledger, Copies* later = nullptr);
 
   // Packet numbers are unwrapped against the newest, so a silent flow must be moved along.
   void keep_near(PacketNumber expected);
@@ -45,6 +47,10 @@ class Feed {
 
   // Of a frame that check() has just found complete. Returns the size.
   std::size_t copy(const FrameParts& parts, MutableBytes out) const;
+
+  Bytes picture(const FrameParts& parts) const {  // likewise, where it lies
+    return {ring_.get() + offset_of(parts.first), packing_->unit_bytes()};
+  }
 
   // Fetch the memory that store(), or copy(), is about to use.
   void expect_store(const wire::Run& run) const;
@@ -75,7 +81,7 @@ class Feed {
   Stretches::const_iterator stretch_from(PacketNumber packet) const;  // the first that ends after it
   bool is_sound(const wire::Run& run) const;
   void advance_to(PacketNumber newest);
-  void write(PacketNumber first, const wire::Run& run);
+  void write(PacketNumber first, const wire::Run& run, Copies* later);
   void note(PacketNumber first, PacketNumber end, const ClockStamp& stamp);
 
   PacketNumber newest_;

@@ -4,13 +4,14 @@
 
 namespace fabric {
 
-Feeds::Feeds(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Joins& joins,
+Feeds::Feeds(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths, Joins& joins,
              Forwarder& forwarder)
     : index_(plant.flows.size(), kNotHeld),
       streams_(plant),
       ledger_(plant),
       plant_(&plant),
       self_(self),
+      io_(io),
       clock_(clock),
       paths_(paths),
       joins_(joins),
@@ -27,6 +28,7 @@ void Feeds::replant(const Plant& plant) {
 // Each run's line is fetched well ahead of it, and then, once the line can say where, its place in the feed.
 void Feeds::receive(std::span<const Run> runs, bool live) {
   constexpr std::size_t kLead = 4;
+  if (!runs.empty() && runs.front().big) return receive_big(runs, live);
   const auto index_at = [&](std::size_t at) {
     return at < runs.size() ? index_[streams_.flow(runs[at].stream)] : kNotHeld;
   };
@@ -45,6 +47,19 @@ void Feeds::receive(std::span<const Run> runs, bool live) {
       packets_unwanted_ += run.count;
     }
   }
+}
+
+void Feeds::receive_big(std::span<const Run> runs, bool live) {
+  Copies copies(runs.size());
+  for (const Run& run : runs) {
+    if (const std::uint32_t index = index_[streams_.flow(run.stream)]; index != kNotHeld) {
+      note_delivery(lines_[index], run, live);
+      accept(index, run, &copies);
+    } else {
+      packets_unwanted_ += run.count;
+    }
+  }
+  if (!copies.empty()) io_.hand_off([copies = std::move(copies)] { copies.make(); });
 }
 
 inline void Feeds::note_delivery(Line& line, const Run& run, bool live) {
@@ -68,14 +83,14 @@ void Feeds::loop_back(FlowId flow, const Run& run) {
   accept(index_[flow], run);
 }
 
-inline void Feeds::accept(std::size_t index, const Run& run) {
+inline void Feeds::accept(std::size_t index, const Run& run, Copies* later) {
   Line& line = lines_[index];
   if (line.gapless && line.feed.number_of(run.first) - line.feed.newest() > 1) {
     line.gapless = false;
     held_[index].whole_to = line.feed.newest() + 1;
     check_at_[index] = {};
   }
-  arrivals_[static_cast<int>(line.feed.store(run, ledger_))] += run.count;
+  arrivals_[static_cast<int>(line.feed.store(run, ledger_, later))] += run.count;
 }
 
 void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, FrameNumber from) {

@@ -16,7 +16,7 @@ inline PacketRange range_of(PacketNumber first, PacketNumber end) {
 
 class Feeds {
  public:
-  Feeds(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Joins& joins,
+  Feeds(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths, Joins& joins,
         Forwarder& forwarder);
 
   void replant(const Plant& plant);
@@ -74,8 +74,9 @@ class Feeds {
     mutable std::array<LastingLag, 2> lags{};  // by plane
   };
 
+  void receive_big(std::span<const Run> runs, bool live);
   void note_delivery(Line& line, const Run& run, bool live);
-  void accept(std::size_t index, const Run& run);
+  void accept(std::size_t index, const Run& run, Copies* later = nullptr);
   void loop_back(FlowId flow, const Run& run);
   void open(FlowId flow, const Cadence& cadence, Nanos retention, PacketNumber first);
   void close(std::size_t index);
@@ -102,6 +103,7 @@ class Feeds {
   std::uint64_t repairs_asked_ = 0;
   const Plant* plant_;
   ProcessId self_;
+  Io& io_;
   const Clock& clock_;
   const Paths& paths_;
   Joins& joins_;

@@ -14,6 +14,10 @@ constexpr Nanos kLatest = 100ms;
 // A ring whose last frame is further ahead than this is from a plant that kept another time.
 constexpr Nanos kFurthestAhead = 3s;
 
+// Big pictures are copied so many at a time, in pieces of this size, and then published.
+constexpr std::size_t kDrawnTogether = 8;
+constexpr std::size_t kDrawnPiece = 1 << 20;
+
 bool fits(const Format& flow, const Format& level) {
   if (flow.essence != level.essence) return false;
   if (flow.essence == Essence::audio) return flow.instant_bytes() == level.instant_bytes();
@@ -35,7 +39,7 @@ std::size_t write_blank(Rate rate, const Format& format, FrameNumber frame, Muta
 
 Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds,
                  FrameSink sent_out)
-    : clock_(clock), feeds_(feeds), sent_out_(std::move(sent_out)), ring_(plant, self, io) {
+    : io_(io), clock_(clock), feeds_(feeds), sent_out_(std::move(sent_out)), ring_(plant, self, io) {
   replant(plant, self);
 }
 
@@ -136,10 +140,34 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
     return true;
   });
   for (std::size_t i = 0; i < settled_.size(); ++i) {
+    if (i % kDrawnTogether == 0 && group.formats.front().big())
+      draw_ahead(group, std::span(settled_).subspan(i, std::min(kDrawnTogether, settled_.size() - i)));
     if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
     if (!try_output(now, switcher, group, settled_[i], last_chance))
       group.waiting.push_back(settled_[i].index);
   }
+}
+
+// Only the copying is done ahead. Whether a picture plays is decided as ever, and the slot is not published
+// until then.
+void Playout::draw_ahead(Group& group, std::span<const Settled> some) {
+  std::vector<std::pair<std::uint8_t*, Bytes>> pieces;
+  for (const Settled& settled : some) {
+    const std::pair wanted(settled.flows.front(), group.frame);
+    const Feed* feed = wanted.first == kNoFlow ? nullptr : feeds_.find(wanted.first);
+    Output& output = outputs_[settled.index];
+    if (feed == nullptr || output.drawn == wanted || !fits(feed->packing().format(), group.formats.front()))
+      continue;
+    const FrameParts& parts = parts_of(group, 0, *feed);
+    if (StampSpan stamps; feed->check(parts, stamps) != Mark::none) continue;
+    output.drawn = wanted;
+    const Bytes picture = feed->picture(parts);
+    std::uint8_t* const room = ring_.begin(settled.index).data();
+    for (std::size_t at = 0; at < picture.size(); at += kDrawnPiece)
+      pieces.emplace_back(room + at, picture.subspan(at, std::min(kDrawnPiece, picture.size() - at)));
+  }
+  io_.spread(pieces.size(),
+             [&](std::size_t piece) { copy_short(pieces[piece].first, pieces[piece].second); });
 }
 
 void Playout::expect(Group& group, const Settled& settled) const {
@@ -232,8 +260,11 @@ void Playout::write(std::size_t index, const Group& group, const OutputFrame& fr
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     OutputLevel& level = levels_[i];
     const Format& format = group.formats[i];
-    const std::size_t size = level.mark == Mark::none ? parts_[i].feed->copy(parts_[i].packets, room)
-                                                      : write_blank(group.rate, format, frame.frame, room);
+    const bool drawn =
+        i == 0 && std::exchange(outputs_[index].drawn, {kNoFlow, {}}) == std::pair(level.flow, frame.frame);
+    const std::size_t size = level.mark != Mark::none ? write_blank(group.rate, format, frame.frame, room)
+                             : drawn                  ? format.max_frame_bytes()
+                                                      : parts_[i].feed->copy(parts_[i].packets, room);
     level.bytes = room.first(size);
     room = room.subspan(RingWriter::level_room(format));
     marked |= level.mark != Mark::none && level.mark != Mark::unrouted;

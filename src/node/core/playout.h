@@ -30,6 +30,7 @@ class Playout {
     std::uint32_t group;
     bool sent_out;
     FrameNumber next;
+    std::pair<FlowId, FrameNumber> drawn{kNoFlow, {}};  // a big picture that its next slot already holds
   };
 
   // Destinations with the same formats and link offset, whose frames fall due together.
@@ -64,6 +65,7 @@ class Playout {
   FrameNumber frame_to_resume_at(const Group& group, PlantTime time) const;
   static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
   void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
+  void draw_ahead(Group& group, std::span<const Settled> some);
   void expect(Group& group, const Settled& settled) const;
   bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
   bool gather(Group& group, const Settled& settled, bool last_chance);
@@ -71,6 +73,7 @@ class Playout {
   Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const;
   void write(std::size_t index, const Group& group, const OutputFrame& frame);
 
+  Io& io_;
   const Clock& clock_;
   Feeds& feeds_;
   FrameSink sent_out_;

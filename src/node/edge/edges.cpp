@@ -10,8 +10,17 @@ Edges::Edges(const Plant& plant, ProcessId self, Io& io)
   set_outputs(plant, self);
 }
 
+void Edges::for_each_paced(const auto& visit) const {
+  for (const PacedOutput& each : paced_outputs_) visit(*each.paced);
+  for (const auto& [flow, output] : flow_outputs_) {
+    if (output.paced() != nullptr) visit(*output.paced());
+  }
+}
+
 void Edges::replant(const Plant& plant, ProcessId self) {
   inputs_.replant(plant, self);
+  std::erase_if(paced_outputs_,
+                [&](const PacedOutput& each) { return plant.destinations[each.level.destination].removed; });
   std::erase_if(flow_outputs_, [&](const auto& each) { return plant.flows[each.first].removed; });
   for (auto& [flow, output] : flow_outputs_) output.replant(plant, flow);
   set_outputs(plant, self);
@@ -30,13 +39,25 @@ void Edges::set_outputs(const Plant& plant, ProcessId self) {
   }
   const Process& node = plant.processes[self];
   for (const DestinationId id : node.destinations) {
-    if (!levels.empty() && id <= levels.back().destination) continue;
+    if (last_set_ >= id) continue;
+    last_set_ = id;
     const Destination& destination = plant.destinations[id];
     for (std::uint32_t level = 0; level < destination.levels.size(); ++level) {
       if (!destination.levels[level].output) continue;
+      const std::string cname = destination.name + "@" + node.name;
+      if (std::unique_ptr<edge::Paced> paced = pace(destination.levels[level].format)) {
+        edge::RtpOutput output(destination, destination.levels[level], cname, paced->outbox(), io_,
+                               paced->counts());
+        output.pacer().watch_departures();
+        output.take_turns(0, 1);
+        PacedOutput& added =
+            paced_outputs_.emplace_back(PacedOutput{{id, level}, std::move(output), std::move(paced)});
+        added.paced->start(std::bind_front(&edge::RtpOutput::poll, &added.output),
+                           std::bind_front(&edge::Pacer::left_by, &added.output.pacer()));
+        continue;
+      }
       levels_.push_back({id, level, destination.levels[level].format.essence == Essence::audio});
-      outputs_.emplace_back(destination, destination.levels[level], destination.name + "@" + node.name,
-                            outbox(), io_, counts_);
+      outputs_.emplace_back(destination, destination.levels[level], cname, outbox(), io_, counts_);
     }
   }
   for (std::size_t i = 0; i < outputs_.size(); ++i) outputs_[i].take_turns(i, outputs_.size());
@@ -48,10 +69,17 @@ EdgeSocket Edges::sending_socket() {
   return *socket_;
 }
 
+std::unique_ptr<edge::Paced> Edges::pace(const Format& format) {
+  const std::optional<std::int64_t> rate = edge::dense_packet_rate(format);
+  return rate ? edge::Paced::open(io_, sending_socket(), *rate) : nullptr;
+}
+
 edge::Outbox& Edges::outbox() { return outbox_ ? *outbox_ : outbox_.emplace(io_, sending_socket()); }
 
 edge::FlowOutput& Edges::flow_output(const Plant& plant, FlowId flow) {
-  return flow_outputs_.try_emplace(flow, plant, flow, outbox(), counts_).first->second;
+  if (!flow_outputs_.contains(flow))
+    flow_outputs_.try_emplace(flow, plant, flow, outbox(), counts_, pace(plant.flows[flow].format));
+  return flow_outputs_.at(flow);
 }
 
 std::size_t Edges::first_level(DestinationId destination) const {
@@ -59,6 +87,12 @@ std::size_t Edges::first_level(DestinationId destination) const {
 }
 
 void Edges::write(const OutputFrame& frame) {
+  for (PacedOutput& each : paced_outputs_) {
+    if (each.level.destination != frame.destination) continue;
+    const std::lock_guard held(*each.paced);
+    each.output.write(frame.frame, {frame.levels[each.level.level].bytes});
+    each.paced->outbox().send();
+  }
   if (!outbox_) return;
   std::size_t i = first_level(frame.destination);
   for (; i < levels_.size() && levels_[i].destination == frame.destination; ++i) {
@@ -70,8 +104,14 @@ void Edges::write(const OutputFrame& frame) {
   outbox_->send();
 }
 
+void Edges::keep_time(LocalTime local, PlantTime now) {
+  for_each_paced([&](edge::Paced& paced) { paced.set_time(local, now); });
+}
+
 void Edges::send(PlantTime now) {
-  for (auto& [flow, output] : flow_outputs_) output.send(now);
+  for (auto& [flow, output] : flow_outputs_) {
+    if (output.paced() == nullptr) output.send(now);
+  }
   if (!outbox_ || due_.empty()) return;
   sending_.clear();
   for (std::size_t i = 0; i < due_.size(); ++i) {
@@ -87,7 +127,9 @@ void Edges::send(PlantTime now) {
 
 PlantTime Edges::next_due() const {
   PlantTime next = due_.empty() ? PlantTime::max() : std::ranges::min(due_);
-  for (const auto& [flow, output] : flow_outputs_) next = std::min(next, output.next_due());
+  for (const auto& [flow, output] : flow_outputs_) {
+    if (output.paced() == nullptr) next = std::min(next, output.next_due());
+  }
   return next;
 }
 
@@ -96,6 +138,11 @@ Protection Edges::legs_sent(DestinationId destination) const {
   for (std::size_t i = first_level(destination); i < levels_.size() && levels_[i].destination == destination;
        ++i)
     least = std::min(least, outputs_[i].legs_sent());
+  for (const PacedOutput& each : paced_outputs_) {
+    if (each.level.destination != destination) continue;
+    const std::lock_guard held(*each.paced);
+    least = std::min(least, each.output.legs_sent());
+  }
   return least;
 }
 
@@ -114,8 +161,14 @@ void Edges::count(const CounterSink& sink) const {
   sink("edge_stream_jumps", counts_.jumps);
   sink("edge_stream_starts", counts_.starts);
   sink("edge_stream_slips", counts_.slips);
-  sink("edge_packets_sent", counts_.sent);
-  sink("edge_packets_unpaced", counts_.unpaced);
+  edge::Counts all = counts_;
+  for_each_paced([&](edge::Paced& paced) {
+    const std::lock_guard held(paced);
+    all.sent += paced.counts().sent;
+    all.unpaced += paced.counts().unpaced;
+  });
+  sink("edge_packets_sent", all.sent);
+  sink("edge_packets_unpaced", all.unpaced);
 }
 
 }  // namespace fabric

@@ -1,6 +1,8 @@
 // Plain RTP into and out of one node.
 #pragma once
 
+#include <list>
+
 #include "base/io/counters.h"
 #include "node/edge/flow_output.h"
 #include "node/edge/inputs.h"
@@ -35,8 +37,9 @@ class Edges {
   // Takes every frame that the node outputs, and notes the levels that are to be sent.
   void write(const OutputFrame& frame);
 
-  void send(PlantTime now);    // what is due
-  PlantTime next_due() const;  // or PlantTime::max()
+  void keep_time(LocalTime local, PlantTime now);  // for the outputs that have threads
+  void send(PlantTime now);                        // what is due
+  PlantTime next_due() const;                      // or PlantTime::max()
 
   // The least of its levels' RtpOutput::legs_sent, or `both` if it has no plain RTP.
   Protection legs_sent(DestinationId destination) const;
@@ -50,6 +53,14 @@ class Edges {
     bool audio = false;
   };
 
+  struct PacedOutput {
+    SentLevel level;
+    edge::RtpOutput output;
+    std::unique_ptr<edge::Paced> paced;  // last, so that its thread lets go first
+  };
+
+  std::unique_ptr<edge::Paced> pace(const Format& format);
+  void for_each_paced(const auto& visit) const;
   edge::Outbox& outbox();
   std::size_t first_level(DestinationId destination) const;
   void set_outputs(const Plant& plant, ProcessId self);
@@ -62,6 +73,8 @@ class Edges {
   std::optional<edge::Outbox> outbox_;
   edge::SharedSound shared_;
   std::map<FlowId, edge::FlowOutput> flow_outputs_;
+  std::list<PacedOutput> paced_outputs_;
+  std::optional<DestinationId> last_set_;
 
   // In the order of their destinations. The rest is kept apart, so that a wake-up touches only those that
   // send.

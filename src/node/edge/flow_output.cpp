@@ -16,16 +16,34 @@ Nanos sender_delay(const Plant& plant, const Flow& flow) {
   return flow.lag + (format.essence == Essence::audio ? format.packet_time() : 0ns);
 }
 
-FlowOutput::FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& counts)
-    : format_(plant.flows[flow].format), outbox_(outbox), counts_(counts) {
+FlowOutput::FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& counts,
+                       std::unique_ptr<Paced> paced)
+    : format_(plant.flows[flow].format),
+      outbox_(paced ? paced->outbox() : outbox),
+      counts_(paced ? paced->counts() : counts),
+      paced_(std::move(paced)) {
   replant(plant, flow);
+  if (!paced_) return;
+  paced_->start(
+      [this](PlantTime now) {
+        send(now);
+        return next_due();
+      },
+      [this](PlantTime time) { packets_->pacer()->left_by(time); });
+}
+
+void FlowOutput::set(Schedule<Legs> schedule) {
+  const auto held = hold();
+  schedule_ = std::move(schedule);
 }
 
 void FlowOutput::replant(const Plant& plant, FlowId flow) {
+  const auto held = hold();
   const Nanos delay = sender_delay(plant, plant.flows[flow]);
   if (format_.essence != Essence::video || (packets_ && packets_->delay() == delay)) return;
   packets_.emplace(format_, delay,
                    wire::RtpHeader{.payload_type = usual_payload_type(Essence::video), .ssrc = flow + 1});
+  if (paced_) packets_->pacer()->watch_departures();
 }
 
 const FlowOutput::Legs* FlowOutput::legs_at(PlantTime captured) const {
@@ -46,10 +64,13 @@ void FlowOutput::take(PlantTime captured, wire::RtpHeader header, Bytes payload)
 
 void FlowOutput::take_picture(FrameNumber frame, Bytes picture) {
   if (!packets_ || legs_at(frame_start(frame, format_.rate)) == nullptr) return;
-  if (packets_->full()) send_frame(std::nullopt);  // only while the node catches up after a stall
+  auto held = hold();
   auto free = std::ranges::find(pictures_, 1, &std::shared_ptr<Picture>::use_count);
   if (free == pictures_.end()) free = pictures_.insert(free, std::make_shared<Picture>());
+  held = {};  // the copy takes as long as a hundred packets
   (*free)->assign(picture.begin(), picture.end());
+  held = hold();
+  if (packets_->full()) send_frame(std::nullopt);  // only while the node catches up after a stall
   packets_->add(frame, {**free, *free});
 }
 

@@ -4,6 +4,7 @@
 #include "base/media/tap.h"
 #include "node/edge/counts.h"
 #include "node/edge/outbox.h"
+#include "node/edge/paced.h"
 #include "node/edge/packetizer.h"
 #include "node/edge/schedule.h"
 
@@ -18,10 +19,13 @@ class FlowOutput final : public Tap {
  public:
   using Legs = std::vector<EdgeAddress>;
 
-  FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& counts);
+  // With `paced`, it sends and counts by that, and needs no call to send().
+  FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& counts, std::unique_ptr<Paced> paced);
+
+  Paced* paced() const { return paced_.get(); }
 
   void replant(const Plant& plant, FlowId flow);  // its lag may have changed
-  void set(Schedule<Legs> schedule) { schedule_ = std::move(schedule); }
+  void set(Schedule<Legs> schedule);
   void take(PlantTime captured, wire::RtpHeader header, Bytes payload) override;
   void take_picture(FrameNumber frame, Bytes picture) override;
 
@@ -31,6 +35,9 @@ class FlowOutput final : public Tap {
  private:
   using Picture = std::vector<std::uint8_t>;
 
+  std::unique_lock<Paced> hold() const {
+    return paced_ ? std::unique_lock(*paced_) : std::unique_lock<Paced>();
+  }
   const Legs* legs_at(PlantTime captured) const;
   void send_frame(std::optional<PlantTime> now);
 
@@ -42,6 +49,7 @@ class FlowOutput final : public Tap {
   std::vector<std::shared_ptr<Picture>> pictures_;  // those that `packets_` does not hold are free
   std::vector<std::uint8_t> turn_;
   std::vector<std::size_t> sizes_;  // of the packets in it
+  std::unique_ptr<Paced> paced_;    // last, so that its thread lets go first
 };
 
 }  // namespace fabric::edge

@@ -30,10 +30,20 @@ void Outbox::add(const EdgeAddress& to, std::size_t size, const EdgeAddress* sec
   if (used_ > kMostBytes) send();
 }
 
+bool Outbox::unsent(const EdgeAddress& to) const {
+  return io_.edge_unsent(to) || (metronome_ != nullptr && metronome_->unsent(to));
+}
+
+void Outbox::send_alone(const EdgeAddress& to, Bytes packet) {
+  const EdgeBatch batch{&to, {packet, packet.size()}};
+  metronome_ != nullptr ? metronome_->send({&batch, 1}) : io_.send_edge(socket_, to, batch.datagrams);
+}
+
 void Outbox::send() {
   for (const auto& [batch, to] : second_legs_) batches_.push_back({to, batches_[batch].datagrams});
   second_legs_.clear();
-  if (!batches_.empty()) io_.send_edges(socket_, batches_);
+  if (!batches_.empty())
+    metronome_ != nullptr ? metronome_->send(batches_) : io_.send_edges(socket_, batches_);
   batches_.clear();
   used_ = 0;
 }

@@ -12,6 +12,9 @@ class Outbox {
  public:
   Outbox(Io& io, EdgeSocket socket);
 
+  void send_by(Metronome* metronome) { metronome_ = metronome; }  // in place of the socket
+  bool unsent(const EdgeAddress& to) const;
+
   // Sends what is here if the next receiver's packets might not fit after it.
   void make_room();
 
@@ -21,13 +24,12 @@ class Outbox {
   void add(const EdgeAddress& to, std::size_t size, const EdgeAddress* second = nullptr);
 
   void send();
-  void send_alone(const EdgeAddress& to, Bytes packet) {
-    io_.send_edge(socket_, to, {packet, packet.size()});
-  }
+  void send_alone(const EdgeAddress& to, Bytes packet);
 
  private:
   Io& io_;
   EdgeSocket socket_;
+  Metronome* metronome_ = nullptr;
   std::vector<std::uint8_t> bytes_;
   std::size_t used_ = 0;
   std::vector<EdgeBatch> batches_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/time/rate.h"
 
@@ -24,6 +25,9 @@ class Pacer {
   // How long after a packet is due the receiver reads it.
   Nanos slack() const { return slack_; }
 
+  // How many packets may wait for each other. The rest of the bucket is for a turn that comes late.
+  std::int64_t longest_turn() const { return longest_turn_; }
+
   // When so many packets may leave together.
   PlantTime ready(std::int64_t packets) const { return empty_at_ - (room_ - packets) * drain_; }
 
@@ -32,7 +36,18 @@ class Pacer {
     empty_at_ = std::clamp(empty_at_, now, now + room_ * drain_);
     if (ready(1) > now) return now - due > slack_ * 3 / 4 ? Pass::overdue : Pass::no;
     empty_at_ += drain_;
+    ++leaving_;
     return Pass::paced;
+  }
+
+  // For a sender that reads the time again after each send, and gives it to left_by. However long that send
+  // was held up, the next then keeps its distance, so none of the bucket need be spared.
+  void watch_departures() {
+    room_ += kSpare;
+    longest_turn_ = room_ * 5 / 8;
+  }
+  void left_by(PlantTime time) {
+    if (leaving_ > 0) empty_at_ = std::max(empty_at_, time + std::exchange(leaving_, 0) * drain_);
   }
 
  private:
@@ -42,6 +57,8 @@ class Pacer {
   std::int64_t room_;
   Nanos slack_;
   PlantTime empty_at_;
+  std::int64_t longest_turn_ = 12;
+  std::int64_t leaving_ = 0;
 };
 
 }  // namespace fabric::edge

@@ -37,6 +37,14 @@ Nanos read_offset(const Format& format, Nanos delay) {
   return PlantTime{delay} - frame_start(whole_frames, format.rate) + pacer.slack();
 }
 
+// At this rate ST 2110-21's bucket empties in under a millisecond, which a busy turn of the machine can last.
+std::optional<std::int64_t> dense_packet_rate(const Format& format) {
+  constexpr std::int64_t kDense = 20'000;
+  if (format.essence != Essence::video) return std::nullopt;
+  const std::int64_t rate = scale_ceil(picture_packets(format), format.rate.num, format.rate.den);
+  return rate >= kDense ? std::optional(rate) : std::nullopt;
+}
+
 Packetizer::Packetizer(const Format& format, Nanos delay, const wire::RtpHeader& first)
     : format_(format), delay_(delay), header_(first), sequence_(first.sequence) {
   if (format.essence == Essence::video) packer_.emplace(format, picture_packets(format));
@@ -54,7 +62,7 @@ Nanos Packetizer::spacing() const {
 std::int64_t Packetizer::longest_turn(Nanos period) const {
   const std::int64_t wanted = scale_ceil(period.count(), 1, spacing().count());
   return std::clamp<std::int64_t>(
-      wanted, 1, pacer_ ? std::min<std::int64_t>(12, pacer_->slack() / 2 / spacing() + 1) : 16);
+      wanted, 1, pacer_ ? std::min(pacer_->longest_turn(), pacer_->slack() / 2 / spacing() + 1) : 16);
 }
 
 bool Packetizer::may_leave(PlantTime now, Counts& counts) {

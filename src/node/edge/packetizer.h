@@ -19,6 +19,9 @@ Nanos output_delay(const Destination& destination, const Format& format);
 // read.
 Nanos read_offset(const Format& format, Nanos delay);
 
+// Whether a level's packets are too close together for the machine's thread to pace, and their rate if so.
+std::optional<std::int64_t> dense_packet_rate(const Format& format);
+
 // Frames are not copied: they are read where playout wrote them. Timestamps stay those of capture, so a
 // receiver can tell the frame's number. Packets are spread over the period that starts when the frame is due.
 class Packetizer {
@@ -41,6 +44,7 @@ class Packetizer {
   std::int64_t longest_turn(Nanos period) const;  // how many packets may wait for each other
   PlantTime ready(std::int64_t packets) const { return pacer_ ? pacer_->ready(packets) : PlantTime{}; }
   bool may_leave(PlantTime now, Counts& counts);  // the next, which must then be packed
+  Pacer* pacer() { return pacer_ ? &*pacer_ : nullptr; }
 
   void expect(std::size_t packets) const;  // asks for the memory of the next few
 

@@ -38,7 +38,7 @@ RtpOutput::RtpOutput(const Destination& destination, const Level& level, std::st
       to_(level.output.value_or(EdgeAddress{})),
       second_(level.second_output),
       outbox_(outbox),
-      io_(io),
+      dice_(packets_.ssrc()),
       counts_(counts),
       essence_(level.format.essence),
       cname_(std::move(cname)) {}
@@ -48,14 +48,14 @@ void RtpOutput::take_turns(std::int64_t place, std::int64_t outputs) {
   const Nanos usual = needed == 1 ? kShortestTurn : std::min(needed, kUsualTurn) * 1ms;
   const Nanos period = to_.burst_ms ? *to_.burst_ms * 1ms : usual;
   turn_packets_ = packets_.longest_turn(period);
-  if (!to_.burst_ms) turn_packets_ = std::min(turn_packets_, kUsualTurn);
+  if (!to_.burst_ms && essence_ != Essence::video) turn_packets_ = std::min(turn_packets_, kUsualTurn);
   const std::int64_t phases = std::min(scale_ceil(outputs, turn_packets_, kPacketsInAWakeUp), turn_packets_);
   turn_phase_ = place * phases / outputs * turn_packets_ / phases;
 }
 
 Protection RtpOutput::legs_sent() const {
-  const bool first = !io_.edge_unsent(to_);
-  const bool second = second_ ? !io_.edge_unsent(*second_) : first;
+  const bool first = !outbox_.unsent(to_);
+  const bool second = second_ ? !outbox_.unsent(*second_) : first;
   return first && second ? Protection::both : first || second ? Protection::single : Protection::none;
 }
 
@@ -98,7 +98,9 @@ void RtpOutput::send_report(PlantTime now) {
   send_beside(to_);
   if (second_) send_beside(*second_);
   // RFC 3550, 6.3.1: at random, or every output of a plant would go on reporting at the same moment.
-  next_report_ = now + kReportPeriod / 2 + Nanos(io_.random() % kReportPeriod.count());
+  next_report_ =
+      now + kReportPeriod / 2 +
+      kReportPeriod * static_cast<std::int64_t>(dice_()) / static_cast<std::int64_t>(std::minstd_rand::max());
 }
 
 PlantTime RtpOutput::poll(PlantTime now) {

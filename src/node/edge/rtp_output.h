@@ -1,6 +1,8 @@
 // One level of a destination, sent out as plain RTP.
 #pragma once
 
+#include <random>
+
 #include "node/edge/counts.h"
 #include "node/edge/outbox.h"
 #include "node/edge/packetizer.h"
@@ -25,6 +27,8 @@ class RtpOutput {
   PlantTime write(FrameNumber frame, Content content);
   PlantTime poll(PlantTime now);
 
+  Pacer& pacer() { return *packets_.pacer(); }  // of a picture
+
  private:
   PlantTime next_turn() const;
   void send_next();
@@ -40,7 +44,7 @@ class RtpOutput {
   EdgeAddress to_;
   std::optional<EdgeAddress> second_;
   Outbox& outbox_;
-  Io& io_;
+  std::minstd_rand dice_;
   Counts& counts_;
   Essence essence_;
   std::string cname_;

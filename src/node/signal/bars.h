@@ -17,6 +17,7 @@ class Bars final : public Input {
   bool picture(FrameNumber frame, TrueTime captured, MutableBytes out) override;
   bool samples(SampleNumber first, TrueTime captured, MutableBytes out) override;
   std::size_t data(FrameNumber frame, TrueTime captured, MutableBytes out) override;
+  bool stands_alone() const override { return true; }
 
  private:
   Timecode timecode(FrameNumber frame) const {

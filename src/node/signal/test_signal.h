@@ -15,6 +15,7 @@ class TestSignal final : public Input {
   bool picture(FrameNumber frame, TrueTime captured, MutableBytes out) override;
   bool samples(SampleNumber first, TrueTime captured, MutableBytes out) override;
   std::size_t data(FrameNumber frame, TrueTime captured, MutableBytes out) override;
+  bool stands_alone() const override { return true; }
 
  private:
   std::uint32_t identity_;

@@ -1,0 +1,99 @@
+// The sockets and threads that move big pictures. A process that carries none has none.
+//
+// The machine stays one, and decides everything, on one thread at a time. What is sharded is the copying. The
+// kernel deals each big stream to one of many sockets on the trunk's port. A thread empties such a socket,
+// takes the stage for a moment to show the machine the labels, and then runs the jobs that the machine handed
+// off, while the bytes are still in its cache. A socket has one thread at a time, so a stream keeps its
+// order.
+#pragma once
+
+#include <deque>
+#include <semaphore>
+
+#include "host/runtime/footing.h"
+#include "host/runtime/gang.h"
+#include "host/runtime/links.h"
+#include "host/runtime/stage.h"
+
+namespace fabric::runtime {
+
+// Every call but stop() and send() is for a thread that holds the stage.
+class Shards {
+ public:
+  Shards(Links& links, const Oscillator& oscillator);
+  ~Shards() { stop(); }
+
+  Stage& stage() { return stage_; }
+
+  void receive_for(Machine& machine);  // from now on
+  void replant();                      // after the links
+  void stop();
+
+  // As in Io.
+  void send(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams);
+  void spread(std::size_t count, const std::function<void(std::size_t)>& job);
+  void hand_off(std::function<void()> job);
+  void await_jobs();  // that were handed off
+
+  void tend(TrueTime now);  // about once a second
+  Links::Beside counts() const;
+  std::uint64_t turns() const { return turns_; }
+
+ private:
+  struct Shard {
+    Shard(Outlet twin, std::size_t of_socket) : outlet(std::move(twin)), socket(of_socket) {}
+
+    mutable std::mutex sending;
+    Outlet outlet;
+    std::uint64_t sends = 0, bytes_sent = 0;
+
+    std::mutex receiving;
+    std::size_t socket;  // that it is a twin of
+    DueQueue<Links::Arrival> held_back;
+    Descriptor timer;  // for what is held back
+  };
+
+  // One thread.
+  struct Hand {
+    ChunkPool::Chunk chunk;
+    std::size_t used = 0;
+    std::vector<Received> received;
+    std::vector<BufferHold> holds;  // of what its jobs read
+    std::vector<std::function<void()>> jobs;
+    std::mutex working;  // held from the stage until they end
+    std::jthread thread;
+  };
+
+  void open();
+  void open_twins(std::size_t socket);
+  void listen(std::size_t socket);
+  int watch(int operation, int descriptor, Shard& shard, std::uint32_t events) const;
+  void work(Hand& hand);
+  Shard* next_shard(int timeout_ms) const;
+  Shard* wait_for_shard();
+  void call_for_help();
+  void serve(Hand& hand, Shard& shard);
+  void take_turn(Hand& hand, Shard& shard);
+  void wake_when_due(Shard& shard) const;
+
+  Links& links_;
+  const Oscillator& oscillator_;
+  Machine* machine_ = nullptr;
+  Footing footing_;
+  Stage stage_;
+  std::deque<std::deque<Shard>> shards_;  // by the links' socket
+  bool opened_ = false;
+  std::atomic<bool> usable_ = false;  // every trunk socket has its shards
+  Hand* on_stage_ = nullptr;
+  std::uint64_t turns_ = 0;
+  Descriptor ready_;  // an epoll set
+  Descriptor bell_;   // rung to stop
+  std::atomic<bool> stopping_ = false;
+  std::atomic<bool> watched_ = false;  // a thread waits on `ready_`
+  std::atomic<int> resting_ = 0;
+  std::counting_semaphore<> calls_{0};
+  std::deque<Hand> hands_;
+  Gang gang_;
+};
+
+}  // namespace fabric::runtime

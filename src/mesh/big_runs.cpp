@@ -1,0 +1,40 @@
+#include "mesh/big_runs.h"
+
+#include "mesh/run_packer.h"
+
+namespace fabric {
+
+BigRuns::Parcel& BigRuns::parcel_for(const Way& way, StreamId stream) {
+  constexpr std::size_t kUsualRuns = 512;
+  for (auto parcel = parcels_.rbegin(); parcel != parcels_.rend(); ++parcel) {
+    if (parcel->stream == stream && parcel->way == way) return *parcel;
+  }
+  parcels_.push_back({way, stream});
+  parcels_.back().runs.reserve(kUsualRuns);
+  return parcels_.back();
+}
+
+void BigRuns::send(const Parcel& parcel) {
+  alignas(kCacheLine) std::array<std::uint8_t, kMaxBatchBytes> scratch;
+  const Way& way = parcel.way;
+  const Lane lane = way.kind == wire::TrunkKind::live ? Lane::live : Lane::urgent;
+  const std::size_t left =
+      pack_runs(parcel.runs, {way.datagram_bytes, way.kind}, scratch,
+                [&](Datagrams batch) { io_.send_big(way.port, lane, parcel.stream, batch); });
+  if (left != 0) oversized_ += left;
+}
+
+void BigRuns::send() {
+  if (parcels_.empty()) return;
+  io_.spread(parcels_.size(), [this](std::size_t number) { send(parcels_[number]); });
+  parcels_.clear();
+}
+
+void BigRuns::hand_off() {
+  if (parcels_.empty()) return;
+  io_.hand_off([this, parcels = std::exchange(parcels_, {})] {
+    for (const Parcel& parcel : parcels) send(parcel);
+  });
+}
+
+}  // namespace fabric
