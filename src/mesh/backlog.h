@@ -20,6 +20,8 @@ class Backlog {
 
   explicit Backlog(Nanos retention) : retention_(retention) {}
 
+  void lengthen(Nanos retention) { retention_ = std::max(retention_, retention); }
+
   // Keeps the buffer of the runs that are about to be added.
   void keep(LocalTime now, const BufferHold& hold);
 

@@ -19,18 +19,16 @@ std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
 
 }  // namespace
 
-// A packet is past every due time one frame short of the backlog time, even if it came here with no delay.
 Forwarder::Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
                      LocalTime now)
-    : backlog_(backlog_time(plant) - frame_period(plant.house_rate) * 3 / 4),
+    : backlog_(0ns),
       paths_(paths),
       trunks_(trunks),
       joins_(joins),
       plant_(&plant),
       self_(self),
       relays_(plant.processes[self].role == Role::router),
-      streams_(plant),
-      retention_(backlog_time(plant)) {
+      streams_(plant) {
   replant(now, plant);
 }
 
@@ -44,6 +42,7 @@ void Forwarder::replant(LocalTime now, const Plant& plant) {
     downstream.joined.grow(streams_);
     downstream.deferred.grow(streams_);
   }
+  if (backlog_time(plant) > retention_) lengthen_backlog();
   for (const Port& port : std::span(plant.processes[self_].ports).subspan(downstreams_.size())) {
     const Link& link = plant.links[port.link];
     downstreams_.push_back({.joined = StreamSet(streams_),
@@ -155,12 +154,24 @@ void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
   }
 }
 
-void Forwarder::subscribe(PortId port, StreamId stream) {
-  if (relays_ && fanouts_[stream].ports == 0) {
-    const Format& format = plant_->flows[streams_.flow(stream)].format;
-    set_quota(stream,
-              scale_ceil(packets_per_frame(format), retention_.count(), frame_period(format.rate).count()));
+// A packet is past every due time one frame short of the backlog time, even if it came here with no delay.
+void Forwarder::lengthen_backlog() {
+  retention_ = backlog_time(*plant_);
+  backlog_.lengthen(retention_ - frame_period(plant_->house_rate) * 3 / 4);
+  if (!relays_ || downstreams_.empty()) return;
+  for (StreamId stream = 0; stream < streams_.count(); ++stream) {
+    if (joins_.joined(stream)) make_room_for(stream);
   }
+}
+
+void Forwarder::make_room_for(StreamId stream) {
+  const Format& format = plant_->flows[streams_.flow(stream)].format;
+  set_quota(stream,
+            scale_ceil(packets_per_frame(format), retention_.count(), frame_period(format.rate).count()));
+}
+
+void Forwarder::subscribe(PortId port, StreamId stream) {
+  if (relays_ && fanouts_[stream].ports == 0) make_room_for(stream);
   fanouts_[stream].ports |= port_bit(port);
   downstreams_[port].joined.add(stream);
 }

@@ -93,6 +93,8 @@ class Forwarder {
   void unsubscribe(PortId port, StreamId stream);
   void join_upstream(LocalTime now, StreamId stream, std::optional<std::uint32_t> first, PortMask waiting);
   void leave_if_unwanted(StreamId stream);
+  void make_room_for(StreamId stream);
+  void lengthen_backlog();
   void set_quota(StreamId stream, std::uint32_t packets);
   void answer(LocalTime now, PortId port, const Request& request);
   void defer(Downstream& downstream, const Run& run);
@@ -113,7 +115,7 @@ class Forwarder {
   ProcessId self_;
   bool relays_;  // a router; any other process sends only its own flows
   Streams streams_;
-  Nanos retention_;
+  Nanos retention_{0};
   StreamTable<Asked> asked_;
   std::vector<Downstream> downstreams_;
   std::deque<std::pair<LocalTime, StreamId>> joined_early_;

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "plant/describe.h"
-#include "plant/timing.h"
 
 namespace fabric {
 namespace {
@@ -186,10 +184,6 @@ std::vector<std::string> needs_restart(const Plant& running, const Plant& next) 
   std::vector<std::string> causes;
   compare_settings(running, next, causes);
   compare_processes(running, next, causes);
-  if (backlog_time(next) > backlog_time(running)) {
-    causes.push_back(fmt::format("a longer link offset or a lower rate needs {} of backlog, and {} is kept",
-                                 describe_ms(backlog_time(next)), describe_ms(backlog_time(running))));
-  }
   return causes;
 }
 

@@ -29,6 +29,8 @@ Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
 // Added flows have higher ids than any before, so the order holds.
 void Capture::replant(const Plant& plant, ProcessId self, const InputOf& input_of) {
   streams_ = Streams(plant);
+  retention_ = std::max(retention_, backlog_time(plant));
+  shutter_.remember(2 * retention_);
   std::erase_if(senders_, [&](const Sender& sender) { return plant.flows[sender.flow].removed; });
   std::vector<FlowId> flows = plant.processes[self].flows;
   std::ranges::sort(flows);

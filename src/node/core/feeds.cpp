@@ -20,6 +20,7 @@ Feeds::Feeds(const Plant& plant, ProcessId self, Io& io, const Clock& clock, con
 
 void Feeds::replant(const Plant& plant) {
   plant_ = &plant;
+  retention_ = std::max(retention_, backlog_time(plant));
   index_.resize(plant.flows.size(), kNotHeld);
   streams_ = Streams(plant);
   ledger_.replant(plant);

@@ -7,6 +7,15 @@
 
 namespace fabric {
 
+void Shutter::remember(Nanos longer) {
+  if (longer <= memory_) return;
+  memory_ = longer;
+  const std::vector<Shot> known = std::exchange(shots_, {});
+  for (std::size_t at = 0; at < known.size(); ++at) {
+    if (known[at].time != PlantTime{}) shot(known[at].time, at % 2) = known[at];
+  }
+}
+
 void Shutter::add_rate(Rate rate) {
   if (std::ranges::count(rates_, rate) == 0) rates_.push_back(rate);
 }

@@ -17,6 +17,8 @@ class Shutter {
   // Essences ask within `memory`.
   Shutter(const Io& io, const Clock& clock, Nanos memory) : io_(io), clock_(clock), memory_(memory) {}
 
+  void remember(Nanos longer);  // in place of `memory`
+
   // Call for each rate of pictures or data that the node captures.
   void add_rate(Rate rate);
 

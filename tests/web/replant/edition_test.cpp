@@ -123,8 +123,7 @@ TEST(Edition, SaysWhatNeedsARestart) {
       {{{"  registry", "tick = \"0.1ms\"\nregistry"}}, "`tick`"},
       {{{"  registry", "allowed_origins = [\"https://a.example\"]\nregistry"}}, "`allowed_origins`"},
       {{{"\"reg\"", "\"{reg,reg2,reg3}\""}}, "replicas"},
-      {{{"\"hub\" }]", R"("hub", address = "127.0.0.2" }])"}}, "the address of \"hub\""},
-      {{{"route = \"cam1\" }", R"(route = "cam1" }, { name = "slow", link_offset = "1s" })"}}, "backlog"}};
+      {{{"\"hub\" }]", R"("hub", address = "127.0.0.2" }])"}}, "the address of \"hub\""}};
   for (const auto& [edits, cause] : cases)
     EXPECT_THAT(needs_restart(first(), *edited(first(), edits)), ElementsAre(HasSubstr(cause)));
 }
