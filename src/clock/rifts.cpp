@@ -141,32 +141,40 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
       if ((testimony.slipped >> port & 1) == 0) unheard.emplace_back(testimony.witness, ports[port].peer);
     }
   }
-  const std::size_t count = plant_->processes.size();
-  boost::disjoint_sets_with_storage<> sets(count);
-  for (LinkId id = 0; id < broken.size(); ++id) {
-    const Link& link = plant_->links[id];
-    if (!broken[id] && joins_sources(*plant_, ranking_, link)) sets.union_set(link.a, link.b);
-  }
-  for (ProcessId id = 0; id < count; ++id) parts_.push_back(static_cast<ProcessId>(sets.find_set(id)));
+  std::vector<bool> missing(plant_->processes.size());
+  join_parts(broken, missing);
 
-  // Two clocks that step together put the rest of a frame's sound out against its picture. The step is taken
-  // to be outside the part that has most of the clocks, if any has.
-  // A clock that may be dead speaks for no part. But one that has just started lacks all its neighbours.
-  std::vector<bool> missing(count);
+  // A clock that may be dead joins nothing, though its other neighbours have yet to say so. But one that has
+  // just started lacks all its neighbours, and is not believed.
   for (const auto& [witness, neighbour] : unheard) {
     if (std::ranges::count(parts_, parts_[witness]) > 1) missing[neighbour] = true;
   }
   for (const Record& record : records_) {
     if (start <= record.until) missing[record.testimony.witness] = false;
   }
-  std::vector<std::size_t> sizes(count);
+  join_parts(broken, missing);
+
+  // Two clocks that step together put the rest of a frame's sound out against its picture. The step is taken
+  // to be outside the part that has most of the clocks, if any has.
+  std::vector<std::size_t> sizes(parts_.size());
   std::size_t all = 0;
-  for (ProcessId id = 0; id < count; ++id) {
+  for (ProcessId id = 0; id < parts_.size(); ++id) {
     if (!may_join_sources(*plant_, ranking_, id)) continue;
-    sizes[parts_[id]] += missing[id] ? 0 : 1;
+    ++sizes[parts_[id]];
     ++all;
   }
   for (ProcessId& part : parts_) part = 2 * sizes[part] > all ? part : kAstray;
+}
+
+void Rifts::join_parts(const std::vector<bool>& broken, const std::vector<bool>& missing) const {
+  boost::disjoint_sets_with_storage<> sets(missing.size());
+  for (LinkId id = 0; id < broken.size(); ++id) {
+    const Link& link = plant_->links[id];
+    if (!broken[id] && !missing[link.a] && !missing[link.b] && joins_sources(*plant_, ranking_, link))
+      sets.union_set(link.a, link.b);
+  }
+  parts_.resize(missing.size());
+  for (ProcessId id = 0; id < parts_.size(); ++id) parts_[id] = static_cast<ProcessId>(sets.find_set(id));
 }
 
 }  // namespace fabric::clock

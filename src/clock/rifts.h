@@ -55,6 +55,7 @@ class Rifts {
 
   void take_plant(const Plant& plant);
   void find_parts(PlantTime start, PlantTime end) const;
+  void join_parts(const std::vector<bool>& broken, const std::vector<bool>& missing) const;
 
   const Ranking& ranking_;
   ProcessId self_;
