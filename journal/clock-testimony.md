@@ -74,3 +74,13 @@ Two seeds of 18,000 were misaligned and twenty muted for too long. The independe
 | seed 9004121 | A venue's blip came while both its links were being measured afresh, and its own two sources played on. | A minority behind such links is muted, though no step was seen. |
 | ten seeds | A router that had just restarted called all its neighbours blind. They were taken for dead, so the healthy part had no majority. | A witness with no sound link of its own accuses nobody. |
 | nine seeds | A second step fell between two blocks of a warm-up. Each round trip was whole, so nothing was thrown away, and the rate was wrong for 4 s. | A warm-up that no single rate fits starts again. |
+
+The search then drew link offsets with as little as 12 ms to spare, and 7 of 5,000 clock seeds were misaligned.
+
+| Seeds | Fault | Change |
+|---|---|---|
+| 8101421, 9106259, 9114503 | A dead router still joined two parts, by a link whose other end was too far away to say so in time. | A clock that a sound witness cannot hear joins nothing until it speaks. |
+| 9113027 | A path grew shorter during a blip, and that excused the blip's slip too. | A shift excuses no slip that was smaller than itself. |
+| 9102233 | A link that could see again cleared the frames from while it could not, which on a 261 ms link were still to be written. | Blindness is remembered with the time that it ended. |
+| 8102153 | A venue stepped 12 ms before a core router died, with 13 ms of link offset to spare. | None: silence takes 20 ms to count. |
+| 8108345 | A venue's blip of 8 ms fell between the exchanges of both its links. | None: it would take more exchanges on every inner link. |

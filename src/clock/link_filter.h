@@ -54,6 +54,9 @@ class LinkFilter {
   bool slipping() const { return slipping_; }
   Nanos slip() const { return slip_; }
 
+  // After `shifted`, the least that it was each way.
+  Nanos shift() const { return to_nanos(std::abs(last_excess_in_) - tolerance_); }
+
   // The latest exchange agreed, but one since the last that did had slipped, and nothing shows it to be over
   // by `time`.
   bool was_out_after(LocalTime time) const { return recovered_ && time <= slipped_at_; }

@@ -60,7 +60,15 @@ void Rifts::hear(LocalTime now, PlantTime time, const Testimony& testimony, std:
     return;
   }
   const LocalTime slip_heard = known->testimony.shows_step() ? known->slip_heard : now;
-  *known = {testimony, now, testimony.open ? PlantTime::max() : time + testimony.size, port, slip_heard};
+  // A link that can see again says nothing of the frames from while it could not.
+  const std::uint64_t cleared = known->testimony.blind & ~testimony.blind;
+  *known = {testimony,
+            now,
+            testimony.open ? PlantTime::max() : time + testimony.size,
+            port,
+            slip_heard,
+            known->once_blind | cleared,
+            cleared != 0 ? time : known->cleared};
   asked_.reset();
 }
 
@@ -131,8 +139,9 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
   for (const Record& record : records_) {
     const Testimony& testimony = record.testimony;
     // A link was blind before anyone asked about it, and so perhaps before its testimony begins.
-    std::uint64_t mask = (slipped(record) ? testimony.slipped : 0) |
-                         (start <= record.until ? testimony.blind & ~testimony.slipped : 0);
+    const std::uint64_t blind =
+        (start <= record.until ? testimony.blind : 0) | (start <= record.cleared ? record.once_blind : 0);
+    std::uint64_t mask = (slipped(record) ? testimony.slipped : 0) | (blind & ~testimony.slipped);
     const std::vector<Port>& ports = plant_->processes[testimony.witness].ports;
     for (; mask != 0; mask &= mask - 1) {
       const std::size_t port = std::countr_zero(mask);

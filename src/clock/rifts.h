@@ -48,6 +48,8 @@ class Rifts {
     PlantTime until = PlantTime::max();
     std::optional<PortId> port;
     LocalTime slip_heard;
+    std::uint64_t once_blind = 0;  // ports, until `cleared` at the latest
+    PlantTime cleared;
     bool unsent = true;
 
     bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }

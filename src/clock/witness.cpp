@@ -18,13 +18,19 @@ constexpr Nanos kLostForGood = 8s;
 
 void Witness::on_slip(LocalTime now, PortId port, PlantTime from, Nanos size) {
   auto slip = std::ranges::find(slips_, port, &Slip::port);
-  if (slip == slips_.end()) slip = slips_.insert(slip, {port, now, now, from, 0ns});
-  *slip = {port, slip->first_seen, now, slip->from, std::clamp(size, slip->size, kLargestSlip)};
+  if (slip == slips_.end()) slip = slips_.insert(slip, {port, now, now, from, 0ns, size});
+  *slip = {port,
+           slip->first_seen,
+           now,
+           slip->from,
+           std::clamp(size, slip->size, kLargestSlip),
+           std::min(size, slip->least)};
 }
 
-void Witness::excuse(PortId port, LocalTime measured_since) {
+void Witness::excuse(PortId port, LocalTime measured_since, Nanos shift) {
   std::erase_if(slips_, [&](const Slip& slip) {
-    return slip.port == port && !slip.over && slip.first_seen >= measured_since;
+    return slip.port == port && !slip.over && slip.first_seen >= measured_since &&
+           slip.least > shift - 2 * kAgreement;
   });
 }
 

@@ -17,8 +17,9 @@ class Witness {
   // The link's clocks were last known to be in step at `from`.
   void on_slip(LocalTime now, PortId port, PlantTime from, Nanos size);
 
-  // It was the path that changed, and no clock. A measurement clears no slip from before it began.
-  void excuse(PortId port, LocalTime measured_since);
+  // It was the path that changed, and no clock. A measurement clears no slip from before it began, and none
+  // that was smaller than the shift.
+  void excuse(PortId port, LocalTime measured_since, Nanos shift);
 
   struct Charge {
     std::uint64_t watched;  // the ports that join sources
@@ -39,6 +40,7 @@ class Witness {
     LocalTime seen;  // most lately
     PlantTime from;
     Nanos size;
+    Nanos least;
     bool over = false;
   };
 
