@@ -14,9 +14,9 @@ from typing import Any
 Report = dict[str, Any]
 
 
-def run(lab: Path, seed: int, options: list[str]) -> Report:
+def run(lab: Path, drill: str, seed: int, options: list[str]) -> Report:
     with tempfile.NamedTemporaryFile() as file:
-        command = [str(lab), "drill", "drawn-day", "--seed", str(seed), "--report", file.name, *options]
+        command = [str(lab), "drill", drill, "--seed", str(seed), "--report", file.name, *options]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         text = Path(file.name).read_text()
     return json.loads(text) if text else {"seed": seed, "error": done.stderr.strip() or f"exit {done.returncode}"}
@@ -53,6 +53,7 @@ def describe(report: Report) -> str:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False, epilog="Other options go to the drill, such as --simulate.")
+    parser.add_argument("--drill", default="drawn-day", help="or drawn-faults")
     parser.add_argument("--first", type=int, default=1, help="the first seed")
     parser.add_argument("--seeds", type=int, default=10, help="how many")
     parser.add_argument("--jobs", type=int, default=1, help="how many run at once; more only with --simulate")
@@ -63,7 +64,7 @@ def main() -> int:
     sound = True
     with ThreadPoolExecutor(arguments.jobs) as pool:
         seeds = range(arguments.first, arguments.first + arguments.seeds)
-        for report in pool.map(lambda seed: run(arguments.lab, seed, options), seeds):
+        for report in pool.map(lambda seed: run(arguments.lab, arguments.drill, seed, options), seeds):
             print(describe(report), flush=True)
             sound = sound and "error" not in report and not broken_promises(report)
             samples += [] if "error" in report else frames_over(report)
