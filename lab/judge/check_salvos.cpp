@@ -135,8 +135,11 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
   if (!hearing.options.strict &&
       !(hearing.options.hitless && hearing.faults.any({cut.from - kLately, cut.until})))
     return;
-  const auto unexcused = std::ranges::find_if(
-      split.stragglers, [&](const Take* take) { return !may_have_missed(hearing, *take, cut); });
+  // With mixed rates and link offsets, a route's own frame may be due well after the first cut.
+  const auto unexcused = std::ranges::find_if(split.stragglers, [&](const Take* take) {
+    const TrueTime own = hearing.tapes[*take->destination].due(take->planned);
+    return !may_have_missed(hearing, *take, {cut.from, std::max(cut.until, own)});
+  });
   if (unexcused == split.stragglers.end()) return;
   if (hearing.faults.host_stalled(preparing)) {
     ++hearing.verdict.unproven_salvos;

@@ -32,6 +32,10 @@ foreach(seed RANGE 1 6)
   add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
 endforeach()
 
+foreach(seed 1 2115)
+  add_test(NAME drills.drawn-faults-${seed} COMMAND fabric-lab drill drawn-faults --seed ${seed} --simulate)
+endforeach()
+
 # The search must find each of these planted bugs.
 foreach(bug fire-late rename-goes-last trust-disk unconfirmed-status lone-push clock-skips-confirmation)
   add_test(NAME drills.search.${bug} COMMAND fabric-lab-sabotaged search --seeds 1000 --jobs 1 --stop-after 1)
