@@ -6,8 +6,8 @@ set(packaging ${PROJECT_SOURCE_DIR}/packaging)
 install(TARGETS fabric fabric-lab)
 
 # These keep the layout of the checkout, as drills and the manual refer to other files by relative paths.
-install(DIRECTORY docs drills examples monitoring plants DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric
-        USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY docs drills examples experiments journal monitoring plants
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric)
 
 # The licences of the code that is compiled or bundled into the programs ask for these to go with them.

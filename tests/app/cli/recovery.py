@@ -1,6 +1,7 @@
 """Replacing a replica, forced recovery, backup and restore, on a running plant of real processes."""
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -33,8 +34,10 @@ class Recovery(unittest.TestCase):
     def kill(self, *names: str, wipe: bool = False) -> None:
         for name in names:
             process = self.plant.processes[name]
-            os.kill(process["pid"], signal.SIGKILL)
-            wait_until(lambda: not self.log(name), f"{name} is gone")
+            # Its web server stops answering a moment before its other ports are free.
+            with open(os.pidfd_open(process["pid"])) as ended:
+                os.kill(process["pid"], signal.SIGKILL)
+                wait_until(lambda: select.select([ended], [], [], 0)[0], f"{name} is gone")
             if wipe:
                 shutil.rmtree(process["data_dir"])
 
