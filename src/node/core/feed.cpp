@@ -20,7 +20,7 @@ std::size_t data_size(const std::uint8_t* payload) {
 }  // namespace
 
 Feed::Feed(const Packing& packing, Nanos retention, PacketNumber first)
-    : newest_(first - 1), packet_bytes_(packing.packet_bytes()), packing_(&packing) {
+    : latest_{first, first}, whole_from_(first), packet_bytes_(packing.packet_bytes()), packing_(&packing) {
   lengthen(retention);
 }
 
@@ -31,37 +31,48 @@ void Feed::lengthen(Nanos retention) {
   if (reach <= reach_) return;
   const Free free{std::pmr::get_default_resource(), std::size_t{reach} * packet_bytes_};
   Ring ring(static_cast<std::uint8_t*>(free.resource->allocate(free.size)), free);
-  for (const Stretch& stretch : stretches_) {
-    for (PacketNumber packet = stretch.first(); packet < stretch.end; ++packet) {
-      std::memcpy(ring.get() + static_cast<std::uint64_t>(packet.value) % reach * packet_bytes_,
-                  ring_.get() + offset_of(packet), packet_bytes_);
-    }
+  const PacketNumber from = next_present(oldest(), latest_.end);
+  for (PacketNumber packet = from; packet < latest_.end; ++packet) {
+    std::memcpy(ring.get() + static_cast<std::uint64_t>(packet.value) % reach * packet_bytes_,
+                ring_.get() + offset_of(packet), packet_bytes_);
   }
+  std::erase_if(earlier_, [&](const Stretch& stretch) { return stretch.end <= from; });
+  Stretch& front = earlier_.empty() ? latest_ : earlier_.front();
+  front.first = std::max(front.first, from);
+  whole_from_ = std::max(whole_from_, from);
   ring_ = std::move(ring);
   reach_ = reach;
 }
 
-Feed::Stretches::const_iterator Feed::stretch_from(PacketNumber packet) const {
-  return std::upper_bound(stretches_.begin(), stretches_.end(), packet,
-                          [](PacketNumber number, const Stretch& stretch) { return number < stretch.end; });
+const Feed::Stretch& Feed::stretch_from(PacketNumber packet) const {
+  if (packet >= latest_.first) return latest_;
+  const auto found = std::ranges::upper_bound(earlier_, packet, {}, &Stretch::end);
+  return found == earlier_.end() ? latest_ : *found;
 }
 
 PacketNumber Feed::next_missing(PacketNumber packet) const {
-  for (auto at = stretch_from(packet); at != stretches_.end() && at->first() <= packet; ++at)
-    packet = at->end;
-  return packet;
+  if (packet < oldest()) return packet;
+  while (packet < whole_from_) {
+    const Stretch& stretch = stretch_from(packet);
+    if (stretch.first > packet) return packet;
+    packet = stretch.end;
+  }
+  return std::max(packet, latest_.end);
 }
 
 PacketNumber Feed::next_present(PacketNumber packet, PacketNumber end) const {
-  const auto at = stretch_from(packet);
-  return at == stretches_.end() ? end : std::min(end, std::max(packet, at->first()));
+  packet = std::max(packet, oldest());
+  packet = std::max(packet, stretch_from(packet).first);
+  return packet >= latest_.end ? end : std::min(packet, end);
 }
 
 void Feed::expect_store(const wire::Run& run) const {
   const PacketNumber first = number_of(run.first);
-  if (first + run.count <= newest_ + 1) return;
+  if (first + run.count <= latest_.end) return;
   const std::size_t at = offset_of(first);
   prefetch<true>(ring_.get() + at, std::min({run.size(), ring_bytes() - at, kLongestPrefetch}));
+  if (ClockStamp{run.stamp}.claim() != latest_.stamp.claim())
+    prefetch<true>(earlier_.data(), std::min(earlier_.size() * sizeof(Stretch), kLongestPrefetch));
 }
 
 void Feed::expect_copy(const FrameParts& parts) const {
@@ -69,6 +80,8 @@ void Feed::expect_copy(const FrameParts& parts) const {
   const std::size_t size =
       packing_->format().essence == Essence::data ? kCacheLine : (parts.end - parts.first) * packet_bytes_;
   prefetch(ring_.get() + at, std::min({size, ring_bytes() - at, kLongestPrefetch}));
+  if (parts.first < latest_.first)
+    prefetch(earlier_.data(), std::min(earlier_.size() * sizeof(Stretch), kLongestPrefetch));
 }
 
 bool Feed::is_sound(const wire::Run& run) const {
@@ -84,29 +97,20 @@ Arrival Feed::store(const wire::Run& run, ClockLedger& ledger, Copies* later) {
   const PacketNumber first = number_of(run.first);
   const PacketNumber end = first + run.count;
   if (end <= oldest()) return Arrival::late;
-  if (first <= newest_ && next_missing(std::max(first, oldest())) >= end) return Arrival::repeated;
-  if (!is_sound(run) || first - newest_ > kFurthestLead * reach_) return Arrival::malformed;
+  PacketNumber from = next_missing(std::max(first, oldest()));
+  if (from >= end) return Arrival::repeated;
+  if (!is_sound(run) || first - latest_.end > kFurthestLead * reach_) return Arrival::malformed;
 
   const ClockStamp stamp{run.stamp};
   ledger.note(stamp);
-  if (end - 1 > newest_) advance_to(end - 1);
-  for (PacketNumber from = next_missing(std::max(first, oldest())); from < end;) {
+  while (from < end) {
     const PacketNumber to = next_present(from, end);
+    from = std::max(from, to - reach_);
     write(from, run.part(from - first, to - from), later);
-    note(from, to, stamp);
-    from = to == end ? end : next_missing(to);
+    to > latest_.end ? append({from, to, stamp}) : fill({from, to, stamp});
+    from = next_missing(to);
   }
   return Arrival::stored;
-}
-
-// Forgets what the packets up to `newest` take the place of.
-void Feed::advance_to(PacketNumber newest) {
-  newest_ = newest;
-  if (!stretches_.empty() && stretches_.front().end <= oldest())
-    stretches_.erase(stretches_.begin(), stretch_from(oldest()));
-  if (stretches_.empty()) return;
-  Stretch& front = stretches_.front();
-  front.count = std::min<std::int64_t>(front.count, front.end - oldest());
 }
 
 void Feed::write(PacketNumber first, const wire::Run& run, Copies* later) {
@@ -124,36 +128,43 @@ void Feed::write(PacketNumber first, const wire::Run& run, Copies* later) {
   if (before_wrap < run.size()) put(ring_.get(), run.bytes().subspan(before_wrap));
 }
 
-void Feed::note(PacketNumber first, PacketNumber end, const ClockStamp& stamp) {
-  auto at = stretches_.begin() + (stretch_from(first) - stretches_.cbegin());
-  const auto count = static_cast<std::uint32_t>(end - first);
-  if (at != stretches_.begin() && at[-1].end == first && at[-1].stamp.claim() == stamp.claim()) {
-    --at;
-    at->end = end;
-    at->count += count;
+void Feed::append(const Stretch& stretch) {
+  if (stretch.first == latest_.end && stretch.stamp.claim() == latest_.stamp.claim()) {
+    latest_.end = stretch.end;
+    return;
+  }
+  whole_from_ = stretch.first > latest_.end ? stretch.first : std::min(whole_from_, stretch.first);
+  if (latest_.first < latest_.end) earlier_.push_back(latest_);
+  latest_ = stretch;
+  earlier_.erase(earlier_.begin(), std::ranges::upper_bound(earlier_, oldest(), {}, &Stretch::end));
+}
+
+void Feed::fill(const Stretch& stretch) {
+  auto at = std::ranges::upper_bound(earlier_, stretch.first, {}, &Stretch::end);
+  if (at != earlier_.begin() && at[-1].end == stretch.first &&
+      at[-1].stamp.claim() == stretch.stamp.claim()) {
+    (--at)->end = stretch.end;
   } else {
-    at = stretches_.insert(at, {end, count, stamp});
+    at = earlier_.insert(at, stretch);
   }
-  if (at + 1 != stretches_.end() && at[1].first() == end && at[1].stamp.claim() == stamp.claim()) {
-    at[1].count += at->count;
-    stretches_.erase(at);
-  }
+  for (++at; at != earlier_.begin() && at[-1].end == whole_from_; --at) whole_from_ = at[-1].first;
 }
 
 void Feed::keep_near(PacketNumber expected) {
-  if (std::abs(expected - newest_) <= 2 * std::int64_t{reach_}) return;
-  stretches_.clear();
-  newest_ = expected - reach_ / 2;
+  if (std::abs(expected - newest()) <= 2 * std::int64_t{reach_}) return;
+  earlier_.clear();
+  whole_from_ = latest_.first = latest_.end = expected - reach_ / 2;
 }
 
 Mark Feed::check(const FrameParts& parts, StampSpan& stamps) const {
   if (parts.first < oldest()) return Mark::missing;
-  auto at = stretch_from(parts.first);
-  if (at == stretches_.end() || at->first() >= parts.end) return Mark::missing;
+  if (next_missing(parts.first) < parts.end)
+    return next_present(parts.first, parts.end) == parts.end ? Mark::missing : Mark::incomplete;
   stamps = {};
-  for (PacketNumber next = parts.first; next < parts.end; next = at++->end) {
-    if (at == stretches_.end() || at->first() > next) return Mark::incomplete;
-    stamps.add(at->stamp);
+  for (PacketNumber next = parts.first; next < parts.end;) {
+    const Stretch& stretch = stretch_from(next);
+    stamps.add(stretch.stamp);
+    next = stretch.end;
   }
   return Mark::none;
 }

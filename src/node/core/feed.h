@@ -1,8 +1,8 @@
 // One flow as a node receives it: the first copy of each packet, from either plane, kept until playout.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <memory>
+#include <vector>
 
 #include "base/media/mark.h"
 #include "base/wire/trunk.h"
@@ -14,8 +14,8 @@ namespace fabric {
 
 enum class Arrival : std::uint8_t { stored, repeated, late, malformed };
 
-// The packets lie end to end in a ring, as playout wants them. A list says which of them are there, and is
-// one item long while nothing is lost and the sender's claim about its clock stays the same.
+// The packets lie end to end in a ring, as playout wants them. Stretches say which of them are there. While
+// nothing is lost and the sender's claim about its clock stays the same, the latest is all that is read.
 class Feed {
  public:
   // Expects the flow from packet `first` on, and keeps at least `retention` of it. `packing` must outlive it.
@@ -25,9 +25,9 @@ class Feed {
   void lengthen(Nanos retention);
 
   const Packing& packing() const { return *packing_; }
-  PacketNumber newest() const { return newest_; }
-  PacketNumber oldest() const { return newest_ + 1 - reach_; }  // that it has room for
-  PacketNumber number_of(std::uint32_t low_bits) const { return unwrap(low_bits, newest_); }
+  PacketNumber newest() const { return latest_.end - 1; }
+  PacketNumber oldest() const { return latest_.end - reach_; }  // that it has room for
+  PacketNumber number_of(std::uint32_t low_bits) const { return unwrap(low_bits, latest_.end); }
 
   bool has(PacketNumber packet) const { return next_missing(packet) != packet; }
 
@@ -59,13 +59,10 @@ class Feed {
  private:
   // Packets that are here, with one claim.
   struct Stretch {
+    PacketNumber first;
     PacketNumber end;
-    std::uint32_t count;
     ClockStamp stamp;
-
-    PacketNumber first() const { return end - count; }
   };
-  using Stretches = boost::container::small_vector<Stretch, 2>;
 
   struct Free {
     std::pmr::memory_resource* resource;
@@ -78,18 +75,19 @@ class Feed {
   std::size_t offset_of(PacketNumber packet) const {
     return static_cast<std::uint64_t>(packet.value) % reach_ * packet_bytes_;
   }
-  Stretches::const_iterator stretch_from(PacketNumber packet) const;  // the first that ends after it
+  const Stretch& stretch_from(PacketNumber packet) const;  // the first that ends after it, or the latest
   bool is_sound(const wire::Run& run) const;
-  void advance_to(PacketNumber newest);
   void write(PacketNumber first, const wire::Run& run, Copies* later);
-  void note(PacketNumber first, PacketNumber end, const ClockStamp& stamp);
+  void append(const Stretch& stretch);
+  void fill(const Stretch& stretch);
 
-  PacketNumber newest_;
+  Stretch latest_;           // empty until a packet comes
+  PacketNumber whole_from_;  // no packet is missing from here on, though the ring may have let some go
   std::uint32_t reach_ = 0;  // the ring's size, in packets
   std::uint32_t packet_bytes_;
-  Stretches stretches_;  // in order
   const Packing* packing_;
   Ring ring_{nullptr, {}};
+  std::vector<Stretch> earlier_;  // in order
 };
 
 }  // namespace fabric
