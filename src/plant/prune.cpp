@@ -50,6 +50,10 @@ void prune(Plant& plant, ProcessId self, std::uint64_t first_catalog) {
   plant.edition.first_catalog = first_catalog;
   plant.edition.first_fingerprint = fingerprint(plant);
   prune_destinations(plant, self);
+  share_flows(plant);
+}
+
+void share_flows(Plant& plant) {
   share_rows(plant.flows, [](const Flow& whole) { return std::optional(whole); });
 }
 

@@ -9,4 +9,7 @@ namespace fabric {
 // and flows that are, are kept once. References to rows of these two tables do not survive.
 void prune(Plant& plant, ProcessId self, std::uint64_t first_catalog);
 
+// The part of that which loses nothing, and so can make room before the rest is worked out.
+void share_flows(Plant& plant);
+
 }  // namespace fabric

@@ -76,7 +76,9 @@ ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
 }
 
 void keep_what_is_needed(Plant& plant, ProcessId self) {
-  if (plant.processes[self].role != Role::registry) prune(plant, self, first_catalog_digest(plant));
+  if (plant.processes[self].role == Role::registry) return;
+  share_flows(plant);
+  prune(plant, self, first_catalog_digest(plant));
 }
 
 // Trimming takes the lock of the machine's arena, so the caller must not be left waiting for a CPU meanwhile.
@@ -105,11 +107,15 @@ int run_process(const ProcessOptions& options) {
   const sigset_t stop_signals = block_stop_signals();
   if (!console::outlast_crash(stop_signals)) return 0;
   start_log(options.name, options.plant.json);
+  std::optional<runtime::LeanLoading> loading;
+  if (options.role != Role::registry) loading.emplace();
   const std::shared_ptr<Plant> first = starting_edition(options.plant, true);
   Plant& plant = *first;
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   keep_what_is_needed(plant, self);
+  loading.reset();
+  runtime::trim_heap();
   raise_file_limit();
   runtime::HugePages media_memory(options.reserve_mib << 20);
   runtime::adopt_time_anchor(options.plant.dir);

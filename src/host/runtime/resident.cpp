@@ -11,4 +11,7 @@ void keep_heap_tight() {
   mallopt(M_TRIM_THRESHOLD, kMostKeptAtTop);
 }
 
+LeanLoading::LeanLoading() { mallopt(M_MMAP_THRESHOLD, 64 << 10); }
+LeanLoading::~LeanLoading() { mallopt(M_MMAP_THRESHOLD, 4 << 20); }
+
 }  // namespace fabric::runtime
