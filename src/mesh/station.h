@@ -36,7 +36,9 @@ class Station : public Machine {
   template <class Expect, class Media>
   void receive(LocalTime now, PortId port, Datagrams datagrams, Expect expect, Media media) {
     link_states_.heard(now, port);
-    runs_.resize(std::max(runs_.size(), wire::most_runs(datagrams.bytes.size())));
+    constexpr std::ptrdiff_t kRunsAtOnce = 256;
+    const std::size_t longest = datagrams.segment == 0 ? datagrams.bytes.size() : datagrams.segment;
+    runs_.resize(std::max(runs_.size(), kRunsAtOnce + wire::most_runs(longest)));
     Run* end = runs_.data();
     bool live = true;
     const auto hand_over = [&] {
@@ -44,7 +46,7 @@ class Station : public Machine {
       end = runs_.data();
     };
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
-      if (wire::is_live(kind) != live) hand_over();
+      if (wire::is_live(kind) != live || end - runs_.data() >= kRunsAtOnce) hand_over();
       live = wire::is_live(kind);
       const Run* const start = end;
       const bool good = live || kind == wire::TrunkKind::backlog

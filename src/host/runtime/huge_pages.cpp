@@ -8,14 +8,14 @@ namespace fabric::runtime {
 namespace {
 
 constexpr std::size_t kHugePage = 2 << 20;
-constexpr std::size_t kTouchedAtOnce = 256 << 10;           // on a huge page, the first touch brings it all
+constexpr std::size_t kTouchedAtOnce = 128 << 10;           // on a huge page, the first touch brings it all
 constexpr std::size_t kArenaBytes = std::size_t{16} << 30;  // of address space; more comes from the heap
 
 // Below this, only what is expected is on huge pages, since rounding up to one would add too large a share.
 constexpr std::size_t kAlwaysHuge = 32 << 20;
 
 // For the next receive chunk, or a few new feeds.
-constexpr std::size_t headroom(std::size_t used) { return std::min(used / 4, kHugePage / 4) + used / 32; }
+constexpr std::size_t headroom(std::size_t used) { return std::min(used / 8, kHugePage / 4) + used / 32; }
 
 constexpr std::size_t round_up(std::size_t size, std::size_t unit) { return (size + unit - 1) / unit * unit; }
 constexpr std::size_t taken_for(std::size_t size) {
