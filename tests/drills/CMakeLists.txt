@@ -38,9 +38,8 @@ endforeach()
 
 # The search must find each of these planted bugs.
 foreach(bug fire-late rename-goes-last trust-disk unconfirmed-status lone-push clock-skips-confirmation)
-  add_test(NAME drills.search.${bug} COMMAND fabric-lab-sabotaged search --seeds 1000 --jobs 1 --stop-after 1)
-  set_tests_properties(drills.search.${bug} PROPERTIES
-    ENVIRONMENT FABRIC_SABOTAGE=${bug} PASS_REGULAR_EXPRESSION "seed [0-9]+: P[1-6] ")
+  add_test(NAME drills.search.${bug} COMMAND ${here}/finds_bug.sh ${PROJECT_BINARY_DIR}/fabric-lab-sabotaged ${bug})
+  set_tests_properties(drills.search.${bug} PROPERTIES ENVIRONMENT FABRIC_SABOTAGED=1)
 endforeach()
 
 add_test(NAME drills.audio-is-taken-late COMMAND fabric-lab-sabotaged drill --plant ${PROJECT_SOURCE_DIR}/plants/demo.toml --seconds 1 --simulate)
