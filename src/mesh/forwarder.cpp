@@ -236,17 +236,19 @@ bool Forwarder::serve(LocalTime now) {
     downstream.drained =
         std::min(downstream.drained + bytes_in(elapsed, downstream.capacity), downstream.sent);
     downstream.allowance = downstream.drained + bytes_in(kBackfillQueue, downstream.capacity);
-    for (; !downstream.requests.empty(); downstream.requests.pop_front()) {
-      if (now - downstream.requests.front().at > retention_) {
+    while (!downstream.requests.empty()) {
+      const Request request = downstream.requests.front();
+      const bool expired = now - request.at > retention_;
+      if (!expired && !has_room(port)) break;
+      downstream.requests.pop_front();
+      downstream.deferred.remove(request.stream);
+      if (expired) {
         ++requests_expired_;
-      } else if (has_room(port)) {
-        answer(now, port, downstream.requests.front());
       } else {
-        waiting = true;
-        break;
+        answer(now, port, request);
       }
-      downstream.deferred.remove(downstream.requests.front().stream);
     }
+    waiting |= !downstream.requests.empty();
     downstream.sent = trunks_.bytes_sent(port);
   }
   return waiting;
@@ -254,11 +256,33 @@ bool Forwarder::serve(LocalTime now) {
 
 void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
   const Backlog::Found found = backlog_.find(fanouts_[request.stream].chain, request.range);
-  for (const Run& run : found.runs) trunks_.backlog(port).add(run);
+  send_first_part(port, request, found.runs);
   // An earlier join's answer may have come only in part, and nothing shows that its end is missing.
   if (relays_ && request.range.count == 0) asked_[request.stream].ports |= port_bit(port);
   if (relays_ && found.missing) ask_upstream(now, port_bit(port), request.stream, *found.missing);
   ++requests_answered_;
+}
+
+// One answer of big pictures could fill a link for a whole frame, so all but its start waits in parts.
+void Forwarder::send_first_part(PortId port, const Request& request, std::span<const Run> runs) {
+  Downstream& downstream = downstreams_[port];
+  const std::uint64_t most =
+      std::max<std::uint64_t>(bytes_in(kBackfillQueue, downstream.capacity) / 2, kMaxBatchBytes);
+  std::vector<Request> rest;
+  std::uint64_t bytes = 0;  // in the latest part
+  for (const Run& run : runs) {
+    if (bytes >= most || (!rest.empty() && rest.back().range.offset(run.first) != rest.back().range.count)) {
+      rest.push_back({request.stream, {run.first, 0}, request.at});
+      bytes = 0;
+    }
+    bytes += run.size();
+    if (rest.empty()) {
+      trunks_.backlog(port).add(run);
+    } else {
+      rest.back().range.count += run.count;
+    }
+  }
+  downstream.requests.insert(downstream.requests.begin(), rest.begin(), rest.end());
 }
 
 void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, PacketRange range) {
