@@ -58,12 +58,15 @@ void Editions::gather() {
     revive(whole.sources, earlier.sources);
     revive(whole.flows.edit(), earlier.flows);
     revive(whole.destinations.edit(), earlier.destinations);
+    whole.replicas.insert(whole.replicas.end(), earlier.replicas.begin(), earlier.replicas.end());
     whole.process_ids.insert(earlier.process_ids.begin(), earlier.process_ids.end());
     whole.source_ids.insert(earlier.source_ids.begin(), earlier.source_ids.end());
     whole.destination_ids.insert(earlier.destination_ids.begin(), earlier.destination_ids.end());
   };
   add(first_);
   for (const Step& step : steps_) add(*step.plant);
+  std::ranges::sort(whole.replicas);
+  whole.replicas.erase(std::unique(whole.replicas.begin(), whole.replicas.end()), whole.replicas.end());
   for (const SourceId id : present(whole.sources)) {
     for (const FlowId flow : whole.sources[id].flows) whole.flow_sources[flow] = id;
   }
@@ -83,6 +86,8 @@ void Editions::gather() {
     whole.destinations.edit()[id].first_route = first_.destinations[id].first_route;
 
   Plant& lasting = lasting_.emplace(first_);
+  const auto leaves = [&](ProcessId id) { return last.processes[id].removed; };
+  if (!std::ranges::all_of(lasting.replicas, leaves)) std::erase_if(lasting.replicas, leaves);
   std::erase_if(lasting.destinations.edit(),
                 [&](const Destination& each) { return !last.destination_ids.contains(each.name); });
   for (const FlowId id : delta(first_.flows, last.flows).removed)

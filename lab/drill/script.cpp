@@ -157,7 +157,7 @@ void Script::send(const Cue& cue, Call call, TrueTime due) {
   if (call.via || call.kind == Call::Kind::other) {
     clients_->ask(call.via ? *call.via : clients_->next_replica(), call.request, due, done);
   } else {
-    clients_->operate(dice_.pick(plant_.replicas), call.request, due, done);
+    clients_->operate(dice_.pick(editions_.lasting().replicas), call.request, due, done);
   }
   if (posts || applies) trigger(Anchor::sent, call.id);
 }

@@ -16,6 +16,7 @@ constexpr Nanos kEarliestTimer = 30us;
 constexpr Nanos kLatestTimer = 150us;
 constexpr Nanos kQuickestWrite = 300us;
 constexpr Nanos kSlowestWrite = 600us;
+constexpr Nanos kTimeToDie = 5ms;  // a guess: the kernel frees a process's memory before its sockets
 
 constexpr std::size_t kSocketBytes = 4U << 20U;
 constexpr Nanos kLeftUnread = 10ms;  // longer than any tick
@@ -73,6 +74,11 @@ void SimulatedProcess::finish_write() {
 }
 
 void SimulatedProcess::lose_messages_from(ProcessId sender) { waking_.drop_control(sender, world_.now()); }
+
+void SimulatedProcess::hear_hang_up(ProcessId peer) {
+  const auto passage = faults_.pass_control(peer, world_.now() + kTimeToDie);
+  if (passage) receive({passage->at, Arrival::Kind::control, peer}, true);
+}
 
 void SimulatedProcess::schedule() {
   TrueTime next = std::min({timer_, waking_.next(), faults_.next_change()});

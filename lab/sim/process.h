@@ -22,6 +22,7 @@ class SimulatedProcess final : public Io {
   void stall_until(TrueTime time);
   void finish_write();  // a killed process's write still reaches the disk
   void lose_messages_from(ProcessId sender);
+  void hear_hang_up(ProcessId peer);
   void wake();
   void schedule();
   void charge(Nanos cost);  // for the work of this wake-up, if work costs time

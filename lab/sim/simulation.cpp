@@ -130,9 +130,13 @@ void Simulation::kill(ProcessId process, bool power_loss) {
   if (!power_loss) host.process->finish_write();
   host.process.reset();
   wake_at(process, TrueTime::max());
+  const auto is_replica = [&](ProcessId id) { return plant_of(id).processes[id].role == Role::registry; };
   // A wake-up takes no time here, so this stands for dying halfway through its sends.
   for (Host& peer : hosts_) {
     if (peer.process && dice_.chance(0.5)) peer.process->lose_messages_from(process);
+  }
+  for (ProcessId id = 0; id < hosts_.size() && !power_loss && is_replica(process); ++id) {
+    if (hosts_[id].process && is_replica(id)) hosts_[id].process->hear_hang_up(process);
   }
   while (!host.requests.empty()) respond(process, host.requests.begin()->first, std::nullopt);
 }

@@ -16,10 +16,17 @@ constexpr Nanos kHarmlessLoss = 250ms;
 }  // namespace
 
 Contacts::Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now)
-    : clock_(run, now), period_(period), edition_(plant.edition.number()) {
-  for (ProcessId replica : plant.replicas) {
-    if (replica != self) replicas_.push_back({.id = replica});
+    : clock_(run, now), self_(self), period_(period) {
+  replant(plant);
+}
+
+void Contacts::replant(const Plant& plant) {
+  edition_ = plant.edition.number();
+  std::erase_if(replicas_, [&](const Replica& replica) { return plant.processes[replica.id].removed; });
+  for (ProcessId id : plant.replicas) {
+    if (id != self_ && std::ranges::count(replicas_, id, &Replica::id) == 0) replicas_.push_back({.id = id});
   }
+  report_by({});
 }
 
 // The last ticket was issued after the report that it answered was sent.

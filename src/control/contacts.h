@@ -25,10 +25,7 @@ class Contacts {
 
   Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now);
 
-  void replant(const Plant& plant) {
-    edition_ = plant.edition.number();
-    report_by({});
-  }
+  void replant(const Plant& plant);
 
   // Whether the grant shows that more time has passed than this clock saw, as when a step back hid a stall.
   // Ask before on_grant().
@@ -67,8 +64,9 @@ class Contacts {
 
  private:
   SteadyClock clock_;
+  ProcessId self_;
   Nanos period_;
-  std::uint32_t edition_;
+  std::uint32_t edition_ = 0;
   std::vector<Replica> replicas_;
 };
 

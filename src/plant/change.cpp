@@ -142,7 +142,9 @@ void compare_settings(const Plant& running, const Plant& next, std::vector<std::
   std::ranges::set_symmetric_difference(settings_of(running), settings_of(next),
                                         std::inserter(differing, differing.end()));
   for (const auto& [key, digest] : differing) causes.push_back(fmt::format("`{}` differs", key));
-  if (running.replicas != next.replicas) causes.emplace_back("the registry's replicas differ");
+  // A lone replica trusts its own disk, and so would an old copy of that disk after others had joined.
+  if (running.replicas != next.replicas && std::min(running.replicas.size(), next.replicas.size()) == 1)
+    causes.emplace_back("the registry goes to or from having only one replica");
 }
 
 void compare_processes(const Plant& running, const Plant& next, std::vector<std::string>& causes) {

@@ -196,8 +196,8 @@ void read_processes(const Fields& root, const Draws& draws, Plant& plant) {
       add_processes(entry, role, draws, plant);
     }
   }
-  if (plant.replicas.size() != 1 && plant.replicas.size() != 3) {
-    root.fail("registry", fmt::format("a plant has one or three replicas, not {}", plant.replicas.size()));
+  if (plant.replicas.size() % 2 == 0 || plant.replicas.size() > 5) {
+    root.fail("registry", fmt::format("a plant has one, three or five replicas, not {}", plant.replicas.size()));
   }
 }
 

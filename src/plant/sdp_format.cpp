@@ -6,6 +6,7 @@
 #include <boost/crc.hpp>
 #include <cmath>
 
+#include "plant/record.h"
 #include "plant/sdp.h"
 #include "plant/units.h"
 
@@ -122,8 +123,7 @@ Format format_of(const SdpMedia& media, Rate rate) {
 // Receivers cannot follow the plant's PTP, which stays on its links, so it stands as a local clock. Streams
 // with one MAC there share a clock, so that is made from what no change to a running plant can alter.
 std::string reference_clock(const Plant& plant) {
-  std::string identity = plant.name;
-  for (const ProcessId id : plant.replicas) identity += ' ' + plant.processes[id].address;
+  const std::string identity = fmt::format("{} {}", plant.name, fingerprint(plant));
   boost::crc_32_type crc;
   crc.process_bytes(identity.data(), identity.size());
   const std::uint32_t sum = crc.checksum();

@@ -59,7 +59,7 @@ TEST(PlantFile, MistakesGiveFileLineAndCause) {
        R"(8: route: "a" sends 32x18p25 8-bit, but "b" takes 32x18p50 8-bit)"},
   };
   for (const auto& row : cases) fails_with([&] { small_plant(row.first); }, row.second);
-  fails_with([] { parse_plant("registry = [{name = '{a,b}'}]"); }, "one or three replicas, not 2");
+  fails_with([] { parse_plant("registry = [{name = '{a,b}'}]"); }, "one, three or five replicas, not 2");
   fails_with([] { parse_plant("registry = [{name = '../a'}]"); }, "names a folder");
   fails_with([] { load_plant(FABRIC_SOURCE_DIR); }, "Is a directory");
 }

@@ -22,15 +22,16 @@ using runtime::checked;
 using runtime::Descriptor;
 
 constexpr auto kTimeToAnswer = 500ms;
+constexpr auto kTimeToJoin = 10s;
 
 Descriptor open_file(const fs::path& file, int flags) {
   return Descriptor(checked(open(file.c_str(), flags | O_CLOEXEC, 0644), "cannot open " + file.string()));
 }
 
 // Empty if the replica gives none.
-std::string ask_for_record(const std::string& url, const http::Access& access) {
+std::string ask_for_record(const std::string& url, const http::Access& access, std::chrono::milliseconds timeout) {
   const http::Result result =
-      http::BlockingClient(url, access).send({"GET", api::kPlantFilePath}, kTimeToAnswer);
+      http::BlockingClient(url, access).send({"GET", api::kPlantFilePath}, timeout);
   if (!result.response || result.response->status != 200) return {};
   return boost::algorithm::unhex(
       value_to<std::string>(boost::json::parse(result.response->body).at("record")));
@@ -77,10 +78,19 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   if (!ask) return file;
 
   const Credentials credentials = credentials_for(*file, {}, options.credentials);
+  const http::Access access = access_as(security::Rank::admin, credentials);
+  if (!options.join.empty()) {
+    const std::string record = ask_for_record(options.join, access, kTimeToJoin);
+    if (includes_file(record)) return read_record(record, options.seed);
+    if (digests_in(record) == file->edition.digests) return file;
+    throw PlantError(record.empty()
+                         ? fmt::format("cannot join: no replica at {} answered and took these credentials", options.join)
+                         : fmt::format("cannot join: the plant at {} has never run {}; apply it first",
+                                       options.join, options.plant_file.string()));
+  }
   const runtime::PortLayout layout(*file, options.base_port);
   for (const ProcessId replica : file->replicas) {
-    const std::string record = ask_for_record(layout.url(*file, replica, credentials.has_value()),
-                                              access_as(security::Rank::admin, credentials));
+    const std::string record = ask_for_record(layout.url(*file, replica, credentials.has_value()), access, kTimeToAnswer);
     if (includes_file(record)) return read_record(record, options.seed);
   }
   return file;

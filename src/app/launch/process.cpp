@@ -139,6 +139,7 @@ int run_process(const ProcessOptions& options) {
           [&](Plant& edition) {
             urls.add(edition);
             edition.allowed_origins = plant.allowed_origins;
+            std::ranges::copy(console::page_origins(edition, url_of), std::back_inserter(edition.allowed_origins));
             keep_what_is_needed(edition, self);
           },
       .keep = [&](const Plant& edition) { keep_edition(options.plant.dir, edition); },

@@ -13,7 +13,7 @@ ControlInbox::ControlInbox(const Plant& plant, ProcessId self, FaultInjector& fa
     : self_(self),
       faults_(faults),
       mailbox_(mailbox),
-      senders_(plant.processes[self].role == Role::registry ? kMaxProcesses : plant.processes.size()) {
+      senders_(kMaxProcesses) {
   replant(plant);
 }
 

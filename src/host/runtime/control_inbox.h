@@ -44,7 +44,7 @@ class ControlInbox {
   FaultInjector& faults_;
   Mailbox& mailbox_;
   DueQueue<Message> held_;
-  std::vector<Sender> senders_;  // by process, with room on a replica for any that are added
+  std::vector<Sender> senders_;  // by process, with room for any that are added
   std::atomic<std::size_t> weight_ = 0;
   std::atomic<std::uint64_t> overflowed_ = 0;
   std::uint64_t cut_off_ = 0;

@@ -53,11 +53,7 @@ class ControlNetwork::Exchange {
         receiver_(std::move(receiver)) {
     expect_peers();
     if (plant.processes[self].role == Role::registry) listen();
-    asio::post(worker_.context(), [this] {
-      for (const ProcessId replica : plant_->replicas) {
-        if (dials(*plant_, self_, replica)) dial(replica);
-      }
-    });
+    asio::post(worker_.context(), [this] { dial_replicas(0); });
   }
 
   ~Exchange() { worker_.stop(); }
@@ -66,7 +62,9 @@ class ControlNetwork::Exchange {
     asio::post(worker_.context(), [this, &plant, edition = keep_alive(plant)] {
       plant_ = &plant;
       edition_ = edition;
+      const ProcessId known = connections_.size();
       expect_peers();
+      dial_replicas(known);
     });
   }
 
@@ -133,7 +131,16 @@ class ControlNetwork::Exchange {
     });
   }
 
+  void dial_replicas(ProcessId from) {
+    for (const ProcessId replica : plant_->replicas) {
+      if (replica >= from && dials(*plant_, self_, replica)) dial(replica);
+    }
+  }
+
+  bool is_replica(ProcessId id) const { return plant_->processes[id].role == Role::registry; }
+
   void dial(ProcessId to) {
+    if (plant_->processes[to].removed) return;
     connect(TcpSocket(asio::make_strand(worker_.context())), to)->dial(endpoint(to), greeting(self_, to));
   }
 
@@ -157,6 +164,7 @@ class ControlNetwork::Exchange {
       } else if (connections_[**peer].get() == &connection) {
         spdlog::info("lost the control connection to {}", plant_->processes[**peer].name);
         connections_[**peer].reset();
+        if (is_replica(self_) && is_replica(**peer)) receiver_(**peer, true_now(), {});
       }
       if (dialled) after(kRedialTime, [this, to = *dialled] { dial(to); });
     };
@@ -197,7 +205,7 @@ class ControlNetwork::Exchange {
     unconnected_ +=
         std::erase_if(batch, [&](const Outgoing& each) { return each.to >= connections_.size(); });
     const auto for_others = [&](const Outgoing& each) {
-      return plant_->processes[each.to].role != Role::registry;
+      return !is_replica(each.to);
     };
     const auto held = std::stable_partition(std::ranges::find_if(batch, for_others), batch.end(), for_others);
     const std::size_t count = held - batch.begin();
@@ -209,7 +217,7 @@ class ControlNetwork::Exchange {
   void send_behind(std::vector<Outgoing> batch, std::size_t held) {
     asio::post(worker_.context(), [this, batch = std::move(batch), held]() mutable {
       const auto under_way = [&](const Outgoing& each) {
-        return plant_->processes[each.to].role != Role::registry && connections_[each.to] &&
+        return !is_replica(each.to) && connections_[each.to] &&
                connections_[each.to]->can_write_more();
       };
       if (std::ranges::any_of(batch, under_way)) return send_behind(std::move(batch), held);

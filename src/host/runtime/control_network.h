@@ -13,7 +13,8 @@ namespace fabric::runtime {
 
 class ControlNetwork {
  public:
-  // Called on the network's thread. `sent` is by the sender's true clock.
+  // Called on the network's thread. `sent` is by the sender's true clock. An empty message tells one
+  // replica that its connection to another has closed.
   using Receiver = std::function<void(ProcessId from, TrueTime sent, std::string message)>;
 
   // Throws if the port cannot be had.

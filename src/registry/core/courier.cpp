@@ -162,7 +162,7 @@ bool Courier::is_late(DestinationId destination, const Take& take) const {
 }
 
 void Courier::offer_edition(ProcessId to) {
-  if (context_.plant.processes[to].role == Role::registry) return;  // it has the log
+  if (to == context_.self) return;
   pb::Control message;
   message.set_edition(context_.plant.edition.record);
   context_.channel.send(to, message);

@@ -122,8 +122,8 @@ bool Desk::is_full() const { return waiting_.size() + stopping_.size() >= kMaxWa
 
 // Longer than any election takes. A replica that has only just started gets the benefit of the doubt.
 bool Desk::is_cut_off() const {
-  return !context_.log->has_quorum(context_.now, timing::kLease + timing::kQuorumAge) &&
-         context_.evidence.clock().uptime() > timing::kRequestLife;
+  return closed_ || (!context_.log->has_quorum(context_.now, timing::kLease + timing::kQuorumAge) &&
+         context_.evidence.clock().uptime() > timing::kRequestLife);
 }
 
 // Hints go before the leader's checks, so that the joins overlap those as well as the commit.
@@ -139,7 +139,7 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
       request.routes.size() <= timing::kMostHinted &&
       (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
   errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
-  const bool leads = context_.plant.replicas[leader] == context_.self;
+  const bool leads = leader == context_.self;
   if (!leads) {
     pb::Control message;
     pb::Request& out = *message.mutable_request();
@@ -148,7 +148,7 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
     out.set_call(errand.call);
     if (errand.asked) out.set_asked(epoch_ns(*errand.asked));
     if (errand.hinted) out.set_hinted(epoch_ns(errand.hinted->at));
-    context_.channel.send(context_.plant.replicas[leader], message);
+    context_.channel.send(leader, message);
   }
   if (hints) courier_.hint(request, planner_.worth_hinting(request));
   if (leads) leader_.consider(errand);
@@ -209,6 +209,8 @@ void Desk::survey() {
       ended.push_back(waiting_.extract(at));
     } else if (leader && (waiting.sent_to != leader || now >= waiting.next_try)) {
       forward(waiting, *leader);
+    } else if (!leader) {
+      waiting.next_try = {};  // the same one may be elected again
     }
   }
   for (const auto& each : ended) {

@@ -25,6 +25,7 @@ class Desk {
 
   void on_applied(const pb::Entry& entry);
   void on_leading();
+  void close() { closed_ = true; }  // for good: this replica is being removed
   SteadyTime poll();
 
  private:
@@ -79,6 +80,7 @@ class Desk {
   std::vector<Confirmation> unconfirmed_;
   SteadyTime next_confirmation_;
   std::size_t confirming_ = 0;
+  bool closed_ = false;
   Overload overload_;
   SteadyTime next_survey_;
 };

@@ -38,7 +38,9 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
 }
 
 void Leader::consider(const Errand& errand) {
-  if ((holding_ || opening_) && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
+  // A follower forwards what it holds as soon as it hears of a new leader, a round trip before that can plan.
+  const bool elect = context_.log->leader() == context_.self && !context_.log->leading();
+  if ((holding_ || opening_ || elect) && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
   if (!active()) return;
   // Its client has been told `unknown`, and would not expect it to start now.
   if (errand.asked && context_.time() - *errand.asked > timing::kRequestLife) return;

@@ -1,6 +1,8 @@
 // Starting, polling, and going in and out of service.
 #include "registry/core/replica.h"
 
+#include <spdlog/spdlog.h>
+
 #include "control/catalog.h"
 #include "control/timing.h"
 #include "plant/record.h"
@@ -31,20 +33,21 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
               .now = now},
       chronicle(own_plant, self, paths),
       heartbeat_(plant, self, io, now) {
-  log::Options options{.self = number_of(self).value_or(0),
-                       .replicas = static_cast<log::Replica>(plant.replicas.size())};
-  options.round_trip = std::max(options.round_trip, context.transit.longest_round_trip());
+  const log::Options options{.self = self,
+                             .roster = plant.replicas,
+                             .round_trip = round_trip(),
+                             .origin = plant.edition.digests.empty() ? 0 : plant.edition.digests.front()};
   context.log = log::make_raft(options, io, storage, *this, [this](log::Replica to, std::string bytes) {
     pb::Control message;
     message.set_log(std::move(bytes));
-    context.channel.send(context.plant.replicas[to], message);
+    context.channel.send(to, message);
   });
 }
 
-std::optional<log::Replica> Replica::number_of(ProcessId process) const {
-  const std::vector<ProcessId>& replicas = context.plant.replicas;
-  const auto found = std::ranges::find(replicas, process);
-  return found == replicas.end() ? std::nullopt : std::optional<log::Replica>(found - replicas.begin());
+// With every link up, so that all replicas find the same.
+Nanos Replica::round_trip() const {
+  const Paths whole(own_plant);
+  return std::max(log::Options().round_trip, Transit(own_plant, whole).longest_round_trip());
 }
 
 void Replica::replant(const Plant& plant) {
@@ -61,7 +64,10 @@ void Replica::replant(const Plant& plant) {
   planner_.replant();
   courier_.replant();
   status_.reset();
-  for (ProcessId id = 0; id < plant.processes.size(); ++id) courier_.offer_edition(id);
+  context.log->set_roster(plant.replicas, round_trip());
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    if (!context.log->has_vote(id)) courier_.offer_edition(id);  // a voter has the log
+  }
 }
 
 void Replica::wake(LocalTime now) {
@@ -120,7 +126,7 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .era = context.era(),
           .revision = context.state.revision(),
           .self = context.self,
-          .leader = leader ? std::optional(context.plant.replicas[*leader]) : std::nullopt,
+          .leader = leader,
           .confirmed = confirmed,
           .third_parties = context.annex != nullptr ? context.annex->freeze_destinations() : nullptr,
           .third_party_locks = context.state.third_party_locks(),
@@ -135,14 +141,15 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
 // Not while it catches up, since an old entry may hold an edition that a restart has since done away with.
 void Replica::follow_edition() {
   if (context.same_plant()) behind_ = false;
-  if (context.same_plant() || !adopt || !context.log->serving()) return;
+  if (context.same_plant() || !adopt || !context.log->serving() || leaving_) return;
   const std::uint64_t stored = context.state.catalog_digest();
   if (std::exchange(catalog_tried_, stored) == stored && context.steady() < next_try_) return;
   next_try_ = context.steady() + timing::kHeartbeatPeriod;
   const auto is_behind = [&] {
     return follows(digests_in(context.state.catalog().edition()), own_plant.edition);
   };
-  if (is_behind()) adopt(context.now, context.state.catalog().edition());
+  leaving_ = is_behind() && begin_leaving();
+  if (is_behind() && !leaving_) adopt(context.now, context.state.catalog().edition());
   behind_ = is_behind();
 }
 
@@ -158,18 +165,49 @@ void Replica::follow_service() {
   desk.on_leading();
 }
 
+// The others may need its vote to agree that they no longer do. They then offer it the edition.
+bool Replica::begin_leaving() {
+  const auto is_kept = [&](ProcessId id) {
+    return std::ranges::count(context.state.catalog().processes(), own_plant.processes[id].name) != 0;
+  };
+  if (is_kept(context.self)) return false;
+  log::Roster kept;
+  std::ranges::copy_if(own_plant.replicas, std::back_inserter(kept), is_kept);
+  if (kept.empty()) return false;
+  spdlog::info("this replica is removed, and stays until the others no longer need its vote");
+  context.log->set_roster(std::move(kept), round_trip());
+  desk.close();
+  return true;
+}
+
+// One that was away may not know today's leader, and so cannot learn of the edition from the log.
+void Replica::on_offer(const std::string& record) {
+  if (dismissed_ || !adopt || (!leaving_ && context.log->has_quorum(context.now, timing::kLease))) return;
+  dismissed_ = leaving_;
+  adopt(context.now, record);
+}
+
 // Only a replica that knows plant time can name a frame, and one that is drained is about to stop.
+bool Replica::may_lead(ProcessId replica) const {
+  return context.log->hears(replica) && context.evidence.of(replica).locked &&
+         context.evidence.age(replica) <= timing::kEvidenceAge &&
+         !(context.knows_time() && context.is_drained(replica));
+}
+
 void Replica::hand_over_if_unfit() {
-  const bool fit = context.knows_time() && !behind_ && !context.is_drained(context.self);
-  if (!context.log->leading() || fit || context.steady() < next_hand_over_) return;
-  for (log::Replica other = 0; other < context.plant.replicas.size(); ++other) {
-    const ProcessId process = context.plant.replicas[other];
-    if (!context.evidence.of(process).locked || context.evidence.age(process) > timing::kEvidenceAge)
-      continue;
-    if (context.knows_time() && context.is_drained(process)) continue;
-    context.log->transfer(context.now, other);
+  if (!context.log->leading() || leaving_ || context.steady() < next_hand_over_) return;
+  const auto hand_over = [&](ProcessId to) {
+    if (to == context.self || !may_lead(to) || !context.log->transfer(context.now, to)) return false;
     next_hand_over_ = context.steady() + timing::kHeartbeatPeriod;
-    return;
+    return true;
+  };
+  if (!context.knows_time() || behind_ || context.is_drained(context.self)) {
+    for (const ProcessId other : context.plant.replicas) {
+      if (hand_over(other)) return;
+    }
+  } else if (const auto swifter = context.log->swifter(); swifter && hand_over(*swifter)) {
+    spdlog::warn("this replica's host or disk keeps holding it up, so it hands the lead to \"{}\"",
+                 context.plant.processes[*swifter].name);
   }
 }
 

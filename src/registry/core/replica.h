@@ -41,12 +41,15 @@ class Replica final : public log::Application {
   std::shared_ptr<const Library> library = context.state.library();
 
  private:
-  std::optional<log::Replica> number_of(ProcessId process) const;  // in the log, if it is a replica
   SteadyTime poll_annex() const;
   void follow_edition();
   void leave_service();
   void follow_service();
   void hand_over_if_unfit();
+  bool may_lead(ProcessId replica) const;
+  Nanos round_trip() const;
+  bool begin_leaving();
+  void on_offer(const std::string& record);
 
   bool is_heartbeat(ProcessId from, const pb::Control& message) const;
   void on_report(ProcessId from, const pb::Report& report);
@@ -70,6 +73,8 @@ class Replica final : public log::Application {
   std::optional<SteadyTime> tidy_at_;
   bool tidy_again_ = false;
   bool behind_ = false;  // the log holds a later edition, which it has failed to take up
+  bool leaving_ = false;  // or one that removes it, and it stays only for as long as its vote is needed
+  bool dismissed_ = false;
   std::uint64_t catalog_tried_ = 0;
   SteadyTime next_try_;
   PlantTime dated_;  // for the chronicle: it stands still while the time is lost

@@ -9,13 +9,17 @@ namespace fabric::registry {
 
 void Replica::on_control(ProcessId from, std::string_view bytes) {
   Pooled<pb::Control> message;
-  const auto replica = number_of(from);
+  const bool replica = std::ranges::count(context.plant.replicas, from) != 0;
   if (from >= context.plant.processes.size() || !message.parse(bytes)) {
     ++context.counts.malformed;
+  } else if (bytes.empty() && (replica || context.log->has_vote(from))) {
+    context.log->on_hang_up(context.now, from);
+  } else if (message->has_log() && (replica || context.log->has_vote(from))) {
+    context.log->on_message(context.now, from, message->log());
   } else if (context.plant.processes[from].removed) {
-    courier_.offer_edition(from);
-  } else if (message->has_log() && replica) {
-    context.log->on_message(context.now, *replica, message->log());
+    if (!context.log->has_vote(from) && !message->has_edition()) courier_.offer_edition(from);
+  } else if (message->has_edition() && replica) {
+    on_offer(message->edition());
   } else if (message->has_annex() && replica) {
     if (context.annex != nullptr) context.annex->on_message(message->annex());
   } else if (message->has_grant()) {

@@ -1,15 +1,12 @@
 #include "registry/core/transit.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "control/timing.h"
 #include "plant/cheapest.h"
 #include "plant/timing.h"
 
 namespace fabric::registry {
-namespace {
-
-constexpr Nanos kNoPath = Nanos::max();
-
-}  // namespace
 
 const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
   if (times_.empty() || version_ != paths_.version()) times_.assign(plant_.processes.size(), {});
@@ -41,27 +38,28 @@ Nanos Transit::to_farthest_node(ProcessId replica) {
   return longest;
 }
 
+// A follower of three knows that an entry is committed once it has it. One of five waits for the leader's word.
 Nanos Transit::entry(ProcessId leader, ProcessId node) {
+  const Nanos committed = plant_.replicas.size() > 3 ? commit(leader) : 2 * timing::kDiskSync;
   Nanos longest = between(leader, node).value_or(0ns) + timing::kDiskSync;
   for (ProcessId follower : plant_.replicas) {
     const auto there = between(leader, follower);
     const auto onward = between(follower, node);
-    if (follower != leader && there && onward) {
-      longest = std::max(longest, *there + *onward + 2 * timing::kDiskSync);
-    }
+    if (follower != leader && there && onward) longest = std::max(longest, *there + *onward + committed);
   }
   return longest;
 }
 
 Nanos Transit::commit(ProcessId leader) {
-  Nanos shortest = kNoPath;
+  boost::container::small_vector<Nanos, 4> trips;
   for (ProcessId follower : plant_.replicas) {
     const auto there = between(leader, follower);
     const auto back = between(follower, leader);
-    if (follower != leader && there && back)
-      shortest = std::min(shortest, *there + *back + timing::kDiskSync);
+    if (follower != leader && there && back) trips.push_back(*there + *back + timing::kDiskSync);
   }
-  return timing::kDiskSync + (shortest == kNoPath ? 0ns : shortest);
+  std::ranges::sort(trips);
+  const std::size_t needed = std::min(plant_.replicas.size() / 2, trips.size());
+  return timing::kDiskSync + (needed == 0 ? 0ns : trips[needed - 1]);
 }
 
 std::optional<ProcessId> Transit::ahead_of_join(ProcessId replica, ProcessId node, FlowId flow, Plane plane) {

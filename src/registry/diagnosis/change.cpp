@@ -22,6 +22,15 @@ std::string who_is_cut_off(const Plant& next, std::size_t known, const Remainder
   return {};
 }
 
+// A newcomer has no vote until it has caught up, so those who stay must be able to carry on by themselves.
+std::string too_few_replicas_stay(const Plant& running, const Plant& next, const std::vector<bool>& off) {
+  const auto staying = std::ranges::count_if(
+      running.replicas, [&](ProcessId id) { return !next.processes[id].removed && !off[id]; });
+  if (running.replicas == next.replicas || 2 * staying > std::ssize(running.replicas)) return {};
+  return fmt::format("the registry would lose its quorum: only {} of its {} replicas would stay and be in service",
+                     staying, running.replicas.size());
+}
+
 bool is_removed(const Plant& next, DestinationId id, const Route& route) {
   const auto removed = [&](FlowId flow) { return is_flow(flow) && next.flows[flow].removed; };
   return next.destinations[id].removed || std::ranges::any_of(route, removed);
@@ -43,6 +52,7 @@ std::string refuse_first_routes(const Plant& next, std::size_t known, Remainder&
 Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot& status,
                   std::span<const std::int64_t> links_up) {
   const std::vector<bool> off = out_of_service(running, status);
+  if (std::string cause = too_few_replicas_stay(running, next, off); !cause.empty()) return {std::move(cause)};
   std::vector<std::int64_t> without_added(links_up.begin(), links_up.end());
   without_added.resize(next.links.size(), 0);
   const Remainder before(running, off, links_up);

@@ -34,11 +34,12 @@ bool Raft::deliver_one(LocalTime now) {
     applied_ = snapshot->index;
     applied_epoch_ = history_.ballot().epoch;
     waiters_.unconfirm_reads();
-    application_.restore(now, applied_, snapshot->pieces);
+    const bool seated = !snapshot->pieces.empty() && decode_seats(snapshot->pieces.front());
+    application_.restore(now, applied_, std::span(snapshot->pieces).subspan(seated ? 1 : 0));
     waiters_.forget_proposals(now);
   } else if (applied_ < commit_) {
     const Entry entry = history_.at(++applied_);
-    if (!entry.data->empty()) application_.apply(now, {applied_, *entry.data});
+    if (!is_own(*entry.data)) application_.apply(now, {applied_, *entry.data});
     waiters_.on_applied(now, entry.term, applied_);
   } else if (!told_serving_ && may_serve()) {
     told_serving_ = true;
@@ -55,7 +56,7 @@ bool Raft::deliver_one(LocalTime now) {
 std::vector<std::shared_ptr<const std::string>> Raft::unapplied() const {
   std::vector<std::shared_ptr<const std::string>> entries;
   for (Index index = applied_ + 1; !restore_due_ && index <= history_.last(); ++index) {
-    if (!history_.at(index).data->empty()) entries.push_back(history_.at(index).data);
+    if (!is_own(*history_.at(index).data)) entries.push_back(history_.at(index).data);
   }
   return entries;
 }

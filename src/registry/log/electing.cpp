@@ -12,22 +12,38 @@ void Raft::enter_term(Ballot ballot) {
   may_vote_ = true;
   vote_to_send_.reset();
   following_ = {};
-  for (Peer& other : peers_) other.voted = false;
+  for (auto& [id, other] : peers_) {
+    other.voted = false;
+    other.canvass.reset();
+  }
 }
 
 void Raft::step_down() {
   role_ = Role::follower;
   leader_.reset();
-  alone_ = false;
+  alone_ = founding_ = false;
   successor_.reset();
   deadline_ = now_ + timing_.election + jitter(timing_.retry);
 }
 
-// The two followers stand one after the other, so the vote is not split.
-void Raft::await_leader(Replica last_leader) {
-  const bool first_in_line = (last_leader + 1) % options_.replicas == options_.self;
-  deadline_ = now_ + timing_.election + (first_in_line ? 0ns : timing_.retry);
+// Followers stand one after the other, so the vote is not split.
+void Raft::await_leader(Replica last_leader, Nanos patience) {
+  const auto is_ahead = [&](Replica id) {
+    return id != last_leader && id - last_leader < self_ - last_leader && !peer(id).hung_up;
+  };
+  deadline_ = now_ + patience + timing_.retry * std::ranges::count_if(seats().voters, is_ahead);
   graced_ = false;
+}
+
+// If it is only the connection that broke, the other followers are loyal and refuse their pre-votes.
+void Raft::on_hang_up(LocalTime now, Replica from) {
+  tick(now);
+  if (from == self_) return;
+  peer(from).hung_up = true;
+  if (role_ != Role::follower || !leader_ || !peer(*leader_).hung_up) return;
+  following_.heard.reset();
+  await_leader(*leader_, 0ns);
+  graced_ = true;
 }
 
 LocalTime Raft::poll_election() {
@@ -42,7 +58,12 @@ LocalTime Raft::poll_election() {
     message.mutable_vote();
     send(candidate, message);
     vote_to_send_.reset();
-    await_leader(candidate.id);
+    await_leader(candidate.id, timing_.election);
+  }
+  answer_waiting_canvasses();
+  if (!seats().has(self_)) {
+    if (!is_loyal()) leader_.reset();
+    return now_ + timing_.election;
   }
   if (role_ == Role::candidate && !canvassed_) {
     canvass();
@@ -56,7 +77,7 @@ LocalTime Raft::poll_election() {
     canvass();
     if (first_round) canvassed_ = first_round;
   }
-  return deadline_;
+  return is_loyal() && following_.heard ? std::min(deadline_, *following_.heard + timing_.election) : deadline_;
 }
 
 void Raft::start_round(Role role) {
@@ -64,7 +85,7 @@ void Raft::start_round(Role role) {
   role_ = role;
   leader_.reset();
   canvassed_.reset();
-  for (Peer& other : peers_) other.voted = false;
+  for (auto& [id, other] : peers_) other.voted = false;
 }
 
 void Raft::stand() {
@@ -79,7 +100,8 @@ void Raft::stand() {
 void Raft::canvass() {
   const bool trial = role_ == Role::pre_candidate;
   canvassed_ = stamp_;
-  for (Peer& to : peers_) {
+  for (auto& [id, to] : peers_) {
+    if (!seats().has(id)) continue;
     pb::Message message = message_to(to);
     message.mutable_canvass()->set_trial(trial);
     message.mutable_canvass()->set_last_index(history_.last());
@@ -96,9 +118,21 @@ void Raft::canvass() {
   count_votes();
 }
 
+bool Raft::is_loyal() const {
+  return role_ == Role::leader || (leader_ && following_.heard && now_ - *following_.heard < timing_.election);
+}
+
+// Followers notice a failure a moment apart, and the first should not have to ask again.
+void Raft::answer_waiting_canvasses() {
+  if (is_loyal()) return;
+  for (auto& [id, other] : peers_) {
+    const auto waiting = std::exchange(other.canvass, std::nullopt);
+    if (waiting && now_ - waiting->second < timing_.retry) on_canvass(other, waiting->first);
+  }
+}
+
 void Raft::on_canvass(Peer& from, const pb::Canvass& canvass) {
-  const bool loyal =
-      role_ == Role::leader || (leader_ && following_.heard && now_ - *following_.heard < timing_.loyalty);
+  const bool loyal = is_loyal();
   if (!loyal) forget_early();
   const std::pair theirs{canvass.last_term(), canvass.last_index()};
   const std::pair ours{history_.last_term(), history_.last()};
@@ -109,6 +143,7 @@ void Raft::on_canvass(Peer& from, const pb::Canvass& canvass) {
     return;
   }
   const bool mid_election = !history_.ballot_synced() || role_ == Role::candidate;
+  if (loyal) from.canvass = {canvass, now_};
   if (loyal || mid_election) return;
   if (theirs < ours) {
     // It cannot win, so waiting for our turn would only lose time.
@@ -116,7 +151,7 @@ void Raft::on_canvass(Peer& from, const pb::Canvass& canvass) {
     return;
   }
   // When two stand at once, one gives way.
-  if (role_ == Role::pre_candidate && (theirs > ours || from.id < options_.self)) role_ = Role::follower;
+  if (role_ == Role::pre_candidate && (theirs > ours || from.id < self_)) role_ = Role::follower;
   pb::Message message = message_to(from);
   message.mutable_vote()->set_trial(true);
   send(from, message);
@@ -130,23 +165,28 @@ void Raft::on_vote(Peer& from, const pb::Message& message) {
   count_votes();
 }
 
-// A committed entry is on two disks. With every replica voting, one old or lost disk cannot hide it.
-bool Raft::unanimous() const {
-  const bool damaged = unproven_ && !history_.damage().empty();
-  const auto lost_disks = std::ranges::count_if(peers_, &Peer::damaged) + (damaged ? 1 : 0);
-  return std::ranges::all_of(peers_, &Peer::voted) && 2 * lost_disks < options_.replicas;
+// A committed entry is on a majority of disks. With every replica voting, fewer than that cannot hide it.
+bool Raft::unanimous() {
+  const auto is_lost = [&](Replica id) {
+    return id == self_ ? unproven_ && !history_.damage().empty() : peer(id).damaged;
+  };
+  const auto hides_entries = [&](const Roster& roster) {
+    return 2 * std::ranges::count_if(roster, is_lost) > std::ssize(roster);
+  };
+  return seats().all([&](Replica id) { return id == self_ || peer(id).voted; }) &&
+         !hides_entries(seats().voters) && !hides_entries(seats().before);
 }
 
 void Raft::count_votes() {
-  const auto proven_vote = [](const Peer& other) { return other.voted && other.voted_proven; };
-  const bool majority = !unproven_ && std::ranges::any_of(peers_, proven_vote);
+  const auto proven_vote = [&](Replica id) { return id == self_ || (peer(id).voted && peer(id).voted_proven); };
+  const bool majority = !unproven_ && seats().most(proven_vote);
   if (!majority && !unanimous()) return;
   // A recovered epoch begins with entries. If nobody holds them, starting empty would hide the loss.
   if (history_.ballot().epoch != 0 && history_.last() == 0) return;
   if (role_ == Role::pre_candidate) {
     stand();
   } else {
-    lead();
+    lead(majority ? Mandate::proven_majority : Mandate::everyone);
   }
 }
 

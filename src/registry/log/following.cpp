@@ -16,12 +16,13 @@ bool Raft::follow(Peer& from, const pb::Message& message) {
   }
   // Only a leader that hears us is any use: one that can only send is replaced as fast as a dead one.
   if (message.echo() > from.echo || !following_.heard) {
+    if (message.echo() > from.echo) pulse_.note_answer(age_of(message.echo()));
     from.echo = message.echo();
     following_.heard = now_;
     role_ = Role::follower;
     leader_ = from.id;
     lost_elections_ = 0;
-    await_leader(from.id);
+    await_leader(from.id, timing_.election);
   }
   may_vote_ = false;
   following_.leader = from.id;
@@ -49,7 +50,8 @@ bool Raft::fits(const pb::Append& append) {
 
 void Raft::on_append(const pb::Message& message) {
   const pb::Append& append = message.append();
-  if (!unproven_) confirm(message.echo(), append.read_index());
+  if (!unproven_) confirm(std::min(append.confirmed(), message.echo()), append.read_index());
+  if (append.paired()) following_.paired = std::max(following_.paired, append.read_index());
   following_.leader_synced = std::max(following_.leader_synced, append.read_index());
   if (!fits(append)) return;
   Index index = append.previous_index();
@@ -65,7 +67,7 @@ void Raft::on_append(const pb::Message& message) {
   following_.proven_at = std::max(following_.proven_at, append.proven_at());
   commit_ = std::max(commit_, std::min(append.commit(), following_.matched));
   learn_commit();
-  if (append.take_over() && !unproven_) stand();
+  if (append.take_over() && !unproven_ && seats().has(self_)) stand();
 }
 
 void Raft::on_install(const pb::Install& install) {
@@ -116,7 +118,8 @@ void Raft::learn_commit() {
     following_.ack_due = true;
   }
   // With the leader's copy and ours, a majority holds an entry of this term.
-  if (!unproven_ && synced > commit_ && history_.term_at(synced) == term()) commit_ = synced;
+  const Index held = std::min(synced, following_.paired);
+  if (!unproven_ && held > commit_ && history_.term_at(held) == term()) commit_ = held;
 }
 
 void Raft::acknowledge() {
@@ -132,6 +135,7 @@ void Raft::acknowledge() {
   ack.set_snapshot_index(following_.incoming.index);
   ack.set_snapshot_pieces(following_.incoming.pieces.size());
   ack.set_reading(std::exchange(reading_, false));
+  ack.set_drag_us(pulse_.drag(now_) / 1us);
   send(leader, message);
   following_.acked = synced;
   following_.acked_at = now_;

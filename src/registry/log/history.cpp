@@ -13,9 +13,7 @@ History::History(Io& io, Storage& storage, std::function<void(LocalTime)> on_wri
     : io_(io), storage_(storage), on_written_(std::move(on_written)) {
   Stored stored = storage.load();
   ballot_ = synced_ballot_ = stored.ballot;
-  base_ = stored.snapshot.index;
-  base_term_ = stored.snapshot.term;
-  snapshot_ = std::make_shared<const Snapshot>(std::move(stored.snapshot));
+  start_from(std::move(stored.snapshot));
   for (Entry& entry : stored.entries) hold(std::move(entry));
   synced_ = syncing_ = last();
   damage_ = std::move(stored.damage);
@@ -27,7 +25,17 @@ std::uint64_t History::offset(Index index) const {
 
 void History::hold(Entry entry) {
   const std::uint64_t end = offset(last()) + entry.data->size();
+  note_seats(last() + 1, *entry.data);
   entries_.push_back({std::move(entry), end});
+}
+
+void History::note_seats(Index index, std::string_view data) {
+  if (auto seats = decode_seats(data)) seats_[index] = std::move(*seats);
+}
+
+const Seats* History::seats_at(Index index) const {
+  const auto later = seats_.upper_bound(index);
+  return later == seats_.begin() ? nullptr : &std::prev(later)->second;
 }
 
 Index History::append(Term term, std::string data) {
@@ -39,16 +47,23 @@ Index History::append(Term term, std::string data) {
 void History::drop_from(Index index) {
   assert(index > snapshot_->index && index <= last());
   entries_.resize(index - base_ - 1);
+  seats_.erase(seats_.lower_bound(index), seats_.end());
   dirty_from_ = std::min(dirty_from_.value_or(index), index);
   synced_ = std::min(synced_, last());
   syncing_ = std::min(syncing_, last());
 }
 
-void History::replace_all(Snapshot snapshot) {
+void History::start_from(Snapshot snapshot) {
   entries_.clear();
+  seats_.clear();
+  if (!snapshot.pieces.empty()) note_seats(snapshot.index, snapshot.pieces.front());
   base_ = snapshot.index;
   base_term_ = snapshot.term;
   snapshot_ = std::make_shared<const Snapshot>(std::move(snapshot));
+}
+
+void History::replace_all(Snapshot snapshot) {
+  start_from(std::move(snapshot));
   build_.reset();
   replaced_ = true;
   dirty_from_ = base_ + 1;
@@ -57,6 +72,7 @@ void History::replace_all(Snapshot snapshot) {
 
 void History::build_snapshot(Index index, SnapshotPieces pieces) {
   build_ = std::make_shared<Build>(Build{{index, term_at(index), {}}});
+  if (const Seats* seats = seats_at(index)) build_->snapshot.pieces.push_back(encode(*seats));
   auto make = [build = build_, next = std::move(pieces)] {
     while (auto piece = next()) build->snapshot.pieces.push_back(std::move(*piece));
   };

@@ -2,9 +2,10 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <utility>
 
-#include "registry/log/log.h"
+#include "registry/log/seats.h"
 
 namespace fabric::log {
 
@@ -27,6 +28,10 @@ class History {
   Term term_at(Index index) const { return index == base_ ? base_term_ : at(index).term; }
   Term last_term() const { return term_at(last()); }
   std::uint64_t bytes_between(Index after, Index through) const { return offset(through) - offset(after); }
+
+  // The last that are stored at or before an index, which is `base` or later. Null if there are none.
+  const Seats* seats_at(Index index) const;
+  Index seats_index() const { return seats_.empty() ? 0 : seats_.rbegin()->first; }
 
   Index append(Term term, std::string data);
   void drop_from(Index index);
@@ -67,6 +72,8 @@ class History {
 
   std::uint64_t offset(Index index) const;
   void hold(Entry entry);
+  void note_seats(Index index, std::string_view data);
+  void start_from(Snapshot snapshot);
   bool changed() const;
   Batch gather();
   void seal(Batch& batch);
@@ -81,6 +88,7 @@ class History {
   Ballot synced_ballot_;
   std::shared_ptr<const Snapshot> snapshot_;
   std::deque<Held> entries_;
+  std::map<Index, Seats> seats_;
   Index base_ = 0;
   Term base_term_ = 0;
   std::uint64_t base_offset_ = 0;

@@ -1,27 +1,47 @@
-// The leader: replication, commitment, vouching for restarted replicas, and handing over.
+// The leader: replication, commitment, and handing over.
 #include <algorithm>
 
 #include "registry/log/raft.h"
 
 namespace fabric::log {
+namespace {
 
-void Raft::lead() {
-  const bool all_voted = std::ranges::all_of(peers_, &Peer::voted);
+constexpr std::size_t kMostQuestions = 256;
+
+// A handover holds takes up for three round trips, so the gain must be clear and the lead must have settled.
+constexpr Nanos kHarmlessDrag = 1500us;
+constexpr int kSwifterBy = 3;
+constexpr Nanos kLeastReign = 2s;
+
+}  // namespace
+
+void Raft::lead(Mandate mandate) {
   role_ = Role::leader;
-  leader_ = options_.self;
+  leader_ = self_;
   may_vote_ = false;
-  alone_ = peers_.empty();
+  alone_ = mandate == Mandate::forced || seats().all([&](Replica id) { return id == self_; });
+  founding_ = mandate == Mandate::everyone && !alone_;
   lost_elections_ = 0;
+  led_since_ = now_;
   deadline_ = now_ + timing_.resign;
-  ready_at_ = history_.append(term(), {});
-  if (std::exchange(unproven_, false)) serve_at_ = ready_at_;
-  for (Peer& follower : peers_) {
-    follower.feed = Feed(ready_at_);
-    follower.heartbeat_at = now_;
-    // After a unanimous vote this log holds everything committed, so a copy of it is proof enough.
-    follower.vouched = all_voted;
-    follower.witness = all_voted ? ready_at_ : 0;
+  const bool names_voters = mandate == Mandate::forced || &seats() == &roster_;
+  ready_at_ = history_.append(term(), names_voters ? encode(roster_) : "");
+  if (!founding_) prove_self();
+  for (auto& [id, follower] : peers_) {
+    static_cast<Pupil&>(follower) = {.feed = Feed(ready_at_), .heartbeat_at = now_};
   }
+}
+
+bool Raft::hears(Replica id) const {
+  if (role_ != Role::leader || id == self_) return role_ == Role::leader;
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second.proven_synced != 0 &&
+         now_ - found->second.answered < timing_.election;
+}
+
+// Whether this leader and that follower are a majority, so that the follower need not wait for anyone else.
+bool Raft::pairs_with(const Peer& other) const {
+  return !founding_ && seats().most([&](Replica id) { return id == self_ || id == other.id; });
 }
 
 void Raft::on_ack(Peer& from, const pb::Message& message) {
@@ -32,54 +52,90 @@ void Raft::on_ack(Peer& from, const pb::Message& message) {
     return;
   }
   from.feed.on_ack(ack, message.echo());
-  if (ack.reading()) from.heartbeat_at = now_;
-  if (message.echo() > from.echo && (!message.unproven() || from.vouched)) deadline_ = now_ + timing_.resign;
-  from.echo = std::max(from.echo, message.echo());
-  if (message.unproven()) return;
-  confirm(message.echo(), read_index());
-  // With three replicas, one proven follower makes a majority, and it has drawn the same conclusion.
-  if (ack.synced() > commit_ && history_.term_at(ack.synced()) == term()) commit_ = ack.synced();
+  from.drag = std::chrono::microseconds(ack.drag_us());
+  if (pairs_with(from)) {
+    if (ack.reading()) from.heartbeat_at = now_;
+  } else if (from.questions.size() < kMostQuestions) {
+    from.questions.push_back({message.stamp(), stamp_, ack.reading()});
+    reading_ = reading_ || ack.reading();
+  }
+  if (message.echo() > from.echo) {
+    from.echo = message.echo();
+    pulse_.note_answer(age_of(from.echo));
+    if (!message.unproven() || from.vouched || (founding_ && from.voted)) from.answered = now_;
+  }
+  if (!message.unproven()) {
+    from.proven_echo = std::max(from.proven_echo, message.echo());
+    from.proven_synced = std::max(from.proven_synced, ack.synced());
+  }
+  advance();
+}
+
+// Draws the conclusions from what the followers have said.
+void Raft::advance() {
+  const Seats& voting = seats();
+  const auto agreed = [&](auto Pupil::*said, auto own) {
+    return voting.agreed([&](Replica id) { return id == self_ ? own : peer(id).*said; });
+  };
+  if (founding_) {
+    const auto is_there = [&](Replica id) { return id == self_ || now_ - peer(id).answered < timing_.election; };
+    if (voting.all(is_there)) deadline_ = now_ + timing_.resign;
+    return;
+  }
+  deadline_ = std::max(deadline_, agreed(&Pupil::answered, now_) + timing_.resign);
+  confirm(agreed(&Pupil::proven_echo, stamp_), read_index());
+  const Index held = agreed(&Pupil::proven_synced, history_.synced());
+  if (held > commit_ && history_.term_at(held) == term()) commit_ = held;
 }
 
 void Raft::commit_alone() {
   if (alone_ && history_.synced() >= ready_at_) commit_ = std::max(commit_, history_.synced());
 }
 
-// A restarted replica is proven by an entry that was appended after its start and committed without it.
-void Raft::vouch_for_peers() {
-  for (Peer& follower : peers_) {
-    if (!follower.unproven || follower.stamp == 0 || follower.vouched) continue;
-    if (follower.witness == 0) follower.witness = history_.append(term(), {});
-    if (commit_ < follower.witness) continue;
-    if (alone_) {
-      // Keep going alone until the follower is close behind, then have it hold all that was committed so.
-      if (follower.feed.synced() < follower.witness) continue;
-      alone_ = false;
-      deadline_ = now_ + timing_.resign;
-      for (Peer& other : peers_) other.witness = other.witness == 0 ? 0 : history_.last();
-    }
-    follower.vouched = true;
-    follower.heartbeat_at = now_;
+std::optional<Replica> Raft::swifter() const {
+  if (!leading() || now_ - led_since_ < kLeastReign) return std::nullopt;
+  std::optional<Replica> best;
+  Nanos to_beat = (pulse_.drag(now_) - kHarmlessDrag) / kSwifterBy;
+  for (const auto& [id, other] : peers_) {
+    if (other.drag >= to_beat || !hears(id) || !seats().has(id)) continue;
+    best = id;
+    to_beat = other.drag;
   }
+  return best;
 }
 
 bool Raft::transfer(LocalTime now, std::optional<Replica> to) {
   tick(now);
-  if (!leading() || alone_ || (to && (*to == options_.self || *to >= options_.replicas))) return false;
-  const auto rank = [](const Peer& other) {
-    return std::tuple(!other.unproven, other.feed.synced(), other.echo);
+  if (!leading() || alone_ || to == self_ || (to && !seats().has(*to))) return false;
+  const auto rank = [&](Replica id) {
+    return id == self_ ? std::tuple(0, Index{0}, Stamp{0})
+                       : std::tuple(peer(id).unproven ? 1 : 2, peer(id).feed.synced(), peer(id).echo);
   };
-  Peer& successor = to ? peer(*to) : *std::ranges::max_element(peers_, {}, rank);
+  hand_over(peer(to ? *to : std::ranges::max(seats().voters, {}, rank)));
+  return true;
+}
+
+void Raft::hand_over(Peer& successor) {
   successor_ = successor.id;
   successor.heartbeat_at = now_;
   transfer_ends_ = now_ + timing_.resign;
-  return true;
+  pulse_.remember_drag(now_);
 }
 
 // Entries leave as their write begins, so the disks work together. Not the term's first: read_index() would
 // then cover it too soon.
 Index Raft::sendable() const {
   return history_.synced() >= ready_at_ ? history_.syncing() : history_.synced();
+}
+
+// Returns whether the follower waits for something that only the leader can know.
+bool Raft::has_news(Peer& to) {
+  bool awaited = false;
+  for (; !to.questions.empty() && to.questions.front().after < quorum_stamp_; to.questions.pop_front()) {
+    to.confirmed = std::max(to.confirmed, to.questions.front().stamp);
+    awaited = awaited || to.questions.front().reading;
+  }
+  return awaited || (to.told_commit < commit_ && !pairs_with(to));
 }
 
 void Raft::feed(Peer& to) {
@@ -89,16 +145,20 @@ void Raft::feed(Peer& to) {
     pb::Append& append = *message.mutable_append();
     append.set_commit(commit_);
     append.set_read_index(read_index());
+    append.set_paired(pairs_with(to));
+    append.set_confirmed(append.paired() ? to.stamp : to.confirmed);
     if (to.vouched && to.unproven) append.set_proven_at(to.witness);
     append.set_take_over(successor_ == to.id && to.feed.synced() == history_.last());
   }
   send(to, message);
+  to.told_commit = commit_;
   to.heartbeat_at = now_ + timing_.heartbeat;
 }
 
 LocalTime Raft::poll_leader() {
   const bool stuck = (leading() || successor_) && history_.writing_for(now_) > timing_.stuck_disk;
-  if (!alone_ && (now_ >= deadline_ || stuck)) {
+  const bool lost_voter = founding_ && !seats().all([&](Replica id) { return id == self_ || peer(id).voted; });
+  if (!alone_ && (now_ >= deadline_ || stuck || lost_voter)) {
     step_down();
     return deadline_;
   }
@@ -108,11 +168,13 @@ LocalTime Raft::poll_leader() {
     ready_at_ = history_.last();
   }
   vouch_for_peers();
+  reseat();
   history_.flush(now_);
   LocalTime wake = now_ + timing_.absent;
   const bool reading = std::exchange(reading_, false);
-  for (Peer& to : peers_) {
-    if (reading || now_ >= to.heartbeat_at) feed(to);
+  for (auto& [id, to] : peers_) {
+    if (!takes_part(id)) continue;
+    if (has_news(to) || reading || now_ >= to.heartbeat_at) feed(to);
     while (to.feed.has_more(history_, sendable())) feed(to);
     wake = std::min(wake, to.heartbeat_at);
   }

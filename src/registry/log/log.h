@@ -15,7 +15,8 @@
 
 namespace fabric::log {
 
-using Replica = std::uint32_t;  // 0 up to Options::replicas
+using Replica = std::uint32_t;
+using Roster = std::vector<Replica>;  // in rising order
 
 // Gives the next piece of a snapshot at each call, then nothing. It is called off the machine's thread,
 // so it must own what it reads. Entries are written between pieces: keep each under about 100 KB.
@@ -68,6 +69,7 @@ struct Status {
   Index applied = 0;
   Index last = 0;
   Term last_term = 0;
+  Roster voters;                 // during a change, the old ones too
   std::vector<Replica> awaited;  // while there is no leader: the replicas that are silent
   bool alone = false;            // after a forced recovery, until another replica has caught up
   std::string disk_error;        // why writes fail, while they do
@@ -81,12 +83,21 @@ class Log {
   // A message from another replica's `Send`. Messages may be lost, delayed, repeated or reordered.
   virtual void on_message(LocalTime now, Replica from, std::string_view message) = 0;
 
+  // The connection to that replica has closed, as it does when a process ends.
+  virtual void on_hang_up(LocalTime now, Replica from) = 0;
+
+  // The replicas that should vote, and the longest round trip between two of them. A leader gives each
+  // newcomer its vote once it has caught up, and takes away that of any other.
+  virtual void set_roster(Roster roster, Nanos round_trip) = 0;
+  virtual bool has_vote(Replica id) const = 0;  // until an entry that ends it is known to be committed
+
   // Writes and sends what has gathered, and returns when to call again at the latest.
   // Call it last in every wake-up, after any proposals and reads.
   virtual LocalTime poll(LocalTime now) = 0;
 
   // Returns the index that the entry will have if it commits. Nothing means that it was refused and
-  // `on_fate` is not called: this replica is not leading, the entry is empty or too large, or too many wait.
+  // `on_fate` is not called: this replica is not leading, the entry is empty, begins with a zero or is too
+  // large, or too many wait.
   virtual std::optional<Index> propose(LocalTime now, std::string data, OnFate on_fate = {}) = 0;
 
   // On any replica: calls back with true once everything committed before this call is applied here,
@@ -98,6 +109,11 @@ class Log {
 
   // Hands leadership over, to the most advanced follower by default. False if this replica does not lead.
   virtual bool transfer(LocalTime now, std::optional<Replica> to = {}) = 0;
+
+  // Only a leader knows: whether a replica has caught up and answers, and one that would lead clearly better,
+  // because this one's host or disk keeps holding it up.
+  virtual bool hears(Replica id) const = 0;
+  virtual std::optional<Replica> swifter() const = 0;
 
   // Forced recovery, with no quorum: this replica leads a new epoch, of `at_least` or more, and the others
   // drop their history when they hear of it. It keeps its log, as for an election, or starts from `state`.
@@ -120,8 +136,11 @@ inline constexpr std::size_t kMaxEntryBytes = 8U << 20U;
 
 struct Options {
   Replica self = 0;
-  Replica replicas = 3;    // 1 or 3
+  Roster roster{0, 1, 2};  // who votes, until the log says
   Nanos round_trip = 6ms;  // the longest between two replicas, from which every timeout is derived
+
+  // What the replicas' numbers refer to. Voters that were stored under another origin are ignored.
+  std::uint64_t origin = 0;
 
   // A snapshot is taken after this many entries or bytes, and at most twice as much is kept.
   std::size_t snapshot_entries = 20'000;

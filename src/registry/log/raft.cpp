@@ -34,7 +34,10 @@ std::unique_ptr<Log> make_raft(const Options& options, Io& io, Storage& storage,
 
 Raft::Raft(const Options& options, Io& io, Storage& storage, Application& application, Send send)
     : options_(options),
-      timing_(options.round_trip),
+      self_(options.self),
+      roster_{options.origin, options.roster},
+      pulse_(options.round_trip),
+      timing_(pulse_.timing({})),
       io_(io),
       application_(application),
       send_(std::move(send)),
@@ -43,21 +46,29 @@ Raft::Raft(const Options& options, Io& io, Storage& storage, Application& applic
       unproven_(!SABOTAGED("trust-disk")),
       commit_(history_.base()),
       applied_epoch_(history_.ballot().epoch) {
-  assert((options.replicas == 1 || options.replicas == 3) && options.self < options.replicas);
-  for (Replica id = 0; id < options.replicas; ++id) {
-    if (id != options.self) peers_.push_back({.id = id, .owed_message = true});
+  assert(!options.roster.empty() && std::ranges::is_sorted(options.roster));
+}
+
+Raft::Peer& Raft::peer(Replica id) {
+  assert(id != self_);
+  const auto [at, added] = peers_.try_emplace(id);
+  if (added) {
+    at->second.id = id;
+    at->second.feed = Feed(history_.synced() + 1);
   }
+  return at->second;
 }
 
 void Raft::tick(LocalTime now) {
   steps_ = std::max(steps_, now_ - now);
   now_ = now + steps_;
+  if (now_ > wake_by_) pulse_.note_delay(now_, now_ - std::exchange(wake_by_, LocalTime::max()));
 }
 
 void Raft::on_message(LocalTime now, Replica from, std::string_view bytes) {
   tick(now);
   pb::Message message;
-  if (from >= options_.replicas || from == options_.self ||
+  if (from == self_ ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) || !well_formed(message)) {
     ++malformed_;
     return;
@@ -71,19 +82,26 @@ void Raft::on_message(LocalTime now, Replica from, std::string_view bytes) {
 // Takes in what the header says, and returns whether the body is for this start, epoch and term.
 bool Raft::admit(Peer& from, const pb::Message& message) {
   if (message.nonce() != from.nonce) {
-    from = {.id = from.id, .nonce = message.nonce(), .feed = Feed(history_.synced() + 1)};
+    const Replica id = from.id;
+    from = {};
+    from.id = id;
+    from.nonce = message.nonce();
+    from.feed = Feed(history_.synced() + 1);
   }
   if (message.epoch() > history_.ballot().epoch) join_epoch(message);
   const bool same_epoch = message.epoch() == history_.ballot().epoch;
   if (same_epoch && message.term() > term()) enter_term({message.epoch(), message.term()});
+  if (from.led && from.heard) pulse_.note_silence(now_, now_ - *from.heard);
   from.heard = now_;
+  from.led = message.has_append();
+  from.hung_up = false;
   if (same_epoch && message.stamp() > from.stamp) {
     from.stamp = message.stamp();
     from.unproven = message.unproven();
     from.damaged = message.damaged();
   }
   const bool current = same_epoch && message.term() == term() && message.to_nonce() == nonce_;
-  if (!current) from.owed_message = true;
+  if (!current) from.greet_at = now_;
   return current && message.echo() <= stamp_;
 }
 
@@ -113,28 +131,29 @@ void Raft::join_epoch(const pb::Message& message) {
   commit_ = 0;
   restore_due_ = true;
   unproven_ = true;
-  for (Peer& other : peers_) other.unproven = true;
+  for (auto& [id, other] : peers_) other.unproven = true;
 }
 
 Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) {
   tick(now);
   // Each replica has numbers of its own, so two recoveries at once cannot share an epoch.
   Epoch epoch = std::max(history_.ballot().epoch + 1, at_least);
-  while (epoch % options_.replicas != options_.self) ++epoch;
+  const Roster& roster = roster_.voters;
+  const Epoch place = std::ranges::find(roster, self_) - roster.begin();
+  while (epoch % roster.size() != place % roster.size()) ++epoch;
   enter_term({epoch, term() + 1});
   if (state) history_.replace_all({history_.last() + 1, term(), std::move(*state)});
   // The application starts over from the snapshot, which must not move ahead of it meanwhile.
   history_.abandon_snapshot();
   commit_ = history_.snapshot()->index;
   restore_due_ = true;
-  for (Peer& other : peers_) other.unproven = true;
-  lead();
-  alone_ = true;
+  for (auto& [id, other] : peers_) other.unproven = true;
+  lead(Mandate::forced);
   return epoch;
 }
 
 pb::Message Raft::message_to(Peer& to) {
-  to.owed_message = false;
+  to.greet_at = now_ + timing_.greeting;
   pb::Message message;
   message.set_epoch(history_.ballot().epoch);
   message.set_term(term());
@@ -147,7 +166,7 @@ pb::Message Raft::message_to(Peer& to) {
   return message;
 }
 
-// A leader and one proven follower were both in this term after `echo`, so no later term had begun.
+// A proven majority was in this term after `echo`, so no later term had begun.
 void Raft::confirm(Stamp echo, Index read_index) {
   quorum_stamp_ = std::max(quorum_stamp_, echo);
   waiters_.confirm_reads(echo, read_index);
@@ -160,7 +179,7 @@ bool Raft::has_quorum(LocalTime now, Nanos within) const {
 
 std::optional<Index> Raft::propose(LocalTime now, std::string data, OnFate on_fate) {
   tick(now);
-  if (!leading() || data.empty() || data.size() > kMaxEntryBytes ||
+  if (!leading() || is_own(data) || data.size() > kMaxEntryBytes ||
       history_.last() - commit_ >= kMaxWaitingEntries ||
       history_.bytes_between(commit_, history_.last()) >= kMaxWaitingBytes) {
     return std::nullopt;
@@ -179,6 +198,7 @@ void Raft::read(LocalTime now, OnRead on_read) {
 
 void Raft::on_written(LocalTime now) {
   tick(now);
+  pulse_.note_delay(now_, history_.writing_for(now_));
   history_.finish(now_);
   if (!history_.error().empty()) {
     if (!alone_) step_down();
@@ -194,8 +214,15 @@ void Raft::on_written(LocalTime now) {
 
 LocalTime Raft::poll(LocalTime now) {
   tick(now);
+  timing_ = pulse_.timing(now_);
+  const bool single = roster_.voters.size() == 1;
+  for (const Roster* roster : {&std::as_const(roster_.voters), &seats().voters, &seats().before}) {
+    for (const Replica id : *roster) {
+      if (id != self_) peer(id);
+    }
+  }
   if (!std::exchange(started_, true) && !leader_) {
-    deadline_ = now_ + (peers_.empty() ? 0ns : timing_.retry + jitter(timing_.retry));
+    deadline_ = now_ + (single ? 0ns : timing_.retry + jitter(timing_.retry));
   }
   waiters_.expire(now, now_);
   if (alone_) {
@@ -209,17 +236,26 @@ LocalTime Raft::poll(LocalTime now) {
     if (role_ != Role::leader) wake = poll_election();
     if (role_ == Role::leader) wake = poll_leader();
     acknowledge();
-    for (Peer& to : peers_) {
-      if (to.owed_message) send(to, message_to(to));
-    }
+    greet_peers();
   }
+  // A heartbeat comes sooner, unless something is stalled. This tells whether it is this replica.
+  if (!single) wake = std::min(wake, now_ + timing_.heartbeat * 5 / 4);
   // A change of role just now is told at once, and what the application does about it goes out next.
   if (deliver(now)) wake = now_;
-  return std::min({wake, history_.flush(now_), waiters_.next_deadline()}) - steps_;
+  wake_by_ = std::min({wake, history_.flush(now_), waiters_.next_deadline()});
+  return wake_by_ - steps_;
+}
+
+void Raft::greet_peers() {
+  for (auto& [id, to] : peers_) {
+    if (now_ < to.greet_at) continue;
+    send(to, message_to(to));
+    if (!takes_part(id)) to.greet_at = LocalTime::max();
+  }
 }
 
 Status Raft::status() const {
-  Status status{.self = options_.self,
+  Status status{.self = self_,
                 .serving = serving(),
                 .leading = leading(),
                 .leader = leader_,
@@ -229,12 +265,13 @@ Status Raft::status() const {
                 .applied = applied_,
                 .last = history_.last(),
                 .last_term = history_.last_term(),
-                .alone = alone_ && !peers_.empty(),
+                .alone = alone_ && roster_.voters.size() > 1,
                 .disk_error = history_.error(),
                 .damage = unproven_ ? history_.damage() : ""};
-  for (const Peer& other : peers_) {
+  std::ranges::set_union(seats().voters, seats().before, std::back_inserter(status.voters));
+  for (const auto& [id, other] : peers_) {
     const bool silent = !other.heard || now_ - *other.heard > timing_.absent;
-    if (!leader_ && silent) status.awaited.push_back(other.id);
+    if (!leader_ && silent && seats().has(id)) status.awaited.push_back(id);
   }
   return status;
 }

@@ -1,8 +1,8 @@
-// Raft for one or three replicas, which does not trust a disk after a restart. See docs/log.md.
+// Raft, which does not trust a disk after a restart. See docs/log.md.
 #pragma once
 
 #include "registry/log/feed.h"
-#include "registry/log/timing.h"
+#include "registry/log/pulse.h"
 #include "registry/log/waiters.h"
 
 namespace fabric::log {
@@ -12,11 +12,16 @@ class Raft final : public Log {
   Raft(const Options& options, Io& io, Storage& storage, Application& application, Send send);
 
   void on_message(LocalTime now, Replica from, std::string_view bytes) override;
+  void on_hang_up(LocalTime now, Replica from) override;
+  void set_roster(Roster roster, Nanos round_trip) override;
+  bool has_vote(Replica id) const override;
   LocalTime poll(LocalTime now) override;
   std::optional<Index> propose(LocalTime now, std::string data, OnFate on_fate) override;
   void read(LocalTime now, OnRead on_read) override;
   bool has_quorum(LocalTime now, Nanos within) const override;
   bool transfer(LocalTime now, std::optional<Replica> to) override;
+  bool hears(Replica id) const override;
+  std::optional<Replica> swifter() const override;
   Epoch start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) override;
 
   std::vector<std::shared_ptr<const std::string>> unapplied() const override;
@@ -31,30 +36,54 @@ class Raft final : public Log {
  private:
   enum class Role : std::uint8_t { follower, pre_candidate, candidate, leader };
 
+  enum class Mandate : std::uint8_t { proven_majority, everyone, forced };
+
+  // An ack, whose sender has a quorum as of `stamp` once a majority has answered a stamp of ours past `after`.
+  struct Question {
+    Stamp stamp = 0;
+    Stamp after = 0;
+    bool reading = false;
+  };
+
+  // What a leader keeps for each follower.
+  struct Pupil {
+    Feed feed;
+    LocalTime heartbeat_at;
+    LocalTime answered;
+    Stamp proven_echo = 0;  // these two are what it has said while proven
+    Index proven_synced = 0;
+    Index witness = 0;     // an entry appended since its start
+    bool vouched = false;  // holding `witness` is enough to prove it
+    Nanos drag{};
+    std::deque<Question> questions;
+    Stamp confirmed = 0;
+    Index told_commit = 0;
+  };
+
   // Another replica, since the start that `nonce` names.
-  struct Peer {
+  struct Peer : Pupil {
     Replica id = 0;
     std::uint64_t nonce = 0;
     Stamp stamp = 0;  // the latest that it sent
     Stamp echo = 0;   // the latest of ours that it answered, as our leader or follower
     std::optional<LocalTime> heard;
+    bool led = false;  // as of then
+    bool hung_up = false;
     bool unproven = true;
     bool damaged = false;
     bool voted = false;
     bool voted_proven = false;
-    bool owed_message = false;
-
-    // While we lead.
-    Feed feed;
-    LocalTime heartbeat_at;
-    Index witness = 0;     // an entry appended since its start
-    bool vouched = false;  // holding `witness` is enough to prove it
+    std::optional<std::pair<pb::Canvass, LocalTime>> canvass;  // that came while we still trusted the leader
+    LocalTime greet_at;
   };
 
   // raft.cpp
   void tick(LocalTime now);
   Term term() const { return history_.ballot().term; }
-  Peer& peer(Replica id) { return peers_.at(id < options_.self ? id : id - 1); }
+  Peer& peer(Replica id);
+  bool takes_part(Replica id) const { return roster_.has(id) || seats().has(id); }
+  Nanos age_of(Stamp stamp) const { return now_ - LocalTime{Nanos{stamp}}; }
+  void greet_peers();
   bool admit(Peer& from, const pb::Message& message);
   void dispatch(Peer& from, const pb::Message& message);
   void join_epoch(const pb::Message& message);
@@ -75,25 +104,38 @@ class Raft final : public Log {
   Nanos jitter(Nanos up_to) { return Nanos{io_.random() % static_cast<std::uint64_t>(up_to.count())}; }
   void enter_term(Ballot ballot);
   void step_down();
-  void await_leader(Replica last_leader);
+  void await_leader(Replica last_leader, Nanos patience);
+  bool is_loyal() const;
+  void answer_waiting_canvasses();
   LocalTime poll_election();
   void start_round(Role role);
   void stand();
   void canvass();
   void on_canvass(Peer& from, const pb::Canvass& canvass);
   void on_vote(Peer& from, const pb::Message& message);
-  bool unanimous() const;
+  bool unanimous();
   void count_votes();
 
   // leading.cpp
-  void lead();
+  void lead(Mandate mandate);
+  bool pairs_with(const Peer& other) const;
   void on_ack(Peer& from, const pb::Message& message);
+  void advance();
   void commit_alone();
-  void vouch_for_peers();
+  void hand_over(Peer& successor);
+  bool has_news(Peer& to);
   LocalTime poll_leader();
   Index sendable() const;
   void feed(Peer& to);
   Index read_index() const { return std::max(history_.synced(), ready_at_); }
+
+  // seating.cpp
+  const Seats& seats() const;  // the last in the log, committed or not
+  void prove_self();
+  void found();
+  void seek_company();
+  void vouch_for_peers();
+  void reseat();
 
   // following.cpp
   bool follow(Peer& from, const pb::Message& message);
@@ -106,16 +148,20 @@ class Raft final : public Log {
   void acknowledge();
 
   Options options_;
+  Replica self_;
+  Seats roster_;
+  Pulse pulse_;
   Timing timing_;
   Io& io_;
   Application& application_;
   Send send_;
   History history_;
   Waiters waiters_;
-  std::vector<Peer> peers_;
+  std::map<Replica, Peer> peers_;
 
   LocalTime now_;  // never goes back, though the oscillator may
   Nanos steps_{};  // now_, less the oscillator's reading
+  LocalTime wake_by_ = LocalTime::max();
   bool started_ = false;
   std::uint64_t nonce_;
   Stamp stamp_ = 0;
@@ -136,7 +182,9 @@ class Raft final : public Log {
 
   // While leading.
   Index ready_at_ = 0;
+  LocalTime led_since_;
   bool alone_ = false;
+  bool founding_ = false;  // elected only by everyone's vote, and not all hold its first entry yet
   std::optional<Replica> successor_;
   LocalTime transfer_ends_;
 
@@ -146,6 +194,7 @@ class Raft final : public Log {
     std::optional<LocalTime> heard;
     Index matched = 0;
     Index leader_synced = 0;
+    Index paired = 0;  // through here, the leader's copy and ours are a majority
     std::optional<Index> first_added;
     Index acked = 0;
     Index resend_from = 0;

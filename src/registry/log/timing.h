@@ -1,4 +1,4 @@
-// Every timeout of the log, from the round trip between replicas.
+// Every timeout of the log, from the round trip between replicas and the stalls of their hosts.
 #pragma once
 
 #include <algorithm>
@@ -8,29 +8,29 @@
 namespace fabric::log {
 
 struct Timing {
-  // A leader that is not scheduled for this long keeps its place.
-  static constexpr Nanos kStall = 50ms;
+  // A leader that is not scheduled for this long keeps its place even on a calm host, since the first stall
+  // comes without warning. Any longer than the most, and nodes would lose their leases before an election.
+  static constexpr Nanos kLeastStall = 50ms;
+  static constexpr Nanos kMostStall = 200ms;
 
-  explicit constexpr Timing(Nanos trip)
-      : round_trip(trip),
-        heartbeat(std::max<Nanos>(10ms, trip / 4)),
-        loyalty(kStall + heartbeat + trip),
-        election(loyalty + heartbeat),
+  // The heartbeat follows the declared round trip alone, so that every replica expects the same.
+  constexpr Timing(Nanos declared_trip, Nanos trip, Nanos stall)
+      : heartbeat(std::max<Nanos>(10ms, declared_trip / 4)),
+        election(std::clamp(stall, kLeastStall, kMostStall) + heartbeat + trip),
         retry(heartbeat + 2 * trip),
-        resign(2 * election + 2 * trip),
+        resign(2 * election + retry + heartbeat),
         read(400ms + 10 * trip),
         fate(2s + 10 * trip),
         absent(1s + 10 * trip) {}
 
-  Nanos round_trip;
   Nanos heartbeat;
-  Nanos loyalty;   // a follower refuses pre-votes for this long after hearing its leader
-  Nanos election;  // and stands itself after this long
-  Nanos retry;     // between rounds of pre-votes, and between first and second in line
-  Nanos resign;    // a leader that no follower answers steps down
+  Nanos election;  // a follower refuses pre-votes for this long after hearing its leader, and then stands
+  Nanos retry;     // between rounds of pre-votes, and between one in line and the next
+  Nanos resign;    // a leader that no majority answers steps down
   Nanos read;      // a read fails
   Nanos fate;      // a proposal's fate is called unknown
   Nanos absent;    // a silent replica is called awaited
+  Nanos greeting = 500ms;  // followers keep each other's nonces fresh, which saves an election a round
   Nanos stuck_disk = 1s;
   Nanos longest_election = 4s;
 };

@@ -117,8 +117,8 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
 }
 
 void write_log(JsonText& json, const Plant& plant, const log::Status& log) {
-  const auto name = [&](log::Replica id) -> const std::string& {
-    return plant.processes[plant.replicas[id]].name;
+  const auto name = [&](log::Replica id) -> std::string {
+    return id < plant.processes.size() ? plant.processes[id].name : "(added)";
   };
   const auto number = [&](std::string_view key, std::uint64_t value) {
     json.key(key).raw(std::to_string(value));
@@ -137,7 +137,9 @@ void write_log(JsonText& json, const Plant& plant, const log::Status& log) {
   number("applied", log.applied);
   number("last", log.last);
   number("last_term", log.last_term);
-  json.key("awaited").open('[');
+  json.key("voters").open('[');
+  for (const log::Replica id : log.voters) json.text(name(id));
+  json.close(']').key("awaited").open('[');
   for (const log::Replica id : log.awaited) json.text(name(id));
   json.close(']');
   if (!log.disk_error.empty() || !log.damage.empty()) {

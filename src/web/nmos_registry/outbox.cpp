@@ -78,10 +78,10 @@ void Outbox::gather(Lane& lane) {
 void Outbox::send(Lane& lane, log::Replica leader) {
   lane.sent_to = leader;
   lane.repeat_at = context_.steady() + kRepeat;
-  if (context_.plant.replicas[leader] == context_.self) return propose(lane.batch);
+  if (leader == context_.self) return propose(lane.batch);
   stored::Gossip gossip;
   gossip.set_batch(lane.batch);
-  send_gossip(context_, context_.plant.replicas[leader], gossip);
+  send_gossip(context_, leader, gossip);
 }
 
 void Outbox::propose(const std::string& batch) {

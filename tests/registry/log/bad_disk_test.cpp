@@ -178,7 +178,7 @@ TEST_F(BadDisk, AForcedRecoveryWorksAloneAndTheOthersAdoptIt) {
 
 TEST_F(BadDisk, AForcedRecoveryMayComeWhileASnapshotIsBuilt) {
   for (std::size_t entries = 115; entries < 135; ++entries) {
-    Cluster single(1, {.replicas = 1, .snapshot_entries = 120});
+    Cluster single(1, {.roster = {0}, .snapshot_entries = 120});
     single.await_leader();
     for (std::size_t count = 0; count < entries; ++count, single.run(500us)) single.propose(0);
     single.start_epoch(0);

@@ -63,8 +63,8 @@ class Cluster::Process final : public Application {
 };
 
 Cluster::Cluster(std::uint64_t seed, Options options)
-    : options_(options), random_(seed), disks_(options.replicas), processes_(options.replicas) {
-  for (Replica id = 0; id < options.replicas; ++id) start(id);
+    : options_(options), random_(seed), disks_(kMostReplicas), processes_(kMostReplicas) {
+  for (const Replica id : options.roster) start(id);
 }
 
 Cluster::~Cluster() = default;
@@ -83,12 +83,25 @@ void Cluster::stop(Replica id) {
   if (process && !process->io.jobs.empty() && below(2) == 0) process->io.jobs.front().work();
 }
 
+void Cluster::kill(Replica id) {
+  stop(id);
+  for (Replica other = 0; other < kMostReplicas; ++other) {
+    if (other == id || cuts_.contains({id, other})) continue;
+    at(now_ + conditions.delay + conditions.jitter + up_to(conditions.jitter), other,
+       [this, id](Process& process) { process.log->on_hang_up(now_, id); });
+  }
+}
+
+void Cluster::tell_roster(Replica id) {
+  at(now_, id, [this](Process& process) { process.log->set_roster(options_.roster, options_.round_trip); });
+}
+
 void Cluster::pause(Replica id, Nanos time) {
   if (up(id)) processes_[id]->paused_until = std::max(processes_[id]->paused_until, now_ + time);
 }
 
 void Cluster::isolate(Replica id) {
-  for (Replica other = 0; other < options_.replicas; ++other) {
+  for (Replica other = 0; other < kMostReplicas; ++other) {
     cut(id, other);
     cut(other, id);
   }
@@ -115,7 +128,7 @@ void Cluster::send(Replica from, Replica to, const std::string& message) {
 void Cluster::after_event(Process& process) {
   process.poll_at = std::max(process.log->poll(now_), now_ + 1us);
   if (process.io.jobs.empty() || std::exchange(process.writing, true)) return;
-  at(now_ + conditions.fsync, process.id, [this, serial = process.serial](Process& same) {
+  at(now_ + conditions.fsync + slow_disks_[process.id], process.id, [this, serial = process.serial](Process& same) {
     if (same.serial != serial) return;
     const DiskIo::Job job = std::move(same.io.jobs.front());
     same.io.jobs.pop_front();
@@ -165,7 +178,7 @@ bool Cluster::run_until(const std::function<bool()>& done, Nanos limit) {
 std::optional<Replica> Cluster::leader() {
   std::optional<Replica> found;
   const auto rank = [this](Replica id) { return std::pair(log(id).epoch(), log(id).status().term); };
-  for (Replica id = 0; id < options_.replicas; ++id) {
+  for (Replica id = 0; id < kMostReplicas; ++id) {
     if (up(id) && log(id).leading() && (!found || rank(id) > rank(*found))) found = id;
   }
   return found;
@@ -181,7 +194,8 @@ bool Cluster::settle(Nanos limit) {
     const auto chief = leader();
     if (!chief) return false;
     const Status status = log(*chief).status();
-    return std::ranges::all_of(processes_, [&](const auto& process) {
+    return std::ranges::all_of(options_.roster, [&](Replica id) {
+      const auto& process = processes_[id];
       return !process || (process->log->serving() && process->log->leader() == chief &&
                           process->log->epoch() == status.epoch && process->log->applied() == status.last);
     });

@@ -20,11 +20,18 @@ struct Conditions {
 
 class Cluster {
  public:
+  static constexpr Replica kMostReplicas = 12;
+
   explicit Cluster(std::uint64_t seed, Options options = {});
   ~Cluster();
 
   void start(Replica id);
   void stop(Replica id);  // a power cut: a write under way may or may not reach the disk
+  void kill(Replica id);  // the same, but its connections close
+  void set_roster(Roster roster) { options_.roster = std::move(roster); }  // for those that start or are told
+  void tell_roster(Replica id);
+  const Roster& roster() const { return options_.roster; }
+  void slow_disk(Replica id, Nanos extra) { slow_disks_[id] = extra; }
   void pause(Replica id, Nanos time);
   void cut(Replica from, Replica to) { cuts_.insert({from, to}); }
   void isolate(Replica id);
@@ -33,7 +40,7 @@ class Cluster {
   void run(Nanos time);
   bool run_until(const std::function<bool()>& done, Nanos limit = 10s);
   Replica await_leader();
-  bool settle(Nanos limit = 10s);  // until all that are up serve the same state under one leader
+  bool settle(Nanos limit = 10s);  // until all of the roster that are up serve the same state under one leader
 
   bool propose(Replica id, std::size_t padding = 0);
   void commit(Replica id, std::size_t count);  // proposes, and waits for the acknowledgements
@@ -82,6 +89,7 @@ class Cluster {
   std::vector<MemoryStorage> disks_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::set<std::pair<Replica, Replica>> cuts_;
+  std::map<Replica, Nanos> slow_disks_;
   std::uint64_t serial_ = 0;
 
   std::map<Epoch, std::map<std::size_t, std::string>> truth_;  // by position in the state

@@ -94,7 +94,7 @@ TEST(Raft, EntriesCommitThoughEveryEarlyCopyIsLost) {
 }
 
 TEST(Raft, OneReplicaLeadsAloneAndKeepsItsLog) {
-  Cluster cluster(1, {.replicas = 1, .snapshot_entries = 30});
+  Cluster cluster(1, {.roster = {0}, .snapshot_entries = 30});
   cluster.commit(cluster.await_leader(), 100);
   cluster.stop(0);
   cluster.start(0);
@@ -122,6 +122,62 @@ TEST(Raft, ANewLeaderIsReadySoonAfterADeath) {
   std::ranges::sort(took);
   std::printf("median %ld ms, worst %ld ms\n", took[took.size() / 2] / 1ms, took.back() / 1ms);
   EXPECT_LE(took.back(), 125ms);
+}
+
+TEST(Raft, AClosedConnectionIsNewsAtOnce) {
+  for (const Roster& roster : {Roster{0, 1, 2}, Roster{0, 1, 2, 3, 4}}) {
+    Nanos worst{0};
+    for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+      Cluster cluster(seed, {.roster = roster});
+      const Replica leader = cluster.await_leader();
+      load(cluster, 50ms + cluster.up_to(20ms));
+      cluster.kill(leader);
+      const LocalTime died = cluster.now();
+      ASSERT_TRUE(cluster.run_until([&] { return cluster.leader().has_value(); }));
+      worst = std::max(worst, cluster.now() - died);
+    }
+    std::printf("%zu replicas: worst %ld ms\n", roster.size(), worst / 1ms);
+    EXPECT_LE(worst, 30ms);
+  }
+}
+
+TEST(Raft, OneBrokenConnectionDeposesNobody) {
+  Cluster cluster(1);
+  const Replica leader = cluster.await_leader();
+  cluster.cut(leader, next(leader));
+  cluster.run(5ms);
+  cluster.log(next(leader)).on_hang_up(cluster.now(), leader);
+  load(cluster, 1s);
+  EXPECT_EQ(cluster.leaderships, 1);
+}
+
+TEST(Raft, PatienceFollowsTheStallsThatItHasSeen) {
+  Cluster cluster(1);
+  const Replica leader = cluster.await_leader();
+  for (const Nanos stall : {45ms, 80ms, 140ms, 180ms, 180ms}) {
+    cluster.pause(leader, stall);
+    load(cluster, 1s);
+  }
+  EXPECT_EQ(cluster.leaderships, 1);
+  cluster.run(31s);
+  cluster.stop(leader);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.leader().has_value(); }, 100ms));
+}
+
+TEST(Raft, ASlowLeaderKnowsOfASwifterOneUnlessAllAreSlow) {
+  for (const bool disk : {false, true}) {
+    for (const bool all : {false, true}) {
+      Cluster cluster(1);
+      const Replica leader = cluster.await_leader();
+      for (int round = 0; round < 60; ++round) {
+        for (Replica id = 0; id < 3; ++id) {
+          if (all || id != next(leader)) disk ? cluster.slow_disk(id, 15ms) : cluster.pause(id, 35ms);
+        }
+        load(cluster, 90ms);
+      }
+      EXPECT_EQ(cluster.log(leader).swifter(), all ? std::nullopt : std::optional(next(leader)));
+    }
+  }
 }
 
 TEST(Raft, ALeaderThatCannotHearIsReplacedAndStepsDown) {

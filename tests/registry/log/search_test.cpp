@@ -8,31 +8,35 @@
 namespace fabric::log {
 namespace {
 
-constexpr Replica kReplicas = 3;
-
 class Search {
  public:
-  explicit Search(std::uint64_t seed) : cluster_(seed, {.snapshot_entries = 20 + seed % 200}) {}
+  Search(std::uint64_t seed, Roster roster, bool reseats)
+      : cluster_(seed, {.roster = roster, .snapshot_entries = 20 + seed % 200}), known_(roster.size()), reseats_(reseats) {}
 
   std::vector<std::string> run() {
     for (int round = 0; round < 60; ++round) {
       load(cluster_.up_to(cluster_.below(3) == 0 ? 15ms : 300ms));
-      fault(static_cast<Replica>(cluster_.below(kReplicas)));
+      if (reseats_ && cluster_.below(3) == 0) change_roster();
+      fault(static_cast<Replica>(cluster_.below(known_)));
     }
     mend();
     cluster_.run(2s);
     if (!cluster_.settle()) return {"the replicas did not recover"};
-    return cluster_.violations(0);
+    const Replica first = cluster_.roster().front();
+    if (cluster_.log(first).status().voters != cluster_.roster()) return {"the change of voters did not end"};
+    return cluster_.violations(first);
   }
 
   std::size_t acknowledged() const { return cluster_.acknowledged.size(); }
   std::size_t spoiled_disks = 0;
+  std::size_t changes = 0;
 
  private:
   void load(Nanos time) {
     for (const LocalTime end = cluster_.now() + time; cluster_.now() < end;) {
-      const auto id = static_cast<Replica>(cluster_.below(kReplicas));
+      const auto id = static_cast<Replica>(cluster_.below(known_));
       cluster_.propose(id);
+      if (reseats_) cluster_.tell_roster(id);
       if (cluster_.below(3) == 0) cluster_.read(id);
       cluster_.run(cluster_.up_to(4ms));
       if (spoiled_ && cluster_.up(*spoiled_) && cluster_.log(*spoiled_).serving()) spoiled_.reset();
@@ -42,10 +46,34 @@ class Search {
   void mend() {
     cluster_.heal();
     cluster_.conditions = {};
-    for (Replica id = 0; id < kReplicas; ++id) {
+    for (Replica id = 0; id < known_; ++id) {
       cluster_.disk(id).set_full(false);
       if (!cluster_.up(id)) cluster_.start(id);
+      cluster_.tell_roster(id);
     }
+  }
+
+  // As an operator may: a majority stays and is in service, but the change before need not have ended. Those
+  // who leave keep running, and newcomers start when they will.
+  void change_roster() {
+    Roster roster = cluster_.roster();
+    const std::size_t before = roster.size();
+    for (std::size_t leaving = cluster_.below(before / 2 + 1); leaving > 0; --leaving)
+      roster.erase(roster.begin() + static_cast<std::ptrdiff_t>(cluster_.below(roster.size())));
+    const auto serves = [&](Replica id) { return cluster_.up(id) && cluster_.log(id).serving(); };
+    const std::size_t size = cluster_.below(2) == 0 || roster.size() > 3 ? 5 : 3;
+    if (2 * static_cast<std::size_t>(std::ranges::count_if(roster, serves)) <= before ||
+        known_ + size - roster.size() > Cluster::kMostReplicas)
+      return;
+    while (roster.size() < size) {
+      roster.push_back(known_++);
+      if (cluster_.below(2) == 0) newcomers_.push_back(roster.back());
+    }
+    changes += roster != cluster_.roster();
+    cluster_.set_roster(roster);
+    for (const Replica id : std::exchange(newcomers_, {})) cluster_.start(id);
+    for (Replica id = 0; id < known_; ++id) cluster_.tell_roster(id);
+    load(cluster_.up_to(40ms));  // so that the next fault may fall at any step of it
   }
 
   void restart(Replica id) {
@@ -79,6 +107,7 @@ class Search {
     const Replica target = cluster_.below(2) == 0 ? chief : id;
     const std::vector<std::function<void()>> faults = {
         [&] { cluster_.stop(target); },
+        [&] { cluster_.kill(target); },
         [&] { restart(target); },
         [&] { spoil(target); },
         [&] { spoil(id); },
@@ -86,37 +115,47 @@ class Search {
         [&] { cluster_.disk(target).set_full(true); },
         [&] { cluster_.pause(target, cluster_.up_to(400ms)); },
         [&] { cluster_.isolate(target); },
-        [&] { cluster_.cut(target, (target + 1 + cluster_.below(2)) % kReplicas); },
+        [&] { cluster_.cut(target, (target + 1 + cluster_.below(known_ - 1)) % known_); },
         [&] { cluster_.heal(); },
         [&] { worsen(); },
         [&] {
-          std::ranges::for_each(std::array<Replica, 3>{0, 1, 2}, [&](Replica each) { restart(each); });
+          for (Replica each = 0; each < known_; ++each) restart(each);
         },
         [&] { cluster_.up(chief) && cluster_.log(chief).transfer(cluster_.now()); },
     };
-    const std::size_t choice = cluster_.below(faults.size() + 4);
+    const std::size_t choice = cluster_.below(faults.size() + (reseats_ ? 8 : 4));
     choice < faults.size() ? faults[choice]() : mend();
   }
 
   Cluster cluster_;
-  std::array<MemoryStorage, kReplicas> copies_;
+  Replica known_;
+  bool reseats_;
+  Roster newcomers_;
+  std::array<MemoryStorage, Cluster::kMostReplicas> copies_;
   std::optional<Replica> spoiled_;
 };
 
-TEST(Search, NothingIsLostOrMisread) {
+void search(const Roster& roster, bool reseats) {
   const char* wanted = std::getenv("LOG_SEEDS");
   const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 100;
   std::size_t acknowledged = 0;
   std::size_t spoiled = 0;
+  std::size_t changes = 0;
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
-    Search search(seed);
+    Search search(seed, roster, reseats);
     ASSERT_THAT(search.run(), testing::IsEmpty()) << "seed " << seed;
     acknowledged += search.acknowledged();
     spoiled += search.spoiled_disks;
+    changes += search.changes;
   }
   EXPECT_GT(acknowledged, 100 * seeds);
-  std::printf("%lu seeds: %zu entries acknowledged, %zu disks spoiled\n", seeds, acknowledged, spoiled);
+  EXPECT_GE(changes, reseats ? seeds : 0);
+  std::printf("%lu seeds: %zu entries acknowledged, %zu disks spoiled, %zu changes of voters\n", seeds, acknowledged, spoiled, changes);
 }
+
+TEST(Search, NothingIsLostOrMisread) { search({0, 1, 2}, false); }
+TEST(Search, NorWithFiveReplicas) { search({0, 1, 2, 3, 4}, false); }
+TEST(Search, NorWhileTheVotersChange) { search({0, 1, 2}, true); }
 
 }  // namespace
 }  // namespace fabric::log

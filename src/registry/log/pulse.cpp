@@ -1,0 +1,59 @@
+#include "registry/log/pulse.h"
+
+#include <cmath>
+
+namespace fabric::log {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Nanos kSilencePeriod = 15s;
+constexpr Nanos kDragWindow = 2s;
+constexpr Nanos kDragRemembered = 60s;
+constexpr Nanos kLongestDelay = 60ms;  // so that no one stall makes a replica slow
+
+}  // namespace
+
+Timing Pulse::timing(LocalTime now) {
+  age_silences(now);
+  return {declared_, trip_, 2 * std::ranges::max(silences_)};
+}
+
+void Pulse::age_silences(LocalTime now) {
+  if (now < period_ends_) return;
+  silences_ = {0ns, silences_[0]};
+  period_ends_ = now + kSilencePeriod;
+}
+
+// A silence that no patience would have outlasted was a failure, and says nothing of the weather.
+void Pulse::note_silence(LocalTime now, Nanos silence) {
+  age_silences(now);
+  const Nanos stall = silence - heartbeat();
+  if (stall <= Timing::kMostStall) silences_[0] = std::max(silences_[0], stall);
+}
+
+// It follows the quickest answers, and takes 22 slow ones to double.
+void Pulse::note_answer(Nanos after) {
+  trip_ = std::clamp(after - heartbeat(), declared_, trip_ + trip_ / 32);
+}
+
+void Pulse::note_delay(LocalTime now, Nanos delay) {
+  delay = std::min(delay, kLongestDelay);
+  drag_ = recent_drag(now) + delay * delay.count() / (2 * kDragWindow.count());
+  dragged_ = now;
+}
+
+Nanos Pulse::recent_drag(LocalTime now) const {
+  return std::chrono::duration_cast<Nanos>(drag_ * std::exp(Seconds(dragged_ - now) / kDragWindow));
+}
+
+Nanos Pulse::drag(LocalTime now) const {
+  return std::max(recent_drag(now), now < forgotten_ ? remembered_ : 0ns);
+}
+
+void Pulse::remember_drag(LocalTime now) {
+  remembered_ = recent_drag(now);
+  forgotten_ = now + kDragRemembered;
+}
+
+}  // namespace fabric::log

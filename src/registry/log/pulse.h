@@ -1,0 +1,47 @@
+// What a replica measures of its leader, its network and itself. See journal/failover.md.
+#pragma once
+
+#include <array>
+
+#include "registry/log/timing.h"
+
+namespace fabric::log {
+
+class Pulse {
+ public:
+  explicit Pulse(Nanos declared_trip) { declare(declared_trip); }
+
+  void declare(Nanos trip) { declared_ = trip_ = trip; }
+  Timing timing(LocalTime now);
+
+  // A leader was heard again after this long.
+  void note_silence(LocalTime now, Nanos silence);
+
+  // One of our messages was answered after this long, which may include the wait for a heartbeat.
+  void note_answer(Nanos after);
+
+  // This replica was held up for this long, by its host or its disk.
+  void note_delay(LocalTime now, Nanos delay);
+
+  // How long those delays would hold up a request that came at a random moment.
+  Nanos drag(LocalTime now) const;
+
+  // Leading is more work than following, so one that gives it up would soon look the swifter again.
+  void remember_drag(LocalTime now);
+
+ private:
+  void age_silences(LocalTime now);
+  Nanos heartbeat() const { return Timing(declared_, trip_, 0ns).heartbeat; }
+  Nanos recent_drag(LocalTime now) const;
+
+  Nanos declared_{};
+  Nanos trip_{};
+  std::array<Nanos, 2> silences_{};  // the longest of this period, and of the one before
+  LocalTime period_ends_;
+  Nanos drag_{};
+  LocalTime dragged_;
+  Nanos remembered_{};
+  LocalTime forgotten_;
+};
+
+}  // namespace fabric::log

@@ -1,0 +1,100 @@
+// The leader: proving replicas that have started, and changing which of them vote.
+// models/startup.pml and models/seats.pml check these rules.
+#include "registry/log/raft.h"
+
+namespace fabric::log {
+
+const Seats& Raft::seats() const {
+  const Seats* stored = history_.seats_at(history_.last());
+  return stored != nullptr && stored->origin == roster_.origin ? *stored : roster_;
+}
+
+void Raft::set_roster(Roster roster, Nanos round_trip) {
+  roster_.voters = std::move(roster);
+  pulse_.declare(round_trip);
+}
+
+bool Raft::has_vote(Replica id) const {
+  const Seats* committed = history_.seats_at(commit_);
+  return seats().has(id) || (committed != nullptr && committed->origin == roster_.origin && committed->has(id));
+}
+
+void Raft::prove_self() {
+  if (std::exchange(unproven_, false)) serve_at_ = ready_at_;
+}
+
+// One of the voters may have lost, with its disk, a vote for a later term. That election can no longer succeed
+// once every voter holds an entry of this one, and then a copy of this log is proof enough.
+void Raft::found() {
+  const auto holds_entry = [&](Replica id) { return id == self_ || peer(id).feed.synced() >= ready_at_; };
+  if (!seats().all(holds_entry)) return;
+  founding_ = false;
+  prove_self();
+  for (auto& [id, follower] : peers_) {
+    if (!follower.voted) continue;
+    follower.vouched = true;
+    follower.witness = ready_at_;
+    follower.heartbeat_at = now_;
+  }
+  advance();
+}
+
+// After a forced recovery. It goes on alone until a majority is close behind, and they must then hold all that
+// it committed so.
+void Raft::seek_company() {
+  const auto is_close = [&](Replica id) {
+    return id == self_ || (peer(id).witness != 0 && peer(id).feed.synced() >= peer(id).witness);
+  };
+  if (seats().voters.size() == 1 || !seats().most(is_close)) return;
+  alone_ = false;
+  deadline_ = now_ + timing_.resign;
+  for (auto& [id, follower] : peers_) {
+    if (follower.witness == 0) continue;
+    follower.vouched = is_close(id);
+    follower.witness = history_.last();
+    follower.heartbeat_at = now_;
+  }
+}
+
+// A restarted replica is proven by an entry that was appended after its start and committed without it.
+void Raft::vouch_for_peers() {
+  if (founding_) return found();
+  for (auto& [id, follower] : peers_) {
+    if (!follower.unproven || follower.stamp == 0 || follower.vouched || !takes_part(id)) continue;
+    if (follower.witness == 0) follower.witness = history_.append(term(), {});
+    if (commit_ < follower.witness || alone_) continue;
+    follower.vouched = true;
+    follower.heartbeat_at = now_;
+  }
+  if (alone_) seek_company();
+}
+
+// A change takes two entries: one that needs both the old majority and the new, and one that ends the old.
+// Those who leave go at once, so that a dead one is no longer awaited. A newcomer joins when it has caught up.
+void Raft::reseat() {
+  if (!leading() || history_.seats_index() > commit_) return;
+  const Seats& now = seats();
+  if (!now.changing() && now.voters == roster_.voters) return;
+  const auto stays = [&](Replica id) { return roster_.has(id) && std::ranges::count(now.voters, id) != 0; };
+  if (!stays(self_)) {
+    const auto heir = std::ranges::find_if(now.voters, [&](Replica id) { return stays(id) && hears(id); });
+    if (heir != now.voters.end()) hand_over(peer(*heir));
+    return;
+  }
+  Seats next{.origin = roster_.origin};
+  if (alone_) {
+    next.voters = roster_.voters;
+  } else if (now.changing()) {
+    next.voters = now.voters;
+  } else {
+    std::ranges::copy_if(roster_.voters, std::back_inserter(next.voters),
+                         [&](Replica id) { return now.has(id) || hears(id); });
+    next.before = now.voters;
+    // One voter would trust its own disk, however old.
+    if (next.voters == next.before || next.voters.size() < 2) return;
+    if (!next.most([&](Replica id) { return hears(id); })) return;
+  }
+  history_.append(term(), encode(next));
+}
+
+}  // namespace fabric::log

@@ -1,0 +1,126 @@
+// Five replicas, and changes of which replicas vote.
+#include <gmock/gmock.h>
+
+#include "tests/registry/log/cluster.h"
+
+namespace fabric::log {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+void change(Cluster& cluster, const Roster& roster) {
+  cluster.set_roster(roster);
+  for (const Replica id : roster) cluster.tell_roster(id);
+  cluster.run(200ms);
+}
+
+void cut_power(Cluster& cluster, const Roster& running) {
+  for (const Replica id : running) cluster.stop(id);
+  for (const Replica id : running) cluster.start(id);
+}
+
+Roster voters(Cluster& cluster) { return cluster.log(cluster.await_leader()).status().voters; }
+
+TEST(Seats, FiveLoseAnyTwoAndNoMore) {
+  Cluster cluster(1, {.roster = {0, 1, 2, 3, 4}});
+  for (int lost = 0; lost < 2; ++lost) {
+    const Replica leader = cluster.await_leader();
+    cluster.commit(leader, 20);
+    cluster.stop(leader);
+  }
+  const Replica leader = cluster.await_leader();
+  cluster.commit(leader, 20);
+  for (const Replica id : cluster.roster()) cluster.read(id);
+  cluster.run(13ms);
+  EXPECT_EQ(cluster.reads_confirmed, 3);
+
+  Replica follower = 0;
+  while (!cluster.up(follower) || follower == leader) ++follower;
+  cluster.stop(follower);
+  cluster.propose(leader);
+  cluster.run(1s);
+  for (const Replica id : cluster.roster()) {
+    if (!cluster.up(id)) continue;
+    EXPECT_EQ(cluster.state(id).size(), 60);
+    EXPECT_FALSE(cluster.log(id).has_quorum(cluster.now(), 900ms));
+  }
+}
+
+TEST(Seats, ADeadReplicaIsNoLongerAwaitedAndItsSuccessorVotesOnlyOnceCaughtUp) {
+  Cluster cluster(1, {.snapshot_entries = 50});
+  cluster.await_leader();
+  cluster.stop(2);
+  cluster.commit(cluster.await_leader(), 200);
+  change(cluster, {0, 1, 3});
+  cut_power(cluster, {0, 1});
+  EXPECT_THAT(voters(cluster), ElementsAre(0, 1));
+
+  cluster.slow_disk(3, 1s);
+  cluster.start(3);
+  cluster.commit(cluster.leader().value_or(0), 200);
+  EXPECT_FALSE(cluster.log(3).serving());
+  EXPECT_THAT(cluster.log(0).status().voters, ElementsAre(0, 1));
+  cluster.slow_disk(3, 0s);
+  cluster.run(2s);
+  EXPECT_THAT(voters(cluster), ElementsAre(0, 1, 3));
+  cluster.stop(0);
+  cluster.commit(cluster.await_leader(), 10);
+  EXPECT_THAT(cluster.violations(3), IsEmpty());
+}
+
+TEST(Seats, ALeaderThatLeavesHandsOverFirst) {
+  Cluster cluster(1, {.roster = {0, 1, 2, 3, 4}});
+  const Replica leader = cluster.await_leader();
+  Roster kept = cluster.roster();
+  std::erase_if(kept, [&](Replica id) { return id == leader || id == (leader + 1) % 5; });
+  cluster.tell_roster(leader);
+  change(cluster, kept);
+  EXPECT_EQ(voters(cluster), kept);
+  EXPECT_EQ(cluster.leaderships, 2);
+}
+
+// Replica 0 goes back to when 0, 1 and 2 voted, and 2 never heard that it left.
+TEST(Seats, TheOldVotersCannotStartASecondHistory) {
+  Cluster cluster(1);
+  cluster.commit(cluster.await_leader(), 10);
+  const MemoryStorage old = cluster.disk(0);
+  cluster.stop(2);
+  change(cluster, {0, 1, 3});
+  cluster.start(3);
+  cluster.run(1s);
+  change(cluster, {0, 3, 4});
+  cluster.start(4);
+  cluster.run(1s);
+  cluster.commit(cluster.await_leader(), 10);
+  for (const Replica id : {0, 1, 3, 4}) cluster.stop(id);
+
+  cluster.disk(0) = old;
+  cluster.set_roster({0, 1, 2});
+  for (const Replica id : {0, 1, 2}) cluster.start(id);
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.leader().has_value(); }, 5s));
+  cluster.set_roster({0, 3, 4});
+  cluster.start(3);
+  cluster.start(4);
+  cluster.await_leader();
+  EXPECT_THAT(cluster.violations(0), IsEmpty());
+}
+
+TEST(Seats, AfterAForcedRecoveryNewcomersTakeTheLostPlaces) {
+  Cluster cluster(1);
+  cluster.commit(cluster.await_leader(), 10);
+  cluster.settle();
+  cluster.stop(1);
+  cluster.stop(2);
+  cluster.start_epoch(0);
+  change(cluster, {0, 3, 4});
+  cluster.start(3);
+  cluster.start(4);
+  EXPECT_THAT(voters(cluster), ElementsAre(0, 3, 4));
+  cluster.run(100ms);
+  cluster.stop(0);
+  EXPECT_THAT(cluster.violations(cluster.await_leader()), IsEmpty());
+}
+
+}  // namespace
+}  // namespace fabric::log
