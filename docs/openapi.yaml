@@ -585,7 +585,7 @@ components:
     Log:
       type: object
       additionalProperties: false
-      required: [name, serving, alone, leader, epoch, term, first, applied, last, last_term, awaited]
+      required: [name, serving, alone, leader, epoch, term, first, applied, last, last_term, voters, awaited]
       properties:
         name: {type: string}
         serving: {type: boolean, description: It has caught up since its start}
@@ -597,6 +597,7 @@ components:
         applied: {type: integer}
         last: {type: integer}
         last_term: {type: integer}
+        voters: {type: array, items: {type: string}, description: The replicas that vote. A newcomer does once it has caught up}
         awaited: {type: array, items: {type: string}}
         disk: {type: string, description: "What is wrong with its disk, if anything"}
     Backup:

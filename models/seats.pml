@@ -12,13 +12,14 @@
  *   EARLY_END    the second is appended before the first is committed
  *   TRUST_DISK   a restarted replica counts at once
  *   HASTY_VOUCH  a unanimous vote proves the voters before all of them hold the leader's first entry
+ *                (needs -DTERMS=3 -DENTRIES=2, and half a minute)
  * FINISHES asserts that the change never ends, so its failure shows that the model gets that far.
  */
 #ifndef TERMS
-#define TERMS 3
+#define TERMS 2
 #endif
 #ifndef ENTRIES
-#define ENTRIES 2
+#define ENTRIES 3
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1

@@ -2,6 +2,7 @@
  * The log's start-up rule (src/registry/log), for three replicas.
  *
  * Each step is one message with its effect, so elections, replication and restarts interleave freely.
+ * seats.pml adds changes of voters, for which the code proves a unanimous vote's voters later than here.
  * The tests search 2 terms; -DTERMS=3 takes about a minute.
  * Any replica may restart at any time. One of them, once, comes back with an earlier copy of its disk,
  * which may be the empty one. An entry is its term: with one leader a term, index and term identify it.

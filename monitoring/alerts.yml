@@ -185,3 +185,9 @@ groups:
         annotations:
           summary: "{{ $labels.process }} sent pictures in longer bursts than their SDPs declare."
           description: "Allow real-time scheduling, or move other work away."
+      - alert: FabricCertificateLapsing
+        expr: fabric_certificate_seconds_left < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.process }} has under 30 days left."
+          description: "Run `fabric credentials --renew`, and copy the folder to each host."

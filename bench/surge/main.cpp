@@ -13,6 +13,7 @@
 #include "control/catalog.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/priority.h"
+#include "host/security/issuing.h"
 #include "plant/load.h"
 #include "plant/record.h"
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/judge/stays.h"
+
 namespace fabric::lab {
 
 using Kind = FaultNote::Kind;
@@ -137,11 +139,23 @@ bool FaultLog::separated(ProcessId a, ProcessId b, Window window) const {
          });
 }
 
+std::vector<ProcessId> FaultLog::replicas_in(Changes changes) const {
+  std::vector<ProcessId> replicas = plant_.replicas;
+  for (const auto& [id, stay] : process_stays_) {
+    if (stay.from > changes.additions || stay.until <= changes.removals) std::erase(replicas, id);
+  }
+  return replicas;
+}
+
+// While the replicas change, a majority of those of before, of those that stay, or of those of after may do.
 bool FaultLog::lacks_quorum(ProcessId process, Window window) const {
-  return std::ranges::none_of(plant_.replicas, [&](ProcessId replica) {
-    const auto peers = std::ranges::count_if(
-        plant_.replicas, [&](ProcessId peer) { return !separated(replica, peer, window); });
-    return !separated(process, replica, window) && 2 * peers > std::ssize(plant_.replicas);
+  return std::ranges::none_of(stages_at(window.until), [&](Changes stage) {
+    const std::vector<ProcessId> replicas = replicas_in(stage);
+    return std::ranges::any_of(replicas, [&](ProcessId replica) {
+      const auto peers =
+          std::ranges::count_if(replicas, [&](ProcessId peer) { return !separated(replica, peer, window); });
+      return !separated(process, replica, window) && 2 * peers > std::ssize(replicas);
+    });
   });
 }
 
@@ -155,11 +169,14 @@ bool FaultLog::breaks_links(const FaultNote& fault) {
   return fault.kind == Kind::down || fault.kind == Kind::cut || fault.kind == Kind::partition;
 }
 
-void FaultLog::set_link_stays(const std::map<LinkId, Stay>& stays, TrueTime start) {
-  for (const auto& [link, stay] : stays) {
-    link_stays_[link] = {stay.added ? start + *stay.added : TrueTime::min(),
-                         stay.removed ? start + *stay.removed : TrueTime::max()};
-  }
+void FaultLog::set_stays(const std::map<LinkId, Stay>& links, const std::map<ProcessId, Stay>& processes,
+                         TrueTime start) {
+  const auto window_of = [&](const Stay& stay) {
+    return Window{stay.added ? start + *stay.added : TrueTime::min(),
+                  stay.removed ? start + *stay.removed : TrueTime::max()};
+  };
+  for (const auto& [link, stay] : links) link_stays_[link] = window_of(stay);
+  for (const auto& [process, stay] : processes) process_stays_[process] = window_of(stay);
 }
 
 const Paths& FaultLog::paths(Window window, Changes changes) const {

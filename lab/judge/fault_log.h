@@ -70,8 +70,9 @@ class FaultLog {
   bool touches(const FaultNote& fault, LinkId link) const;
   static bool breaks_links(const FaultNote& fault);
 
-  // When the drill asked for links to be added or removed, counted from `start`.
-  void set_link_stays(const std::map<LinkId, Stay>& stays, TrueTime start);
+  // When the drill asked for links and processes to be added or removed, counted from `start`.
+  void set_stays(const std::map<LinkId, Stay>& links, const std::map<ProcessId, Stay>& processes,
+                 TrueTime start);
 
   // The paths that are left without the links that are broken all through the window.
   const Paths& paths(Window window, Changes changes) const;
@@ -81,6 +82,7 @@ class FaultLog {
 
  private:
   bool spoils(LinkId link, Window window, Through through) const;
+  std::vector<ProcessId> replicas_in(Changes changes) const;
   bool separated(ProcessId a, ProcessId b, Window window) const;
 
   const Plant& plant_;
@@ -88,6 +90,7 @@ class FaultLog {
   std::vector<Window> host_stalls_;
   std::vector<Window> spoiled_;
   std::map<LinkId, Window> link_stays_;
+  std::map<ProcessId, Window> process_stays_;
 
   // By the faults that break links, and the links that are not in the plant.
   mutable std::map<std::pair<std::vector<std::size_t>, std::vector<LinkId>>, Paths> paths_;

@@ -285,7 +285,7 @@ Verdict Judge::finish(TrueTime now) {
   for (Tape& tape : state.tapes) tape.close(now - 100ms);
 
   const Window measured{std::min(state.measured.from, now), std::min(state.measured.until, now)};
-  state.faults.set_link_stays(state.options.link_stays, measured.from);
+  state.faults.set_stays(state.options.link_stays, state.options.process_stays, measured.from);
   Hearing hearing{state.plant, state.options, state.tapes, state.ledger, state.faults, measured, now};
   for (const ProcessId node : state.malformed) {
     hearing.accuse("P2", "malformed_ring", state.plant.processes[node].name, now,

@@ -27,6 +27,7 @@ class SimulatedProcess final : public Io {
   void schedule();
   void charge(Nanos cost);  // for the work of this wake-up, if work costs time
 
+  std::shared_ptr<const Plant> edition() const { return role_.editions->latest(); }
   const web::Handler& web() const { return role_.web; }
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams) override;

@@ -17,8 +17,24 @@ Simulation::Simulation(const Plant& plant, std::uint64_t seed, TrueTime start, S
   add_processes(plant);
 }
 
+// As --join fetches it. A replica needs the very record that the log holds, with the time of its making.
+std::shared_ptr<const Plant> Simulation::as_replicas_have_it(const Plant& edition) const {
+  for (const ProcessId id : edition.replicas) {
+    if (id >= hosts_.size() || !hosts_[id].process) continue;
+    if (auto running = hosts_[id].process->edition(); running->edition.digests == edition.edition.digests)
+      return running;
+  }
+  return nullptr;
+}
+
 void Simulation::add_processes(const Plant& edition) {
-  while (hosts_.size() < edition.processes.size()) hosts_.emplace_back().plant = &edition;
+  const std::shared_ptr<const Plant> stored = as_replicas_have_it(edition);
+  while (hosts_.size() < edition.processes.size()) {
+    const bool joins = stored && edition.processes[hosts_.size()].role == Role::registry;
+    Host& host = hosts_.emplace_back();
+    if (joins) host.joined = stored;
+    host.plant = joins ? stored.get() : &edition;
+  }
   wake_ups_.resize(hosts_.size(), TrueTime::max());
 }
 
@@ -153,6 +169,7 @@ void Simulation::inject(const Fault& fault) {
 }
 
 void Simulation::request(ProcessId to, web::Request request, OnResponse done) {
+  if (to >= hosts_.size()) return at(now_, [done] { done(std::nullopt); });  // a later edition adds it
   const std::uint64_t id = ++requests_;
   hosts_[to].requests.emplace(id, std::move(done));
   SimulatedProcess* server = process(to);

@@ -63,7 +63,10 @@ class Simulation {
 
  private:
   // What outlives a process.
+  std::shared_ptr<const Plant> as_replicas_have_it(const Plant& edition) const;
+
   struct Host {
+    std::shared_ptr<const Plant> joined;  // an added replica's first edition
     const Plant* plant = nullptr;
     log::MemoryStorage disk;
     std::map<DestinationId, std::vector<std::uint8_t>> added_rings;

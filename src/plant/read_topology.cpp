@@ -197,7 +197,8 @@ void read_processes(const Fields& root, const Draws& draws, Plant& plant) {
     }
   }
   if (plant.replicas.size() % 2 == 0 || plant.replicas.size() > 5) {
-    root.fail("registry", fmt::format("a plant has one, three or five replicas, not {}", plant.replicas.size()));
+    root.fail("registry",
+              fmt::format("a plant has one, three or five replicas, not {}", plant.replicas.size()));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "app/launch/access.h"
+#include "host/security/issuing.h"
 #include "plant/units.h"
 #include "tests/fuzz/tiny_plant.h"
 #include "web/api/router.h"

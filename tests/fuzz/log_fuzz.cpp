@@ -33,7 +33,8 @@ class Subject final : public Application {
       if (choice == 12) restart();
       if (choice == 13) log_->transfer(now_);
       if (choice == 14) log_->start_epoch(now_, 0);
-      if (choice == 15) small() < 8 ? log_->on_hang_up(now_, 1) : log_->set_roster({0, 1, 2U + small() % 2}, 6ms);
+      if (choice == 15)
+        small() < 8 ? log_->on_hang_up(now_, 1) : log_->set_roster({0, 1, 2U + small() % 2}, 6ms);
       log_->poll(now_);
       if (choice % 2 == 1) write();
     }

@@ -10,6 +10,7 @@ endfunction()
 
 if(NOT FABRIC_SANITIZE)
   fabric_model(startup TRUST_DISK ANY_MAJORITY OLD_WITNESS ONE_DISK)
+  fabric_model(seats NO_JOINT EARLY_END TRUST_DISK FINISHES)
   fabric_model(salvo LEADER_PUSHES ALWAYS_TIMELY FIRST_WINS SHORT_LEAD)
   fabric_model(hints TRUST_HINTS WORD_FIRST SLOW_WORD)
   fabric_model(replace SETTLE_ALONE IGNORE_PROPOSALS)

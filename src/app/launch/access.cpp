@@ -7,6 +7,7 @@
 #include <boost/url/parse.hpp>
 
 #include "host/runtime/address.h"
+#include "host/security/certificates.h"
 #include "plant/units.h"
 #include "web/http/error.h"
 
@@ -70,6 +71,40 @@ web::Response ask_for_token() {
   return response;
 }
 
+// It ends, in place of its next message, once its token has been revoked.
+class GuardedStream final : public web::Stream {
+ public:
+  GuardedStream(std::shared_ptr<web::Stream> stream, std::function<bool()> allowed)
+      : stream_(std::move(stream)), allowed_(std::move(allowed)) {}
+
+  bool send(std::shared_ptr<const std::string> message) override {
+    if (allowed_()) return stream_->send(std::move(message));
+    close();
+    return false;
+  }
+
+  void close() override { stream_->close(); }
+
+ private:
+  std::shared_ptr<web::Stream> stream_;
+  std::function<bool()> allowed_;
+};
+
+web::Reply guarding_streams(web::Reply reply, std::function<bool()> allowed) {
+  const auto guard = [allowed = std::move(allowed)](web::Response response) {
+    if (!response.on_stream) return response;
+    response.on_stream = [allowed,
+                          open = std::move(response.on_stream)](std::shared_ptr<web::Stream> stream) {
+      open(std::make_shared<GuardedStream>(std::move(stream), allowed));
+    };
+    return response;
+  };
+  return [guard, reply = std::move(reply)](std::function<web::Response()> build) {
+    if (build.target<web::Ready>() != nullptr) return reply(web::Ready{guard(build())});
+    reply([guard, build = std::move(build)] { return guard(build()); });
+  };
+}
+
 }  // namespace
 
 Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& processes,
@@ -90,9 +125,18 @@ Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& pr
   return std::nullopt;
 }
 
+void check_certificate(const security::Credentials& credentials, const Process& process) {
+  if (security::covers(credentials.certificate_file(), process.address)) return;
+  throw std::invalid_argument(
+      fmt::format("this host's certificate is not for {}, the address of \"{}\": run `fabric credentials "
+                  "--renew` with this plant file, and copy the folder here",
+                  process.address, process.name));
+}
+
 http::Access access_as(Rank rank, const Credentials& credentials) {
   if (!credentials) return {};
-  return {credentials->authority_file(), credentials->token(rank)};
+  return {.authority_file = credentials->authority_file(),
+          .current_token = std::bind_front(&security::Credentials::token, *credentials, rank)};
 }
 
 http::PlainAccess plain_access(security::Credentials credentials) {
@@ -100,13 +144,15 @@ http::PlainAccess plain_access(security::Credentials credentials) {
 }
 
 web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
-  return [credentials = std::move(credentials), next = std::move(next)](web::Request request,
-                                                                        const web::Reply& reply) {
+  return [shared = std::make_shared<const security::Credentials>(std::move(credentials)),
+          next = std::move(next)](web::Request request, const web::Reply& reply) {
+    const security::Credentials& credentials = *shared;
     // A browser's preflight never carries a token, and neither shows nor changes anything.
     if (request.method == "OPTIONS" && request.headers.contains("origin"))
       return next(std::move(request), reply);
 
-    const std::optional<Rank> rank = credentials.rank_of(token_of(request));
+    const std::string token = token_of(request);
+    const std::optional<Rank> rank = credentials.rank_of(token);
     if (rank < Rank::operator_ && is_registration(request) && credentials.lists_device(request.peer)) {
       request.device = credentials.device_at(request.peer);
       return next(std::move(request), reply);
@@ -118,7 +164,9 @@ web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
     }
     request.headers.erase("authorization");
     request.rank = security::name_of(*rank);
-    next(std::move(request), reply);
+    if (request.method != "GET") return next(std::move(request), reply);
+    next(std::move(request),
+         guarding_streams(reply, [shared, token] { return shared->rank_of(token).has_value(); }));
   };
 }
 

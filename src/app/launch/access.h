@@ -16,6 +16,9 @@ using Credentials = std::optional<security::Credentials>;
 Credentials credentials_for(const Plant& plant, const std::vector<ProcessId>& processes,
                             const std::filesystem::path& folder);
 
+// Throws if nobody could reach the process, because the certificate is not for its address.
+void check_certificate(const security::Credentials& credentials, const Process& process);
+
 // Passes on only the requests whose token has the rank for them.
 web::Handler with_tokens(security::Credentials credentials, web::Handler next);
 

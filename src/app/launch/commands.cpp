@@ -2,10 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "app/launch/logging.h"
+#include "app/launch/credentials_command.h"
 #include "app/launch/up.h"
-#include "host/security/credentials.h"
-#include "plant/load.h"
 
 namespace fabric::launch {
 namespace {
@@ -17,7 +15,8 @@ void add_plant_options(CLI::App& command, PlantOptions& options) {
       ->capture_default_str();
   command.add_option("--seed", options.seed, "Draws the simulated clock errors and link impairments");
   command.add_option("--credentials", options.credentials, "The folder made by `fabric credentials`");
-  command.add_option("--join", options.join, "On a host that is new to a running plant: the URL of any replica");
+  command.add_option("--join", options.join,
+                     "On a host that is new to a running plant: the URL of any replica");
   command.add_flag("--test-signal", options.test_signal, "Give every generated source the judge's signal");
   command.add_flag("--json", options.json, "Print and log one JSON object a line");
 }
@@ -54,23 +53,6 @@ void add_up(CLI::App& app, int& exit_code) {
   command.add_option("--host", options->host,
                      "Start only the processes that the plant file puts on this host");
   command.callback([options, &exit_code] { exit_code = run_up(*options); });
-}
-
-void add_credentials(CLI::App& app) {
-  auto options = std::make_shared<PlantOptions>();
-  CLI::App& command =
-      *app.add_subcommand("credentials", "Create the keys and tokens that a plant needs beyond loopback");
-  command.add_option("plant", options->plant_file, "The plant file")->required();
-  command.add_option("folder", options->credentials, "A new folder for them")->required();
-  command.add_flag("--json", options->json, "Print JSON");
-  command.footer("Example:\n  fabric credentials plants/demo.toml secrets");
-  command.callback([options] {
-    security::create_credentials(load_plant(options->plant_file), options->credentials);
-    const std::string folder = options->credentials.string();
-    Herald(options->json)
-        .news("created", "Created " + folder + ". Copy it to each host, and pass it to --credentials.",
-              {{"folder", folder}});
-  });
 }
 
 }  // namespace

@@ -10,7 +10,6 @@
 #include "host/runtime/layout.h"
 #include "host/runtime/shared_memory.h"
 #include "host/runtime/system.h"
-#include "host/security/certificates.h"
 #include "plant/change.h"
 #include "web/api/plant_text.h"
 
@@ -29,9 +28,9 @@ Descriptor open_file(const fs::path& file, int flags) {
 }
 
 // Empty if the replica gives none.
-std::string ask_for_record(const std::string& url, const http::Access& access, std::chrono::milliseconds timeout) {
-  const http::Result result =
-      http::BlockingClient(url, access).send({"GET", api::kPlantFilePath}, timeout);
+std::string ask_for_record(const std::string& url, const http::Access& access,
+                           std::chrono::milliseconds timeout) {
+  const http::Result result = http::BlockingClient(url, access).send({"GET", api::kPlantFilePath}, timeout);
   if (!result.response || result.response->status != 200) return {};
   return boost::algorithm::unhex(
       value_to<std::string>(boost::json::parse(result.response->body).at("record")));
@@ -75,7 +74,7 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
     return digests.size() > 1 && std::ranges::count(digests, file->edition.digests.front()) != 0;
   };
   if (includes_file(kept)) return read_record(kept, options.seed);
-  if (!ask) return file;
+  if (!ask && options.join.empty()) return file;
 
   const Credentials credentials = credentials_for(*file, {}, options.credentials);
   const http::Access access = access_as(security::Rank::admin, credentials);
@@ -83,14 +82,16 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
     const std::string record = ask_for_record(options.join, access, kTimeToJoin);
     if (includes_file(record)) return read_record(record, options.seed);
     if (digests_in(record) == file->edition.digests) return file;
-    throw PlantError(record.empty()
-                         ? fmt::format("cannot join: no replica at {} answered and took these credentials", options.join)
-                         : fmt::format("cannot join: the plant at {} has never run {}; apply it first",
-                                       options.join, options.plant_file.string()));
+    throw PlantError(
+        record.empty()
+            ? fmt::format("cannot join: no replica at {} answered and took these credentials", options.join)
+            : fmt::format("cannot join: the plant at {} has never run {}; apply it first", options.join,
+                          options.plant_file.string()));
   }
   const runtime::PortLayout layout(*file, options.base_port);
   for (const ProcessId replica : file->replicas) {
-    const std::string record = ask_for_record(layout.url(*file, replica, credentials.has_value()), access, kTimeToAnswer);
+    const std::string record =
+        ask_for_record(layout.url(*file, replica, credentials.has_value()), access, kTimeToAnswer);
     if (includes_file(record)) return read_record(record, options.seed);
   }
   return file;
@@ -114,9 +115,8 @@ std::string vet_edition(const Plant& running, const Plant& next, ProcessId self,
     const bool added = id >= running.processes.size();
     if (process.host == next.processes[self].host && process.address == next.processes[self].address)
       runtime::check_ports_free(next, layout, id, added ? 0 : before.set_count(id));
-    if (added && credentials && !security::covers(credentials->certificate_file(), process.address))
-      return fmt::format("the plant's certificate is not for {}, the address of \"{}\"", process.address,
-                         process.name);
+    if (added && credentials && process.host == next.processes[self].host)
+      check_certificate(*credentials, process);
   }
   return {};
 } catch (const std::exception& error) {

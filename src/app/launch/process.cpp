@@ -113,6 +113,7 @@ int run_process(const ProcessOptions& options) {
   Plant& plant = *first;
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
+  if (credentials) check_certificate(*credentials, plant.processes[self]);
   keep_what_is_needed(plant, self);
   loading.reset();
   runtime::trim_heap();
@@ -139,7 +140,8 @@ int run_process(const ProcessOptions& options) {
           [&](Plant& edition) {
             urls.add(edition);
             edition.allowed_origins = plant.allowed_origins;
-            std::ranges::copy(console::page_origins(edition, url_of), std::back_inserter(edition.allowed_origins));
+            std::ranges::copy(console::page_origins(edition, url_of),
+                              std::back_inserter(edition.allowed_origins));
             keep_what_is_needed(edition, self);
           },
       .keep = [&](const Plant& edition) { keep_edition(options.plant.dir, edition); },
@@ -160,7 +162,7 @@ int run_process(const ProcessOptions& options) {
                   .test_signal = options.plant.test_signal,
                   .url_of = url_of,
                   .authority_file = credentials ? credentials->authority_file() : "",
-                  .operator_token = credentials ? credentials->token(security::Rank::operator_) : "",
+                  .operator_token = access_as(security::Rank::operator_, credentials).current_token,
                   .web_context = &worker.context(),
                   .hooks = hooks});
   running = &role;
@@ -179,7 +181,12 @@ int run_process(const ProcessOptions& options) {
     where.plain = plain_access(*credentials);
     handler = with_tokens(*credentials, std::move(handler));
   }
-  if (replica) handler = console::with_files(consoles, std::move(handler));
+  if (replica) {
+    handler =
+        replant::per_edition(*role.editions, &worker.context(), [&, guarded = handler](const Plant& edition) {
+          return console::with_files(console::page_origins(edition, url_of), guarded);
+        });
+  }
   const http::Server server(worker.context(), where, std::move(handler));
   std::jthread advertiser;
   if (replica && plant.dns_sd.advertise)

@@ -22,7 +22,7 @@ struct RoleOptions {
 
   // In a plant with credentials: what a replica needs to call the nodes' web servers.
   std::string authority_file;
-  std::string operator_token;
+  std::function<std::string()> operator_token;
 
   // Of the one thread that calls `web`. A node without it, as in a simulation, serves no NMOS.
   boost::asio::io_context* web_context = nullptr;

@@ -30,6 +30,7 @@ class ControlConnection : public std::enable_shared_from_this<ControlConnection>
   void accept();
   void dial(const boost::asio::ip::tcp::endpoint& to, const std::string& greeting);
   void trust();
+  bool is_still_trusted() { return socket_.is_still_trusted(); }
 
   // False if the message is too long or the peer too far behind. Nothing leaves before `flush`.
   bool queue(TrueTime sent, const std::string& message);

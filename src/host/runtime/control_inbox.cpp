@@ -10,10 +10,7 @@ constexpr std::size_t kMaxWeight = 128 << 20;
 }  // namespace
 
 ControlInbox::ControlInbox(const Plant& plant, ProcessId self, FaultInjector& faults, Mailbox& mailbox)
-    : self_(self),
-      faults_(faults),
-      mailbox_(mailbox),
-      senders_(kMaxProcesses) {
+    : self_(self), faults_(faults), mailbox_(mailbox), senders_(kMaxProcesses) {
   replant(plant);
 }
 

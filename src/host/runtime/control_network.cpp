@@ -23,6 +23,8 @@ using boost::system::error_code;
 using security::TcpSocket;
 
 constexpr auto kRedialTime = 40ms;
+constexpr auto kTrustPeriod = 2s;
+constexpr std::chrono::days kTimeToRenew{30};
 constexpr std::size_t kMaxUngreeted = 1024;
 
 // When a thousand processes dial at once, the queue can outlast their patience. Every handshake would then be
@@ -53,14 +55,18 @@ class ControlNetwork::Exchange {
         receiver_(std::move(receiver)) {
     expect_peers();
     if (plant.processes[self].role == Role::registry) listen();
-    asio::post(worker_.context(), [this] { dial_replicas(0); });
+    asio::post(worker_.context(), [this] {
+      dial_replicas(0);
+      if (tls_) watch_trust(0);
+    });
   }
 
   ~Exchange() { worker_.stop(); }
 
-  void replant(const Plant& plant) {
-    asio::post(worker_.context(), [this, &plant, edition = keep_alive(plant)] {
+  void replant(const Plant& plant, PortLayout layout) {
+    asio::post(worker_.context(), [this, &plant, edition = keep_alive(plant), layout = std::move(layout)] {
       plant_ = &plant;
+      layout_ = layout;
       edition_ = edition;
       const ProcessId known = connections_.size();
       expect_peers();
@@ -82,6 +88,7 @@ class ControlNetwork::Exchange {
     sink("control_messages_overflowed", overflowed_);
     sink("control_connections_made", made_);
     sink("control_connections_refused", refused_);
+    if (tls_) sink("certificate_seconds_left", std::max<std::int64_t>(security::life_left(tls_) / 1s, 0));
   }
 
  private:
@@ -135,6 +142,19 @@ class ControlNetwork::Exchange {
     for (const ProcessId replica : plant_->replicas) {
       if (replica >= from && dials(*plant_, self_, replica)) dial(replica);
     }
+  }
+
+  // A connection outlives any certificate, so those of a revoked authority have to be closed.
+  void watch_trust(std::uint64_t checked) {
+    const std::uint64_t version = security::trust_version(tls_);
+    for (ProcessId peer = 0; version != checked && peer < connections_.size(); ++peer) {
+      if (const auto connection = connections_[peer]; connection && !connection->is_still_trusted())
+        connection->close();
+    }
+    if (const bool lapses = security::life_left(tls_) < kTimeToRenew;
+        !std::exchange(lapses_, lapses) && lapses)
+      spdlog::warn("the plant's certificate has under 30 days left: see `fabric credentials --renew`");
+    after(kTrustPeriod, [this, version] { watch_trust(version); });
   }
 
   bool is_replica(ProcessId id) const { return plant_->processes[id].role == Role::registry; }
@@ -204,9 +224,7 @@ class ControlNetwork::Exchange {
     if (batch.empty()) return;
     unconnected_ +=
         std::erase_if(batch, [&](const Outgoing& each) { return each.to >= connections_.size(); });
-    const auto for_others = [&](const Outgoing& each) {
-      return !is_replica(each.to);
-    };
+    const auto for_others = [&](const Outgoing& each) { return !is_replica(each.to); };
     const auto held = std::stable_partition(std::ranges::find_if(batch, for_others), batch.end(), for_others);
     const std::size_t count = held - batch.begin();
     write(std::span(batch).first(count));
@@ -217,8 +235,7 @@ class ControlNetwork::Exchange {
   void send_behind(std::vector<Outgoing> batch, std::size_t held) {
     asio::post(worker_.context(), [this, batch = std::move(batch), held]() mutable {
       const auto under_way = [&](const Outgoing& each) {
-        return !is_replica(each.to) && connections_[each.to] &&
-               connections_[each.to]->can_write_more();
+        return !is_replica(each.to) && connections_[each.to] && connections_[each.to]->can_write_more();
       };
       if (std::ranges::any_of(batch, under_way)) return send_behind(std::move(batch), held);
       write(std::span(batch).subspan(held));
@@ -248,6 +265,7 @@ class ControlNetwork::Exchange {
   std::unordered_map<std::string, ProcessId> peers_;  // by greeting
   std::size_t ungreeted_ = 0;
   bool warned_ = false;
+  bool lapses_ = false;
 
   std::mutex outbox_mutex_;
   std::vector<Outgoing> outbox_;
@@ -266,7 +284,9 @@ ControlNetwork::ControlNetwork(const Plant& plant, ProcessId self, const PortLay
 
 ControlNetwork::~ControlNetwork() = default;
 
-void ControlNetwork::replant(const Plant& plant) { exchange_->replant(plant); }
+void ControlNetwork::replant(const Plant& plant, PortLayout layout) {
+  exchange_->replant(plant, std::move(layout));
+}
 
 void ControlNetwork::send(ProcessId to, std::string message) { exchange_->send(to, std::move(message)); }
 

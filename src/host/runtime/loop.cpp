@@ -58,7 +58,7 @@ void Loop::replant(const Plant& plant) {
   shards_.replant();
   faults_.replant(plant);
   inbox_.replant(plant);
-  network_.replant(plant);
+  network_.replant(plant, PortLayout(plant, base_port_));
   watch_sockets();
 }
 

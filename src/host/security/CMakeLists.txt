@@ -1,1 +1,1 @@
-fabric_library(security fabric_plant Boost::headers OpenSSL::SSL fmt::fmt Threads::Threads)
+fabric_library(security fabric_plant Boost::headers OpenSSL::SSL fmt::fmt spdlog::spdlog Threads::Threads)

@@ -2,40 +2,33 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
-#include <openssl/rand.h>
-#include <sys/stat.h>
+#include <openssl/crypto.h>
 
 #include <fstream>
 #include <sstream>
 
-#include "host/security/certificates.h"
-#include "host/security/openssl.h"
+#include "host/security/files.h"
+#include "host/security/watched.h"
 
 namespace fabric::security {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kAuthority = "authority.pem";
-constexpr const char* kCertificate = "plant.pem";
-constexpr const char* kKey = "plant.key";
-constexpr const char* kLinkKey = "link.key";
-constexpr const char* kDevices = "devices.txt";
 constexpr std::size_t kShortestSecret = 32;
 
-fs::path token_file(const fs::path& folder, std::string_view rank) {
-  return folder / fmt::format("{}.token", rank);
-}
-
-std::string new_secret() {
-  std::array<unsigned char, 32> bytes{};
-  must(RAND_bytes(bytes.data(), bytes.size()) == 1);
-  return fmt::format("{:02x}\n", fmt::join(bytes, ""));
-}
-
-void write_private(const fs::path& file, const std::string& text) {
-  if (!(std::ofstream(file) << text << std::flush)) throw std::runtime_error("cannot write " + file.string());
-  fs::permissions(file, fs::perms::owner_read | fs::perms::owner_write);
+std::vector<std::pair<Rank, std::string>> read_tokens(const fs::path& folder) {
+  std::vector<std::pair<Rank, std::string>> tokens;
+  for (std::size_t rank = 0; rank < kRankNames.size(); ++rank)
+    tokens.emplace_back(static_cast<Rank>(rank), read_secret(token_file(folder, kRankNames[rank])));
+  std::ifstream replaced(folder / kReplacedTokens);
+  for (std::string name, token; replaced >> name >> token;) {
+    const auto* rank = std::ranges::find(kRankNames, name);
+    // A damaged line gives nobody a right, and must not keep a revocation from being taken up.
+    if (rank != kRankNames.end() && token.size() >= kShortestSecret)
+      tokens.emplace_back(static_cast<Rank>(rank - kRankNames.begin()), token);
+  }
+  return tokens;
 }
 
 std::map<std::string, std::string> read_devices(const fs::path& file) {
@@ -53,22 +46,6 @@ std::map<std::string, std::string> read_devices(const fs::path& file) {
 }
 
 }  // namespace
-
-void create_credentials(const Plant& plant, const fs::path& folder) {
-  std::set<std::string> addresses{"127.0.0.1"};
-  for (const Process& process : plant.processes) addresses.insert(process.address);
-  const Certificates made = issue_certificates(addresses);
-
-  if (mkdir(folder.c_str(), S_IRWXU) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot create " + folder.string());
-  }
-  write_private(folder / kAuthority, made.authority);
-  write_private(folder / kCertificate, made.certificate);
-  write_private(folder / kKey, made.key);
-  write_private(folder / kLinkKey, new_secret());
-  write_private(folder / kDevices, "");
-  for (const std::string_view rank : kRankNames) write_private(token_file(folder, rank), new_secret());
-}
 
 std::string read_secret(const fs::path& file) {
   std::ifstream stream(file);
@@ -89,8 +66,13 @@ Credentials::Credentials(fs::path folder)
   if ((fs::status(folder_).permissions() & fs::perms::others_all) != fs::perms::none) {
     throw std::runtime_error(fmt::format("every user may open {0}; run chmod 700 {0}", folder_.string()));
   }
-  for (std::size_t i = 0; i < tokens_.size(); ++i)
-    tokens_[i] = read_secret(token_file(folder_, kRankNames[i]));
+  std::vector files{folder_ / kReplacedTokens};
+  for (const std::string_view rank : kRankNames) files.push_back(token_file(folder_, rank));
+  tokens_ = std::make_shared<Watched<Tokens>>(files, std::bind_front(read_tokens, folder_));
+}
+
+std::string Credentials::token(Rank rank) const {
+  return tokens_->get()->at(static_cast<std::size_t>(rank)).second;
 }
 
 fs::path Credentials::authority_file() const { return folder_ / kAuthority; }
@@ -98,12 +80,11 @@ fs::path Credentials::certificate_file() const { return folder_ / kCertificate; 
 fs::path Credentials::key_file() const { return folder_ / kKey; }
 
 std::optional<Rank> Credentials::rank_of(std::string_view token) const {
-  for (std::size_t i = 0; i < tokens_.size(); ++i) {
+  const auto tokens = tokens_->get();
+  for (const auto& [rank, known] : *tokens) {
     // This comparison takes as long however much of a guess is right.
-    if (token.size() == tokens_[i].size() &&
-        CRYPTO_memcmp(token.data(), tokens_[i].data(), token.size()) == 0) {
-      return static_cast<Rank>(i);
-    }
+    if (token.size() == known.size() && CRYPTO_memcmp(token.data(), known.data(), token.size()) == 0)
+      return rank;
   }
   return std::nullopt;
 }

@@ -4,6 +4,7 @@
 #include <array>
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,12 +18,13 @@ enum class Rank : std::uint8_t { viewer, operator_, admin };
 inline constexpr std::array<std::string_view, 3> kRankNames{"viewer", "operator", "admin"};
 constexpr std::string_view name_of(Rank rank) { return kRankNames[static_cast<std::size_t>(rank)]; }
 
-// The certificate names every address in the plant. Throws if the folder exists, so that no secret is lost.
-void create_credentials(const Plant& plant, const std::filesystem::path& folder);
-
 // A file's one word. Throws, without quoting the file, if it cannot be read or is too short to be a secret.
 std::string read_secret(const std::filesystem::path& file);
 
+template <class Value>
+class Watched;
+
+// Tokens follow their files. The link key and the devices are read once.
 class Credentials {
  public:
   // Throws if a file is missing, or if every user of the machine may read the folder.
@@ -33,7 +35,7 @@ class Credentials {
   std::filesystem::path key_file() const;
 
   const std::string& link_key() const { return link_key_; }
-  const std::string& token(Rank rank) const { return tokens_[static_cast<std::size_t>(rank)]; }
+  std::string token(Rank rank) const;
   std::optional<Rank> rank_of(std::string_view token) const;
 
   bool lists_devices() const { return !devices_.empty(); }
@@ -43,9 +45,11 @@ class Credentials {
   const std::string& device_at(const std::string& address) const { return devices_.at(address); }
 
  private:
+  using Tokens = std::vector<std::pair<Rank, std::string>>;  // each rank's own, and then those replaced
+
   std::filesystem::path folder_;
   std::string link_key_;
-  std::array<std::string, kRankNames.size()> tokens_;
+  std::shared_ptr<Watched<Tokens>> tokens_;
   std::map<std::string, std::string> devices_;  // by address
 };
 

@@ -58,6 +58,8 @@ void Socket::handshake_as_client(const std::string& host, const Done& done) {
   secure_->async_handshake(ssl::stream_base::client, done);
 }
 
+bool Socket::is_still_trusted() { return !secure_ || security::is_still_trusted(secure_->native_handle()); }
+
 void Socket::finish_sending(const Done& done) {
   if (secure_) return secure_->async_shutdown(done);
   boost::system::error_code error;

@@ -37,6 +37,9 @@ class Socket {
   void handshake_as_server(const Done& done, const Runner& elsewhere = {});
   void handshake_as_client(const std::string& host, const Done& done);
 
+  // After a handshake: false once the authority of the peer's certificate has been revoked.
+  bool is_still_trusted();
+
   // Tells the peer that nothing more will come, so that it can tell an end from a cut. With TLS, `done` waits
   // for the peer to do likewise.
   void finish_sending(const Done& done);

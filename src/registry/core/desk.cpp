@@ -123,7 +123,7 @@ bool Desk::is_full() const { return waiting_.size() + stopping_.size() >= kMaxWa
 // Longer than any election takes. A replica that has only just started gets the benefit of the doubt.
 bool Desk::is_cut_off() const {
   return closed_ || (!context_.log->has_quorum(context_.now, timing::kLease + timing::kQuorumAge) &&
-         context_.evidence.clock().uptime() > timing::kRequestLife);
+                     context_.evidence.clock().uptime() > timing::kRequestLife);
 }
 
 // Hints go before the leader's checks, so that the joins overlap those as well as the commit.

@@ -139,9 +139,11 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
 }
 
 // Not while it catches up, since an old entry may hold an edition that a restart has since done away with.
+// But it cannot catch up without the edition that names a voter of its log.
 void Replica::follow_edition() {
   if (context.same_plant()) behind_ = false;
-  if (context.same_plant() || !adopt || !context.log->serving() || leaving_) return;
+  if (context.same_plant() || !adopt || leaving_) return;
+  if (!context.log->serving() && context.log->status().voters.back() < own_plant.processes.size()) return;
   const std::uint64_t stored = context.state.catalog_digest();
   if (std::exchange(catalog_tried_, stored) == stored && context.steady() < next_try_) return;
   next_try_ = context.steady() + timing::kHeartbeatPeriod;

@@ -72,7 +72,7 @@ class Replica final : public log::Application {
   SteadyTime next_hand_over_;
   std::optional<SteadyTime> tidy_at_;
   bool tidy_again_ = false;
-  bool behind_ = false;  // the log holds a later edition, which it has failed to take up
+  bool behind_ = false;   // the log holds a later edition, which it has failed to take up
   bool leaving_ = false;  // or one that removes it, and it stays only for as long as its vote is needed
   bool dismissed_ = false;
   std::uint64_t catalog_tried_ = 0;

@@ -38,7 +38,8 @@ Nanos Transit::to_farthest_node(ProcessId replica) {
   return longest;
 }
 
-// A follower of three knows that an entry is committed once it has it. One of five waits for the leader's word.
+// A follower of three knows that an entry is committed once it has it. One of five waits for the leader's
+// word.
 Nanos Transit::entry(ProcessId leader, ProcessId node) {
   const Nanos committed = plant_.replicas.size() > 3 ? commit(leader) : 2 * timing::kDiskSync;
   Nanos longest = between(leader, node).value_or(0ns) + timing::kDiskSync;

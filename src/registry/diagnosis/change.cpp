@@ -27,8 +27,9 @@ std::string too_few_replicas_stay(const Plant& running, const Plant& next, const
   const auto staying = std::ranges::count_if(
       running.replicas, [&](ProcessId id) { return !next.processes[id].removed && !off[id]; });
   if (running.replicas == next.replicas || 2 * staying > std::ssize(running.replicas)) return {};
-  return fmt::format("the registry would lose its quorum: only {} of its {} replicas would stay and be in service",
-                     staying, running.replicas.size());
+  return fmt::format(
+      "the registry would lose its quorum: only {} of its {} replicas would stay and be in service", staying,
+      running.replicas.size());
 }
 
 bool is_removed(const Plant& next, DestinationId id, const Route& route) {
@@ -52,14 +53,19 @@ std::string refuse_first_routes(const Plant& next, std::size_t known, Remainder&
 Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot& status,
                   std::span<const std::int64_t> links_up) {
   const std::vector<bool> off = out_of_service(running, status);
-  if (std::string cause = too_few_replicas_stay(running, next, off); !cause.empty()) return {std::move(cause)};
   std::vector<std::int64_t> without_added(links_up.begin(), links_up.end());
   without_added.resize(next.links.size(), 0);
   const Remainder before(running, off, links_up);
-  const auto meanwhile = std::make_shared<Remainder>(next, off, without_added);
+  const auto meanwhile = std::make_shared<Remainder>(next, off, without_added, running.processes.size());
   const auto after = std::make_shared<Remainder>(next, off, links_up);
-  if (std::string cause = who_is_cut_off(next, running.processes.size(), before, *meanwhile); !cause.empty())
-    return {std::move(cause)};
+  // After a forced recovery the registry works without a majority, and the dead ones can be replaced.
+  const auto is_lost = [&](ProcessId id) { return next.processes[id].removed && !off[id]; };
+  const bool rebuilds = !before.has_quorum() && running.replicas != next.replicas &&
+                        std::ranges::none_of(running.replicas, is_lost);
+  std::string cut_off = rebuilds ? "" : too_few_replicas_stay(running, next, off);
+  if (cut_off.empty())
+    cut_off = who_is_cut_off(next, running.processes.size(), before, rebuilds ? *after : *meanwhile);
+  if (!cut_off.empty()) return {std::move(cut_off)};
 
   const bool adds_links = next.links.size() > running.links.size();
   const auto admit = [&next, meanwhile, after, adds_links](DestinationId id, const Route& route) {

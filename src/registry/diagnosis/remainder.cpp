@@ -34,14 +34,15 @@ std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& statu
   return off;
 }
 
-Remainder::Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up)
+Remainder::Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up,
+                     std::size_t first_newcomer)
     : plant_(plant), paths_(plant), admission_(plant, paths_), off_(std::move(off)) {
   off_.resize(plant.processes.size());
   for (LinkId id = 0; id < plant.links.size(); ++id) {
     const bool up = id >= links_up.size() || links_up[id] != 0;
     paths_.set_link_up(id, up && !off_[plant.links[id].a] && !off_[plant.links[id].b]);
   }
-  find_quorum();
+  find_quorum(first_newcomer);
 }
 
 std::string Remainder::admit(DestinationId destination, const Route& route) {
@@ -73,12 +74,14 @@ bool Remainder::has_both_planes(DestinationId destination, const Route& route) c
   });
 }
 
-void Remainder::find_quorum() {
-  for (ProcessId replica : plant_.replicas) {
+void Remainder::find_quorum(std::size_t first_newcomer) {
+  std::vector<ProcessId> voters = plant_.replicas;
+  std::erase_if(voters, [&](ProcessId id) { return id >= first_newcomer; });
+  for (ProcessId replica : voters) {
     if (off_[replica]) continue;
     std::vector<bool> reached = reach(replica);
-    if (2 * std::ranges::count_if(plant_.replicas, [&](ProcessId id) { return bool(reached[id]); }) >
-        std::ssize(plant_.replicas))
+    if (2 * std::ranges::count_if(voters, [&](ProcessId id) { return bool(reached[id]); }) >
+        std::ssize(voters))
       in_touch_ = std::move(reached);
   }
 }

@@ -13,7 +13,8 @@ std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& statu
 class Remainder {
  public:
   // Whatever lies past the end of `off` or `links_up` works.
-  Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up);
+  Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up,
+            std::size_t first_newcomer = kMaxProcesses);  // replicas from there on have no vote yet
 
   bool has_quorum() const { return !in_touch_.empty(); }
   bool is_in_touch(ProcessId process) const { return has_quorum() && in_touch_[process]; }
@@ -23,7 +24,7 @@ class Remainder {
   bool has_both_planes(DestinationId destination, const Route& route) const;
 
  private:
-  void find_quorum();
+  void find_quorum(std::size_t first_newcomer);
   std::vector<bool> reach(ProcessId from) const;
 
   const Plant& plant_;

@@ -77,7 +77,8 @@ LocalTime Raft::poll_election() {
     canvass();
     if (first_round) canvassed_ = first_round;
   }
-  return is_loyal() && following_.heard ? std::min(deadline_, *following_.heard + timing_.election) : deadline_;
+  return is_loyal() && following_.heard ? std::min(deadline_, *following_.heard + timing_.election)
+                                        : deadline_;
 }
 
 void Raft::start_round(Role role) {
@@ -119,7 +120,8 @@ void Raft::canvass() {
 }
 
 bool Raft::is_loyal() const {
-  return role_ == Role::leader || (leader_ && following_.heard && now_ - *following_.heard < timing_.election);
+  return role_ == Role::leader ||
+         (leader_ && following_.heard && now_ - *following_.heard < timing_.election);
 }
 
 // Followers notice a failure a moment apart, and the first should not have to ask again.
@@ -178,7 +180,9 @@ bool Raft::unanimous() {
 }
 
 void Raft::count_votes() {
-  const auto proven_vote = [&](Replica id) { return id == self_ || (peer(id).voted && peer(id).voted_proven); };
+  const auto proven_vote = [&](Replica id) {
+    return id == self_ || (peer(id).voted && peer(id).voted_proven);
+  };
   const bool majority = !unproven_ && seats().most(proven_vote);
   if (!majority && !unanimous()) return;
   // A recovered epoch begins with entries. If nobody holds them, starting empty would hide the loss.

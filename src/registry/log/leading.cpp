@@ -78,7 +78,9 @@ void Raft::advance() {
     return voting.agreed([&](Replica id) { return id == self_ ? own : peer(id).*said; });
   };
   if (founding_) {
-    const auto is_there = [&](Replica id) { return id == self_ || now_ - peer(id).answered < timing_.election; };
+    const auto is_there = [&](Replica id) {
+      return id == self_ || now_ - peer(id).answered < timing_.election;
+    };
     if (voting.all(is_there)) deadline_ = now_ + timing_.resign;
     return;
   }
@@ -157,7 +159,8 @@ void Raft::feed(Peer& to) {
 
 LocalTime Raft::poll_leader() {
   const bool stuck = (leading() || successor_) && history_.writing_for(now_) > timing_.stuck_disk;
-  const bool lost_voter = founding_ && !seats().all([&](Replica id) { return id == self_ || peer(id).voted; });
+  const bool lost_voter =
+      founding_ && !seats().all([&](Replica id) { return id == self_ || peer(id).voted; });
   if (!alone_ && (now_ >= deadline_ || stuck || lost_voter)) {
     step_down();
     return deadline_;

@@ -47,6 +47,7 @@ Raft::Raft(const Options& options, Io& io, Storage& storage, Application& applic
       commit_(history_.base()),
       applied_epoch_(history_.ballot().epoch) {
   assert(!options.roster.empty() && std::ranges::is_sorted(options.roster));
+  commit_ = std::max(commit_, std::min(seats().committed, history_.seats_index()));
 }
 
 Raft::Peer& Raft::peer(Replica id) {
@@ -68,8 +69,8 @@ void Raft::tick(LocalTime now) {
 void Raft::on_message(LocalTime now, Replica from, std::string_view bytes) {
   tick(now);
   pb::Message message;
-  if (from == self_ ||
-      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) || !well_formed(message)) {
+  if (from == self_ || !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      !well_formed(message)) {
     ++malformed_;
     return;
   }

@@ -38,7 +38,8 @@ class Raft final : public Log {
 
   enum class Mandate : std::uint8_t { proven_majority, everyone, forced };
 
-  // An ack, whose sender has a quorum as of `stamp` once a majority has answered a stamp of ours past `after`.
+  // An ack, whose sender has a quorum as of `stamp` once a majority has answered a stamp of ours past
+  // `after`.
   struct Question {
     Stamp stamp = 0;
     Stamp after = 0;

@@ -16,15 +16,16 @@ void Raft::set_roster(Roster roster, Nanos round_trip) {
 
 bool Raft::has_vote(Replica id) const {
   const Seats* committed = history_.seats_at(commit_);
-  return seats().has(id) || (committed != nullptr && committed->origin == roster_.origin && committed->has(id));
+  return seats().has(id) ||
+         (committed != nullptr && committed->origin == roster_.origin && committed->has(id));
 }
 
 void Raft::prove_self() {
   if (std::exchange(unproven_, false)) serve_at_ = ready_at_;
 }
 
-// One of the voters may have lost, with its disk, a vote for a later term. That election can no longer succeed
-// once every voter holds an entry of this one, and then a copy of this log is proof enough.
+// One of the voters may have lost, with its disk, a vote for a later term. That election can no longer
+// succeed once every voter holds an entry of this one, and then a copy of this log is proof enough.
 void Raft::found() {
   const auto holds_entry = [&](Replica id) { return id == self_ || peer(id).feed.synced() >= ready_at_; };
   if (!seats().all(holds_entry)) return;
@@ -39,8 +40,8 @@ void Raft::found() {
   advance();
 }
 
-// After a forced recovery. It goes on alone until a majority is close behind, and they must then hold all that
-// it committed so.
+// After a forced recovery. It goes on alone until a majority is close behind, and they must then hold all
+// that it committed so.
 void Raft::seek_company() {
   const auto is_close = [&](Replica id) {
     return id == self_ || (peer(id).witness != 0 && peer(id).feed.synced() >= peer(id).witness);
@@ -70,7 +71,8 @@ void Raft::vouch_for_peers() {
 }
 
 // A change takes two entries: one that needs both the old majority and the new, and one that ends the old.
-// Those who leave go at once, so that a dead one is no longer awaited. A newcomer joins when it has caught up.
+// Those who leave go at once, so that a dead one is no longer awaited. A newcomer joins when it has caught
+// up.
 void Raft::reseat() {
   if (!leading() || history_.seats_index() > commit_) return;
   const Seats& now = seats();
@@ -81,7 +83,7 @@ void Raft::reseat() {
     if (heir != now.voters.end()) hand_over(peer(*heir));
     return;
   }
-  Seats next{.origin = roster_.origin};
+  Seats next{.origin = roster_.origin, .committed = commit_};
   if (alone_) {
     next.voters = roster_.voters;
   } else if (now.changing()) {

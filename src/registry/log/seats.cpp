@@ -9,14 +9,19 @@ std::string encode(const Seats& seats) {
   out.set_origin(seats.origin);
   out.mutable_voters()->Assign(seats.voters.begin(), seats.voters.end());
   out.mutable_before()->Assign(seats.before.begin(), seats.before.end());
+  out.set_committed(seats.committed);
   return '\0' + out.SerializeAsString();
 }
 
 std::optional<Seats> decode_seats(std::string_view data) {
   pb::Seats in;
-  if (data.empty() || !is_own(data) || !in.ParseFromString(std::string(data.substr(1))) || in.voters().empty())
+  if (data.empty() || !is_own(data) || !in.ParseFromString(std::string(data.substr(1))) ||
+      in.voters().empty())
     return std::nullopt;
-  return Seats{in.origin(), {in.voters().begin(), in.voters().end()}, {in.before().begin(), in.before().end()}};
+  return Seats{in.origin(),
+               {in.voters().begin(), in.voters().end()},
+               {in.before().begin(), in.before().end()},
+               in.committed()};
 }
 
 }  // namespace fabric::log

@@ -16,6 +16,9 @@ struct Seats {
   Roster voters;             // never empty
   Roster before;             // during a change, when everything needs a majority of these too
 
+  // As they were appended. A restarted replica applies this much at once, and so learns who the voters are.
+  Index committed = 0;
+
   bool changing() const { return !before.empty(); }
   bool has(Replica id) const { return std::ranges::count(voters, id) + std::ranges::count(before, id) != 0; }
 

@@ -48,7 +48,7 @@ struct Client::Origin {
   Origin(asio::io_context& context, const boost::urls::url_view& url, const Access& access)
       : context(context),
         tls(url.scheme() == "https" ? security::web_client_tls(access.authority_file) : nullptr),
-        token(tls ? access.token : ""),
+        token(access.current_token ? access.current_token : [fixed = access.token] { return fixed; }),
         reply_bytes(access.reply_bytes),
         host(url.host_address()),
         port(url.has_port() ? url.port()
@@ -74,7 +74,7 @@ struct Client::Origin {
 
   asio::io_context& context;
   const security::Tls tls;
-  const std::string token;
+  const std::function<std::string()> token;
   const std::size_t reply_bytes;
   const std::string host;
   const std::string port;
@@ -95,7 +95,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.target(request.target);
     request_.set(beast::http::field::host, origin_->authority);
     if (!request.body.empty()) request_.set(beast::http::field::content_type, "application/json");
-    if (!origin_->token.empty()) request.headers.emplace("authorization", "Bearer " + origin_->token);
+    if (const std::string token = origin_->tls ? origin_->token() : ""; !token.empty())
+      request.headers.emplace("authorization", "Bearer " + token);
     set_headers(request_, request.headers);
     request_.body() = std::move(request.body);
     request_.prepare_payload();

@@ -28,6 +28,7 @@ struct Access {
   std::filesystem::path authority_file;  // vouches for its certificate; empty: the system's authorities do
   std::string token;                     // sent only over TLS
   std::size_t reply_bytes = 256 << 20;   // a longer body is an error
+  std::function<std::string()> current_token;  // in place of `token`, for one that may be replaced
 };
 
 // For a server that is not the plant's own.

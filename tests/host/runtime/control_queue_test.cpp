@@ -8,6 +8,7 @@
 
 #include "host/runtime/control_frame.h"
 #include "host/runtime/control_network.h"
+#include "host/security/issuing.h"
 #include "plant/record.h"
 #include "tests/host/runtime/bench.h"
 

@@ -128,14 +128,15 @@ void Cluster::send(Replica from, Replica to, const std::string& message) {
 void Cluster::after_event(Process& process) {
   process.poll_at = std::max(process.log->poll(now_), now_ + 1us);
   if (process.io.jobs.empty() || std::exchange(process.writing, true)) return;
-  at(now_ + conditions.fsync + slow_disks_[process.id], process.id, [this, serial = process.serial](Process& same) {
-    if (same.serial != serial) return;
-    const DiskIo::Job job = std::move(same.io.jobs.front());
-    same.io.jobs.pop_front();
-    same.writing = false;
-    job.work();
-    job.done(now_);
-  });
+  at(now_ + conditions.fsync + slow_disks_[process.id], process.id,
+     [this, serial = process.serial](Process& same) {
+       if (same.serial != serial) return;
+       const DiskIo::Job job = std::move(same.io.jobs.front());
+       same.io.jobs.pop_front();
+       same.writing = false;
+       job.work();
+       job.done(now_);
+     });
 }
 
 // Like a real runtime, a process takes in all that is due and then polls once.

@@ -40,7 +40,8 @@ class Cluster {
   void run(Nanos time);
   bool run_until(const std::function<bool()>& done, Nanos limit = 10s);
   Replica await_leader();
-  bool settle(Nanos limit = 10s);  // until all of the roster that are up serve the same state under one leader
+  bool settle(
+      Nanos limit = 10s);  // until all of the roster that are up serve the same state under one leader
 
   bool propose(Replica id, std::size_t padding = 0);
   void commit(Replica id, std::size_t count);  // proposes, and waits for the acknowledgements

@@ -11,7 +11,9 @@ namespace {
 class Search {
  public:
   Search(std::uint64_t seed, Roster roster, bool reseats)
-      : cluster_(seed, {.roster = roster, .snapshot_entries = 20 + seed % 200}), known_(roster.size()), reseats_(reseats) {}
+      : cluster_(seed, {.roster = roster, .snapshot_entries = 20 + seed % 200}),
+        known_(roster.size()),
+        reseats_(reseats) {}
 
   std::vector<std::string> run() {
     for (int round = 0; round < 60; ++round) {
@@ -150,7 +152,8 @@ void search(const Roster& roster, bool reseats) {
   }
   EXPECT_GT(acknowledged, 100 * seeds);
   EXPECT_GE(changes, reseats ? seeds : 0);
-  std::printf("%lu seeds: %zu entries acknowledged, %zu disks spoiled, %zu changes of voters\n", seeds, acknowledged, spoiled, changes);
+  std::printf("%lu seeds: %zu entries acknowledged, %zu disks spoiled, %zu changes of voters\n", seeds,
+              acknowledged, spoiled, changes);
 }
 
 TEST(Search, NothingIsLostOrMisread) { search({0, 1, 2}, false); }

@@ -6,6 +6,12 @@ foreach(suite Changes Credentials)
     ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
 endforeach()
 
+foreach(suite Replicas Secrets)
+  add_test(NAME replant.EndToEnd.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/replacing.py ${suite})
+  set_tests_properties(replant.EndToEnd.${suite} PROPERTIES TIMEOUT 300
+    ENVIRONMENT "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli")
+endforeach()
+
 add_test(NAME replant.EndToEnd.Nmos COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/changing_nmos.py)
 set_tests_properties(replant.EndToEnd.Nmos PROPERTIES TIMEOUT 300 ENVIRONMENT
   "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli:${PROJECT_SOURCE_DIR}/tests/web/nmos_node")

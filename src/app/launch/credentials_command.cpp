@@ -1,0 +1,87 @@
+#include "app/launch/credentials_command.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <set>
+
+#include "app/launch/logging.h"
+#include "host/security/issuing.h"
+#include "plant/load.h"
+
+namespace fabric::launch {
+namespace {
+
+struct CredentialsOptions {
+  std::filesystem::path plant_file;
+  std::filesystem::path folder;
+  std::set<std::string> replaced;
+  bool renew = false;
+  bool revoke = false;
+  bool json = false;
+};
+
+// Returns what to tell.
+std::string change_credentials(const Plant& plant, const CredentialsOptions& options) {
+  const security::Credentials whole(options.folder);
+  if (options.revoke && !options.renew && options.replaced.contains("authority"))
+    throw std::invalid_argument(
+        "revoking the old authority needs a certificate from the new one: add --renew");
+  std::string done;
+  if (options.replaced.contains("authority")) {
+    security::replace_authority(options.folder);
+    done += "Made a new authority: clients need the new authority.pem before the certificate is renewed. ";
+  }
+  if (options.renew) {
+    security::renew_certificate(plant, options.folder);
+    done += "Renewed the certificate. ";
+  }
+  for (const auto rank : {security::Rank::viewer, security::Rank::operator_, security::Rank::admin}) {
+    if (!options.replaced.contains(std::string(name_of(rank)))) continue;
+    security::replace_token(options.folder, rank);
+    done += fmt::format("Made a new {} token. ", name_of(rank));
+  }
+  if (options.revoke) {
+    security::revoke_replaced(options.folder);
+    done += "Revoked all that has been replaced. ";
+  } else if (!options.replaced.empty()) {
+    done += "What was replaced is accepted until --revoke. ";
+  }
+  return done + "Copy the folder to each host, without authority.key. Nothing needs a restart.";
+}
+
+void run_credentials(const CredentialsOptions& options) {
+  const Plant plant = load_plant(options.plant_file);
+  const std::string folder = options.folder.string();
+  const Herald herald(options.json);
+  if (options.renew || options.revoke || !options.replaced.empty())
+    return herald.news("changed", change_credentials(plant, options), {{"folder", folder}});
+  security::create_credentials(plant, folder);
+  herald.news(
+      "created",
+      "Created " + folder + ". Copy it to each host, without authority.key, and pass it to --credentials.",
+      {{"folder", folder}});
+}
+
+}  // namespace
+
+void add_credentials(CLI::App& app) {
+  auto options = std::make_shared<CredentialsOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "credentials", "Create or change the keys and tokens that a plant needs beyond loopback");
+  command.add_option("plant", options->plant_file, "The plant file")->required();
+  command.add_option("folder", options->folder, "A new folder for them, or the one to change")->required();
+  command.add_flag("--renew", options->renew, "Make a new certificate, for the file's addresses");
+  command.add_option("--replace", options->replaced, "Make a new token or authority, beside the old")
+      ->allow_extra_args(false)
+      ->delimiter(',')
+      ->check(CLI::IsMember({"viewer", "operator", "admin", "authority"}));
+  command.add_flag("--revoke", options->revoke, "Stop accepting all that has been replaced");
+  command.add_flag("--json", options->json, "Print JSON");
+  command.footer(
+      "Example:\n  fabric credentials plants/demo.toml secrets\n"
+      "  fabric credentials plants/demo.toml secrets --replace operator --revoke");
+  command.callback([options] { run_credentials(*options); });
+}
+
+}  // namespace fabric::launch

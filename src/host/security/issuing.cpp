@@ -1,0 +1,88 @@
+#include "host/security/issuing.h"
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "host/security/certificates.h"
+#include "host/security/files.h"
+#include "host/security/openssl.h"
+
+namespace fabric::security {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string new_secret() {
+  std::array<unsigned char, 32> bytes{};
+  must(RAND_bytes(bytes.data(), bytes.size()) == 1);
+  return fmt::format("{:02x}\n", fmt::join(bytes, ""));
+}
+
+// Empty if there is no such file.
+std::string text_in(const fs::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
+// In one step, since processes may be reading it. A file that is replaced keeps its permissions.
+void write_private(const fs::path& file, const std::string& text) {
+  const fs::path draft = fs::path(file).concat(".new");
+  std::ofstream stream(draft);
+  if (!stream) throw std::system_error(errno, std::generic_category(), "cannot write " + draft.string());
+  fs::permissions(draft,
+                  exists(file) ? status(file).permissions() : fs::perms::owner_read | fs::perms::owner_write);
+  if (!(stream << text << std::flush)) throw std::runtime_error("cannot write " + draft.string());
+  fs::rename(draft, file);
+}
+
+}  // namespace
+
+void create_credentials(const Plant& plant, const fs::path& folder) {
+  if (mkdir(folder.c_str(), S_IRWXU) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot create " + folder.string());
+  }
+  replace_authority(folder);
+  renew_certificate(plant, folder);
+  write_private(folder / kLinkKey, new_secret());
+  write_private(folder / kDevices, "");
+  write_private(folder / kReplacedTokens, "");
+  for (const std::string_view rank : kRankNames) write_private(token_file(folder, rank), new_secret());
+}
+
+void renew_certificate(const Plant& plant, const fs::path& folder) {
+  if (!exists(folder / kAuthorityKey)) {
+    throw std::runtime_error(
+        fmt::format("{} has no {}: use the folder that has, or begin with --replace authority",
+                    folder.string(), kAuthorityKey));
+  }
+  std::set<std::string> addresses{"127.0.0.1"};
+  for (const Process& process : plant.processes) addresses.insert(process.address);
+  const Issued made = issue_certificate(folder / kAuthority, folder / kAuthorityKey, addresses);
+  write_private(folder / kKey, made.key);
+  write_private(folder / kCertificate, made.certificate);
+}
+
+void replace_authority(const fs::path& folder) {
+  const Issued made = issue_authority();
+  write_private(folder / kAuthority, made.certificate + text_in(folder / kAuthority));
+  write_private(folder / kAuthorityKey, made.key);
+}
+
+void replace_token(const fs::path& folder, Rank rank) {
+  const fs::path file = token_file(folder, name_of(rank));
+  write_private(folder / kReplacedTokens, fmt::format("{} {}\n{}", name_of(rank), read_secret(file),
+                                                      text_in(folder / kReplacedTokens)));
+  write_private(file, new_secret());
+}
+
+void revoke_replaced(const fs::path& folder) {
+  write_private(folder / kAuthority, newest_authority(folder / kAuthority, folder / kCertificate));
+  write_private(folder / kReplacedTokens, "");
+}
+
+}  // namespace fabric::security

@@ -1,0 +1,21 @@
+// Making and changing a folder of credentials. Running processes take up each change by themselves.
+#pragma once
+
+#include "host/security/credentials.h"
+
+namespace fabric::security {
+
+// The certificate names every address in the plant. Throws if the folder exists, so that no secret is lost.
+void create_credentials(const Plant& plant, const std::filesystem::path& folder);
+
+// A new certificate from the newest authority, for the plant's addresses of now.
+void renew_certificate(const Plant& plant, const std::filesystem::path& folder);
+
+// What these replace is accepted until it is revoked.
+void replace_authority(const std::filesystem::path& folder);
+void replace_token(const std::filesystem::path& folder, Rank rank);
+
+// Throws, with nothing changed, if the certificate is still from a replaced authority.
+void revoke_replaced(const std::filesystem::path& folder);
+
+}  // namespace fabric::security
