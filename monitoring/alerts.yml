@@ -186,7 +186,7 @@ groups:
           summary: "{{ $labels.process }} sent pictures in longer bursts than their SDPs declare."
           description: "Allow real-time scheduling, or move other work away."
       - alert: FabricCertificateLapsing
-        expr: fabric_certificate_seconds_left < 30 * 86400
+        expr: fabric_certificate_lapsing > 0
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.process }} has under 30 days left."

@@ -143,7 +143,7 @@ void compare_settings(const Plant& running, const Plant& next, std::vector<std::
   for (const auto& [key, digest] : differing) causes.push_back(fmt::format("`{}` differs", key));
   // A lone replica trusts its own disk, and so would an old copy of that disk after others had joined.
   if (running.replicas != next.replicas && std::min(running.replicas.size(), next.replicas.size()) == 1)
-    causes.emplace_back("the registry goes to or from having only one replica");
+    causes.emplace_back("the replicas go to or from being only one");
 }
 
 void compare_processes(const Plant& running, const Plant& next, std::vector<std::string>& causes) {

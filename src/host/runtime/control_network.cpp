@@ -88,6 +88,7 @@ class ControlNetwork::Exchange {
     sink("control_messages_overflowed", overflowed_);
     sink("control_connections_made", made_);
     sink("control_connections_refused", refused_);
+    sink("certificate_lapsing", lapses_ ? 1 : 0);
     if (tls_) sink("certificate_seconds_left", std::max<std::int64_t>(security::life_left(tls_) / 1s, 0));
   }
 
@@ -151,8 +152,7 @@ class ControlNetwork::Exchange {
       if (const auto connection = connections_[peer]; connection && !connection->is_still_trusted())
         connection->close();
     }
-    if (const bool lapses = security::life_left(tls_) < kTimeToRenew;
-        !std::exchange(lapses_, lapses) && lapses)
+    if (const bool lapses = security::life_left(tls_) < kTimeToRenew; !lapses_.exchange(lapses) && lapses)
       spdlog::warn("the plant's certificate has under 30 days left: see `fabric credentials --renew`");
     after(kTrustPeriod, [this, version] { watch_trust(version); });
   }
@@ -265,7 +265,7 @@ class ControlNetwork::Exchange {
   std::unordered_map<std::string, ProcessId> peers_;  // by greeting
   std::size_t ungreeted_ = 0;
   bool warned_ = false;
-  bool lapses_ = false;
+  std::atomic<bool> lapses_ = false;
 
   std::mutex outbox_mutex_;
   std::vector<Outgoing> outbox_;

@@ -73,6 +73,7 @@ void Replica::replant(const Plant& plant) {
 void Replica::wake(LocalTime now) {
   const bool stalled = now - context.now > kStall;
   context.advance(now);
+  context.transit.set_voters(context.log->voters());
   if (context.knows_time()) dated_ = context.earliest_time();
   if (stalled || !context.log->has_quorum(now, kStall)) context.evidence.note_deafness();
   follow_service();

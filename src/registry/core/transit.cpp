@@ -41,7 +41,7 @@ Nanos Transit::to_farthest_node(ProcessId replica) {
 // A follower of three knows that an entry is committed once it has it. One of five waits for the leader's
 // word.
 Nanos Transit::entry(ProcessId leader, ProcessId node) {
-  const Nanos committed = plant_.replicas.size() > 3 ? commit(leader) : 2 * timing::kDiskSync;
+  const Nanos committed = voters_ > 3 ? commit(leader) : 2 * timing::kDiskSync;
   Nanos longest = between(leader, node).value_or(0ns) + timing::kDiskSync;
   for (ProcessId follower : plant_.replicas) {
     const auto there = between(leader, follower);
@@ -59,7 +59,7 @@ Nanos Transit::commit(ProcessId leader) {
     if (follower != leader && there && back) trips.push_back(*there + *back + timing::kDiskSync);
   }
   std::ranges::sort(trips);
-  const std::size_t needed = std::min(plant_.replicas.size() / 2, trips.size());
+  const std::size_t needed = std::min(voters_ / 2, trips.size());
   return timing::kDiskSync + (needed == 0 ? 0ns : trips[needed - 1]);
 }
 

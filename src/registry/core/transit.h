@@ -30,6 +30,9 @@ class Transit {
 
   Nanos longest_round_trip();  // between two replicas
 
+  // They differ from the plant's replicas while those change.
+  void set_voters(std::size_t voters) { voters_ = voters; }
+
  private:
   struct Times {
     Nanos least{0};
@@ -40,6 +43,7 @@ class Transit {
 
   const Plant& plant_;
   const Paths& paths_;
+  std::size_t voters_ = plant_.replicas.size();
   std::uint64_t version_ = 0;
   std::vector<std::vector<Times>> times_;  // by sender, then receiver
 };

@@ -142,7 +142,7 @@ class Replicas(OnAir):
         finish = self.keep_taking()
         os.kill(first["reg1"]["pid"], signal.SIGKILL)
         self.assertIn("only 1 of its 3", self.apply(4, plant_text(3, 4, 5, elsewhere=(4, 5)), *self.proof()))
-        self.assertIn("only one replica", self.apply(4, plant_text(3), *self.proof()))
+        self.assertIn("being only one", self.apply(4, plant_text(3), *self.proof()))
 
         self.file.write_text(plant_text(2, 3, 4, elsewhere=(4,)))
         self.credentials(0, "--renew")
