@@ -17,7 +17,6 @@ ROOM_NODES = 12
 
 HEAD = """name = "larkspurs-on-hosts"
 house_rate = 50
-tick = "{tick}"
 formats.small = {{ width = 32, height = 18, depth = 8, packets_per_frame = 6 }}
 formats.mono = {{ channels = 1, encoding = "L16", packet_time = "1ms" }}
 defaults.process.clock = {{ max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }}
@@ -141,7 +140,7 @@ def main() -> None:
     parser.add_argument("--control-only", action="store_true", help="no audio, and a picture of 32 bytes")
     parser.add_argument("--capacity", default="2Gbit/s", help="of a link between machines")
     parser.add_argument("--link-offset", default="40ms")
-    parser.add_argument("--tick", default="2ms")
+    parser.add_argument("--tick", help="by default the plant works out its own")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--latency", default="2ms", help="one way, at worst")
     parser.add_argument("--split-audio", type=float, default=0, help="the share of sources with two clocks")
@@ -154,7 +153,9 @@ def main() -> None:
         sys.exit(f"{options.addresses}: {needed} addresses are needed; repeat one to share its machine")
 
     levels = THIN_LEVELS if options.control_only else FULL_LEVELS
-    print(HEAD.format(levels=levels, offset=options.link_offset, tick=options.tick))
+    print(HEAD.format(levels=levels, offset=options.link_offset))
+    if options.tick:
+        print(f'tick = "{options.tick}"')
     writer = Writer(options, iter(addresses))
     writer.replicas()
     for region in range(1, regions + 1):

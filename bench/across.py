@@ -1,0 +1,151 @@
+#!/usr/bin/env python3
+"""Runs match day on separate machines: `prepare` once, `run` on each, then `verdict`. See docs/scale.md."""
+
+import argparse
+import gzip
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+import dates
+
+HERE = Path(__file__).resolve().parent
+LAUNCH_S = 25  # from the dates' check until the judged part
+STARVED = 0.2  # the share of its CPU time that a machine may lose to its host
+
+
+def prepare(options: argparse.Namespace) -> None:
+    """The last address is the operators' machine, and the rest are dealt out by hosts.py."""
+    folder: Path = options.folder
+    folder.mkdir(parents=True)
+    addresses = options.addresses.read_text().split()
+    (folder / "addresses").write_text("\n".join(addresses))
+    with (folder / "plant.toml").open("w") as plant:
+        command = [HERE / "hosts.py", str(options.larkspurs), folder / "addresses", *options.shape]
+        subprocess.run(command, stdout=plant, check=True)
+    regions = max(round(options.larkspurs), 1)
+    (folder / "drill.toml").write_text(
+        f'plant = "plant.toml"\nseconds = {options.seconds}\nseed = {options.seed}\n'
+        f"traffic = {{ changes_per_s = {600 * regions}, salvo_interval_s = {2 / regions}, "
+        "salvo_routes = 500, cold_share = 0.25, surge_factor = 5, zipf = 0.8, fixed_share = 0.1"
+        + (f", regions = {regions} }}\n" if regions > 1 else " }\n")
+    )
+    (folder / "seed").write_text(str(options.seed))
+    credentials = [options.build / "fabric", "credentials", folder / "plant.toml", folder / "secrets"]
+    subprocess.run(credentials, check=True)
+
+
+def counters() -> dict[str, float]:
+    stat = {line.split()[0]: line.split()[1:] for line in Path("/proc/stat").read_text().splitlines()}
+    user, nice, system, idle, waiting, hard, soft, stolen = (int(ticks) / 100 for ticks in stat["cpu"][:8])
+    network = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in network if "Udp:" in line)
+    return {
+        "seconds": time.monotonic(),
+        "cpu_s": user + nice + system + hard + soft,
+        "idle_s": idle + waiting,
+        "withheld_s": stolen,
+        "datagrams": int(values[names.index("InDatagrams")]),
+        "task_switches": int(stat["ctxt"][0]),
+    }
+
+
+def sleep_until(date: float) -> None:
+    time.sleep(max(date - time.time(), 0))
+
+
+def run(options: argparse.Namespace) -> None:
+    folder: Path = options.folder
+    addresses = (folder / "addresses").read_text().split()
+    reference = addresses[-1]
+    if options.address == reference:
+        dates.serve(reference)
+    sleep_until(options.begin - LAUNCH_S - 3)
+    if options.set_date and options.address != reference:
+        offset, _ = dates.behind(reference)
+        time.clock_settime(time.CLOCK_REALTIME, time.time() + offset)
+    before, doubt = dates.behind(reference)
+    sleep_until(options.begin - LAUNCH_S)
+
+    with tempfile.TemporaryDirectory() as name:
+        work = Path(name)
+        common: list[Any] = ["--credentials", folder / "secrets"]
+        witness = [options.build / "fabric-lab", "witness", folder / "drill.toml", *common]
+        witness += ["--begin", str(options.begin), "--record", work / "record.json"]
+        up = None
+        if options.address == reference:
+            witness += ["--operate", "--look-up-last"]
+        else:
+            launch: list[Any] = [options.build / "fabric", "up", folder / "plant.toml"]
+            launch += ["--host", options.address, "--dir", work / "run"]
+            launch += ["--test-signal", "--seed", (folder / "seed").read_text()]
+            up = subprocess.Popen([*launch, *common])
+            witness += ["--dir", work / "run"]
+        try:
+            sleep_until(options.begin - 8)
+            watching = subprocess.Popen(witness)
+            sleep_until(options.begin)
+            first = counters()
+            watching.wait()
+            used = {key: value - first[key] for key, value in counters().items()}
+            after, _ = dates.behind(reference)
+            # The operators are still looking salvos up, and the others comparing their dates.
+            time.sleep(options.linger)
+        finally:
+            if up:
+                up.terminate()
+                up.wait()
+        options.out.mkdir(parents=True, exist_ok=True)
+        machine = {"address": options.address, "date_off_s": max(abs(before), abs(after)) + doubt, **used}
+        (options.out / f"machine-{options.address}.json").write_text(json.dumps(machine))
+        record = gzip.compress((work / "record.json").read_bytes())
+        (options.out / f"record-{options.address}.json.gz").write_bytes(record)
+
+
+def verdict(options: argparse.Namespace) -> None:
+    machines: list[Any] = [json.loads(path.read_text()) for path in options.out.rglob("machine-*.json")]
+    print("address cores_busy withheld_share datagrams/s task_switches/s")
+    for each in sorted(machines, key=lambda each: str(each["address"])):
+        lost = each["withheld_s"] / (each["cpu_s"] + each["idle_s"] + each["withheld_s"])
+        rates = [each[key] / each["seconds"] for key in ("cpu_s", "datagrams", "task_switches")]
+        figures = f"{rates[0]:.2f} {lost:.3f} {rates[1]:.0f} {rates[2]:.0f}"
+        print(each["address"], figures, "starved" if lost > STARVED else "")
+    within = 1000 * max(each["date_off_s"] for each in machines)
+    with tempfile.TemporaryDirectory() as name:
+        for path in options.out.rglob("record-*.json.gz"):
+            (Path(name) / path.stem).write_bytes(gzip.decompress(path.read_bytes()))
+        command = [options.build / "fabric-lab", "verdict", options.folder / "drill.toml"]
+        command += ["--records", *Path(name).iterdir(), "--clocks-within-ms", f"{within:.2f}"]
+        sys.stdout.flush()
+        sys.exit(subprocess.run([*command, "--report", options.out / "report.json"]).returncode)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build", type=Path, default=HERE.parent / "build", help="where the programs are")
+    steps = parser.add_subparsers(required=True)
+    step = {each: steps.add_parser(each.__name__) for each in (prepare, run, verdict)}
+    for function, each in step.items():
+        each.set_defaults(step=function)
+        each.add_argument("folder", type=Path, help="of the plant, its drill and its credentials")
+    step[prepare].add_argument("addresses", type=Path, help="those for hosts.py, then the operators' own")
+    step[prepare].add_argument("--larkspurs", type=float, default=1)
+    step[prepare].add_argument("--seconds", type=int, default=400)
+    step[prepare].add_argument("--seed", type=int, default=1)
+    step[prepare].add_argument("--shape", type=str.split, default=[], help="more options for hosts.py")
+    step[run].add_argument("--address", required=True, help="of this machine")
+    step[run].add_argument("--begin", type=int, required=True, help="a Unix time, 35 s or more ahead")
+    step[run].add_argument("--set-date", action="store_true", help="from the operators' machine, as root")
+    step[run].add_argument("--linger", type=float, default=20, help="seconds to play on after the end")
+    for function in (run, verdict):
+        step[function].add_argument("--out", type=Path, required=True, help="the folder of records")
+    options = parser.parse_args()
+    options.step(options)
+
+
+if __name__ == "__main__":
+    main()
