@@ -73,11 +73,21 @@ void check_cut_off(Hearing& hearing, const Salvo& salvo, const Destination& dest
                  fmt::format("salvo {} was accepted over 1 s after its node lost the registry", salvo.id));
 }
 
-// Whether it was renamed, and another take that kept the first frame cut to all the same flows on it. The
-// output then looks the same whenever this one fired.
+// Whether it was renamed, and another take that kept the first frame cut on it to all that this one changes.
+// The output then looks the same whenever this one fired.
 bool hidden(const Hearing& hearing, const Take& take) {
-  const auto covers = [](FlowId asked, FlowId other) { return asked == kLeftAlone || asked == other; };
   const DestinationId id = *take.destination;
+  const auto covers = [&](const Take& other) {
+    const Tape& tape = hearing.tapes[id];
+    const auto* before = tape.known_from(*take.fired - 1);
+    for (std::size_t level = 0; level < take.flows.size(); ++level) {
+      const FlowId asked = take.flows[level];
+      const bool already_on =
+          before != nullptr && tape.cuts_on(*take.fired) && tape.route(*before)[level] == asked;
+      if (asked != kLeftAlone && asked != other.flows[level] && !already_on) return false;
+    }
+    return true;
+  };
   return take.named.back() > take.fired &&
          std::ranges::any_of(hearing.ledger.takes_for(id), [&](const Take* other) {
            // A cancel that a fault held up lets its take fire, and the cut is then put down to this one.
@@ -85,8 +95,7 @@ bool hidden(const Hearing& hearing, const Take& take) {
                other->fired == take.fired ||
                (other->withdrawn() && !other->named.empty() &&
                 PutBacks(hearing, id).may_have_missed_withdrawal(*other, hearing.tapes[id].due(*take.fired)));
-           return fired && other->named.back() == take.fired &&
-                  std::ranges::equal(take.flows, other->flows, covers);
+           return fired && other->named.back() == take.fired && covers(*other);
          });
 }
 

@@ -19,7 +19,7 @@ constexpr Nanos kSlowestWrite = 600us;
 constexpr Nanos kTimeToDie = 5ms;  // a guess: the kernel frees a process's memory before its sockets
 
 constexpr std::size_t kSocketBytes = 4U << 20U;
-constexpr Nanos kLeftUnread = 10ms;  // longer than any tick
+constexpr Nanos kLeftUnread = 25ms;  // longer than any slot
 
 std::shared_ptr<std::uint8_t[]> copy_of(Bytes bytes) {
   auto copy = std::make_shared_for_overwrite<std::uint8_t[]>(bytes.size());
@@ -82,6 +82,7 @@ void SimulatedProcess::hear_hang_up(ProcessId peer) {
 
 void SimulatedProcess::schedule() {
   TrueTime next = std::min({timer_, waking_.next(), faults_.next_change()});
+  if (listening_) next = std::min(next, live_.next());
   if (!jobs_.empty()) next = std::min(next, jobs_.front().due);
   if (!posted_.empty() || taken_in_) next = world_.now();
   world_.wake_at(self_, paused_ ? TrueTime::max() : std::max({next, world_.now(), held_until_}));
@@ -103,9 +104,8 @@ void SimulatedProcess::take_in(TrueTime now) {
   charge(cost::kWakeUp);
   faults_.act_out(now, oscillator_, *role_.machine);
   const LocalTime local = oscillator_.read(now);
-  while (std::min(quiet_.next(), waking_.next()) <= now) {
-    deliver((quiet_.next() <= waking_.next() ? quiet_ : waking_).take(), local);
-  }
+  const auto earliest = [this] { return std::ranges::min({&quiet_, &live_, &waking_}, {}, &Inbox::next); };
+  while (earliest()->next() <= now) deliver(earliest()->take(), local);
   while (!jobs_.empty() && jobs_.front().due <= now) run_job();
   for (; !posted_.empty(); posted_.pop_front()) posted_.front()(local);
 }
@@ -147,12 +147,12 @@ void SimulatedProcess::run_job() {
 }
 
 void SimulatedProcess::receive(Arrival arrival, bool wakes) {
-  Inbox& inbox = wakes ? waking_ : quiet_;
+  Inbox& inbox = wakes ? waking_ : arrival.kind == Arrival::Kind::trunk ? live_ : quiet_;
   const bool unread = paused_ || (world_.work_costs_time() && inbox.next() < world_.now() - kLeftUnread);
   if (unread && arrival.kind != Arrival::Kind::control && inbox.bytes() > kSocketBytes) return;
   if (wakes) arrival.at += kMessageWakeUp;
   inbox.put(std::move(arrival));
-  if (wakes) schedule();
+  if (wakes || listening_) schedule();
 }
 
 void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {

@@ -41,6 +41,7 @@ class SimulatedProcess final : public Io {
   void offload(std::function<void()> work, std::function<void(LocalTime)> done) override;
   void post(std::function<void(LocalTime)> task) override;
   std::uint64_t random() override { return dice_.next(); }
+  void listen_for_live(bool on) override { listening_ = on; }
   HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override { return oscillator_.when(reading); }
 
@@ -83,7 +84,9 @@ class SimulatedProcess final : public Io {
   std::array<TrueTime, kMaxPorts> last_clock_arrival_{};
   std::vector<Departure> departures_;  // clock messages of this wake-up
   Inbox quiet_;
+  Inbox live_;
   Inbox waking_;
+  bool listening_ = false;
 
   RunningRole role_;  // before the tasks, which may refer to it and so must go first
   std::deque<Job> jobs_;

@@ -1,6 +1,7 @@
 #include "clock/asker.h"
 
 #include "clock/stamp.h"
+#include "plant/timetable.h"
 
 namespace fabric::clock {
 namespace {
@@ -15,16 +16,17 @@ constexpr Nanos kSourcePeriod = 2ms;
 constexpr Nanos kMidFramePeriod = 4ms;
 constexpr Nanos kFrameEnd = 3 * kSourcePeriod;
 constexpr Nanos kPastEnd{2 << ClockStamp::kTimeShift};  // a stamp rounds its time down
+static_assert(kPastEnd < kSlotMargin);
 
 }  // namespace
 
 Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const Assumptions& assumed)
-    : duty_(duty_of(plant.processes[self])), tick_(plant.tick), inner_period_(assumed.inner_period()) {
+    : duty_(duty_of(plant.processes[self])), tick_(assumed.tick), inner_period_(assumed.inner_period()) {
   const std::vector<Port>& ports = plant.processes[self].ports;
   for (PortId port = 0; port < ports.size(); ++port) {
     if (joins_sources(plant, ranking, plant.links[ports[port].link])) watched_ |= std::uint64_t{1} << port;
   }
-  if (duty_ != Duty::source) return;
+  if (duty_ != Duty::source && watched_ == 0) return;
   rates_ = {plant.house_rate};
   for (const Destination& destination : plant.destinations) {
     if (std::ranges::count(rates_, destination.rate) == 0) rates_.push_back(destination.rate);
@@ -33,13 +35,15 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
 
 void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry) {
   // A frame is confirmed once every parent has been heard since it ended, and one has agreed.
-  const Nanos since_end = duty_ == Duty::source ? since_frame_end(time) : kFrameEnd;
+  const Nanos since_end = since_frame_end(time);
   const auto agreed = [&](const Neighbour& each) { return each.link().confirmed() > now - since_end; };
   const bool awaited = since_end < kFrameEnd && std::ranges::none_of(neighbours, agreed);
-  for (Neighbour& neighbour : neighbours) {
-    if (since_end >= kFrameEnd || since_end < kPastEnd || neighbour.asked() >= now - since_end + kPastEnd)
-      continue;
-    neighbour.send_sync(now);
+  // Links that join sources are asked then too, so that word of a joint step keeps up with the frame.
+  for (PortId port = 0; port < neighbours.size() && since_end >= kPastEnd && since_end < kFrameEnd; ++port) {
+    Neighbour& neighbour = neighbours[port];
+    const bool vouches = duty_ == Duty::source || ((watched_ >> port & 1) != 0 && !neighbour.answers());
+    if (!vouches || neighbour.asked() >= now - since_end + kPastEnd) continue;
+    neighbour.send_sync(now, duty_ == Duty::router);
     asked_ = now;
   }
   if (duty_ == Duty::source && due(now, asked_, kSourcePeriod)) {
@@ -63,8 +67,26 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
 }
 
 Nanos Asker::since_frame_end(PlantTime time) const {
-  Nanos least = Nanos::max();
+  Nanos least = kFrameEnd;
   for (const Rate rate : rates_) least = std::min(least, time - frame_start(frame_at(time, rate), rate));
+  return least;
+}
+
+bool Asker::is_awaited(PlantTime time) const {
+  return rates_.empty() || std::ranges::any_of(rates_, [time](Rate rate) {
+           const Rate halves{2 * rate.num, rate.den};
+           return time - frame_start(frame_at(time, halves), halves) < kFrameEnd;
+         });
+}
+
+// One wake-up to send, and one to read what the neighbours sent.
+Nanos Asker::until_frame_end(PlantTime time) const {
+  constexpr Nanos kToRead = 1ms;
+  Nanos least = Nanos::max();
+  for (const Rate rate : rates_) {
+    for (const Nanos after : {kSlotMargin, kSlotMargin + kToRead})
+      least = std::min(least, frame_start(frame_at(time - after, rate) + 1, rate) + after - time);
+  }
   return least;
 }
 

@@ -16,6 +16,12 @@ class Asker {
   void ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry);
   Duty duty() const { return duty_; }
 
+  // Whether a source's stamps may be waiting for an exchange: just after the end or the middle of a frame.
+  bool is_awaited(PlantTime time) const;
+
+  // Until the links should next be asked or read, to show a step as soon after a frame's end as they can.
+  Nanos until_frame_end(PlantTime time) const;
+
   // The ports whose links join sources.
   std::uint64_t watched() const { return watched_; }
 
@@ -28,7 +34,7 @@ class Asker {
   Nanos tick_;
   Nanos inner_period_;
   std::uint64_t watched_ = 0;
-  std::vector<Rate> rates_;  // at a source node: of all the plant's outputs
+  std::vector<Rate> rates_;  // where two-clock routes depend on this clock: of all the plant's outputs
   LocalTime asked_;
 };
 

@@ -30,7 +30,7 @@ struct Assumptions {
 
   double drift = 20e-6;    // of any oscillator from true time
   double wander = 20e-18;  // the change in two oscillators' relative rate, each nanosecond
-  Nanos tick;
+  Nanos tick;              // between the wake-ups of sources, and of the routers that join them
   Nanos longest_link{0};
   Nanos longest_lag{0};   // of any flow, from capture to sending
   Nanos loosest_host{0};  // the widest bound that is stated for a host's clock
@@ -38,11 +38,14 @@ struct Assumptions {
   // A root whose latest beat is older than this is lost.
   Nanos root_timeout() const { return 400ms + 6 * longest_link; }
 
-  // Between the exchanges of routers that join sources. Plants with tighter link offsets have shorter ticks.
+  // Between the exchanges of routers that join sources.
   Nanos inner_period() const { return std::min<Nanos>(8ms, 4 * tick); }
 
   // Every such link has shown a step within this: an exchange, the next for its stamp, and a wake-up.
   Nanos showing() const { return 2 * inner_period() + tick; }
+
+  // The same, from a frame's end, for a step before it: a wake-up to send, and one to read.
+  Nanos showing_after_frame() const { return 2 * tick + 1ms; }
 
   // Once a link is measured again, the clocks on its two sides have compared their times within this.
   Nanos reconciling() const { return 300ms + 2 * longest_link; }

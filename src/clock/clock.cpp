@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/io/sabotage.h"
+#include "plant/timetable.h"
 
 namespace fabric {
 
@@ -31,7 +32,7 @@ constexpr Nanos kLeap = 3s;
 Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : self_(self),
       io_(io),
-      tick_(plant.tick),
+      tick_(beat_period(plant)),
       outputs_(!plant.processes[self].destinations.empty()),
       assumed_(plant),
       follower_(plant, self, assumed_, io),
@@ -78,6 +79,8 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
       rifts_.hear(now, plant_time(now), testimony, port);
   }
+  if (neighbour.is_source())
+    neighbour.answer_promptly(!neighbour.link().ready() || asker_.is_awaited(plant_time(now)));
   if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) on_exchange(now, port, *verdict);
 }
 
@@ -100,7 +103,9 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   if (verdict == rerouted) note_slip(now, port, 0ns);
   if (verdict != stepped && verdict != rerouted) return;
   ++jumps_;
-  if (!Custody::cleared(link, neighbours_)) on_own_step(verdict == stepped && link.slipping());
+  // A line that was drawn through noise can itself be out by a little more than the link's blind spot.
+  const bool plain = verdict == stepped && link.slipping() && to_double(link.slip()) > 2 * link.blind_spot();
+  if (!Custody::cleared(link, neighbours_)) on_own_step(plain);
   neighbour.restart();
 }
 
@@ -122,7 +127,7 @@ void Clock::testify(LocalTime now) {
       .watched = asker_.watched(), .asked = rifts_.any_open(now), .gross_only = on_hosts()};
   if (const auto testimony = witness_.review(now, time, neighbours_, charge))
     rifts_.hear(now, time, *testimony, std::nullopt);
-  rifts_.relay(neighbours_);
+  alarm_ = rifts_.relay(neighbours_) || alarm_;
 }
 
 void Clock::on_sent(PortId port, std::uint32_t token, LocalTime left) {
@@ -147,6 +152,15 @@ void Clock::poll(LocalTime now) {
   unchecked_ = follower_.awaits_check(now, neighbours_);
   if (due) turn_dial(now);
   announce(now);
+}
+
+bool Clock::keeps_beat(LocalTime now) const {
+  if (asker_.duty() == Duty::source || asker_.watched() != 0 || !locked() || !measured_ || leap(now) > 0ns)
+    return true;
+  return std::ranges::any_of(neighbours_, [](const Neighbour& neighbour) {
+    return neighbour.is_source() || neighbour.link().slipping() ||
+           (neighbour.link().measuring() && !neighbour.link().ready());
+  });
 }
 
 // An oscillator that goes back has stepped, and no exchange is needed to show it.
@@ -248,7 +262,7 @@ bool Clock::is_set_back(LocalTime now) const {
 
 Nanos Clock::leap(LocalTime at) const {
   if (!leaps_.in_touch()) return 0ns;
-  return std::max(leaps_.longest(at), at - latest_ > Leaps::kLeast ? at - latest_ : 0ns);
+  return std::max(leaps_.longest(at), at - latest_ > leaps_.usual() ? at - latest_ : 0ns);
 }
 
 bool Clock::may_be_far_ahead() const {
@@ -265,7 +279,9 @@ LocalTime Clock::surely_passed(LocalTime now) const { return now - std::max(leap
 
 bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const {
   // Silence is consent only once word of a step at the frame's end could have come.
-  const PlantTime told_by = end + assumed_.showing() + std::max(rifts_.way_from(a), rifts_.way_from(b));
+  // A link shows a step at only one of its ends, which may be the far one.
+  const Nanos way = std::max(rifts_.way_from(a), rifts_.way_from(b));
+  const PlantTime told_by = end + assumed_.showing_after_frame() + way + std::min(way, assumed_.longest_link);
   if (!last_chance && plant_time(latest_) < told_by) return true;
   if (rifts_.empty()) return false;
   const LocalTime since = latest_ - assumed_.showing();
@@ -305,10 +321,7 @@ Nanos Clock::stamped_bound(LocalTime now) const {
 
 ClockStamp Clock::stamp(LocalTime now) const {
   const Timescale& timescale = follower_.timescale();
-  const bool proving = confirmed(now) && follower_.trusted();
   const double bridge = follower_.fresh(now) ? std::min(timescale.bridge, kUnknown) : kUnknown;
-  const LocalTime through =
-      SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.vouched(now, neighbours_);
   return ClockStamp::of({.clock = self_,
                          .pass = pass_,
                          .run = custody_.run(),
@@ -316,7 +329,12 @@ ClockStamp Clock::stamp(LocalTime now) const {
                          .previous_era = timescale.era.previous,
                          .bound = stamped_bound(now),
                          .bridge = to_nanos(bridge),
-                         .confirmed = plant_time(proving ? through : now)});
+                         .confirmed = confirmed_through(now)});
+}
+
+PlantTime Clock::confirmed_through(LocalTime now) const {
+  if (!confirmed(now) || !follower_.trusted()) return plant_time(now);
+  return plant_time(SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.vouched(now, neighbours_));
 }
 
 ClockState Clock::state(LocalTime now) const {

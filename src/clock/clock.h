@@ -44,8 +44,22 @@ class Clock {
   // With `insist`, this clock as leader moves the plant to its own time and rate, by an announced slew.
   void set_rank(LocalTime now, std::uint8_t priority, bool insist);
 
-  // Called at every wake-up, which is at least once a tick. The clock asks for no wake-ups of its own.
+  // Called at every wake-up.
   void poll(LocalTime now);
+
+  // Whether it must be polled on every beat: because two-clock routes may depend on it, or it is in doubt.
+  // Otherwise it makes do with wake-ups that are 40 ms apart.
+  bool keeps_beat(LocalTime now) const;
+  void plan_sleep(Nanos sleep) { leaps_.plan_sleep(sleep); }
+
+  // Whether testimony has gone out since the last call. It should not wait for the neighbours' next wake-ups.
+  bool take_alarm() { return std::exchange(alarm_, false); }
+
+  // A router on a hurried two-clock route wakes then too.
+  Nanos until_frame_end(PlantTime time) const { return asker_.until_frame_end(time); }
+
+  // What a stamp would say now.
+  PlantTime confirmed_through(LocalTime now) const;
 
   // Whether plant time is known. Once true it stays true, and the bound tells how good the time is.
   bool locked() const { return dial_.set(); }
@@ -138,6 +152,7 @@ class Clock {
   bool measured_ = false;     // the dial was turned to a time that was measured in this run
   bool unchecked_ = false;
   bool news_ = false;
+  bool alarm_ = false;
   clock::Advert announced_;
   LocalTime announced_at_;
 

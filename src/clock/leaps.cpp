@@ -10,8 +10,8 @@ constexpr std::size_t kMostLeaps = 16;
 }  // namespace
 
 void Leaps::on_wake(LocalTime now, Nanos gap) {
-  silence_ += std::clamp(gap, 0ns, kLeast);
-  if (gap <= kLeast) return;
+  silence_ += std::clamp(gap, 0ns, usual_);
+  if (gap <= usual_) return;
   if (leaps_.size() < kMostLeaps) leaps_.push_back({now - gap, now, gap});
   leaps_.back().end = now;
   leaps_.back().length = std::max(leaps_.back().length, gap);

@@ -10,8 +10,12 @@ namespace fabric::clock {
 // From inside, an oscillator that steps forward looks just like a process that was held up.
 class Leaps {
  public:
-  // Two of the longest ticks. A smaller step can pass for a late wake-up.
+  // A smaller step can pass for a late wake-up.
   static constexpr Nanos kLeast = 10ms;
+
+  // The longest gap that is none: more than kLeast where the process meant to sleep for long.
+  void plan_sleep(Nanos sleep) { usual_ = std::max(kLeast, sleep + kLeast / 2); }
+  Nanos usual() const { return usual_; }
 
   void on_wake(LocalTime now, Nanos gap);
   void on_exchange() { silence_ = 0ns; }
@@ -41,6 +45,7 @@ class Leaps {
   };
 
   std::vector<Leap> leaps_;
+  Nanos usual_ = kLeast;
   Nanos silence_ = kPatience;  // time spent awake since the last exchange
 };
 

@@ -24,6 +24,8 @@ constexpr double kLongRoundTrip = 100e6;
 // Warm-ups that are thrown away in a row, before what they show is taken for the nature of the path.
 constexpr int kMostStrays = 3;
 
+constexpr Nanos kTogether = 200us;
+
 constexpr int kJumpCount = 8;
 constexpr Nanos kJumpSpan = 100ms;
 
@@ -156,7 +158,10 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
     ++settled_;
   }
   const double change_in = excess_in - std::exchange(last_excess_in_, excess_in);
-  in_doubt_ = in_doubt_ || (std::abs(excess_in) > 2 * tolerance_ && std::abs(change_in) < tolerance_ / 2);
+  // Messages that come together have met the same hold-up.
+  const bool apart = abs(in.here - std::exchange(last_in_, in.here)) > kTogether;
+  in_doubt_ =
+      in_doubt_ || (apart && std::abs(excess_in) > 2 * tolerance_ && std::abs(change_in) < tolerance_ / 2);
   const bool alike = std::abs(excess_in - excess_out) < tolerance_;
   // On a path that has just grown, a step makes neither way early.
   const double skew = (excess_in - excess_out) / 2;

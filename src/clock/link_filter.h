@@ -159,6 +159,7 @@ class LinkFilter {
   bool slipping_ = false;
   bool recovered_ = false;
   double last_excess_in_ = 0;
+  LocalTime last_in_;
   double last_skew_ = 0;
   int skewed_ = 0;  // exchanges running in which both ways were late, and by amounts that differ alike
   bool in_doubt_ = false;

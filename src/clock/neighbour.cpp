@@ -2,11 +2,14 @@
 
 #include <bit>
 
+#include "plant/timetable.h"
+
 namespace fabric::clock {
 namespace {
 
 constexpr std::uint32_t kSyncToken = 0x10000;  // with the sequence number
-constexpr unsigned kFurthestWord = 8;          // in hops
+constexpr std::uint32_t kFollowUpToken = 0x20000;
+constexpr unsigned kFurthestWord = 8;  // in hops
 
 // Several exchanges on a link that joins sources, so that noise and the odd loss do not count.
 constexpr Nanos kSilence = 60ms;
@@ -14,7 +17,7 @@ constexpr Nanos kSilence = 60ms;
 constexpr Nanos kLateAnswer = 3ms;
 
 Nanos answer_time(const Plant& plant, const Link& link) {
-  return kLateAnswer + plant.tick + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
+  return kLateAnswer + beat_period(plant) + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
 }
 
 }  // namespace
@@ -44,7 +47,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
-      prompt_answer_(answer_time_ - kLateAnswer + plant.tick),
+      prompt_answer_(answer_time_ - kLateAnswer + beat_period(plant)),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),
       departures_(std::bit_ceil<std::size_t>(200 + answer_time_ / 1ms)) {
   replant(plant);
@@ -81,13 +84,13 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   const Nanos correction = message.correction - to_nanos(drift_ * to_double(message.correction));
   next_sync_.received = {message.sequence, arrived - correction};
   arrivals_.put(*next_sync_.received);
-  if (answers_) send_sync(now);
+  if (answers_) send_sync(now, peer_duty_ == Duty::source && promptly_);
 
   const auto& sync = std::get<ptp::Sync>(message.body);
   if (sync.received) {
     if (const auto left = departures_.take(sync.received->sequence)) {
       out_ = {*left, sync.received->time};
-      out_uses_left_ = 2;
+      out_uses_left_ = 3;  // two Syncs may come for one of ours, and the second be followed up
     }
   }
   return sync.sent ? on_departure(*sync.sent) : std::nullopt;
@@ -105,14 +108,14 @@ void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
   const ptp::Stamped sent{static_cast<std::uint16_t>(token), left};
   departures_.put(sent);
   next_sync_.sent = sent;
-  if (answers_ && peer_duty_ == Duty::source) send(sent.sequence, ptp::FollowUp{left}, 0);
+  if ((token & kFollowUpToken) != 0) send(sent.sequence, ptp::FollowUp{left}, 0);
 }
 
-void Neighbour::send_sync(LocalTime now) {
+void Neighbour::send_sync(LocalTime now, bool follow_up) {
   asked_ = now;
   unanswered_ = unanswered_.value_or(now);
   ++sync_sequence_;
-  send(sync_sequence_, next_sync_, kSyncToken | sync_sequence_);
+  send(sync_sequence_, next_sync_, kSyncToken | (follow_up ? kFollowUpToken : 0) | sync_sequence_);
 }
 
 void Neighbour::announce(Advert advert, double doubt) {

@@ -34,6 +34,9 @@ class Neighbour {
                                                 LocalTime arrived);
   void on_sent(std::uint32_t token, LocalTime left);
 
+  // Otherwise a source learns when an answer left only from the next.
+  void answer_promptly(bool on) { promptly_ = on; }
+
   bool answers() const { return answers_; }
   bool responsive() const { return asked_ - heard_ < answer_time_; }
 
@@ -42,7 +45,7 @@ class Neighbour {
     return unanswered_ && abs(now - *unanswered_) <= prompt_answer_;
   }
   LocalTime asked() const { return asked_; }
-  void send_sync(LocalTime now);
+  void send_sync(LocalTime now, bool follow_up = false);
   void announce(Advert advert, double doubt);
   void testify(const Testimonies& testimonies);
 
@@ -64,6 +67,7 @@ class Neighbour {
   bool take_return() { return link_.measuring() && std::exchange(timed_out_, false); }
 
   bool only_listens() const { return peer_duty_ == Duty::listener; }
+  bool is_source() const { return peer_duty_ == Duty::source; }
   ProcessId peer() const { return peer_; }
   bool is_router() const { return peer_duty_ == Duty::router; }
   const LinkFilter& link() const { return link_; }
@@ -115,6 +119,7 @@ class Neighbour {
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
   Nanos prompt_answer_;
+  bool promptly_ = true;
   bool removed_ = false;
   bool needs_testimony_ = false;
   bool timed_out_ = false;

@@ -72,8 +72,8 @@ void Rifts::hear(LocalTime now, PlantTime time, const Testimony& testimony, std:
   asked_.reset();
 }
 
-void Rifts::relay(std::span<Neighbour> neighbours) {
-  if (std::ranges::none_of(records_, &Record::unsent)) return;
+bool Rifts::relay(std::span<Neighbour> neighbours) {
+  if (std::ranges::none_of(records_, &Record::unsent)) return false;
   for (PortId port = 0; port < neighbours.size(); ++port) {
     Testimonies message;
     for (const Record& record : records_) {
@@ -84,6 +84,7 @@ void Rifts::relay(std::span<Neighbour> neighbours) {
     if (message.count > 0) neighbours[port].testify(message);
   }
   for (Record& record : records_) record.unsent = false;
+  return true;
 }
 
 void Rifts::expire(LocalTime now, PlantTime time) {

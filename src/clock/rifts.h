@@ -22,8 +22,8 @@ class Rifts {
   // `port` is the one that it came by, if any.
   void hear(LocalTime now, PlantTime time, const Testimony& testimony, std::optional<PortId> port);
 
-  // Sends on what is new.
-  void relay(std::span<Neighbour> neighbours);
+  // Sends on what is new, and says whether there was any.
+  bool relay(std::span<Neighbour> neighbours);
 
   // Closes testimonies that are no longer repeated, and forgets those that no frame can still need.
   void expire(LocalTime now, PlantTime time);

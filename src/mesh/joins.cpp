@@ -62,6 +62,7 @@ void Joins::follow_paths(const std::function<std::optional<std::uint32_t>(Stream
 wire::TrunkMessage& Joins::message_with_room(PortId port) {
   constexpr std::size_t kWantBytes = 18;
   constexpr std::size_t kLeaveBytes = 3;
+  upstreams_[port].unrestated = upstreams_[port].joined.bytes().size();
   wire::TrunkMessage& message = upstreams_[port].unsent;
   const std::size_t size = (message.wants_size() + 1) * kWantBytes + message.leaves_size() * kLeaveBytes;
   if (size > trunks_.control_room(port)) send(port);
@@ -86,6 +87,7 @@ void Joins::restate(PortId port, wire::Hello& hello) {
   Bytes part = rest.first(std::min(rest.size(), trunks_.control_room(port)));
   hello.set_first_byte(upstream.restated_to);
   hello.set_byte_count(part.size());
+  upstream.unrestated -= std::min(upstream.unrestated, part.size());
   upstream.restated_to = part.size() == rest.size() ? 0 : upstream.restated_to + part.size();
   while (!part.empty() && part.back() == 0) part = part.first(part.size() - 1);
   hello.mutable_joined()->assign(part.begin(), part.end());

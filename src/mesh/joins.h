@@ -31,6 +31,9 @@ class Joins {
   // Sends the joins and requests made since the last call. Leaves wait for one of those, or for a hello.
   void flush();
 
+  // Whether the joins on a port have changed since they were last restated in full.
+  bool has_news(PortId port) const { return upstreams_[port].unrestated > 0; }
+
   // Restates the next part of the joins on a port, which repairs whatever its neighbour has lost.
   void restate(PortId port, wire::Hello& hello);
 
@@ -46,6 +49,7 @@ class Joins {
     StreamSet joined;
     wire::TrunkMessage unsent;
     std::size_t restated_to = 0;
+    std::size_t unrestated = 0;  // bytes of `joined`
   };
 
   std::uint8_t port_toward(StreamId stream) const;

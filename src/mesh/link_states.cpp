@@ -9,9 +9,17 @@ namespace {
 
 // Processes start one after another, and a plant that starts whole should flood nothing.
 constexpr Nanos kStartGrace = 1s;
-constexpr Nanos kEditionSpread = 1s;     // until every process has taken it up, as a rule
-constexpr Nanos kTakesUnderWay = 200ms;  // their frames leave no time for their flows to move
-constexpr Nanos kBlueLag = 300ms;        // so that one plane carries each flow while the other moves it
+constexpr Nanos kEditionSpread = 1s;       // until every process has taken it up, as a rule
+constexpr Nanos kTakesUnderWay = 200ms;    // their frames leave no time for their flows to move
+constexpr Nanos kBlueLag = 300ms;          // so that one plane carries each flow while the other moves it
+constexpr Nanos kSettledInterval = 200ms;  // between hellos
+constexpr Nanos kSettling = 1s;
+constexpr Nanos kTrunkTimeout = 2s;  // with clock messages alone, as behind a firewall that passes only those
+
+// Each link that goes down moves joins and asks for backfill, which makes a slow process slower.
+constexpr Nanos kLongestTimeout = 4 * kLinkTimeout;
+constexpr Nanos kFalterMemory = 10s;
+
 constexpr PortMask kAllPorts = ~PortMask{0};
 constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change still on its way
 
@@ -62,7 +70,8 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
 void LinkStates::add_ports(LocalTime silent_at) {
   for (const Port& port : std::span(plant_->processes[self_].ports).subspan(neighbours_.size())) {
     const bool blue = !plant_->links[port.link].planes.has(Plane::red);
-    neighbours_.push_back({.silent_at = silent_at, .blue = blue});
+    neighbours_.push_back(
+        {.silent_at = silent_at, .trunk_heard = silent_at, .troubled = silent_at, .blue = blue});
   }
 }
 
@@ -97,14 +106,40 @@ void LinkStates::replant(LocalTime now, const Plant& plant) {
   }
 }
 
+// A neighbour that keeps coming back from silences is slow, not gone, so its timeout follows those silences.
+void LinkStates::heard_clock(LocalTime now, PortId port) {
+  Neighbour& neighbour = neighbours_[port];
+  if (now - neighbour.trunk_heard > kTrunkTimeout) return;
+  const Nanos silence = polled_ - std::exchange(neighbour.heard, now);
+  if (silence > kLinkTimeout * 3 / 4 && silence < kLongestTimeout) [[unlikely]] {
+    if (neighbour.faltered)
+      neighbour.timeout = std::clamp(silence * 3 / 2, neighbour.timeout, kLongestTimeout);
+    neighbour.faltered = now;
+  }
+  neighbour.silent_at = now + neighbour.timeout;
+}
+
+bool LinkStates::hello_due(LocalTime now, PortId port, bool news) {
+  Neighbour& neighbour = neighbours_[port];
+  const bool unsettled =
+      abs(now - neighbour.troubled) <= kSettling || abs(now - flooded_) < kSettledInterval ||
+      (neighbour.asked_for_hellos && abs(now - *neighbour.asked_for_hellos) < kSettledInterval);
+  if (closed(port) || (!news && !unsettled && abs(now - neighbour.greeted) < kSettledInterval)) return false;
+  neighbour.greeted = now;
+  return true;
+}
+
 void LinkStates::fill(LocalTime now, PortId port, wire::Hello& hello) const {
   hello.set_hears_you(now < neighbours_[port].silent_at);
   hello.set_digest(digest_);
+  hello.set_unsettled(abs(now - neighbours_[port].troubled) <= kSettling);
 }
 
-void LinkStates::on_hello(PortId port, const wire::Hello& hello) {
+void LinkStates::on_hello(LocalTime now, PortId port, const wire::Hello& hello) {
   Neighbour& neighbour = neighbours_[port];
   neighbour.hears_us = hello.hears_you();
+  if (hello.unsettled()) neighbour.asked_for_hellos = now;
+  if (hello.digest() != digest_) neighbour.troubled = now;
   if (hello.digest() == digest_) neighbour.returning = false;
   neighbour.digests_differed = hello.digest() == digest_ ? 0 : neighbour.digests_differed + 1;
   if (neighbour.digests_differed < kDigestPatience) return;
@@ -152,11 +187,14 @@ void LinkStates::set_drained(bool drained) {
 
 PortMask LinkStates::poll(LocalTime now) {
   // A leap of this process's own oscillator says nothing of its neighbours.
-  if (const Nanos gap = now - std::exchange(polled_, now); gap > kHelloInterval || gap < 0ns) {
+  if (const Nanos gap = now - std::exchange(polled_, now); gap > 3 * kHelloInterval / 2 || gap < 0ns) {
     for (PortId port = 0; port < neighbours_.size(); ++port) {
       // One that was heard since a leap back is timed by the new reading already.
       const Nanos shift = (silent_ & port_bit(port)) != 0 ? gap : std::max(gap, 0ns);
-      neighbours_[port].silent_at = std::min(neighbours_[port].silent_at + shift, now + kLinkTimeout);
+      neighbours_[port].silent_at =
+          std::min(neighbours_[port].silent_at + shift, now + neighbours_[port].timeout);
+      neighbours_[port].trunk_heard = std::min(neighbours_[port].trunk_heard + shift, now);
+      neighbours_[port].heard = std::min(neighbours_[port].heard + shift, now);
     }
   }
   if (now >= close_at_) {
@@ -177,12 +215,22 @@ PortMask LinkStates::poll(LocalTime now) {
       neighbour.returning = true;
     }
     // Flows that moved to a router with an old map would be lost there until it had caught up.
-    if (neighbour.returning || !neighbour.hears_us) down |= port_bit(port);
+    if (neighbour.returning || !neighbour.hears_us) {
+      down |= port_bit(port);
+      neighbour.troubled = now;
+    }
+    if (neighbour.faltered && abs(now - *neighbour.faltered) > kFalterMemory) {
+      neighbour.faltered.reset();
+      neighbour.timeout = kLinkTimeout;
+    }
   }
   down = (down | left_ | held_) ^ added_;
   if (down != states_[self_].down)
     adopt(self_, {states_[self_].version + 1, down, states_[self_].drained}, kAllPorts);
-  if (!untold_.empty()) flood();
+  if (!untold_.empty()) {
+    flood();
+    flooded_ = now;
+  }
   return silent & ~std::exchange(silent_, silent);
 }
 

@@ -9,7 +9,7 @@
 namespace fabric {
 
 inline constexpr Nanos kHelloInterval = 40ms;
-inline constexpr Nanos kLinkTimeout = 160ms;
+inline constexpr Nanos kLinkTimeout = 160ms;  // at the least
 
 class LinkStates {
  public:
@@ -22,9 +22,18 @@ class LinkStates {
   // Its link was removed, and has had time to empty. Nothing may be sent on it.
   bool closed(PortId port) const { return (closed_ & port_bit(port)) != 0; }
 
-  // Anything at all has arrived on the port.
-  void heard(LocalTime now, PortId port) { neighbours_[port].silent_at = now + kLinkTimeout; }
-  void on_hello(PortId port, const wire::Hello& hello);
+  // Anything at all has arrived on the port's trunk.
+  void heard(LocalTime now, PortId port) {
+    neighbours_[port].trunk_heard = now;
+    heard_clock(now, port);
+  }
+
+  // Clock messages cross every link often enough to show that it is up, so a settled link needs few hellos.
+  void heard_clock(LocalTime now, PortId port);
+
+  // Ask once in each kHelloInterval. With `news`, others have something to put in it.
+  bool hello_due(LocalTime now, PortId port, bool news);
+  void on_hello(LocalTime now, PortId port, const wire::Hello& hello);
   void on_link_state(PortId port, const wire::LinkState& state);
   void fill(LocalTime now, PortId port, wire::Hello& hello) const;
 
@@ -44,6 +53,13 @@ class LinkStates {
   };
   struct Neighbour {
     LocalTime silent_at;
+    LocalTime heard;
+    LocalTime trunk_heard;
+    Nanos timeout = kLinkTimeout;
+    std::optional<LocalTime> faltered;  // it came back from a silence about as long as the timeout
+    LocalTime troubled;
+    std::optional<LocalTime> asked_for_hellos;
+    LocalTime greeted;
     bool hears_us = true;
     bool returning = false;  // from silence, and it does not yet know which links are up
     int digests_differed = 0;
@@ -67,6 +83,7 @@ class LinkStates {
   LocalTime polled_;
   std::map<ProcessId, PortMask> untold_;
   std::uint64_t digest_ = 0;
+  LocalTime flooded_;
   PortMask silent_ = 0;
   PortMask added_ = 0;  // by later editions
   PortMask removed_ = 0;

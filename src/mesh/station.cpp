@@ -5,12 +5,11 @@ namespace {
 
 constexpr Nanos kBackfillPause = 250us;
 
-// A process that sends no media delays none by ticking slowly: playout asks for its own wake-ups.
-Nanos tick_of(const Plant& plant, ProcessId self) {
-  const Process& process = plant.processes[self];
-  if (process.role == Role::router || !process.flows.empty()) return plant.tick;
-  return std::clamp<Nanos>(5ms, plant.tick, plant.tick * 5 / 2);
-}
+// A replica tells a step of its clock from a sleep by how long it has been away.
+constexpr Nanos kReplicaRest = 5ms;
+
+// An alarm can overtake the testimony that it is about, by a link's jitter.
+constexpr Nanos kAlarmLead = 700us;
 
 }  // namespace
 
@@ -24,10 +23,24 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       link_states_(plant, self, paths_, trunks_, now),
       joins_(plant, self, paths_, trunks_),
       forwarder_(plant, self, paths_, trunks_, joins_, now),
-      beat_(plant.tick),
-      tick_(tick_of(plant, self)),
-      next_tick_(now + Nanos(io.random() % tick_.count())),
-      next_hello_(now) {}
+      slots_(plant, self, io, trunks_),
+      hurries_(plant, self, paths_, trunks_),
+      next_hello_(now) {
+  set_pace(plant);
+}
+
+void Station::set_pace(const Plant& plant) {
+  const Process& process = plant.processes[self_];
+  sends_ = process.role == Role::router || !process.flows.empty();
+  routers_ = 0;
+  for (PortId id = 0; id < process.ports.size(); ++id) {
+    if (plant.processes[process.ports[id].peer].role == Role::router) routers_ |= port_bit(id);
+  }
+  beats_ = beats_of(plant, self_);
+  const bool replica = process.role == Role::registry;
+  busy_rest_ = replica ? kReplicaRest : std::max(plant.tick, std::min(plant.tick * 5 / 2, kReplicaRest));
+  idle_rest_ = replica ? kReplicaRest : kHelloInterval;
+}
 
 void Station::replant(LocalTime now, const Plant& plant) {
   streams_ = Streams(plant);
@@ -37,11 +50,13 @@ void Station::replant(LocalTime now, const Plant& plant) {
   link_states_.replant(now, plant);
   joins_.replant(plant);
   forwarder_.replant(now, plant);
-  beat_ = plant.tick;
-  tick_ = tick_of(plant, self_);
+  slots_.replant(plant);
+  hurries_.replant(plant);
+  set_pace(plant);
 }
 
 void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) {
+  link_states_.heard_clock(now, port);
   clock_.on_message(now, port, message, arrived);
 }
 
@@ -56,31 +71,70 @@ void Station::on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool ins
 bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
   if (link_states_.closed(port)) return true;
   if (!message_.ParseFromArray(body.data(), static_cast<int>(body.size()))) return false;
-  if (message_.has_hello()) link_states_.on_hello(port, message_.hello());
+  if (message_.has_hello()) {
+    link_states_.on_hello(now, port, message_.hello());
+    slots_.on_hello(now, port, message_.hello());
+  }
+  for (const wire::Hurry& hurry : message_.hurries()) {
+    hurries_.on_hurry(now, port, hurry);
+    if (hurry.fresh()) slots_.hurry(port_bit(port), now);
+  }
+  if (message_.alarm()) look_again_at_ = now + kAlarmLead;
   for (const wire::LinkState& state : message_.link_states()) link_states_.on_link_state(port, state);
   forwarder_.on_message(now, port, message_);
   return true;
 }
 
+void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
+  slots_.on_cue(now, port, cue);
+  if (cue.hurried && hurries_.any()) slots_.hurry(hurries_.onward(port), now + hurries_.patience());
+}
+
 LocalTime Station::poll(LocalTime now) {
   // An oscillator that has stepped back must not silence the process for the length of the step.
-  if (next_tick_ > now + tick_) next_tick_ = next_hello_ = now;
-  const bool tick = now >= next_tick_;
-  if (tick) {
-    next_tick_ += ((now - next_tick_) / tick_ + 1) * tick_;
-    next_tick_ -= io_.past_beat(next_tick_, beat_);
-  }
-
+  if (now < ticked_) ticked_ = next_hello_ = look_again_at_ = now;
   clock_.poll(now);
-  LocalTime wake = std::min(next_tick_, work(now, tick));
+  if (clock_.take_alarm()) pass_alarm();
+
+  // A process that only receives ticks when it is awake anyway, if it can.
+  const PlantTime time = clock_.locked() ? clock_.plant_time(now) : PlantTime{now.time_since_epoch()};
+  const bool tick = sends_ ? slots_.due(now, time) : now - ticked_ >= busy_rest_ / 2;
+  if (tick) ticked_ = now;
+  LocalTime wake = work(now, tick);
   joins_.flush();
-  if (tick) trunks_.flush_live();
+  hurries_.poll(now);
+  slots_.send(now, tick && sends_);
   if (forwarder_.serve(now)) wake = std::min(wake, now + kBackfillPause);
   trunks_.flush_backlog();
   trunks_.big().send();
   if (tick) watch_links(now);
   joins_.flush();
+
+  wake = std::min(wake, next_wake(now, time));
+  io_.listen_for_live(slots_.waits() || hurries_.any());
+  clock_.plan_sleep(wake - now);
   return wake;
+}
+
+// A little late, so that a clock which runs slow by its dial does not wake just short of the time.
+LocalTime Station::next_wake(LocalTime now, PlantTime time) const {
+  constexpr Nanos kSurely = 5us;
+  LocalTime next =
+      sends_ ? slots_.next(now, time) : ticked_ + (slots_.receiving(now) ? busy_rest_ : idle_rest_);
+  if (clock_.keeps_beat(now)) next = std::min(next, now + (beats_.next_after(time) - time));
+  if (hurries_.any_on_two_clocks())
+    next = std::min(next, now + std::min(clock_.until_frame_end(time), idle_rest_));
+  return (look_again_at_ > now ? std::min(next, look_again_at_) : next) + kSurely;
+}
+
+// Nodes read what has come before they write a frame.
+void Station::pass_alarm() {
+  for (PortId port = 0; port < trunks_.port_count(); ++port) {
+    if ((routers_ & port_bit(port)) == 0 || link_states_.closed(port)) continue;
+    message_.Clear();
+    message_.set_alarm(true);
+    trunks_.send(port, Lane::urgent, message_);
+  }
 }
 
 void Station::flush_early(LocalTime now) {
@@ -98,11 +152,12 @@ void Station::watch_links(LocalTime now) {
   joins_.follow_paths([&](StreamId stream) { return forwarder_.resume(now, stream); });
 
   if (now < next_hello_) return;
-  next_hello_ = now + kHelloInterval;
+  next_hello_ = now + kHelloInterval - busy_rest_ / 2;
   for (PortId port = 0; port < trunks_.port_count(); ++port) {
-    if (link_states_.closed(port)) continue;
+    if (!link_states_.hello_due(now, port, joins_.has_news(port) || slots_.divided())) continue;
     message_.Clear();
     link_states_.fill(now, port, *message_.mutable_hello());
+    slots_.fill(now, port, *message_.mutable_hello());
     joins_.restate(port, *message_.mutable_hello());
     trunks_.send(port, Lane::live, message_);
   }
@@ -112,6 +167,7 @@ void Station::count(const CounterSink& sink) const {
   sink("datagrams_malformed", datagrams_malformed_);
   clock_.count(sink);
   trunks_.count(sink);
+  slots_.count(sink);
   forwarder_.count(sink);
 }
 

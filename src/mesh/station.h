@@ -3,7 +3,9 @@
 
 #include "clock/clock.h"
 #include "mesh/forwarder.h"
+#include "mesh/hurries.h"
 #include "mesh/link_states.h"
+#include "mesh/slots.h"
 
 namespace fabric {
 
@@ -28,7 +30,8 @@ class Station : public Machine {
  protected:
   Station(const Plant& plant, ProcessId self, Io& io, LocalTime now);
 
-  // The role's share of a poll. Returns when it must run again at the latest; the next tick comes anyway.
+  // The role's share of a poll. Returns when it must run again at the latest; the next tick comes anyway. At
+  // a tick, all that is queued is then sent.
   virtual LocalTime work(LocalTime now, bool tick) = 0;
 
   // Acts on control datagrams, and calls media(runs, live) for the rest. Every stream is first shown to
@@ -46,6 +49,7 @@ class Station : public Machine {
       end = runs_.data();
     };
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
+      if (wire::is_cue(kind)) on_cue(now, port, wire::Cue::of(kind));
       if (wire::is_live(kind) != live || end - runs_.data() >= kRunsAtOnce) hand_over();
       live = wire::is_live(kind);
       const Run* const start = end;
@@ -66,11 +70,17 @@ class Station : public Machine {
 
   const Streams& streams() const { return streams_; }
   LinkStates& link_states() { return link_states_; }
+  Hurries& hurries() { return hurries_; }
+  Slots& slots() { return slots_; }
   Joins& joins() { return joins_; }
   Forwarder& forwarder() { return forwarder_; }
 
  private:
   bool on_trunk_control(LocalTime now, PortId port, Bytes body);
+  void on_cue(LocalTime now, PortId port, wire::Cue cue);
+  void set_pace(const Plant& plant);
+  LocalTime next_wake(LocalTime now, PlantTime time) const;
+  void pass_alarm();
   void watch_links(LocalTime now);
 
   Io& io_;
@@ -82,9 +92,15 @@ class Station : public Machine {
   LinkStates link_states_;
   Joins joins_;
   Forwarder forwarder_;
-  Nanos beat_;  // the plant's tick
-  Nanos tick_;
-  LocalTime next_tick_;
+  Slots slots_;
+  Hurries hurries_;
+  PortMask routers_ = 0;
+  bool sends_ = false;  // live media
+  Grid beats_;
+  Nanos busy_rest_{0};  // the longest between the ticks of a process that only receives
+  Nanos idle_rest_{0};
+  LocalTime ticked_;
+  LocalTime look_again_at_;
   LocalTime next_hello_;
   wire::TrunkMessage message_;
   Table<Run> runs_;

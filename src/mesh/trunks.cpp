@@ -40,8 +40,8 @@ void Trunks::flush_live() {
     flush(port, live_[port], wire::TrunkKind::live, wire::TrunkKind::live);
 }
 
-void Trunks::flush_live(PortId port, std::uint8_t cue) {
-  flush(port, live_[port], wire::TrunkKind::live, wire::TrunkKind{cue});
+void Trunks::flush_live(PortId port, wire::Cue cue) {
+  flush(port, live_[port], wire::TrunkKind::live, cue.kind());
 }
 
 void Trunks::flush_backlog() {

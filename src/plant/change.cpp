@@ -167,9 +167,7 @@ std::shared_ptr<const Plant> next_edition(const Plant& running, std::uint64_t fi
   const std::uint64_t seed = running.edition.seed;
   Numberer numberer(running);
   const Numbering& ids = numberer.ids();
-  const auto parse = [&] {
-    return parse_plant(text, seed, {running.name, running.tick, ids.processes.of, ids.links.of});
-  };
+  const auto parse = [&] { return parse_plant(text, seed, {running.name, ids.processes.of, ids.links.of}); };
   Plant file = parse();
   numberer.number_processes(file);
   numberer.match_links(file);

@@ -8,7 +8,7 @@
 #include "plant/networks.h"
 #include "plant/sections.h"
 #include "plant/text.h"
-#include "plant/timing.h"
+#include "plant/timetable.h"
 #include "plant/units.h"
 
 namespace fabric {
@@ -93,8 +93,8 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   read_links(root, {~seed, inherited.links}, plant);
   read_endpoints(root, {folder, text.files}, plant);
   read_first_routes(root, seed, plant);
-  const bool chosen = !root.has("tick") && inherited.tick == 0ns;
-  plant.tick = chosen ? choose_tick(plant) : root.duration("tick", 100us, 4ms, inherited.tick);
+  plant.tick = root.has("tick") ? root.duration("tick", 100us, kLongestBeat, 0ns) : choose_tick(plant);
+  set_slot_phases(plant);
 
   std::uint64_t digest = add_to_digest(0, table);
   for (const auto& [name, content] : text.files) digest = add_to_digest(digest, content);

@@ -20,8 +20,7 @@ Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0);
 
 // What a later edition takes over from the running plant.
 struct Inheritance {
-  std::string name;  // these two stand unless the file says otherwise
-  Nanos tick{0};
+  std::string name;                  // it stands unless the file says otherwise
   std::vector<ProcessId> processes;  // by position in the file: the ids that values are drawn by
   std::vector<LinkId> links;
 };

@@ -100,6 +100,7 @@ struct Process {
   std::vector<DestinationId> destinations;  // output here
   bool removed = false;
   std::array<std::optional<Interface>, 2> interfaces;  // by plane, in place of `address`: see networks.h
+  Nanos slot_phase{0};  // when it sends, from the start of a slot: see timetable.h
 };
 
 // Its source is in Plant::flow_sources, so that the flows of many sources can share one row.
@@ -190,7 +191,7 @@ struct Plant {
   DnsSd dns_sd;
   Dscp dscp;
   std::vector<Network> allowed_networks{Network{}};  // where devices may have it call or stream; loopback
-  Nanos tick = 1ms;                                  // routers and nodes move live media once a tick
+  Nanos tick = 1ms;                                  // the length of a slot: see timetable.h
 
   std::vector<Process> processes;
   std::vector<ProcessId> replicas;

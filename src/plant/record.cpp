@@ -88,7 +88,7 @@ Plant later_edition(const Record& record, const PlantText& text, std::uint64_t s
                       read_ids(record.links(), kMaxProcesses * kMaxPorts / 2),
                       read_ids(record.sources(), kMaxFlows), read_ids(record.flows(), kMaxFlows),
                       read_ids(record.destinations(), kMaxFlows)};
-  Plant file = parse_plant(text, seed, {record.name(), Nanos{record.tick()}, ids.processes.of, ids.links.of});
+  Plant file = parse_plant(text, seed, {record.name(), ids.processes.of, ids.links.of});
   require(file.processes.size() == ids.processes.of.size() && file.links.size() == ids.links.of.size() &&
           file.sources.size() == ids.sources.of.size() && file.flows.size() == ids.flows.of.size() &&
           file.destinations.size() == ids.destinations.of.size() &&
@@ -124,7 +124,6 @@ std::string write_record(const Plant& running, std::uint64_t first_catalog, cons
   record.mutable_digests()->Assign(edition.digests.begin(), edition.digests.end());
   record.add_digests(file.edition.digests.back());
   record.set_name(running.name);
-  record.set_tick(running.tick.count());
   record.set_made(epoch_ns(made));
   write_ids(numbering.processes, *record.mutable_processes());
   write_ids(numbering.links, *record.mutable_links());

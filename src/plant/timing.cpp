@@ -1,9 +1,8 @@
 #include "plant/timing.h"
 
 #include <algorithm>
-#include <set>
 
-#include "plant/paths.h"
+#include "plant/timetable.h"
 
 namespace fabric {
 namespace {
@@ -13,8 +12,7 @@ constexpr std::size_t kTrunkOverhead = 1500 - kMaxRtpBytes;  // IP, UDP, trunk h
 constexpr std::size_t kExtendedSequenceBytes = 2;
 constexpr std::size_t kRowHeaderBytes = 6;
 
-constexpr Nanos kShortestTick = 500us;
-constexpr Nanos kLateWakeUps = 2ms;
+constexpr Nanos kHurriedHop = 500us;  // a wake-up, and a lull if it is one of many
 
 constexpr std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
 
@@ -26,61 +24,6 @@ std::size_t video_packet_bytes(const Format& format, std::size_t packets) {
   const bool whole_rows = total % packets == 0 && groups % row == 0;
   const std::size_t rows = whole_rows ? groups / row : divide_up(groups - 1, row) + 1;
   return kRtpHeaderBytes + kExtendedSequenceBytes + rows * kRowHeaderBytes + groups * format.group_bytes();
-}
-
-// The worst delay to each process over any of the shortest paths from `node`.
-std::vector<Nanos> worst_delays(const Plant& plant, const Paths& paths, ProcessId node, Plane plane) {
-  const Paths::Hops& hops = paths.hops_to(node, plane);
-  std::vector<Nanos> delays(hops.size(), Nanos::min());
-  delays[node] = 0ns;
-  std::vector<ProcessId> queue{node};
-  for (std::size_t next = 0; next < queue.size(); ++next) {
-    const ProcessId at = queue[next];
-    for (const Port& port : plant.processes[at].ports) {
-      const Port back{port.link, at, 0};
-      if (!paths.leads_closer(port.peer, back, plane, hops)) continue;
-      if (delays[port.peer] == Nanos::min()) queue.push_back(port.peer);
-      delays[port.peer] = std::max(delays[port.peer], delays[at] + worst_delay(outbound(plant, port)));
-    }
-  }
-  return delays;
-}
-
-// The longest tick for a path with this much time to spare. Where no tick would admit a route on two clocks,
-// a short one would only cost wake-ups.
-Nanos tick_for(Nanos spare, std::int64_t ticks) {
-  const Nanos on_two_clocks = (spare - kTwoClockAllowance) / ticks;
-  return on_two_clocks >= kShortestTick ? on_two_clocks : (spare - kLateWakeUps) / ticks;
-}
-
-// The longest tick that the routes in one plane leave room for.
-Nanos tick_room(const Plant& plant, const Paths& paths, Plane plane) {
-  std::set<std::pair<ProcessId, Nanos>> offsets;
-  for (const Destination& destination : plant.destinations) {
-    if (destination.planes.has(plane)) offsets.emplace(destination.node, destination.link_offset);
-  }
-  Nanos room = Nanos::max();
-  for (ProcessId node = 0; node < plant.processes.size(); ++node) {
-    if (plant.processes[node].flows.empty()) continue;
-    std::set<Nanos> lags;
-    for (const FlowId flow : plant.processes[node].flows) {
-      lags.insert(plant.flows[flow].lag);
-      if (plant.flows[flow].via.empty()) continue;
-      for (const auto& [receiver, offset] : offsets) {
-        const std::vector<Port> path = paths.path(receiver, flow, plane);
-        const std::int64_t ticks = std::ssize(path) + 1;
-        room = std::min(room, tick_for(offset - live_transit(plant, flow, path) + ticks * plant.tick, ticks));
-      }
-    }
-    const Paths::Hops& hops = paths.hops_to(node, plane);
-    const std::vector<Nanos> delays = worst_delays(plant, paths, node, plane);
-    for (const auto& [receiver, offset] : offsets) {
-      if (hops[receiver] == Paths::kUnreachable) continue;
-      for (const Nanos lag : lags)
-        room = std::min(room, tick_for(offset - lag - delays[receiver], hops[receiver] + 1));
-    }
-  }
-  return room;
 }
 
 // No path has more than all the links of its plane, or takes longer one way than a link offset.
@@ -137,9 +80,11 @@ const Impairment& outbound(const Plant& plant, const Port& port) {
   return port.peer == link.a ? link.b_to_a : link.a_to_b;
 }
 
+Nanos hop_time(const Plant& plant) { return plant.tick <= kLongestBeat ? plant.tick : kHurriedHop; }
+
 Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path) {
-  Nanos transit = plant.flows[flow].lag + plant.tick;
-  for (const Port& port : path) transit += worst_delay(inbound(plant, port)) + plant.tick;
+  Nanos transit = plant.flows[flow].lag + hop_time(plant);
+  for (const Port& port : path) transit += worst_delay(inbound(plant, port)) + hop_time(plant);
   return transit;
 }
 
@@ -147,11 +92,15 @@ Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path) 
 // answer.
 Nanos confirmation_time(const Plant& plant, ProcessId node, FramePoint point) {
   const Nanos between_exchanges = point == FramePoint::end ? 2ms : 4ms;
+  return 2 * std::max(between_exchanges, hop_time(plant)) + furthest_parent(plant, node);
+}
+
+Nanos furthest_parent(const Plant& plant, ProcessId node) {
   Nanos furthest{0};
   for (const Port& port : plant.processes[node].ports) {
     if (!plant.links[port.link].removed) furthest = std::max(furthest, round_trip(plant, {&port, 1}));
   }
-  return 2 * std::max(between_exchanges, plant.tick) + furthest;
+  return furthest;
 }
 
 Nanos round_trip(const Plant& plant, std::span<const Port> path) {
@@ -175,15 +124,6 @@ Nanos backlog_time(const Plant& plant) {
 Nanos extra_move_time(const Plant& before, const Plant& after) {
   constexpr Nanos kAllowed = 200ms;
   return std::max(std::max(round_trip_bound(before), round_trip_bound(after)) * 3 / 2 - kAllowed, 0ns);
-}
-
-Nanos choose_tick(const Plant& plant) {
-  const Paths paths(plant);
-  const Nanos room = std::min(tick_room(plant, paths, Plane::red), tick_room(plant, paths, Plane::blue));
-  for (const Nanos tick : {4ms, 2ms, 1ms}) {
-    if (tick <= room) return tick;
-  }
-  return kShortestTick;
 }
 
 }  // namespace fabric

@@ -31,8 +31,11 @@ const Impairment& outbound(const Plant& plant, const Port& port);
 
 inline Nanos worst_delay(const Impairment& way) { return way.steady_delay() + way.jitter + way.clump; }
 
-// The longest that live media takes from capture to the start of `path` (as Paths::path gives it): the
-// flow's lag, a tick at the sender, and each link's worst delay and a tick.
+// What a process may add to hurried media. A plant that states a tick allows that.
+Nanos hop_time(const Plant& plant);
+
+// The longest that the end of a frame takes to the start of `path` (as Paths::path gives it) when it is
+// hurried: the flow's lag, each link's worst delay, and a hop time at each process.
 Nanos live_transit(const Plant& plant, FlowId flow, std::span<const Port> path);
 
 enum class FramePoint : std::uint8_t { middle, end };
@@ -40,6 +43,9 @@ enum class FramePoint : std::uint8_t { middle, end };
 // From a point in a frame until the packets that a source node sends vouch for its clock through that
 // instant.
 Nanos confirmation_time(const Plant& plant, ProcessId node, FramePoint point = FramePoint::end);
+
+// The round trip to it.
+Nanos furthest_parent(const Plant& plant, ProcessId node);
 
 // There and back over `path`, with each link at its worst.
 Nanos round_trip(const Plant& plant, std::span<const Port> path);
@@ -50,8 +56,5 @@ Nanos backlog_time(const Plant& plant);
 // When links are added or removed, flows move in one plane and then in the other, in steps that allow for
 // round trips of about 130 ms. This is what each step needs besides, on a plant with longer ones.
 Nanos extra_move_time(const Plant& before, const Plant& after);
-
-// The largest of 4, 2, 1 and 0.5 ms with which any flow on two clocks meets any destination's link offset.
-Nanos choose_tick(const Plant& plant);
 
 }  // namespace fabric

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time/rate.h"
+#include "plant/timetable.h"
 
 namespace fabric::test {
 namespace {
@@ -76,7 +77,7 @@ Network::Network(Plant plant, std::uint64_t seed) : plant_(std::move(plant)), le
   Dice dice(seed, ~0ULL);
   for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
     hosts_.emplace_back(plant_, id, seed).start(now_);
-    phases_.emplace_back(dice.between(0ns, plant_.tick - 1ns), id);
+    phases_.emplace_back(dice.between(0ns, beat_period(plant_) - 1ns), id);
   }
   std::ranges::sort(phases_);
   for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
@@ -90,7 +91,8 @@ Network::Network(Plant plant, std::uint64_t seed) : plant_(std::move(plant)), le
 
 Tally Network::run(Nanos span) {
   Tally tally;
-  for (const TrueTime end = now_ + span; now_ < end; now_ += plant_.tick) {
+  for (const TrueTime end = now_ + span; now_ < end; now_ += beat_period(plant_)) {
+    if (beats_per_slot(plant_) > 1) keep_to_beats();
     for (const auto& [phase, id] : phases_) {
       while (!deadlines_.empty() && deadlines_.begin()->second < now_ + phase) {
         judged_ = deadlines_.begin()->first;
@@ -103,6 +105,17 @@ Tally Network::run(Nanos span) {
     }
   }
   return tally;
+}
+
+// As a station does. With a stated tick the phases stay as they were drawn, which is harder on the clocks.
+void Network::keep_to_beats() {
+  for (auto& [phase, id] : phases_) {
+    const Host& host = hosts_[id];
+    if (!host.clock || !host.clock->locked()) continue;
+    const PlantTime time = host.clock->plant_time(host.oscillator.read(now_));
+    phase = beats_of(plant_, id).next_after(time) - time;
+  }
+  std::ranges::sort(phases_);
 }
 
 // Each tick's packets belong to the frame in progress, or finish the one before.

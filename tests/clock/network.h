@@ -116,6 +116,7 @@ class Network {
     Nanos bound{0};
   };
 
+  void keep_to_beats();
   void send_media(ProcessId node);
   void judge(FrameNumber frame, const std::map<ProcessId, Capture>& captures, Tally& tally) const;
 

@@ -94,7 +94,7 @@ TEST(PlantFile, AnInputMayBeGivenAsAnSdpFile) {
   const std::string source = "source = [{ name = 'a', video.sdp = '" + file + "', audio.sdp = '" + file + "'";
   const Plant plant = small_plant(source + ", audio.input = 6000 }]");
   EXPECT_EQ(plant.flows[0].format.max_frame_bytes(), 5760);
-  EXPECT_EQ(live_transit(plant, 0, {}), plant.tick);  // its buffer takes nothing from a link offset
+  EXPECT_EQ(live_transit(plant, 0, {}), hop_time(plant));  // its buffer takes nothing from a link offset
   EXPECT_EQ(plant.flows[0].input.value_or(EdgeAddress{}).port, 5004);
   EXPECT_EQ(plant.flows[1].input.value_or(EdgeAddress{}).port, 6000);
   EXPECT_EQ(plant.flows[1].input.value_or(EdgeAddress{}).payload_type, 101);
@@ -103,20 +103,10 @@ TEST(PlantFile, AnInputMayBeGivenAsAnSdpFile) {
   std::filesystem::remove(file);
 }
 
-TEST(PlantFile, TheTickLeavesRoomInTheTightestLinkOffset) {
-  const auto tick = [](const std::string& offset) {
-    return small_plant(
-               "link = [{ a = 'r1', b = '{in,out}', delay = '1ms' }]\nsource = [{ name = 'a' }]\n"
-               "destination = [{ name = 'roomy', link_offset = '1s' }, { name = 'tight', link_offset = '" +
-               offset + "' }]")
-        .tick;
-  };
-  EXPECT_EQ(tick("22ms"), 4ms);  // 2 ms of delay, 8 for two clocks, and three ticks
-  EXPECT_EQ(tick("21ms"), 2ms);
-  EXPECT_EQ(tick("15ms"), 1ms);
-  EXPECT_EQ(tick("12ms"), 500us);
-  EXPECT_EQ(tick("11ms"), 2ms);  // too short for two clocks at any tick
-  EXPECT_EQ(tick("5ms"), 500us);
+TEST(PlantFile, TheTickIsPartOfAHouseFrameWhateverTheLinkOffsets) {
+  const std::string tight =
+      "source = [{ name = 'a' }]\ndestination = [{ name = 'tight', link_offset = '5ms' }]";
+  EXPECT_EQ(small_plant(tight).tick, 10ms);
   EXPECT_EQ(small_plant("tick = '250us'").tick, 250us);
 }
 

@@ -32,7 +32,7 @@ TEST(Larkspur, HasTheStatedSize) {
   EXPECT_EQ(count_role(plant, Role::node), 60);
   EXPECT_EQ(plant.replicas.size(), 3);
   EXPECT_EQ(plant.sources.size(), 2400);
-  EXPECT_EQ(plant.tick, 2ms);
+  EXPECT_EQ(plant.tick, 10ms);
   EXPECT_EQ(backlog_time(plant), 80ms);
   std::int64_t deliveries = 0;
   for (const Destination& destination : plant.destinations) {
@@ -93,7 +93,7 @@ TEST(Larkspur, PathsPassFiveRoutersAndSpreadOverTheCore) {
       worst = std::max(worst, live_transit(plant, flow, path));
     }
   }
-  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(worst), 29ms);
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(worst), 19ms);
   ASSERT_EQ(flows_by_core.size(), 6);
   for (const auto& [core, flows] : flows_by_core) EXPECT_NEAR(flows, 2400, 120);
 }

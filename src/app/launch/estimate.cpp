@@ -3,6 +3,7 @@
 #include <set>
 
 #include "plant/paths.h"
+#include "plant/timetable.h"
 #include "plant/timing.h"
 
 namespace fabric::launch {
@@ -39,7 +40,8 @@ class Tally {
  public:
   explicit Tally(const Plant& plant)
       : sum{std::vector<double>(plant.links.size()),
-            std::vector(plant.processes.size(), kPerTick / std::chrono::duration<double>(plant.tick).count()),
+            std::vector(plant.processes.size(),
+                        kPerTick / std::chrono::duration<double>(beat_period(plant)).count()),
             std::vector<double>(plant.processes.size())},
         plant_(plant),
         paths_(plant),

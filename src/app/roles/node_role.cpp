@@ -3,6 +3,12 @@
 #include "node/signal/generator.h"
 
 namespace fabric {
+namespace {
+
+// A node that has lately lost packets does not wait for its next tick to look for more.
+constexpr Nanos kMendingPeriod = 4ms;
+
+}  // namespace
 
 NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal, LocalTime now)
     : Station(plant, self, io, now),
@@ -13,9 +19,15 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
       edges_(plant, self, io),
       feeds_(plant, self, io, clock(), paths(), joins(), forwarder()),
       capture_(plant, self, io, clock(), forwarder(), feeds_, std::bind_front(&NodeRole::open_input, this)),
+      frame_ends_(plant, clock(), capture_),
+      tight_routes_(plant, self, paths(), hurries(), frame_ends_),
       playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
       agent_(plant, self, io, clock(), *this, now),
-      panel_(plant, self, io, clock(), agent_, edges_, capture_) {}
+      panel_(plant, self, io, clock(), agent_, edges_, capture_) {
+  hurries().on_own = [this](LocalTime at, PortId port, FlowId flow, const wire::Hurry& hurry) {
+    frame_ends_.on_hurry(at, port_bit(port), flow, hurry);
+  };
+}
 
 void NodeRole::replant(LocalTime now, const Plant& plant) {
   now_ = now;
@@ -25,6 +37,8 @@ void NodeRole::replant(LocalTime now, const Plant& plant) {
   feeds_.replant(plant);
   edges_.replant(plant, self_);
   capture_.replant(plant, self_, std::bind_front(&NodeRole::open_input, this));
+  frame_ends_.replant(plant);
+  tight_routes_.replant(plant);
   playout_.replant(plant, self_);
   panel_.replant(plant, self_);
 
@@ -59,23 +73,32 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
     edges_.send(clock().plant_time(now));  // first, since pacing goes by `now`
   }
   capture_.watch(now);
-  if (tick && clock().locked()) edges_.inputs().read_due(clock().plant_time(now));
-  if (tick) capture_.poll(now);
+  const bool hurried = frame_ends_.due(now);
+  if (tick || hurried) {
+    if (clock().locked()) edges_.inputs().read_due(clock().plant_time(now));
+    capture_.poll(now);
+    if (hurried) slots().hurry(frame_ends_.take(now), now);
+  }
   const LocalTime frame_due = playout_.poll(now, agent_);
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);
-  if (tick) feeds_.repair(now);
+  const LocalTime restate_due = tight_routes_.poll(now);
+  const bool mending = feeds_.mending(now);
+  if (tick || (mending && abs(now - repaired_) >= kMendingPeriod)) feeds_.repair(repaired_ = now);
   const PlantTime edge_due = clock().locked() ? edges_.next_due() : PlantTime::max();
-  return std::min({frame_due, agent_due,
+  return std::min({frame_due, agent_due, restate_due, frame_ends_.next(now),
+                   mending ? repaired_ + kMendingPeriod : LocalTime::max(),
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
 }
 
 void NodeRole::hold(DestinationId destination, FlowId flow, FrameNumber from) {
   feeds_.hold(now_, plant_->destinations[destination], flow, from);
+  tight_routes_.hold(destination, flow);
 }
 
 void NodeRole::release(DestinationId destination, FlowId flow) {
   feeds_.release(plant_->destinations[destination], flow);
+  tight_routes_.release(destination, flow);
 }
 
 bool NodeRole::complete(DestinationId destination, FlowId flow, FrameNumber frame) const {

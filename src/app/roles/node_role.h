@@ -4,6 +4,7 @@
 #include "mesh/station.h"
 #include "node/agent/agent.h"
 #include "node/core/capture.h"
+#include "node/core/haste.h"
 #include "node/core/late_planes.h"
 #include "node/core/playout.h"
 #include "node/edge/edges.h"
@@ -46,11 +47,14 @@ class NodeRole final : public Station, private MediaAccess {
   ProcessId self_;
   bool test_signal_;
   LocalTime now_;
+  LocalTime repaired_;
   std::map<FlowId, std::unique_ptr<Input>> generators_;
   mutable LatePlanes late_planes_;
   Edges edges_;
   Feeds feeds_;
   Capture capture_;
+  FrameEnds frame_ends_;
+  TightRoutes tight_routes_;
   Playout playout_;
   Agent agent_;
   nmos_node::Panel panel_;

@@ -152,8 +152,11 @@ class Io {
 
   virtual std::uint64_t random() = 0;
 
-  // How much sooner than `time` to tick, so as to wake together with the other processes on this CPU.
-  virtual Nanos past_beat(LocalTime /*time*/, Nanos /*period*/) const { return 0ns; }
+  // While this is on, the live lane wakes the machine too.
+  virtual void listen_for_live(bool /*on*/) {}
+
+  // The most that one neighbour should be sent at once, if its sockets hold as much as this host's.
+  virtual std::size_t burst_room() const { return 2 << 20; }
 
   virtual HostTime host_time() { return {}; }
 

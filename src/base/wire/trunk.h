@@ -24,6 +24,21 @@ enum class TrunkKind : std::uint8_t { live = 1, backlog = 2, control = 3 };
 constexpr bool is_cue(TrunkKind kind) { return kind == TrunkKind{4} || kind >= TrunkKind{0x80}; }
 constexpr bool is_live(TrunkKind kind) { return kind == TrunkKind::live || is_cue(kind); }
 
+// Its bits are 1, hurried 1, slot 6. The last that a link will carry for now is 4.
+struct Cue {
+  static constexpr std::uint8_t kSlots = 64;
+
+  bool more = false;      // a cue will come in every slot
+  bool hurried = false;   // pass it on now to those who hurry
+  std::uint8_t slot = 0;  // the low bits of the slot through which all has been sent
+
+  TrunkKind kind() const { return TrunkKind(more ? 0x80 | hurried << 6 | slot % kSlots : 4); }
+  static Cue of(TrunkKind kind) {
+    const auto bits = static_cast<std::uint8_t>(kind);
+    return Cue{bits != 4, (bits & 0x40) != 0, static_cast<std::uint8_t>(bits % kSlots)};
+  }
+};
+
 using StreamId = std::uint32_t;
 using RunStamp = std::array<std::uint8_t, 11>;
 

@@ -23,8 +23,8 @@ constexpr int kMaxReceivesAtOnce = 512;
 // which keeps none of them, needs no more memory after a stall.
 constexpr std::size_t kPartBytes = 128 << 10;
 
-// A rate that fills the socket's buffer in this time, which is little more than a node's longest tick.
-constexpr Nanos kTorrentFills = 7ms;
+// A rate that fills the socket's buffer in this time, which is two slots.
+constexpr Nanos kTorrentFills = 20ms;
 constexpr Nanos kRateWindow = 40ms;
 constexpr Nanos kTorrentDrainPeriod = 500us;
 
@@ -163,16 +163,18 @@ void Links::receive(bool urgent) {
   plan_drain(true_now());
 }
 
-// A process that receives a torrent cannot leave it in the socket until the next tick. Where the host allows
+// A process that receives a torrent cannot leave it in the socket until the next slot. Where the host allows
 // only small buffers, one neighbour's burst can fill them, so it wakes for each.
 void Links::plan_drain(TrueTime now) {
   if (now - window_start_ >= kRateWindow) {
     const std::uint64_t bytes = counts_.bytes_received - bytes_before_window_;
-    torrent_ = bytes / ((now - window_start_) / kTorrentFills) > receive_limit_;
+    fills_in_ =
+        (now - window_start_) / 1024 * static_cast<std::int64_t>(1024 * receive_limit_ / (bytes + 1024));
+    torrent_ = fills_in_ < kTorrentFills;
     window_start_ = now;
     bytes_before_window_ = counts_.bytes_received;
   }
-  drain_by_ = torrent_ ? now + kTorrentDrainPeriod : TrueTime::max();
+  drain_by_ = torrent_ ? now + std::max(fills_in_ / 2, kTorrentDrainPeriod) : TrueTime::max();
 }
 
 // One call a batch, and not recvmmsg, because each batch must land right after the last to keep chunks dense.
@@ -239,7 +241,9 @@ void Links::admit(std::size_t socket, const Received& received, const BufferHold
 
 void Links::admit(const Socket& socket, Traffic traffic, const Received& received) {
   admit(socket, traffic, received, pool_.keep(received.bytes.size()),
-        traffic == Traffic::urgent ? urgent_ : patient_);
+        traffic == Traffic::urgent ? urgent_
+        : traffic == Traffic::live ? live_
+                                   : clocks_);
 }
 
 void Links::admit(const Socket& socket, Traffic traffic, const Received& received, const BufferHold& hold,
@@ -330,7 +334,8 @@ void Links::hand_over(TrueTime now, const Oscillator& oscillator, Machine& machi
       machine.on_trunk(local, arrival.port, arrival.datagrams, arrival.hold);
     }
   };
-  patient_.release(now, give);
+  clocks_.release(now, give);
+  live_.release(now, give);
   urgent_events_ += urgent_.next_due() <= now ? 1 : 0;
   urgent_.release(now, give);
 }

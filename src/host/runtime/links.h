@@ -36,7 +36,10 @@ class Links {
 
   // The sockets whose traffic must wake this process.
   std::vector<int> urgent_descriptors() const;
-  bool wakes_for_live() const { return torrent_ && receive_limit_ < kWantedBufferBytes; }
+  bool wakes_for_live() const { return listening_ || may_overflow(); }
+  bool may_overflow() const { return torrent_ && receive_limit_ < kWantedBufferBytes; }
+  void listen_for_live(bool on) { listening_ = on; }
+  std::size_t burst_room() const { return std::min<std::size_t>(receive_limit_, kWantedBufferBytes) / 2; }
 
   // Between them these empty the sockets. `urgent` says whether any of those above is readable.
   void receive(bool urgent);
@@ -44,7 +47,9 @@ class Links {
   void report_departures(const Oscillator& oscillator, Machine& machine);
 
   TrueTime wake_by() const { return backlogged_ ? TrueTime::min() : drain_by_; }
-  TrueTime urgent_due() const { return urgent_.next_due(); }
+  TrueTime urgent_due() const {
+    return std::min(urgent_.next_due(), listening_ ? live_.next_due() : TrueTime::max());
+  }
   std::uint64_t urgent_events() const { return urgent_events_; }  // arrivals and deliveries
 
   // For shards.h, which numbers the sockets as this does.
@@ -115,7 +120,8 @@ class Links {
   ChunkPool pool_;
   ReceiveBatch clock_batch_;
   DueQueue<Arrival> urgent_;
-  DueQueue<Arrival> patient_;
+  DueQueue<Arrival> live_;
+  DueQueue<Arrival> clocks_;
   std::deque<Departure> departures_;
   Nanos realtime_to_true_{0};
   std::uint64_t urgent_events_ = 0;
@@ -125,6 +131,8 @@ class Links {
   std::uint64_t bytes_before_window_ = 0;
   bool torrent_ = false;
   bool heard_big_ = false;
+  Nanos fills_in_ = Nanos::max();  // a socket's buffer, at the latest rate
+  bool listening_ = false;
 
   struct {
     std::uint64_t sends = 0, bytes_sent = 0, receives = 0, bytes_received = 0;

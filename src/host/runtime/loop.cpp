@@ -120,7 +120,6 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   const std::uint64_t urgent_before = links_.urgent_events();
   const bool woke_for_live = links_.wakes_for_live();
   links_.receive(urgent);
-  if (links_.wakes_for_live() != woke_for_live) watch_sockets();
   if (links_.heard_big()) shards_.receive_for(machine);
   const TrueTime woke = true_now();
   if (brake_) apply_brake(woke);
@@ -138,6 +137,7 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   const LocalTime polled = now();
   const LocalTime wanted = std::clamp(machine.poll(polled), polled, polled + kLongestSleep);
   links_.report_departures(oscillator_, machine);
+  if (links_.wakes_for_live() != woke_for_live) watch_sockets();
   if (!running_) return later;
   if (later >= tend_at_) tend_sockets(later);
   if (links_.urgent_events() != urgent_before) lull_.note(woke, true_now());
@@ -148,7 +148,7 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
 
 void Loop::plan_sleep(TrueTime wanted, Sleep& plan) {
   const TrueTime from = true_now();
-  plan.lulled = from < lull_.until() && !links_.wakes_for_live();
+  plan.lulled = from < lull_.until() && !links_.may_overflow();
   plan.until = std::max(from, mailbox_.plan_sleep(plan.lulled ? std::min(wanted, lull_.until()) : wanted));
   plan.watched.assign(watched_.begin(), plan.lulled ? watched_.begin() + 1 : watched_.end());
 }
@@ -226,10 +226,6 @@ void Loop::offload(std::function<void()> work, std::function<void(LocalTime now)
 void Loop::post(std::function<void(LocalTime now)> task) { mailbox_.post(std::move(task)); }
 
 std::uint64_t Loop::random() { return dice_.next(); }
-
-Nanos Loop::past_beat(LocalTime time, Nanos period) const {
-  return pin_ ? pin_->past_beat(oscillator_.when(time), period) : 0ns;
-}
 
 HostTime Loop::host_time() {
   return process_.clock.host ? faults_.host_time(true_now(), host_clock_.read(*process_.clock.host))

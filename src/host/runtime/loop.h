@@ -84,7 +84,8 @@ class Loop final : public Io {
   void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;
   void post(std::function<void(LocalTime now)> task) override;
   std::uint64_t random() override;
-  Nanos past_beat(LocalTime time, Nanos period) const override;
+  void listen_for_live(bool on) override { links_.listen_for_live(on); }
+  std::size_t burst_room() const override { return links_.burst_room(); }
   HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override;
   void count(const CounterSink& sink) const override;

@@ -30,16 +30,9 @@ void keep_to(std::span<const int> cpus, pid_t process) {
     sched_setaffinity(std::stoi(thread.path().filename()), sizeof set, &set);
 }
 
-Pin::Pin(int cpu) : cpu_(cpu) {
+Pin::Pin(int cpu) {
   sched_getaffinity(0, sizeof anywhere_, &anywhere_);
   CPU_SET(cpu, &here_);
-}
-
-// The golden ratio spreads any number of CPUs' beats evenly.
-Nanos Pin::past_beat(TrueTime time, Nanos period) const {
-  const Nanos phase = period * cpu_ * 618 / 1000;
-  const Nanos slack = period / 16;
-  return (time.time_since_epoch() - phase + slack) % period - slack;
 }
 
 void Pin::woke(TrueTime now, Nanos late) {

@@ -26,14 +26,9 @@ class Pin {
   // Tells how late one wake-up was. After a late one, the thread may run anywhere for a moment.
   void woke(TrueTime now, Nanos late);
 
-  // Setting a timer costs a virtual machine some 20 us, and threads that wake at one instant share one. So
-  // each CPU has a beat. This is the time since the last, or a little under 0 just before the next.
-  Nanos past_beat(TrueTime time, Nanos period) const;
-
   std::uint64_t releases() const { return releases_; }
 
  private:
-  int cpu_;
   cpu_set_t anywhere_{};
   cpu_set_t here_{};
   TrueTime free_until_ = TrueTime::min();

@@ -80,8 +80,11 @@ void Capture::poll(LocalTime now) {
     __builtin_prefetch(sender.input);
     for (const Plane plane : kPlanes) forwarder_.expect(streams_.of(sender.flow, plane));
   }
+  const PlantTime confirmed = clock_.confirmed_through(now);
   for (Sender& sender : senders_) {
-    if (sender.due <= polled_) send_due(now, sender, stamp);
+    if (sender.due > polled_) continue;
+    send_due(now, sender, stamp);
+    sender.vouched = confirmed;
   }
   take_big_pictures(now, stamp);
 }

@@ -31,6 +31,9 @@ class Capture {
   // Sends every packet that is due, each flow's as one run.
   void poll(LocalTime now);
 
+  // How far the flow's latest packet says that the clock is confirmed.
+  PlantTime vouched(FlowId flow) const { return senders_[index_of(flow)].vouched; }
+
   bool capturing(FlowId flow) const;
   void set_present(FlowId flow, bool present);
 
@@ -50,6 +53,7 @@ class Capture {
     FlowId flow;
     bool present = true;
     PlantTime last_sent;
+    PlantTime vouched;
     Nanos foreign_bound{0};
     Tap* tap = nullptr;
 

@@ -7,6 +7,7 @@ namespace fabric {
 Feeds::Feeds(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths, Joins& joins,
              Forwarder& forwarder)
     : index_(plant.flows.size(), kNotHeld),
+      sends_(slots_at(plant, beat_period(plant))),
       streams_(plant),
       ledger_(plant),
       plant_(&plant),
@@ -180,7 +181,7 @@ Protection Feeds::protection(LocalTime now, const Destination& destination, Flow
   if (index_[flow] == kNotHeld) return Protection::none;
   const PlantTime time = clock_.plant_time(now);
   const auto protects = [&](Plane plane) {
-    return destination.planes.has(plane) && would_carry(index_[flow], plane, destination.link_offset, time);
+    return destination.planes.has(plane) && would_carry(index_[flow], plane, destination, time);
   };
   const auto planes = static_cast<Protection>(std::ranges::count_if(kPlanes, protects));
   return lines_[index_[flow]].planes_meet ? std::min(planes, Protection::single) : planes;

@@ -6,6 +6,7 @@
 #include "node/core/feed.h"
 #include "node/core/lasting_lag.h"
 #include "node/core/plane_loss.h"
+#include "plant/timetable.h"
 
 namespace fabric {
 
@@ -41,11 +42,13 @@ class Feeds {
 
   // Asks for the packets that should have come by now.
   void repair(LocalTime now);
+  bool mending(LocalTime now) const { return abs(clock_.plant_time(now) - asked_at_) < kMendingTime; }
   void count(const CounterSink& sink) const;
 
  private:
   static constexpr Nanos kShortestRetry = 4ms;  // under a receiver's tick, or it would wait for two
   static constexpr Nanos kKeptPastUse = 40ms;   // so that a node which wakes this late still has its frames
+  static constexpr Nanos kMendingTime = 2s;
   static constexpr std::uint32_t kNotHeld = ~std::uint32_t{0};
 
   // All that a healthy flow's runs touch.
@@ -69,7 +72,7 @@ class Feeds {
     PlantTime ask_again_at;
     PacketNumber asked_to;                     // in repairs
     Nanos useful_for{0};                       // a packet older than this is past every holder's due time
-    Nanos transit{0};                          // of live packets, on the slower plane
+    Nanos transit{0};                          // from the source's slot, on the slower plane
     Nanos round_trip{0};                       // to the source, on the faster plane
     mutable std::array<LastingLag, 2> lags{};  // by plane
   };
@@ -84,7 +87,7 @@ class Feeds {
   void measure_paths(std::size_t index);
   bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;
-  bool would_carry(std::size_t index, Plane plane, Nanos link_offset, PlantTime now) const;
+  bool would_carry(std::size_t index, Plane plane, const Destination& destination, PlantTime now) const;
   void start_on_clock(PlantTime now);
   PlantTime check(std::size_t index, PlantTime now);
   PlantTime check_gaps(std::size_t index, PlantTime now);
@@ -95,6 +98,7 @@ class Feeds {
   Table<Line> lines_;
   Table<Held> held_;
   Table<PlantTime> check_at_;
+  Grid sends_;  // of every source node
   Streams streams_;
   ClockLedger ledger_;
   PlaneLoss plane_loss_;
@@ -113,6 +117,7 @@ class Feeds {
   double repair_budget_ = 0;  // in packets
   std::uint64_t stored_when_paid_ = 0;
   PlantTime paid_at_;
+  PlantTime asked_at_;  // for a repair
   bool clock_known_ = false;
 };
 

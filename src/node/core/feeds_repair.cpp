@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos kHopAllowance = 250us;  // for a join or its answer to pass one process
 constexpr Nanos kJoinRetryTime = 1s;    // past a round trip; then hellos keep a silent flow's join alive
 constexpr Nanos kPlaneSilence = 100ms;
+constexpr Nanos kGrace = 1500us;  // for late wake-ups, before a slot counts as lost
 constexpr int kMaxGapsAsked = 8;
 
 // When packets are late because the plant is overloaded, asking for them again adds to the load. So a node
@@ -71,11 +72,10 @@ void Feeds::measure_paths(std::size_t index) {
     }
     const Nanos trip = round_trip(*plant_, path) + kHopAllowance * std::ssize(path);
     fastest = std::min(fastest.value_or(trip), trip);
-    held.transit =
-        std::max(held.transit, live_transit(*plant_, held.flow, path) - plant_->flows[held.flow].lag);
+    held.transit = std::max(held.transit, slot_journey(*plant_, path));
   }
   held.round_trip = fastest.value_or(retention_);
-  lines_[index].overdue_after = held.cadence.delay() + held.transit;
+  lines_[index].overdue_after = held.cadence.delay() + plant_->tick + held.transit;
 }
 
 bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
@@ -85,12 +85,13 @@ bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
 }
 
 // Alone, a plane must bring every packet, and a frame's last one within the link offset of the frame's end.
-bool Feeds::would_carry(std::size_t index, Plane plane, Nanos link_offset, PlantTime now) const {
+bool Feeds::would_carry(std::size_t index, Plane plane, const Destination& destination, PlantTime now) const {
   const Line& line = lines_[index];
   const PacketNumber awaited = line.delivered[static_cast<int>(plane)] + 1;
-  const Nanos lag = held_[index].lags[static_cast<int>(plane)].look(
-      now, now - line.feed.packing().packet_start(awaited + 1));
-  return lag <= link_offset && delivers(index, plane, now) &&
+  const FrameNumber frame = frame_at(line.feed.packing().packet_start(awaited), destination.rate);
+  const Nanos lag =
+      held_[index].lags[static_cast<int>(plane)].look(now, now - frame_start(frame + 1, destination.rate));
+  return lag <= destination.link_offset && delivers(index, plane, now) &&
          !plane_loss_.is_losing(held_[index].flow, plane, held_[index].opened_at, now);
 }
 
@@ -119,7 +120,8 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   held.whole_to =
       std::clamp(held.whole_to, cadence.next_after(now - held.useful_for), cadence.next_after(now));
   held.whole_to = line.feed.next_missing(held.whole_to);
-  const PlantTime overdue_at = cadence.send_time(held.whole_to) + held.transit;
+  const PlantTime overdue_at =
+      sends_.next_after(cadence.send_time(held.whole_to) - 1ns) + held.transit + kGrace;
   if (overdue_at > now && held.whole_to == line.feed.newest() + 1) {
     line.gapless = true;
     return overdue_at;
@@ -135,7 +137,8 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   for (const Plane plane : kPlanes) {
     if (delivers(index, plane, now)) passed = std::min(passed, line.delivered[static_cast<int>(plane)]);
   }
-  const PacketNumber lost_to = std::max(passed, cadence.next_after(now - held.transit));
+  const PacketNumber lost_to =
+      std::max(passed, cadence.next_after(sends_.latest_by(now - held.transit - kGrace)));
   if (held.whole_to >= lost_to) return now;
   if (repair_budget_ <= 0) return now + kShortestRetry;
 
@@ -146,6 +149,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   first = line.feed.next_missing(first);
   if (!SABOTAGED("no-repair")) request_missing(index, first, lost_to);
   held.asked_to = lost_to;
+  asked_at_ = now;
   return held.quiet_until = now + kShortestRetry;
 }
 

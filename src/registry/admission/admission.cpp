@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "plant/describe.h"
+#include "plant/timetable.h"
 #include "plant/timing.h"
 
 namespace fabric {
@@ -85,7 +86,7 @@ void Admission::clear_survey() {
   fetches_.clear();
 }
 
-void Admission::survey_flow(const Destination& destination, FlowId flow) {
+void Admission::survey_flow(const Destination& destination, FlowId flow, bool two_clocks) {
   Transits& transits = transits_.emplace_back(Transits{flow});
   auto& fetches = fetches_.emplace_back();
   for (const Plane plane : kPlanes) {
@@ -94,6 +95,11 @@ void Admission::survey_flow(const Destination& destination, FlowId flow) {
     if (!survey) continue;
     transits.in_plane[static_cast<int>(plane)] = survey->transit;
     fetches[static_cast<int>(plane)] = {survey->round_trip, survey->hops};
+    if (survey->by_slots <= destination.link_offset) continue;
+    // What is playing nearby would come too late by slots, so word to hurry must first reach the source.
+    const std::vector<Port> path = trees_.paths().path(destination.node, flow, plane);
+    if (slot_transit(plant_, flow, destination.rate, two_clocks, path) > destination.link_offset)
+      fetches[static_cast<int>(plane)] = {round_trip(plant_, path), static_cast<std::uint32_t>(path.size())};
   }
 }
 
@@ -121,7 +127,8 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   if (!result.refusal.empty()) return result;
   clear_survey();
   for (auto flow = route.begin(); flow != route.end(); ++flow) {
-    if (*flow != kNoFlow && std::find(route.begin(), flow, *flow) == flow) survey_flow(destination, *flow);
+    if (*flow != kNoFlow && std::find(route.begin(), flow, *flow) == flow)
+      survey_flow(destination, *flow, result.two_clocks);
   }
   const Readiness ready = readiness(plant_, destination, transits_);
   if (ready.unmet) {
@@ -216,7 +223,7 @@ void Admission::release(DestinationId id, FlowId flow, Use use) {
 std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow) {
   const Destination& destination = plant_.destinations[id];
   clear_survey();
-  survey_flow(destination, flow);
+  survey_flow(destination, flow, false);
   return fastest_fetch(0, readiness(plant_, destination, transits_).late);
 }
 

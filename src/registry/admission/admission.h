@@ -64,7 +64,7 @@ class Admission {
 
  private:
   std::string check_formats(const Destination& destination, const Route& route) const;
-  void survey_flow(const Destination& destination, FlowId flow);
+  void survey_flow(const Destination& destination, FlowId flow, bool two_clocks);
   std::optional<Fetch> fastest_fetch(std::size_t flow, PlaneSet late) const;
   void clear_survey();
   std::string check_capacity(const Destination& destination) const;

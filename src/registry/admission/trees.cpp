@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "plant/timetable.h"
 #include "plant/timing.h"
 
 namespace fabric {
@@ -50,17 +51,22 @@ void FlowTrees::grow() {
   loads_.resize(plant.links.size() * 2);
   for (const Link& link : std::span(plant.links).subspan(ways_.size() / 2)) {
     const Nanos round_trip = worst_delay(link.a_to_b) + worst_delay(link.b_to_a);
-    ways_.push_back({link.a, micros(worst_delay(link.a_to_b) + plant.tick), round_trip});
-    ways_.push_back({link.b, micros(worst_delay(link.b_to_a) + plant.tick), round_trip});
+    for (const ProcessId to : {link.b, link.a}) {
+      const Port port{static_cast<LinkId>(ways_.size() / 2), to == link.a ? link.b : link.a};
+      const Times times{micros(worst_delay(inbound(plant, port)) + hop_time(plant)),
+                        micros(slot_hop(plant, to, port))};
+      ways_.push_back({port.peer, times, round_trip});
+    }
   }
   for (FlowId id = trees_.size(); id < plant.flows.size(); ++id) {
     const Flow& flow = plant.flows[id];
-    trees_.push_back({.bit_rate = trunk_bit_rate(flow.format),
-                      .packet_rate = static_cast<std::int32_t>(scale_ceil(
-                          packets_per_frame(flow.format), flow.format.rate.num, flow.format.rate.den)),
-                      .node = flow.node,
-                      .start_us = micros(live_transit(plant, id, {})),
-                      .via = !flow.via.empty()});
+    trees_.push_back(
+        {.bit_rate = trunk_bit_rate(flow.format),
+         .packet_rate = static_cast<std::int32_t>(
+             scale_ceil(packets_per_frame(flow.format), flow.format.rate.num, flow.format.rate.den)),
+         .node = flow.node,
+         .start = {micros(live_transit(plant, id, {})), micros(latest_departure(plant, id, true))},
+         .via = !flow.via.empty()});
   }
 }
 
@@ -120,14 +126,14 @@ void FlowTrees::add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint
 }
 
 // Returns the transit to `at`.
-std::int32_t FlowTrees::attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count) {
+FlowTrees::Times FlowTrees::attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count) {
   Tree& tree = trees_[flow];
-  if (at == tree.node) return tree.start_us;
+  if (at == tree.node) return tree.start;
   const std::uint32_t place = place_of(at, plane);
   if (const std::size_t found = tree.position(place); tree.has(found, place)) {
     Branch& branch = tree.branches[found];
     const bool first = (branch.holders[static_cast<int>(use)] += count) == count;
-    const std::int32_t transit = branch.transit_us;
+    const Times transit = branch.from_source;
     if (first && branch.way != kNoWay) attach(ways_[branch.way].from, flow, plane, use, 1);
     return transit;
   }
@@ -135,11 +141,11 @@ std::int32_t FlowTrees::attach(ProcessId at, FlowId flow, Plane plane, Use use, 
   branch.holders[static_cast<int>(use)] = count;
   if (!all_up_ && branch.way != way_in(intact_, at, flow, plane)) tree.detoured = true;
   if (branch.way != kNoWay) {
-    branch.transit_us = attach(ways_[branch.way].from, flow, plane, use, 1) + ways_[branch.way].transit_us;
+    branch.from_source = attach(ways_[branch.way].from, flow, plane, use, 1) + ways_[branch.way].times;
     loads_[branch.way] += tree.bit_rate;
   }
   tree.branches.insert(tree.branches.begin() + static_cast<std::ptrdiff_t>(tree.position(place)), branch);
-  return branch.transit_us;
+  return branch.from_source;
 }
 
 void FlowTrees::remove(ProcessId node, FlowId flow, Plane plane, Use use) {
@@ -162,21 +168,25 @@ std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, 
                                                    std::vector<Demand>& demands) const {
   const Tree& tree = trees_[flow];
   Survey found;
+  const auto add = [&](Times times) {
+    found.transit += Micros{times.transit_us};
+    found.by_slots += Micros{times.by_slots_us};
+  };
   for (ProcessId at = node; at != tree.node; ++found.hops) {
     const std::size_t position = tree.position(place_of(at, plane));
     const Branch* branch = tree.has(position, place_of(at, plane)) ? &tree.branches[position] : nullptr;
     const Way way = branch ? branch->way : way_in(paths_, at, flow, plane);
     if (way == kNoWay) return std::nullopt;
     if (branch && branch->holders[static_cast<int>(Use::playing)] > 0) {
-      found.transit += Micros{branch->transit_us};
+      add(branch->from_source);
       return found;
     }
     if (!branch) demands.push_back({way, tree.packet_rate, tree.bit_rate});
-    found.transit += Micros{ways_[way].transit_us};
+    add(ways_[way].times);
     found.round_trip += ways_[way].round_trip;
     at = ways_[way].from;
   }
-  found.transit += Micros{tree.start_us};
+  add(tree.start);
   return found;
 }
 

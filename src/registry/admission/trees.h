@@ -22,6 +22,7 @@ class FlowTrees {
 
   struct Survey {
     Nanos transit{0};     // as live_transit gives it
+    Nanos by_slots{0};    // no less than slot_transit gives
     Nanos round_trip{0};  // to the first hop where the flow is playing
     std::uint32_t hops = 0;
   };
@@ -40,6 +41,7 @@ class FlowTrees {
   std::optional<Survey> survey(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
 
   void prefetch(FlowId flow) const;
+  const Paths& paths() const { return paths_; }
   ProcessId origin(FlowId flow) const { return trees_[flow].node; }
   ProcessId sender(Way way) const { return ways_[way].from; }
   std::int64_t load(Way way) const { return loads_[way]; }
@@ -47,12 +49,21 @@ class FlowTrees {
  private:
   static constexpr Way kNoWay = ~Way{0};
 
+  struct Times {
+    std::int32_t transit_us = 0;
+    std::int32_t by_slots_us = 0;
+
+    Times operator+(Times other) const {
+      return {transit_us + other.transit_us, by_slots_us + other.by_slots_us};
+    }
+  };
+
   // One flow's arrival at one process in one plane.
   struct Branch {
     std::uint32_t place = 0;        // the process times two, plus the plane
     Way way = kNoWay;               // none at a node with no path
     std::uint32_t holders[2] = {};  // by Use: reservations at a node, branches at a router
-    std::int32_t transit_us = 0;
+    Times from_source;
   };
 
   struct Tree {
@@ -60,7 +71,7 @@ class FlowTrees {
     std::int64_t bit_rate = 0;
     std::int32_t packet_rate = 0;
     ProcessId node = 0;
-    std::int32_t start_us = 0;  // from capture to leaving its node
+    Times start;  // from capture to leaving its node
     bool via = false;
     bool detoured = false;  // it may differ from its tree with every link up
 
@@ -72,13 +83,13 @@ class FlowTrees {
 
   struct WayFacts {
     ProcessId from = 0;
-    std::int32_t transit_us = 0;
+    Times times;
     Nanos round_trip{0};
   };
 
   void grow();
   Way way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const;
-  std::int32_t attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count);
+  Times attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count);
   void recount(FlowId flow);
 
   const Plant& plant_;

@@ -30,12 +30,5 @@ TEST(Pin, OtherThreadsKeepToTheSpareCpusWhileOneHasItsOwn) {
   keep_to(all);
 }
 
-TEST(Pin, ThreadsOnOneCpuFindOneBeatAndKeepToIt) {
-  const auto beat = [](int cpu, TrueTime time) { return time - Pin(cpu).past_beat(time, 2ms); };
-  const TrueTime first = beat(3, TrueTime{100s});
-  for (const Nanos off : {-40ns, 0ns, 40ns, Nanos(1ms)}) EXPECT_EQ(beat(3, first + 2ms + off), first + 2ms);
-  EXPECT_NE(beat(4, first), first);
-}
-
 }  // namespace
 }  // namespace fabric::runtime

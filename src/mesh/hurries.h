@@ -1,0 +1,58 @@
+// Word that a stream cannot wait for slots, on its way from a destination's node to the source.
+//
+// It is soft state, which that node restates. A router keeps only which of its ports hurry for which others.
+#pragma once
+
+#include <functional>
+
+#include "mesh/trunks.h"
+#include "plant/paths.h"
+
+namespace fabric {
+
+inline constexpr Nanos kHurryPeriod = 400ms;
+inline constexpr Nanos kHurryLife = 1s;  // at the least
+
+class Hurries {
+ public:
+  Hurries(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks);
+
+  void replant(const Plant& plant);  // after the trunks
+
+  // Sends it on toward the stream's source, and returns by which port.
+  std::optional<PortId> ask(const wire::Hurry& hurry);
+  void on_hurry(LocalTime now, PortId port, const wire::Hurry& hurry);
+
+  // Sends what was asked, and forgets what is no longer restated.
+  void poll(LocalTime now);
+
+  // The ports that hurry what comes hurried by this one, and how long it may gather first.
+  PortMask onward(PortId port) const { return known_[0].onward[port] | known_[1].onward[port]; }
+  Nanos patience() const { return std::min(known_[0].patience, known_[1].patience); }
+  bool any_on_two_clocks() const { return known_[0].two_clocks || known_[1].two_clocks; }
+  bool any() const { return patience() != Nanos::max(); }
+
+  // At a node, for its own flows.
+  std::function<void(LocalTime now, PortId port, FlowId flow, const wire::Hurry& hurry)> on_own;
+
+ private:
+  struct Generation {
+    std::array<PortMask, kMaxPorts> onward{};
+    Nanos patience = Nanos::max();
+    bool two_clocks = false;
+  };
+
+  void send(PortId port);
+
+  const Plant* plant_;
+  ProcessId self_;
+  Streams streams_;
+  const Paths& paths_;
+  Trunks& trunks_;
+  std::array<Generation, 2> known_;  // the newer first
+  LocalTime renewed_;
+  std::vector<wire::TrunkMessage> unsent_;
+  PortMask waiting_ = 0;
+};
+
+}  // namespace fabric

@@ -1,0 +1,186 @@
+#include "mesh/slots.h"
+
+#include <bit>
+
+#include "plant/timing.h"
+
+namespace fabric {
+namespace {
+
+// A router waits this long for a neighbour that is seldom late, so as to send once and not twice.
+constexpr Nanos kStragglerWait = 1500us;
+
+// Late media goes on as it comes, but no more often than this, or lateness would feed on itself.
+constexpr Nanos kLatePause = 1500us;
+
+constexpr Nanos kSilenceEnds = 80ms;  // a link that has had no media for this long expects none
+
+constexpr Nanos kLongestBurst = 2ms;  // at a link's capacity
+constexpr Nanos kShortestPart = 500us;
+constexpr Nanos kPartsLife = 1s;
+constexpr std::uint32_t kFurthestParts = 12;  // hops, so that a wish dies out as it goes round a loop
+
+std::uint32_t parts_for(std::uint64_t bytes, std::uint64_t room, Rate slots) {
+  const std::uint64_t most =
+      std::bit_floor<std::uint64_t>(std::max(frame_period(slots), kShortestPart) / kShortestPart);
+  return std::min(std::bit_ceil((bytes + room - 1) / room), most);
+}
+
+}  // namespace
+
+Slots::Slots(const Plant& plant, ProcessId self, Io& io, Trunks& trunks)
+    : self_(self), io_(io), trunks_(trunks) {
+  replant(plant);
+}
+
+void Slots::replant(const Plant& plant) {
+  const Process& process = plant.processes[self_];
+  relays_ = process.role == Role::router;
+  captures_ = !process.flows.empty();
+  slots_ = slots_at(plant, process.slot_phase);
+  lately_ = kSilenceEnds + 2 * plant.tick;
+  neighbours_.resize(process.ports.size());
+  for (PortId id = 0; id < neighbours_.size(); ++id) {
+    const Port& port = process.ports[id];
+    const std::int64_t carried =
+        scale_ceil(plant.links[port.link].capacity / 8, kLongestBurst.count(), kNanosPerSecond);
+    neighbours_[id].router = plant.processes[port.peer].role == Role::router;
+    neighbours_[id].slots_behind = slots_behind(plant, self_, port);
+    neighbours_[id].burst_bytes = std::clamp<std::uint64_t>(carried, kMaxRtpBytes, io_.burst_room());
+  }
+  std::int64_t bit_rate = 0;
+  for (const FlowId flow : process.flows) bit_rate += trunk_bit_rate(plant.flows[flow].format);
+  least_parts_ =
+      parts_for(scale_ceil(bit_rate / 8, slots_.rate.den, slots_.rate.num), io_.burst_room(), slots_.rate);
+}
+
+bool Slots::is_lately(LocalTime now, std::optional<LocalTime> at) const {
+  return at && abs(now - *at) < lately_;
+}
+
+bool Slots::receiving(LocalTime now) const { return is_lately(now, cued_at_); }
+
+void Slots::on_cue(LocalTime now, PortId port, wire::Cue cue) {
+  Neighbour& neighbour = neighbours_[port];
+  neighbour.cued_at = cue.more ? std::optional(now) : std::nullopt;
+  neighbour.through = cue.slot;
+  cued_at_ = now;
+  arrived_ = true;
+}
+
+void Slots::hurry(PortMask ports, LocalTime by) {
+  if (ports == 0) return;
+  hurried_by_ = hurried_ == 0 ? by : std::min(hurried_by_, by);
+  hurried_ |= ports;
+}
+
+// A neighbour is ahead only by as much as its link is quicker than planned, so most of a cue's range is for
+// being behind.
+std::int64_t Slots::furthest_behind(LocalTime now) const {
+  constexpr std::int64_t kFurthest = wire::Cue::kSlots * 3 / 4;
+  std::int64_t furthest = 0;
+  for (const Neighbour& neighbour : neighbours_) {
+    if (!is_lately(now, neighbour.cued_at)) continue;
+    const std::int64_t behind =
+        (slot_ - neighbour.slots_behind - neighbour.through) & (wire::Cue::kSlots - 1);
+    if (behind < kFurthest) furthest = std::max(furthest, behind);
+  }
+  return furthest;
+}
+
+bool Slots::due(LocalTime now, PlantTime time) {
+  if (!relays_ && !captures_) return false;
+  const std::int64_t slot = slots_.count_at(time);
+  const std::int64_t slots_passed = slot - std::exchange(slot_, slot);
+  if (slots_passed != 0) begin_slot(now, slots_passed);
+  const std::int64_t part = slots_.divided(parts_).count_at(time);
+  const bool new_part = std::exchange(part_, part) != part;
+  if (!relays_ || (slots_passed == 0 && behind_ == 0)) return new_part;
+
+  const std::int64_t was_behind = std::exchange(behind_, furthest_behind(now));
+  if (behind_ == 0) return true;
+  if (slots_passed != 0 && was_behind == 0) {
+    ++slots_late_;
+    send_by_ = now + std::min(kStragglerWait, frame_period(slots_.rate) / parts_ / 2);
+  } else if (new_part) {
+    return true;
+  } else if (arrived_ && !send_by_) {
+    send_by_ = std::min(sent_late_at_, now) + kLatePause;
+  }
+  if (!send_by_ || now < *send_by_) return false;
+  sent_late_at_ = now;
+  return true;
+}
+
+void Slots::begin_slot(LocalTime now, std::int64_t slots_passed) {
+  for (Neighbour& neighbour : neighbours_) {
+    const std::uint64_t bytes = neighbour.sent - std::exchange(neighbour.sent_by_slot, neighbour.sent);
+    // A late slot goes out with the next, which says nothing of the link's load.
+    if (slots_passed != 1 || behind_ > 0) continue;
+    const std::uint32_t parts = parts_for(bytes, neighbour.burst_bytes, slots_.rate);
+    if (parts >= own_parts_.count || abs(now - own_parts_.at) > kPartsLife) own_parts_ = {parts, 0, now};
+  }
+  parts_ = std::max(least_parts_, parts_wanted(now, std::nullopt).count);
+}
+
+Slots::Parts Slots::parts_wanted(LocalTime now, std::optional<PortId> but) const {
+  Parts most = own_parts_;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    const Parts& asked = neighbours_[port].parts;
+    if (asked.count == 1 || port == but || abs(now - asked.at) > kPartsLife) continue;
+    if (asked.count > most.count || (asked.count == most.count && asked.hops < most.hops)) most = asked;
+  }
+  return most;
+}
+
+void Slots::fill(LocalTime now, PortId port, wire::Hello& hello) const {
+  if (!relays_ || parts_ == 1 || !is_lately(now, neighbours_[port].cued_at)) return;
+  const Parts parts = parts_wanted(now, port);
+  hello.set_parts(parts.count);
+  hello.set_parts_hops(parts.hops + 1);
+}
+
+void Slots::on_hello(LocalTime now, PortId port, const wire::Hello& hello) {
+  const bool heeded = hello.parts() > 1 && hello.parts_hops() <= kFurthestParts;
+  neighbours_[port].parts =
+      heeded ? Parts{parts_for(hello.parts(), 1, slots_.rate), hello.parts_hops(), now} : Parts{};
+}
+
+void Slots::send(LocalTime now, bool all) {
+  const PortMask hurried = all || now >= hurried_by_ ? std::exchange(hurried_, 0) : 0;
+  if (!all && hurried == 0) return;
+  sends_hurried_ += all ? 0 : 1;
+  if (all) {
+    send_by_.reset();
+    arrived_ = false;
+  }
+  const auto through = static_cast<std::uint8_t>(slot_ - behind_);
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    const bool hurries = (hurried & port_bit(port)) != 0;
+    if (!all && !hurries) continue;
+    Neighbour& neighbour = neighbours_[port];
+    const std::uint64_t queued = trunks_.live(port).bytes();
+    const bool has_media = std::exchange(neighbour.sent, queued) != queued;
+    if (has_media) neighbour.fed_at = now;
+    if (!neighbour.fed_at) continue;
+    const bool more = is_lately(now, neighbour.fed_at);
+    if (!more) neighbour.fed_at.reset();
+    // Only a router heeds a cue. What is hurried may have gone to it already, and be waiting there.
+    if (has_media || neighbour.router) trunks_.flush_live(port, {more, hurries, through});
+  }
+}
+
+LocalTime Slots::next(LocalTime now, PlantTime time) const {
+  LocalTime next =
+      std::min(send_by_.value_or(LocalTime::max()), hurried_ != 0 ? hurried_by_ : LocalTime::max());
+  if (relays_ || captures_) next = std::min(next, now + (slots_.divided(parts_).next_after(time) - time));
+  return next;
+}
+
+void Slots::count(const CounterSink& sink) const {
+  sink("slots_late", slots_late_);
+  sink("slot_parts", parts_);
+  sink("sends_hurried", sends_hurried_);
+}
+
+}  // namespace fabric

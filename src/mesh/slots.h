@@ -1,0 +1,94 @@
+// When a process sends its live media: once a slot, and between slots only what is hurried or has come late.
+//
+// The last datagram of each send carries a cue, which says through which slot the sender has sent everything.
+// So a router knows at its own slot whether a neighbour is late, and only then wakes for arrivals.
+#pragma once
+
+#include "mesh/trunks.h"
+#include "plant/timetable.h"
+
+namespace fabric {
+
+class Slots {
+ public:
+  Slots(const Plant& plant, ProcessId self, Io& io, Trunks& trunks);
+
+  void replant(const Plant& plant);  // after the trunks
+
+  void on_cue(LocalTime now, PortId port, wire::Cue cue);
+
+  // What is queued for these ports goes by then, and their routers are told to pass it on.
+  void hurry(PortMask ports, LocalTime by);
+
+  // Whether all that is queued should go now. Call it once at each wake-up, before send().
+  bool due(LocalTime now, PlantTime time);
+
+  void send(LocalTime now, bool all);
+
+  // When to wake next, and whether live media should wake the process before then.
+  LocalTime next(LocalTime now, PlantTime time) const;
+  bool waits() const { return behind_ > 0; }
+
+  // Whether media has lately come in.
+  bool receiving(LocalTime now) const;
+
+  // A link that a slot's media would fill for too long asks all that feed it to send in several parts.
+  bool divided() const { return parts_ > 1; }
+  void fill(LocalTime now, PortId port, wire::Hello& hello) const;
+  void on_hello(LocalTime now, PortId port, const wire::Hello& hello);
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Parts {
+    std::uint32_t count = 1;
+    std::uint32_t hops = 0;  // from the link that needs them
+    LocalTime at;
+  };
+
+  struct Neighbour {
+    bool router = false;
+    std::int64_t slots_behind = 0;
+    std::uint64_t burst_bytes = 0;  // the most that one send should hold
+
+    std::optional<LocalTime> cued_at;  // while it has more to send
+    std::uint8_t through = 0;
+
+    std::optional<LocalTime> fed_at;  // while it expects more
+    std::uint64_t sent = 0;           // bytes, as of the last send
+    std::uint64_t sent_by_slot = 0;   // and of the last slot
+    Parts parts;                      // that it asks for
+  };
+
+  void begin_slot(LocalTime now, std::int64_t slots_passed);
+  Parts parts_wanted(LocalTime now, std::optional<PortId> but) const;
+  std::int64_t furthest_behind(LocalTime now) const;
+  bool is_lately(LocalTime now, std::optional<LocalTime> at) const;
+
+  ProcessId self_;
+  Io& io_;
+  Trunks& trunks_;
+  bool relays_ = false;
+  bool captures_ = false;
+  Grid slots_;
+  Nanos lately_{0};
+  std::vector<Neighbour> neighbours_;
+
+  std::int64_t slot_ = 0;
+  std::int64_t part_ = 0;
+  std::uint32_t parts_ = 1;
+  std::uint32_t least_parts_ = 1;  // for a node's own flows
+  Parts own_parts_;
+  std::int64_t behind_ = 0;  // slots, by which the latest neighbour is late
+  std::optional<LocalTime> send_by_;
+  LocalTime sent_late_at_;
+  bool arrived_ = false;  // since all was last sent
+  PortMask hurried_ = 0;
+  LocalTime hurried_by_;
+  std::optional<LocalTime> cued_at_;
+
+  std::uint64_t slots_late_ = 0;
+  std::uint64_t sends_hurried_ = 0;
+};
+
+}  // namespace fabric
