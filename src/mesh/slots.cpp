@@ -42,6 +42,7 @@ void Slots::replant(const Plant& plant) {
   neighbours_.resize(process.ports.size());
   for (PortId id = 0; id < neighbours_.size(); ++id) {
     const Port& port = process.ports[id];
+    if (plant.links[port.link].removed) continue;  // it is as it was while it empties
     const std::int64_t carried =
         scale_ceil(plant.links[port.link].capacity / 8, kLongestBurst.count(), kNanosPerSecond);
     neighbours_[id].router = plant.processes[port.peer].role == Role::router;

@@ -49,7 +49,7 @@ class Slots {
   struct Neighbour {
     bool router = false;
     std::int64_t slots_behind = 0;
-    std::uint64_t burst_bytes = 0;  // the most that one send should hold
+    std::uint64_t burst_bytes = kMaxBatchBytes;  // the most that one send should hold
 
     std::optional<LocalTime> cued_at;  // while it has more to send
     std::uint8_t through = 0;
