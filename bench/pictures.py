@@ -30,8 +30,10 @@ class Passage:
         return not any(self.tally[fault] for fault in FAULTS)
 
     def __str__(self) -> str:
-        faults = (f"{self.tally[fault] / self.tally['sent']:.2g} {fault}, " for fault in FAULTS if self.tally[fault])
-        return f"{''.join(faults)}{self.cores:.1f}c used, worst {self.tally['worst_ms']:.0f}ms, {self.withheld_s:.1f}s withheld"
+        shares = {fault: self.tally[fault] / self.tally["sent"] for fault in FAULTS}
+        faults = "".join(f"{share:.2g} {fault}, " for fault, share in shares.items() if share)
+        worst = self.tally["worst_ms"]
+        return f"{faults}{self.cores:.1f}c used, worst {worst:.0f}ms, {self.withheld_s:.1f}s withheld"
 
 
 def withheld_seconds() -> float:
@@ -42,6 +44,10 @@ def keep_to(pids: Iterable[int], cpus: list[int]) -> None:
     for pid in pids:
         for thread in os.listdir(f"/proc/{pid}/task"):
             os.sched_setaffinity(int(thread), cpus)
+
+
+def bare_loop(cores: int) -> str:
+    return subprocess.check_output([BUILD / "bare_router", str(cores)], text=True).strip()
 
 
 def through_router(flows: int, cores: int, seconds: float, routers: int = 1) -> Passage:
@@ -55,9 +61,11 @@ def through_router(flows: int, cores: int, seconds: float, routers: int = 1) -> 
         hubs, stand_ins = [], []
         for index in range(routers):
             common = [plant, "--base-port", int(BASE_PORT) + 100 * index]
-            hub = [BUILD / "fabric", "router", *common, "--name", "hub", "--dir", Path(name) / str(index), "--reserve-mib", KEPT_MIB_A_FLOW * each]
-            hubs.append(stack.enter_context(started([*pinned(CPUS[:cores]), *hub], stderr=subprocess.DEVNULL)).pid)
-            load = [*pinned(CPUS[cores:]), BUILD / "trunk_load", *common, "--from", int(begins * 1e9), "--measure-ms", int(seconds * 1000), "--name"]
+            hub = [*pinned(CPUS[:cores]), BUILD / "fabric", "router", *common, "--name", "hub"]
+            hub += ["--dir", Path(name) / str(index), "--reserve-mib", KEPT_MIB_A_FLOW * each]
+            hubs.append(stack.enter_context(started(hub, stderr=subprocess.DEVNULL)).pid)
+            load = [*pinned(CPUS[cores:]), BUILD / "trunk_load", *common, "--from", int(begins * 1e9)]
+            load += ["--measure-ms", int(seconds * 1000), "--name"]
             for node in (f"{side}{number + 1}" for side in ("in", "out") for number in range(nodes)):
                 stand_ins.append(stack.enter_context(started([*load, node], stdout=subprocess.PIPE)))
         time.sleep(begins - time.time())

@@ -97,7 +97,7 @@ def with_destinations(count: int) -> str:
 
 
 def full_pictures(flows: int, senders: int, receivers: int, lines: int = 1080, offset_ms: int = 40) -> str:
-    """10-bit flows at 50 frames a second on one plane through one router, dealt to the nodes at each end."""
+    """10-bit 50 Hz flows on one plane through one router, dealt to the nodes at each end."""
     return f"""
         formats.hd = {{ width = {lines * 16 // 9}, height = {lines}, depth = 10 }}
         defaults.link.capacity = "100Gbit/s"

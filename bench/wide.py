@@ -275,20 +275,22 @@ def sizes(seconds: float) -> str:
 def hd_router(seconds: float) -> str:
     """The router has 8 CPUs to itself, or 4 on a small host. The search ends on a step that is not clean."""
     cores = 8 if len(pictures.CPUS) >= 24 else min(4, len(pictures.CPUS) // 2)
+    bare = f"a bare loop carries {pictures.bare_loop(cores)}"
     best = "none clean"
-    for flows_a_core in (1, 2, 4, 6, 8, 9, 10):
+    for flows_a_core in (1, 2, 3, 4, 6, 8, 10):
         flows = flows_a_core * cores
         passage = pictures.through_router(flows, cores, seconds / 2)
         check(not passage.tally["wrong"], f"{flows} flows: {passage}")
         if not passage.clean:
-            return f"{best}; {flows} {passage}"
+            return f"{best}; {flows} {passage}; {bare}"
         best = f"{flows} clean on {cores} router cores ({passage})"
-    return best
+    return f"{best}; {bare}"
 
 
 def hd_processes(seconds: float) -> str:
     """One router's threads against as many routers, on the same 8 CPUs."""
-    return "; ".join(f"64 through {routers}: {pictures.through_router(64, 8, seconds, routers)}" for routers in (1, 8))
+    passages = {routers: pictures.through_router(64, 8, seconds, routers) for routers in (1, 8)}
+    return "; ".join(f"64 through {routers}: {passage}" for routers, passage in passages.items())
 
 
 def through_node(node: str, flows: int, seconds: float) -> tuple[Any, float]:
@@ -310,7 +312,7 @@ def through_node(node: str, flows: int, seconds: float) -> tuple[Any, float]:
 
 def most_pictures(node: str, seconds: float) -> str:
     best = "none clean"
-    for flows in (4, 8, 16, 24, 32, 40):
+    for flows in (4, 8, 12, 16, 24, 32, 40):
         try:
             report, used = through_node(node, flows, seconds / 2)
         except (ChildProcessError, subprocess.TimeoutExpired):  # it never went live
@@ -330,8 +332,10 @@ def hd_salvo(seconds: float) -> str:
     """Eight monitors on two nodes cut together each second, to sources that nobody was watching."""
     events = ""
     for at in range(int(seconds)):
-        routes = ", ".join(f'{{ destination = "mon{n}", source = "{"cam" if at % 2 else "spare"}{n}" }}' for n in range(1, 9))
-        events += f'[[event]]\nkind = "salvo"\nid = "s{at}"\nat_s = {at}\nspread_ms = 20\nroutes = [{routes}]\n'
+        kind = "cam" if at % 2 else "spare"
+        routes = ", ".join(f'{{ destination = "mon{n}", source = "{kind}{n}" }}' for n in range(1, 9))
+        events += f'[[event]]\nkind = "salvo"\nid = "s{at}"\nat_s = {at}\nspread_ms = 20\n'
+        events += f"routes = [{routes}]\n"
     plant = variants.full_pictures(8, 2, 2).replace('"cam{1..8}", node', '["cam{1..8}", "spare{1..8}"], node')
     return summary(drill(plant, f"judge.big_salvo = 8\n{events}", seconds))
 
@@ -341,11 +345,13 @@ def paced(lines: int, packets: int, outputs: int, seconds: float) -> str:
     ports = [int(BASE_PORT) + 200 + 2 * index for index in range(outputs)]
     text = variants.full_pictures(1, 1, 1, lines).replace('node = "in{1..1}"', 'node = "out1"')
     for port in ports:
-        text += f'[[destination]]\nname = "to{port}"\nnode = "out1"\nroute = "cam1"\nvideo = {{ format = "hd", output = {port} }}\n'
+        text += f'[[destination]]\nname = "to{port}"\nnode = "out1"\nroute = "cam1"\n'
+        text += f'video = {{ format = "hd", output = {port} }}\n'
     with running(text):
         time.sleep(1)
-        command = [BUILD / "pacing_check", *ports, "--packet-rate", 50 * packets, "--measure-ms", int(seconds * 1000)]
-        return f"{outputs} of {lines}p: {subprocess.check_output(list(map(str, command)), text=True).strip()}"
+        options = [*ports, "--packet-rate", 50 * packets, "--measure-ms", int(seconds * 1000)]
+        found = subprocess.check_output([BUILD / "pacing_check", *map(str, options)], text=True)
+    return f"{outputs} of {lines}p: {found.strip()}"
 
 
 def hd_pacing(seconds: float) -> str:

@@ -4,6 +4,9 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
+#include <atomic>
+#include <optional>
+
 #include "host/runtime/priority.h"
 
 namespace fabric::runtime {
@@ -16,19 +19,25 @@ class Footing {
 
   std::size_t cpus() const { return CPU_COUNT(&cpus_); }
 
-  // These are for the calling thread.
+  // While the machine's thread has given up real time, so do they.
+  void set_braked(bool on) { braked_.store(on, std::memory_order_relaxed); }
+
+  // These are for the calling thread. The second costs nothing unless something has changed.
   void take() const {
     sched_setaffinity(0, sizeof cpus_, &cpus_);
     prctl(PR_SET_TIMERSLACK, 1);
-    hurry(true);
   }
-  void hurry(bool on) const {
-    if (real_time_) on ? void(run_in_real_time(Urgency::control)) : run_in_turn();
+  void hurry(bool wanted) const {
+    thread_local std::optional<bool> hurried;
+    const bool on = wanted && !braked_.load(std::memory_order_relaxed);
+    if (real_time_ && std::exchange(hurried, on) != on)
+      on ? void(run_in_real_time(Urgency::control)) : run_in_turn();
   }
 
  private:
   bool real_time_;
   cpu_set_t cpus_{};
+  std::atomic<bool> braked_ = false;
 };
 
 }  // namespace fabric::runtime

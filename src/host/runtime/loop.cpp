@@ -38,9 +38,9 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
       faults_(plant, self, options.seed),
       links_(plant, self, layout_, faults_, options.credentials ? options.credentials->link_key() : ""),
-      shards_(links_, oscillator_),
+      shards_(links_, oscillator_, footing_),
       edges_(process_, plant.dscp),
-      metronomes_(oscillator_),
+      metronomes_(oscillator_, footing_),
       inbox_(plant, self, faults_, mailbox_),
       network_(plant, self, layout_,
                options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
@@ -109,6 +109,7 @@ void Loop::stop() {
 void Loop::apply_brake(TrueTime now) {
   thread_local bool braked = false;  // the understudy takes turns too
   const bool on = brake_->woke(now, now - std::min(due_, now));
+  footing_.set_braked(on);
   if (std::exchange(braked, on) != on) on ? run_in_turn() : void(run_in_real_time(Urgency::media));
 }
 

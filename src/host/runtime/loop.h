@@ -116,6 +116,7 @@ class Loop final : public Io {
   FaultInjector faults_;
   Mailbox mailbox_;
   Links links_;
+  Footing footing_;
   Shards shards_;
   Edges edges_;
   Metronomes metronomes_;

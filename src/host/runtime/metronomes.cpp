@@ -103,7 +103,7 @@ void Metronomes::Player::wake() {
 
 void Metronomes::Player::play(const std::stop_token& stop, const Footing& footing) {
   pthread_setname_np(pthread_self(), "pacer");
-  for (bool hurried = true, idle = true; !stop.stop_requested();) {
+  for (bool idle = true; !stop.stop_requested();) {
     TrueTime due = true_now();
     if (const std::unique_lock lock(gate, std::try_to_lock); lock) {
       due += kLongestRest;
@@ -112,9 +112,7 @@ void Metronomes::Player::play(const std::stop_token& stop, const Footing& footin
     const TrueTime now = true_now();
     if (due - now < kLongestRest / 2 && std::exchange(idle, false))
       footing.take();  // the process is placed by now
-    if (const bool hurry = now.time_since_epoch() % kHurryPeriod >= kUnhurried;
-        std::exchange(hurried, hurry) != hurry)
-      footing.hurry(hurry);
+    footing.hurry(now.time_since_epoch() % kHurryPeriod >= kUnhurried);
     if (due - now > 2 * kOversleep) {
       std::unique_lock lock(mutex);
       changed.wait_for(lock, stop, due - now - kOversleep, [this] { return std::exchange(woken, false); });

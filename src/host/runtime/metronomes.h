@@ -16,7 +16,8 @@ namespace fabric::runtime {
 // For the machine's thread. Every metronome must go before this does.
 class Metronomes {
  public:
-  explicit Metronomes(const Oscillator& oscillator) : oscillator_(oscillator) {}
+  Metronomes(const Oscillator& oscillator, const Footing& footing)
+      : oscillator_(oscillator), footing_(footing) {}
 
   // As Io::open_metronome.
   std::unique_ptr<Metronome> open(const Edges& edges, EdgeSocket like, std::int64_t packet_rate,
@@ -57,7 +58,7 @@ class Metronomes {
   };
 
   const Oscillator& oscillator_;
-  Footing footing_;
+  const Footing& footing_;
   std::deque<Player> players_;
 };
 

@@ -43,9 +43,10 @@ constexpr std::uint32_t kOneReader = EPOLLIN | EPOLLONESHOT;
 
 }  // namespace
 
-Shards::Shards(Links& links, const Oscillator& oscillator)
+Shards::Shards(Links& links, const Oscillator& oscillator, const Footing& footing)
     : links_(links),
       oscillator_(oscillator),
+      footing_(footing),
       gang_("copier", 2, std::min(footing_.cpus(), kMostCopiers) - 1, [this] { footing_.take(); }) {}
 
 void Shards::open() {
@@ -125,8 +126,14 @@ void Shards::send(PortId port, Lane lane, std::uint32_t stream, Datagrams datagr
 
 void Shards::spread(std::size_t count, const std::function<void(std::size_t)>& job) {
   open();
-  if (usable_) return gang_.run(count, job);
-  for (std::size_t number = 0; number < count; ++number) job(number);
+  if (!usable_) {
+    for (std::size_t number = 0; number < count; ++number) job(number);
+    return;
+  }
+  gang_.run(count, [&, caller = std::this_thread::get_id()](std::size_t number) {
+    if (std::this_thread::get_id() != caller) footing_.hurry(true);
+    job(number);
+  });
 }
 
 void Shards::hand_off(std::function<void()> job) {
@@ -166,15 +173,13 @@ void Shards::call_for_help() {
 void Shards::work(Hand& hand) {
   pthread_setname_np(pthread_self(), "shard");
   footing_.take();
-  bool hurried = true;
   for (TrueTime rested = true_now(); !stopping_;) {
     Shard* shard = next_shard(0);
     if (shard == nullptr) {
       shard = wait_for_shard();
       rested = true_now();
     }
-    if (const bool hurry = true_now() - rested < kLongestHurry; std::exchange(hurried, hurry) != hurry)
-      footing_.hurry(hurry);
+    footing_.hurry(true_now() - rested < kLongestHurry);
     if (shard == nullptr) continue;
     call_for_help();
     serve(hand, *shard);

@@ -20,7 +20,7 @@ namespace fabric::runtime {
 // Every call but stop() and send() is for a thread that holds the stage.
 class Shards {
  public:
-  Shards(Links& links, const Oscillator& oscillator);
+  Shards(Links& links, const Oscillator& oscillator, const Footing& footing);
   ~Shards() { stop(); }
 
   Stage& stage() { return stage_; }
@@ -79,7 +79,7 @@ class Shards {
   Links& links_;
   const Oscillator& oscillator_;
   Machine* machine_ = nullptr;
-  Footing footing_;
+  const Footing& footing_;
   Stage stage_;
   std::deque<std::deque<Shard>> shards_;  // by the links' socket
   bool opened_ = false;
