@@ -89,8 +89,9 @@ void fill_black(const Format& format, MutableBytes picture) {
   static constexpr std::uint8_t kEightBit[] = {0x80, 0x10, 0x80, 0x10};
   static constexpr std::uint8_t kTenBit[] = {0x80, 0x04, 0x08, 0x00, 0x40};
   std::memcpy(picture.data(), format.depth == 8 ? kEightBit : kTenBit, format.group_bytes());
-  for (std::size_t done = format.group_bytes(); done < picture.size(); done *= 2) {
-    std::memcpy(&picture[done], picture.data(), std::min(done, picture.size() - done));
+  constexpr std::size_t kLongestCopy = 16'000;  // whole groups, and read from the cache
+  for (std::size_t done = format.group_bytes(); done < picture.size(); done += std::min(done, kLongestCopy)) {
+    std::memcpy(&picture[done], picture.data(), std::min({done, kLongestCopy, picture.size() - done}));
   }
 }
 

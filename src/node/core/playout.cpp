@@ -16,7 +16,7 @@ constexpr Nanos kFurthestAhead = 3s;
 
 // Big pictures are copied so many at a time, in pieces of this size, and then published.
 constexpr std::size_t kDrawnTogether = 8;
-constexpr std::size_t kDrawnPiece = 1 << 20;
+constexpr std::size_t kDrawnPiece = 1'000'000;  // whole pixel groups
 
 bool fits(const Format& flow, const Format& level) {
   if (flow.essence != level.essence) return false;
@@ -141,33 +141,42 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
   });
   for (std::size_t i = 0; i < settled_.size(); ++i) {
     if (i % kDrawnTogether == 0 && group.formats.front().big())
-      draw_ahead(group, std::span(settled_).subspan(i, std::min(kDrawnTogether, settled_.size() - i)));
+      draw_ahead(group, std::span(settled_).subspan(i, std::min(kDrawnTogether, settled_.size() - i)),
+                 last_chance);
     if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
     if (!try_output(now, switcher, group, settled_[i], last_chance))
       group.waiting.push_back(settled_[i].index);
   }
 }
 
-// Only the copying is done ahead. Whether a picture plays is decided as ever, and the slot is not published
-// until then.
-void Playout::draw_ahead(Group& group, std::span<const Settled> some) {
-  std::vector<std::pair<std::uint8_t*, Bytes>> pieces;
+// Only the drawing is done ahead. Whether a picture plays is decided as ever, and the slot is not published
+// until then. Black must cost no more than a picture, or a node that fell behind once would never catch up.
+void Playout::draw_ahead(Group& group, std::span<const Settled> some, bool last_chance) {
+  const Format& format = group.formats.front();
+  std::vector<std::pair<MutableBytes, const std::uint8_t*>> pieces;  // null for black
   for (const Settled& settled : some) {
-    const std::pair wanted(settled.flows.front(), group.frame);
-    const Feed* feed = wanted.first == kNoFlow ? nullptr : feeds_.find(wanted.first);
+    const FlowId flow = settled.flows.front();
+    const Feed* feed = flow == kNoFlow ? nullptr : feeds_.find(flow);
+    StampSpan stamps;
+    const bool whole = feed != nullptr && fits(feed->packing().format(), format) &&
+                       feed->check(parts_of(group, 0, *feed), stamps) == Mark::none;
+    if (!whole && flow != kNoFlow && !last_chance) continue;
     Output& output = outputs_[settled.index];
-    if (feed == nullptr || output.drawn == wanted || !fits(feed->packing().format(), group.formats.front()))
-      continue;
-    const FrameParts& parts = parts_of(group, 0, *feed);
-    if (StampSpan stamps; feed->check(parts, stamps) != Mark::none) continue;
-    output.drawn = wanted;
-    const Bytes picture = feed->picture(parts);
-    std::uint8_t* const room = ring_.begin(settled.index).data();
-    for (std::size_t at = 0; at < picture.size(); at += kDrawnPiece)
-      pieces.emplace_back(room + at, picture.subspan(at, std::min(kDrawnPiece, picture.size() - at)));
+    const std::pair wanted(whole ? flow : kNoFlow, group.frame);
+    if (std::exchange(output.drawn, wanted) == wanted) continue;
+    if (whole) output.black_frames = 0;
+    if (output.black_frames == kOutputFramesKept) continue;
+
+    const MutableBytes room = ring_.begin(settled.index).first(format.max_frame_bytes());
+    const std::uint8_t* const picture = whole ? feed->picture(parts_of(group, 0, *feed)).data() : nullptr;
+    for (std::size_t at = 0; at < room.size(); at += kDrawnPiece)
+      pieces.emplace_back(room.subspan(at, std::min(kDrawnPiece, room.size() - at)),
+                          whole ? picture + at : nullptr);
   }
-  io_.spread(pieces.size(),
-             [&](std::size_t piece) { copy_short(pieces[piece].first, pieces[piece].second); });
+  io_.spread(pieces.size(), [&](std::size_t piece) {
+    const auto [to, from] = pieces[piece];
+    from != nullptr ? copy_short(to.data(), {from, to.size()}) : wire::fill_black(format, to);
+  });
 }
 
 void Playout::expect(Group& group, const Settled& settled) const {
@@ -254,17 +263,23 @@ Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan
                                                                                : agreement;
 }
 
+// Whether the slot already holds what the first level is to show.
+bool Playout::take_drawn(Output& output, const OutputLevel& level, FrameNumber frame) {
+  const bool black = level.mark != Mark::none;
+  output.black_frames = black ? std::min(output.black_frames + 1, kOutputFramesKept) : 0;
+  return std::exchange(output.drawn, {kNoFlow, {}}) == std::pair(black ? kNoFlow : level.flow, frame);
+}
+
 void Playout::write(std::size_t index, const Group& group, const OutputFrame& frame) {
   MutableBytes room = ring_.begin(index);
   bool marked = false;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     OutputLevel& level = levels_[i];
     const Format& format = group.formats[i];
-    const bool drawn =
-        i == 0 && std::exchange(outputs_[index].drawn, {kNoFlow, {}}) == std::pair(level.flow, frame.frame);
-    const std::size_t size = level.mark != Mark::none ? write_blank(group.rate, format, frame.frame, room)
-                             : drawn                  ? format.max_frame_bytes()
-                                                      : parts_[i].feed->copy(parts_[i].packets, room);
+    const std::size_t size = i == 0 && take_drawn(outputs_[index], level, frame.frame)
+                                 ? format.max_frame_bytes()
+                             : level.mark == Mark::none ? parts_[i].feed->copy(parts_[i].packets, room)
+                                                        : write_blank(group.rate, format, frame.frame, room);
     level.bytes = room.first(size);
     room = room.subspan(RingWriter::level_room(format));
     marked |= level.mark != Mark::none && level.mark != Mark::unrouted;

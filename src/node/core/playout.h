@@ -30,7 +30,8 @@ class Playout {
     std::uint32_t group;
     bool sent_out;
     FrameNumber next;
-    std::pair<FlowId, FrameNumber> drawn{kNoFlow, {}};  // a big picture that its next slot already holds
+    std::pair<FlowId, FrameNumber> drawn{kNoFlow, {}};  // the big picture, or black, that its next slot holds
+    std::uint32_t black_frames = 0;                     // in a row, until every slot has one
   };
 
   // Destinations with the same formats and link offset, whose frames fall due together.
@@ -65,7 +66,8 @@ class Playout {
   FrameNumber frame_to_resume_at(const Group& group, PlantTime time) const;
   static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
   void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
-  void draw_ahead(Group& group, std::span<const Settled> some);
+  void draw_ahead(Group& group, std::span<const Settled> some, bool last_chance);
+  static bool take_drawn(Output& output, const OutputLevel& level, FrameNumber frame);
   void expect(Group& group, const Settled& settled) const;
   bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
   bool gather(Group& group, const Settled& settled, bool last_chance);
