@@ -79,6 +79,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
     capture_.poll(now);
     if (hurried) slots().hurry(frame_ends_.take(now), now);
   }
+  const LocalTime big_due = capture_.poll_big(now);
   const LocalTime frame_due = playout_.poll(now, agent_);
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);
@@ -86,7 +87,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   const bool mending = feeds_.mending(now);
   if (tick || (mending && abs(now - repaired_) >= kMendingPeriod)) feeds_.repair(repaired_ = now);
   const PlantTime edge_due = clock().locked() ? edges_.next_due() : PlantTime::max();
-  return std::min({frame_due, agent_due, restate_due, frame_ends_.next(now),
+  return std::min({big_due, frame_due, agent_due, restate_due, frame_ends_.next(now),
                    mending ? repaired_ + kMendingPeriod : LocalTime::max(),
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
 }

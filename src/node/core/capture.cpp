@@ -9,6 +9,7 @@ namespace {
 
 constexpr Nanos kLately = 200ms;
 constexpr Nanos kLongestWait = 1s;
+constexpr Nanos kBigPeriod = 2ms;  // half a megabyte of 1080p50, which a receiver takes in one turn
 
 static_assert(std::is_same_v<decltype(ClockStamp::bytes), wire::RunStamp>);
 
@@ -48,6 +49,7 @@ void Capture::replant(const Plant& plant, ProcessId self, const InputOf& input_o
     sender.foreign_bound = plant.flows[flow].locked_within.value_or(0ns);
     if (format.essence != Essence::audio) shutter_.add_rate(format.rate);
   }
+  any_big_ = std::ranges::any_of(flows, [&](FlowId flow) { return plant.flows[flow].format.big(); });
 }
 
 // What was sent from far ahead could be held up on its way, and play when its time came.
@@ -70,10 +72,26 @@ void Capture::watch(LocalTime now) {
   shutter_.advance(time);
 }
 
+ClockStamp Capture::read_clock(LocalTime now) {
+  polled_ = clock_.plant_time(clock_.surely_passed(now));
+  return polled_ > doubted_until_ ? clock_.stamp(now) : clock_.stamp(now).unbounded();
+}
+
+LocalTime Capture::poll_big(LocalTime now) {
+  if (!any_big_ || !running()) return LocalTime::max();
+  const Nanos since = abs(clock_.plant_time(clock_.surely_passed(now)) - polled_);
+  if (since < kBigPeriod * 3 / 4) return now + (kBigPeriod - since);
+  const ClockStamp stamp = read_clock(now);
+  for (Sender& sender : senders_) {
+    if (sender.due <= polled_ && sender.cadence.packing().format().big()) send_due(now, sender, stamp);
+  }
+  take_big_pictures(now, stamp);
+  return now + kBigPeriod;
+}
+
 void Capture::poll(LocalTime now) {
   if (!running()) return;
-  polled_ = clock_.plant_time(clock_.surely_passed(now));
-  const ClockStamp stamp = polled_ > doubted_until_ ? clock_.stamp(now) : clock_.stamp(now).unbounded();
+  const ClockStamp stamp = read_clock(now);
   prefetch<true>(senders_.data(), senders_.size() * sizeof(Sender));
   for (const Sender& sender : senders_) {
     if (sender.due > polled_) continue;

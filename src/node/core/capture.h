@@ -31,6 +31,9 @@ class Capture {
   // Sends every packet that is due, each flow's as one run.
   void poll(LocalTime now);
 
+  // Big pictures wait for no slot, which would make bursts of megabytes. Returns when to call again.
+  LocalTime poll_big(LocalTime now);
+
   // How far the flow's latest packet says that the clock is confirmed.
   PlantTime vouched(FlowId flow) const { return senders_[index_of(flow)].vouched; }
 
@@ -71,6 +74,7 @@ class Capture {
   };
 
   bool running() const;
+  ClockStamp read_clock(LocalTime now);
   void send_due(LocalTime now, Sender& sender, const ClockStamp& stamp);
   void take_big_pictures(LocalTime now, const ClockStamp& stamp);
   Run capture_run(LocalTime now, Sender& sender, std::size_t most);
@@ -92,6 +96,7 @@ class Capture {
   std::deque<Packing> packings_;
   SendBuffers buffers_;
   std::vector<Shot> big_shots_;  // their senders wait for them
+  bool any_big_ = false;
   PlantTime polled_;
   PlantTime doubted_until_;  // media that was captured before the clock went back may still be unsent
   std::uint64_t packets_sent_ = 0;
