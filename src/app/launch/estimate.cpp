@@ -53,6 +53,8 @@ class Tally {
     sum.load[flow.node] +=
         kPerBitCaptured * cost_share(flow.format) * bits + (flow.input ? plain_rtp_load(flow.format) : 0);
     sum.memory[flow.node] += kKeptByForwarder * kept_per_bit_ * bits;
+    // Pictures are kept whole, so the oldest and the newest both reach beyond the backlog time.
+    if (flow.format.big()) sum.memory[flow.node] += 2 * static_cast<double>(flow.format.max_frame_bytes());
   }
 
   void play(const Destination& destination, FlowId flow) {
