@@ -234,7 +234,8 @@ inline replicate(a, b, n) {
   :: d_step { r[a].role == CANDIDATE && has_room(a) && all(a, r[a].voted) -> begin_term(a, FOUNDER) } \
   :: d_step { r[a].role == FOUNDER && founded(a) -> found(a) } \
   :: d_step { r[a].role == LEADER && has_room(a) -> append(a, stage(a)) } \
-  :: d_step { r[a].role == LEADER && has_room(a) && stage(a) != AFTER && NEW & one(a) && may_go_on(a) -> \
+  :: d_step { r[a].role == LEADER && has_room(a) && may_go_on(a) && \
+              (stage(a) == BEFORE || stage(a) == JOINT && NEW & one(a)) -> \
               append(a, stage(a) + 1) } \
   BETWEEN(a, b) BETWEEN(a, c) BETWEEN(a, d)
 

@@ -77,11 +77,13 @@ void Raft::reseat() {
   if (!leading() || history_.seats_index() > commit_) return;
   const Seats& now = seats();
   if (!now.changing() && now.voters == roster_.voters) return;
-  const auto stays = [&](Replica id) { return roster_.has(id) && std::ranges::count(now.voters, id) != 0; };
-  if (!stays(self_)) {
-    const auto heir = std::ranges::find_if(now.voters, [&](Replica id) { return stays(id) && hears(id); });
-    if (heir != now.voters.end()) hand_over(peer(*heir));
-    return;
+  const auto votes_on = [&](Replica id) { return std::ranges::count(now.voters, id) != 0; };
+  if (!roster_.has(self_) || !votes_on(self_)) {
+    // The roster may have changed so often that no voter stays. This one then brings its heirs in itself.
+    const auto may_inherit = [&](Replica id) { return hears(id) && (roster_.has(id) || !votes_on(self_)); };
+    const auto heir = std::ranges::find_if(now.voters, may_inherit);
+    if (heir != now.voters.end()) return hand_over(peer(*heir));
+    if (!votes_on(self_)) return;
   }
   Seats next{.origin = roster_.origin, .committed = commit_};
   if (alone_) {

@@ -1,4 +1,5 @@
-// Random faults under load. LOG_SEEDS=N runs more seeds.
+// Random faults under load. LOG_SEEDS=N runs more seeds, and LOG_FIRST=N others.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <array>
@@ -23,9 +24,10 @@ class Search {
     }
     mend();
     cluster_.run(2s);
-    if (!cluster_.settle()) return {"the replicas did not recover"};
+    if (!cluster_.settle()) return with_logs("the replicas did not recover");
     const Replica first = cluster_.roster().front();
-    if (cluster_.log(first).status().voters != cluster_.roster()) return {"the change of voters did not end"};
+    if (cluster_.log(first).status().voters != cluster_.roster())
+      return with_logs("the change of voters did not end");
     return cluster_.violations(first);
   }
 
@@ -34,6 +36,17 @@ class Search {
   std::size_t changes = 0;
 
  private:
+  std::vector<std::string> with_logs(const char* cause) {
+    std::vector<std::string> lines{fmt::format("{}, toward {}", cause, fmt::join(cluster_.roster(), " "))};
+    for (Replica id = 0; id < known_; ++id) {
+      const Status log = cluster_.log(id).status();
+      lines.push_back(fmt::format("{}: term {}, applied {} of {}, serving {}, leading {}, voters {}", id,
+                                  log.term, log.applied, log.last, log.serving, log.leading,
+                                  fmt::join(log.voters, " ")));
+    }
+    return lines;
+  }
+
   void load(Nanos time) {
     for (const LocalTime end = cluster_.now() + time; cluster_.now() < end;) {
       const auto id = static_cast<Replica>(cluster_.below(known_));
@@ -143,9 +156,11 @@ void search(const Roster& roster, bool reseats) {
   std::size_t acknowledged = 0;
   std::size_t spoiled = 0;
   std::size_t changes = 0;
-  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+  const char* from = std::getenv("LOG_FIRST");
+  const std::uint64_t first = from != nullptr ? std::stoull(from) : 1;
+  for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
     Search search(seed, roster, reseats);
-    ASSERT_THAT(search.run(), testing::IsEmpty()) << "seed " << seed;
+    EXPECT_THAT(search.run(), testing::IsEmpty()) << "seed " << seed;
     acknowledged += search.acknowledged();
     spoiled += search.spoiled_disks;
     changes += search.changes;

@@ -80,6 +80,18 @@ TEST(Seats, ALeaderThatLeavesHandsOverFirst) {
   EXPECT_EQ(cluster.leaderships, 2);
 }
 
+TEST(Seats, AChangeEndsThoughNoVoterStays) {
+  Cluster cluster(1);
+  cluster.commit(cluster.await_leader(), 10);
+  change(cluster, {3, 4, 5});
+  for (const Replica id : {0, 1, 2}) cluster.tell_roster(id);
+  for (const Replica id : {3, 4, 5}) cluster.start(id);
+  cluster.run(1s);
+  for (const Replica id : {0, 1, 2}) cluster.stop(id);
+  EXPECT_THAT(voters(cluster), ElementsAre(3, 4, 5));
+  EXPECT_THAT(cluster.violations(3), IsEmpty());
+}
+
 // Replica 0 goes back to when 0, 1 and 2 voted, and 2 never heard that it left.
 TEST(Seats, TheOldVotersCannotStartASecondHistory) {
   Cluster cluster(1);
