@@ -12,7 +12,6 @@
 namespace fabric::lab {
 namespace {
 
-constexpr Nanos kPatience = 200ms;  // with no answer, before the next replica is asked as well
 constexpr Nanos kNodePoll = 250ms;
 constexpr std::size_t kMostAttempts = 6;
 constexpr std::size_t kMostOpenLookups = 8;  // at each replica
@@ -49,11 +48,13 @@ struct Clients::Errand {
   bool ended = false;
 };
 
-Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history)
+Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history,
+                 Nanos patience)
     : plant_(plant),
       harness_(harness),
       judge_(judge),
       history_(history),
+      patience_(patience),
       silent_(plant.processes.size()),
       leader_(plant.replicas.at(0)) {
   for (const ProcessId replica : plant.replicas) {
@@ -125,7 +126,7 @@ void Clients::attempt(const std::shared_ptr<Errand>& errand) {
 
   ++waiting_;
   ++errand->open;
-  harness_.at(harness_.now() + kPatience, go_on);
+  harness_.at(harness_.now() + patience_, go_on);
   carry(errand->home, desk, via, [=, this](bool arrived) {
     if (!arrived) return answered({});
     harness_.request(via, errand->request, [=, this](std::optional<web::Response> response) {

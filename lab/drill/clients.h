@@ -17,7 +17,8 @@ std::string outcome_of(const std::optional<web::Response>& response);
 
 class Clients {
  public:
-  Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history);
+  Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history,
+          Nanos patience);
   ~Clients() { harness_.flush(); }
 
   // Asks one process, with no delay on the way.
@@ -55,7 +56,8 @@ class Clients {
   const Plant& plant_;
   Harness& harness_;
   Judge& judge_;
-  History* history_;                          // may be null
+  History* history_;  // may be null
+  Nanos patience_;
   std::map<ProcessId, ProcessId> desks_;      // by replica: the router that its room's operators sit at
   std::map<ProcessId, FaultInjector> paths_;  // to each replica and desk
   std::vector<bool> silent_;

@@ -88,6 +88,7 @@ Drill read_drill(const toml::table& table, const std::filesystem::path& file) {
     drill.length = Nanos{std::llround(*seconds * 1e9)};
   take(drill.warm_up, fields.time("warm_up"));
   take(drill.settle, fields.time("settle"));
+  drill.patience = std::max<Nanos>(fields.time("patience").value_or(drill.patience), 10ms);
   drill.poll = std::max<Nanos>(fields.time("poll").value_or(drill.poll), 10ms);
   drill.cpus = fields.number("cpus", kFewestCpus, kMostCpus);
   drill.control_only = fields.flag("control_only");

@@ -120,7 +120,7 @@ namespace {
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
                             Judge& judge, bool watch_host) {
   History history(plant);
-  Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr);
+  Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience);
   Injuries injuries(plant, harness, clients, judge);
   clients.poll_nodes();
   const std::optional<Nanos> launch = await_live(harness, clients, judge);

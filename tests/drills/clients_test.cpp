@@ -61,7 +61,7 @@ struct Backlog {
   const Plant plant = load_plant(FABRIC_SOURCE_DIR "/drills/plants/small.toml");
   Judge judge{plant, {}};
   SlowRegistry registry;
-  Clients clients{plant, 1, registry, judge, nullptr};
+  Clients clients{plant, 1, registry, judge, nullptr, 200ms};
 };
 
 TEST(Lookups, GoAFewAtATimeAndAllAreMade) {

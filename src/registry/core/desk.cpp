@@ -115,15 +115,32 @@ void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done)
     return give_up(key, waiting, "the registry is overloaded, so the request was not passed on");
   }
   Waiting& kept = waiting_.emplace(key, std::move(waiting))->second;
-  if (const auto leader = context_.log->leader(); leader && context_.log->serving()) forward(kept, *leader);
+  if (const auto leader = known_leader()) forward(kept, *leader);
 }
 
 bool Desk::is_full() const { return waiting_.size() + stopping_.size() >= kMaxWaiting; }
 
-// Longer than any election takes. A replica that has only just started gets the benefit of the doubt.
+// Longer than any election takes.
+bool Desk::lacks_quorum() const {
+  return !context_.log->has_quorum(context_.now, timing::kLease + timing::kQuorumAge);
+}
+
+// A replica that has only just started or woken gets the benefit of the doubt.
 bool Desk::is_cut_off() const {
-  return closed_ || (!context_.log->has_quorum(context_.now, timing::kLease + timing::kQuorumAge) &&
-                     context_.evidence.clock().uptime() > timing::kRequestLife);
+  return closed_ || (lacks_quorum() && context_.evidence.clock().uptime() > timing::kRequestLife &&
+                     context_.steady() >= waking_until_);
+}
+
+// After a longer one, the requests that it finds are those whose clients have given up.
+void Desk::on_stall(Nanos length) {
+  if (length < timing::kRequestLife) waking_until_ = context_.steady() + timing::kQuorumAge;
+}
+
+// One that has just woken may think that it still leads. It keeps its requests, so that it can yet refuse
+// them.
+std::optional<log::Replica> Desk::known_leader() const {
+  if (!context_.log->serving() || (context_.steady() < waking_until_ && lacks_quorum())) return std::nullopt;
+  return context_.log->leader();
 }
 
 // Hints go before the leader's checks, so that the joins overlap those as well as the commit.
@@ -196,7 +213,7 @@ void Desk::on_applied(const pb::Entry& entry) {
 // With many waiting, not at every wake-up, which would cost the most when the replica is furthest behind.
 void Desk::survey() {
   const SteadyTime now = context_.steady();
-  const auto leader = context_.log->serving() ? context_.log->leader() : std::nullopt;
+  const auto leader = known_leader();
   if (waiting_.size() > kQuickToSurvey && now < next_survey_) return;
   next_survey_ = now + kRetry / 2;
   std::vector<decltype(waiting_)::node_type> ended;

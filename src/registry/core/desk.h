@@ -25,6 +25,7 @@ class Desk {
 
   void on_applied(const pb::Entry& entry);
   void on_leading();
+  void on_stall(Nanos length);
   void close() { closed_ = true; }  // for good: this replica is being removed
   SteadyTime poll();
 
@@ -58,6 +59,8 @@ class Desk {
   void confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience, SalvoCallback done);
   bool is_full() const;
   bool is_cut_off() const;
+  bool lacks_quorum() const;
+  std::optional<log::Replica> known_leader() const;
 
   std::shared_ptr<const SalvoResult> on_record(const std::string& id) const;
   std::shared_ptr<const SalvoResult> answer_resend(const SalvoRequest& request) const;
@@ -80,6 +83,7 @@ class Desk {
   std::vector<Confirmation> unconfirmed_;
   SteadyTime next_confirmation_;
   std::size_t confirming_ = 0;
+  SteadyTime waking_until_;
   bool closed_ = false;
   Overload overload_;
   SteadyTime next_survey_;

@@ -71,10 +71,12 @@ void Replica::replant(const Plant& plant) {
 }
 
 void Replica::wake(LocalTime now) {
-  const bool stalled = now - context.now > kStall;
+  const Nanos away = now - context.now;
+  const bool stalled = away > kStall;
   context.advance(now);
   context.transit.set_voters(context.log->voters());
   if (context.knows_time()) dated_ = context.earliest_time();
+  if (stalled) desk.on_stall(away);
   if (stalled || !context.log->has_quorum(now, kStall)) context.evidence.note_deafness();
   follow_service();
 }
