@@ -80,7 +80,7 @@ The search then drew link offsets with as little as 12 ms to spare, and 7 of 5,0
 | Seeds | Fault | Change |
 |---|---|---|
 | 8101421, 9106259, 9114503 | A dead router still joined two parts, by a link whose other end was too far away to say so in time. | A clock that a sound witness cannot hear joins nothing until it speaks. |
-| 9113027 | A path grew shorter during a blip, and that excused the blip's slip too. | A shift excuses no slip that was smaller than itself. |
+| 9113027 | A path grew shorter during a blip, and that excused the blip's slip too. | A shift excuses only a slip of its own size. At first it spared only smaller ones, and seed 700973 had a larger. |
 | 9102233 | A link that could see again cleared the frames from while it could not, which on a 261 ms link were still to be written. | Blindness is remembered with the time that it ended. |
 | 8102153 | A venue stepped 12 ms before a core router died, with 13 ms of link offset to spare. | None: silence takes 20 ms to count. |
 | 8108345 | A venue's blip of 8 ms fell between the exchanges of both its links. | None: it would take more exchanges on every inner link. |

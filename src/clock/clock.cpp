@@ -99,7 +99,7 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   ++discarded_;
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
   if (verdict == shifted || (verdict == rerouted && on_hosts()))
-    witness_.excuse(port, link.ready_since(), verdict == shifted ? link.shift() : 0ns);
+    witness_.excuse(port, link, verdict == rerouted);
   if (verdict == rerouted) note_slip(now, port, 0ns);
   if (verdict != stepped && verdict != rerouted) return;
   ++jumps_;

@@ -54,8 +54,10 @@ class LinkFilter {
   bool slipping() const { return slipping_; }
   Nanos slip() const { return slip_; }
 
-  // After `shifted`, the least that it was each way.
-  Nanos shift() const { return to_nanos(std::abs(last_excess_in_) - tolerance_); }
+  // After `shifted`, whether it was by about this much each way.
+  bool shifted_by(Nanos size) const {
+    return std::abs(std::abs(last_excess_in_) - to_double(size)) < 3 * tolerance_;
+  }
 
   // The latest exchange agreed, but one since the last that did had slipped, and nothing shows it to be over
   // by `time`.

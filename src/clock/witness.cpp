@@ -27,10 +27,10 @@ void Witness::on_slip(LocalTime now, PortId port, PlantTime from, Nanos size) {
            std::min(size, slip->least)};
 }
 
-void Witness::excuse(PortId port, LocalTime measured_since, Nanos shift) {
+void Witness::excuse(PortId port, const LinkFilter& link, bool whatever_its_size) {
   std::erase_if(slips_, [&](const Slip& slip) {
-    return slip.port == port && !slip.over && slip.first_seen >= measured_since &&
-           slip.least > shift - 2 * kAgreement;
+    const bool explained = whatever_its_size || (link.shifted_by(slip.least) && link.shifted_by(slip.size));
+    return slip.port == port && !slip.over && slip.first_seen >= link.ready_since() && explained;
   });
 }
 

@@ -18,8 +18,8 @@ class Witness {
   void on_slip(LocalTime now, PortId port, PlantTime from, Nanos size);
 
   // It was the path that changed, and no clock. A measurement clears no slip from before it began, and none
-  // that was smaller than the shift.
-  void excuse(PortId port, LocalTime measured_since, Nanos shift);
+  // of another size than the shift.
+  void excuse(PortId port, const LinkFilter& link, bool whatever_its_size);
 
   struct Charge {
     std::uint64_t watched;  // the ports that join sources

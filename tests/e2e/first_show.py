@@ -42,7 +42,7 @@ class FirstShow(unittest.TestCase):
             means = subprocess.run(decode.split(), cwd=folder, check=True, capture_output=True).stdout
             frames = list(zip(means[0::3], means[1::3], means[2::3]))
             clip = [at for at, colour in enumerate(frames) if min(colour) > 80]
-            camera = [at for at, (red, green, blue) in enumerate(frames) if green > 80 > red + blue]
+            camera = [at for at, (red, green, blue) in enumerate(frames) if blue > 80 > red + green]
             self.assertLess(max(clip), min(camera))
 
 
