@@ -14,6 +14,7 @@ namespace fabric::surge {
 namespace {
 
 constexpr std::size_t kThreads = 4;
+constexpr std::size_t kDialling = 2;  // more handshakes at once, in one process, only fight for OpenSSL's locks
 
 LocalTime local_now() { return LocalTime{runtime::true_now().time_since_epoch()}; }
 
@@ -49,18 +50,30 @@ class Crowd::StandIn final : Io, MediaAccess {
     }
     play_until(now);
     agent_ ? agent_->poll(now) : heartbeat_->poll(now);
+    if (!playing) playing = is_connected() && is_routed();
     if (process_.destinations.empty()) return;
-    playing = agent_->active(process_.destinations.front()) != nullptr;
     agent_->count([&](std::string_view name, std::uint64_t count) {
       if (name == "takes_missed") missed = count;
     });
   }
 
-  std::atomic<bool> playing = true;
+  bool is_connected() const {
+    bool connected = false;
+    network_->count([&](std::string_view name, std::uint64_t count) {
+      if (name == "control_connections_made") connected = count >= plant_.replicas.size();
+    });
+    return connected;
+  }
+
+  std::atomic<bool> playing = false;
   std::atomic<std::uint64_t> missed = 0;
 
  private:
   using Inbox = std::multimap<LocalTime, std::pair<ProcessId, std::string>>;
+
+  bool is_routed() const {
+    return process_.destinations.empty() || agent_->active(process_.destinations.front()) != nullptr;
+  }
 
   Inbox::node_type next_message(LocalTime now) {
     const std::lock_guard lock(mutex_);
@@ -71,12 +84,12 @@ class Crowd::StandIn final : Io, MediaAccess {
   // All of a node's destinations are taken to have one rate and link offset.
   void play_until(LocalTime time) {
     if (process_.destinations.empty() || !clock_.locked()) return;
-    const FrameNumber end =
-        first_due(plant_.destinations[process_.destinations.front()], clock_.plant_time(time));
+    const PlantTime now = clock_.plant_time(time);
+    const FrameNumber end = first_due(plant_.destinations[process_.destinations.front()], now);
     for (next_ = std::max(next_, end - 10); next_ < end; ++next_) {
       for (const DestinationId id : process_.destinations) {
         agent_->choose(id, next_, true);
-        agent_->played(time, {.destination = id, .frame = next_, .alignment = Alignment::proven});
+        agent_->played(time, {.destination = id, .frame = next_, .due = now, .alignment = Alignment::proven});
       }
     }
   }
@@ -119,8 +132,10 @@ Crowd::Crowd(const Setting& setting) {
   const runtime::PortLayout layout(plant, setting.base_port);
   const security::Tls tls = security::control_tls(setting.credentials);
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {
-    if (plant.processes[id].role != Role::registry)
-      stand_ins_.push_back(std::make_unique<StandIn>(setting, id, layout, tls, transit));
+    if (plant.processes[id].role == Role::registry) continue;
+    stand_ins_.push_back(std::make_unique<StandIn>(setting, id, layout, tls, transit));
+    while (stand_ins_.size() > kDialling && !stand_ins_[stand_ins_.size() - 1 - kDialling]->is_connected())
+      std::this_thread::sleep_for(200us);
   }
   for (std::size_t first = 0; first < kThreads; ++first) {
     threads_.emplace_back([this, first](const std::stop_token& stop) {

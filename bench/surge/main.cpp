@@ -77,7 +77,7 @@ void print_counters(const Setting& setting, ProcessId replica) {
       launch::access_as(security::Rank::viewer, setting.credentials));
   std::istringstream lines(client.send({"GET", "/metrics"}).response.value_or(web::Response{}).body);
   for (std::string line; std::getline(lines, line);) {
-    for (const std::string name : {"entries_late", "takes_renamed", "requests_shed", "log_elections"}) {
+    for (const std::string name : {"entries_late", "takes_renamed", "requests_shed", "log_elections", "control_connections_made", "control_messages_sent", "log_writes_total"}) {
       if (line.starts_with("fabric_" + name)) fmt::print(" {}{}", name, line.substr(line.rfind(' ')));
     }
   }
@@ -106,6 +106,7 @@ void run(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos, int
   const Crowd crowd(setting);
   do std::this_thread::sleep_for(1s);
   while (!crowd.playing());
+  std::this_thread::sleep_for(1s);  // for every node's first full report
 
   std::vector<Seconds> before;
   const auto answers = operate(setting, salvos, [&] {
