@@ -77,7 +77,7 @@ void print_counters(const Setting& setting, ProcessId replica) {
       launch::access_as(security::Rank::viewer, setting.credentials));
   std::istringstream lines(client.send({"GET", "/metrics"}).response.value_or(web::Response{}).body);
   for (std::string line; std::getline(lines, line);) {
-    for (const std::string name : {"entries_late", "takes_renamed", "requests_shed", "log_elections", "control_connections_made", "control_messages_sent", "log_writes_total"}) {
+    for (const std::string name : {"entries_late", "takes_renamed", "requests_shed", "log_elections"}) {
       if (line.starts_with("fabric_" + name)) fmt::print(" {}{}", name, line.substr(line.rfind(' ')));
     }
   }
@@ -117,6 +117,11 @@ void run(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos, int
   std::size_t routes = 0;
   for (const lab::TimedSalvo& salvo : salvos) routes += salvo.routes;
   fmt::print("{} of {} takes missed a frame\n", crowd.missed(), routes);
+  std::size_t unaccepted = 0;
+  for (std::size_t i = 0; i < salvos.size(); ++i)
+    unaccepted += answers[i].status == 0 || answers[i].status >= 300 ? salvos[i].routes : 0;
+  fmt::print("{:.3f}% of takes failed, by missing or by not being accepted\n",
+             100.0 * static_cast<double>(crowd.missed() + unaccepted) / static_cast<double>(routes));
   for (std::size_t i = 0; i < pids.size(); ++i) {
     fmt::print("CPU seconds:");
     for (const auto& [thread, seconds] : cpu_of(pids[i]))
@@ -137,6 +142,7 @@ int main(int argc, char** argv) {
   lab::WorkloadSpec traffic{.changes_per_s = 6000, .salvo_interval = 200ms};
   int seconds = 15;
   int cpus = 0;
+  std::size_t watchers = 0;
   std::uint64_t seed = 1;
   std::uint16_t base_port = 20'000;
   CLI::App app("The registry alone, under a large plant's traffic");
@@ -146,6 +152,8 @@ int main(int argc, char** argv) {
   app.add_option("--base-port", base_port);
   app.add_option("--changes", traffic.changes_per_s, "Route changes a second, on average");
   app.add_option("--surge", traffic.surge_factor, "How many times as fast small salvos come, for one second");
+  app.add_option("--watchers", watchers,
+                 "Status clients that each list one node's destinations every second");
   app.add_option("--cpus", cpus, "Keep each replica to this many CPUs");
   CLI11_PARSE(app, argc, argv);
 
@@ -162,6 +170,7 @@ int main(int argc, char** argv) {
   const auto dir = std::filesystem::temp_directory_path() / fmt::format("fabric-surge-{}", getpid());
   std::filesystem::create_directory(dir);
   security::create_credentials(plant, dir / "credentials");
-  surge::run({std::move(plant), dir, base_port, security::Credentials(dir / "credentials")}, salvos, cpus);
+  surge::run({std::move(plant), dir, base_port, security::Credentials(dir / "credentials"), watchers}, salvos,
+             cpus);
   std::filesystem::remove_all(dir);
 }

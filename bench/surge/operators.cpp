@@ -113,12 +113,29 @@ void watch_status(const std::stop_token& stop, const Setting& setting) {
   }
 }
 
+// Each keeps its connection, as a panel would, and they are spread over the second.
+void watch_node(const std::stop_token& stop, const Setting& setting, std::size_t number) {
+  const Plant& plant = setting.plant;
+  const ProcessId node = plant.destinations[number * plant.destinations.size() / setting.watchers].node;
+  http::BlockingClient client(runtime::PortLayout(plant, setting.base_port)
+                                  .url(plant, plant.replicas[number % plant.replicas.size()], true),
+                              launch::access_as(security::Rank::viewer, setting.credentials));
+  auto next = std::chrono::steady_clock::now() + Nanos(1s) * number / setting.watchers;
+  for (; !stop.stop_requested(); next += 1s) {
+    std::this_thread::sleep_until(next);
+    client.send({"GET", "/api/v1/destinations?node=" + plant.processes[node].name});
+  }
+}
+
 }  // namespace
 
 std::vector<Answered> operate(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos,
                               const std::function<void()>& on_start) {
   Operators operators(setting, salvos);
   const std::jthread watcher(watch_status, std::cref(setting));
+  std::vector<std::jthread> panels;
+  for (std::size_t number = 0; number < setting.watchers; ++number)
+    panels.emplace_back(watch_node, std::cref(setting), number);
   on_start();
   return operators.run();
 }

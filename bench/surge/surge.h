@@ -14,6 +14,7 @@ struct Setting {
   std::filesystem::path dir;
   std::uint16_t base_port = 0;
   security::Credentials credentials;
+  std::size_t watchers = 0;
 };
 
 // The product's registry, log, store, control network and API, with every link up. It never returns.

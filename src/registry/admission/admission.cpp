@@ -45,6 +45,7 @@ Admission::Admission(const Plant& plant, const Paths& paths)
 void Admission::replant() {
   trees_.replant();
   heaviest_ = heaviest_flow(plant_);
+  room_until_ = 0;
 }
 
 std::string Admission::check_formats(const Destination& destination, const Route& route) const {
@@ -118,11 +119,6 @@ std::optional<Fetch> Admission::fastest_fetch(std::size_t flow, PlaneSet late) c
 
 Admitted Admission::check(DestinationId id, const Route& route) {
   const Destination& destination = plant_.destinations[id];
-  for (const FlowId flow : route) {
-    if (flow == kNoFlow) continue;
-    trees_.prefetch(flow);
-    __builtin_prefetch(&plant_.flows[flow].format);
-  }
   Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(trees_, route)};
   if (!result.refusal.empty()) return result;
   clear_survey();
@@ -156,15 +152,24 @@ Admitted Admission::check(DestinationId id, const Route& route) {
 
 bool Admission::has_room_anywhere(std::size_t flows) {
   const std::int64_t needed = 2 * heaviest_ * static_cast<std::int64_t>(flows);
+  trees_.refresh();
+  if (room_until_ - trees_.growth() >= needed) return true;
+  std::int64_t least = std::numeric_limits<std::int64_t>::max() / 2;
   for (LinkId link = 0; link < plant_.links.size(); ++link) {
-    if (plant_.links[link].media && plant_.links[link].capacity - load(link) < needed) return false;
+    if (plant_.links[link].media) least = std::min(least, plant_.links[link].capacity - load(link));
   }
-  return true;
+  room_until_ = trees_.growth() + least;
+  return least >= needed;
 }
 
 void Admission::begin_salvo() {
-  joining_.assign(2 * plant_.links.size(), 0);
-  work_.assign(plant_.processes.size(), 0ns);
+  for (const FlowTrees::Way way : joined_) {
+    joining_[way] = 0;
+    work_[trees_.sender(way)] = work_[trees_.sender(way ^ 1U)] = 0ns;
+  }
+  joined_.clear();
+  joining_.resize(2 * plant_.links.size());
+  work_.resize(plant_.processes.size());
   most_work_ = 0ns;
 }
 
@@ -179,6 +184,7 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
   for (const FlowTrees::Demand& demand : demands_) all += demand.bit_rate;
   double worst = 0;  // the time for each second of backlog
   for (const FlowTrees::Demand& demand : demands_) {
+    if (joining_[demand.way] == 0) joined_.push_back(demand.way);
     joining_[demand.way] += demand.bit_rate;
     const std::int64_t spare = plant_.links[demand.way / 2].capacity - trees_.load(demand.way) - all;
     worst = std::max(worst, static_cast<double>(joining_[demand.way]) /

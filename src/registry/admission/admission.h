@@ -53,8 +53,7 @@ class Admission {
   void reserve(DestinationId destination, FlowId flow, Use use);
   void release(DestinationId destination, FlowId flow, Use use);
 
-  // Says that the flow will soon be checked, reserved or released.
-  void expect(FlowId flow) const { trees_.prefetch(flow); }
+  const FlowTrees& trees() const { return trees_; }
 
   // None if no plane has a path.
   std::optional<Fetch> fetch_time(DestinationId destination, FlowId flow);
@@ -78,6 +77,8 @@ class Admission {
   std::vector<std::int64_t> joining_;          // by way: the bit rate that this salvo adds
   std::vector<Nanos> work_;                    // by process: for this salvo's backfill
   Nanos most_work_{0};
+  std::vector<FlowTrees::Way> joined_;  // where those two are not zero
+  std::int64_t room_until_ = 0;         // no link is full before the trees' growth reaches this
 };
 
 }  // namespace fabric

@@ -103,7 +103,7 @@ void FlowTrees::recount(FlowId flow) {
     if (plant_.processes[branch.place / 2].role != Role::node) continue;
     for (const Use use : {Use::planned, Use::playing}) {
       const std::uint32_t count = branch.holders[static_cast<int>(use)];
-      if (count > 0) attach(branch.place / 2, flow, static_cast<Plane>(branch.place % 2), use, count);
+      if (count > 0) add(branch.place / 2, flow, static_cast<Plane>(branch.place % 2), use, count);
     }
   }
 }
@@ -115,37 +115,31 @@ FlowTrees::Way FlowTrees::way_in(const Paths& paths, ProcessId at, FlowId flow, 
   return ways_[a_to_b].from == at ? a_to_b + 1 : a_to_b;
 }
 
-void FlowTrees::prefetch(FlowId flow) const {
+// A larger tree is a popular flow's, and so is likely to be in the cache.
+void FlowTrees::expect_branches(FlowId flow) const {
+  constexpr std::size_t kMost = 128;
   const std::vector<Branch>& branches = trees_[flow].branches;
-  for (std::size_t at = 0; at < std::min<std::size_t>(branches.size(), 48); at += 3)
+  for (std::size_t at = 0; at < std::min(branches.size(), kMost); at += kCacheLine / sizeof(Branch))
     __builtin_prefetch(&branches[at]);
 }
 
 void FlowTrees::add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint32_t count) {
-  attach(node, flow, plane, use, count);
-}
-
-// Returns the transit to `at`.
-FlowTrees::Times FlowTrees::attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count) {
   Tree& tree = trees_[flow];
-  if (at == tree.node) return tree.start;
-  const std::uint32_t place = place_of(at, plane);
-  if (const std::size_t found = tree.position(place); tree.has(found, place)) {
+  growth_ += tree.bit_rate;
+  for (ProcessId at = node; at != tree.node; count = 1) {
+    const std::uint32_t place = place_of(at, plane);
+    const std::size_t found = tree.position(place);
+    if (!tree.has(found, place)) {
+      const Way way = way_in(paths_, at, flow, plane);
+      if (!all_up_ && way != way_in(intact_, at, flow, plane)) tree.detoured = true;
+      if (way != kNoWay) loads_[way] += tree.bit_rate;
+      tree.branches.insert(tree.branches.begin() + static_cast<std::ptrdiff_t>(found), {place, way});
+    }
     Branch& branch = tree.branches[found];
     const bool first = (branch.holders[static_cast<int>(use)] += count) == count;
-    const Times transit = branch.from_source;
-    if (first && branch.way != kNoWay) attach(ways_[branch.way].from, flow, plane, use, 1);
-    return transit;
+    if (!first || branch.way == kNoWay) return;
+    at = ways_[branch.way].from;
   }
-  Branch branch{.place = place, .way = way_in(paths_, at, flow, plane)};
-  branch.holders[static_cast<int>(use)] = count;
-  if (!all_up_ && branch.way != way_in(intact_, at, flow, plane)) tree.detoured = true;
-  if (branch.way != kNoWay) {
-    branch.from_source = attach(ways_[branch.way].from, flow, plane, use, 1) + ways_[branch.way].times;
-    loads_[branch.way] += tree.bit_rate;
-  }
-  tree.branches.insert(tree.branches.begin() + static_cast<std::ptrdiff_t>(tree.position(place)), branch);
-  return branch.from_source;
 }
 
 void FlowTrees::remove(ProcessId node, FlowId flow, Plane plane, Use use) {
@@ -172,18 +166,19 @@ std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, 
     found.transit += Micros{times.transit_us};
     found.by_slots += Micros{times.by_slots_us};
   };
-  for (ProcessId at = node; at != tree.node; ++found.hops) {
+  bool playing = false;  // at this hop, and so at all beyond it
+  for (ProcessId at = node; at != tree.node;) {
     const std::size_t position = tree.position(place_of(at, plane));
     const Branch* branch = tree.has(position, place_of(at, plane)) ? &tree.branches[position] : nullptr;
     const Way way = branch ? branch->way : way_in(paths_, at, flow, plane);
     if (way == kNoWay) return std::nullopt;
-    if (branch && branch->holders[static_cast<int>(Use::playing)] > 0) {
-      add(branch->from_source);
-      return found;
-    }
+    playing = playing || (branch && branch->holders[static_cast<int>(Use::playing)] > 0);
     if (!branch) demands.push_back({way, tree.packet_rate, tree.bit_rate});
     add(ways_[way].times);
-    found.round_trip += ways_[way].round_trip;
+    if (!playing) {
+      found.round_trip += ways_[way].round_trip;
+      ++found.hops;
+    }
     at = ways_[way].from;
   }
   add(tree.start);

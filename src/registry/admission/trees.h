@@ -1,7 +1,10 @@
 // Which links each reserved flow crosses, and the load that this puts on them.
 #pragma once
 
+#include <bit>
+
 #include "plant/paths.h"
+#include "registry/admission/prefetch.h"
 
 namespace fabric {
 
@@ -9,7 +12,7 @@ namespace fabric {
 enum class Use : std::uint8_t { planned, playing };
 
 // A flow's receivers share one tree in each plane, so every walk stops where it meets that tree. A flow's
-// branches lie together in memory, because cache misses are most of the cost.
+// branches are small and lie together in memory, because cache misses are most of the cost.
 class FlowTrees {
  public:
   using Way = std::uint32_t;  // one direction of a link: its id times two, plus one for b to a
@@ -40,30 +43,31 @@ class FlowTrees {
   // Appends the links that the flow would newly cross to `demands`. None if there is no path.
   std::optional<Survey> survey(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
 
-  void prefetch(FlowId flow) const;
+  // For a flow that will soon be walked. The second reads what the first fetches.
+  void expect_tree(FlowId flow) const { prefetch(trees_[flow]); }
+  void expect_branches(FlowId flow) const;
+
   const Paths& paths() const { return paths_; }
   ProcessId origin(FlowId flow) const { return trees_[flow].node; }
   ProcessId sender(Way way) const { return ways_[way].from; }
   std::int64_t load(Way way) const { return loads_[way]; }
+  std::int64_t growth() const { return growth_; }  // no way's load rises by more than this does
 
  private:
-  static constexpr Way kNoWay = ~Way{0};
+  static constexpr unsigned kPlaceBits = std::bit_width(2 * kMaxProcesses - 1);
+  static constexpr Way kNoWay = ~Way{0} >> kPlaceBits;
+  static_assert(kMaxProcesses * kMaxPorts < kNoWay);
 
   struct Times {
     std::int32_t transit_us = 0;
     std::int32_t by_slots_us = 0;
-
-    Times operator+(Times other) const {
-      return {transit_us + other.transit_us, by_slots_us + other.by_slots_us};
-    }
   };
 
   // One flow's arrival at one process in one plane.
   struct Branch {
-    std::uint32_t place = 0;        // the process times two, plus the plane
-    Way way = kNoWay;               // none at a node with no path
-    std::uint32_t holders[2] = {};  // by Use: reservations at a node, branches at a router
-    Times from_source;
+    std::uint32_t place : kPlaceBits = 0;  // the process times two, plus the plane
+    Way way : 32 - kPlaceBits = kNoWay;    // none at a node with no path
+    std::uint32_t holders[2] = {};         // by Use: reservations at a node, branches at a router
   };
 
   struct Tree {
@@ -89,7 +93,6 @@ class FlowTrees {
 
   void grow();
   Way way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const;
-  Times attach(ProcessId at, FlowId flow, Plane plane, Use use, std::uint32_t count);
   void recount(FlowId flow);
 
   const Plant& plant_;
@@ -100,7 +103,8 @@ class FlowTrees {
   bool all_up_ = true;
   std::vector<WayFacts> ways_;
   std::vector<std::int64_t> loads_;  // by way
-  std::vector<Tree> trees_;          // by flow
+  std::int64_t growth_ = 0;
+  std::vector<Tree> trees_;  // by flow
 };
 
 }  // namespace fabric

@@ -51,6 +51,7 @@ void Chronicle::replant() {
   const Plant& plant = plant_;
   observed_.resize(plant.destinations.size(), std::make_shared<const Observation>());
   blemished_.resize(plant.destinations.size());
+  ailing_.resize(plant.processes.size());
   const auto begin = [&](Topic topic, std::size_t count, std::int64_t value) {
     std::vector<std::int64_t>& values = annals_.present[static_cast<std::size_t>(topic)];
     values.resize(std::max(count, values.size()), value);
@@ -90,8 +91,12 @@ void Chronicle::on_report(PlantTime now, ProcessId from, const pb::Report& repor
   for (const pb::Blemish& each : report.blemishes()) {
     if (its_own(each.destination())) note_blemish(each);
   }
-  note_sender(now, from, evidence.of(from));
-  note_inputs(now, from, report);
+  const Testimony& said = evidence.of(from);
+  if (is_news(present(Topic::clock, from), said.clock_bound.count()))
+    set(Topic::clock, now, from, said.clock_bound.count());
+  const bool ails = said.absent || !report.input_troubles().empty();
+  if (ails || ailing_[from]) note_flows(now, from, report, said);
+  ailing_[from] = ails;
 }
 
 // A take on a sound output is no event, or takes would soon crowd out everything else.
@@ -126,18 +131,12 @@ void Chronicle::note_blemish(const pb::Blemish& blemish) {
                        .seen = std::make_shared<const Observation>(seen)});
 }
 
-void Chronicle::note_inputs(PlantTime now, ProcessId node, const pb::Report& report) {
+void Chronicle::note_flows(PlantTime now, ProcessId node, const pb::Report& report, const Testimony& said) {
   for (const FlowId flow : plant_.processes[node].flows) {
+    set(Topic::flow, now, flow, said.reports_absent(flow) ? 0 : 1);
     const auto found = report.input_troubles().find(flow);
     set(Topic::input, now, flow, found == report.input_troubles().end() ? 0 : found->second);
   }
-}
-
-void Chronicle::note_sender(PlantTime now, ProcessId node, const Testimony& said) {
-  if (is_news(present(Topic::clock, node), said.clock_bound.count()))
-    set(Topic::clock, now, node, said.clock_bound.count());
-  for (FlowId flow : plant_.processes[node].flows)
-    set(Topic::flow, now, flow, said.reports_absent(flow) ? 0 : 1);
 }
 
 void Chronicle::on_entry(PlantTime now, const pb::Entry& entry, const State& state) {

@@ -76,8 +76,7 @@ class Chronicle {
   }
   void observe(PlantTime now, DestinationId destination, const std::shared_ptr<const Observation>& seen);
   void note_blemish(const pb::Blemish& blemish);
-  void note_inputs(PlantTime now, ProcessId node, const pb::Report& report);
-  void note_sender(PlantTime now, ProcessId node, const Testimony& said);
+  void note_flows(PlantTime now, ProcessId node, const pb::Report& report, const Testimony& said);
 
   const Plant& plant_;
   ProcessId self_;
@@ -85,6 +84,7 @@ class Chronicle {
   Annals annals_;
   std::vector<std::shared_ptr<const Observation>> observed_;  // by destination
   std::vector<FrameNumber> blemished_;                        // by destination: the last such frame on record
+  std::vector<bool> ailing_;  // by process: its last report had a flow in trouble
   PlantTime surveyed_;
 };
 

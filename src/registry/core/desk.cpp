@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kMaxWaiting = 4096;
 constexpr std::size_t kQuickToSurvey = 32;
+constexpr std::size_t kQuickToPlan = 24;  // routes
 constexpr std::size_t kMaxWhoBytes = 256;
 constexpr Nanos kRetry = 10ms;
 constexpr const char* kNoQuorum = "this replica has no quorum, so the request was not passed on";
@@ -151,12 +152,14 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
   waiting.next_try = context_.steady() + timing::kForwardRepeat;
 
   const Rate house = context_.plant.house_rate;
+  const bool leads = leader == context_.self;
+  const bool plan_will_hint =
+      leads && request.routes.size() <= kQuickToPlan;  // as soon, and with one check less
   const bool hints =
-      !errand.cancel && verb_of(request.intent) <= Verb::fire && context_.in_service() &&
+      !errand.cancel && !plan_will_hint && verb_of(request.intent) <= Verb::fire && context_.in_service() &&
       request.routes.size() <= timing::kMostHinted &&
       (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
   errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
-  const bool leads = leader == context_.self;
   if (!leads) {
     pb::Control message;
     pb::Request& out = *message.mutable_request();

@@ -1,4 +1,4 @@
-// The records that one entry changes. Each is copied once, however many of its routes the entry concerns.
+// The records that one entry changes. Each is looked up once, however many of its routes the entry concerns.
 #pragma once
 
 #include "registry/core/history.h"
@@ -8,23 +8,23 @@ namespace fabric::registry {
 class Drafts {
  public:
   struct Draft {
-    Record record;
+    Record* record = nullptr;
     boost::unordered_flat_map<DestinationId, std::uint32_t> places;  // of its takes, once one is looked for
   };
 
-  explicit Drafts(const History& history) : history_(history) {}
+  explicit Drafts(History& history) : history_(history) {}
 
   // Both give null for what is not on record.
   Record* record(SalvoKey key);
   RouteResult* take(SalvoKey key, DestinationId destination);
 
-  std::map<SalvoKey, Draft>& all() { return drafts_; }
+  boost::unordered_flat_map<SalvoKey, Draft>& all() { return drafts_; }
 
  private:
   Draft* draft(SalvoKey key);
 
-  const History& history_;
-  std::map<SalvoKey, Draft> drafts_;
+  History& history_;
+  boost::unordered_flat_map<SalvoKey, Draft> drafts_;
 };
 
 }  // namespace fabric::registry

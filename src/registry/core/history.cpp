@@ -28,8 +28,13 @@ std::shared_ptr<const Record> History::last_of(std::string_view user) const {
   return last == last_by_user_.end() ? nullptr : record(last->second.second);
 }
 
+Record* History::edit(SalvoKey key) {
+  const auto at = record_index_.find(key);
+  return at ? &records_.edit(*at) : nullptr;
+}
+
 void History::put(Record record) {
-  auto shared = std::make_shared<const Record>(std::move(record));
+  auto shared = std::make_shared<Record>(std::move(record));
   if (const auto at = record_index_.find(shared->key)) return records_.set(*at, std::move(shared));
   routes_ += shared->result.routes.size();
   const SalvoResult& result = shared->result;

@@ -43,7 +43,8 @@ class History {
   std::shared_ptr<const Record> last_of(std::string_view user) const;  // that was accepted with routes
   bool knows(SalvoKey key) const { return record(key) || stub(key) != nullptr; }
 
-  void put(Record record);  // adds it, or replaces the one with its key
+  void put(Record record);     // adds it, or replaces the one with its key
+  Record* edit(SalvoKey key);  // null if there is none; its key and number of routes must stay
   void add(const Stub& stub);
 
   // Shrinks the oldest records to fit the limits, but none that is still `pending`.

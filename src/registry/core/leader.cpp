@@ -19,24 +19,6 @@ constexpr std::size_t kMostDeferred = 4096;
 
 }  // namespace
 
-std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
-  if (request.fingerprint != 0) return request.fingerprint;
-  std::string text = fmt::format("{} {} {}", request.frame.value_or(FrameNumber{}).value, request.require_all,
-                                 request.force);
-  for (const RouteRequest& route : request.routes) {
-    const bool known = route.destination < plant.destinations.size();
-    text.append(1, '\n').append(known ? plant.destinations[route.destination].name
-                                      : route.name + route.asked);
-    for (FlowId flow : route.flows) {
-      text += flow == kKeepFlow ? '\0' : '\t';
-      if (flow < plant.flows.size()) text.append(plant.source_of(flow).name).append(plant.flows[flow].level);
-    }
-  }
-  for (const SettingChange& change : request.settings) text.append(change.key).append(change.value);
-  if (request.override_locks) text += "\noverride";
-  return digest(text);
-}
-
 void Leader::consider(const Errand& errand) {
   // A follower forwards what it holds as soon as it hears of a new leader, a round trip before that can plan.
   const bool elect = context_.log->leader() == context_.self && !context_.log->leading();

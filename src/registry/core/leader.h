@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "registry/core/content.h"
 #include "registry/core/courier.h"
 
 namespace fabric::registry {
@@ -16,9 +17,6 @@ struct Errand {
   std::optional<PlantTime> asked;
   std::optional<Hinted> hinted;
 };
-
-// The same for two requests exactly when one is a resend of the other, even after the plant file is edited.
-std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request);
 
 class Leader {
  public:

@@ -57,8 +57,13 @@ std::set<FlowId> lent_spares(const Plant& plant, const State& state) {
 }
 
 void Loans::tell(const Context& context, ProcessId node, pb::Grant& grant) {
-  for (const FlowId flow : context.plant.processes[node].flows) {
-    if (!context.plant.flows[flow].spare || !context.same_plant()) continue;
+  const auto& flows = context.plant.flows;
+  for (; looked_at_ < flows.size(); ++looked_at_) {
+    if (flows[looked_at_].spare) spares_.emplace(flows[looked_at_].node, looked_at_);
+  }
+  for (auto [spare, end] = spares_.equal_range(node); spare != end; ++spare) {
+    const FlowId flow = spare->second;
+    if (flows[flow].removed || !context.same_plant()) continue;
     const std::pair now(context.era(), context.state.revision());
     if (std::exchange(as_of_, now) != now) lent_ = lent_spares(context.plant, context.state);
     if (lent_.contains(flow)) grant.add_lent(flow);

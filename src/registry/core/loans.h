@@ -21,6 +21,8 @@ class Loans {
   void tell(const Context& context, ProcessId node, pb::Grant& grant);
 
  private:
+  std::multimap<ProcessId, FlowId> spares_;  // by node
+  FlowId looked_at_ = 0;  // the flows before this one are in `spares_` if they belong there
   std::set<FlowId> lent_;
   std::pair<Era, Revision> as_of_;
 };

@@ -10,7 +10,6 @@ namespace fabric::registry {
 namespace {
 
 constexpr int kMaxGrowths = 3;
-constexpr int kMaxSettledAtOnce = 20'000;
 
 }  // namespace
 
@@ -26,11 +25,9 @@ SteadyTime Mender::poll() {
     confirm_cancels();
     repair();
   }
-  if (context_.steady() >= next_settle_) {
-    next_settle_ = context_.steady() + timing::kSettlePeriod;
-    settle();
-  }
-  return gatherings_.empty() && closings_.empty() ? next_settle_ : context_.steady() + kProbeRepeat;
+  if (context_.steady() >= next_settle_) settle();
+  return gatherings_.empty() && closings_.empty() ? next_settle_
+                                                  : std::min(next_settle_, context_.steady() + kProbeRepeat);
 }
 
 bool Mender::is_current(ProcessId node) const {
@@ -41,7 +38,7 @@ bool Mender::is_current(ProcessId node) const {
 std::map<SalvoKey, Mender::Misses> Mender::open_misses() const {
   std::map<SalvoKey, Misses> open;
   const PlantTime soon = context_.time() + timing::kMissGather;
-  for (const auto& [node, said] : context_.evidence.takes().nodes()) {
+  for (const auto& [node, said] : context_.evidence.takes().troubled()) {
     if (said->takes.empty() || !is_current(node)) continue;
     for (const auto& [which, report] : said->takes) {
       const auto [id, key] = which;
@@ -168,7 +165,7 @@ void Mender::propose_amend(pb::Entry& entry) {
 void Mender::repair() {
   if (repairing_) return;
   std::vector<DestinationId> destinations;
-  for (const auto& [node, said] : context_.evidence.takes().nodes()) {
+  for (const auto& [node, said] : context_.evidence.takes().troubled()) {
     for (const pb::Stray& stray : said->strays) {
       if (is_current(node) && stray.revision() == context_.state.timeline(stray.destination()).revision) {
         destinations.push_back(stray.destination());
@@ -200,49 +197,6 @@ void Mender::repair() {
   repairing_ = true;
   leader_.propose_salvo({std::make_shared<const SalvoRequest>(std::move(request))}, std::move(plan), true,
                         [this] { repairing_ = false; });
-}
-
-void Mender::settle() {
-  if (settling_) return;
-  pb::Entry entry;
-  pb::SettleEntry& settle = *entry.mutable_settle();
-  for (DestinationId id : context_.state.busy()) {
-    for (const Take& take : finished_takes(id)) {
-      if (const NodeWord word = word_on(id, take); word.report != nullptr) {
-        settle.add_reported(settle.entries_size());
-        *settle.add_reports() = *word.report;
-      }
-      settle.add_destinations(id);
-      settle.add_entries(take.entry);
-    }
-    if (settle.entries_size() >= kMaxSettledAtOnce || settle.reports_size() >= kMaxReportsAtOnce) break;
-  }
-  if (settle.entries_size() > 0) settling_ = leader_.propose(entry, [this] { settling_ = false; });
-}
-
-// The first takes of a timeline that their node is done with. It may not yet know of a withdrawal, so none
-// may be on its way, and a take that never played is finished only together with those that replaced it.
-std::span<const Take> Mender::finished_takes(DestinationId id) const {
-  if (planner_.is_locking(id)) return {};
-  const Destination& destination = context_.plant.destinations[id];
-  const Timeline& timeline = context_.state.timeline(id);
-  const auto& takes = timeline.takes;
-  auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    const auto came_before = [&](const Withdrawal& each) {
-      return each.due <= due_at(destination, take.frame);
-    };
-    // A node whose clock is ahead fires early, while a take may still be placed before that one.
-    return due_at(destination, take.place) > context_.time() || !is_over(word_on(id, take).state) ||
-           leader_.is_cancelling(take.key) || amending_.contains(take.key) ||
-           std::ranges::any_of(timeline.withdrawn, came_before);
-  });
-  for (auto take = end; take != takes.begin();) {
-    if (has_aired(word_on(id, *--take).state)) continue;
-    Flows left = take->flows;
-    for (auto later = take + 1; later != end; ++later) strike_out(left, later->flows);
-    if (!keeps_all(left) || planner_.is_locking_any()) end = take;  // a lock elsewhere may stop a whole salvo
-  }
-  return {takes.data(), static_cast<std::size_t>(end - takes.begin())};
 }
 
 }  // namespace fabric::registry

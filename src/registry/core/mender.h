@@ -51,7 +51,8 @@ class Mender {
   std::set<SalvoKey> amending_;
   std::set<SalvoKey> confirming_;
   bool repairing_ = false;
-  bool settling_ = false;
+  int settling_ = 0;  // entries
+  DestinationId settle_from_ = 0;
   SteadyTime next_settle_;
 };
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <cassert>
 #include <memory>
+#include <utility>
 #include <vector>
 
 namespace fabric::registry {
@@ -18,10 +19,15 @@ class Paged {
 
   const T& operator[](std::size_t at) const { return (*pages_[page_of(at)].items)[at % kPage]; }
 
-  void set(std::size_t at, T value) {
-    Page& page = pages_[page_of(at)];
-    if (page.generation != generation_) page = {std::make_shared<Items>(*page.items), generation_};
-    (*page.items)[at % kPage] = std::move(value);
+  void set(std::size_t at, T value) { writable(at) = std::move(value); }
+
+  // For shared pointers to objects that were not made const. The object is copied only if it has other
+  // readers.
+  auto& edit(std::size_t at) {
+    using Object = std::remove_const_t<typename T::element_type>;
+    T& pointer = writable(at);
+    if (is_shared(pointer)) pointer = std::make_shared<Object>(*pointer);
+    return const_cast<Object&>(*pointer);
   }
 
   void push_back(T value) {
@@ -45,6 +51,19 @@ class Paged {
     std::shared_ptr<Items> items;
     std::uint64_t generation = 0;  // an older page may be shared
   };
+
+  // Taking a copy orders this thread after any that has just let go, which reading the count alone would not.
+  template <class Object>
+  static bool is_shared(const std::shared_ptr<Object>& pointer) {
+    return std::shared_ptr<Object>(pointer).use_count() > 2;
+  }
+
+  T& writable(std::size_t at) {
+    Page& page = pages_[page_of(at)];
+    if (std::exchange(page.generation, generation_) != generation_ && is_shared(page.items))
+      page.items = std::make_shared<Items>(*page.items);
+    return (*page.items)[at % kPage];
+  }
 
   std::size_t page_of(std::size_t at) const {
     assert(at >= first_ && at < end_);

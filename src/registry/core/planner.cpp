@@ -12,6 +12,7 @@ namespace {
 
 constexpr Nanos kHorizon = 24h * 366;
 constexpr std::size_t kSampledRoutes = 24;
+constexpr std::size_t kFetchedTogether = 8;  // routes
 constexpr std::size_t kUnaccounted = 2'000;
 
 bool is_accepted(const RouteResult& route) { return route.state == TakeState::accepted; }
@@ -41,17 +42,41 @@ void Planner::expect_moves(Nanos extra_move_time) {
   moving_until_ = context_.steady() + timing::kMoving + 3 * extra_move_time;
 }
 
-bool Planner::is_roomy(const SalvoRequest& request) {
+bool Planner::has_room(const SalvoRequest& request) {
   std::size_t flows = 0;
   for (const RouteRequest& route : request.routes) flows += route.flows.size();
-  return request.routes.size() > kSampledRoutes && context_.reservations.admission().has_room_anywhere(flows);
+  return context_.reservations.admission().has_room_anywhere(flows);
+}
+
+bool Planner::is_roomy(const SalvoRequest& request) {
+  return request.routes.size() > kSampledRoutes && has_room(request);
+}
+
+// In two passes, since the second needs what the first fetches.
+void Planner::expect(std::span<const RouteRequest> routes, const Admission& admission) const {
+  const auto for_each_flow = [&](auto act) {
+    for (const RouteRequest& route : routes) {
+      for (const FlowId flow : route.flows) {
+        if (route.destination < plant_.destinations.size() && flow < plant_.flows.size())
+          act(route.destination, flow);
+      }
+    }
+  };
+  for_each_flow([&](DestinationId destination, FlowId flow) {
+    prefetch(plant_.destinations[destination]);
+    prefetch(plant_.flows[flow]);
+    admission.trees().expect_tree(flow);
+  });
+  for (const RouteRequest& route : routes) context_.state.expect(route.destination);
+  for_each_flow([&](DestinationId, FlowId flow) { admission.trees().expect_branches(flow); });
 }
 
 // Hints do not wait for the accounts of the last moment's entries. Nor do they know of those under way.
 Plan Planner::worth_hinting(const SalvoRequest& request) {
   context_.reservations.finish(context_.time(), kUnaccounted);
   if (is_roomy(request)) return skim(request);
-  Plan plan = check_routes(request, false);
+  if (has_room(request)) return check_routes(request, Check::shapes_and_paths);
+  Plan plan = check_routes(request, Check::capacity);
   release(request, plan);
   return plan;
 }
@@ -77,7 +102,7 @@ Plan Planner::skim(const SalvoRequest& request) {
 Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   context_.reservations.finish(context_.time());
   const bool roomy = is_roomy(request);
-  Plan plan = check_routes(request, true);
+  Plan plan = check_routes(request, Check::everything);
   plan.roomy = roomy;
   const auto accepted = std::ssize(plan.result.routes) -
                         std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state);
@@ -105,7 +130,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   return plan;
 }
 
-Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
+Plan Planner::check_routes(const SalvoRequest& request, Check check) {
+  const bool with_evidence = check == Check::everything;
   Admission& admission = context_.reservations.admission();
   admission.begin_salvo();
   ++checks_;
@@ -115,6 +141,10 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
   std::vector<Backfill> backfills(request.routes.size());
   for (const RouteRequest& route : request.routes) {
     const std::size_t place = plan.result.routes.size();
+    if (place % kFetchedTogether == 0)
+      expect(
+          std::span(request.routes).subspan(place, std::min(kFetchedTogether, request.routes.size() - place)),
+          admission);
     RouteResult& result = plan.result.routes.emplace_back();
     if (route.destination < plant_.destinations.size()) {
       result.destination = route.destination;
@@ -140,6 +170,7 @@ Plan Planner::check_routes(const SalvoRequest& request, bool with_evidence) {
       result.reason = std::move(refusal);
       continue;
     }
+    if (check == Check::shapes_and_paths) continue;
     warn_of_black(context_, route, result.reason);
     ++unapplied_[route.destination];
     for (FlowId flow : route.flows) {

@@ -71,9 +71,14 @@ class Planner {
     Nanos hint_lead{0};  // for a salvo of several routes: from the hints' leaving until every node is ready
   };
 
+  // Each includes those before it. The first reserves nothing, so it judges each route's capacity alone.
+  enum class Check : std::uint8_t { shapes_and_paths, capacity, everything };
+
+  void expect(std::span<const RouteRequest> routes, const Admission& admission) const;
+  bool has_room(const SalvoRequest& request);  // every link could carry all of it
   bool is_roomy(const SalvoRequest& request);
   Plan skim(const SalvoRequest& request);
-  Plan check_routes(const SalvoRequest& request, bool with_evidence);
+  Plan check_routes(const SalvoRequest& request, Check check);
   bool check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                    RouteResult& result) const;  // false: not the annex's
   std::string check_shape(const RouteRequest& route);

@@ -64,7 +64,7 @@ void replace_routes(const Context& context, State& state, const std::vector<Rout
     restored[id].assign(routes[id].begin(), routes[id].end());
   state.rebase(restored, context.time());
   std::set<SalvoKey> scheduled;
-  for (const DestinationId id : state.busy()) {
+  for (const DestinationId id : state.busy().all()) {
     for (const Take& take : state.timeline(id).takes) scheduled.insert(take.key);
   }
   for (const SalvoKey key : scheduled) {

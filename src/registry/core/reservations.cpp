@@ -106,7 +106,7 @@ void Reservations::finish(PlantTime now, std::size_t spared) {
 }
 
 bool Reservations::catch_up(PlantTime now) {
-  constexpr int kAtOnce = 24;
+  constexpr std::size_t kAtOnce = 24;
   follow_paths();
   follow_silences();
   if (std::exchange(all_touched_, false)) {
@@ -114,13 +114,22 @@ bool Reservations::catch_up(PlantTime now) {
     std::iota(touched_.begin(), touched_.end(), 0);
   }
   const auto cut_due = [&] { return !cuts_.empty() && cuts_.begin()->first <= now; };
-  for (int count = 0; count < kAtOnce && (!touched_.empty() || cut_due()); ++count) {
-    if (touched_.empty()) touched_.push_back(cuts_.begin()->second);
-    recount(touched_.front(), now);
-    is_touched_[touched_.front()] = false;
-    touched_.pop_front();
-  }
-  for (const Change& change : changes_) admission_.expect(change.claim.first);
+  for (auto cut = cuts_.begin(); touched_.size() < kAtOnce && cut != cuts_.end() && cut->first <= now; ++cut)
+    touch(cut->second);
+  const auto end = touched_.begin() + static_cast<std::ptrdiff_t>(std::min(touched_.size(), kAtOnce));
+  std::for_each(touched_.begin(), end, [&](DestinationId destination) {
+    state_.expect(destination);
+    prefetch(plant_.destinations[destination].node);
+    prefetch(claims_[destination]);
+    prefetch(evidence_.observation(destination)->active);
+  });
+  std::for_each(touched_.begin(), end, [&](DestinationId destination) {
+    recount(destination, now);
+    is_touched_[destination] = false;
+  });
+  touched_.erase(touched_.begin(), end);
+  for (const Change& change : changes_) admission_.trees().expect_tree(change.claim.first);
+  for (const Change& change : changes_) admission_.trees().expect_branches(change.claim.first);
   for (const auto& [destination, claim, added] : changes_) {
     added ? admission_.reserve(destination, claim.first, claim.second)
           : admission_.release(destination, claim.first, claim.second);
@@ -131,12 +140,15 @@ bool Reservations::catch_up(PlantTime now) {
 
 void Reservations::recount(DestinationId destination, PlantTime now) {
   const Timeline& timeline = state_.timeline(destination);
-  __builtin_prefetch(&claims_[destination]);
+  const auto& reported = evidence_.observation(destination)->active;
+  const auto is_reported = [&](FlowId flow) { return std::ranges::count(reported, flow) != 0; };
   Flows playing = timeline.base;
   PlantTime next_cut = PlantTime::max();
   for (const Take& take : timeline.takes) {
     const PlantTime due = due_at(plant_.destinations[destination], take.frame);
-    if (due > now) next_cut = std::min(next_cut, due);
+    // The flows that an immediate take replaces count no longer, and its own only once they are reported.
+    if (due > now && (!take.immediate || std::ranges::any_of(take.flows, is_reported)))
+      next_cut = std::min(next_cut, due);
     if (due > now && !take.immediate) continue;
     for (std::size_t level = 0; level < playing.size(); ++level) {
       if (take.flows[level] != kKeepFlow) playing[level] = due > now ? kNoFlow : take.flows[level];
@@ -150,10 +162,9 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   for (std::size_t level = 0; level < playing.size(); ++level) {
     if ((expected_[destination] >> level & 1U) != 0) playing[level] = kNoFlow;
   }
-  const auto& reported = evidence_.observation(destination)->active;
   const bool heard = !silent_[plant_.destinations[destination].node];
   const auto plays = [&](FlowId flow) {
-    return heard && std::ranges::count(playing, flow) != 0 && std::ranges::count(reported, flow) != 0;
+    return heard && std::ranges::count(playing, flow) != 0 && is_reported(flow);
   };
   Claims claims;
   const auto claim = [&](const Flows& flows) {

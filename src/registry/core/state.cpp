@@ -60,7 +60,7 @@ State::Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime mad
   catalog_ = after;
 
   const Timelines old = std::exchange(timelines_, {});
-  busy_.clear();
+  busy_ = {};
   in_doubt_.clear();
   Changed changed;
   for (int id = 0; id < catalog_->destinations_size(); ++id) {
@@ -100,10 +100,11 @@ State::Changed State::apply_salvo(const pb::SalvoEntry& entry) {
 State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
   Changed changed;
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
+  for (const RouteResult& route : record.result.routes) expect(route.destination);
   for (const RouteResult& route : record.result.routes) {
     if (route.state != TakeState::accepted) continue;
     if (route.destination >= timelines_.size()) throw FormatError();
-    Timeline timeline = this->timeline(route.destination);
+    Timeline& timeline = timelines_.edit(route.destination);
     if (route.locked && timeline.lock) note_override(record.result, route, *timeline.lock);
     const std::size_t levels = timeline.base.size();
     if (levels > flows.size()) throw FormatError();
@@ -122,7 +123,7 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
     flows = flows.subspan(levels);
     timeline.revision = revision_;
     timeline.failed = timeline.failed && entry.repair();
-    store(route.destination, std::move(timeline));
+    busy_.set(route.destination, true);
     changed.push_back(route.destination);
   }
   for (const pb::ThirdPartyTarget& overridden : entry.third_parties()) {
@@ -144,17 +145,13 @@ bool State::holds(DestinationId destination, Revision entry) const {
 }
 
 void State::store(DestinationId destination, Timeline timeline) {
-  if (timeline.takes.empty()) {
-    busy_.erase(destination);
-  } else {
-    busy_.insert(destination);
-  }
+  busy_.set(destination, !timeline.takes.empty());
   if (timeline.withdrawn.empty()) {
     in_doubt_.erase(destination);
   } else {
     in_doubt_.insert(destination);
   }
-  timelines_.set(destination, std::make_shared<const Timeline>(std::move(timeline)));
+  timelines_.set(destination, std::make_shared<Timeline>(std::move(timeline)));
 }
 
 void State::append(Timeline timeline) {

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "control/catalog.pb.h"
+#include "registry/admission/prefetch.h"
+#include "registry/core/destination_set.h"
 #include "registry/core/drafts.h"
 #include "registry/core/library.h"
 #include "registry/core/locks.h"
@@ -58,8 +60,11 @@ class State {
   std::size_t flows() const { return flows_; }
 
   const Timeline& timeline(DestinationId destination) const { return *timelines_[destination]; }
+  void expect(DestinationId destination) const {  // its timeline will soon be read
+    if (destination < timelines_.size()) prefetch(timeline(destination));
+  }
   Timelines freeze_timelines() { return timelines_.freeze(); }
-  const std::set<DestinationId>& busy() const { return busy_; }          // those with takes
+  const DestinationSet& busy() const { return busy_; }                   // those with takes
   const std::set<DestinationId>& in_doubt() const { return in_doubt_; }  // those with withdrawals
   const std::set<SalvoKey>& closing() const { return closing_; }         // salvos with a take in that state
   const History& history() const { return history_; }
@@ -135,7 +140,7 @@ class State {
   std::shared_ptr<const pb::Catalog> catalog_ = std::make_shared<pb::Catalog>();
   std::size_t flows_ = 0;
   Timelines timelines_;
-  std::set<DestinationId> busy_;
+  DestinationSet busy_;
   std::set<DestinationId> in_doubt_;
   std::set<SalvoKey> closing_;
   History history_;

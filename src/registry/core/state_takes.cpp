@@ -87,12 +87,13 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
   Changed changed;
   Flows played;                    // the base, without what this entry has folded into it that never aired
   std::bitset<kMaxLevels> unsure;  // levels that a take may have changed since
+  for (const DestinationId destination : entry.destinations()) expect(destination);
   for (int i = 0, odd = 0; i < entry.destinations_size(); ++i) {
     const bool reported = odd < entry.reported_size() && std::cmp_equal(entry.reported(odd), i);
     const NodeWord word = reported ? word_in(entry.reports(odd++)) : NodeWord{TakeState::cut};
     const DestinationId destination = entry.destinations(i);
     if (!holds(destination, entry.entries(i)) || !is_over(word.state)) continue;
-    Timeline timeline = this->timeline(destination);
+    Timeline& timeline = timelines_.edit(destination);
     const Take& take = timeline.takes.front();
     if (take.entry != entry.entries(i)) continue;
     if (changed.empty() || changed.back() != destination) {
@@ -125,7 +126,7 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
     timeline.cut = std::max(timeline.cut, due(destination, take.frame));
     timeline.takes.erase(timeline.takes.begin());
     if (reported) timeline.revision = revision_;
-    store(destination, std::move(timeline));
+    busy_.set(destination, !timeline.takes.empty());
   }
   commit(drafts);
   return changed;
@@ -179,7 +180,7 @@ void State::rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) 
 
 void State::commit(Drafts& drafts) {
   for (auto& [key, draft] : drafts.all()) {
-    Record& record = draft.record;
+    Record& record = *draft.record;
     std::erase_if(record.closed_by, [&, salvo = key](const auto& each) {
       const RouteResult* route = drafts.take(salvo, each.first);
       return route == nullptr || route->state != TakeState::closing;
@@ -190,7 +191,6 @@ void State::commit(Drafts& drafts) {
       closing_.insert(key);
     }
     update_locks(record);
-    history_.put(std::move(record));
   }
 }
 

@@ -24,6 +24,7 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
     return destination < plant.destinations.size() && plant.destinations[destination].node == from;
   };
   OfNode said{decode(report.era()), report.revision(), decode_time(report.decided_through())};
+  said.takes.reserve(report.takes_size());
   for (const pb::TakeReport& take : report.takes()) {
     if (!its_own(take.destination())) continue;
     if (!is_well_formed(plant, take)) return;  // leaving it out would say that it cut
@@ -32,11 +33,20 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
   for (const pb::Stray& stray : report.strays()) {
     if (its_own(stray.destination())) said.strays.push_back(stray);
   }
-  nodes_[from] = std::make_shared<const OfNode>(std::move(said));
+  const auto& kept = nodes_[from] = std::make_shared<const OfNode>(std::move(said));
+  if (kept->strays.empty() &&
+      std::ranges::count(report.takes(), static_cast<std::uint32_t>(TakeState::missed),
+                         &pb::TakeReport::state) == 0) {
+    troubled_.erase(from);
+  } else {
+    troubled_[from] = kept;
+  }
 }
 
 void TakeReports::forget_removed(const Plant& plant) {
-  std::erase_if(nodes_, [&](const auto& each) { return plant.processes[each.first].removed; });
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    if (plant.processes[id].removed) forget(id);
+  }
 }
 
 const TakeReports::OfNode* TakeReports::since(ProcessId node, Era era, Revision entry) const {

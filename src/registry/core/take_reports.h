@@ -1,7 +1,7 @@
 // What nodes have said of their takes. Copies are cheap, and any thread may read one.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "control/control.pb.h"
 #include "control/timeline.h"
@@ -21,16 +21,19 @@ class TakeReports {
     Era era;
     Revision revision = 0;
     PlantTime decided_through;
-    std::map<std::pair<DestinationId, SalvoKey>, pb::TakeReport> takes;
+    boost::container::flat_map<std::pair<DestinationId, SalvoKey>, pb::TakeReport> takes;
     std::vector<pb::Stray> strays;
   };
-  using Nodes = std::map<ProcessId, std::shared_ptr<const OfNode>>;
+  using Nodes = boost::container::flat_map<ProcessId, std::shared_ptr<const OfNode>>;
 
   void hear(const Plant& plant, ProcessId from, const pb::Report& report);
-  void forget(ProcessId node) { nodes_.erase(node); }
+  void forget(ProcessId node) {
+    nodes_.erase(node);
+    troubled_.erase(node);
+  }
   void forget_removed(const Plant& plant);
 
-  const Nodes& nodes() const { return nodes_; }
+  const Nodes& troubled() const { return troubled_; }  // those with misses or strays
 
   // `accepted` until the node has said what became of the frame that is named now.
   NodeWord of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
@@ -42,6 +45,7 @@ class TakeReports {
   const OfNode* since(ProcessId node, Era era, Revision entry) const;
 
   Nodes nodes_;
+  Nodes troubled_;
 };
 
 }  // namespace fabric::registry

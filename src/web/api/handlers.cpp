@@ -1,6 +1,7 @@
 #include "web/api/handlers.h"
 
 #include "node/agent/agent.h"
+#include "registry/core/content.h"
 #include "registry/core/registry.h"
 #include "web/api/front.h"
 #include "web/api/json_text.h"
@@ -51,6 +52,9 @@ class Salvos {
   void submit(const Call& call, web::Reply reply) const {
     SalvoRequest request = read_salvo(call.request.body, names_());
     request.who = who_asks(call.request);
+    // It reads every name, which is work that the leader's one thread can be spared.
+    if constexpr (std::is_same_v<Taker, Registry>)
+      request.fingerprint = registry::content_digest(names_().plant(), request);
     io_.post([&taker = taker_, request = std::move(request),
               done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
       taker.submit(now, std::move(request), std::move(done));

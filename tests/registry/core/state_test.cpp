@@ -105,7 +105,7 @@ TEST_F(Stored, ASnapshotIsUnchangedByLaterEntriesAndRestoresEverything) {
   copy.restore(expected);
   EXPECT_EQ(pieces(copy.snapshot()), expected);
   EXPECT_EQ(copy.catalog_digest(), state.catalog_digest());
-  EXPECT_EQ(copy.busy(), std::set<DestinationId>{1});
+  EXPECT_EQ(copy.busy().all(), std::vector<DestinationId>{1});
   EXPECT_TRUE(copy.history().knows(digest("2500")));
 }
 

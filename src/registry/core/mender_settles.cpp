@@ -1,0 +1,74 @@
+// Folding the takes that are over into their timelines' bases.
+#include "control/timing.h"
+#include "registry/core/mender.h"
+
+namespace fabric::registry {
+namespace {
+
+// Every replica applies an entry in one go, and no take should wait behind one for over a millisecond or so.
+constexpr std::size_t kDestinationsAtOnce = 256;
+constexpr int kTakesAtOnce = 512;
+
+}  // namespace
+
+// A round over the busy destinations takes kSettlePeriod, in as many entries as it needs.
+void Mender::settle() {
+  const SteadyTime now = context_.steady();
+  next_settle_ = now + timing::kSettlePeriod;
+  const DestinationSet& busy = context_.state.busy();
+  DestinationId id = busy.first_from(settle_from_);
+  if (id == kNoDestination || settle_from_ == 0) {
+    settle_from_ = 0;
+    if (settling_ > 0) return void(next_settle_ = now + kProbeRepeat);  // it would list the same takes again
+    id = busy.first_from(0);
+  }
+
+  std::vector<DestinationId> slice;
+  for (; id != kNoDestination && slice.size() < kDestinationsAtOnce; id = busy.first_from(id + 1)) {
+    slice.push_back(id);
+    context_.state.expect(id);
+  }
+  Pooled<pb::Entry> entry;
+  pb::SettleEntry& settle = *entry->mutable_settle();
+  std::size_t done = 0;
+  for (; done < slice.size() && settle.entries_size() < kTakesAtOnce; ++done) {
+    for (const Take& take : finished_takes(slice[done])) {
+      if (const NodeWord word = word_on(slice[done], take); word.report != nullptr) {
+        settle.add_reported(settle.entries_size());
+        *settle.add_reports() = *word.report;
+      }
+      settle.add_destinations(slice[done]);
+      settle.add_entries(take.entry);
+    }
+  }
+  settle_from_ = done < slice.size() ? slice[done] : id;
+  if (done < busy.size()) next_settle_ = now + timing::kSettlePeriod * done / busy.size();
+  if (settle.entries_size() > 0 && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
+}
+
+// The first takes of a timeline that their node is done with. It may not yet know of a withdrawal, so none
+// may be on its way, and a take that never played is finished only together with those that replaced it.
+std::span<const Take> Mender::finished_takes(DestinationId id) const {
+  if (planner_.is_locking(id)) return {};
+  const Destination& destination = context_.plant.destinations[id];
+  const Timeline& timeline = context_.state.timeline(id);
+  const auto& takes = timeline.takes;
+  auto end = std::ranges::find_if(takes, [&](const Take& take) {
+    const auto came_before = [&](const Withdrawal& each) {
+      return each.due <= due_at(destination, take.frame);
+    };
+    // A node whose clock is ahead fires early, while a take may still be placed before that one.
+    return due_at(destination, take.place) > context_.time() || !is_over(word_on(id, take).state) ||
+           leader_.is_cancelling(take.key) || amending_.contains(take.key) ||
+           std::ranges::any_of(timeline.withdrawn, came_before);
+  });
+  for (auto take = end; take != takes.begin();) {
+    if (has_aired(word_on(id, *--take).state)) continue;
+    Flows left = take->flows;
+    for (auto later = take + 1; later != end; ++later) strike_out(left, later->flows);
+    if (!keeps_all(left) || planner_.is_locking_any()) end = take;  // a lock elsewhere may stop a whole salvo
+  }
+  return {takes.data(), static_cast<std::size_t>(end - takes.begin())};
+}
+
+}  // namespace fabric::registry
