@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Runs match day in each weather, and on fewer and fewer CPUs. Give it a machine that does nothing else.
 
-A case is a drill's name (match-day, noisy, stormy, slow-machine), a number of CPUs, or `burst:N`, which takes all
-but N CPUs away for the second fifth of the run and shows the frames lost in each second.
+A case is a drill's name (match-day, noisy, stormy, slow-machine), a number of CPUs, `burst:N`, which takes all
+but N CPUs away for the second fifth of the run, or `every-route`, a salvo to every destination that ever switches.
 """
 import argparse
 import json
+import os
 import random
 import re
 import subprocess
@@ -16,20 +17,28 @@ from typing import Any
 import variants
 from plants import BUILD, ROOT
 
-CASES = ["match-day", "noisy", "stormy", "slow-machine", "24", "16", "14", "12", "10", "8", "burst:6"]
+CASES = ["match-day", "noisy", "stormy", "slow-machine", "24", "16", "14", "12", "10", "8", "burst:4", "every-route"]
+
+
+def event_of(case: str, options: argparse.Namespace) -> str:
+    fifth = options.seconds / 5
+    if case == "every-route":
+        return f'{{ kind = "salvo", id = "all", routes = {2025 if options.quarter else 8100}, at_s = {fifth} }}'
+    if case.startswith("burst:"):
+        return f'{{ kind = "squeeze", cpus = {case[6:]}, at_s = {fifth}, duration_s = {fifth} }}'
+    return ""
 
 
 def drill_text(case: str, plant: Path, options: argparse.Namespace) -> str:
-    squeezed = case.isdigit() or case.startswith("burst:")
-    text = (ROOT / "drills" / f"{'match-day' if squeezed else case}.toml").read_text()
+    event = event_of(case, options)
+    text = (ROOT / "drills" / f"{'match-day' if event or case.isdigit() else case}.toml").read_text()
     text = re.sub(r"^plant = .*", f'plant = "{plant}"', text, flags=re.MULTILINE)
     if options.quarter:
         text = text.replace("changes_per_s = 600", "changes_per_s = 150")
         text = text.replace("salvo_routes = 500", "salvo_routes = 125")
-    if case.startswith("burst:"):
-        fifth = options.seconds / 5
-        return f'event = [{{ kind = "squeeze", cpus = {case[6:]}, at_s = {fifth}, duration_s = {fifth} }}]\n{text}'
-    return f"cpus = {case}\n{text}" if squeezed else text
+    if event:
+        return f"event = [{event}]\n{text}"
+    return f"cpus = {case}\n{text}" if case.isdigit() else text
 
 
 def withheld_seconds() -> float:
@@ -42,9 +51,12 @@ def run(case: str, options: argparse.Namespace) -> Any:
         plant.write_text(variants.quarter() if options.quarter else variants.LARKSPUR)
         drill.write_text(drill_text(case, plant, options))
         command = [BUILD / "fabric-lab", "drill", drill, "--seconds", options.seconds, "--seed", options.seed,
-                   "--report", report, *(["--simulate"] if options.simulate else [])]
+                   "--report", report, *(["--simulate"] if options.simulate else ["--keep", Path(name) / "run"])]
+        command += ["--base-port", os.environ["FABRIC_BASE_PORT"]] if "FABRIC_BASE_PORT" in os.environ else []
         subprocess.run([str(word) for word in command], stdout=subprocess.DEVNULL, check=False)
-        return json.loads(report.read_text() or "null")
+        logs = [log.read_text() for log in Path(name).glob("run/logs/*.log")]
+        behind = {word: sum(f"falling behind ({word})" in log for log in logs) for word in ("slow", "overloaded")}
+        return {**json.loads(text), "behind": behind} if (text := report.read_text()) else None
 
 
 def describe(report: Any) -> str:
@@ -52,7 +64,7 @@ def describe(report: Any) -> str:
              for kind, times in report["take_ms"].items() if kind in ("salvo", "single"))
     unclean = ", ".join(f"{count} {flaw}" for flaw, count in report["frames"]["unclean"].items())
     return (f"{'; '.join(takes)}; {report['clean_share']:.4%} clean ({unclean}); {report['cores']:.1f} cores; "
-            f"broken {report['violation_counts']}")
+            f"{report['behind']['slow']} slow, {report['behind']['overloaded']} overloaded; broken {report['violation_counts']}")
 
 
 def main() -> None:
@@ -69,7 +81,7 @@ def main() -> None:
         report = run(case, options)
         figures = describe(report) if report else "it did not run"
         print(f"{case}: {figures}; {withheld_seconds() - before:.0f} s withheld", flush=True)
-        if report and case.startswith("burst:"):
+        if report and event_of(case, options):
             print(f"  frames lost, by second: {report['unexcused_by_second']}", flush=True)
 
 

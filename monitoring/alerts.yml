@@ -101,6 +101,12 @@ groups:
         annotations:
           summary: "{{ $labels.process }} lost media while it waited for its host."
           description: "Allow real-time scheduling, raise the socket buffers, or move other work away."
+      - alert: FabricFallingBehind
+        expr: max_over_time(fabric_strain[1m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} is short of CPU time, so flows avoid it or give up their second plane."
+          description: "`fabric status --nodes` says whether it is slow or overloaded. Move other work away."
       - alert: FabricSocketLimitTooLow
         expr: increase(fabric_overflows_under_low_limit[5m]) > 0
         labels: {severity: warning}

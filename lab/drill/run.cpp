@@ -171,6 +171,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   // Weather is no fault, so it excuses nothing. It only makes times figures, as they are on a real host.
   const bool weather = script.has_weather() || drill.cpus;
   options.strict &= !weather;
+  options.squeezed = drill.cpus.has_value();
   options.hitless =
       real && !weather && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();
   options.host_unwatched = real && real->timing == Timing::ignore;

@@ -66,7 +66,7 @@ void RealTime::watch(const Plant& plant, const std::filesystem::path& dir, unsig
   }
   const auto needed = static_cast<unsigned>(1 + destinations / kDestinationsPerReader);
   if (destinations > 0) judge.watch(runtime::true_now, readers != 0 ? readers : needed);
-  runtime::run_in_real_time(runtime::Urgency::control);  // operators send on schedule
+  runtime::run_in_real_time(runtime::Urgency::takes);  // operators send on schedule
   judge.enlist();
   aside([&judge] { judge.enlist(); });
 }

@@ -29,6 +29,9 @@ struct JudgeOptions {
   // Whether nothing tells when a real host stalled, so that it may have done so at any time.
   bool host_unwatched = false;
 
+  // Whether the plant has only some of the host's CPUs throughout, and so may rightly give up a plane.
+  bool squeezed = false;
+
   // A salvo of at least this many routes is reported under `salvo`.
   std::size_t big_salvo = 500;
 

@@ -177,6 +177,24 @@ void write_hostile(Pen& pen) {
   add_lock(pen, pen.when(), "lock", 9);
 }
 
+// The tiny plant takes about a quarter of a CPU, and each of its processes a fiftieth.
+void write_weather(Pen& pen) {
+  for (int count = pen.roll(1, 2); count > 0; --count) {
+    const bool all = pen.dice.chance(0.4);
+    const bool stalls = pen.dice.chance(0.6);
+    pen.begin(stalls ? "stall" : "squeeze", at_ms(pen.roll(0, 1500)));
+    if (!all) pen.aim_at({"out1", "in1", "red1", "blue2", "role:router", "role:registry", "registry:leader"});
+    if (stalls) {
+      pen.add("share = {}", pen.roll(2, all ? 15 : 40) / 100.0);
+      pen.add("longest_ms = {}", pen.roll(5, 50));
+      if (pen.dice.chance(0.3)) pen.add("together = true");
+    } else {
+      pen.add("cpus = {}", pen.roll(15, 40) / (all ? 100.0 : 400.0));
+    }
+    pen.end_after(pen.roll(200, stalls ? 3000 : 1200) * 1ms, 4s);
+  }
+}
+
 void write_nothing(Pen& /*pen*/) {}
 
 constexpr Theme kThemes[] = {
@@ -189,6 +207,7 @@ constexpr Theme kThemes[] = {
     {"lossy-plane", write_lossy_plane},
     {.name = "old-disks", .write = write_old_disks, .alone = true},
     {"hostile", write_hostile},
+    {"weather", write_weather},
     {"far-venue", write_nothing, 100},
     {"long-link", write_nothing, 300},
     {.name = "clocks", .author = make_clock_scenario},

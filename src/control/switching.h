@@ -8,7 +8,8 @@
 namespace fabric {
 
 // Playout writes a frame once it is complete and its route is settled, but no sooner than this before it is
-// due. So a take is certain of its frame if the entry, or a hint of it, reaches the node by then.
+// due. So a take is certain of its frame if the entry, or a hint of it, reaches the node by then. A node
+// that stalls writes further ahead.
 inline constexpr Nanos kWriteAhead = 8ms;
 
 // A node's media, as the switching logic uses it.
@@ -35,6 +36,9 @@ class MediaAccess {
 
   // Of its plain RTP: `none` if a level is not leaving the host, and `single` if one of two legs is not.
   virtual Protection legs_sent(DestinationId /*destination*/) const { return Protection::both; }
+
+  // How long before it is due a frame may be written, from now until well after the next report.
+  virtual Nanos write_ahead() const { return kWriteAhead; }
 
   // Whether a flow captured on this node has had content lately.
   virtual bool capturing(FlowId flow) const = 0;

@@ -1,1 +1,1 @@
-fabric_library(mesh fabric_clock fabric_wire)
+fabric_library(mesh fabric_clock fabric_wire spdlog::spdlog)

@@ -76,7 +76,9 @@ void Joins::send(PortId port) {
 
 void Joins::flush() {
   for (PortId port = 0; port < upstreams_.size(); ++port) {
-    if (upstreams_[port].unsent.wants_size() > 0) send(port);
+    // Leaves wait for the next hello, unless they may be what relieves an overload.
+    const wire::TrunkMessage& unsent = upstreams_[port].unsent;
+    if (unsent.wants_size() > 0 || (unsent.leaves_size() > 0 && !paths_.overloaded().empty())) send(port);
   }
 }
 

@@ -23,8 +23,10 @@ constexpr Nanos kFalterMemory = 10s;
 constexpr PortMask kAllPorts = ~PortMask{0};
 constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change still on its way
 
-std::uint64_t digest_of(ProcessId origin, std::uint64_t version, PortMask down, bool drained) {
-  return version == 0 ? 0 : boost::hash_value(std::tuple(origin, version, down, drained));
+std::uint64_t digest_of(ProcessId origin, const auto& state) {
+  return state.version == 0
+             ? 0
+             : boost::hash_value(std::tuple(origin, state.version, state.down, state.drained, state.strain));
 }
 
 // Whether an added link can come up in both planes at once, because it gives no running flow another path.
@@ -151,7 +153,8 @@ void LinkStates::on_hello(LocalTime now, PortId port, const wire::Hello& hello) 
 
 // News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
 void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
-  const State news{state.version(), state.down(), state.drained()};
+  const State news{state.version(), state.down(), state.drained(),
+                   static_cast<Strain>(std::min(state.strain(), 2U))};
   if (state.origin() >= kMaxProcesses) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
   if (news > states_[state.origin()]) adopt(state.origin(), news, ~port_bit(port));
@@ -159,9 +162,9 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
 
 void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
   const State old = std::exchange(states_[origin], state);
-  digest_ ^= digest_of(origin, old.version, old.down, old.drained) ^
-             digest_of(origin, state.version, state.down, state.drained);
+  digest_ ^= digest_of(origin, old) ^ digest_of(origin, state);
   untold_[origin] = tell;
+  strains_changed_ |= old.strain != state.strain;
   if (origin >= plant_->processes.size()) return;
   paths_.set_drained(origin, state.drained);
   judge_links(origin);
@@ -182,7 +185,18 @@ void LinkStates::judge_links(ProcessId origin) {
 
 void LinkStates::set_drained(bool drained) {
   const State own = states_[self_];
-  if (own.drained != drained) adopt(self_, {own.version + 1, own.down, drained}, kAllPorts);
+  if (own.drained != drained) adopt(self_, {own.version + 1, own.down, drained, own.strain}, kAllPorts);
+}
+
+void LinkStates::set_strain(Strain strain) {
+  const State own = states_[self_];
+  if (own.strain != strain) adopt(self_, {own.version + 1, own.down, own.drained, strain}, kAllPorts);
+}
+
+void LinkStates::tell_paths_of_strains() {
+  std::vector<Strain> strains(states_.size());
+  std::ranges::transform(states_, strains.begin(), &State::strain);
+  paths_.set_strains(std::move(strains));
 }
 
 PortMask LinkStates::poll(LocalTime now) {
@@ -226,7 +240,15 @@ PortMask LinkStates::poll(LocalTime now) {
   }
   down = (down | left_ | held_) ^ added_;
   if (down != states_[self_].down)
-    adopt(self_, {states_[self_].version + 1, down, states_[self_].drained}, kAllPorts);
+    adopt(self_, {states_[self_].version + 1, down, states_[self_].drained, states_[self_].strain},
+          kAllPorts);
+  // On a full host every process speaks up at once, and each piece of news must not cost a pass over the
+  // flows.
+  if (strains_changed_ && abs(now - strains_told_) >= kHelloInterval) {
+    strains_changed_ = false;
+    strains_told_ = now;
+    tell_paths_of_strains();
+  }
   if (!untold_.empty()) {
     flood();
     flooded_ = now;
@@ -244,6 +266,7 @@ void LinkStates::flood() {
       state.set_version(states_[origin].version);
       state.set_down(states_[origin].down);
       state.set_drained(states_[origin].drained);
+      state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
       const bool full = (message_.link_states_size() + 1) * kStateBytes > trunks_.control_room(port);
       if (full) trunks_.send(port, Lane::live, message_);
     }

@@ -39,6 +39,7 @@ class LinkStates {
 
   // Until this is called, a restarted router keeps what its neighbours remember of it.
   void set_drained(bool drained);
+  void set_strain(Strain strain);
 
   // Judges the process's own links and floods what has changed. Returns the ports that have fallen silent.
   PortMask poll(LocalTime now);
@@ -48,6 +49,7 @@ class LinkStates {
     std::uint64_t version = 0;
     PortMask down = 0;  // the other way round for added links, so that they are down until both ends speak
     bool drained = false;
+    Strain strain = Strain::none;
 
     auto operator<=>(const State&) const = default;
   };
@@ -68,6 +70,7 @@ class LinkStates {
   };
 
   void adopt(ProcessId origin, State state, PortMask tell);
+  void tell_paths_of_strains();
   void judge_links(ProcessId origin);
   bool says_down(ProcessId origin, PortId port) const;
   void add_ports(LocalTime silent_at);
@@ -82,6 +85,8 @@ class LinkStates {
   std::vector<State> states_;
   LocalTime polled_;
   std::map<ProcessId, PortMask> untold_;
+  bool strains_changed_ = false;
+  LocalTime strains_told_;
   std::uint64_t digest_ = 0;
   LocalTime flooded_;
   PortMask silent_ = 0;

@@ -1,5 +1,7 @@
 #include "mesh/station.h"
 
+#include "plant/timing.h"
+
 namespace fabric {
 namespace {
 
@@ -25,6 +27,7 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       forwarder_(plant, self, paths_, trunks_, joins_, now),
       slots_(plant, self, io, trunks_),
       hurries_(plant, self, paths_, trunks_),
+      gauge_(now),
       next_hello_(now) {
   set_pace(plant);
 }
@@ -36,6 +39,7 @@ void Station::set_pace(const Plant& plant) {
   for (PortId id = 0; id < process.ports.size(); ++id) {
     if (plant.processes[process.ports[id].peer].role == Role::router) routers_ |= port_bit(id);
   }
+  useful_for_ = backlog_time(plant) - 2 * frame_period(plant.house_rate);
   beats_ = beats_of(plant, self_);
   const bool replica = process.role == Role::registry;
   busy_rest_ = replica ? kReplicaRest : std::max(plant.tick, std::min(plant.tick * 5 / 2, kReplicaRest));
@@ -91,6 +95,7 @@ void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
 }
 
 LocalTime Station::poll(LocalTime now) {
+  link_states_.set_strain(gauge_.begin_turn(now));
   // An oscillator that has stepped back must not silence the process for the length of the step.
   if (now < ticked_) ticked_ = next_hello_ = look_again_at_ = now;
   clock_.poll(now);
@@ -113,7 +118,7 @@ LocalTime Station::poll(LocalTime now) {
   wake = std::min(wake, next_wake(now, time));
   io_.listen_for_live(slots_.waits() || hurries_.any());
   clock_.plan_sleep(wake - now);
-  return wake;
+  return gauge_.expect_turn(wake);
 }
 
 // A little late, so that a clock which runs slow by its dial does not wake just short of the time.
@@ -165,6 +170,8 @@ void Station::watch_links(LocalTime now) {
 
 void Station::count(const CounterSink& sink) const {
   sink("datagrams_malformed", datagrams_malformed_);
+  sink("datagrams_stale", datagrams_stale_);
+  gauge_.count(sink);
   clock_.count(sink);
   trunks_.count(sink);
   slots_.count(sink);

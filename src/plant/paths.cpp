@@ -62,6 +62,24 @@ void Paths::set_drained(ProcessId process, bool drained) {
   via_hops_.clear();
 }
 
+// When many routers fall behind, the trouble is not theirs, and moving flows would only add to it.
+void Paths::set_strains(std::vector<Strain> strains) {
+  constexpr std::size_t kOneIn = 8;
+  strains_ = std::move(strains);
+  strains_.resize(plant_->processes.size());
+  overloaded_.clear();
+  std::vector<ProcessId> shunned;
+  for (ProcessId id = 0; id < strains_.size(); ++id) {
+    if (strains_[id] == Strain::overloaded) overloaded_.push_back(id);
+    if (strains_[id] != Strain::none && forwards_[id] != 0) shunned.push_back(id);
+  }
+  if (shunned.size() > std::max<std::size_t>(1, std::ranges::count(forwards_, 1) / kOneIn)) shunned.clear();
+  if (shunned == shunned_) return;
+  shunned_ = std::move(shunned);
+  ++version_;
+  via_hops_.clear();
+}
+
 bool Paths::carries_media(LinkId link) const {
   const auto drained = [&](ProcessId end) {
     return forwards_[end] == 0 && plant_->processes[end].role == Role::router;
@@ -112,7 +130,8 @@ std::vector<std::optional<Nanos>> Paths::slowest_from(ProcessId node, Plane plan
       const Port& back = plant_->processes[port.peer].ports[port.peer_port];
       if (!leads_closer(port.peer, back, plane, hops)) continue;
       if (!slowest[port.peer]) queue.push_back(port.peer);
-      slowest[port.peer] = std::max(slowest[port.peer].value_or(Nanos::min()), *slowest[queue[next]] + cost(back));
+      slowest[port.peer] =
+          std::max(slowest[port.peer].value_or(Nanos::min()), *slowest[queue[next]] + cost(back));
     }
   }
   return slowest;
@@ -126,7 +145,8 @@ std::optional<PortId> Paths::descend(ProcessId at, FlowId flow, Plane plane, con
   const std::uint64_t flip = plane == Plane::red ? 0 : ~std::uint64_t{0};
   const auto rank = [&](const Port& port) {
     const PlaneSet planes = usable_[port.link];
-    return std::tuple{planes.red != planes.blue, mix(salt, port.peer) ^ flip, mix(~salt, port.link) ^ flip};
+    return std::tuple{planes.red != planes.blue, std::ranges::count(shunned_, port.peer) == 0,
+                      mix(salt, port.peer) ^ flip, mix(~salt, port.link) ^ flip};
   };
   std::optional<PortId> best;
   for (PortId id = 0; id < ports.size(); ++id) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "plant/plant.h"
+#include "plant/strain.h"
 
 namespace fabric {
 
@@ -31,6 +32,14 @@ class Paths {
   // A drained router keeps its links, for clocks and control, but no path passes through it.
   void set_drained(ProcessId process, bool drained);
   bool carries_media(LinkId link) const;  // it is up, and no router at either end is drained
+
+  // By process. Among equal paths, flows keep off routers that fall behind, if those are few.
+  void set_strains(std::vector<Strain> strains);
+  Strain strain(ProcessId process) const {
+    return process < strains_.size() ? strains_[process] : Strain::none;
+  }
+  const std::vector<Strain>& strains() const { return strains_; }
+  const std::vector<ProcessId>& overloaded() const { return overloaded_; }
 
   std::uint64_t version() const { return version_; }  // grows whenever a link changes
 
@@ -74,6 +83,9 @@ class Paths {
   std::vector<bool> up_;
   std::vector<PlaneSet> usable_;        // by link
   std::vector<std::uint8_t> forwards_;  // by process
+  std::vector<Strain> strains_;
+  std::vector<ProcessId> overloaded_;
+  std::vector<ProcessId> shunned_;
   std::uint64_t version_ = 0;
   std::vector<Origin> origins_;                               // by flow
   mutable std::vector<Toward> toward_;                        // by node and plane

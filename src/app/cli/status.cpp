@@ -21,7 +21,8 @@ const Listing kDestinations{"destinations",
                              "lock", "reason", "alarm"},
                             {"live", "idle"}};
 const Listing kSources{"sources", {"name", "status", "node", "site"}, {"present"}};
-const Listing kNodes{"nodes", {"name", "status", "role", "site", "version", "leader", "drain"}, {"alive"}};
+const Listing kNodes{
+    "nodes", {"name", "status", "role", "site", "version", "leader", "drain", "strain"}, {"alive"}};
 
 std::string cell_of(const json::value& row, const std::string& column) {
   if (column == "wanted" || column == "active") return describe_route(row.at(column));

@@ -80,6 +80,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
     if (hurried) slots().hurry(frame_ends_.take(now), now);
   }
   const LocalTime big_due = capture_.poll_big(now);
+  playout_.write_ahead().follow(now, gauge().recurring_stall());
   const LocalTime frame_due = playout_.poll(now, agent_);
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);

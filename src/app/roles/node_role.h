@@ -39,6 +39,7 @@ class NodeRole final : public Station, private MediaAccess {
     return late_planes_.leave_one(*plant_, paths(), destination, route);
   }
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
+  Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
   bool input_unprotected(FlowId flow) const override;
   InputTrouble input_trouble(FlowId flow) const override;
   bool capturing(FlowId flow) const override { return capture_.capturing(flow); }

@@ -10,6 +10,7 @@
 
 #include "host/runtime/control_connection.h"
 #include "host/runtime/gang.h"
+#include "host/runtime/priority.h"
 #include "host/runtime/true_clock.h"
 #include "host/runtime/worker.h"
 #include "plant/record.h"
@@ -56,6 +57,9 @@ class ControlNetwork::Exchange {
     expect_peers();
     if (plant.processes[self].role == Role::registry) listen();
     asio::post(worker_.context(), [this] {
+      // It hears only from replicas, so nobody can keep it busy.
+      if (plant_->processes[self_].role != Role::registry && sched_getscheduler(0) == SCHED_RR)
+        run_in_real_time(Urgency::takes);
       dial_replicas(0);
       if (tls_) watch_trust(0);
     });

@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
-#include <atomic>
 #include <optional>
 
 #include "host/runtime/priority.h"
@@ -19,17 +18,13 @@ class Footing {
 
   std::size_t cpus() const { return CPU_COUNT(&cpus_); }
 
-  // While the machine's thread has given up real time, so do they.
-  void set_braked(bool on) { braked_.store(on, std::memory_order_relaxed); }
-
   // These are for the calling thread. The second costs nothing unless something has changed.
   void take() const {
     sched_setaffinity(0, sizeof cpus_, &cpus_);
     prctl(PR_SET_TIMERSLACK, 1);
   }
-  void hurry(bool wanted) const {
+  void hurry(bool on) const {
     thread_local std::optional<bool> hurried;
-    const bool on = wanted && !braked_.load(std::memory_order_relaxed);
     if (real_time_ && std::exchange(hurried, on) != on)
       on ? void(run_in_real_time(Urgency::control)) : run_in_turn();
   }
@@ -37,7 +32,6 @@ class Footing {
  private:
   bool real_time_;
   cpu_set_t cpus_{};
-  std::atomic<bool> braked_ = false;
 };
 
 }  // namespace fabric::runtime

@@ -14,6 +14,8 @@ namespace fabric::runtime {
 namespace {
 
 constexpr Nanos kLongestSleep = 1s;
+constexpr Nanos kShortestSleep = 20us;  // a call that returns sooner has kept the CPU
+constexpr Nanos kLongestRun = 500us;
 
 // A node that only receives needs backfill when it next plays out, and wakes for that anyway.
 Nanos lull_of(const Process& process) {
@@ -87,7 +89,7 @@ void Loop::run(Machine& machine, std::optional<Pin> pin) {
   pin_ = pin;
   machine_ = &machine;
   prctl(PR_SET_TIMERSLACK, 1);
-  if (process_.role != Role::registry && sched_getscheduler(0) == SCHED_RR) brake_.emplace();
+  if (process_.role == Role::registry && sched_getscheduler(0) == SCHED_RR) precedence_.emplace();
   if (pin) understudy_.emplace(dir_, self_, process_count_, [&] { return step(machine, true); });
   Sleep plan;
   bool urgent = true;
@@ -106,13 +108,6 @@ void Loop::stop() {
   post([this](LocalTime) { running_ = false; });
 }
 
-void Loop::apply_brake(TrueTime now) {
-  thread_local bool braked = false;  // the understudy takes turns too
-  const bool on = brake_->woke(now, now - std::min(due_, now));
-  footing_.set_braked(on);
-  if (std::exchange(braked, on) != on) on ? run_in_turn() : void(run_in_real_time(Urgency::media));
-}
-
 // Returns when to wake next.
 TrueTime Loop::step(Machine& machine, bool urgent) {
   const std::lock_guard stage(shards_.stage());
@@ -123,7 +118,7 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   links_.receive(urgent);
   if (links_.heard_big()) shards_.receive_for(machine);
   const TrueTime woke = true_now();
-  if (brake_) apply_brake(woke);
+  if (precedence_) precedence_->review(woke);
   faults_.act_out(woke, oscillator_, machine);
   links_.report_departures(oscillator_, machine);
   links_.deliver(woke, oscillator_, machine);
@@ -142,9 +137,8 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   if (!running_) return later;
   if (later >= tend_at_) tend_sockets(later);
   if (links_.urgent_events() != urgent_before) lull_.note(woke, true_now());
-  due_ = oscillator_.when(wanted);
-  return std::min({due_, links_.wake_by(), std::max(links_.urgent_due(), lull_.until()), inbox_.wake_by(),
-                   faults_.next_change()});
+  return std::min({oscillator_.when(wanted), links_.wake_by(), std::max(links_.urgent_due(), lull_.until()),
+                   inbox_.wake_by(), faults_.next_change()});
 }
 
 void Loop::plan_sleep(TrueTime wanted, Sleep& plan) {
@@ -156,12 +150,17 @@ void Loop::plan_sleep(TrueTime wanted, Sleep& plan) {
 
 // Returns whether an urgent socket may be readable.
 bool Loop::sleep(Sleep& plan) {
-  const timespec timeout = to_timespec(std::max(plan.until - true_now(), 0ns));
-  const int ready = ppoll(plan.watched.data(), plan.watched.size(), &timeout, nullptr);
-  if (pin_) {
-    const TrueTime woke = true_now();
-    pin_->woke(woke, woke - plan.until);
+  // A real-time thread that always finds more to do would keep its CPU for 100 ms, while its neighbours wait.
+  if (true_now() > slept_ + kLongestRun) {
+    sched_yield();
+    slept_ = true_now();
   }
+  const TrueTime from = true_now();
+  const timespec timeout = to_timespec(std::max(plan.until - from, 0ns));
+  const int ready = ppoll(plan.watched.data(), plan.watched.size(), &timeout, nullptr);
+  const TrueTime woke = true_now();
+  if (woke - from > kShortestSleep) slept_ = woke;
+  if (pin_) pin_->woke(woke, woke - plan.until);
   const bool rung = ready > 0 && plan.watched.front().revents != 0;
   if (rung) mailbox_.silence_bell();
   return plan.lulled || ready > (rung ? 1 : 0);
@@ -238,7 +237,7 @@ TrueTime Loop::true_time(LocalTime reading) const { return oscillator_.when(read
 void Loop::count(const CounterSink& sink) const {
   sink("wake_ups", wake_ups_);
   sink("cpu_too_busy", pin_ ? pin_->releases() : 0);
-  sink("real_time_given_up", brake_ ? brake_->uses() : 0);
+  sink("precedence_given_up", precedence_ ? precedence_->times_given_up() : 0);
   sink("turns_by_understudy", understudy_ ? understudy_->turns() : 0);
   sink("overflows_under_low_limit", buffers_.blamed());
   sink("turns_by_shards", shards_.turns());

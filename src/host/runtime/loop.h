@@ -7,7 +7,6 @@
 #include <mutex>
 #include <optional>
 
-#include "host/runtime/brake.h"
 #include "host/runtime/control_inbox.h"
 #include "host/runtime/control_network.h"
 #include "host/runtime/edges.h"
@@ -18,6 +17,7 @@
 #include "host/runtime/mapping.h"
 #include "host/runtime/metronomes.h"
 #include "host/runtime/pin.h"
+#include "host/runtime/precedence.h"
 #include "host/runtime/shards.h"
 #include "host/runtime/understudy.h"
 #include "host/runtime/worker.h"
@@ -98,7 +98,6 @@ class Loop final : public Io {
     std::vector<pollfd> watched;
   };
 
-  void apply_brake(TrueTime now);
   TrueTime step(Machine& machine, bool urgent);
   void plan_sleep(TrueTime wanted, Sleep& plan);
   bool sleep(Sleep& plan);
@@ -136,8 +135,8 @@ class Loop final : public Io {
   Machine* machine_ = nullptr;  // while it runs
   std::atomic<bool> running_ = true;
   std::optional<Pin> pin_;
-  std::optional<Brake> brake_;  // for media in real time
-  TrueTime due_ = TrueTime::max();
+  std::optional<Precedence> precedence_;  // for a replica in real time
+  TrueTime slept_;
   std::optional<Understudy> understudy_;
   std::uint64_t wake_ups_ = 0;
 };

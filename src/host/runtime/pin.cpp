@@ -36,7 +36,7 @@ Pin::Pin(int cpu) {
 }
 
 void Pin::woke(TrueTime now, Nanos late) {
-  if (late > kLate) free_until_ = now + kFreeTime;
+  if (late > kLate && idleness_.has_room(now)) free_until_ = now + kFreeTime;
   if (pinned_ == (now >= free_until_)) return;
   pinned_ = !pinned_;
   releases_ += pinned_ ? 0 : 1;

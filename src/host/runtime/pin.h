@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "base/time/instant.h"
+#include "host/runtime/idleness.h"
 
 namespace fabric::runtime {
 
@@ -23,7 +23,8 @@ class Pin {
   // For the calling thread, from its first wake-up.
   explicit Pin(int cpu);
 
-  // Tells how late one wake-up was. After a late one, the thread may run anywhere for a moment.
+  // Tells how late one wake-up was. After a late one, the thread may run anywhere for a moment, unless
+  // the other CPUs are full too: moving would then only add to the load.
   void woke(TrueTime now, Nanos late);
 
   std::uint64_t releases() const { return releases_; }
@@ -31,6 +32,7 @@ class Pin {
  private:
   cpu_set_t anywhere_{};
   cpu_set_t here_{};
+  Idleness idleness_{allowed_cpus()};
   TrueTime free_until_ = TrueTime::min();
   bool pinned_ = false;
   std::uint64_t releases_ = 0;

@@ -9,7 +9,9 @@
 
 namespace fabric::runtime {
 
-enum class Urgency { control = 1, media = 2, witness = 9 };
+// `takes` is for threads that are on a take's path and do little. The one that watches over them is
+// `ranking`.
+enum class Urgency { control = 1, media = 2, takes = 3, ranking = 4, witness = 9 };
 
 // For this thread and those that it starts. False without root, CAP_SYS_NICE or an rtprio limit.
 inline bool run_in_real_time(Urgency urgency) {

@@ -115,12 +115,15 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
   }
   const PacketNumber had_from = held.wanted_from;
 
+  held.on_one_plane += destination.planes.red != destination.planes.blue ? 1 : 0;
+  if (fresh || held.shed) review_shedding(index, time);
+
   bool asked = false;
   for (const Plane plane : kPlanes) {
     const StreamId stream = streams_.of(flow, plane);
     const bool joins = destination.planes.has(plane) && held.holds[static_cast<int>(plane)]++ == 0;
     asked |= joins || first < had_from;
-    if (is_local(flow)) continue;
+    if (is_local(flow) || held.shed == plane) continue;
     if (joins) {
       joins_.join(stream, first.value);
     } else if (first < had_from) {
@@ -144,6 +147,7 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
 
 void Feeds::release(const Destination& destination, FlowId flow) {
   Held& held = held_[index_[flow]];
+  held.on_one_plane -= destination.planes.red != destination.planes.blue ? 1 : 0;
   for (const Plane plane : kPlanes) {
     if (destination.planes.has(plane) && --held.holds[static_cast<int>(plane)] == 0) {
       joins_.leave(streams_.of(flow, plane));
@@ -194,6 +198,7 @@ void Feeds::count(const CounterSink& sink) const {
   sink("packets_malformed", arrivals_[static_cast<int>(Arrival::malformed)]);
   sink("packets_unwanted", packets_unwanted_);
   sink("packets_asked_again", repairs_asked_);
+  sink("second_planes_shed", planes_shed_);
   plane_loss_.count(sink);
 }
 

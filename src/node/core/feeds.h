@@ -67,6 +67,9 @@ class Feeds {
     PacketNumber whole_to;                 // unless gapless: every packet up to here has come, or is past use
     std::array<std::uint32_t, 2> holds{};  // by plane
     PlantTime opened_at;
+    std::uint32_t on_one_plane = 0;  // of those holds
+    std::optional<Plane> shed;       // it is held, but not joined
+    PlantTime restore_at = PlantTime::max();
     PlantTime joined_at;
     PlantTime quiet_until;  // a join's answer may be on its way
     PlantTime ask_again_at;
@@ -85,6 +88,10 @@ class Feeds {
   void close(std::size_t index);
   const Packing& packing_for(const Flow& flow);
   void measure_paths(std::size_t index);
+  void review_shedding(std::size_t index, PlantTime now);
+  void shed(std::size_t index, Plane plane);
+  void restore(Held& held);
+  void restore_due(PlantTime now);
   bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;
   bool would_carry(std::size_t index, Plane plane, const Destination& destination, PlantTime now) const;
@@ -114,10 +121,13 @@ class Feeds {
   Forwarder& forwarder_;
   Nanos retention_;
   std::uint64_t paths_version_ = 0;
+  std::vector<ProcessId> overloaded_;  // as shedding was last reviewed
+  std::uint64_t planes_shed_ = 0;
   double repair_budget_ = 0;  // in packets
   std::uint64_t stored_when_paid_ = 0;
   PlantTime paid_at_;
   PlantTime asked_at_;  // for a repair
+  bool restoring_ = false;
   bool clock_known_ = false;
 };
 

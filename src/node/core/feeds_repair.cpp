@@ -26,9 +26,15 @@ void Feeds::repair(LocalTime now) {
   const PlantTime time = clock_.plant_time(now);
   ledger_.advance(time);
   if (!std::exchange(clock_known_, true) || time < paid_at_ - retention_) start_on_clock(time);
-  if (std::exchange(paths_version_, paths_.version()) != paths_.version()) {
-    for (std::size_t index = 0; index < held_.size(); ++index) measure_paths(index);
+  if (std::exchange(paths_version_, paths_.version()) != paths_.version() ||
+      overloaded_ != paths_.overloaded()) {
+    overloaded_ = paths_.overloaded();
+    for (std::size_t index = 0; index < held_.size(); ++index) {
+      review_shedding(index, time);
+      measure_paths(index);
+    }
   }
+  restore_due(time);
   plane_loss_.settle(time, [this](FlowId flow) -> PlaneLoss::Subject {
     if (index_[flow] == kNotHeld) return {};
     return {&lines_[index_[flow]].feed, held_[index_[flow]].useful_for};
@@ -64,7 +70,7 @@ void Feeds::measure_paths(std::size_t index) {
   std::vector<ProcessId> passed;
   for (const Plane plane : kPlanes) {
     const std::vector<Port> path = paths_.path(self_, held.flow, plane);
-    if (path.empty() || held.holds[static_cast<int>(plane)] == 0) continue;
+    if (path.empty() || held.holds[static_cast<int>(plane)] == 0 || held.shed == plane) continue;
     for (const Port& port : path) {
       const bool shared = std::ranges::count(passed, port.peer) != 0;
       lines_[index].planes_meet |= shared && plant_->processes[port.peer].role == Role::router;

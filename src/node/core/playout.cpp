@@ -115,14 +115,14 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
       if (group.frame != FrameNumber{}) frames_skipped_ += (frame - group.frame) * group.members.size();
       begin_frame(group, frame);
     }
-    while (time >= group.due - kWriteAhead) {
+    while (time >= group.due - write_ahead_.used()) {
       output_ready(now, switcher, group, time >= group.due + (SABOTAGED("playout-waits") ? 20ms : 0ms));
       if (!group.waiting.empty()) break;
       begin_frame(group, group.frame + 1);
     }
     // A frame that waits is tried again each millisecond. A microsecond on, so that rounding cannot wake the
     // node just short of the time.
-    const PlantTime next = std::clamp(time + 1ms, group.due - kWriteAhead, group.due);
+    const PlantTime next = std::clamp(time + 1ms, group.due - write_ahead_.used(), group.due);
     wake = std::min(wake, clock_.local_time(next - clock_.output_lead()) + 1us);
   }
   return wake;
@@ -290,6 +290,7 @@ void Playout::write(std::size_t index, const Group& group, const OutputFrame& fr
 }
 
 void Playout::count(const CounterSink& sink) const {
+  sink("write_ahead_us", write_ahead_.used() / 1us);
   sink("frames_written", frames_written_);
   sink("frames_marked", frames_marked_);
   sink("frames_skipped_after_stall", frames_skipped_);

@@ -6,6 +6,7 @@
 #include "control/switching.h"
 #include "node/core/feeds.h"
 #include "node/core/ring_writer.h"
+#include "node/core/write_ahead.h"
 
 namespace fabric {
 
@@ -20,6 +21,9 @@ class Playout {
 
   // Writes what is ready. Returns when to try again.
   LocalTime poll(LocalTime now, Switcher& switcher);
+
+  WriteAhead& write_ahead() { return write_ahead_; }
+  const WriteAhead& write_ahead() const { return write_ahead_; }
 
   FrameNumber next_frame(LocalTime now, DestinationId destination) const;
   void count(const CounterSink& sink) const;
@@ -80,6 +84,7 @@ class Playout {
   Feeds& feeds_;
   FrameSink sent_out_;
   RingWriter ring_;
+  WriteAhead write_ahead_;
   std::vector<Output> outputs_;
   std::vector<std::uint32_t> index_of_;  // by destination
   std::vector<Group> groups_;

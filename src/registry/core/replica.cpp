@@ -32,6 +32,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
               .reservations{own_plant, paths, context.state, context.evidence},
               .now = now},
       chronicle(own_plant, self, paths),
+      paths_(paths),
       heartbeat_(plant, self, io, now) {
   const log::Options options{.self = self,
                              .roster = plant.replicas,
@@ -137,7 +138,8 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
           .overrides = context.state.freeze_overrides(),
           .library = context.state.library(),
           .drains = context.state.drains(),
-          .takes = context.evidence.takes()});
+          .takes = context.evidence.takes(),
+          .strains = paths_.strains()});
   return status_;
 }
 

@@ -62,6 +62,7 @@ class Replica final : public log::Application {
   void probe(const std::string& name);
   void tally(const pb::Entry& entry, std::size_t changed);
 
+  const Paths& paths_;
   Heartbeat heartbeat_;
   Planner planner_{context};
   Courier courier_{context};

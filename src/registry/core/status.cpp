@@ -159,6 +159,7 @@ ProcessStatus StatusSnapshot::process(ProcessId process) const {
       .alive = process == contents_.self || age(process) <= timing::kProcessAge,
       .leader = process == contents_.leader,
       .version = process == contents_.self ? program_version() : contents_.testimony[process].version};
+  if (status.alive && process < contents_.strains.size()) status.strain = contents_.strains[process];
   if (!is_drained(process)) return status;
   const bool carries =
       plant_.processes[process].role == Role::router && !contents_.testimony[process].emptied;

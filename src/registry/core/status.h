@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/media/mark.h"
+#include "plant/strain.h"
 #include "registry/core/evidence.h"
 #include "registry/core/state.h"
 
@@ -50,6 +51,7 @@ struct ProcessStatus {
   bool alive = false;
   bool leader = false;
   Drain drain = Drain::none;
+  Strain strain = Strain::none;
   std::string_view version;  // as it last reported; empty if it never has
 };
 
@@ -92,7 +94,8 @@ class StatusSnapshot {
     std::shared_ptr<const registry::Library> library;
     std::shared_ptr<const registry::Drains> drains;
     registry::TakeReports takes;
-    bool overtaken = false;  // by a later edition of the plant
+    std::vector<Strain> strains;  // by process, or none
+    bool overtaken = false;       // by a later edition of the plant
   };
 
   StatusSnapshot(const Plant& plant, Contents contents);

@@ -127,6 +127,7 @@ void write_process(JsonText& json, const Plant& plant, ProcessId id, const Statu
   json.key("site").text(process.site).key("status").plain(kProcessWords[row.alive ? 0 : 1]);
   if (process.role == Role::registry) json.key("leader").flag(row.leader);
   if (!row.version.empty()) json.key("version").text(row.version);
+  if (row.strain != Strain::none) json.key("strain").plain(name_of(row.strain));
   if (row.drain != Drain::none) json.key("drain").plain(word(row.drain));
   json.close('}');
 }

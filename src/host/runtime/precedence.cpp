@@ -1,0 +1,75 @@
+#include "host/runtime/precedence.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "host/runtime/pin.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/system.h"
+
+namespace fabric::runtime {
+namespace {
+
+constexpr Nanos kReviewPeriod = 10ms;
+constexpr Nanos kSearchPeriod = 1s;
+constexpr int kSharePercent = 8;       // of the host, so that three replicas on it leave media three quarters
+constexpr Nanos kLongestBurst = 40ms;  // several big salvos
+
+// Zero once it has ended. The clock's id is the one that pthread_getcpuclockid gives.
+Nanos cpu_time_of(pid_t thread) {
+  timespec time{};
+  clock_gettime(static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3 | 6), &time);
+  return to_nanos(time);
+}
+
+}  // namespace
+
+void Precedence::review(TrueTime now) {
+  if (now < reviewed_ + kReviewPeriod) return;
+  const Nanos elapsed = std::min(now - std::exchange(reviewed_, now), kSearchPeriod);
+  const Nanos allowed = elapsed * static_cast<int>(cpus_) * kSharePercent / 100;
+  debt_ = std::clamp(debt_ + time_used() - allowed, 0ns, kLongestBurst);
+  const bool changes = debt_ == (ahead_ ? kLongestBurst : 0ns);
+  const bool searches = now >= found_ + kSearchPeriod;
+  if (changes) {
+    ahead_ = !ahead_;
+    times_given_up_ += ahead_ ? 0 : 1;
+  }
+  if (searches) {
+    found_ = now;
+    find_threads();
+  }
+  if (changes || searches) rank();
+}
+
+void Precedence::find_threads() {
+  cpus_ = allowed_cpus().size();
+  threads_.clear();
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    const pid_t thread = std::stoi(task.path().filename());
+    if (sched_getscheduler(thread) == SCHED_RR) threads_[thread] = cpu_time_of(thread);
+  }
+}
+
+Nanos Precedence::time_used() {
+  Nanos used{0};
+  for (auto& [thread, before] : threads_) {
+    const Nanos total = cpu_time_of(thread);
+    used += std::max(total - std::exchange(before, total), 0ns);
+  }
+  return used;
+}
+
+// The kernel refuses this for a thread that has left real time meanwhile.
+void Precedence::rank() const {
+  for (const auto& [thread, used] : threads_) {
+    const bool main = thread == gettid();
+    const Urgency urgency = ahead_ ? (main ? Urgency::ranking : Urgency::takes)
+                            : main ? Urgency::media
+                                   : Urgency::control;
+    const sched_param priority{static_cast<int>(urgency)};
+    sched_setparam(thread, &priority);
+  }
+}
+
+}  // namespace fabric::runtime

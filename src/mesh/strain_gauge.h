@@ -1,0 +1,58 @@
+// Whether a process keeps up, judged from how late its turns are. journal/weather.md has the reasons.
+#pragma once
+
+#include <array>
+
+#include "base/io/counters.h"
+#include "base/time/instant.h"
+#include "plant/strain.h"
+
+namespace fabric {
+
+class StrainGauge {
+ public:
+  explicit StrainGauge(LocalTime now) : last_(now) {}
+
+  // For every turn. The second is given when the next is due, and returns that.
+  Strain begin_turn(LocalTime now);
+  LocalTime expect_turn(LocalTime due) { return due_ = std::max(due, last_); }
+
+  Strain strain() const {
+    return overloaded_.on ? Strain::overloaded : slow_.on ? Strain::slow : Strain::none;
+  }
+
+  // Whether it is overloaded, and so late for this turn that what has waited for it is of no use.
+  bool too_late(LocalTime now, Nanos useful_for) const { return overloaded_.on && now > due_ + useful_for; }
+
+  // The third longest stall of the last 5 to 10 s, since one or two say little of the next.
+  Nanos recurring_stall() const { return longest_.back(); }
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  // Goes on when its debt is full, and off when that is paid. What the plant does about it also ends its
+  // cause, so one that comes back soon stays on twice as long.
+  struct Alarm {
+    void note(Nanos age, Nanos change);
+
+    Nanos debt{0};
+    Nanos hold{0};
+    Nanos changed_at{0};
+    bool on = false;
+  };
+  using Longest = std::array<Nanos, 3>;  // the longest first
+
+  void note(Nanos late, Nanos elapsed);
+
+  LocalTime last_;
+  LocalTime due_ = last_;
+  Nanos age_{0};  // which no step of the oscillator moves far
+  Alarm slow_;
+  Alarm overloaded_;
+  Longest longest_{};
+  Longest this_period_{};
+  Nanos period_began_{0};
+  Nanos time_lost_{0};
+};
+
+}  // namespace fabric

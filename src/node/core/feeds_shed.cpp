@@ -1,0 +1,70 @@
+// How a node gives up a flow's second plane, while the two together are too much to carry.
+#include <algorithm>
+
+#include "node/core/feeds.h"
+#include "plant/seeded.h"
+
+namespace fabric {
+namespace {
+
+// Only bringing planes back shows whether there is room for them. Over this time, too little room is noticed
+// before it costs frames.
+constexpr Nanos kTimeToRestore = 1500ms;
+
+}  // namespace
+
+// One plane that is clear of overload covers for the other. If neither is, it keeps the quicker, as every
+// other node does, so that the routers on the way are spared the other too.
+void Feeds::review_shedding(std::size_t index, PlantTime now) {
+  Held& held = held_[index];
+  if (is_local(held.flow) || (paths_.overloaded().empty() && !held.shed)) return;
+  if (held.on_one_plane > 0) return restore(held);
+  const auto overloaded = [&](ProcessId id) { return std::ranges::binary_search(paths_.overloaded(), id); };
+  bool both_overloaded = true;
+  std::array<std::pair<bool, Nanos>, 2> drawbacks;
+  for (const Plane plane : kPlanes) {
+    const std::vector<Port> path = paths_.path(self_, held.flow, plane);
+    if (path.empty()) return restore(held);
+    both_overloaded &= overloaded(self_) || std::ranges::any_of(path, overloaded, &Port::peer);
+    drawbacks[static_cast<int>(plane)] = {plane_loss_.is_losing(held.flow, plane, held.opened_at, now),
+                                          live_transit(*plant_, held.flow, path)};
+  }
+  if (both_overloaded) {
+    held.restore_at = PlantTime::max();
+    if (!held.shed) shed(index, drawbacks[0] <= drawbacks[1] ? Plane::blue : Plane::red);
+  } else if (held.shed && held.restore_at == PlantTime::max()) {
+    held.restore_at = now + Nanos(mix(held.flow, 0) % kTimeToRestore.count());
+    restoring_ = true;
+  }
+}
+
+void Feeds::shed(std::size_t index, Plane plane) {
+  held_[index].shed = plane;
+  joins_.leave(streams_.of(held_[index].flow, plane));
+  lines_[index].delivered[static_cast<int>(plane)] = {};
+  ++planes_shed_;
+}
+
+// It is joined without its past, which the other plane has brought.
+void Feeds::restore(Held& held) {
+  const std::optional<Plane> plane = std::exchange(held.shed, std::nullopt);
+  held.restore_at = PlantTime::max();
+  if (plane && held.holds[static_cast<int>(*plane)] > 0)
+    joins_.join(streams_.of(held.flow, *plane), std::nullopt);
+}
+
+void Feeds::restore_due(PlantTime now) {
+  if (!std::exchange(restoring_, false)) return;
+  for (std::size_t index = 0; index < held_.size(); ++index) {
+    Held& held = held_[index];
+    if (held.restore_at == PlantTime::max()) continue;
+    if (now < held.restore_at && held.restore_at < now + kTimeToRestore) {
+      restoring_ = true;
+    } else {
+      restore(held);
+      measure_paths(index);
+    }
+  }
+}
+
+}  // namespace fabric

@@ -1,0 +1,41 @@
+// How long before it is due a complete frame may be written. A stall shorter than that costs no frame, but a
+// take cannot change a frame that is written, so it follows the node's own stalls.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "control/switching.h"
+
+namespace fabric {
+
+class WriteAhead {
+ public:
+  // `stall` is one that recurs.
+  void follow(LocalTime now, Nanos stall) {
+    const Nanos wanted =
+        std::clamp(4 * (stall - kHarmless), kWriteAhead, std::clamp(stall, kUsualMost, kMost));
+    if (now < promised_at_ || now >= promised_at_ + kNotice) {
+      used_ = std::exchange(promised_, wanted);
+      promised_at_ = now;
+    }
+    used_ = std::min(used_, promised_);
+  }
+
+  Nanos used() const { return used_; }
+  Nanos promised() const { return promised_; }  // never less
+
+ private:
+  // Stalls have long tails: where those of 9 ms recur, those of 20 come too.
+  static constexpr Nanos kHarmless = 4ms;
+  static constexpr Nanos kUsualMost = 20ms;
+  static constexpr Nanos kMost = 40ms;  // under five of the ring's eight frames, at any rate up to 120
+  static constexpr Nanos kNotice =
+      300ms;  // for the next report to tell the registry, and takes under way to cut
+
+  Nanos used_ = kWriteAhead;
+  Nanos promised_ = kWriteAhead;
+  LocalTime promised_at_ = LocalTime::max();
+};
+
+}  // namespace fabric

@@ -1,0 +1,39 @@
+#include "node/core/write_ahead.h"
+
+#include <gtest/gtest.h>
+
+#include "control/timing.h"
+
+namespace fabric {
+namespace {
+
+Nanos settled(Nanos stall) {
+  WriteAhead ahead;
+  for (LocalTime now; now < LocalTime{1s}; now += 5ms) ahead.follow(now, stall);
+  return ahead.used();
+}
+
+TEST(WriteAhead, GrowsOnlyWithStallsThatThreatenFrames) {
+  EXPECT_EQ(settled(0ms), kWriteAhead);
+  EXPECT_EQ(settled(6ms), kWriteAhead);
+  EXPECT_EQ(settled(12ms), 20ms);
+  EXPECT_EQ(settled(30ms), 30ms);
+  EXPECT_EQ(settled(5s), 40ms);
+}
+
+TEST(WriteAhead, IsPromisedForLongerThanAReportPeriodBeforeItIsUsed) {
+  WriteAhead ahead;
+  std::optional<LocalTime> promised;
+  for (LocalTime now; ahead.used() == kWriteAhead && now < LocalTime{2s}; now += 5ms) {
+    ahead.follow(now, now < LocalTime{500ms} ? 0ms : 12ms);
+    if (!promised && ahead.promised() > kWriteAhead) promised = now;
+    ASSERT_LE(ahead.used(), ahead.promised());
+    if (ahead.used() > kWriteAhead) {
+      EXPECT_GT(now - *promised, timing::kReportPeriod);
+    }
+  }
+  EXPECT_EQ(ahead.used(), 20ms);
+}
+
+}  // namespace
+}  // namespace fabric
