@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a drill on real processes, and says where their memory is: memory.py DRILL [SECONDS]."""
+"""Runs a drill on real processes, and says where their memory is: memory.py DRILL [SECONDS [OPTION...]]."""
 import collections
 import json
 import subprocess
@@ -44,11 +44,11 @@ def resident_mib(pid: int) -> dict[str, float]:
     return sizes
 
 
-def main(drill: str, seconds: str = "10") -> None:
+def main(drill: str, seconds: str = "10", *options: str) -> None:
     roles: dict[str, list[dict[str, float]]] = collections.defaultdict(list)
     with tempfile.NamedTemporaryFile() as report:
         command = [BUILD / "fabric-lab", "drill", drill, "--seconds", seconds, "--report", report.name]
-        with started([*command, "--base-port", BASE_PORT], stdout=subprocess.DEVNULL) as lab:
+        with started([*command, *options, "--base-port", BASE_PORT], stdout=subprocess.DEVNULL) as lab:
             time.sleep(float(seconds) + 2)
             for pid in children(lab.pid):
                 argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
@@ -62,9 +62,11 @@ def main(drill: str, seconds: str = "10") -> None:
     for role, processes in sorted(roles.items(), reverse=True):
         sums = (sum(each[column] for each in processes) for column in COLUMNS)
         print(f"{len(processes):4} {role:9}", *(f"{total:9.0f}" for total in sums))
-    frames, salvos = figures["frames"], figures["take_ms"]["salvo"]
-    print(f"{figures['cores']:.2f} cores, {figures['rss_mib']:.0f} MiB,", end=" ")
-    print(f"{frames['clean'] / frames['total']:.4%} clean, salvos {salvos}")
+    print(f"{figures['cores']:.2f} cores, {figures['rss_mib']:.0f} MiB, {figures['clean_share']:.4%} clean", end="")
+    for kind in ("salvo", "single"):
+        takes = figures["take_ms"][kind]
+        print(f", {kind} {takes['failed']}/{takes['count']} failed, p50 {takes['p50']}", end="")
+    print(",", json.dumps(figures["host"]))
 
 
 if __name__ == "__main__":
