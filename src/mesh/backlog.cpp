@@ -4,14 +4,13 @@
 
 namespace fabric {
 
-// Whatever its runs' age, a buffer stays for half the retention: this process's clock may be the wrong one.
 void Backlog::keep(LocalTime now, const BufferHold& hold) {
   if (kept_.empty() || kept_.back().time != now || kept_.back().hold != hold)
-    kept_.push_back({hold, now, next_, packets_, retention_ / 2});
+    kept_.push_back({hold, now, next_, packets_});
 }
 
 void Backlog::expire(LocalTime now, std::uint64_t most) {
-  while (!kept_.empty() && abs(now - kept_.front().time) + kept_.front().age > retention_) kept_.pop_front();
+  while (!kept_.empty() && abs(now - kept_.front().time) > retention_) kept_.pop_front();
   while (kept_.size() > 1 && packets_ - kept_[1].packets_before >= most) kept_.pop_front();
   oldest_ = kept_.empty() ? next_ : kept_.front().first;
 }

@@ -25,9 +25,7 @@ class Backlog {
   // Keeps the buffer of the runs that are about to be added.
   void keep(LocalTime now, const BufferHold& hold);
 
-  // `age` is how much of the retention the run has already had, elsewhere.
-  void add(Chain& chain, const Run& run, bool in_order, Nanos age = 0ns) {
-    kept_.back().age = std::min(kept_.back().age, age);
+  void add(Chain& chain, const Run& run, bool in_order) {
     if (next_ - oldest_ == entries_.size()) [[unlikely]]
       grow();
     entries_[next_ & mask_] = {
@@ -61,7 +59,6 @@ class Backlog {
     LocalTime time;
     std::uint64_t first;
     std::uint64_t packets_before;
-    Nanos age;  // of its youngest run, at `time`
   };
 
   // Visits a chain from its newest entry, for as long as `visit` returns true.

@@ -55,7 +55,7 @@ void Forwarder::replant(LocalTime now, const Plant& plant) {
 
 void Forwarder::forward_backlog(const Run& run) {
   const StreamId stream = run.stream;
-  backlog_.add(fanouts_[stream].chain, run, false, age_of(fanouts_[stream], run));
+  backlog_.add(fanouts_[stream].chain, run, false);
   for (PortMask ports = asked_[stream].ports & fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
     const PortId port = std::countr_zero(ports);
     if (has_room(port)) {
@@ -166,12 +166,8 @@ void Forwarder::lengthen_backlog() {
 
 void Forwarder::make_room_for(StreamId stream) {
   const Format& format = plant_->flows[streams_.flow(stream)].format;
-  const Rate packets = format.essence == Essence::audio
-                           ? Rate{kSampleRate, format.samples_per_packet}
-                           : Rate{packets_per_frame(format) * format.rate.num, format.rate.den};
-  fanouts_[stream].packets_per_ns =
-      static_cast<double>(packets.num) / static_cast<double>(packets.den * kNanosPerSecond);
-  set_quota(stream, scale_ceil(retention_.count(), packets.num, packets.den * kNanosPerSecond));
+  set_quota(stream,
+            scale_ceil(packets_per_frame(format), retention_.count(), frame_period(format.rate).count()));
 }
 
 void Forwarder::subscribe(PortId port, StreamId stream) {

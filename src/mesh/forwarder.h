@@ -3,7 +3,6 @@
 
 #include <bit>
 
-#include "base/time/rate.h"
 #include "mesh/backlog.h"
 #include "mesh/joins.h"
 #include "mesh/stream_table.h"
@@ -17,18 +16,14 @@ class Forwarder {
 
   void replant(LocalTime now, const Plant& plant);
 
-  // Names the buffer that the next runs lie in. Given the plant's time, it keeps them from their capture and
-  // not from now: the time that they took to come is no longer of use to anyone.
-  void keep(LocalTime now, const BufferHold& hold, std::optional<PlantTime> time = {}) {
-    backlog_.keep(now, hold);
-    plant_ns_ = static_cast<double>(epoch_ns(time.value_or(PlantTime{})));
-  }
+  // Names the buffer that the next runs lie in.
+  void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }
 
   void expect(StreamId stream) const { __builtin_prefetch(&fanouts_[stream], 1); }
 
   [[gnu::always_inline]] void forward_live(const Run& run) {
     Fanout& fanout = fanouts_[run.stream];
-    backlog_.add(fanout.chain, run, true, age_of(fanout, run));
+    backlog_.add(fanout.chain, run, true);
     for (PortMask ports = fanout.ports; ports != 0; ports &= ports - 1) {
       trunks_.live(std::countr_zero(ports)).add(run);
     }
@@ -63,16 +58,7 @@ class Forwarder {
   struct Fanout {
     PortMask ports = 0;
     Backlog::Chain chain;
-    double packets_per_ns = 0;  // known only to a router
   };
-
-  // From the start of its last packet.
-  Nanos age_of(const Fanout& fanout, const Run& run) const {
-    const auto current = static_cast<std::int64_t>(plant_ns_ * fanout.packets_per_ns);
-    const std::int32_t packets = wrapped_lead(static_cast<std::uint32_t>(current), run.end() - 1);
-    return Nanos{current == 0 || packets <= 0 ? 0
-                                              : static_cast<std::int64_t>(packets / fanout.packets_per_ns)};
-  }
 
   // The last request that went upstream, and who waits for answers.
   struct Asked {
@@ -131,7 +117,6 @@ class Forwarder {
   bool relays_;  // a router; any other process sends only its own flows
   Streams streams_;
   Nanos retention_{0};
-  double plant_ns_ = 0;  // as of the last keep(), or 0
   StreamTable<Asked> asked_;
   std::vector<Downstream> downstreams_;
   std::deque<std::pair<LocalTime, StreamId>> joined_early_;

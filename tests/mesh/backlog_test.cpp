@@ -93,17 +93,6 @@ TEST_F(BacklogTest, HoldsMoreOfAStreamThanSixteenBitsNumber) {
   EXPECT_THAT(found({70'000, 2}), ElementsAre(70'000, 70'001));
 }
 
-TEST_F(BacklogTest, KeepsABufferForWhatItsYoungestRunHasLeft) {
-  const std::array<std::uint8_t, 2> bytes{1, 2};
-  backlog.keep(now, nullptr);
-  backlog.add(stream, {.data = &bytes[0], .first = 1, .packet_bytes = 1, .count = 1}, true, 70ms);
-  backlog.add(stream, {.data = &bytes[1], .first = 2, .packet_bytes = 1, .count = 1}, true, 30ms);
-  backlog.expire(now + 50ms);
-  EXPECT_THAT(found({1}), ElementsAre(1, 2));
-  backlog.expire(now + 51ms);
-  EXPECT_THAT(found({1}), IsEmpty());
-}
-
 TEST_F(BacklogTest, KeepsOnlyTheEndOfABurst) {
   add(stream, {1, 2, 3, 4, 5});
   backlog.expire(now, 3);

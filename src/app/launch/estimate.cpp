@@ -19,7 +19,7 @@ constexpr double kBigShare = 0.4;         // of the costs a bit, for a big pictu
 
 // Media memory, in backlog times of each stream. If too little is ready when a plant starts, page faults
 // stall its processes, and the bursts that follow take far more.
-constexpr double kKeptByForwarder = 0.8;  // with its index
+constexpr double kKeptByForwarder = 0.9;  // with its index
 constexpr double kKeptByFeed = 1.05;
 constexpr double kTableBytes = 1 << 20;  // queues and the like, in a process that is not nearly idle
 

@@ -28,7 +28,7 @@ void RouterRole::replant(LocalTime now, const Plant& plant) {
 
 // A stream is taken only from the neighbour that it was asked of, so no packet can circle.
 void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
-  forwarder().keep(now, hold, clock().locked() ? std::optional(clock().plant_time(now)) : std::nullopt);
+  forwarder().keep(now, hold);
   const auto expect = [&](StreamId stream) {
     joins().expect(stream);
     forwarder().expect(stream);
