@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <bitset>
 
+#include "registry/log/feed.h"
 #include "tests/registry/log/cluster.h"
 
 namespace fabric::log {
@@ -88,7 +90,30 @@ class Search {
     cluster_.set_roster(roster);
     for (const Replica id : std::exchange(newcomers_, {})) cluster_.start(id);
     for (Replica id = 0; id < known_; ++id) cluster_.tell_roster(id);
-    load(cluster_.up_to(40ms));  // so that the next fault may fall at any step of it
+    if (cluster_.below(2) == 0)
+      return load(cluster_.up_to(40ms));  // the next fault may fall at any step of it
+    split_as_voters_change();
+  }
+
+  // The leader has just appended an entry of a change, which only its own side will get.
+  void split_as_voters_change() {
+    const auto chief = cluster_.leader();
+    if (!chief) return;
+    const std::size_t step = cluster_.below(3) + 1;
+    std::bitset<Cluster::kMostReplicas> with_chief(cluster_.below(1U << known_));
+    for (const Replica id : cluster_.roster()) with_chief[id] = with_chief[id] || cluster_.below(2) == 0;
+    with_chief[*chief] = true;
+    cluster_.lose = [=, seen = std::set<std::string>()](Replica from, Replica to,
+                                                        const std::string& bytes) mutable {
+      pb::Message message;
+      message.ParseFromString(bytes);
+      for (const pb::Entry& entry : entries_of(message.append())) {
+        if (decode_seats(entry.data())) seen.insert(entry.data());
+      }
+      return seen.size() >= step && with_chief[from] != with_chief[to];
+    };
+    load(400ms);
+    cluster_.lose = nullptr;
   }
 
   void restart(Replica id) {
