@@ -40,6 +40,7 @@ std::string outcome_of(const std::optional<web::Response>& response) {
 
 struct Clients::Errand {
   ProcessId home = 0;
+  ProcessId desk = 0;
   web::Request request;
   TrueTime due;
   OnResponse done;
@@ -51,6 +52,7 @@ struct Clients::Errand {
 Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history,
                  Nanos patience)
     : plant_(plant),
+      seed_(seed),
       harness_(harness),
       judge_(judge),
       history_(history),
@@ -66,11 +68,13 @@ Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge
 
 void Clients::add_fault(const Fault& fault) {
   for (auto& [end, path] : paths_) path.add(fault);
+  faults_.push_back(fault);
 }
 
 void Clients::record(ProcessId via, const web::Request& request, TrueTime due,
-                     const std::optional<web::Response>& response) {
+                     const std::optional<web::Response>& response, std::optional<ProcessId> far_desk) {
   Exchange exchange{request.method, request.target, request.body, via, due, harness_.now()};
+  exchange.far_desk = far_desk;
   if (response) {
     exchange.status = response->status;
     exchange.reply = response->body;
@@ -93,13 +97,21 @@ void Clients::ask(ProcessId via, web::Request request, TrueTime due, OnResponse 
 }
 
 void Clients::operate(ProcessId home, web::Request request, TrueTime due, OnResponse done) {
+  operate_from(desks_.at(home), home, std::move(request), due, std::move(done));
+}
+
+void Clients::operate_from(ProcessId desk, ProcessId home, web::Request request, TrueTime due,
+                           OnResponse done) {
+  if (const auto [path, added] = paths_.try_emplace(desk, plant_, desk, seed_); added) {
+    for (const Fault& fault : faults_) path->second.add(fault);
+  }
   request.headers["content-type"] = "application/json";
-  attempt(std::make_shared<Errand>(Errand{home, std::move(request), due, std::move(done)}));
+  attempt(std::make_shared<Errand>(Errand{home, desk, std::move(request), due, std::move(done)}));
 }
 
 // An operator always reaches the room's own replica, so that one that is cut off is asked too.
-void Clients::carry(ProcessId home, ProcessId from, ProcessId to, std::function<void(bool)> then) {
-  if (from == home || to == home) return then(true);
+void Clients::carry(const Errand& errand, ProcessId from, ProcessId to, std::function<void(bool)> then) {
+  if (errand.desk == desks_.at(errand.home) && (from == errand.home || to == errand.home)) return then(true);
   const auto passage = paths_.at(to).pass_control(from, harness_.now());
   harness_.at(passage ? passage->at : harness_.now(),
               [then = std::move(then), passage] { then(passage.has_value()); });
@@ -109,14 +121,15 @@ void Clients::attempt(const std::shared_ptr<Errand>& errand) {
   const std::size_t number = ++errand->attempts;
   const std::size_t first = std::ranges::find(plant_.replicas, errand->home) - plant_.replicas.begin();
   const ProcessId via = plant_.replicas[(first + number - 1) % plant_.replicas.size()];
-  const ProcessId desk = desks_.at(errand->home);
+  const ProcessId desk = errand->desk;
   const auto go_on = [this, errand, number] {
     if (!errand->ended && errand->attempts == number && number < kMostAttempts) attempt(errand);
   };
   const auto answered = [=, this](std::optional<web::Response> response) {
     --waiting_;
     --errand->open;
-    record(via, errand->request, errand->due, response);
+    record(via, errand->request, errand->due, response,
+           desk == desks_.at(errand->home) ? std::nullopt : std::optional{desk});
     const bool known = response && (response->status < 300 || outcome_of(response) != "unknown");
     if (!known) go_on();
     if (errand->ended || (!known && errand->open > 0)) return;
@@ -127,10 +140,10 @@ void Clients::attempt(const std::shared_ptr<Errand>& errand) {
   ++waiting_;
   ++errand->open;
   harness_.at(harness_.now() + patience_, go_on);
-  carry(errand->home, desk, via, [=, this](bool arrived) {
+  carry(*errand, desk, via, [=, this](bool arrived) {
     if (!arrived) return answered({});
     harness_.request(via, errand->request, [=, this](std::optional<web::Response> response) {
-      carry(errand->home, via, desk, [answered, response = std::move(response)](bool back) {
+      carry(*errand, via, desk, [answered, response = std::move(response)](bool back) {
         answered(back ? response : std::nullopt);
       });
     });

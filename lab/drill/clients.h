@@ -27,6 +27,9 @@ class Clients {
   // As an operator in the room of `home`, who goes on to the other replicas until one gives an outcome.
   void operate(ProcessId home, web::Request request, TrueTime due, OnResponse done = {});
 
+  // The same, for one who sits at any router, and pays the way to `home` too.
+  void operate_from(ProcessId desk, ProcessId home, web::Request request, TrueTime due, OnResponse done = {});
+
   void add_fault(const Fault& fault);  // for the operators' paths
 
   void poll_nodes();  // from now on
@@ -47,19 +50,21 @@ class Clients {
   struct Errand;
 
   void attempt(const std::shared_ptr<Errand>& errand);
-  void carry(ProcessId home, ProcessId from, ProcessId to, std::function<void(bool arrived)> then);
+  void carry(const Errand& errand, ProcessId from, ProcessId to, std::function<void(bool arrived)> then);
   void record(ProcessId via, const web::Request& request, TrueTime due,
-              const std::optional<web::Response>& response);
+              const std::optional<web::Response>& response, std::optional<ProcessId> far_desk = {});
   void send_lookups();
   void read_nodes(ProcessId via, const std::optional<web::Response>& response);
 
   const Plant& plant_;
+  std::uint64_t seed_;
   Harness& harness_;
   Judge& judge_;
   History* history_;  // may be null
   Nanos patience_;
   std::map<ProcessId, ProcessId> desks_;      // by replica: the router that its room's operators sit at
   std::map<ProcessId, FaultInjector> paths_;  // to each replica and desk
+  std::vector<Fault> faults_;                 // so far, for desks to come
   std::vector<bool> silent_;
   std::deque<std::string> lookups_;  // waiting their turn
   std::set<std::string> queued_;     // the same

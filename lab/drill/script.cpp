@@ -90,7 +90,10 @@ void Script::send_traffic(std::size_t index) {
   if (index == traffic_.size()) return;
   const TrueTime due = start_ + traffic_[index].at;
   harness_->at(due, [this, index, due] {
-    clients_->operate(traffic_[index].via, post_salvo(std::move(traffic_[index].body)), due);
+    TimedSalvo& salvo = traffic_[index];
+    web::Request request = post_salvo(std::move(salvo.body));
+    salvo.desk ? clients_->operate_from(*salvo.desk, salvo.via, std::move(request), due)
+               : clients_->operate(salvo.via, std::move(request), due);
     send_traffic(index + 1);
   });
 }

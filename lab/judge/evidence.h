@@ -70,6 +70,7 @@ struct Exchange {
   TrueTime answered;  // or when the client gave up
   int status = 0;     // 0: no reply
   std::string reply;
+  std::optional<ProcessId> far_desk;  // the router of an operator whose site has no replica
 };
 
 // An injected fault, reduced to what it may excuse and what it must lead to.

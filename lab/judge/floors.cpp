@@ -24,13 +24,13 @@ ProcessId Floors::leader_at(TrueTime time) const {
   return (later == leaders_.begin() ? later : std::prev(later))->second;
 }
 
-Nanos Floors::by_the_log(ProcessId via, ProcessId leader, ProcessId node) {
+Nanos Floors::by_the_log(ProcessId desk, ProcessId leader, ProcessId node) {
   Nanos least = Nanos::max();
   for (const ProcessId follower : plant_.replicas) {
     if (follower != leader || plant_.replicas.size() == 1)
       least = std::min(least, delay(leader, follower) + delay(follower, node));
   }
-  return delay(via, leader) + least;
+  return delay(desk, leader) + least;
 }
 
 // Its own node, and every process on its way to one that shows it.
@@ -57,13 +57,13 @@ Nanos Floors::of(const Salvo& salvo) {
   for (const Take& take : salvo.takes) {
     if (!take.destination) continue;
     const ProcessId node = plant_.destinations[*take.destination].node;
-    floor = std::max(floor, by_the_log(salvo.via, leader, node));
+    floor = std::max(floor, by_the_log(salvo.sent_from, leader, node));
     for (const FlowId flow : take.flows) {
       if (flow >= plant_.flows.size()) continue;
       if (!hops.contains(flow)) hops[flow] = holders(flow, salvo.due);
       Nanos nearest = Nanos::max();
       for (const ProcessId hop : hops[flow])
-        nearest = std::min(nearest, delay(salvo.via, hop) + delay(node, hop));
+        nearest = std::min(nearest, delay(salvo.sent_from, hop) + delay(node, hop));
       floor = std::max(floor, nearest);
     }
   }

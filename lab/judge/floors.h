@@ -18,7 +18,7 @@ class Floors {
  private:
   Nanos delay(ProcessId from, ProcessId to);
   ProcessId leader_at(TrueTime time) const;
-  Nanos by_the_log(ProcessId via, ProcessId leader, ProcessId node);
+  Nanos by_the_log(ProcessId desk, ProcessId leader, ProcessId node);
   std::vector<ProcessId> holders(FlowId flow, TrueTime time);
 
   const Plant& plant_;

@@ -201,7 +201,7 @@ void Ledger::record_attempt(const Exchange& exchange, const json::value& reply) 
   }
   Salvo& salvo = salvo_named(id);
   salvo.body_hash = body_hash;
-  if (exchange.due < salvo.due) salvo.via = exchange.via;
+  if (exchange.due < salvo.due) salvo.sent_from = exchange.far_desk.value_or(exchange.via);
   salvo.due = std::min(salvo.due, exchange.due);
   salvo.all_attempts_rejected &= is_refusal(exchange, reply);
   salvo.settled = false;

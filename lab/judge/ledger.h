@@ -57,7 +57,7 @@ struct Salvo {
   std::optional<std::string> undoes;
 
   TrueTime due = TrueTime::max();           // of the first attempt
-  ProcessId via = 0;                        // the replica that it went to
+  ProcessId sent_from = 0;                  // the operator's replica, or router
   TrueTime acknowledged = TrueTime::max();  // when a client first learned that it was accepted
   TrueTime forgotten = TrueTime::min();     // when the last lookup that found nothing was sent
   TrueTime found = TrueTime::min();         // and the last that found it

@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <boost/json.hpp>
 #include <cmath>
+#include <set>
 
 #include "lab/workload/desk.h"
+#include "plant/cheapest.h"
+#include "plant/timing.h"
 
 namespace fabric::lab {
 namespace {
@@ -70,6 +73,32 @@ std::vector<TimedSalvo> make_schedule(const Desk& desk, const WorkloadSpec& spec
   return schedule;
 }
 
+struct Seat {
+  ProcessId replica = 0;
+  ProcessId router = 0;
+};
+
+// One in each site that has nodes and no replica.
+std::vector<Seat> far_seats(const Plant& plant) {
+  std::set<std::string> seated;
+  for (const ProcessId replica : plant.replicas) seated.insert(plant.processes[replica].site);
+  std::vector<Seat> seats;
+  for (const Process& node : plant.processes) {
+    if (node.role != Role::node || node.ports.empty() || !seated.insert(node.site).second) continue;
+    const ProcessId router = node.ports.front().peer;
+    const auto ways = cheapest_ways<Nanos>(plant, router, [&](ProcessId at, const Port& port, Nanos so_far) {
+      return plant.processes[at].role == Role::router
+                 ? std::optional{so_far + outbound(plant, port).steady_delay()}
+                 : std::nullopt;
+    });
+    const auto distance = [&](ProcessId replica) {
+      return ways[replica] ? ways[replica]->cost : Nanos::max();
+    };
+    seats.push_back({std::ranges::min(plant.replicas, {}, distance), router});
+  }
+  return seats;
+}
+
 }  // namespace
 
 std::size_t big_salvo_routes(const Plant& plant, const WorkloadSpec& spec) {
@@ -83,6 +112,8 @@ std::vector<TimedSalvo> make_workload(const Plant& plant, const WorkloadSpec& sp
   Dice dice(seed, 2);
   std::vector<TimedSalvo> salvos = make_schedule(desk, spec, length, dice);
 
+  const std::vector<Seat> seats = spec.any_room ? far_seats(plant) : std::vector<Seat>{};
+  Dice seating(seed, 4);
   double cold_owed = dice.fraction();
   Nanos next_shift = spec.shift_interval;
   std::size_t number = 0;
@@ -96,6 +127,10 @@ std::vector<TimedSalvo> make_workload(const Plant& plant, const WorkloadSpec& sp
       cold_owed -= salvo.cold;
     }
     salvo.via = dice.pick(plant.replicas);
+    if (const std::size_t seat = seating.below(seats.size() + plant.replicas.size()); seat < seats.size()) {
+      salvo.via = seats[seat].replica;
+      salvo.desk = seats[seat].router;
+    }
     salvo.id = fmt::format("traffic-{}-{}", seed, ++number);
     auto routes = salvo.big ? desk.big_salvo(salvo.at, salvo.routes, salvo.cold)
                             : desk.small_salvo(salvo.at, salvo.routes, plant.processes[salvo.via].site);

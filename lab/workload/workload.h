@@ -18,7 +18,9 @@ struct WorkloadSpec {
   std::size_t small_salvo_routes = 16;  // at most
   double single_share = 0.6;            // of those requests
   double breakaway_share = 0.05;        // of their routes
-  bool any_room = false;                // each goes to any one site, and not to the operator's
+
+  // Operators sit in every site, and not only beside the replicas. Their small salvos go to any one site.
+  bool any_room = false;
 
   // They come `surge_factor` times as fast for `surge_length`, once in each `surge_interval`.
   double surge_factor = 5;
@@ -36,8 +38,9 @@ struct WorkloadSpec {
 };
 
 struct TimedSalvo {
-  Nanos at{0};        // from the start of the traffic
-  ProcessId via = 0;  // the replica in the operator's room
+  Nanos at{0};                    // from the start of the traffic
+  ProcessId via = 0;              // the replica in the operator's room, or else the nearest
+  std::optional<ProcessId> desk;  // the operator's router, in a site with no replica
   std::string id;
   std::string body;  // for POST /api/v1/salvos
   std::size_t routes = 0;
