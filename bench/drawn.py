@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs drawn-day on a range of seeds, and prints a line for each and the figures of all their takes together."""
+"""Runs drawn-day on a range of seeds, and prints a line for each and one for all their takes."""
 
 import argparse
 import json
@@ -19,7 +19,9 @@ def run(lab: Path, drill: str, seed: int, options: list[str]) -> Report:
         command = [str(lab), "drill", drill, "--seed", str(seed), "--report", file.name, *options]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         text = Path(file.name).read_text()
-    return json.loads(text) if text else {"seed": seed, "error": done.stderr.strip() or f"exit {done.returncode}"}
+    error = done.stderr.strip() or f"exit {done.returncode}"
+    report: Report = json.loads(text) if text else {"seed": seed, "error": error}
+    return report
 
 
 def frames_over(report: Report) -> list[float]:
@@ -31,7 +33,8 @@ def describe_takes(samples: list[float]) -> str:
         return "no takes"
     ordered = sorted(samples)
     p50, p99 = (ordered[math.ceil(len(ordered) * share) - 1] for share in (0.5, 0.99))
-    return f"{ordered.count(math.inf)} of {len(ordered)} takes failed; frames over the floor p50 {p50:.2f}, p99 {p99:.2f}"
+    failed = ordered.count(math.inf)
+    return f"{failed} of {len(ordered)} takes failed; frames over the floor p50 {p50:.2f}, p99 {p99:.2f}"
 
 
 def broken_promises(report: Report) -> list[Report]:
@@ -43,16 +46,21 @@ def describe(report: Report) -> str:
         return f"seed {report['seed']}: {report['error']}"
     takes = report["frames_over_floor"]
     lines = [
-        f"seed {report['seed']}: {describe_takes(frames_over(report))}; floor p99 {takes['floor_ms']['p99']} ms; "
-        f"{report['clean_share']:.4%} clean; {report['cores']:.2f} cores, {report['rss_mib']:.0f} MiB"
+        f"seed {report['seed']}: {describe_takes(frames_over(report))}; "
+        f"floor p99 {takes['floor_ms']['p99']} ms; {report['clean_share']:.4%} clean; "
+        f"{report['cores']:.2f} cores, {report['rss_mib']:.0f} MiB"
     ]
-    lines += [f"{take['id']} failed: {take['slowest']}" for take in takes["worst"][:2] if take["take_ms"] is None]
-    lines += ["{promise} {kind} at {at_s:.3f} s, {where}: {what}".format(**v) for v in broken_promises(report)[:2]]
+    failed = [take for take in takes["worst"] if take["take_ms"] is None]
+    lines += ["{id} failed: {slowest}".format(**take) for take in failed[:2]]
+    broken = broken_promises(report)
+    lines += ["{promise} {kind} at {at_s:.3f} s, {where}: {what}".format(**each) for each in broken[:2]]
     return "\n    ".join(lines)
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False, epilog="Other options go to the drill, such as --simulate.")
+    parser = argparse.ArgumentParser(
+        description=__doc__, allow_abbrev=False, epilog="Other options go to the drill, such as --simulate."
+    )
     parser.add_argument("--drill", default="drawn-day", help="or drawn-faults")
     parser.add_argument("--first", type=int, default=1, help="the first seed")
     parser.add_argument("--seeds", type=int, default=10, help="how many")
