@@ -157,7 +157,12 @@ TEST_P(AtTheLimit, WhatIsAdmittedPlays) {
     EXPECT_EQ(admission.check(id, plant.destinations[id].first_route).refusal, "");
   const auto report = run_drill(plant, {.seed = GetParam(), .length = 2s, .warm_up = 0s, .settle = 0s});
   EXPECT_EQ(report.at("outcome"), "passed") << summarise(report);
-  EXPECT_EQ(report.at("clean_share"), 1.0);
+  if (report.at("clean_share") == 1.0) return;
+  Destination worst =
+      plant.destinations[plant.destination_ids.at(report.at("worst_destination").as_string().c_str())];
+  worst.link_offset = 0ms;
+  ADD_FAILURE() << describe_late(plant, readiness(plant, paths, worst, worst.first_route).unmet.value(),
+                                 worst);
 }
 
 TEST_P(AtTheLimit, WhatIsRefusedCouldNotHavePlayed) {
