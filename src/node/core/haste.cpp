@@ -58,8 +58,10 @@ void FrameEnds::advance(Order& order, LocalTime now, PlantTime time) const {
   if (order.to_confirm && capture_.vouched(order.flow) >= *order.to_confirm + kStampUnit)
     order.to_confirm.reset();
   order.due = last_packet(order, ended + 1);
-  if (order.to_confirm)
-    order.due = std::min(order.due, cadence.send_time(cadence.next_after(time + kExchange)) + kSlotMargin);
+  if (!order.to_confirm) return;
+  // The middle was confirmed long ago, and data has only the one packet to say so with.
+  const PlantTime known = audio ? time + kExchange : time;
+  order.due = std::min(order.due, cadence.send_time(cadence.next_after(known)) + kSlotMargin);
 }
 
 bool FrameEnds::due(LocalTime now) const {
