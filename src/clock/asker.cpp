@@ -35,7 +35,8 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
 
 void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry) {
   // A frame is confirmed once every parent has been heard since it ended, and one has agreed.
-  const Nanos since_end = since_frame_end(time);
+  // A source asks them all after the middle too, or its data, sent as it asks again, would vouch for less.
+  const Nanos since_end = since_part_end(time, duty_ == Duty::source ? 2 : 1);
   const auto agreed = [&](const Neighbour& each) { return each.link().confirmed() > now - since_end; };
   const bool awaited = since_end < kFrameEnd && std::ranges::none_of(neighbours, agreed);
   // Links that join sources are asked then too, so that word of a joint step keeps up with the frame.
@@ -66,18 +67,16 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
   }
 }
 
-Nanos Asker::since_frame_end(PlantTime time) const {
+Nanos Asker::since_part_end(PlantTime time, std::int64_t parts) const {
   Nanos least = kFrameEnd;
-  for (const Rate rate : rates_) least = std::min(least, time - frame_start(frame_at(time, rate), rate));
+  for (const Rate rate : rates_) {
+    const Rate part{parts * rate.num, rate.den};
+    least = std::min(least, time - frame_start(frame_at(time, part), part));
+  }
   return least;
 }
 
-bool Asker::is_awaited(PlantTime time) const {
-  return rates_.empty() || std::ranges::any_of(rates_, [time](Rate rate) {
-           const Rate halves{2 * rate.num, rate.den};
-           return time - frame_start(frame_at(time, halves), halves) < kFrameEnd;
-         });
-}
+bool Asker::is_awaited(PlantTime time) const { return rates_.empty() || since_part_end(time, 2) < kFrameEnd; }
 
 // One wake-up to send, and one to read what the neighbours sent.
 Nanos Asker::until_frame_end(PlantTime time) const {

@@ -27,7 +27,7 @@ class Asker {
 
  private:
   bool due(LocalTime now, LocalTime last, Nanos period) const;
-  Nanos since_frame_end(PlantTime time) const;
+  Nanos since_part_end(PlantTime time, std::int64_t parts) const;  // of any frame, cut in so many
   void ask_next_parent(LocalTime now, std::span<Neighbour> neighbours);
 
   Duty duty_;

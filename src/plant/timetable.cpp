@@ -42,6 +42,10 @@ Nanos confirmed_after(const Plant& plant, ProcessId source) {
   return trip < handling_time(plant) ? beat_period(plant) : trip + 2 * beat_period(plant);
 }
 
+Nanos audio_packet_time(const Format& format) {
+  return format.essence == Essence::audio ? sample_time({format.samples_per_packet}).time_since_epoch() : 0ns;
+}
+
 // What would pass each process if every destination took every flow.
 struct Passing {
   double weight = 0;
@@ -165,10 +169,8 @@ Nanos slot_journey(const Plant& plant, std::span<const Port> path) {
 
 Nanos latest_departure(const Plant& plant, FlowId flow, bool two_clocks) {
   const Flow& spec = plant.flows[flow];
-  const std::int64_t samples = spec.format.essence == Essence::audio ? spec.format.samples_per_packet : 0;
-  const Nanos packet = sample_time({samples}).time_since_epoch();
-  return kSlotMargin + std::max(spec.lag + packet, two_clocks ? confirmed_after(plant, spec.node) : 0ns) +
-         plant.tick;
+  return kSlotMargin + std::max(spec.lag, two_clocks ? confirmed_after(plant, spec.node) : 0ns) +
+         audio_packet_time(spec.format) + plant.tick;
 }
 
 Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, std::span<const Port> path) {
@@ -176,7 +178,10 @@ Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, 
   if (!ends_on_a_slot(plant, spec.format, rate))
     return latest_departure(plant, flow, two_clocks) + slot_journey(plant, path);
   const Nanos beat = beat_period(plant);
-  const Nanos ready = std::max(spec.lag, two_clocks ? confirmed_after(plant, spec.node) : 0ns);
+  // Another route's hurry may send the frame's last packet before there is word of the clock. The next has
+  // it.
+  const Nanos word = two_clocks ? confirmed_after(plant, spec.node) : 0ns;
+  const Nanos ready = spec.lag < word ? std::max(word, spec.lag + audio_packet_time(spec.format)) : spec.lag;
   return kSlotMargin + beat + round_up(ready - beat, plant.tick) + slot_journey(plant, path);
 }
 
