@@ -314,6 +314,7 @@ void Ledger::apply(Salvo& salvo, const Exchange& exchange, const json::value& re
     salvo.misnamed |= named < planned || (named != planned && field(routes[i], "renamed") != true);
     name_frame(take, planned);
     name_frame(take, named);
+    if (named != planned) take.why_renamed = text(field(routes[i], "reason"));
     if (state >= Take::State::failed) take.withdrawn_on = std::min(take.withdrawn_on.value_or(named), named);
     if (state == Take::State::failed) take.failed_by = std::min(take.failed_by, exchange.answered);
   }

@@ -35,6 +35,8 @@ struct Take {
   std::optional<std::int64_t> withdrawn_on;  // its frame, when an answer first showed it cancelled or failed
   TrueTime failed_by = TrueTime::max();
 
+  std::string why_renamed;  // as the registry says
+
   bool renamed() const { return named.size() > 1; }
   bool rejected() const;  // by itself, or with its whole salvo
   bool withdrawn() const { return state == State::failed || state == State::cancelled; }

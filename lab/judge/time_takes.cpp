@@ -51,7 +51,8 @@ std::string describe_slowest(const Hearing& hearing, const Timing& timing) {
   const Take* take = timing.slowest;
   if (take == nullptr || !take->destination) return {};
   const std::string& name = hearing.plant.destinations[*take->destination].name;
-  if (take->renamed()) return name + " was given a later frame";
+  if (take->renamed())
+    return name + " was given a later frame" + (take->why_renamed.empty() ? "" : ": ") + take->why_renamed;
   if (timing.ms != kNever) return name;
   if (take->state == Take::State::accepted) return name + " had no clean frame on its cut";
   const auto refused = std::ranges::find(hearing.ledger.refusals, take->salvo, &Refused::salvo);

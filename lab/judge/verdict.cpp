@@ -42,7 +42,7 @@ json::object summarise(const std::map<std::string, TakeSamples>& classes) {
 }
 
 json::object against_floors(std::vector<TakeOnFloor> takes) {
-  constexpr std::size_t kWorstListed = 20;
+  constexpr std::size_t kWorstListed = 20;  // or all that failed
   TakeSamples over;
   TakeSamples floors;
   for (const TakeOnFloor& take : takes) {
@@ -54,8 +54,9 @@ json::object against_floors(std::vector<TakeOnFloor> takes) {
       figures["failed"].to_number<double>() / static_cast<double>(std::max(takes.size(), 1UL));
   figures["floor_ms"] = summarise(std::move(floors));
   std::ranges::stable_sort(takes, std::greater{}, &TakeOnFloor::frames_over);
+  const auto listed = std::max(kWorstListed, figures["failed"].to_number<std::size_t>());
   json::array& worst = figures["worst"].emplace_array();
-  for (const TakeOnFloor& take : std::span(takes).first(std::min(takes.size(), kWorstListed))) {
+  for (const TakeOnFloor& take : std::span(takes).first(std::min(takes.size(), listed))) {
     worst.push_back({{"id", take.id},
                      {"at_s", take.at_s},
                      {"routes", take.routes},

@@ -57,6 +57,12 @@ void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   if (grant.lease()) replica->lease_ends = *asked + (SABOTAGED("endless-lease") ? 1h : timing::kLease);
 }
 
+void Contacts::add_lateness(LocalTime now, const Replica& replica, pb::Report& report) const {
+  report.set_round_trip(replica.round_trip.count());
+  if (stalls_ == nullptr) return;
+  for (const Nanos stall : stalls_->longest(now)) report.add_stalls_us(stall / 1us);
+}
+
 void Contacts::report_by(SteadyTime time) {
   for (Replica& replica : replicas_) {
     const Nanos silence = replica.awaited_since > replica.heard ? clock_.now() - replica.awaited_since : 0ns;

@@ -2,6 +2,7 @@
 // measure age on their own clocks, and a delayed message proves only what it proved when it was made.
 #pragma once
 
+#include "base/time/stalls.h"
 #include "control/steady.h"
 #include "control/version.h"
 #include "plant/plant.h"
@@ -27,6 +28,8 @@ class Contacts {
 
   void replant(const Plant& plant);
 
+  void report_stalls(const Stalls& stalls) { stalls_ = &stalls; }
+
   // Whether the grant shows that more time has passed than this clock saw, as when a step back hid a stall.
   // Ask before on_grant().
   bool shows_lost_time(LocalTime now, ProcessId from, const pb::Grant& grant) const;
@@ -51,6 +54,7 @@ class Contacts {
         *message.mutable_report()->mutable_echo() = replica.ticket;
         message.mutable_report()->set_edition(edition_);
         message.mutable_report()->set_version(program_version());
+        add_lateness(now, replica, *message.mutable_report());
         send(replica, message);
       }
       next = std::min(next, replica.next_report);
@@ -63,6 +67,9 @@ class Contacts {
   const SteadyClock& clock() const { return clock_; }
 
  private:
+  void add_lateness(LocalTime now, const Replica& replica, pb::Report& report) const;
+
+  const Stalls* stalls_ = nullptr;
   SteadyClock clock_;
   ProcessId self_;
   Nanos period_;

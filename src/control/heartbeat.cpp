@@ -14,6 +14,7 @@ void Heartbeat::on_control(LocalTime now, ProcessId from, std::string_view messa
   if (control->has_probe()) contacts_.report_by({});
   if (control->has_edition() && on_edition) on_edition(control->edition());
   if (control->has_head_start() && on_head_start) on_head_start(now, control->head_start());
+  if (control->has_standby() && on_standby) on_standby(now, control->standby());
   if (!control->has_grant()) return;
   const pb::Grant& grant = control->grant();
   contacts_.on_grant(now, from, grant);
@@ -28,12 +29,17 @@ LocalTime Heartbeat::poll(LocalTime now) {
   return contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
     message.mutable_report()->set_locked(locked_);
     message.mutable_report()->set_emptied(emptied_);
+    message.mutable_report()->set_standby(standby_);
     io_.send_control(replica.id, message.SerializeAsString());
   });
 }
 
 void Heartbeat::set_emptied(bool emptied) {
   if (std::exchange(emptied_, emptied) != emptied) contacts_.report_by({});
+}
+
+void Heartbeat::set_standby(std::uint64_t digest) {
+  if (std::exchange(standby_, digest) != digest) contacts_.report_by({});
 }
 
 void Heartbeat::set_locked(bool locked) {

@@ -15,6 +15,10 @@ class Heartbeat {
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 
+  std::function<void(LocalTime now, const pb::Standby&)> on_standby;
+
+  void report_stalls(const Stalls& stalls) { contacts_.report_stalls(stalls); }
+
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
 
@@ -24,6 +28,7 @@ class Heartbeat {
   // For routers. Nothing until a replica has said.
   std::optional<bool> drained() const { return drained_; }
   void set_emptied(bool emptied);
+  void set_standby(std::uint64_t digest);
 
  private:
   Io& io_;
@@ -32,6 +37,7 @@ class Heartbeat {
   std::optional<bool> drained_;
   std::pair<std::uint64_t, std::uint64_t> drained_as_of_;  // epoch and revision
   bool emptied_ = false;
+  std::uint64_t standby_ = 0;
 };
 
 }  // namespace fabric

@@ -25,6 +25,11 @@ class MediaAccess {
   // Whether all of a held flow's part in that frame is here.
   virtual bool complete(DestinationId destination, FlowId flow, FrameNumber frame) const = 0;
 
+  // Whether the first packet of that part is.
+  virtual bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const {
+    return complete(destination, flow, frame);
+  }
+
   // The destination's first frame not yet written.
   virtual FrameNumber next_frame(DestinationId destination) const = 0;
 

@@ -7,15 +7,19 @@
 
 namespace fabric::timing {
 
-// Naming a frame.
+// Naming a frame. Margins are measured (registry/core/margin.h), and these are what the plant file leaves
+// out.
 inline constexpr Nanos kDiskSync = 500us;  // paid twice: by the leader, then by a follower
 inline constexpr Nanos kLastChance = 1ms;  // an entry or its media must reach a node this early
-inline constexpr Nanos kNoise = 2500us;    // late wake-ups along the way, for any salvo
-inline constexpr Nanos kNoisePerRoute = 8us;
-inline constexpr Nanos kPerHop = 300us;     // each way, for a join and its backfill
-inline constexpr Nanos kRenameLead = 12ms;  // added for a frame that is named again, and fourfold each time
-inline constexpr Nanos kMoving = 1800ms;    // after links are added or removed, until flows have moved
+inline constexpr Nanos kPerHop = 300us;    // each way, for a join and its backfill
+inline constexpr Nanos kMoving = 1800ms;   // after links are added or removed, until flows have moved
 inline constexpr Nanos kPutBackLead = 100ms;
+
+// The margins of a calm machine. They stand in until salvos of a size have been measured.
+inline constexpr Nanos kNoise = 2500us;
+inline constexpr Nanos kEntryPerRoute = 13us;
+inline constexpr Nanos kMediaPerRoute = 9us;
+inline constexpr Nanos kNoisePerRoute = 8us;  // for an entry whose routes need no checks
 
 constexpr Nanos noise(std::size_t routes) { return kNoise + kNoisePerRoute * static_cast<int>(routes); }
 
@@ -23,10 +27,8 @@ constexpr Nanos noise(std::size_t routes) { return kNoise + kNoisePerRoute * sta
 constexpr Nanos push_noise(std::size_t routes) { return noise(routes) / 4; }
 
 // Hints and holds.
-inline constexpr std::size_t kMostHinted =
-    1000;                                     // routes: a larger salvo's hints would only hold up its entry
-inline constexpr Nanos kCheckPerRoute = 5us;  // the leader's checks of such a salvo, which no fetch overlaps
-inline constexpr Nanos kHintWait = 100ms;     // a hinted destination writes no frame early for this long
+inline constexpr std::size_t kMostHinted = 1000;  // a larger salvo's hints would only hold up its entry
+inline constexpr Nanos kHintWait = 100ms;         // a hinted destination writes no frame early for this long
 inline constexpr Nanos kHintLife = 500ms;
 
 // How long before its frame a take's flows are joined: the round trip to the farthest source that the link
@@ -34,7 +36,9 @@ inline constexpr Nanos kHintLife = 500ms;
 constexpr Nanos prefetch(Nanos link_offset) { return std::max<Nanos>(300ms, 2 * link_offset + 200ms); }
 
 // Takes that miss.
-inline constexpr Nanos kMissRepeat = 25ms;
+inline constexpr Nanos kMissRepeat = 25ms;  // at first: a node's reports of one grow rarer
+inline constexpr Nanos kRenameLead = 12ms;  // added for a frame that is named again, and doubled each time
+inline constexpr int kMostDoublings = 4;
 inline constexpr Nanos kMissGather = 120ms;  // the longest wait to hear from every node of the salvo
 inline constexpr Nanos kStarvation = 1s;     // then the take fails
 inline constexpr Nanos kSettlePeriod = 100ms;

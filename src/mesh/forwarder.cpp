@@ -38,6 +38,7 @@ void Forwarder::replant(LocalTime now, const Plant& plant) {
   fanouts_.grow(streams_);
   asked_.grow(streams_);
   quotas_.grow(streams_);
+  expected_.grow(streams_);
   for (Downstream& downstream : downstreams_) {
     downstream.joined.grow(streams_);
     downstream.deferred.grow(streams_);
@@ -91,7 +92,7 @@ void Forwarder::on_message(LocalTime now, PortId port, const wire::TrunkMessage&
   Downstream& downstream = downstreams_[port];
   if (message.sequence() > downstream.sequence) {
     for (const StreamId stream : message.leaves()) {
-      if (stream < streams_.count()) unsubscribe(port, stream);
+      if (stream < streams_.count() && !offered_.contains({port, stream})) unsubscribe(port, stream);
     }
     if (message.has_hello()) on_restatement(port, message.hello());
   }
@@ -130,9 +131,25 @@ void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<std:
 }
 
 void Forwarder::join_early(LocalTime now, StreamId stream, std::uint32_t first) {
-  join_upstream(now, stream, first, 0);
   joined_early_.emplace_back(now, stream);
-  ++early_joins_;
+  ++expected_[stream];
+  if (!joins_.joined(stream)) {
+    join_upstream(now, stream, first, 0);
+    ++early_joins_;
+  } else if (now - asked_[stream].at < longest_round_trip()) {
+    // It may have just been joined for a destination that needs less of the past.
+    const auto missing = backlog_.find(fanouts_[stream].chain, PacketRange{first}).missing;
+    if (missing) ask_upstream(now, 0, stream, *missing);
+  }
+}
+
+void Forwarder::offer(LocalTime now, PortId port, StreamId stream, std::uint32_t first) {
+  if (!may_carry(stream, port)) return;
+  wire::Want want;
+  want.set_stream(stream);
+  want.set_first(first);
+  on_want(now, port, want);
+  offered_[{port, stream}] = now;
 }
 
 void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
@@ -145,7 +162,7 @@ void Forwarder::on_restatement(PortId port, const wire::Hello& hello) {
       const int bit = std::countr_zero(changed);
       const StreamId stream = 8 * at + bit;
       if ((stated >> bit & 1) == 0) {
-        unsubscribe(port, stream);
+        if (!offered_.contains({port, stream})) unsubscribe(port, stream);
       } else if (may_carry(stream, port)) {
         subscribe(port, stream);
         if (relays_ && !joins_.joined(stream)) joins_.join(stream, std::nullopt);
@@ -161,6 +178,15 @@ void Forwarder::lengthen_backlog() {
   if (!relays_ || downstreams_.empty()) return;
   for (StreamId stream = 0; stream < streams_.count(); ++stream) {
     if (joins_.joined(stream)) make_room_for(stream);
+  }
+}
+
+void Forwarder::stand_by(std::vector<StreamId> streams) {
+  std::ranges::sort(streams);
+  for (const StreamId stream : std::exchange(standby_, std::move(streams))) leave_if_unwanted(stream);
+  for (const StreamId stream : standby_) {
+    make_room_for(stream);
+    if (!joins_.joined(stream)) joins_.join(stream, std::nullopt);
   }
 }
 
@@ -184,7 +210,9 @@ void Forwarder::unsubscribe(PortId port, StreamId stream) {
 }
 
 void Forwarder::leave_if_unwanted(StreamId stream) {
-  if (!relays_ || fanouts_[stream].ports != 0) return;
+  if (!relays_ || fanouts_[stream].ports != 0 || std::as_const(expected_)[stream] != 0 ||
+      std::ranges::binary_search(standby_, stream))
+    return;
   joins_.leave(stream);
   set_quota(stream, 0);
   fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
@@ -199,9 +227,12 @@ void Forwarder::set_quota(StreamId stream, std::uint32_t packets) {
 void Forwarder::expire(LocalTime now) {
   constexpr std::uint64_t kSparePackets = 4096;
   relays_ ? backlog_.expire(now, largest_quota_ + kSparePackets) : backlog_.expire(now);
+  std::erase_if(offered_, [&](const auto& each) { return abs(now - each.second) > longest_round_trip(); });
   for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > longest_round_trip();
-       joined_early_.pop_front())
+       joined_early_.pop_front()) {
+    --expected_[joined_early_.front().second];
     leave_if_unwanted(joined_early_.front().second);
+  }
 }
 
 void Forwarder::drop_subscriptions(PortId port) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <map>
 
 #include "mesh/backlog.h"
 #include "mesh/joins.h"
@@ -40,8 +41,17 @@ class Forwarder {
   void on_message(LocalTime now, PortId port, const wire::TrunkMessage& message);
   void drop_subscriptions(PortId port);
 
-  // A router joins a stream that it lacks ahead of its neighbours, and leaves it if none soon follows.
+  // A router joins a stream ahead of its neighbours, or keeps one that it has, for as long as they may take.
   void join_early(LocalTime now, StreamId stream, std::uint32_t first);
+
+  // Sends a stream to a neighbour whose join has a long way to come, as if it had. Its hellos and leaves,
+  // which are as far behind, do not stop the stream for a while.
+  void offer(LocalTime now, PortId port, StreamId stream, std::uint32_t first);
+
+  // A router keeps these joined, and no others, whether or not a neighbour wants them.
+  void stand_by(std::vector<StreamId> streams);
+
+  Nanos retention() const { return retention_; }
 
   // Where a stream that has moved to another path should take up again.
   std::optional<std::uint32_t> resume(LocalTime now, StreamId stream);
@@ -89,11 +99,11 @@ class Forwarder {
   bool may_carry(StreamId stream, PortId port) const;
   void on_want(LocalTime now, PortId port, const wire::Want& want);
   void on_restatement(PortId port, const wire::Hello& hello);
+  void make_room_for(StreamId stream);
   void subscribe(PortId port, StreamId stream);
   void unsubscribe(PortId port, StreamId stream);
   void join_upstream(LocalTime now, StreamId stream, std::optional<std::uint32_t> first, PortMask waiting);
   void leave_if_unwanted(StreamId stream);
-  void make_room_for(StreamId stream);
   void lengthen_backlog();
   void set_quota(StreamId stream, std::uint32_t packets);
   void answer(LocalTime now, PortId port, const Request& request);
@@ -120,6 +130,9 @@ class Forwarder {
   StreamTable<Asked> asked_;
   std::vector<Downstream> downstreams_;
   std::deque<std::pair<LocalTime, StreamId>> joined_early_;
+  StreamTable<std::uint32_t> expected_;  // how often each is among those
+  std::map<std::pair<PortId, StreamId>, LocalTime> offered_;
+  std::vector<StreamId> standby_;      // sorted
   StreamTable<std::uint32_t> quotas_;  // the packets in each joined stream's backlog time
   std::uint64_t quota_ = 0;            // their sum
   std::uint64_t largest_quota_ = 0;    // ever, so that streams which leave do not evict those that stay

@@ -95,6 +95,7 @@ void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
 }
 
 LocalTime Station::poll(LocalTime now) {
+  stalls_.begin_turn(now);
   link_states_.set_strain(gauge_.begin_turn(now));
   // An oscillator that has stepped back must not silence the process for the length of the step.
   if (now < ticked_) ticked_ = next_hello_ = look_again_at_ = now;
@@ -118,6 +119,7 @@ LocalTime Station::poll(LocalTime now) {
   wake = std::min(wake, next_wake(now, time));
   io_.listen_for_live(slots_.waits() || hurries_.any());
   clock_.plan_sleep(wake - now);
+  stalls_.expect_turn(now, wake);
   return gauge_.expect_turn(wake);
 }
 

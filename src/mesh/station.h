@@ -1,6 +1,7 @@
 // What every process has: a clock, trunks to its neighbours, and a view of the plant's links.
 #pragma once
 
+#include "base/time/stalls.h"
 #include "clock/clock.h"
 #include "mesh/forwarder.h"
 #include "mesh/hurries.h"
@@ -26,6 +27,7 @@ class Station : public Machine {
 
   const Clock& clock() const { return clock_; }
   const Paths& paths() const { return paths_; }
+  const Stalls& stalls() const { return stalls_; }
   std::uint64_t bytes_sent(PortId port) const { return trunks_.bytes_sent(port); }
 
  protected:
@@ -108,6 +110,7 @@ class Station : public Machine {
   LocalTime ticked_;
   LocalTime look_again_at_;
   LocalTime next_hello_;
+  Stalls stalls_;
   wire::TrunkMessage message_;
   Table<Run> runs_;
   std::uint64_t datagrams_malformed_ = 0;

@@ -110,6 +110,7 @@ class Numberer {
     source.node = ids_.processes.of[source.node];
     source.label = known.label;
     source.flows = known.flows;
+    source.standby = known.standby;
     return same_flows && source == known;
   }
 

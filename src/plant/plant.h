@@ -130,6 +130,7 @@ struct Source {
   Signal signal = Signal::test;
   std::vector<FlowId> flows;
   std::string sender;  // the registered NMOS senders that feed it: a group, a label, an id or kAnySender
+  std::vector<ProcessId> standby;  // routers that it is kept flowing to
   bool removed = false;
 
   bool operator==(const Source&) const = default;

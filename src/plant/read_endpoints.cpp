@@ -62,7 +62,7 @@ class EndpointReader {
 
   void add_sources(const Fields& entry) {
     allow_with_levels(entry, {"each", "name", "label", "node", "rate", "signal", "lag", "input_buffer",
-                              "split_audio", "spare", "sender", "locked_within"});
+                              "split_audio", "spare", "sender", "standby", "locked_within"});
     const std::vector<std::string> names = entry.names("name");
     const std::vector<ProcessId> nodes = read_process_ids(entry, "node", plant_, Role::node);
     const std::vector<LevelSpec> levels =
@@ -73,14 +73,21 @@ class EndpointReader {
     const std::string label = entry.text("label", "");
     const Signal signal = entry.choice("signal", {"test", "bars"}) == 0 ? Signal::test : Signal::bars;
     if (entry.has("sender")) check_sender(entry, nodes);
+    std::vector<ProcessId> standby;
+    if (entry.has("standby")) standby = read_process_ids(entry, "standby", plant_, Role::router);
     std::vector<Flow> models;
     models.reserve(levels.size());
     for (const LevelSpec& level : levels) models.push_back(read_flow(entry, level));
     for (std::size_t i = 0; i < names.size(); ++i) {
       add_name(entry, names[i], plant_.source_ids);
       const std::size_t host = host_index(i, names.size(), nodes.size());
-      plant_.sources.push_back(
-          {names[i], label.empty() ? names[i] : label, nodes[host], signal, {}, entry.text("sender", "")});
+      plant_.sources.push_back({names[i],
+                                label.empty() ? names[i] : label,
+                                nodes[host],
+                                signal,
+                                {},
+                                entry.text("sender", ""),
+                                standby});
       for (std::size_t l = 0; l < levels.size(); ++l) {
         const bool moved = models[l].format.essence == Essence::audio && in_share(i, split);
         add_flow(levels[l], models[l], nodes[(host + (moved ? 1 : 0)) % nodes.size()]);

@@ -43,6 +43,7 @@ void translate_references(Plant& plant, const Numbering& ids) {
   for (Source& source : plant.sources) {
     translate(source.node, ids.processes);
     translate(source.flows, ids.flows);
+    translate(source.standby, ids.processes);
   }
   for (Flow& flow : plant.flows.edit()) {
     translate(flow.node, ids.processes);

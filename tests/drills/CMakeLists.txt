@@ -94,7 +94,7 @@ function(bites name seconds defence violation)
   set_tests_properties(drills.${name}.${defence} PROPERTIES
     ENVIRONMENT FABRIC_SABOTAGE=${defence} PASS_REGULAR_EXPRESSION ${violation})
 endfunction()
-bites(salvo-late 14 always-vouch "P2 split_salvo")
+bites(salvo-late 22 always-vouch "P2 split_salvo")
 bites(cut-off 108 unconfirmed-status "P4 live_without_quorum")
 bites(cut-off 108 trust-arrival-time "P4 false_live")
 add_test(NAME drills.old-disk COMMAND fabric-lab drill old-disk --simulate)

@@ -77,12 +77,14 @@ TEST_F(HeadStart, ABigSalvosMediaIsOnItsWayBeforeTheJoinsCouldHaveFetchedIt) {
   EXPECT_EQ(count("out", "takes_missed"), 0);
 }
 
-TEST_F(HeadStart, ASmallSalvoGetsNone) {
-  take(10);
+TEST_F(HeadStart, SoIsThatOfASingleTakeFromAfar) {
+  take(1);
   wait(22ms);
-  EXPECT_EQ(count("core", "packets_received"), 0);
+  EXPECT_EQ(count("core", "joins_ahead"), 1);
+  EXPECT_GE(count("core", "packets_received"), 1);
   wait(200ms);
-  EXPECT_EQ(count("out", "takes_fired"), 10);
+  EXPECT_EQ(count("out", "takes_fired"), 1);
+  EXPECT_EQ(count("out", "takes_missed"), 0);
 }
 
 TEST_F(HeadStart, IsGivenUpIfNoJoinFollows) {

@@ -22,11 +22,14 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
       frame_ends_(plant, clock(), capture_),
       tight_routes_(plant, self, paths(), hurries(), frame_ends_),
       playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
+      head_starts_(plant, self, clock(), forwarder()),
       agent_(plant, self, io, clock(), *this, now),
       panel_(plant, self, io, clock(), agent_, edges_, capture_) {
   hurries().on_own = [this](LocalTime at, PortId port, FlowId flow, const wire::Hurry& hurry) {
     frame_ends_.on_hurry(at, port_bit(port), flow, hurry);
   };
+  agent_.on_head_start = std::bind_front(&HeadStarts::on_word, &head_starts_);
+  agent_.report_stalls(stalls());
 }
 
 void NodeRole::replant(LocalTime now, const Plant& plant) {
@@ -34,6 +37,7 @@ void NodeRole::replant(LocalTime now, const Plant& plant) {
   agent_.replant(plant);
   plant_ = &plant;
   Station::replant(now, plant);
+  head_starts_.replant(plant);
   feeds_.replant(plant);
   edges_.replant(plant, self_);
   capture_.replant(plant, self_, std::bind_front(&NodeRole::open_input, this));
@@ -54,7 +58,12 @@ Input* NodeRole::open_input(FlowId flow) {
 void NodeRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) {
   receive(
       now, port, datagrams, [&](StreamId stream) { feeds_.expect(stream); },
-      [&](std::span<const Run> runs, bool live) { feeds_.receive(runs, live); });
+      [&](std::span<const Run> runs, bool live) {
+        now_ = now;
+        if (!live) agent_.time_fetches(now, false);
+        feeds_.receive(runs, live);
+        if (!live) agent_.time_fetches(now, true);
+      });
 }
 
 void NodeRole::on_control(LocalTime now, ProcessId from, std::string_view message) {
@@ -88,7 +97,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   const bool mending = feeds_.mending(now);
   if (tick || (mending && abs(now - repaired_) >= kMendingPeriod)) feeds_.repair(repaired_ = now);
   const PlantTime edge_due = clock().locked() ? edges_.next_due() : PlantTime::max();
-  return std::min({big_due, frame_due, agent_due, restate_due, frame_ends_.next(now),
+  return std::min({big_due, frame_due, agent_due, restate_due, head_starts_.poll(now), frame_ends_.next(now),
                    mending ? repaired_ + kMendingPeriod : LocalTime::max(),
                    edge_due == PlantTime::max() ? LocalTime::max() : clock().local_time(edge_due) + 1us});
 }
@@ -108,6 +117,12 @@ bool NodeRole::complete(DestinationId destination, FlowId flow, FrameNumber fram
   StampSpan stamps;
   return feed != nullptr && feed->check(feed->packing().parts(frame, plant_->destinations[destination].rate),
                                         stamps) == Mark::none;
+}
+
+bool NodeRole::begun(DestinationId destination, FlowId flow, FrameNumber frame) const {
+  const Feed* feed = feeds_.find(flow);
+  return feed != nullptr &&
+         feed->has(feed->packing().parts(frame, plant_->destinations[destination].rate).first);
 }
 
 FrameNumber NodeRole::next_frame(DestinationId destination) const {

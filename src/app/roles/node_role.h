@@ -1,6 +1,7 @@
 // A node: it captures its sources' flows, and plays out its destinations as the registry says.
 #pragma once
 
+#include "app/roles/head_starts.h"
 #include "mesh/station.h"
 #include "node/agent/agent.h"
 #include "node/core/capture.h"
@@ -33,6 +34,7 @@ class NodeRole final : public Station, private MediaAccess {
   void hold(DestinationId destination, FlowId flow, FrameNumber from) override;
   void release(DestinationId destination, FlowId flow) override;
   bool complete(DestinationId destination, FlowId flow, FrameNumber frame) const override;
+  bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   FrameNumber next_frame(DestinationId destination) const override;
   Protection protection(DestinationId destination, FlowId flow) const override;
   bool has_late_plane(DestinationId destination, std::span<const FlowId> route) const override {
@@ -57,6 +59,7 @@ class NodeRole final : public Station, private MediaAccess {
   FrameEnds frame_ends_;
   TightRoutes tight_routes_;
   Playout playout_;
+  HeadStarts head_starts_;
   Agent agent_;
   nmos_node::Panel panel_;
 };

@@ -13,7 +13,9 @@ class ReplicaRole final : public Station {
       : Station(plant, self, io, now),
         registry_(plant, self, io, clock(), paths(), *options.storage, now),
         registrar_(registry_, now, options.url_of,
-                   {.authority_file = options.authority_file, .current_token = options.operator_token}) {}
+                   {.authority_file = options.authority_file, .current_token = options.operator_token}) {
+    registry_.watch_stalls(stalls());
+  }
 
   Registry& registry() { return registry_; }
   nmos::Registrar& registrar() { return registrar_; }

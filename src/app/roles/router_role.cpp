@@ -1,9 +1,5 @@
 #include "app/roles/router_role.h"
 
-#include "control/codec.h"
-#include "control/timing.h"
-#include "node/core/cadence.h"
-
 namespace fabric {
 namespace {
 
@@ -14,15 +10,17 @@ constexpr std::size_t kMostQueuedBytes = 1 << 20;
 
 RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : Station(plant, self, io, now),
-      plant_(&plant),
       heartbeat_(plant, self, io, now),
+      head_starts_(plant, self, clock(), forwarder()),
       priority_(plant.processes[self].clock.priority) {
-  heartbeat_.on_head_start = std::bind_front(&RouterRole::on_head_start, this);
+  heartbeat_.on_head_start = std::bind_front(&HeadStarts::on_word, &head_starts_);
+  heartbeat_.on_standby = std::bind_front(&HeadStarts::on_standby, &head_starts_);
+  heartbeat_.report_stalls(stalls());
 }
 
 void RouterRole::replant(LocalTime now, const Plant& plant) {
   Station::replant(now, plant);
-  plant_ = &plant;
+  head_starts_.replant(plant);
   heartbeat_.replant(plant);
 }
 
@@ -56,26 +54,14 @@ void RouterRole::on_control(LocalTime now, ProcessId from, std::string_view mess
   heartbeat_.on_control(now, from, message);
 }
 
-void RouterRole::on_head_start(LocalTime now, const pb::HeadStart& start) {
-  const PlantTime captured = decode_time(start.captured_from());
-  if (!clock().locked() ||
-      abs(captured - clock().plant_time(now)) > timing::kHintLife + backlog_time(*plant_))
-    return;
-  for (const Plane plane : kPlanes) {
-    for (const FlowId flow : plane == Plane::red ? start.red() : start.blue()) {
-      if (flow >= plant_->flows.size() || joins().joined(streams().of(flow, plane))) continue;
-      const PacketNumber first = Packing(plant_->flows[flow].format).first_at(captured);
-      forwarder().join_early(now, streams().of(flow, plane), static_cast<std::uint32_t>(first.value));
-    }
-  }
-}
-
 LocalTime RouterRole::work(LocalTime now, bool tick) {
-  if (!tick) return LocalTime::max();
+  const LocalTime offer_due = head_starts_.poll(now);
+  if (!tick) return offer_due;
   queued_bytes_ = 0;
   if (const auto drained = heartbeat_.drained()) follow_drain(now, *drained);
+  heartbeat_.set_standby(head_starts_.standby_flowing(now));
   heartbeat_.poll(now);
-  return LocalTime::max();
+  return offer_due;
 }
 
 // It goes on forwarding what its neighbours have joined, until they have all moved.

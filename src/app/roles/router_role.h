@@ -1,6 +1,7 @@
 // A router: it forwards whatever its neighbours have joined.
 #pragma once
 
+#include "app/roles/head_starts.h"
 #include "control/heartbeat.h"
 #include "mesh/station.h"
 
@@ -19,11 +20,10 @@ class RouterRole final : public Station {
 
  private:
   LocalTime work(LocalTime now, bool tick) override;
-  void on_head_start(LocalTime now, const pb::HeadStart& start);
   void follow_drain(LocalTime now, bool drained);
 
-  const Plant* plant_;
   Heartbeat heartbeat_;
+  HeadStarts head_starts_;
   std::uint8_t priority_;  // of its clock, unless it is drained
   bool drained_ = false;
   std::size_t queued_bytes_ = 0;

@@ -24,6 +24,7 @@ void Agent::replant(const Plant& plant) {
     crosspoints_[slot].release_all();
     needing_new_frame_ -= lines_[slot].needs_new_frame ? 1 : 0;
   }
+  arrivals_.forget_flows();
   plant_ = &plant;
   channel_.replant(plant);
   contacts_.replant(plant);
@@ -103,11 +104,17 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
     activations_.on_answer(control->answer());
   } else if (control->has_probe()) {
     contacts_.report_by({});
+  } else if (control->has_head_start()) {
+    if (on_head_start) on_head_start(now, control->head_start());
   } else if (control->has_hint() && clock_.locked()) {
     on_hint(clock_.plant_time(now), control->hint());
   } else if (control->has_push() && clock_.locked()) {
-    on_push(control->push());
+    on_push(clock_.plant_time(now), from, control->push());
   }
+}
+
+void Agent::time_fetches(LocalTime now, bool after_backfill) {
+  if (clock_.locked() && arrivals_.look(clock_.plant_time(now), after_backfill)) report_misses();
 }
 
 bool Agent::is_mine(DestinationId destination) const {
@@ -125,6 +132,8 @@ bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
 }
 
 void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
+  const bool first_word = arrivals_.on_hint(now, hint.key());
+  const PlantTime not_before = decode_time(hint.not_before());
   std::span<const std::uint32_t> rest(hint.flows().data(), hint.flows_size());
   for (DestinationId destination : hint.destinations()) {
     if (!is_mine(destination) || plant_->destinations[destination].levels.size() > rest.size()) {
@@ -134,8 +143,10 @@ void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
     Flows flows = decode_flows(rest.first(plant_->destinations[destination].levels.size()));
     rest = rest.subspan(flows.size());
     if (!is_sound(destination, flows)) continue;  // the leader will reject this route
-    crosspoints_[slots_[destination]].hint(hint.key(), std::move(flows), now, decode_time(hint.not_before()));
+    crosspoints_[slots_[destination]].hint(hint.key(), flows, now, not_before);
     refresh(slots_[destination]);
+    if (first_word)
+      arrivals_.await(destination, flows, first_due(plant_->destinations[destination], not_before));
   }
 }
 
@@ -156,10 +167,11 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   if (watcher_ != nullptr) watcher_->on_loans();
 }
 
-void Agent::on_push(const pb::Push& push) {
+void Agent::on_push(PlantTime now, ProcessId from, const pb::Push& push) {
   if (!enter_era(push)) return;
   // One entry's push may be old news from a replica that is catching up, and is no route to start on.
   if (revision_ == 0 && push.since() > 0) return contacts_.report_by({});
+  const bool first_word = arrivals_.on_push(now, from, push);
   for (const pb::Timeline& message : push.timelines()) {
     const DestinationId destination = message.destination();
     Timeline timeline = decode(message);
@@ -171,8 +183,11 @@ void Agent::on_push(const pb::Push& push) {
       return;
     }
     if (!timeline.withdrawn.empty()) contacts_.report_by({});  // a cancel's answer waits for that
-    crosspoints_[slots_[destination]].update(std::move(timeline));
+    crosspoints_[slots_[destination]].update(std::move(timeline), now);
     refresh(slots_[destination]);
+    for (const Take& take : crosspoint(destination).timeline().takes) {
+      if (first_word && take.key == push.salvo()) arrivals_.await(destination, take.flows, take.frame);
+    }
   }
   for (const pb::Setting& setting : push.settings()) keep(setting);
   if (push.since() <= revision_) {
@@ -219,10 +234,16 @@ void Agent::refresh(std::size_t slot) {
   line.needs_new_frame = !line.needs_new_frame;
   if (line.needs_new_frame) {
     ++needing_new_frame_;
-    contacts_.report_by({});
+    report_misses();
   } else {
     --needing_new_frame_;
   }
+}
+
+// Misses come when the plant is busiest, so their reports must not add much to its load.
+void Agent::report_misses() {
+  missed_at_ = contacts_.clock().now();
+  contacts_.report_by(reported_at_ + timing::kMissRepeat / 2);
 }
 
 LocalTime Agent::poll(LocalTime now) {
@@ -239,11 +260,14 @@ LocalTime Agent::poll(LocalTime now) {
     if (!common) common = survey(now);
     message.mutable_report()->MergeFrom(*common);
     add_observations(replica.report_number, *message.mutable_report());
+    arrivals_.report(replica.report_number, *message.mutable_report());
     channel_.send(replica.id, message);
+    if (needing_new_frame_ > 0) reported_at_ = contacts_.clock().now();
   });
   if (!common || needing_new_frame_ == 0 || !has_lease(now)) return next;
-  contacts_.report_by(contacts_.clock().now() + timing::kMissRepeat);
-  return std::min(next, now + timing::kMissRepeat);
+  const Nanos pause = std::max(timing::kMissRepeat, (contacts_.clock().now() - missed_at_) / 2);
+  contacts_.report_by(contacts_.clock().now() + pause);
+  return std::min(next, now + pause);
 }
 
 void Agent::submit(LocalTime now, const SalvoRequest& request, SalvoCallback done) {

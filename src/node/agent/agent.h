@@ -5,6 +5,7 @@
 #include "control/observation.h"
 #include "control/setting.h"
 #include "node/agent/activations.h"
+#include "node/agent/arrivals.h"
 #include "node/agent/blemishes.h"
 #include "node/agent/crosspoint.h"
 #include "node/agent/lost_frames.h"
@@ -30,6 +31,11 @@ class Agent final : public Switcher {
   // Call it while the node's media still knows the destinations that are removed.
   void replant(const Plant& plant);
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
+
+  std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
+
+  void report_stalls(const Stalls& stalls) { contacts_.report_stalls(stalls); }
+  void time_fetches(LocalTime now, bool after_backfill);  // call it before and after backfill is stored
 
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);
@@ -77,10 +83,11 @@ class Agent final : public Switcher {
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
   void on_hint(PlantTime now, const pb::Hint& hint);
-  void on_push(const pb::Push& push);
+  void on_push(PlantTime now, ProcessId from, const pb::Push& push);
   bool enter_era(const pb::Push& push);
   void keep(const pb::Setting& setting);
   void refresh(std::size_t slot);
+  void report_misses();
 
   pb::Report survey(LocalTime now);
   void note_losses(const Line& line, const OutputFrame& frame, bool late);
@@ -98,11 +105,14 @@ class Agent final : public Switcher {
   std::vector<std::uint32_t> slots_;  // by destination: its position in the next three
   Blemishes blemishes_{*plant_};
   LostFrames lost_frames_;
+  Arrivals arrivals_{media_};
   std::vector<Line> lines_;
   std::vector<Crosspoint> crosspoints_;
   std::vector<Reported> reported_;
   std::vector<std::uint32_t> to_refresh_;
   std::size_t needing_new_frame_ = 0;
+  SteadyTime missed_at_;    // the latest of those
+  SteadyTime reported_at_;  // the last report of one
 
   SettingsByKey settings_;
   std::vector<FlowId> lent_;

@@ -17,6 +17,7 @@ pb::Report Agent::survey(LocalTime now) {
 
   const PlantTime time = clock_.plant_time(now);
   report.set_clock_bound(clock_.bound(now).count());
+  report.set_write_ahead(media_.write_ahead().count());
   report.set_decided_through(epoch_ns(time));
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
     crosspoints_[slot].report(report);
@@ -29,6 +30,10 @@ pb::Report Agent::survey(LocalTime now) {
     reported.changed = report_number_;
   }
   blemishes_.report(time, report);
+  arrivals_.survey(time, report_number_);
+  for (pb::TakeReport& take : *report.mutable_takes()) {
+    if (take.has_miss()) arrivals_.explain(time, take);
+  }
   for (FlowId flow : plant_->processes[self_].flows) {
     if (!media_.capturing(flow)) report.add_absent_flows(flow);
     if (const std::int64_t trouble = media_.input_trouble(flow).packed(); trouble != 0)

@@ -25,14 +25,14 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
       counts_(counts),
       prefetch_frames_(timing::prefetch(spec.link_offset) / frame_period(spec.rate) + 1) {}
 
-void Crosspoint::update(Timeline timeline) {
+void Crosspoint::update(Timeline timeline, PlantTime now) {
   if (timeline.revision <= timeline_.revision) return accept_vouching(timeline);
 
   const FrameNumber next = media_.next_frame(id_);
   if (active_.empty()) started_ = next;
   decltype(runs_) runs;
   for (Take& take : timeline.takes) {
-    runs.push_back(carry_over(take));
+    runs.push_back(carry_over(take, now));
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
   }
   std::vector<Run> dropped;
@@ -66,16 +66,17 @@ void Crosspoint::start(FrameNumber next) {
   active_.assign(first.begin(), first.end());
 }
 
-Crosspoint::Run Crosspoint::carry_over(Take& take) const {
+Crosspoint::Run Crosspoint::carry_over(Take& take, PlantTime now) const {
   const Take* known = find_same(timeline_, take);
-  if (known == nullptr) return {};
-  Run run = runs_[known - timeline_.takes.data()];
-  if (known->frame == take.frame) {
+  Run run = known != nullptr ? runs_[known - timeline_.takes.data()] : Run{};
+  if (known != nullptr && known->frame == take.frame) {
     take.late = take.late && known->late;
     return run;
   }
   if (has_missed(run.state)) run.become(TakeState::accepted);
   run.short_of_media = false;
+  run.named_at = now;
+  run.heard_too_late = take.frame < media_.next_frame(id_);
   return run;
 }
 
@@ -155,6 +156,7 @@ bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
     hold(flow, frame);  // held already, unless the node has stalled
     if (media_.complete(id_, flow, frame) || (last_chance && cuts_without(*setter, level))) continue;
     runs_[*setter].short_of_media = true;
+    runs_[*setter].lacking = flow;
     ready = false;
   }
   return ready;
@@ -253,6 +255,7 @@ void Crosspoint::miss(std::size_t take) {
   Run& run = runs_[take];
   run.become(TakeState::missed);
   if (run.short_of_media && !run.starved_since) run.starved_since = timeline_.takes[take].frame;
+  run.missed_at = media_.next_frame(id_);
   ++counts_.missed;
 }
 

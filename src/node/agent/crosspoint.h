@@ -21,7 +21,7 @@ class Crosspoint {
 
   Crosspoint(DestinationId id, const Destination& spec, MediaAccess& media, TakeCounts& counts);
 
-  void update(Timeline timeline);
+  void update(Timeline timeline, PlantTime now = {});
   void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before);
   void forget_revision() { timeline_.revision = 0; }
 
@@ -47,7 +47,11 @@ class Crosspoint {
   struct Run {
     TakeState state = TakeState::accepted;
     bool short_of_media = false;  // when last asked for its present frame
+    FlowId lacking = kNoFlow;     // then one of the flows
     std::optional<FrameNumber> starved_since;
+    PlantTime named_at;           // when its present frame was heard of
+    bool heard_too_late = false;  // that frame had been written
+    FrameNumber missed_at;        // the next frame, when it missed
 
     // Once it has aired. Both have kKeepFlow on the levels that it did not set, or that a later take had.
     Flows from;
@@ -69,7 +73,7 @@ class Crosspoint {
     bool needed = false;
   };
 
-  Run carry_over(Take& take) const;
+  Run carry_over(Take& take, PlantTime now) const;
   Run drop(const Withdrawal& withdrawal) const;
   void start(FrameNumber next);
   void note_cut(FrameNumber frame);
@@ -87,6 +91,7 @@ class Crosspoint {
   Flows own_levels(std::size_t take, FrameNumber before = {}) const;
   bool superseded(std::size_t take, FrameNumber before = {}) const;
   pb::TakeReport& add_word(SalvoKey key, const Run& run, pb::Report& report) const;
+  void explain_miss(std::size_t take, pb::Miss& miss) const;
   Flows expected() const;
   bool astray() const;
   void hold(FlowId flow, FrameNumber from);

@@ -36,6 +36,7 @@ void Crosspoint::report(pb::Report& report) const {
     pb::TakeReport& word = add_word(take.key, undecided ? Run{} : run, report);
     word.set_named_by(take.named_by);
     if (run.state == TakeState::missed && run.short_of_media) word.set_starved(starved(i).count());
+    if (run.state == TakeState::missed) explain_miss(i, *word.mutable_miss());
   }
   for (std::size_t i = 0; i < dropped_.size(); ++i) {
     if (dropped_[i].state != TakeState::cancelled) add_word(timeline_.withdrawn[i].key, dropped_[i], report);
@@ -44,6 +45,28 @@ void Crosspoint::report(pb::Report& report) const {
     pb::Stray& stray = *report.add_strays();
     stray.set_destination(id_);
     stray.set_revision(timeline_.revision);
+  }
+}
+
+void Crosspoint::explain_miss(std::size_t take, pb::Miss& miss) const {
+  const Run& run = runs_[take];
+  const PlantTime due = due_at(spec_, timeline_.takes[take].frame);
+  const auto blame = [&](pb::Miss::Step step, Nanos by) {
+    miss.set_step(step);
+    miss.set_by(by.count());
+  };
+  miss.set_due(epoch_ns(due));
+  if (run.short_of_media) {
+    miss.set_step(pb::Miss::MEDIA);
+    miss.set_flow(run.lacking);
+  } else if (run.heard_too_late && run.named_at >= due) {
+    blame(pb::Miss::ENTRY, run.named_at - due);
+  } else if (run.heard_too_late) {
+    blame(pb::Miss::HINT, run.named_at - (due - media_.write_ahead()));
+  } else if (timeline_.takes[take].late) {
+    miss.set_step(pb::Miss::VOUCHING);
+  } else {
+    blame(pb::Miss::PLAYOUT, due_at(spec_, run.missed_at) - due);
   }
 }
 

@@ -92,15 +92,21 @@ void Admission::survey_flow(const Destination& destination, FlowId flow, bool tw
   auto& fetches = fetches_.emplace_back();
   for (const Plane plane : kPlanes) {
     if (!destination.planes.has(plane)) continue;
+    const std::size_t first = demands_.size();
     const auto survey = trees_.survey(destination.node, flow, plane, demands_);
     if (!survey) continue;
+    for (std::size_t i = first + 1; is_standing_by && i < demands_.size(); ++i) {
+      demands_[i].standing_by =
+          demands_[i - 1].standing_by || is_standing_by(trees_.sender(demands_[i - 1].way), flow, plane);
+    }
     transits.in_plane[static_cast<int>(plane)] = survey->transit;
-    fetches[static_cast<int>(plane)] = {survey->round_trip, survey->hops};
+    fetches[static_cast<int>(plane)] = {survey->round_trip, survey->hops, plane};
     if (survey->by_slots <= destination.link_offset) continue;
     // What is playing nearby would come too late by slots, so word to hurry must first reach the source.
     const std::vector<Port> path = trees_.paths().path(destination.node, flow, plane);
     if (slot_transit(plant_, flow, destination.rate, two_clocks, path) > destination.link_offset)
-      fetches[static_cast<int>(plane)] = {round_trip(plant_, path), static_cast<std::uint32_t>(path.size())};
+      fetches[static_cast<int>(plane)] = {round_trip(plant_, path), static_cast<std::uint32_t>(path.size()),
+                                          plane, true};
   }
 }
 
@@ -184,6 +190,7 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
   for (const FlowTrees::Demand& demand : demands_) all += demand.bit_rate;
   double worst = 0;  // the time for each second of backlog
   for (const FlowTrees::Demand& demand : demands_) {
+    if (demand.standing_by) continue;
     if (joining_[demand.way] == 0) joined_.push_back(demand.way);
     joining_[demand.way] += demand.bit_rate;
     const std::int64_t spare = plant_.links[demand.way / 2].capacity - trees_.load(demand.way) - all;

@@ -1,6 +1,7 @@
 // Whether the network can carry a route, and how soon.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "plant/readiness.h"
@@ -10,8 +11,10 @@ namespace fabric {
 
 // What a join with backfill needs on the faster surviving plane that is in time.
 struct Fetch {
-  Nanos round_trip{0};     // worst delays and jitter, to the first hop where the flow is playing
-  std::uint32_t hops = 0;  // links to that hop; 0 if the node has the flow already
+  Nanos round_trip{0};       // worst delays and jitter, to the first hop where the flow is playing
+  std::uint32_t hops = 0;    // links to that hop; 0 if the node has the flow already
+  Plane plane = Plane::red;  // for one flow
+  bool hurried = false;      // only the node can ask that of the source, so no head start helps
 };
 
 // What one route must fetch of the past.
@@ -33,6 +36,9 @@ class Admission {
   Admission(const Plant& plant, const Paths& paths);
 
   void replant();  // the plant has become its next edition, and the paths have followed
+
+  // Whether a router has a standby flow. Unset on a plant with none.
+  std::function<bool(ProcessId router, FlowId flow, Plane plane)> is_standing_by;
 
   // `route` is the whole route as it would be after the change, with kNoFlow on empty levels. Checks formats,
   // that a plane brings it within the link offset, and that the flows fit beside all that is reserved.

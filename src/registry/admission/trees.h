@@ -21,6 +21,7 @@ class FlowTrees {
     Way way = 0;
     std::int32_t packet_rate = 0;
     std::int64_t bit_rate = 0;
+    bool standing_by = false;  // the link carries the flow unreserved, and needs no backfill
   };
 
   struct Survey {

@@ -5,6 +5,7 @@
 #include "control/timing.h"
 #include "plant/record.h"
 #include "registry/core/announce.h"
+#include "registry/core/miss_cause.h"
 
 namespace fabric::registry {
 namespace {
@@ -152,8 +153,13 @@ void Chronicle::on_entry(PlantTime now, const pb::Entry& entry, const State& sta
       : salvo.verb == Verb::lock
           ? fmt::format("locked by {}: {}", user_of(salvo.who), entry.salvo().intent().note())
           : fmt::format("unlocked by {}", user_of(salvo.who)));
-  for (DestinationId id : entry.amend().renamed())
-    add(Topic::miss, {.time = now, .id = id, .after = 1, .text = text});
+  for (int i = 0; i < entry.amend().renamed_size(); ++i) {
+    add(Topic::miss, {.time = now,
+                      .id = entry.amend().renamed(i),
+                      .after = 1,
+                      .text = text,
+                      .cause = std::make_shared<const std::string>(cause_of_miss(entry.amend(), i))});
+  }
   for (DestinationId id : entry.amend().failed()) add(Topic::miss, {.time = now, .id = id, .text = text});
   for (const RouteResult& route : salvo.routes) {
     if (locks && route.state == TakeState::accepted && route.destination != kNoDestination)

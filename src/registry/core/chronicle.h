@@ -32,7 +32,8 @@ struct Event {
   std::int64_t after = 0;   // of a blemish: how many frames
   std::shared_ptr<const Observation> was;
   std::shared_ptr<const Observation> seen;
-  std::shared_ptr<const std::string> text;  // a salvo's id, or what was done to a lock
+  std::shared_ptr<const std::string> text;   // a salvo's id, or what was done to a lock
+  std::shared_ptr<const std::string> cause;  // of a miss
 };
 
 // A copy that any thread may read.

@@ -5,8 +5,10 @@
 #include "control/channel.h"
 #include "registry/core/annex.h"
 #include "registry/core/evidence.h"
+#include "registry/core/lateness.h"
 #include "registry/core/reservations.h"
 #include "registry/core/sittings.h"
+#include "registry/core/standby.h"
 #include "registry/core/transit.h"
 
 namespace fabric::registry {
@@ -56,6 +58,8 @@ struct Context {
   Annex* annex = nullptr;
   Rejudge rejudge;
   Sittings sittings;
+  Lateness lateness{plant};
+  Standby standby;
 
   void advance(LocalTime time) {
     now = time;

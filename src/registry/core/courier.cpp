@@ -9,6 +9,8 @@
 namespace fabric::registry {
 namespace {
 
+constexpr Nanos kDoubt = 2ms;  // the leader may know of flows that have just begun to play nearer
+
 // Calls `each(node, items)` once for every node that any of `items` concerns.
 template <class Each>
 void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each each) {
@@ -28,18 +30,19 @@ Courier::Courier(Context& context) : context_(context), revisions_(context.plant
 
 void Courier::hint(const SalvoRequest& request, const Plan& plan) {
   std::vector<std::pair<ProcessId, std::uint32_t>> routes;
-  Nanos longest_fetch{0};
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     routes.emplace_back(context_.plant.destinations[request.routes[i].destination].node, i);
-    longest_fetch = std::max(longest_fetch, plan.fetch[i]);
   }
 
   // Nodes ask for no backfill older than this, so it must not be later than the frame that will be named.
   pb::Control message;
   pb::Hint& hint = *message.mutable_hint();
   hint.set_key(digest(request.id));
-  const PlantTime not_before = std::max(plan.result.time, context_.time() + longest_fetch);
+  PlantTime not_before =
+      request.frame ? frame_start(*request.frame, context_.plant.house_rate) : plan.result.time;
+  if (not_before == PlantTime{})
+    not_before = context_.time() + time_for_media(context_, context_.self, request, plan) - kDoubt;
   hint.set_not_before(epoch_ns(not_before));
   const bool several = routes.size() > 1;
   for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
@@ -52,6 +55,13 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan) {
     context_.channel.send(node, message);
   });
 
+  send_head_starts(context_, request, plan, not_before);
+
+  if (const auto leader = context_.log->leader(); several && !request.frame && leader) {
+    if (const auto deputy = context_.transit.deputy(context_.self, *leader))
+      ask_to_hint(*deputy, request, plan, frame_at(not_before, context_.plant.house_rate));
+  }
+
   // A leader cannot tell how long it was held up before they left, so its followers time this.
   hint.clear_destinations();
   hint.clear_flows();
@@ -59,7 +69,23 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan) {
     if (several && context_.log->leading() && replica != context_.self)
       context_.channel.send(replica, message);
   }
-  if (plan.roomy) send_head_starts(context_, request, plan, not_before);
+}
+
+void Courier::ask_followers_to_hint(const SalvoRequest& request, const Plan& plan) {
+  for (const ProcessId follower : context_.transit.nearest_followers(context_.self))
+    ask_to_hint(follower, request, plan, plan.result.frame);
+}
+
+void Courier::ask_to_hint(ProcessId replica, const SalvoRequest& request, const Plan& plan,
+                          FrameNumber frame) {
+  SalvoRequest accepted{.id = request.id, .frame = frame, .override_locks = true};
+  for (std::size_t i = 0; i < request.routes.size(); ++i) {
+    if (plan.result.routes[i].state == TakeState::accepted) accepted.routes.push_back(request.routes[i]);
+  }
+  pb::Control message;
+  encode(accepted, *message.mutable_request());
+  message.mutable_request()->set_only_hint(true);
+  context_.channel.send(replica, message);
 }
 
 void Courier::on_hinted(ProcessId leader, SalvoKey key) {
@@ -105,8 +131,14 @@ void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& c
     late_[revision] = now + timing::kRequestLife;
     ++context_.counts.late_entries;
   }
+  pb::Push heading;
+  if (applied.has_forecast()) {
+    heading.set_salvo(digest(applied.salvo().result().id()));
+    *heading.mutable_forecast() = applied.forecast();
+    heading.set_behind((arrival - decode_time(applied.forecast().entry_at())).count());
+  }
   for_each_node(std::move(destinations), [&](ProcessId node, const std::vector<DestinationId>& group) {
-    send(node, std::exchange(revisions_[node], revision), group);
+    send(node, std::exchange(revisions_[node], revision), group, heading);
   });
   for (const auto& [name, settings] : context_.state.settings().nodes()) {
     if (settings.revision != revision) continue;
@@ -126,11 +158,12 @@ void Courier::catch_up(ProcessId node, const pb::Report& report) {
   send(node, has, lacking);
 }
 
-void Courier::send(ProcessId node, Revision since, std::span<const DestinationId> destinations) {
+void Courier::send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
+                   const pb::Push& heading) {
   if (SABOTAGED("lone-push") && !context_.log->leading()) return;
   if (context_.is_estranged(node)) return;
   Pooled<pb::Control> message;
-  pb::Push& push = *message->mutable_push();
+  pb::Push& push = *message->mutable_push() = heading;
   encode(context_.era(), *push.mutable_era());
   push.set_since(since);
   push.set_revision(revisions_[node]);

@@ -18,6 +18,9 @@ class Courier {
 
   void hint(const SalvoRequest& request, const Plan& plan);
 
+  // The leader has its followers hint too, in case its own hints reach only some nodes.
+  void ask_followers_to_hint(const SalvoRequest& request, const Plan& plan);
+
   // The leader's word that its hints for this salvo have left.
   void on_hinted(ProcessId leader, SalvoKey key);
 
@@ -32,7 +35,9 @@ class Courier {
   void resume();
 
  private:
-  void send(ProcessId node, Revision since, std::span<const DestinationId> destinations);
+  void ask_to_hint(ProcessId replica, const SalvoRequest& request, const Plan& plan, FrameNumber frame);
+  void send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
+            const pb::Push& heading = {});
   const Settings::OfNode& settings_of(ProcessId node) const;
   bool hints_were_late(const pb::Entry& entry);
   bool is_late(DestinationId destination, const Take& take) const;

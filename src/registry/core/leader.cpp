@@ -46,6 +46,7 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
   if (plan.undecided) return planner_.release(*errand.request, plan);
   if (errand.asked) plan.result.asked = *errand.asked;
   if (plan.needs_hint) courier_.hint(*errand.request, plan);
+  if (plan.followers_hint) courier_.ask_followers_to_hint(*errand.request, plan);
   planner_.note_proposed(*errand.request, plan);
   propose_salvo(errand, std::move(plan), false);
 }
@@ -68,6 +69,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
   Pooled<pb::Entry> entry;
   entry->set_reach_by(epoch_ns(plan.reach_by));
   entry->set_hints_by(epoch_ns(plan.hints_by));
+  if (plan.forecast.routes() > 0) *entry->mutable_forecast() = plan.forecast;
   pb::SalvoEntry& salvo = *entry->mutable_salvo();
   encode(plan.result, *salvo.mutable_result());
   salvo.set_content(content_digest(context_.plant, request));

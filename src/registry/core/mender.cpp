@@ -5,13 +5,9 @@
 
 #include "control/switching.h"
 #include "control/timing.h"
+#include "registry/core/miss_cause.h"
 
 namespace fabric::registry {
-namespace {
-
-constexpr int kMaxGrowths = 3;
-
-}  // namespace
 
 SteadyTime Mender::poll() {
   if (!leader_.active()) {
@@ -49,7 +45,7 @@ std::map<SalvoKey, Mender::Misses> Mender::open_misses() const {
       if (take == takes.end() || take->named_by != report.named_by()) continue;
       // A node whose clock has jumped ahead passes frames that are still to come.
       if (due_at(context_.plant.destinations[id], take->frame) > soon) continue;
-      open[key][id] = Nanos{report.starved()};
+      open[key][id] = &report;
     }
   }
   return open;
@@ -71,20 +67,29 @@ bool Mender::is_stopping(const Record& salvo) const {
 // All who missed one salvo get one new frame, so the leader first hears from each of its nodes.
 void Mender::mend_misses() {
   const SteadyTime now = context_.steady();
+  // Misses come when the leader is busiest, so looking at them takes about a tenth of its time at most.
+  constexpr Nanos kRestPerRoute = 4us;
+  if (!gatherings_.empty() && now < next_look_) return;
+  next_look_ = now;
   auto before = std::exchange(gatherings_, {});
   for (auto& [key, misses] : open_misses()) {
     const auto salvo = context_.state.history().record(key);
     if (!salvo || is_stopping(*salvo)) continue;
+    next_look_ += kRestPerRoute * salvo->result.routes.size();
     std::erase_if(misses, [&](const auto& miss) { return salvo->closed_by.contains(miss.first); });
     if (misses.empty()) continue;
     Gathering gathering = before.try_emplace(key, Gathering{now, now}).first->second;
     const std::set<ProcessId> awaited = unheard(*salvo, misses);
-    if (awaited.empty() || now - gathering.began >= timing::kMissGather) {
+    // A frame that is named before the media has come would be another guess.
+    const bool fetching =
+        std::ranges::any_of(misses, [](const auto& each) { return each.second->miss().fetching(); });
+    if (((awaited.empty() && !fetching) || now - gathering.began >= timing::kMissGather) &&
+        amending_.size() < kMostAmending) {
       amend(*salvo, misses);
       continue;
     }
     if (now >= gathering.next_probe) {
-      gathering.next_probe = now + kProbeRepeat;
+      gathering.next_probe = now + std::max(kProbeRepeat, now - gathering.began);
       for (ProcessId node : awaited) courier_.probe(node);
     }
     gatherings_[key] = gathering;
@@ -127,7 +132,9 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
   amend.set_key(salvo.key);
   std::vector<DestinationId> renamed;
   int growths = 0;
-  for (const auto& [destination, starved] : misses) {
+  std::map<std::string, std::uint32_t> causes;
+  for (const auto& [destination, report] : misses) {
+    const Nanos starved{report->starved()};
     if (starved >= timing::kStarvation) {
       amend.add_failed(destination);
       spdlog::warn("the take to \"{}\" failed: its source is absent",
@@ -136,13 +143,18 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
     }
     // More notice helps an entry that came too late, but would only put off the verdict on an absent source.
     const int renames = context_.state.timeline(destination).find(salvo.entry)->renames;
-    growths = std::max(growths, std::min(renames, starved > 0ns ? 1 : kMaxGrowths));
+    growths = std::max(growths, std::min(renames, starved > 0ns ? 2 : timing::kMostDoublings));
     renamed.push_back(destination);
+    const ProcessId node = context_.plant.destinations[destination].node;
+    const auto [cause, is_new] =
+        causes.try_emplace(describe_miss(context_.plant, node, report->miss()), amend.causes_size());
+    if (is_new) amend.add_causes(cause->first);
+    amend.add_cause_of(cause->second);
   }
   // Those that a later take has overtaken get the frame too. If that one is withdrawn, they cut with the
   // rest.
   if (!renamed.empty()) std::ranges::copy(overtaken(salvo), std::back_inserter(renamed));
-  PlantTime time = planner_.earliest(renamed) + timing::kRenameLead * (1 << (2 * growths));
+  PlantTime time = planner_.earliest(renamed) + timing::kRenameLead * (1 << growths);
   for (DestinationId destination : renamed) {
     const FrameNumber missed = context_.state.timeline(destination).find(salvo.entry)->frame;
     time = std::max(time, due_at(context_.plant.destinations[destination], missed) + 1ns);

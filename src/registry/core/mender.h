@@ -18,7 +18,9 @@ class Mender {
   static constexpr Nanos kProbeRepeat = 10ms;
   static constexpr int kMaxReportsAtOnce = 2'000;  // in one entry
 
-  using Misses = std::map<DestinationId, Nanos>;  // and how long each has been starved
+  static constexpr std::size_t kMostAmending = 32;  // salvos, at once
+
+  using Misses = std::map<DestinationId, const pb::TakeReport*>;
   struct Gathering {
     SteadyTime began;
     SteadyTime next_probe;
@@ -48,6 +50,7 @@ class Mender {
   std::map<SalvoKey, Gathering> gatherings_;
   std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes
   SteadyTime next_probe_;
+  SteadyTime next_look_;  // at misses
   std::set<SalvoKey> amending_;
   std::set<SalvoKey> confirming_;
   bool repairing_ = false;

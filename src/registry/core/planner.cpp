@@ -104,6 +104,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const bool roomy = is_roomy(request);
   Plan plan = check_routes(request, Check::everything);
   plan.roomy = roomy;
+  plan.moving = context_.steady() < moving_until_;
   const auto accepted = std::ssize(plan.result.routes) -
                         std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state);
   const PlantTime now = context_.time();
@@ -124,7 +125,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   } else if (request.frame && context_.state.history().crowded()) {
     reject_all(request, plan, Refusal::invalid, "too many salvos are scheduled already");
   } else {
-    const bool fresh = hinted && hinted->at > now - timing::kHintWait / 4 && hinted->at < now + 1ms;
+    const Nanos way = hinted ? context_.transit.between(context_.self, hinted->by).value_or(0ns) : 0ns;
+    const bool fresh = hinted && hinted->at > now - way - timing::kHintWait / 4 && hinted->at < now + 1ms;
     name_frame(request, fresh ? hinted : std::nullopt, plan);
   }
   return plan;

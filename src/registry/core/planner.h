@@ -1,6 +1,8 @@
 // Checks a salvo's routes and names its frame.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "registry/admission/added_links.h"
 #include "registry/core/context.h"
 
@@ -13,10 +15,13 @@ struct Hinted {
 
 struct Plan {
   SalvoResult result;
-  std::vector<Nanos> fetch;  // by route: from a node's joining until it has the media
-  PlantTime reach_by;        // for the entry
-  PlantTime hints_by;        // for this replica's hints to leave, if the frame rests on them alone
-  bool needs_hint = false;   // from this replica, now
+  std::vector<Nanos> fetch;     // by route: from a node's joining until it has the media
+  PlantTime reach_by;           // for the entry
+  PlantTime hints_by;           // for this replica's hints to leave, if the frame rests on them alone
+  pb::Forecast forecast;        // if the leader chose the frame
+  bool needs_hint = false;      // from this replica, now
+  bool followers_hint = false;  // this replica's hints must not be the only ones
+  bool moving = false;          // flows are changing their paths, so head starts may go astray
   bool roomy = false;      // it is big, and every link has room for all of it, so its joins get a head start
   bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent
 
@@ -59,16 +64,39 @@ class Planner {
   PlantTime earliest(std::span<const DestinationId> destinations);
   PlantTime earliest_setting();  // the same for a salvo with no routes, which may concern any node
 
+  static Nanos time_for(Fetch fetch);
+
   // So that the leader allows for a disk or a network that stays slower than the plant file says.
   void note_commit(SteadyTime proposed);
 
  private:
-  struct Deadlines {
-    PlantTime hinted;  // the earliest instant, if the hint is still in force then
-    PlantTime unhinted;
-    PlantTime by_entry;  // for a salvo of several nodes: from here on, lost hints cannot split it
-    Nanos longest_fetch{0};
-    Nanos hint_lead{0};  // for a salvo of several routes: from the hints' leaving until every node is ready
+  // One node of a salvo.
+  struct Party {
+    std::size_t routes = 0;
+    Nanos fetch{0};      // the longest
+    PlantTime in_order;  // after its destinations' earlier takes
+    Slowness slowness;
+    Nanos allowance{0};        // for that
+    bool left_behind = false;  // the others do not wait for it
+    PlantTime ready;
+    boost::container::small_vector<const Destination*, 2> grids;  // one of each rate and link offset
+  };
+  using Parties = boost::container::flat_map<ProcessId, Party>;
+
+  // When each step of a salvo should end at its last node, by the plant file.
+  struct Steps {
+    Hinted hinted;
+    std::size_t routes = 0;
+    PlantTime entry;
+    PlantTime media;
+    PlantTime held_back;  // no frame from here on is written before the hint comes
+    Margin entry_margin;
+    Margin media_margin;
+    Nanos write_ahead{0};
+    Nanos notice{0};     // that a node needs, if the entry is its first word of the salvo
+    PlantTime unhinted;  // the earliest instant then, with the margins
+    bool hintable = false;
+    bool may_split = false;  // if the hints reach only some nodes
   };
 
   // Each includes those before it. The first reserves nothing, so it judges each route's capacity alone.
@@ -91,13 +119,20 @@ class Planner {
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                             Backfill& backfill, std::string& warning);
   std::string warn_of_mute(const Route& route) const;
-  static Nanos time_for(Fetch fetch);
   Nanos time_to_move(const Destination& destination, const Route& route) const;
 
   void name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan);
-  Deadlines deadlines(const Plan& plan, Hinted hinted);
-  PlantTime after_earlier_takes(const Plan& plan) const;
-  PlantTime entry_arrival(ProcessId node);
+  Parties parties_to(const SalvoRequest& request, const Plan& plan) const;
+  Steps time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties, Hinted hinted);
+  void set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties, Steps& steps);
+  FrameNumber earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
+                             const Steps& steps);
+  PlantTime without_first_hints(const SalvoRequest& request, const Plan& plan, const Parties& parties,
+                                const Steps& steps, PlantTime cut);
+  std::pair<PlantTime, PlantTime> first_and_last_cut(const Parties& parties, FrameNumber frame) const;
+  void name_routes(Plan& plan, const Parties& parties) const;
+  PlantTime after_earlier_takes(DestinationId destination) const;
+  PlantTime entry_arrival(std::span<const ProcessId> nodes);
   void reject_all(const SalvoRequest& request, Plan& plan, Refusal refusal, const std::string& reason);
 
   Context& context_;
@@ -106,6 +141,8 @@ class Planner {
   Route route_;                        // being checked
   std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
   std::uint64_t checks_ = 0;
+  std::vector<std::uint64_t> weighed_;  // by process: the last salvo whose margins allowed for its stalls
+  std::uint64_t weighings_ = 0;
   std::vector<std::uint32_t> unapplied_;   // by destination: takes accepted, and not yet released
   std::vector<PlantTime> last_at_once_;    // by destination
   std::multiset<FlowId> unapplied_loans_;  // the spare inputs that unreleased takes borrow

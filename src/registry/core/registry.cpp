@@ -84,6 +84,8 @@ std::shared_ptr<const Library> Registry::library() const {
   return replica_->library;
 }
 
+void Registry::watch_stalls(const Stalls& stalls) { replica_->watch_stalls(stalls); }
+
 Annals Registry::annals() { return replica_->chronicle.freeze(); }
 
 log::Log& Registry::log() { return *replica_->context.log; }

@@ -11,6 +11,8 @@
 
 namespace fabric {
 
+class Stalls;
+
 namespace registry {
 struct Context;
 class Replica;
@@ -34,6 +36,8 @@ class Registry {
   // Run off the machine's thread after a snapshot has replaced the state. For a moment the replica held both,
   // and the allocator would keep those pages for good.
   void on_restored(std::function<void()> tidy);
+
+  void watch_stalls(const Stalls& stalls);  // this process's own
 
   void on_control(LocalTime now, ProcessId from, std::string_view message);
   LocalTime poll(LocalTime now);

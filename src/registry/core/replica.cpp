@@ -62,6 +62,7 @@ void Replica::replant(const Plant& plant) {
   context.reservations.replant();
   chronicle.replant();
   heartbeat_.replant(plant);
+  context.standby.replant();
   planner_.replant();
   courier_.replant();
   status_.reset();
@@ -85,6 +86,10 @@ void Replica::wake(LocalTime now) {
 LocalTime Replica::poll() {
   follow_edition();
   if (!behind_) leader_.store_catalog();
+  if (stalls_ != nullptr && context.steady() >= next_stalls_) {
+    next_stalls_ = context.steady() + timing::kReportPeriod;
+    context.lateness.hear_stalls(context.steady(), context.self, stalls_->longest(context.now));
+  }
   leader_.poll();
   hand_over_if_unfit();
   heartbeat_.set_locked(context.knows_time());
@@ -94,6 +99,7 @@ LocalTime Replica::poll() {
   next = std::min({next, context.evidence.clock().local(soonest), context.log->poll(context.now)});
   follow_service();
   if (in_service_ && context.reservations.catch_up(context.time())) poll_again_ = true;
+  if (in_service_) context.standby.poll(context);
   if (context.knows_time()) {
     const bool informed = in_service_ && context.log->has_quorum(context.now, timing::kEvidenceAge);
     chronicle.poll(dated_, context.evidence, context.state, informed);

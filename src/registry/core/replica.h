@@ -18,6 +18,10 @@ class Replica final : public log::Application {
           log::Storage& storage, LocalTime now);
 
   void replant(const Plant& plant);
+  void watch_stalls(const Stalls& stalls) {
+    stalls_ = &stalls;
+    heartbeat_.report_stalls(stalls);
+  }
 
   // Every way in starts here.
   void wake(LocalTime now);
@@ -71,6 +75,8 @@ class Replica final : public log::Application {
   Loans loans_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
+  const Stalls* stalls_ = nullptr;
+  SteadyTime next_stalls_;
   std::optional<SteadyTime> tidy_at_;
   bool tidy_again_ = false;
   bool behind_ = false;   // the log holds a later edition, which it has failed to take up

@@ -47,6 +47,9 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   pb::Control answer;
   if (context.evidence.hear(from, report, *answer.mutable_grant())) {
     check_history(from);
+    context.standby.on_report(context, from, report.standby());
+    const Nanos way = context.transit.between(context.self, from).value_or(0ns);
+    context.lateness.hear(context.steady(), from, report, 2 * way);
     mender_.on_news();
     if (in_service_) context.reservations.on_report(report);
     if (dated_ != PlantTime{}) chronicle.on_report(dated_, from, report, context.evidence);
@@ -86,6 +89,9 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
     ++context.counts.malformed;
   } else if (context.plant.processes[from].role == Role::node) {
     on_activation(from, message, std::move(*request));
+  } else if (message.only_hint()) {
+    if (in_service_ && request->routes.size() <= timing::kMostHinted)
+      courier_.hint(*request, planner_.worth_hinting(*request));
   } else if (!request->dry_run && check_request(*request, message.cancel()).empty()) {
     Errand errand{std::make_shared<const SalvoRequest>(std::move(*request)), message.cancel(),
                   message.call()};

@@ -110,9 +110,12 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
     if (levels > flows.size()) throw FormatError();
     const int accepted = static_cast<int>(changed.size());
     const std::uint32_t awaited = accepted < entry.awaited_size() ? entry.awaited(accepted) : 0;
+    // A slow node's later frame does not put its take after those that were asked for since.
+    const FrameNumber place =
+        route.renamed ? first_due_at(route.destination, record.result.time) : route.frame;
     insert_in_order(timeline, {.key = record.key,
                                .entry = revision_,
-                               .place = route.frame,
+                               .place = place,
                                .frame = route.frame,
                                .named_by = revision_,
                                .flows = decode_flows(flows.first(levels)),
@@ -138,6 +141,11 @@ State::Changed State::add_takes(const pb::SalvoEntry& entry, const Record& recor
 PlantTime State::due(DestinationId destination, FrameNumber frame) const {
   const pb::Catalog::Shape& shape = catalog_->shapes(catalog_->destinations(destination).shape());
   return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
+}
+
+FrameNumber State::first_due_at(DestinationId destination, PlantTime time) const {
+  const pb::Catalog::Shape& shape = catalog_->shapes(catalog_->destinations(destination).shape());
+  return first_frame_due(time, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
 }
 
 bool State::holds(DestinationId destination, Revision entry) const {

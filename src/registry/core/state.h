@@ -120,6 +120,7 @@ class State {
   void store(DestinationId destination, Timeline timeline);
   void append(Timeline timeline);
   PlantTime due(DestinationId destination, FrameNumber frame) const;
+  FrameNumber first_due_at(DestinationId destination, PlantTime time) const;
   bool holds(DestinationId destination, Revision entry) const;
 
   // Calls `change(timeline, take)` on a copy of the timeline and stores it, if it has a take from `entry`.

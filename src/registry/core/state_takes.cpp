@@ -4,6 +4,7 @@
 #include "base/io/sabotage.h"
 #include "control/codec.h"
 #include "registry/core/as_run.h"
+#include "registry/core/miss_cause.h"
 #include "registry/core/state.h"
 
 namespace fabric::registry {
@@ -41,6 +42,9 @@ State::Changed State::apply_amend(const pb::AmendEntry& entry) {
   for (int i = 0; i < entry.renamed_size(); ++i) {
     amend(entry.renamed(i), [&](RouteResult& route, Timeline& timeline, auto take) {
       route.frame = take->frame = decode_frame(entry.frames(i));
+      // The first miss is the one that the operator saw.
+      if (const std::string_view cause = cause_of_miss(entry, i); take->renames == 0 && !cause.empty())
+        route.reason.append(route.reason.empty() ? "" : "; ").append("it was late because ").append(cause);
       route.renamed = true;
       take->named_by = revision_;
       take->renames += take->renames < std::numeric_limits<std::uint8_t>::max() ? 1 : 0;

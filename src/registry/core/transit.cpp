@@ -7,6 +7,14 @@
 #include "plant/timing.h"
 
 namespace fabric::registry {
+namespace {
+
+constexpr Nanos kNoPath = Nanos::max();
+
+// A quarter of a frame: less than this is given up for simplicity or safety.
+constexpr Nanos kWorthwhile = 5ms;
+
+}  // namespace
 
 const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
   if (times_.empty() || version_ != paths_.version()) times_.assign(plant_.processes.size(), {});
@@ -38,17 +46,43 @@ Nanos Transit::to_farthest_node(ProcessId replica) {
   return longest;
 }
 
-// A follower of three knows that an entry is committed once it has it. One of five waits for the leader's
-// word.
-Nanos Transit::entry(ProcessId leader, ProcessId node) {
-  const Nanos committed = voters_ > 3 ? commit(leader) : 2 * timing::kDiskSync;
-  Nanos longest = between(leader, node).value_or(0ns) + timing::kDiskSync;
-  for (ProcessId follower : plant_.replicas) {
-    const auto there = between(leader, follower);
-    const auto onward = between(follower, node);
-    if (follower != leader && there && onward) longest = std::max(longest, *there + *onward + committed);
+// Any replica's push will do, so this is the second soonest. One node's takes cannot be split, and do not
+// wait long for that.
+Nanos Transit::entry(ProcessId leader, std::span<const ProcessId> nodes) {
+  const Nanos committed = commit(leader);
+  boost::container::small_vector<Nanos, 5> pushes;
+  for (const ProcessId replica : plant_.replicas) {
+    const auto there = between(leader, replica);
+    if (!there) continue;
+    // Of three replicas, a follower and the leader are a majority, so the follower need not be told.
+    const bool knows_alone = replica != leader && voters_ <= 3;
+    Nanos onward{0};
+    for (const ProcessId node : nodes) onward = std::max(onward, between(replica, node).value_or(0ns));
+    pushes.push_back(*there + (knows_alone ? 2 * timing::kDiskSync : committed) + onward);
   }
-  return longest;
+  std::ranges::sort(pushes);
+  if (pushes.size() < voters_ / 2 + 2) return pushes.front();  // one more failure would stop the log
+  return nodes.size() > 1 ? pushes[1] : std::min(pushes[1], pushes[0] + kWorthwhile);
+}
+
+std::vector<ProcessId> Transit::nearest_followers(ProcessId leader) {
+  Nanos nearest = kNoPath;
+  std::vector<ProcessId> followers;
+  for (const ProcessId replica : plant_.replicas) {
+    if (replica == leader || !between(leader, replica)) continue;
+    followers.push_back(replica);
+    nearest = std::min(nearest, *between(leader, replica));
+  }
+  std::erase_if(followers, [&](ProcessId each) { return at_least(leader, each) > nearest; });
+  return followers;
+}
+
+std::optional<ProcessId> Transit::deputy(ProcessId follower, ProcessId leader) {
+  const auto found = std::ranges::find_if(plant_.replicas, [&](ProcessId other) {
+    const auto there = between(follower, other);
+    return other != follower && there && *there + kWorthwhile < at_least(follower, leader);
+  });
+  return found == plant_.replicas.end() ? std::nullopt : std::optional(*found);
 }
 
 Nanos Transit::commit(ProcessId leader) {
@@ -61,20 +95,6 @@ Nanos Transit::commit(ProcessId leader) {
   std::ranges::sort(trips);
   const std::size_t needed = std::min(voters_ / 2, trips.size());
   return timing::kDiskSync + (needed == 0 ? 0ns : trips[needed - 1]);
-}
-
-std::optional<ProcessId> Transit::ahead_of_join(ProcessId replica, ProcessId node, FlowId flow, Plane plane) {
-  constexpr Nanos kWorthwhile = 1ms;
-  const std::vector<Times>& times = from(replica);
-  Nanos joined = times[node].most.value_or(0ns);
-  for (ProcessId at = node; const auto upstream = paths_.upstream(at, flow, plane);) {
-    const Port& port = plant_.processes[at].ports[*upstream];
-    at = port.peer;
-    joined += worst_delay(outbound(plant_, port));
-    if (plant_.processes[at].role != Role::router) break;
-    if (times[at].most && *times[at].most + kWorthwhile <= joined) return at;
-  }
-  return std::nullopt;
 }
 
 Nanos Transit::longest_round_trip() {

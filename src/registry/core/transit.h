@@ -1,6 +1,8 @@
 // How long control messages may take.
 #pragma once
 
+#include <span>
+
 #include "plant/paths.h"
 
 namespace fabric::registry {
@@ -18,15 +20,17 @@ class Transit {
 
   Nanos to_farthest_node(ProcessId replica);
 
-  // From a leader's append until a follower has pushed the entry to `node`, whichever follower it is.
-  Nanos entry(ProcessId leader, ProcessId node);
+  // From a leader's append until the entry is at all of `nodes`, though any one replica fails meanwhile.
+  Nanos entry(ProcessId leader, std::span<const ProcessId> nodes);
+
+  // Those that an entry may reach first.
+  std::vector<ProcessId> nearest_followers(ProcessId leader);
+
+  // A replica that is so much nearer to `follower` than its leader that it should be the second to hint.
+  std::optional<ProcessId> deputy(ProcessId follower, ProcessId leader);
 
   // From a leader's append until it hears from the nearest follower.
   Nanos commit(ProcessId leader);
-
-  // The first router on the way of a node's join that the replica can reach well before its hint and that
-  // join would.
-  std::optional<ProcessId> ahead_of_join(ProcessId replica, ProcessId node, FlowId flow, Plane plane);
 
   Nanos longest_round_trip();  // between two replicas
 

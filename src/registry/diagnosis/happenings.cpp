@@ -35,9 +35,10 @@ struct Teller {
         if (event.was->protection == event.seen->protection) return {};
         return fmt::format("it was fed by {}", kPlaneCounts[static_cast<int>(event.seen->protection)]);
       case Topic::miss:
-        return fmt::format(
-            "its take in salvo \"{}\" {}", *event.text,
-            event.after != 0 ? "missed, and was given a new frame" : "failed: the source was absent");
+        if (event.after == 0)
+          return fmt::format("its take in salvo \"{}\" failed: the source was absent", *event.text);
+        return fmt::format("its take in salvo \"{}\" missed, and was given a new frame{}{}", *event.text,
+                           event.cause->empty() ? "" : ": ", *event.cause);
       default:
         return "it was " + *event.text;
     }

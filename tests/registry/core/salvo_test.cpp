@@ -312,10 +312,10 @@ TEST(ColdSalvo, IsNotSplitByAReplicaThatIsHeldUpBeforeItsHintsLeave) {
   std::string hall(kHall.substr(0, kHall.find("link = [")));
   hall += R"(link = [{ a = "{reg1,reg2,reg3,out1,out2}", b = "hub", plane = "red", delay = "1ms" },
                      { a = "in", b = "hub", plane = "red", delay = "12ms" }])";
-  Rig rig(kCameras, hall);
-  rig.start();
   int renamed = 0;
   for (int round = 0; round < 64; ++round) {
+    Rig rig(kCameras, hall);  // a new one, which has not learnt to allow for such stalls
+    rig.start(3s + 7ms * round);
     const ProcessId via = round % 2 == 0 ? rig.leader() : rig.follower();
     const std::string warm = round % 4 < 2 ? "mon2" : "far1";
     const Nanos stall = 3ms * (round / 4);

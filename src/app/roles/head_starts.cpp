@@ -1,0 +1,56 @@
+#include "app/roles/head_starts.h"
+
+#include "control/codec.h"
+#include "control/timing.h"
+#include "node/core/cadence.h"
+#include "plant/timing.h"
+
+namespace fabric {
+
+template <class Each>
+void HeadStarts::for_each_stream(const auto& flows, PlantTime captured, Each each) const {
+  const Streams streams(*plant_);
+  for (const Plane plane : kPlanes) {
+    for (const FlowId flow : plane == Plane::red ? flows.red() : flows.blue()) {
+      if (flow >= plant_->flows.size() || plant_->flows[flow].removed) continue;
+      each(streams.of(flow, plane), Packing(plant_->flows[flow].format).first_at(captured).value);
+    }
+  }
+}
+
+void HeadStarts::on_word(LocalTime now, const pb::HeadStart& start) {
+  const PlantTime captured = decode_time(start.captured_from());
+  const Process& process = plant_->processes[self_];
+  if (!clock_.locked() || abs(captured - clock_.plant_time(now)) > timing::kHintLife + forwarder_.retention())
+    return;
+  for_each_stream(start, captured, [&](StreamId stream, std::uint32_t first) {
+    if (process.role == Role::router) forwarder_.join_early(now, stream, first);
+  });
+  for (const pb::HeadStart::Offer& offer : start.offers()) {
+    if (offer.port() >= process.ports.size()) continue;
+    offers_.emplace(now + std::clamp<Nanos>(Nanos{offer.wait()}, 0ns, timing::kHintLife),
+                    std::pair(captured, offer));
+  }
+}
+
+void HeadStarts::on_standby(LocalTime now, const pb::Standby& list) {
+  if (std::exchange(standby_, list.digest()) == list.digest()) return;
+  standby_since_ = now;
+  std::vector<StreamId> streams;
+  for_each_stream(list, {}, [&](StreamId stream, std::uint32_t /*first*/) { streams.push_back(stream); });
+  // Flows of an edition that has yet to come here: the leader will send the list again.
+  if (std::cmp_less(streams.size(), list.red_size() + list.blue_size())) standby_ = 0;
+  forwarder_.stand_by(std::move(streams));
+}
+
+LocalTime HeadStarts::poll(LocalTime now) {
+  for (; !offers_.empty() && offers_.begin()->first <= now; offers_.erase(offers_.begin())) {
+    const pb::HeadStart::Offer& offer = offers_.begin()->second.second;
+    for_each_stream(offer, offers_.begin()->second.first, [&](StreamId stream, std::uint32_t first) {
+      forwarder_.offer(now, offer.port(), stream, first);
+    });
+  }
+  return offers_.empty() ? LocalTime::max() : offers_.begin()->first;
+}
+
+}  // namespace fabric

@@ -1,0 +1,143 @@
+// Frames are named from what the plant measures, and a miss says which step was late.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/registry/core/rig.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+class Lead : public testing::Test, protected Rig {
+ protected:
+  Lead() : Rig(kCameras, roomy_hall()) { start(); }
+
+  static std::string roomy_hall() {
+    std::string hall(kHall.substr(0, kHall.find("link = [")));
+    return hall +
+           R"(link = [{ a = "{reg1,reg2,reg3,in,out1,out2}", b = "hub", plane = "red", delay = "1ms" }])";
+  }
+
+  // Unknown to the plant file.
+  void hold_up(const std::string& node, Nanos delay, std::optional<pb::Control::BodyCase> only = {}) {
+    tap = [=, this](ProcessId from, ProcessId to, std::string_view bytes) {
+      Pooled<pb::Control> message;
+      if (to != process(node) || !message.parse(bytes) || (only && message->body_case() != only)) return true;
+      sim.at(sim.now() + delay, [=, this, held = std::string(bytes)] { deliver(from, to, held); });
+      return false;
+    };
+  }
+
+  Answer take(const std::vector<std::string>& destinations, bool require_all = false) {
+    SalvoRequest request{.id = std::to_string(++takes_), .require_all = require_all};
+    for (const std::string& each : destinations)
+      request.routes.push_back(route(each, takes_ % 2 == 0 ? "cam1" : "cam2"));
+    Answer answer = submit(request);
+    run(407ms);
+    return answer;
+  }
+
+  static Nanos lead(const Answer& answer) { return answer->time - answer->asked; }
+  std::uint64_t missed() {
+    return counter(process("out1"), "takes_missed") + counter(process("out2"), "takes_missed");
+  }
+
+ private:
+  int takes_ = 0;
+};
+
+TEST_F(Lead, AllowsForASlowNodeFromTheFirstSalvoAndOnlyWhileItIsSlow) {
+  hold_up("out2", 30ms);
+  run(1s);
+  for (int i = 0; i < 5; ++i) {
+    const Answer answer = take({"mon1", "far1"});
+    EXPECT_EQ(answer->routes[0].frame, answer->routes[1].frame);
+    EXPECT_LT(lead(take({"mon2"})), 35ms);
+  }
+  EXPECT_EQ(missed(), 0);
+  tap = nullptr;
+  run(3s);
+  EXPECT_LT(lead(take({"mon1", "far1"})), 40ms);
+}
+
+TEST_F(Lead, TheRestDoNotWaitForANodeThatIsOverTwoFramesBehindAndTheReplySaysSo) {
+  hold_up("out2", 90ms);
+  run(1500ms);
+  const Answer answer = take({"mon1", "far1"});
+  EXPECT_LT(lead(answer), 40ms);
+  EXPECT_FALSE(answer->routes[0].renamed);
+  EXPECT_TRUE(answer->routes[1].renamed);
+  EXPECT_GT(answer->routes[1].frame, answer->routes[0].frame + 2);
+  EXPECT_THAT(answer->routes[1].reason, HasSubstr(R"(cuts later than the rest: its node, "out2")"));
+  EXPECT_EQ(missed(), 0);
+  EXPECT_EQ(playing("far1"), "cam2 cam2");
+}
+
+TEST_F(Lead, ASalvoThatRequiresAllWaitsForItsSlowestNode) {
+  hold_up("out2", 90ms);
+  run(1500ms);
+  const Answer answer = take({"mon1", "far1"}, true);
+  EXPECT_GT(lead(answer), 90ms);
+  EXPECT_EQ(answer->routes[0].frame, answer->routes[1].frame);
+  EXPECT_EQ(missed(), 0);
+}
+
+TEST_F(Lead, LearnsFromTakesWhatReportsDoNotShow) {
+  hold_up("out1", 35ms, pb::Control::kPush);
+  for (int i = 0; i < 2; ++i) take({"mon1"});
+  const std::uint64_t at_first = missed();
+  EXPECT_GT(at_first, 0);
+  for (int i = 0; i < 20; ++i) take({"mon1"});
+  EXPECT_EQ(missed(), at_first);
+}
+
+TEST_F(Lead, AMissSaysThatTheEntryWasLateWhereAndByHowMuch) {
+  hold_up("out1", 60ms, pb::Control::kPush);
+  take({"mon1"});
+  EXPECT_THAT(lookup("1")->routes[0].reason,
+              ContainsRegex(R"(it was late because its entry reached "out1" [345][0-9.]+ ms too late)"));
+}
+
+TEST_F(Lead, AMissSaysWhichFlowWasLate) {
+  sim.set_paused(process("in"), true);
+  sim.at(sim.now() + 70ms, [this] { sim.set_paused(process("in"), false); });
+  take({"mon1"});
+  EXPECT_THAT(lookup("1")->routes[0].reason,
+              ContainsRegex(R"("cam2".* from "in" .*reached "out1" [0-9.]+ ms after the frame was due)"));
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+}
+
+// The wall is 60 ms from the hub, where the registry is.
+constexpr std::string_view kFarWall = R"(
+  house_rate = 50
+  formats.small = { width = 32, height = 18 }
+  defaults.source = { video = "small", node = "in" }
+  defaults.destination = { video = "small", link_offset = "140ms" }
+  registry = [{ name = "reg{1..3}" }]
+  router = [{ name = "{east,hub,west}" }]
+  node = [{ name = "{in,wall}" }]
+  link = [{ a = "{reg1,reg2,reg3}", b = "hub" }, { a = "hub", b = "west", delay = "60ms" },
+          { a = "hub", b = "east", delay = "20ms" },
+          { a = "east", b = "in" }, { a = "west", b = "wall" }]
+  destination = [{ name = "far", node = "wall", route = "cam1" }]
+)";
+
+Nanos time_take(Rig& rig, const std::string& destination, const std::string& source) {
+  const Answer answer = rig.submit({.id = destination + source, .routes = {rig.route(destination, source)}});
+  rig.run(707ms);
+  EXPECT_EQ(rig.playing(destination), source);
+  EXPECT_FALSE(rig.lookup(destination + source)->routes[0].renamed);
+  return answer->time - answer->asked;
+}
+
+TEST(FarTake, ItsMediaCrossesALongLinkJustBehindTheHint) {
+  Rig rig(R"(source = [{ name = "cam{1..8}" }])", kFarWall);
+  rig.start(8s);
+  // 20 ms to the camera and 80 back, against 60 to the wall and a round trip of 160 from there.
+  for (int i = 2; i <= 8; ++i) EXPECT_LT(time_take(rig, "far", "cam" + std::to_string(i)), 130ms);
+}
+
+}  // namespace
+}  // namespace fabric::test

@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "tests/registry/core/rig.h"
+
+namespace fabric::test {
+namespace {
+
+// A picture is about 0.5 Mbit/s, so the long link carries seven, and five with room to spare.
+constexpr std::string_view kVenue = R"(
+  house_rate = 50
+  formats.small = { width = 32, height = 18 }
+  defaults.source = { video = "small", node = "in" }
+  defaults.destination = { video = "small", link_offset = "60ms", plane = "red" }
+  defaults.link = { plane = "red" }
+  registry = [{ name = "reg{1..3}" }]
+  router = [{ name = "{venue,hub}" }]
+  node = [{ name = "{in,out}" }]
+  link = [{ a = "{reg1,reg2,reg3,out}", b = "hub" }, { a = "venue", b = "in" },
+          { a = "hub", b = "venue", delay = "20ms", capacity = "4Mbit/s" }]
+  destination = [{ name = "mon{1..7}", node = "out" }]
+  source = [{ name = "cam{1..7}" }, { name = "ready{1..2}", standby = "hub" }]
+)";
+
+class StandbySources : public testing::Test, protected Rig {
+ protected:
+  StandbySources() : Rig("", kVenue) { start(6s); }
+
+  Nanos time_take(const std::string& destination, const std::string& source) {
+    const std::string id = std::to_string(++takes_);
+    const Answer answer = submit({.id = id, .routes = {route(destination, source)}});
+    run(907ms);
+    EXPECT_EQ(playing(destination), source) << answer->routes[0].reason;
+    EXPECT_FALSE(lookup(id)->routes[0].renamed) << lookup(id)->routes[0].reason;
+    return answer->time - answer->asked;
+  }
+
+  std::int64_t pictures_at_hub() {
+    const std::uint64_t before = counter(process("hub"), "packets_received");
+    run(1s);
+    return std::llround(static_cast<double>(counter(process("hub"), "packets_received") - before) / 50);
+  }
+
+ private:
+  int takes_ = 0;
+};
+
+TEST_F(StandbySources, SpareATakeTheTripToItsSource) {
+  EXPECT_EQ(pictures_at_hub(), 2);
+  EXPECT_LT(time_take("mon1", "ready1"), 32ms);
+  EXPECT_GT(time_take("mon1", "cam1"), 40ms);
+  EXPECT_LT(time_take("mon1", "ready1"), 32ms);
+}
+
+TEST_F(StandbySources, GiveWayToRoutesThatNeedTheLinkAndComeBack) {
+  for (int i = 1; i <= 6; ++i) time_take("mon" + std::to_string(i), "cam" + std::to_string(i));
+  EXPECT_EQ(pictures_at_hub(), 6);
+  EXPECT_GT(time_take("mon7", "ready1"), 40ms);
+  for (int i = 2; i <= 7; ++i) time_take("mon" + std::to_string(i), "cam1");
+  run(2s);
+  EXPECT_EQ(pictures_at_hub(), 3);
+  EXPECT_LT(time_take("mon1", "ready2"), 32ms);
+}
+
+TEST_F(StandbySources, FlowAgainAfterTheirRouterRestarts) {
+  sim.kill(process("hub"), false);
+  run(1s);
+  sim.start(process("hub"));
+  run(6s);
+  EXPECT_EQ(pictures_at_hub(), 2);
+  EXPECT_LT(time_take("mon1", "ready1"), 32ms);
+}
+
+}  // namespace
+}  // namespace fabric::test
