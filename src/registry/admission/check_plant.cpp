@@ -50,6 +50,13 @@ class Checker {
       findings_.push_back(
           {Kind::single_point, fmt::format("\"{}\" is the only replica", name(plant_.replicas[0]))});
     }
+    std::map<std::string, int> by_site;
+    for (const ProcessId id : plant_.replicas) {
+      const std::string& site = plant_.processes[id].site;
+      if (plant_.replicas.size() == 5 && !site.empty() && ++by_site[site] == 3)
+        findings_.push_back(
+            {Kind::single_point, fmt::format("the site \"{}\" has most of the five replicas", site)});
+    }
     std::vector<bool> reached(plant_.processes.size());
     for (std::vector<ProcessId> open{plant_.replicas[0]}; !open.empty();) {
       const ProcessId at = open.back();

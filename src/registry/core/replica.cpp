@@ -181,7 +181,8 @@ void Replica::follow_service() {
 // The others may need its vote to agree that they no longer do. They then offer it the edition.
 bool Replica::begin_leaving() {
   const auto is_kept = [&](ProcessId id) {
-    return std::ranges::count(context.state.catalog().processes(), own_plant.processes[id].name) != 0;
+    const auto& names = context.state.catalog().processes();
+    return id < static_cast<ProcessId>(names.size()) && !names[static_cast<int>(id)].empty();
   };
   if (is_kept(context.self)) return false;
   log::Roster kept;

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kMostQuestions = 256;
 
 // A handover holds takes up for three round trips, so the gain must be clear and the lead must have settled.
-constexpr Nanos kHarmlessDrag = 1500us;
+constexpr Nanos kHarmlessDrag = 1ms;
 constexpr int kSwifterBy = 3;
 constexpr Nanos kLeastReign = 2s;
 

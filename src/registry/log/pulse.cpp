@@ -43,6 +43,11 @@ void Pulse::note_delay(LocalTime now, Nanos delay) {
   dragged_ = now;
 }
 
+// A stall begins unseen, while the replica sleeps: on average half a heartbeat before it was to wake.
+void Pulse::note_late_wake(LocalTime now, Nanos lateness) {
+  note_delay(now, lateness + std::min(lateness, heartbeat() / 2));
+}
+
 Nanos Pulse::recent_drag(LocalTime now) const {
   return std::chrono::duration_cast<Nanos>(drag_ * std::exp(Seconds(dragged_ - now) / kDragWindow));
 }

@@ -22,6 +22,7 @@ class Pulse {
 
   // This replica was held up for this long, by its host or its disk.
   void note_delay(LocalTime now, Nanos delay);
+  void note_late_wake(LocalTime now, Nanos lateness);
 
   // How long those delays would hold up a request that came at a random moment.
   Nanos drag(LocalTime now) const;

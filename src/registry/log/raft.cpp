@@ -63,7 +63,7 @@ Raft::Peer& Raft::peer(Replica id) {
 void Raft::tick(LocalTime now) {
   steps_ = std::max(steps_, now_ - now);
   now_ = now + steps_;
-  if (now_ > wake_by_) pulse_.note_delay(now_, now_ - std::exchange(wake_by_, LocalTime::max()));
+  if (now_ > wake_by_) pulse_.note_late_wake(now_, now_ - std::exchange(wake_by_, LocalTime::max()));
 }
 
 void Raft::on_message(LocalTime now, Replica from, std::string_view bytes) {

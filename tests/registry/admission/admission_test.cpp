@@ -269,5 +269,15 @@ destination = [{ name = "d", route = "a" }, { name = "island", node = "out2" }])
   }
 }
 
+TEST(CheckPlant, NamesASiteThatHasMostOfFiveReplicas) {
+  const auto with_north = [](int count) {
+    return findings(parse_plant(
+        fmt::format(R"(registry = [{{ name = "n{{1..{}}}", site = "north" }}, {{ name = "r{{{}..5}}" }}])",
+                    count, count + 1)));
+  };
+  EXPECT_THAT(with_north(3), HasSubstr(R"(the site "north" has most)"));
+  EXPECT_THAT(with_north(2), testing::Not(HasSubstr(R"("north")")));
+}
+
 }  // namespace
 }  // namespace fabric

@@ -9,6 +9,8 @@ import subprocess
 import threading
 import time
 import unittest
+from pathlib import Path
+from typing import Any, Callable, Optional
 from urllib.parse import urlsplit
 
 from changing import WithFile, running
@@ -25,7 +27,7 @@ destination = [{ name = "mon", node = "out", video = "small", route = "cam1", li
 """
 
 
-def plant_text(*numbers, elsewhere=()):
+def plant_text(*numbers: int, elsewhere: tuple[int, ...] = ()) -> str:
     replicas = ", ".join(
         f'{{ name = "reg{n}", address = "127.0.0.{n}", host = "{n if n in elsewhere else "a"}" }}'
         for n in numbers
@@ -37,7 +39,7 @@ def plant_text(*numbers, elsewhere=()):
 class OnAir(WithFile):
     """A plant with credentials, whose operator keeps taking."""
 
-    def setUp(self):
+    def setUp(self) -> None:
         super().setUp()
         self.file.write_text(plant_text(1, 2, 3))
         self.keys = self.folder / "keys"
@@ -46,29 +48,32 @@ class OnAir(WithFile):
         self.hand_out(self.copy)
         self.start("--credentials", str(self.copy), "--host", "a")
         self.base_port = str(urlsplit(self.plant.url).port)
-        self.urls = {}
+        self.urls: dict[str, str] = {}
         self.list_replicas(self.plant.dir)
 
-    def credentials(self, code, *options):
+    def credentials(self, code: int, *options: str) -> str:
         run = subprocess.run(
             [FABRIC, "credentials", str(self.file), str(self.keys), *options], text=True, capture_output=True
         )
         self.assertEqual(run.returncode, code, run.stdout + run.stderr)
         return run.stdout + run.stderr
 
-    def hand_out(self, to):
+    def hand_out(self, to: Path) -> None:
         shutil.copytree(self.keys, to, ignore=shutil.ignore_patterns("authority.key"), dirs_exist_ok=True)
 
-    def list_replicas(self, folder):
+    def list_replicas(self, folder: Path) -> None:
         for each in json.loads((folder / "plant.json").read_text())["processes"]:
             if each["role"] == "registry":
                 self.urls[each["name"]] = each["url"]
 
-    def proof(self, rank="admin"):
+    def proof(self, rank: str = "admin") -> list[str]:
         urls = [word for url in self.urls.values() for word in ("--url", url)]
-        return ["--token-file", str(self.keys / f"{rank}.token"), "--ca", str(self.keys / "authority.pem"), *urls]
+        token = str(self.keys / f"{rank}.token")
+        return ["--token-file", token, "--ca", str(self.keys / "authority.pem"), *urls]
 
-    def open(self, name, path, token=None, authority=None):
+    def open(
+        self, name: str, path: str, token: str = "", authority: Optional[Path] = None
+    ) -> http.client.HTTPResponse:
         context = ssl.create_default_context(cafile=authority or self.keys / "authority.pem")
         connection = http.client.HTTPSConnection(
             urlsplit(self.urls[name]).netloc, context=context, timeout=PATIENCE_S
@@ -78,28 +83,28 @@ class OnAir(WithFile):
         connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
         return connection.getresponse()
 
-    def status(self, name, **proof):
+    def status(self, name: str, **proof: Any) -> int:
         try:
             return self.open(name, "/readyz", **proof).status
         except OSError:
             return 0
 
-    def log(self, name):
+    def log(self, name: str) -> Any:
         return json.load(self.open(name, "/api/v1/admin/log"))
 
-    def await_voters(self, via, *numbers):
+    def await_voters(self, via: str, *numbers: int) -> None:
         names = [f"reg{n}" for n in numbers]
         wait_until(lambda: self.log(via)["voters"] == names and self.log(via)["leader"], f"{names} vote")
 
-    def take(self, source):
+    def take(self, source: str) -> None:
         self.fabric(0, "take", "mon", source, *self.proof("operator"))
 
-    def keep_taking(self):
+    def keep_taking(self) -> Callable[[str], None]:
         """Returns a function that stops the takes, and checks that every one is in the history."""
         done = threading.Event()
-        runs = []
+        runs: list["subprocess.CompletedProcess[str]"] = []
 
-        def work():
+        def work() -> None:
             while not done.wait(0.1):
                 id = f"take-{len(runs)}"
                 source = f"cam{len(runs) % 4 + 1}"
@@ -110,19 +115,20 @@ class OnAir(WithFile):
         self.addCleanup(thread.join)
         self.addCleanup(done.set)
 
-        def finish(via):
+        def finish(via: str) -> None:
             done.set()
             thread.join()
             self.assertEqual([run.stdout + run.stderr for run in runs if run.returncode != 0], [])
             self.assertGreater(len(runs), 5)
             for number in range(len(runs)):
-                self.assertEqual(json.load(self.open(via, f"/api/v1/salvos/take-{number}"))["outcome"], "accepted")
+                salvo = json.load(self.open(via, f"/api/v1/salvos/take-{number}"))
+                self.assertEqual(salvo["outcome"], "accepted")
 
         return finish
 
 
 class Replicas(OnAir):
-    def join(self, number, *options):
+    def join(self, number: int, *options: str) -> "subprocess.Popen[bytes]":
         """Only the new host gets a certificate for its address."""
         keys, folder = self.folder / f"keys-of-{number}", self.folder / str(number)
         self.hand_out(keys)
@@ -132,12 +138,16 @@ class Replicas(OnAir):
         self.addCleanup(up.terminate)
         return up
 
-    def await_host(self, number):
+    def insist(self, *command: str) -> None:
+        """It is refused until the dead replicas are known to be."""
+        wait_until(lambda: self.plant.fabric(*command, *self.proof()).returncode == 0, command[0])
+
+    def await_host(self, number: int) -> None:
         folder = self.folder / str(number)
         wait_until((folder / "plant.json").exists, "the host has joined")
         self.list_replicas(folder)
 
-    def test_they_are_replaced_added_and_removed_while_takes_go_on(self):
+    def test_they_are_replaced_added_and_removed_while_takes_go_on(self) -> None:
         first = self.listed()
         finish = self.keep_taking()
         os.kill(first["reg1"]["pid"], signal.SIGKILL)
@@ -163,7 +173,7 @@ class Replicas(OnAir):
         # The last two of the first replicas leave while they run, and one of them most likely leads.
         self.apply(0, plant_text(4, 5, 6, elsewhere=(4, 5, 6)), *self.proof())
         self.await_voters("reg5", 4, 5, 6)
-        wait_until(lambda: not any(running(first[name]["pid"]) for name in ("reg2", "reg3")), "they have left")
+        wait_until(lambda: not any(running(first[name]["pid"]) for name in ("reg2", "reg3")), "they left")
         hosts[6].terminate()
         hosts[6].wait()
         finish("reg5")
@@ -174,16 +184,21 @@ class Replicas(OnAir):
         )
         self.assertEqual(self.listed()["out"]["pid"], first["out"]["pid"])
 
-    def test_two_that_are_lost_are_replaced_after_a_forced_recovery(self):
+    def test_a_replica_that_is_asked_to_remove_itself_says_that_it_is_done(self) -> None:
+        self.urls = {"reg1": self.urls["reg1"]}
+        said = self.apply(0, plant_text(2, 3, 4, elsewhere=(4,)), "--no-wait", *self.proof())
+        self.assertIn("runs edition 1", said)
+
+    def test_two_that_are_lost_are_replaced_after_a_forced_recovery(self) -> None:
         self.take("cam2")
         for name in ("reg1", "reg2"):
             os.kill(self.listed()[name]["pid"], signal.SIGKILL)
             del self.urls[name]
-        wait_until(lambda: self.plant.fabric("recover", "--confirm", *self.proof()).returncode == 0, "recovered")
+        self.insist("recover", "--confirm")
         self.file.write_text(plant_text(3, 4, 5))
         self.credentials(0, "--renew")
         self.hand_out(self.copy)
-        wait_until(lambda: self.plant.fabric("apply", str(self.file), *self.proof()).returncode == 0, "applied")
+        self.insist("apply", str(self.file))
         wait_until(lambda: "reg5" in self.listed() and not self.log("reg3")["alone"], "it has company")
         self.list_replicas(self.plant.dir)
         wait_until(lambda: self.status("reg4") == self.status("reg5") == 200, "both have caught up")
@@ -193,7 +208,7 @@ class Replicas(OnAir):
 
 
 class Secrets(OnAir):
-    def test_a_token_is_replaced_and_then_revoked(self):
+    def test_a_token_is_replaced_and_then_revoked(self) -> None:
         old = (self.keys / "viewer.token").read_text().strip()
         events = self.open("reg1", "/api/v1/events", old)
         self.credentials(0, "--replace", "viewer")
@@ -211,7 +226,7 @@ class Secrets(OnAir):
         self.take("cam4")
         self.assertNotIn(b"take", events.read().replace(b"takes", b""), "its event stream ends")
 
-    def test_the_authority_is_replaced_and_a_host_left_out_is_shut_out(self):
+    def test_the_authority_is_replaced_and_a_host_left_out_is_shut_out(self) -> None:
         old = self.folder / "old"
         self.hand_out(old)
         reg3 = self.listed()["reg3"]
@@ -238,7 +253,7 @@ class Secrets(OnAir):
         self.hand_out(old)
         wait_until(lambda: self.status("reg3") == 200, "it is back, with no restart")
 
-    def test_a_half_copied_folder_changes_nothing(self):
+    def test_a_half_copied_folder_changes_nothing(self) -> None:
         self.credentials(0, "--renew")
         shutil.copy(self.keys / "plant.pem", self.copy)
         for name in ("admin.token", "authority.pem"):
