@@ -139,7 +139,7 @@ class Replicas(OnAir):
         return up
 
     def insist(self, *command: str) -> None:
-        """It is refused until the dead replicas are known to be."""
+        """It is refused until the dead are known to be, and for the second that added links stay down."""
         wait_until(lambda: self.plant.fabric(*command, *self.proof()).returncode == 0, command[0])
 
     def await_host(self, number: int) -> None:
@@ -171,7 +171,9 @@ class Replicas(OnAir):
         self.await_voters("reg6", 2, 3, 4, 5, 6)
 
         # The last two of the first replicas leave while they run, and one of them most likely leads.
-        self.apply(0, plant_text(4, 5, 6, elsewhere=(4, 5, 6)), *self.proof())
+        self.file.write_text(plant_text(4, 5, 6, elsewhere=(4, 5, 6)))
+        self.insist("apply", str(self.file), "--dry-run")
+        self.apply(0, self.file.read_text(), *self.proof())
         self.await_voters("reg5", 4, 5, 6)
         wait_until(lambda: not any(running(first[name]["pid"]) for name in ("reg2", "reg3")), "they left")
         hosts[6].terminate()
