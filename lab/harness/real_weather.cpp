@@ -7,16 +7,13 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
-#include <filesystem>
 
-#include "host/runtime/pin.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::lab {
 
-std::vector<int> first_cpus(double count) {
-  std::vector<int> cpus = runtime::allowed_cpus();
+std::vector<int> first_cpus(double count, std::vector<int> cpus) {
   if (count != std::floor(count) || count > static_cast<double>(cpus.size())) {
     throw std::invalid_argument(
         fmt::format("\"cpus\" is {}, but real processes need a whole number up to {}", count, cpus.size()));
@@ -74,14 +71,24 @@ void RealWeather::hold(const std::vector<ProcessId>& set, bool held) {
 }
 
 void RealWeather::squeeze(const Weather& weather) {
-  const auto keep_to = [this, targets = weather.targets](const std::vector<int>& cpus) {
-    const std::lock_guard lock(mutex_);
+  const std::vector<int> cpus = first_cpus(std::get<Squeeze>(weather.trouble).cpus, cpus_);
+  std::map<pid_t, cpu_set_t> before;  // by thread
+  const std::lock_guard lock(mutex_);
+  for (const ProcessId id : weather.targets) {
+    const pid_t pid = subjects_[id].pid;
+    if (pid == 0) continue;
+    for (const pid_t thread : runtime::threads_of(pid))
+      sched_getaffinity(thread, sizeof(cpu_set_t), &before[thread]);
+    runtime::keep_to(cpus, pid);
+  }
+  after(weather.until - runtime::true_now(), [this, before, targets = weather.targets] {
+    const std::lock_guard later(mutex_);
     for (const ProcessId id : targets) {
-      if (subjects_[id].pid != 0) runtime::keep_to(cpus, subjects_[id].pid);
+      for (const pid_t thread : runtime::threads_of(subjects_[id].pid)) {
+        if (before.contains(thread)) sched_setaffinity(thread, sizeof(cpu_set_t), &before.at(thread));
+      }
     }
-  };
-  keep_to(first_cpus(std::get<Squeeze>(weather.trouble).cpus));
-  after(weather.until - runtime::true_now(), [keep_to, all = runtime::allowed_cpus()] { keep_to(all); });
+  });
 }
 
 }  // namespace fabric::lab

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "host/runtime/pin.h"
 #include "host/runtime/system.h"
 #include "host/runtime/worker.h"
 #include "lab/sim/weather.h"
@@ -34,13 +35,14 @@ class RealWeather {
   void hold(const std::vector<ProcessId>& set, bool held);
   void squeeze(const Weather& weather);
 
+  std::vector<int> cpus_ = runtime::allowed_cpus();  // before the lab moves to the plant's spare ones
   Dice dice_;
   std::mutex mutex_;
   std::map<ProcessId, Subject> subjects_;
   runtime::Worker worker_{"weather"};
 };
 
-// The first of the CPUs that this thread may use. Throws if there are too few, or `count` is not whole.
-std::vector<int> first_cpus(double count);
+// Throws if there are too few, or `count` is not whole.
+std::vector<int> first_cpus(double count, std::vector<int> cpus = runtime::allowed_cpus());
 
 }  // namespace fabric::lab

@@ -20,14 +20,20 @@ std::vector<int> allowed_cpus() {
   return cpus;
 }
 
+std::vector<pid_t> threads_of(pid_t process) {
+  std::vector<pid_t> threads;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator task("/proc/" + std::to_string(process) + "/task", gone), end;
+       !gone && task != end; task.increment(gone))
+    threads.push_back(std::stoi(task->path().filename()));
+  return threads;
+}
+
 void keep_to(std::span<const int> cpus, pid_t process) {
   if (cpus.empty()) return;
   cpu_set_t set{};
   for (const int cpu : cpus) CPU_SET(cpu, &set);
-  std::error_code gone;
-  for (const auto& thread :
-       std::filesystem::directory_iterator("/proc/" + std::to_string(process) + "/task", gone))
-    sched_setaffinity(std::stoi(thread.path().filename()), sizeof set, &set);
+  for (const pid_t thread : threads_of(process)) sched_setaffinity(thread, sizeof set, &set);
 }
 
 Pin::Pin(int cpu) {

@@ -14,6 +14,9 @@ namespace fabric::runtime {
 // The CPUs that this thread may use.
 std::vector<int> allowed_cpus();
 
+// None if the process has ended.
+std::vector<pid_t> threads_of(pid_t process);
+
 // Moves every thread of a process to `cpus`, and so any that they start. Does nothing if there are none.
 void keep_to(std::span<const int> cpus, pid_t process = getpid());
 

@@ -1,7 +1,6 @@
 #include "host/runtime/precedence.h"
 
 #include <algorithm>
-#include <filesystem>
 
 #include "host/runtime/pin.h"
 #include "host/runtime/priority.h"
@@ -45,8 +44,7 @@ void Precedence::review(TrueTime now) {
 void Precedence::find_threads() {
   cpus_ = allowed_cpus().size();
   threads_.clear();
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    const pid_t thread = std::stoi(task.path().filename());
+  for (const pid_t thread : threads_of(getpid())) {
     if (sched_getscheduler(thread) == SCHED_RR) threads_[thread] = cpu_time_of(thread);
   }
 }

@@ -15,7 +15,7 @@ class WriteAhead {
   void follow(LocalTime now, Nanos stall) {
     const Nanos wanted =
         std::clamp(4 * (stall - kHarmless), kWriteAhead, std::clamp(stall, kUsualMost, kMost));
-    if (now < promised_at_ || now >= promised_at_ + kNotice) {
+    if (used_ == promised_ || now < promised_at_ || now >= promised_at_ + kNotice) {
       used_ = std::exchange(promised_, wanted);
       promised_at_ = now;
     }
