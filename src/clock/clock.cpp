@@ -277,12 +277,15 @@ bool Clock::may_be_far_ahead() const {
 // What is most overdue after a stall goes at once, and the rest has that much longer to wait.
 LocalTime Clock::surely_passed(LocalTime now) const { return now - std::max(leap(now) - Leaps::kLeast, 0ns); }
 
+// A link shows a step at only one of its ends, which may be the far one.
+PlantTime Clock::told_by(ProcessId a, ProcessId b, PlantTime end) const {
+  const Nanos way = std::max(rifts_.way_from(a), rifts_.way_from(b));
+  return end + assumed_.showing_after_frame() + way + std::min(way, assumed_.longest_link);
+}
+
 bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const {
   // Silence is consent only once word of a step at the frame's end could have come.
-  // A link shows a step at only one of its ends, which may be the far one.
-  const Nanos way = std::max(rifts_.way_from(a), rifts_.way_from(b));
-  const PlantTime told_by = end + assumed_.showing_after_frame() + way + std::min(way, assumed_.longest_link);
-  if (!last_chance && plant_time(latest_) < told_by) return true;
+  if (!last_chance && plant_time(latest_) < told_by(a, b, end)) return true;
   if (rifts_.empty()) return false;
   const LocalTime since = latest_ - assumed_.showing();
   if (!last_chance) return rifts_.heard_lately(since - assumed_.longest_link, end);

@@ -80,6 +80,7 @@ class Clock {
   // Whether testimony about that frame may still be on its way: it is too soon for any, or a link has just
   // slipped. At the `last_chance` only a slip between one of the two and a parent counts.
   bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const;
+  PlantTime told_by(ProcessId a, ProcessId b, PlantTime end) const;  // until when it is too soon
 
   // A node that has only guessed the time must neither capture early nor output late. If it has sources it
   // shows the earliest time that it may be, and its outputs go this much ahead. If not, it shows the latest.

@@ -36,11 +36,14 @@ void Hurries::on_hurry(LocalTime now, PortId port, const wire::Hurry& hurry) {
   if (hurry.hops_left() == 0) return;
   wire::Hurry passed = hurry;
   passed.set_hops_left(std::min<std::uint32_t>(hurry.hops_left(), plant_->processes.size()) - 1);
+  passed.set_patience_us(hurry.patience_us() / kPatienceDivisor);
   const std::optional<PortId> upstream = ask(passed);
   if (!upstream) return;
   known_[0].two_clocks = known_[0].two_clocks || hurry.confirm();
   known_[0].onward[*upstream] |= port_bit(port);
-  known_[0].patience = std::min<Nanos>({known_[0].patience, hurry.patience_us() * 1us, plant_->tick});
+  known_[0].patience[port] =
+      std::min<Nanos>({known_[0].patience[port], hurry.patience_us() * 1us, plant_->tick});
+  known_[0].any = true;
 }
 
 void Hurries::poll(LocalTime now) {

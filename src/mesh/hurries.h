@@ -13,6 +13,10 @@ namespace fabric {
 inline constexpr Nanos kHurryPeriod = 400ms;
 inline constexpr Nanos kHurryLife = 1s;  // at the least
 
+// Each router lets media gather for this fraction of the time of the one before it. The last before a node
+// has most to gain, since it sends to many.
+inline constexpr int kPatienceDivisor = 3;
+
 class Hurries {
  public:
   Hurries(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks);
@@ -26,11 +30,14 @@ class Hurries {
   // Sends what was asked, and forgets what is no longer restated.
   void poll(LocalTime now);
 
-  // The ports that hurry what comes hurried by this one, and how long it may gather first.
+  // The ports that hurry what comes hurried by this one.
   PortMask onward(PortId port) const { return known_[0].onward[port] | known_[1].onward[port]; }
-  Nanos patience() const { return std::min(known_[0].patience, known_[1].patience); }
+
+  // How long what is hurried may gather before it leaves by that port.
+  Nanos patience(PortId port) const { return std::min(known_[0].patience[port], known_[1].patience[port]); }
+
   bool any_on_two_clocks() const { return known_[0].two_clocks || known_[1].two_clocks; }
-  bool any() const { return patience() != Nanos::max(); }
+  bool any() const { return known_[0].any || known_[1].any; }
 
   // At a node, for its own flows.
   std::function<void(LocalTime now, PortId port, FlowId flow, const wire::Hurry& hurry)> on_own;
@@ -38,8 +45,11 @@ class Hurries {
  private:
   struct Generation {
     std::array<PortMask, kMaxPorts> onward{};
-    Nanos patience = Nanos::max();
+    std::array<Nanos, kMaxPorts> patience;
+    bool any = false;
     bool two_clocks = false;
+
+    Generation() { patience.fill(Nanos::max()); }
   };
 
   void send(PortId port);

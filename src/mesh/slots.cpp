@@ -37,6 +37,7 @@ void Slots::replant(const Plant& plant) {
   const Process& process = plant.processes[self_];
   relays_ = process.role == Role::router;
   captures_ = !process.flows.empty();
+  confirms_ = captures_ && beats_per_slot(plant) > 1 && furthest_parent(plant, self_) < handling_time(plant);
   slots_ = slots_at(plant, process.slot_phase);
   lately_ = kSilenceEnds + 2 * plant.tick;
   neighbours_.resize(process.ports.size());
@@ -70,9 +71,35 @@ void Slots::on_cue(LocalTime now, PortId port, wire::Cue cue) {
 }
 
 void Slots::hurry(PortMask ports, LocalTime by) {
-  if (ports == 0) return;
-  hurried_by_ = hurried_ == 0 ? by : std::min(hurried_by_, by);
-  hurried_ |= ports;
+  for (; ports != 0; ports &= ports - 1) {
+    const PortId port = std::countr_zero(ports);
+    LocalTime& known = neighbours_[port].hurried_by;
+    known = (hurried_ & port_bit(port)) != 0 ? std::min(known, by) : by;
+    hurried_ |= port_bit(port);
+    hurried_by_ = std::min(hurried_by_, by);
+  }
+}
+
+PortMask Slots::take_hurried(LocalTime by) {
+  if (by < hurried_by_) return 0;
+  PortMask due = 0;
+  hurried_by_ = LocalTime::max();
+  for (PortMask ports = hurried_; ports != 0; ports &= ports - 1) {
+    const PortId port = std::countr_zero(ports);
+    if (neighbours_[port].hurried_by <= by) {
+      due |= port_bit(port);
+    } else {
+      hurried_by_ = std::min(hurried_by_, neighbours_[port].hurried_by);
+    }
+  }
+  hurried_ &= ~due;
+  return due;
+}
+
+// After a stall a source sends what it owes before its clock is confirmed again. That word is then late media
+// too, and must not wait for the next slot.
+bool Slots::is_unconfirmed(LocalTime now, const Clock& clock) const {
+  return confirms_ && clock.locked() && clock.confirmed_through(now) < frame_start({slot_ - 1}, slots_.rate);
 }
 
 // A neighbour is ahead only by as much as its link is quicker than planned, so most of a cue's range is for
@@ -89,17 +116,18 @@ std::int64_t Slots::furthest_behind(LocalTime now) const {
   return furthest;
 }
 
-bool Slots::due(LocalTime now, PlantTime time) {
+bool Slots::due(LocalTime now, PlantTime time, const Clock& clock) {
   if (!relays_ && !captures_) return false;
   const std::int64_t slot = slots_.count_at(time);
   const std::int64_t slots_passed = slot - std::exchange(slot_, slot);
   if (slots_passed != 0) begin_slot(now, slots_passed);
   const std::int64_t part = slots_.divided(parts_).count_at(time);
   const bool new_part = std::exchange(part_, part) != part;
-  if (!relays_ || (slots_passed == 0 && behind_ == 0)) return new_part;
+  if (slots_passed == 0 && behind_ == 0) return new_part;
 
-  const std::int64_t was_behind = std::exchange(behind_, furthest_behind(now));
-  if (behind_ == 0) return true;
+  const std::int64_t was_behind = behind_;
+  behind_ = relays_ ? furthest_behind(now) : is_unconfirmed(now, clock) ? 1 : 0;
+  if (behind_ == 0 || !relays_) return behind_ == 0 || new_part;
   if (slots_passed != 0 && was_behind == 0) {
     ++slots_late_;
     send_by_ = now + std::min(kStragglerWait, frame_period(slots_.rate) / parts_ / 2);
@@ -148,7 +176,7 @@ void Slots::on_hello(LocalTime now, PortId port, const wire::Hello& hello) {
 }
 
 void Slots::send(LocalTime now, bool all) {
-  const PortMask hurried = all || now >= hurried_by_ ? std::exchange(hurried_, 0) : 0;
+  const PortMask hurried = take_hurried(all ? LocalTime::max() : now);
   if (!all && hurried == 0) return;
   sends_hurried_ += all ? 0 : 1;
   if (all) {
@@ -172,8 +200,7 @@ void Slots::send(LocalTime now, bool all) {
 }
 
 LocalTime Slots::next(LocalTime now, PlantTime time) const {
-  LocalTime next =
-      std::min(send_by_.value_or(LocalTime::max()), hurried_ != 0 ? hurried_by_ : LocalTime::max());
+  LocalTime next = std::min(send_by_.value_or(LocalTime::max()), hurried_by_);
   if (relays_ || captures_) next = std::min(next, now + (slots_.divided(parts_).next_after(time) - time));
   return next;
 }

@@ -4,6 +4,7 @@
 // So a router knows at its own slot whether a neighbour is late, and only then wakes for arrivals.
 #pragma once
 
+#include "clock/clock.h"
 #include "mesh/trunks.h"
 #include "plant/timetable.h"
 
@@ -21,13 +22,13 @@ class Slots {
   void hurry(PortMask ports, LocalTime by);
 
   // Whether all that is queued should go now. Call it once at each wake-up, before send().
-  bool due(LocalTime now, PlantTime time);
+  bool due(LocalTime now, PlantTime time, const Clock& clock);
 
   void send(LocalTime now, bool all);
 
   // When to wake next, and whether live media should wake the process before then.
   LocalTime next(LocalTime now, PlantTime time) const;
-  bool waits() const { return behind_ > 0; }
+  bool waits() const { return relays_ && behind_ > 0; }
 
   // Whether media has lately come in.
   bool receiving(LocalTime now) const;
@@ -57,10 +58,13 @@ class Slots {
     std::optional<LocalTime> fed_at;  // while it expects more
     std::uint64_t sent = 0;           // bytes, as of the last send
     std::uint64_t sent_by_slot = 0;   // and of the last slot
-    Parts parts;                      // that it asks for
+    LocalTime hurried_by;
+    Parts parts;  // that it asks for
   };
 
   void begin_slot(LocalTime now, std::int64_t slots_passed);
+  bool is_unconfirmed(LocalTime now, const Clock& clock) const;
+  PortMask take_hurried(LocalTime by);
   Parts parts_wanted(LocalTime now, std::optional<PortId> but) const;
   std::int64_t furthest_behind(LocalTime now) const;
   bool is_lately(LocalTime now, std::optional<LocalTime> at) const;
@@ -70,6 +74,7 @@ class Slots {
   Trunks& trunks_;
   bool relays_ = false;
   bool captures_ = false;
+  bool confirms_ = false;  // its clock is confirmed within a slot, as a rule
   Grid slots_;
   Nanos lately_{0};
   std::vector<Neighbour> neighbours_;
@@ -84,7 +89,7 @@ class Slots {
   LocalTime sent_late_at_;
   bool arrived_ = false;  // since all was last sent
   PortMask hurried_ = 0;
-  LocalTime hurried_by_;
+  LocalTime hurried_by_ = LocalTime::max();  // the soonest
   std::optional<LocalTime> cued_at_;
 
   std::uint64_t slots_late_ = 0;

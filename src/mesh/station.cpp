@@ -42,7 +42,8 @@ void Station::set_pace(const Plant& plant) {
   useful_for_ = backlog_time(plant) - 2 * frame_period(plant.house_rate);
   beats_ = beats_of(plant, self_);
   const bool replica = process.role == Role::registry;
-  busy_rest_ = replica ? kReplicaRest : std::max(plant.tick, std::min(plant.tick * 5 / 2, kReplicaRest));
+  busy_rest_ =
+      replica ? kReplicaRest : std::max(plant.tick * 3 / 2, std::min(plant.tick * 5 / 2, kReplicaRest));
   idle_rest_ = replica ? kReplicaRest : kHelloInterval;
 }
 
@@ -91,7 +92,10 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
 
 void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
   slots_.on_cue(now, port, cue);
-  if (cue.hurried && hurries_.any()) slots_.hurry(hurries_.onward(port), now + hurries_.patience());
+  for (PortMask ports = cue.hurried ? hurries_.onward(port) : 0; ports != 0; ports &= ports - 1) {
+    const PortId onward = std::countr_zero(ports);
+    slots_.hurry(port_bit(onward), now + hurries_.patience(onward));
+  }
 }
 
 LocalTime Station::poll(LocalTime now) {
@@ -104,7 +108,7 @@ LocalTime Station::poll(LocalTime now) {
 
   // A process that only receives ticks when it is awake anyway, if it can.
   const PlantTime time = clock_.locked() ? clock_.plant_time(now) : PlantTime{now.time_since_epoch()};
-  const bool tick = sends_ ? slots_.due(now, time) : now - ticked_ >= busy_rest_ / 2;
+  const bool tick = sends_ ? slots_.due(now, time, clock_) : now - ticked_ >= busy_rest_ / 3;
   if (tick) ticked_ = now;
   LocalTime wake = work(now, tick);
   joins_.flush();
@@ -159,7 +163,7 @@ void Station::watch_links(LocalTime now) {
   joins_.follow_paths([&](StreamId stream) { return forwarder_.resume(now, stream); });
 
   if (now < next_hello_) return;
-  next_hello_ = now + kHelloInterval - busy_rest_ / 2;
+  next_hello_ = now + kHelloInterval - busy_rest_ / 3;
   for (PortId port = 0; port < trunks_.port_count(); ++port) {
     if (!link_states_.hello_due(now, port, joins_.has_news(port) || slots_.divided())) continue;
     message_.Clear();

@@ -5,7 +5,8 @@
 namespace fabric {
 namespace {
 
-constexpr Nanos kExchange = 700us;  // for a parent that the frame itself has woken to answer
+constexpr Nanos kExchange = 700us;      // for a parent that the frame itself has woken to answer
+constexpr Nanos kWordOfClock = 2500us;  // after the frame's end, or the last packet's
 constexpr Nanos kLongestGathering = 2ms;
 constexpr Nanos kFirstRepeat = 10ms;  // in case the first was lost
 constexpr Nanos kStampUnit{1 << ClockStamp::kTimeShift};
@@ -105,7 +106,8 @@ void TightRoutes::release(DestinationId destination, FlowId flow) {
   changed_.push_back(destination);
 }
 
-// Half of the slack that is left may go on gathering, shared among the routers.
+// Half of the slack that is left may go on gathering, and the routers' shares add up to 1.5 of the last
+// one's.
 void TightRoutes::judge(DestinationId id, Held& held) const {
   const Destination& destination = plant_->destinations[id];
   const Streams streams(*plant_);
@@ -126,15 +128,14 @@ void TightRoutes::judge(DestinationId id, Held& held) const {
       const std::vector<Port> path = paths_.path(self_, flow, plane);
       if (path.empty() && plant_->flows[flow].node != self_) continue;
       if (!needs_hurry(*plant_, destination, flow, two_clocks, path)) continue;
-      const Nanos slack = destination.link_offset - live_transit(*plant_, flow, path) - kLongestBeat;
+      const Nanos slack = destination.link_offset - live_transit(*plant_, flow, path) - kWordOfClock;
       wire::Hurry& hurry = held.hurries.emplace_back();
       hurry.set_stream(streams.of(flow, plane));
       hurry.set_rate_num(destination.rate.num);
       hurry.set_rate_den(destination.rate.den);
       hurry.set_confirm(confirms);
       hurry.set_hops_left(2 * path.size());
-      hurry.set_patience_us(std::clamp<Nanos>(slack / 2 / (std::ssize(path) + 1), 0ns, kLongestGathering) /
-                            1us);
+      hurry.set_patience_us(std::clamp<Nanos>(slack / kPatienceDivisor, 0ns, kLongestGathering) / 1us);
     }
   }
 }

@@ -11,6 +11,9 @@ namespace {
 // After a stall, frames up to this late are still written, so that a recording has no gap.
 constexpr Nanos kLatest = 100ms;
 
+// The end of a hurried frame has usually come by then.
+constexpr Nanos kHurriedArrival = 3ms;
+
 // A ring whose last frame is further ahead than this is from a plant that kept another time.
 constexpr Nanos kFurthestAhead = 3s;
 
@@ -84,6 +87,7 @@ void Playout::begin_frame(Group& group, FrameNumber frame) {
   group.start = frame_start(frame, group.rate);
   group.end = frame_start(frame + 1, group.rate);
   group.due = frame_due(frame, group.rate, group.link_offset);
+  group.no_use_before = group.end + std::min(kHurriedArrival, group.link_offset / 2);
   group.waiting = group.members;
   group.parts.assign(group.formats.size(), {});
 }
@@ -122,7 +126,8 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
     }
     // A frame that waits is tried again each millisecond. A microsecond on, so that rounding cannot wake the
     // node just short of the time.
-    const PlantTime next = std::clamp(time + 1ms, group.due - write_ahead_.used(), group.due);
+    const PlantTime next =
+        std::clamp(std::max(time + 1ms, group.no_use_before), group.due - write_ahead_.used(), group.due);
     wake = std::min(wake, clock_.local_time(next - clock_.output_lead()) + 1us);
   }
   return wake;
@@ -131,6 +136,7 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
 // Routes are settled first, so that each destination's media can be fetched while the one before is written.
 void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance) {
   settled_.clear();
+  const std::size_t unwritten = group.waiting.size();
   std::erase_if(group.waiting, [&](std::size_t index) {
     const RouteChoice choice = switcher.choose(outputs_[index].id, group.frame, last_chance);
     if (choice.wait && !last_chance) return false;
@@ -139,14 +145,18 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
     if (settled.has_route) std::ranges::copy(*choice.route, settled.flows.begin());
     return true;
   });
+  PlantTime no_use_before = settled_.size() == unwritten ? PlantTime::max() : PlantTime{};
   for (std::size_t i = 0; i < settled_.size(); ++i) {
+    told_by_ = {};
     if (i % kDrawnTogether == 0 && group.formats.front().big())
       draw_ahead(group, std::span(settled_).subspan(i, std::min(kDrawnTogether, settled_.size() - i)),
                  last_chance);
     if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
-    if (!try_output(now, switcher, group, settled_[i], last_chance))
-      group.waiting.push_back(settled_[i].index);
+    if (try_output(now, switcher, group, settled_[i], last_chance)) continue;
+    group.waiting.push_back(settled_[i].index);
+    no_use_before = std::min(no_use_before, told_by_);
   }
+  group.no_use_before = no_use_before;
 }
 
 // Only the drawing is done ahead. Whether a picture plays is decided as ever, and the slot is not published
@@ -255,6 +265,7 @@ Alignment Playout::align(const Group& group, bool last_chance) {
 Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const {
   const Agreement agreement = feeds_.ledger().judge(a, b, group.start, group.end);
   if (a.clock() == b.clock() || agreement == Agreement::too_wide) return agreement;
+  told_by_ = std::max(told_by_, clock_.told_by(a.clock(), b.clock(), group.end));
   if (clock_.parted(a.clock(), b.clock(), group.start, group.end)) {
     // Until the frame is due, the slip may still turn out to be a change of path.
     return last_chance ? Agreement::too_wide : Agreement::unconfirmed;

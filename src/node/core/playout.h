@@ -49,6 +49,7 @@ class Playout {
     PlantTime start;  // of its capture
     PlantTime end;
     PlantTime due;
+    PlantTime no_use_before;                                   // in waking for it
     std::vector<std::pair<const Packing*, FrameParts>> parts;  // by level, for the packing last seen there
   };
 
@@ -91,6 +92,7 @@ class Playout {
   std::vector<Settled> settled_;
   std::array<OutputLevel, kMaxLevels> levels_;
   std::array<Part, kMaxLevels> parts_{};
+  mutable PlantTime told_by_;  // the frame being put together waits for testimony until then
   std::uint64_t frames_written_ = 0;
   std::uint64_t frames_marked_ = 0;
   std::uint64_t frames_skipped_ = 0;
