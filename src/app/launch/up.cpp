@@ -241,7 +241,7 @@ class Supervisor {
     herald_.trouble(
         "crowded",
         fmt::format("media needs about {:.1f} cores, or twice that on a slow host, and this one has {}. "
-                    "{}. Use more hosts, fewer nodes, or a longer tick",
+                    "{}. Use more hosts or fewer nodes",
                     load, cpus,
                     overfull_ ? "Routers and nodes get no real-time priority, and frames may be late"
                               : "Frames may be late"),
