@@ -45,3 +45,20 @@ node and the leader killed and a clock stepped, one history entry was wrong, whi
 - takes refused for the flat allowance, and for one slow plane ([readiness](readiness.md));
 - a 99th percentile of 1.5 to 12 frames over the floor. Near plants waited for the house frame and then again for each destination's own, which Larkspur hides because its link offset is
   exactly two frames.
+
+## What they found in the speed work
+
+They paid for themselves once the tick and the planner were being replaced. Each of these passed Larkspur and the seeded search.
+
+| Change | Seeds | Cause |
+|---|---|---|
+| media in slots | 1 of 40 at the limit | A hurried data flow waited 0.7 ms for an exchange that it did not need, and so skipped its one packet. |
+| | 1 of 120 | With 4 ms audio, another route's hurry sent the frame's last packet before the clock was confirmed. The next packet missed the slot. |
+| | 3 of 120 | A source asks all its parents at a frame's end, and until they answer its stamps vouch only to the older one's last check. That could be before the middle of the frame, and a data flow sends just then. It now asks them all after the middle too. |
+| offers of cold flows to far nodes | 4 of 100 | The offered past came late or not at all, and the salvo split. |
+
+I suspected the paths for the far plants' tail, since the way with the fewest hops round a ring may be much the slower one. Sorting 65 seeds by their 99th percentile put only two rings among the worst ten, so paths were left alone.
+Most of that tail was the planner's cover for a replica that dies while it hints: a salvo from a follower was given the time for the leader to hint again, which is one more round trip.
+
+A salvo names one house frame, and each route cuts on its own first frame from then. Where link offsets differ by part of a frame, or rates differ, the last route may wait almost two frames even with no delay at all.
+So on drawn plants the 99th percentile cannot come within 1.5 frames of the floor while a salvo's routes share one instant.
