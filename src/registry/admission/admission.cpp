@@ -100,13 +100,12 @@ void Admission::survey_flow(const Destination& destination, FlowId flow, bool tw
           demands_[i - 1].standing_by || is_standing_by(trees_.sender(demands_[i - 1].way), flow, plane);
     }
     transits.in_plane[static_cast<int>(plane)] = survey->transit;
-    fetches[static_cast<int>(plane)] = {survey->round_trip, survey->hops, plane};
-    if (survey->by_slots <= destination.link_offset) continue;
-    // What is playing nearby would come too late by slots, so word to hurry must first reach the source.
-    const std::vector<Port> path = trees_.paths().path(destination.node, flow, plane);
-    if (slot_transit(plant_, flow, destination.rate, two_clocks, path) > destination.link_offset)
-      fetches[static_cast<int>(plane)] = {round_trip(plant_, path), static_cast<std::uint32_t>(path.size()),
-                                          plane, true};
+    // If what is playing nearby would come too late by slots, word to hurry must first reach the source.
+    const bool hurried = survey->by_slots > destination.link_offset &&
+                         slot_transit(plant_, flow, destination.rate, two_clocks, {}) + survey->journey >
+                             destination.link_offset;
+    const FlowTrees::Stretch& way = hurried ? survey->to_source : survey->to_playing;
+    fetches[static_cast<int>(plane)] = {way.round_trip, way.hops, plane, hurried};
   }
 }
 

@@ -175,12 +175,11 @@ std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, 
     playing = playing || (branch && branch->holders[static_cast<int>(Use::playing)] > 0);
     if (!branch) demands.push_back({way, tree.packet_rate, tree.bit_rate});
     add(ways_[way].times);
-    if (!playing) {
-      found.round_trip += ways_[way].round_trip;
-      ++found.hops;
-    }
+    found.to_source = {found.to_source.round_trip + ways_[way].round_trip, found.to_source.hops + 1};
+    if (!playing) found.to_playing = found.to_source;
     at = ways_[way].from;
   }
+  found.journey = found.by_slots;
   add(tree.start);
   return found;
 }

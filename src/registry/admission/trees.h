@@ -24,11 +24,17 @@ class FlowTrees {
     bool standing_by = false;  // the link carries the flow unreserved, and needs no backfill
   };
 
-  struct Survey {
-    Nanos transit{0};     // as live_transit gives it
-    Nanos by_slots{0};    // no less than slot_transit gives
-    Nanos round_trip{0};  // to the first hop where the flow is playing
+  struct Stretch {
+    Nanos round_trip{0};
     std::uint32_t hops = 0;
+  };
+
+  struct Survey {
+    Nanos transit{0};    // as live_transit gives it
+    Nanos by_slots{0};   // no less than slot_transit gives
+    Nanos journey{0};    // the part of that which slot_journey gives
+    Stretch to_playing;  // the first hop where the flow is playing
+    Stretch to_source;
   };
 
   FlowTrees(const Plant& plant, const Paths& paths);
@@ -48,7 +54,6 @@ class FlowTrees {
   void expect_tree(FlowId flow) const { prefetch(trees_[flow]); }
   void expect_branches(FlowId flow) const;
 
-  const Paths& paths() const { return paths_; }
   ProcessId origin(FlowId flow) const { return trees_[flow].node; }
   ProcessId sender(Way way) const { return ways_[way].from; }
   std::int64_t load(Way way) const { return loads_[way]; }

@@ -19,7 +19,7 @@ constexpr std::size_t kMostDeferred = 4096;
 
 }  // namespace
 
-void Leader::consider(const Errand& errand) {
+void Leader::take_up(const Errand& errand) {
   // A follower forwards what it holds as soon as it hears of a new leader, a round trip before that can plan.
   const bool elect = context_.log->leader() == context_.self && !context_.log->leading();
   if ((holding_ || opening_ || elect) && deferred_.size() < kMostDeferred) deferred_.push_back(errand);

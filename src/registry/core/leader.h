@@ -27,7 +27,8 @@ class Leader {
     return context_.log->leading() && context_.in_service() && !holding_ && in_sitting();
   }
 
-  void consider(const Errand& errand);
+  void consider(const Errand& errand);  // now, or in a later poll
+  bool has_queue() const { return !queue_.empty(); }
 
   // Stores this replica's catalog, if another is stored.
   void store_catalog();
@@ -47,6 +48,8 @@ class Leader {
  private:
   bool in_sitting() const;
   void follow_quorum();
+  void work_off_queue();
+  void take_up(const Errand& errand);
   void consider_salvo(Errand errand, SalvoKey key);
   void propose_edit(const Errand& errand, SalvoKey key);
   void judge_again(const Errand& errand);
@@ -65,6 +68,8 @@ class Leader {
   std::map<std::uint64_t, SalvoKey> proposed_cancels_;  // by call
   std::deque<std::uint64_t> recent_cancels_;
   bool catalog_proposed_ = false;
+  std::deque<Errand> queue_;
+  std::size_t work_ = 0;  // in routes, since the log was last polled
 
   std::optional<PlantTime> unbroken_since_;  // since when this replica has had a quorum
   bool opening_ = false;

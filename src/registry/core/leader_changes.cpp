@@ -65,6 +65,8 @@ void Leader::judge_again(const Errand& errand) {
 void Leader::poll() {
   follow_quorum();
   if (hold_is_over_) end_hold();
+  work_off_queue();
+  work_ = 0;
 }
 
 void Leader::end_hold() {

@@ -109,7 +109,7 @@ LocalTime Replica::poll() {
     context.io.aside(tidy, {});
   }
   status_.reset();
-  return std::exchange(poll_again_, false) ? context.now : next;
+  return std::exchange(poll_again_, false) || leader_.has_queue() ? context.now : next;
 }
 
 SteadyTime Replica::poll_annex() const {

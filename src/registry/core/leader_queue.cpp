@@ -1,0 +1,28 @@
+// When requests come faster than they can be planned, they wait before their frames are named, and not after.
+// An entry leaves only once the log is polled, so it would miss its frame behind a long run of planning.
+#include "registry/core/leader.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr std::size_t kRoutesInATurn = 64;    // well under the least margin for an entry
+constexpr std::size_t kRoutesInARequest = 2;  // what one costs beside its own
+constexpr std::size_t kMostQueued = 16'384;   // a replica forwards any other again
+
+}  // namespace
+
+void Leader::consider(const Errand& errand) {
+  if (queue_.size() < kMostQueued) queue_.push_back(errand);
+  if (queue_.size() == 1) work_off_queue();
+}
+
+void Leader::work_off_queue() {
+  while (!queue_.empty() && work_ < kRoutesInATurn) {
+    const Errand errand = std::move(queue_.front());
+    queue_.pop_front();
+    work_ += kRoutesInARequest + errand.request->routes.size();
+    take_up(errand);
+  }
+}
+
+}  // namespace fabric::registry
