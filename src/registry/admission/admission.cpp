@@ -232,6 +232,13 @@ void Admission::release(DestinationId id, FlowId flow, Use use) {
   }
 }
 
+void Admission::turn(DestinationId id, FlowId flow, Use to) {
+  const Destination& destination = plant_.destinations[id];
+  for (const Plane plane : kPlanes) {
+    if (destination.planes.has(plane)) trees_.turn(destination.node, flow, plane, to);
+  }
+}
+
 std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow) {
   const Destination& destination = plant_.destinations[id];
   clear_survey();

@@ -58,6 +58,7 @@ class Admission {
   // Reserve a take's flows as `planned`, and keep the old ones until it has fired: both then count.
   void reserve(DestinationId destination, FlowId flow, Use use);
   void release(DestinationId destination, FlowId flow, Use use);
+  void turn(DestinationId destination, FlowId flow, Use to);  // a reservation of the other use
 
   const FlowTrees& trees() const { return trees_; }
 

@@ -158,6 +158,21 @@ void FlowTrees::remove(ProcessId node, FlowId flow, Plane plane, Use use) {
   }
 }
 
+void FlowTrees::turn(ProcessId node, FlowId flow, Plane plane, Use to) {
+  Tree& tree = trees_[flow];
+  bool adding = true;
+  bool removing = true;
+  for (ProcessId at = node; at != tree.node && (adding || removing);) {
+    const std::size_t found = tree.position(place_of(at, plane));
+    assert(tree.has(found, place_of(at, plane)));
+    Branch& branch = tree.branches[found];
+    adding = adding && ++branch.holders[static_cast<int>(to)] == 1;
+    removing = removing && --branch.holders[1 - static_cast<int>(to)] == 0;
+    if (branch.way == kNoWay) return;
+    at = ways_[branch.way].from;
+  }
+}
+
 std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, Plane plane,
                                                    std::vector<Demand>& demands) const {
   const Tree& tree = trees_[flow];

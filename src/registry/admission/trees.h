@@ -46,6 +46,8 @@ class FlowTrees {
 
   void add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint32_t count = 1);
   void remove(ProcessId node, FlowId flow, Plane plane, Use use);
+  void turn(ProcessId node, FlowId flow, Plane plane,
+            Use to);  // one reservation of the other use, in one walk
 
   // Appends the links that the flow would newly cross to `demands`. None if there is no path.
   std::optional<Survey> survey(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;

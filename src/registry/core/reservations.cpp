@@ -1,6 +1,5 @@
 #include "registry/core/reservations.h"
 
-#include <boost/iterator/function_output_iterator.hpp>
 #include <numeric>
 
 #include "control/codec.h"
@@ -25,7 +24,7 @@ Reservations::Reservations(const Plant& plant, const Paths& paths, const State& 
 void Reservations::release_removed(const Plant& next) {
   for (DestinationId id = 0; id < claims_.size(); ++id) {
     if (!next.destinations[id].removed) continue;
-    for (const auto& [flow, use] : std::exchange(claims_[id], {})) admission_.release(id, flow, use);
+    for (const Claim claim : std::exchange(claims_[id], {})) admission_.release(id, claim.flow, claim.use());
   }
 }
 
@@ -90,7 +89,7 @@ void Reservations::expect_no_take(DestinationId destination) {
 }
 
 void Reservations::adopt(DestinationId destination, FlowId flow) {
-  const Claim claim(flow, Use::planned);
+  const Claim claim{flow};
   Claims& claims = claims_[destination];
   claims.insert(std::upper_bound(claims.begin(), claims.end(), claim), claim);
   touch(destination);
@@ -128,12 +127,10 @@ bool Reservations::catch_up(PlantTime now) {
     is_touched_[destination] = false;
   });
   touched_.erase(touched_.begin(), end);
-  for (const Change& change : changes_) admission_.trees().expect_tree(change.claim.first);
-  for (const Change& change : changes_) admission_.trees().expect_branches(change.claim.first);
-  for (const auto& [destination, claim, added] : changes_) {
-    added ? admission_.reserve(destination, claim.first, claim.second)
-          : admission_.release(destination, claim.first, claim.second);
-  }
+  for (const Change& change : changes_) admission_.trees().expect_tree(change.claim.flow);
+  for (const Change& change : changes_) admission_.trees().expect_branches(change.claim.flow);
+  for (const auto& [destination, claim, make] : changes_)
+    (admission_.*make)(destination, claim.flow, claim.use());
   changes_.clear();
   return !touched_.empty() || cut_due();
 }
@@ -169,22 +166,33 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   Claims claims;
   const auto claim = [&](const Flows& flows) {
     for (FlowId flow : flows) {
-      if (is_flow(flow)) claims.emplace_back(flow, plays(flow) ? Use::playing : Use::planned);
+      if (is_flow(flow)) claims.push_back({flow, plays(flow)});
     }
   };
   claim(timeline.base);
   for (const Take& take : timeline.takes) claim(take.flows);
   std::sort(claims.begin(), claims.end());
   claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
+  replace_claims(destination, claims);
+}
 
-  const auto note = [&](const Claims& these, const Claims& less, bool added) {
-    const auto add = [&](const Claim& each) { changes_.push_back({destination, each, added}); };
-    std::set_difference(these.begin(), these.end(), less.begin(), less.end(),
-                        boost::make_function_output_iterator(add));
+// `wanted` has each flow once. What is held may have it several times, by adoption.
+void Reservations::replace_claims(DestinationId destination, const Claims& wanted) {
+  Claims& held = claims_[destination];
+  auto next = held.begin();
+  const auto release_until = [&](Claims::iterator end) {
+    for (; next != end; ++next) changes_.push_back({destination, *next, &Admission::release});
   };
-  note(claims, claims_[destination], true);
-  note(claims_[destination], claims, false);
-  claims_[destination] = claims;
+  for (const Claim claim : wanted) {
+    const auto [first, last] = std::equal_range(next, held.end(), claim);
+    const auto same = std::find(first, last, claim);
+    release_until(same == last ? first : same);
+    if (same == last)
+      changes_.push_back({destination, claim, first == last ? &Admission::reserve : &Admission::turn});
+    if (first != last) ++next;
+  }
+  release_until(held.end());
+  held = wanted;
 }
 
 }  // namespace fabric::registry

@@ -45,19 +45,27 @@ class Reservations {
   }
 
  private:
-  using Claim = std::pair<FlowId, Use>;
-  using Claims = boost::container::small_vector<Claim, 6>;
+  struct Claim {
+    FlowId flow : 31 = 0;
+    bool playing : 1 = false;
+
+    Use use() const { return playing ? Use::playing : Use::planned; }
+    bool operator==(const Claim&) const = default;
+    bool operator<(const Claim& other) const { return flow < other.flow; }
+  };
+  using Claims = boost::container::small_vector<Claim, 10>;  // one cache line
 
   struct Change {
     DestinationId destination = 0;
     Claim claim;
-    bool added = false;
+    void (Admission::*make)(DestinationId, FlowId, Use) = nullptr;
   };
 
   void follow_paths();
   void follow_silences();
   void touch(DestinationId destination);
   void recount(DestinationId destination, PlantTime now);
+  void replace_claims(DestinationId destination, const Claims& wanted);
 
   const Plant& plant_;
   const State& state_;

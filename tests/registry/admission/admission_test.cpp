@@ -191,6 +191,30 @@ link = [{ mesh = "r{1..6}" }, { a = "r{1,2}", b = "{in,in2}" }, { a = "r{3,4}", 
   }
 }
 
+TEST(Admission, TurningAReservationIsTheSameAsReplacingIt) {
+  Bench bench{small_plant(R"(source = [{ name = "s{1..3}", node = "in" }]
+destination = [{ name = "d{1..6}", node = "{out,out2}" }]
+link = [{ a = "r1", b = ["in", "r2"] }, { a = "r2", b = "r{3,4}" }, { a = "r3", b = "out" }, { a = "r4", b = "out2" }])")};
+  Admission replacing(bench.plant, bench.paths);
+  SeededDraws draws(1);
+  std::vector<Held> held;
+  for (DestinationId id = 0; id < 6; ++id) {
+    held.push_back({id, id % 2 == 0 ? 0 : id / 4, Use::planned});
+    for (Admission* each : {&bench.admission, &replacing}) each->reserve(id, held.back().flow, Use::planned);
+  }
+  for (int step = 0; step < 500; ++step) {
+    auto& [id, flow, use] = held[draws.next() % held.size()];
+    replacing.release(id, flow, std::exchange(use, use == Use::planned ? Use::playing : Use::planned));
+    replacing.reserve(id, flow, use);
+    bench.admission.turn(id, flow, use);
+    for (const Held& each : held) {
+      ASSERT_EQ(bench.admission.fetch_time(each.destination, flow).value().hops,
+                replacing.fetch_time(each.destination, flow).value().hops)
+          << step;
+    }
+  }
+}
+
 std::string findings(const Plant& plant) {
   std::string all;
   for (const Finding& finding : check_plant(plant)) all += finding.message + "\n";
