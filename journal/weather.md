@@ -36,6 +36,10 @@ slope: at 99% of its CPU it is clean, and at 101% it is black for as long as tha
 | 0.045 | 32% | 94% |
 | 0.03, too little for one plane | 30% | 31% |
 
+The simulator flatters that, because it charges a node by the bytes that come in. A real node spends most of its time on playout, which shedding does not touch. We stopped one for 95% of the time, for 4 s of 6,
+and it was past saving: the plant's clean frames were 94.5%, 93.4% and 96.8% with both planes, and 94.9% and 94.3% with one. In one run at 93%, shedding was worse, 97.3% against 99.1%. So its gain on real processes is **not shown** for a lone node.
+We also threw away, unread, the media that had waited for longer than the link offset. That gave 95.0%, 96.6% and 96.1%, and turned late frames into black ones, so it was dropped.
+
 Overload is told from stalls as CoDel tells a standing queue from a burst: a process that only stalls is on time in between. Shedding helps only the first kind.
 The word is flooded, and a node sheds a flow's plane when *both* paths pass an overloaded process. That one rule covers the node itself, a source, and a machine that holds both of a room's routers.
 
@@ -88,7 +92,8 @@ The provisional ring is the better design on paper, and costs takes nothing. But
 So it helps no existing reader. The last row is also too kind, since a node that stalls over a cut leaves the old source standing, and would have to agree with every reader on whether it had. We kept writing ahead.
 
 It follows the *third* longest stall of 5 to 10 s. On a calm virtual machine some node has one long stall every few seconds, and reacting to each would slow enough takes to move the p99.
-The price is the first 3 s of bad weather, which is most of the difference between the second and third rows. In every row about 1,600 more frames were muted because a second clock was confirmed late.
+The price is the first 3 s of bad weather, which is most of the difference between the second and third rows. In every row about 1,600 more frames were muted because a second clock was confirmed late, which has since been mended.
+With [leads that know of it](leads.md), 20 s of `stormy` failed none of 266 takes, and the median single took 37 ms.
 
 ## A slow router
 

@@ -39,7 +39,6 @@ void Station::set_pace(const Plant& plant) {
   for (PortId id = 0; id < process.ports.size(); ++id) {
     if (plant.processes[process.ports[id].peer].role == Role::router) routers_ |= port_bit(id);
   }
-  useful_for_ = backlog_time(plant) - 2 * frame_period(plant.house_rate);
   beats_ = beats_of(plant, self_);
   const bool replica = process.role == Role::registry;
   busy_rest_ =
@@ -176,7 +175,6 @@ void Station::watch_links(LocalTime now) {
 
 void Station::count(const CounterSink& sink) const {
   sink("datagrams_malformed", datagrams_malformed_);
-  sink("datagrams_stale", datagrams_stale_);
   gauge_.count(sink);
   clock_.count(sink);
   trunks_.count(sink);

@@ -47,14 +47,12 @@ class Station : public Machine {
     runs_.resize(std::max(runs_.size(), kRunsAtOnce + wire::most_runs(longest)));
     Run* end = runs_.data();
     bool live = true;
-    const bool stale = gauge_.too_late(now, useful_for_);
     const auto hand_over = [&] {
       if (end != runs_.data()) media(std::span<const Run>(runs_.data(), end), live);
       end = runs_.data();
     };
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
       if (wire::is_cue(kind)) on_cue(now, port, wire::Cue::of(kind));
-      if (stale && kind != wire::TrunkKind::control) return void(++datagrams_stale_);
       if (wire::is_live(kind) != live || end - runs_.data() >= kRunsAtOnce) hand_over();
       live = wire::is_live(kind);
       const Run* const start = end;
@@ -101,7 +99,6 @@ class Station : public Machine {
   Slots slots_;
   Hurries hurries_;
   StrainGauge gauge_;
-  Nanos useful_for_{0};  // the largest link offset
   PortMask routers_ = 0;
   bool sends_ = false;  // live media
   Grid beats_;
@@ -114,7 +111,6 @@ class Station : public Machine {
   wire::TrunkMessage message_;
   Table<Run> runs_;
   std::uint64_t datagrams_malformed_ = 0;
-  std::uint64_t datagrams_stale_ = 0;
 };
 
 }  // namespace fabric

@@ -21,9 +21,6 @@ class StrainGauge {
     return overloaded_.on ? Strain::overloaded : slow_.on ? Strain::slow : Strain::none;
   }
 
-  // Whether it is overloaded, and so late for this turn that what has waited for it is of no use.
-  bool too_late(LocalTime now, Nanos useful_for) const { return overloaded_.on && now > due_ + useful_for; }
-
   // The third longest stall of the last 5 to 10 s, since one or two say little of the next.
   Nanos recurring_stall() const { return longest_.back(); }
 

@@ -80,6 +80,11 @@ void Paths::set_strains(std::vector<Strain> strains) {
   via_hops_.clear();
 }
 
+bool Paths::passes_overload(ProcessId at, const std::vector<Port>& path) const {
+  const auto overloaded = [&](ProcessId id) { return strain(id) == Strain::overloaded; };
+  return overloaded(at) || std::ranges::any_of(path, overloaded, &Port::peer);
+}
+
 bool Paths::carries_media(LinkId link) const {
   const auto drained = [&](ProcessId end) {
     return forwards_[end] == 0 && plant_->processes[end].role == Role::router;

@@ -40,6 +40,7 @@ class Paths {
   }
   const std::vector<Strain>& strains() const { return strains_; }
   const std::vector<ProcessId>& overloaded() const { return overloaded_; }
+  bool passes_overload(ProcessId at, const std::vector<Port>& path) const;  // either end counts
 
   std::uint64_t version() const { return version_; }  // grows whenever a link changes
 

@@ -40,10 +40,25 @@ void HeadStarts::on_standby(LocalTime now, const pb::Standby& list) {
   for_each_stream(list, {}, [&](StreamId stream, std::uint32_t /*first*/) { streams.push_back(stream); });
   // Flows of an edition that has yet to come here: the leader will send the list again.
   if (std::cmp_less(streams.size(), list.red_size() + list.blue_size())) standby_ = 0;
+  standby_streams_ = std::move(streams);
+  stand_by(now);
+}
+
+// Spare work is the first to go in an overload.
+void HeadStarts::stand_by(LocalTime now) {
+  overloaded_ = paths_.overloaded();
+  const Streams table(*plant_);
+  std::vector<StreamId> streams = standby_streams_;
+  const auto burdens = [&](StreamId stream) {
+    return paths_.passes_overload(self_, paths_.path(self_, table.flow(stream), table.plane(stream)));
+  };
+  const bool all = overloaded_.empty() || std::erase_if(streams, burdens) == 0;
+  if (std::exchange(all_stand_by_, all) != all) standby_since_ = now;
   forwarder_.stand_by(std::move(streams));
 }
 
 LocalTime HeadStarts::poll(LocalTime now) {
+  if (!standby_streams_.empty() && overloaded_ != paths_.overloaded()) stand_by(now);
   for (; !offers_.empty() && offers_.begin()->first <= now; offers_.erase(offers_.begin())) {
     const pb::HeadStart::Offer& offer = offers_.begin()->second.second;
     for_each_stream(offer, offers_.begin()->second.first, [&](StreamId stream, std::uint32_t first) {

@@ -11,8 +11,8 @@ namespace fabric {
 
 class HeadStarts {
  public:
-  HeadStarts(const Plant& plant, ProcessId self, const Clock& clock, Forwarder& forwarder)
-      : plant_(&plant), self_(self), clock_(clock), forwarder_(forwarder) {}
+  HeadStarts(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Forwarder& forwarder)
+      : plant_(&plant), self_(self), clock_(clock), paths_(paths), forwarder_(forwarder) {}
 
   void replant(const Plant& plant) { plant_ = &plant; }
   void on_word(LocalTime now, const pb::HeadStart& start);
@@ -20,22 +20,27 @@ class HeadStarts {
   // See registry/core/standby.h. A list counts as flowing once its backlog has had time to fill.
   void on_standby(LocalTime now, const pb::Standby& list);
   std::uint64_t standby_flowing(LocalTime now) const {
-    return now - standby_since_ > 3 * forwarder_.retention() ? standby_ : 0;
+    return all_stand_by_ && now - standby_since_ > 3 * forwarder_.retention() ? standby_ : 0;
   }
 
   // Makes the offers that are due, and returns when the next is.
   LocalTime poll(LocalTime now);
 
  private:
+  void stand_by(LocalTime now);
   template <class Each>
   void for_each_stream(const auto& flows, PlantTime captured, Each each) const;
 
   const Plant* plant_;
   ProcessId self_;
   const Clock& clock_;
+  const Paths& paths_;
   Forwarder& forwarder_;
   std::uint64_t standby_ = 0;
   LocalTime standby_since_;
+  std::vector<StreamId> standby_streams_;
+  std::vector<ProcessId> overloaded_;  // as those were last reviewed
+  bool all_stand_by_ = true;
   std::multimap<LocalTime, std::pair<PlantTime, pb::HeadStart::Offer>> offers_;  // and their first capture
 };
 

@@ -19,13 +19,12 @@ void Feeds::review_shedding(std::size_t index, PlantTime now) {
   Held& held = held_[index];
   if (is_local(held.flow) || (paths_.overloaded().empty() && !held.shed)) return;
   if (held.on_one_plane > 0) return restore(held);
-  const auto overloaded = [&](ProcessId id) { return std::ranges::binary_search(paths_.overloaded(), id); };
   bool both_overloaded = true;
   std::array<std::pair<bool, Nanos>, 2> drawbacks;
   for (const Plane plane : kPlanes) {
     const std::vector<Port> path = paths_.path(self_, held.flow, plane);
     if (path.empty()) return restore(held);
-    both_overloaded &= overloaded(self_) || std::ranges::any_of(path, overloaded, &Port::peer);
+    both_overloaded &= paths_.passes_overload(self_, path);
     drawbacks[static_cast<int>(plane)] = {plane_loss_.is_losing(held.flow, plane, held.opened_at, now),
                                           live_transit(*plant_, held.flow, path)};
   }
