@@ -287,12 +287,6 @@ def hd_router(seconds: float) -> str:
     return f"{best}; {bare}"
 
 
-def hd_processes(seconds: float) -> str:
-    """One router's threads against as many routers, on the same 8 CPUs."""
-    passages = {routers: pictures.through_router(64, 8, seconds, routers) for routers in (1, 8)}
-    return "; ".join(f"64 through {routers}: {passage}" for routers, passage in passages.items())
-
-
 def through_node(node: str, flows: int, seconds: float) -> tuple[Any, float]:
     """The node has 4 CPUs to itself, and all the flows. Returns the report, and the cores that it used."""
     used = []
@@ -306,7 +300,9 @@ def through_node(node: str, flows: int, seconds: float) -> tuple[Any, float]:
         used.append((cpu_seconds(own) - before) / seconds)
 
     others = -(-flows // pictures.FLOWS_A_STAND_IN)
-    plant = variants.full_pictures(flows, *((1, others) if node == "in1" else (others, 1)))
+    far_side, ends = ("out", (1, others)) if node == "in1" else ("in", (others, 1))
+    direct = f'link = [{{ a = "{node}", b = "{far_side}{{1..{others}}}" }}, '  # spares the host a router
+    plant = variants.full_pictures(flows, *ends).replace("link = [", direct)
     return drill(plant, "", seconds, beside), used[0]
 
 
@@ -415,7 +411,6 @@ CASES: dict[str, Callable[[float], str]] = {
     "idle-demo": idle_demo,
 }
 NAMED_CASES: dict[str, Callable[[float], str]] = {
-    "hd-processes": hd_processes,
     "memory": lambda seconds: memory(seconds, LARKSPUR, "traffic = {}"),
     "memory-demo": lambda seconds: memory(
         seconds, (ROOT / "plants/demo.toml").read_text(), "traffic = { changes_per_s = 20, salvo_routes = 4 }"
