@@ -85,7 +85,7 @@ void Loop::tend_sockets(TrueTime now) {
 
 LocalTime Loop::now() const { return oscillator_.read(true_now()); }
 
-void Loop::run(Machine& machine, std::optional<Pin> pin) {
+void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
   pin_ = pin;
   machine_ = &machine;
   prctl(PR_SET_TIMERSLACK, 1);

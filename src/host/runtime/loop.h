@@ -43,7 +43,7 @@ class Loop final : public Io {
   LocalTime now() const;
 
   // A pinned thread has an understudy, so the machine may be run by either, one at a time.
-  void run(Machine& machine, std::optional<Pin> pin = {});
+  void run(Machine& machine, const std::optional<Pin>& pin = {});
 
   // For any thread.
   void stop();

@@ -47,7 +47,10 @@ Shards::Shards(Links& links, const Oscillator& oscillator, const Footing& footin
     : links_(links),
       oscillator_(oscillator),
       footing_(footing),
-      gang_("copier", 2, std::min(footing_.cpus(), kMostCopiers) - 1, [this] { footing_.take(); }) {}
+      gang_("copier", 2, std::min(footing_.cpus(), kMostCopiers) - 1, [this] {
+        footing_.take();
+        footing_.hurry(true);
+      }) {}
 
 void Shards::open() {
   if (std::exchange(opened_, true)) return;
@@ -126,14 +129,8 @@ void Shards::send(PortId port, Lane lane, std::uint32_t stream, Datagrams datagr
 
 void Shards::spread(std::size_t count, const std::function<void(std::size_t)>& job) {
   open();
-  if (!usable_) {
-    for (std::size_t number = 0; number < count; ++number) job(number);
-    return;
-  }
-  gang_.run(count, [&, caller = std::this_thread::get_id()](std::size_t number) {
-    if (std::this_thread::get_id() != caller) footing_.hurry(true);
-    job(number);
-  });
+  if (usable_) return gang_.run(count, job);
+  for (std::size_t number = 0; number < count; ++number) job(number);
 }
 
 void Shards::hand_off(std::function<void()> job) {
