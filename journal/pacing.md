@@ -30,5 +30,24 @@ the fullest that the bucket got, and the share of packets that found it over 16.
 
 The pacer is given the time at which the wake-up began. Sending after capture and playout made that stale, so two turns could leave close together; hence the last column.
 
-**Not solved.** At 720p a sender's node spends milliseconds of each frame making and copying the picture, on the thread that also sends. No pacing on that thread can meet the limit.
+**Not solved by that.** At 720p a sender's node spends milliseconds of each frame making and copying the picture, on the thread that also sends. No pacing on that thread can meet the limit.
 It needs a thread for sending, or the kernel's `SO_TXTIME`.
+
+## A thread for each dense picture
+
+The rest of this page is from an 8-core Zen 5 virtual machine with nothing else on it. `bench/wide.py hd-pacing` holds the kernel's arrival stamps to the bucket, for 2 s.
+
+At 1080p50 the bucket empties in 67 us. A sleep of 10 to 50 us ends 30 us late at the median and 60 to 70 at the 99th percentile, and costs 27 us of CPU, so the thread has to spin.
+Two outputs share one. It gives up real time for 5 ms in 50, since older kernels stop a real-time thread for 50 ms once it has had 95% of a second.
+`SO_TXTIME` was not tried: it needs a queueing discipline that the host's owner must set up, and it paces a batch as one packet.
+
+| Outputs | With the thread: packets over the limit; the fullest bucket | And with the time read again after each send (two runs) |
+|---|---|---|
+| one 720p50 | 0.05%; 22 | none; 16 |
+| one 1080p50 | 0.26%; 23 | none; 16 |
+| four 1080p50 | 0.69%; 23 | none; 16 |
+| one 2160p50, whose limit is 40 | 11%; 185 | none; 40 |
+
+The thread alone was not enough. A send that is held up after the time was read leaves right before the next, and three spare places did not cover that. Now a turn's packets count as having left when the call returns,
+which is never too early, so the whole bucket can be used. A turn is five eighths of it, 10 packets at 1080p50 and 25 at 2160p50. With turns of 12, one thread could not keep up with 2160p50.
+A stall of over 1.9 ms still breaks the limit, and is counted.

@@ -173,3 +173,17 @@ test whether that is the whole cause.
 | epoll | A wake-up read at most 256 inputs. | all |
 
 The limits of 64 datagrams and 65,507 bytes to a batch, and the fallback where a route cannot segment, were right.
+
+## After runs and slots
+
+Two rounds of 1.5 s on an 8-core Zen 5 machine, with 4 CPUs for each relay. It had no GStreamer, which was the better peer from 1 to 1,000 by 20 to 28% before, and the largest shape does not fit on it.
+
+| Shape | Bytes | Baseline | Fabric | Multiple | The routers' multiple |
+|---|---|---|---|---|---|
+| 1 to 1,000 | 108 | 249, 256 | 619, 647 | 2.5 | 0.4 |
+| | 1,164 | 221, 250 | 498, 586 | 2.0, 2.65 | 0.4, 0.7 |
+| 100 to 100 | 108 | 165, 185 | 240, 279 | 1.3, 1.7 | 29, 30 |
+| | 1,164 | 148, 154 | 158, 174 | 1.1 | 12 |
+
+**Twice is still not met from 100 to 100.** With small packets the routers are now 8% of the cost, the input node 36% and the output node 54%, so what is left is the two sockets' work measured above.
+Threads do not lower a cost for each core, and nothing new was tried on it.

@@ -27,6 +27,7 @@ constexpr double kTableBytes = 1 << 20;  // queues and the like, in a process th
 constexpr std::size_t kSalvoRoutes = 500;
 constexpr double kSalvoInTransit = 1.25;  // its backfill also fills receive buffers
 constexpr double kMostForSalvo = 32 << 20;
+constexpr double kMostForBigSalvo = 512 << 20;  // if it may call big pictures: 16 of 1080p50
 
 double cost_share(const Format& format) { return format.big() ? kBigShare : 1; }
 
@@ -125,9 +126,13 @@ Estimate estimate(const Plant& plant) {
   std::erase_if(unwatched, [&](SourceId source) { return watched[source]; });
 
   const std::vector<double> salvo = memory_for_salvo(plant, unwatched);
+  const bool big = std::ranges::any_of(unwatched, [&](SourceId source) {
+    return plant.flows[plant.sources[source].flows.front()].format.big();
+  });
   for (ProcessId id = 0; id < salvo.size(); ++id) {
     double& bytes = tally.sum.memory[id];
-    bytes += std::min(bytes, kTableBytes) + std::min(kSalvoInTransit * salvo[id], kMostForSalvo);
+    bytes += std::min(bytes, kTableBytes) +
+             std::min(kSalvoInTransit * salvo[id], big ? kMostForBigSalvo : kMostForSalvo);
   }
   return std::move(tally.sum);
 }
