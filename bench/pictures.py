@@ -73,6 +73,6 @@ def through_router(flows: int, cores: int, seconds: float, routers: int = 1) -> 
         time.sleep(seconds)
         used = (cpu_seconds(hubs) - cpu) / (time.monotonic() - began)
         withheld = withheld_seconds() - withheld
-        tallies = [json.loads(one.communicate(timeout=20)[0]) for one in stand_ins]
+        tallies = [json.loads(one.communicate(timeout=20)[0].splitlines()[-1]) for one in stand_ins]
     tally = {key: sum(one[key] for one in tallies) for key in tallies[0]}
     return Passage(used, withheld, tally | {"worst_ms": max(one["worst_ms"] for one in tallies)})

@@ -54,7 +54,13 @@ router also has fewer threads awake, since any of them takes any socket. We did 
 | `hd-router`, 4 cores | 32 clean in all 6 runs, on 2.7 to 3.5 cores. 40 were late in both runs (0.03% and 68% of packets). The load had only the other 4 cores |
 | `hd-node`, 4 cores, under the judge | 24 clean out of a node on 2.8 cores, and 24 into one on 2.4. With 32 the whole plant does not fit on 8 cores |
 | `uhd`, `hd-long-offset` | two of 2160p50 clean on 2.6 and 3.0 cores in all; four of 1080p50 with 400 ms offsets clean on 1.6 and 1.8 |
-SALVO
+| `hd-salvo`: eight monitors to eight cold sources | 64 to 110 ms, median about 74, in 48 salvos, all clean |
+
+Start carried 8 through a router on this machine, and 10 lost 18% of their frames.
+
+A salvo's first run had one failed take in eight and 2.4% of frames bad. Only 32 MiB was made ready for a salvo, and this one needs 200. With up to 512 MiB for big pictures, six runs were clean.
+It is still slow for a plant with no delay, since **it gets almost no backfill**: admission prices a picture's backfill at 0.25 cores a flow on one thread, so the frame named is nearly the first that is
+captured after the join. A quarter of that price would gain about 17 ms by our sum. We left it, because on the slower host below it would be wrong, and a missed take is worse. The price should be measured.
 
 **64 on 8 cores has not been shown.** The only large host that we had was a 32-core Zen 3, and there nothing came close. In three runs, with up to 4 s withheld in each 2:
 

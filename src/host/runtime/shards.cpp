@@ -20,7 +20,8 @@ constexpr int kShardBufferBytes = 16 << 20;
 constexpr std::size_t kMostHands = 16;
 constexpr std::size_t kMostCopiers = 8;
 
-// A sender is slower than its receiver, which without this would be woken for every batch.
+// A sender is slower than its receiver, which without this would be woken for every batch. Small
+// buffers leave no time for it.
 constexpr Nanos kNap = 150us;
 
 // A thread that finds no rest for this long is overloaded, and must not starve the rest of the host.
@@ -84,6 +85,7 @@ void Shards::listen(std::size_t socket) {
   for (Shard& shard : shards_[socket]) {
     shard.outlet.socket().receive_batches();
     shard.outlet.socket().ask_to_hold(kShardBufferBytes);
+    roomy_ = shard.outlet.socket().receive_limit() >= kWantedBufferBytes;
     checked(watch(EPOLL_CTL_ADD, shard.outlet.socket().descriptor(), shard, kOneReader),
             "cannot watch a socket");
   }
@@ -153,7 +155,7 @@ Shards::Shard* Shards::wait_for_shard() {
     calls_.acquire();
     return nullptr;
   }
-  std::this_thread::sleep_for(kNap);
+  if (roomy_) std::this_thread::sleep_for(kNap);
   Shard* const shard = next_shard(-1);
   watched_ = false;
   return shard;

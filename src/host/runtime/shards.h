@@ -84,6 +84,7 @@ class Shards {
   std::deque<std::deque<Shard>> shards_;  // by the links' socket
   bool opened_ = false;
   std::atomic<bool> usable_ = false;  // every trunk socket has its shards
+  std::atomic<bool> roomy_ = false;   // their buffers are as large as is wanted
   Hand* on_stage_ = nullptr;
   std::uint64_t turns_ = 0;
   Descriptor ready_;  // an epoll set
