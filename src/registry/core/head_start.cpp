@@ -14,7 +14,7 @@ constexpr Nanos kOfferGuard = 2ms;    // media that overtakes the word of it is 
 
 // A shorter fetch ends before the frame could be written anyway.
 bool gets_head_start(const Plan& plan, std::size_t route) {
-  return plan.result.routes[route].state == TakeState::accepted &&
+  return plan.result.routes[route].state == TakeState::accepted && !plan.rushed &&
          (plan.roomy || plan.fetch[route] > kWriteAhead);
 }
 

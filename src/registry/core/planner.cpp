@@ -15,6 +15,8 @@ constexpr std::size_t kSampledRoutes = 24;
 constexpr std::size_t kFetchedTogether = 8;  // routes
 constexpr std::size_t kUnaccounted = 2'000;
 
+bool is_small(std::size_t routes) { return routes <= kSampledRoutes; }
+
 bool is_accepted(const RouteResult& route) { return route.state == TakeState::accepted; }
 
 }  // namespace
@@ -49,7 +51,7 @@ bool Planner::has_room(const SalvoRequest& request) {
 }
 
 bool Planner::is_roomy(const SalvoRequest& request) {
-  return request.routes.size() > kSampledRoutes && has_room(request);
+  return !is_small(request.routes.size()) && has_room(request);
 }
 
 // In two passes, since the second needs what the first fetches.
@@ -104,7 +106,8 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const bool roomy = is_roomy(request);
   Plan plan = check_routes(request, Check::everything);
   plan.roomy = roomy;
-  plan.moving = context_.steady() < moving_until_;
+  plan.moving = context_.steady() < moving_until_ ||
+                (is_small(request.routes.size()) && rush_.is_near(context_.steady()));
   const auto accepted = std::ssize(plan.result.routes) -
                         std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state);
   const PlantTime now = context_.time();
@@ -139,6 +142,7 @@ Plan Planner::check_routes(const SalvoRequest& request, Check check) {
   ++checks_;
   Plan plan{.result = blank_result(request, context_.time()),
             .fetch = std::vector<Nanos>(request.routes.size())};
+  plan.rushed = is_small(request.routes.size()) && rush_.is_on(context_.steady());
   plan.result.routes.reserve(request.routes.size());
   std::vector<Backfill> backfills(request.routes.size());
   for (const RouteRequest& route : request.routes) {
@@ -182,6 +186,10 @@ Plan Planner::check_routes(const SalvoRequest& request, Check check) {
   }
   for (std::size_t i = 0; i < backfills.size(); ++i) plan.fetch[i] += admission.time_for(backfills[i]);
   return plan;
+}
+
+void Planner::note_applied(std::size_t routes) {
+  if (is_small(routes)) rush_.note(context_.steady(), routes);
 }
 
 void Planner::note_locking(std::span<const DestinationId> destinations, int entries) {

@@ -5,6 +5,7 @@
 
 #include "registry/admission/added_links.h"
 #include "registry/core/context.h"
+#include "registry/core/rush.h"
 
 namespace fabric::registry {
 
@@ -21,8 +22,9 @@ struct Plan {
   pb::Forecast forecast;        // if the leader chose the frame
   bool needs_hint = false;      // from this replica, now
   bool followers_hint = false;  // this replica's hints must not be the only ones
-  bool moving = false;          // flows are changing their paths, so head starts may go astray
+  bool moving = false;     // head starts may go astray, as while flows change their paths, or not be sent
   bool roomy = false;      // it is big, and every link has room for all of it, so its joins get a head start
+  bool rushed = false;     // it is small, and too many such are coming for each to get a head start
   bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent
 
   std::vector<std::string> orders;               // one for each relayed route
@@ -50,6 +52,8 @@ class Planner {
 
   // One bit for each level whose media should come: its source is not known to be absent or out of reach.
   std::uint32_t expected_levels(const RouteRequest& route);
+
+  void note_applied(std::size_t routes);  // of a salvo, on every replica
 
   // A take asked for at once never goes before another that was.
   void note_proposed(const SalvoRequest& request, const Plan& plan);
@@ -151,6 +155,7 @@ class Planner {
   std::size_t commits_ = 0;
   SteadyTime last_commit_;
   SteadyTime moving_until_;
+  Rush rush_;
   Nanos overrun_{0};  // their median
 };
 

@@ -34,6 +34,7 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (in_service_) {
     courier_.push(*entry, changed);
     context.reservations.touch(changed);
+    if (entry->has_salvo()) planner_.note_applied(changed.size());
     chronicle.on_entry(dated_, *entry, context.state);
     if (context.state.drains()->revision == context.state.revision())
       probe(entry->salvo().result().subject());
