@@ -106,17 +106,24 @@ void Simulation::begin(const Weather& weather) {
   }
   std::vector<ProcessId> targets = weather.targets;
   std::erase_if(targets, [&](ProcessId id) { return id >= hosts_.size(); });
-  const auto before = targets.empty() ? nullptr : hosts_[targets.front()].cpus;
-  share(targets, std::make_shared<Cpus>(std::get<Squeeze>(weather.trouble).cpus));
-  at(weather.until, [this, targets, before] { share(targets, before); });
+  const auto cpus = std::make_shared<Cpus>(std::get<Squeeze>(weather.trouble).cpus);
+  for (const ProcessId id : targets) {
+    hosts_[id].squeezes.push_back(cpus);
+    follow_squeezes(id);
+  }
+  at(weather.until, [this, targets, cpus] {
+    for (const ProcessId id : targets) {
+      std::erase(hosts_[id].squeezes, cpus);
+      follow_squeezes(id);
+    }
+  });
 }
 
-void Simulation::share(const std::vector<ProcessId>& processes, const std::shared_ptr<Cpus>& cpus) {
-  for (const ProcessId id : processes) {
-    leave_line(id);
-    hosts_[id].cpus = cpus;
-    if (hosts_[id].process) hosts_[id].process->schedule();
-  }
+void Simulation::follow_squeezes(ProcessId process) {
+  Host& host = hosts_[process];
+  leave_line(process);
+  host.cpus = host.squeezes.empty() ? nullptr : host.squeezes.back();
+  if (host.process) host.process->schedule();
 }
 
 void Simulation::stall_later(const std::vector<ProcessId>& set, const Stalls& stalls, TrueTime from,

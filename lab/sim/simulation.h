@@ -73,14 +73,15 @@ class Simulation {
     std::vector<std::uint8_t> ring;
     std::map<std::uint64_t, OnResponse> requests;
     std::unique_ptr<SimulatedProcess> process;
-    std::shared_ptr<Cpus> cpus;  // if it shares them
-    bool in_line = false;        // for one of them
+    std::vector<std::shared_ptr<Cpus>> squeezes;  // under way, of which the latest holds
+    std::shared_ptr<Cpus> cpus;                   // if it shares them
+    bool in_line = false;                         // for one of them
   };
 
   void run(ProcessId process);
   void leave_line(ProcessId process);
   void call_next(const Cpus& cpus);
-  void share(const std::vector<ProcessId>& processes, const std::shared_ptr<Cpus>& cpus);
+  void follow_squeezes(ProcessId process);
   void stall_later(const std::vector<ProcessId>& set, const Stalls& stalls, TrueTime from, TrueTime until);
   void respond(ProcessId process, std::uint64_t request, std::optional<web::Response> response);
 
