@@ -55,6 +55,7 @@ They paid for themselves once the tick and the planner were being replaced. Each
 | media in slots | 1 of 40 at the limit | A hurried data flow waited 0.7 ms for an exchange that it did not need, and so skipped its one packet. |
 | | 1 of 120 | With 4 ms audio, another route's hurry sent the frame's last packet before the clock was confirmed. The next packet missed the slot. |
 | | 3 of 120 | A source asks all its parents at a frame's end, and until they answer its stamps vouch only to the older one's last check. That could be before the middle of the frame, and a data flow sends just then. It now asks them all after the middle too. |
+| | 2 of 150 | A hurried cue with no media went round a ring of routers for ever, since hurries are known by port and different flows closed the cycle. The simulator spun until it had 14 GB. A bare cue is no longer repeated on a port within 1 ms, which halved the CPU of one such seed. A ring with a longer lap can still carry one cue round. |
 | offers of cold flows to far nodes | 4 of 100 | The offered past came late or not at all, and the salvo split. |
 
 I suspected the paths for the far plants' tail, since the way with the fewest hops round a ring may be much the slower one. Sorting 65 seeds by their 99th percentile put only two rings among the worst ten, so paths were left alone.

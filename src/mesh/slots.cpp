@@ -175,6 +175,14 @@ void Slots::on_hello(LocalTime now, PortId port, const wire::Hello& hello) {
       heeded ? Parts{parts_for(hello.parts(), 1, slots_.rate), hello.parts_hops(), now} : Parts{};
 }
 
+// Hurries are known by port, so those of different flows can lead a bare cue round and round a ring of
+// routers.
+bool Slots::is_echo(LocalTime now, const Neighbour& neighbour) {
+  constexpr Nanos kShortestLap = 1ms;
+  return neighbour.sent == neighbour.last_hurried.second &&
+         abs(now - neighbour.last_hurried.first) < kShortestLap;
+}
+
 void Slots::send(LocalTime now, bool all) {
   const PortMask hurried = take_hurried(all ? LocalTime::max() : now);
   if (!all && hurried == 0) return;
@@ -194,6 +202,8 @@ void Slots::send(LocalTime now, bool all) {
     if (!neighbour.fed_at) continue;
     const bool more = is_lately(now, neighbour.fed_at);
     if (!more) neighbour.fed_at.reset();
+    if (hurries && !all && is_echo(now, neighbour)) continue;
+    if (hurries) neighbour.last_hurried = {now, queued};
     // Only a router heeds a cue. What is hurried may have gone to it already, and be waiting there.
     if (has_media || neighbour.router) trunks_.flush_live(port, {more, hurries, through});
   }

@@ -59,11 +59,13 @@ class Slots {
     std::uint64_t sent = 0;           // bytes, as of the last send
     std::uint64_t sent_by_slot = 0;   // and of the last slot
     LocalTime hurried_by;
-    Parts parts;  // that it asks for
+    std::pair<LocalTime, std::uint64_t> last_hurried;  // when, and `sent` then
+    Parts parts;                                       // that it asks for
   };
 
   void begin_slot(LocalTime now, std::int64_t slots_passed);
   bool is_unconfirmed(LocalTime now, const Clock& clock) const;
+  static bool is_echo(LocalTime now, const Neighbour& neighbour);
   PortMask take_hurried(LocalTime by);
   Parts parts_wanted(LocalTime now, std::optional<PortId> but) const;
   std::int64_t furthest_behind(LocalTime now) const;
