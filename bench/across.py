@@ -14,7 +14,7 @@ from typing import Any
 import dates
 
 HERE = Path(__file__).resolve().parent
-LAUNCH_S = 25  # from the dates' check until the judged part
+LAUNCH_S = 32  # from the dates' check until the judged part
 STARVED = 0.2  # the share of its CPU time that a machine may lose to its host
 
 
@@ -86,11 +86,12 @@ def run(options: argparse.Namespace) -> None:
             up = subprocess.Popen([*launch, *common])
             witness += ["--dir", work / "run"]
         try:
-            sleep_until(options.begin - 8)
+            sleep_until(options.begin - 4)
             watching = subprocess.Popen(witness)
             sleep_until(options.begin)
             first = counters()
-            watching.wait()
+            if watching.wait() != 0:
+                sys.exit("the witness failed")
             used = {key: value - first[key] for key, value in counters().items()}
             after, _ = dates.behind(reference)
             # The operators are still looking salvos up, and the others comparing their dates.
@@ -138,9 +139,9 @@ def main() -> None:
     step[prepare].add_argument("--seed", type=int, default=1)
     step[prepare].add_argument("--shape", type=str.split, default=[], help="more options for hosts.py")
     step[run].add_argument("--address", required=True, help="of this machine")
-    step[run].add_argument("--begin", type=int, required=True, help="a Unix time, 35 s or more ahead")
+    step[run].add_argument("--begin", type=int, required=True, help="a Unix time, 40 s or more ahead")
     step[run].add_argument("--set-date", action="store_true", help="from the operators' machine, as root")
-    step[run].add_argument("--linger", type=float, default=20, help="seconds to play on after the end")
+    step[run].add_argument("--linger", type=float, default=12, help="seconds to play on after the end")
     for function in (run, verdict):
         step[function].add_argument("--out", type=Path, required=True, help="the folder of records")
     options = parser.parse_args()
