@@ -59,7 +59,21 @@ They paid for themselves once the tick and the planner were being replaced. Each
 | offers of cold flows to far nodes | 4 of 100 | The offered past came late or not at all, and the salvo split. |
 
 I suspected the paths for the far plants' tail, since the way with the fewest hops round a ring may be much the slower one. Sorting 65 seeds by their 99th percentile put only two rings among the worst ten, so paths were left alone.
-Most of that tail was the planner's cover for a replica that dies while it hints: a salvo from a follower was given the time for the leader to hint again, which is one more round trip.
+The three slow takes that I traced were the planner's cover for a replica that dies while it hints: a salvo from a follower was given the time for the leader to hint again, which is one more round trip.
 
 A salvo names one house frame, and each route cuts on its own first frame from then. Where link offsets differ by part of a frame, or rates differ, the last route may wait almost two frames even with no delay at all.
 So on drawn plants the 99th percentile cannot come within 1.5 frames of the floor while a salvo's routes share one instant.
+
+## Figures along the way
+
+Simulated, at scale 0.03 for 8 s a seed, with all takes pooled. The first two rows have the same seeds and operators only beside the replicas. The others have operators in every site, and fresh seeds but for the fourth, which includes the third's.
+
+| The product | Seeds | Takes failed | Frames over the floor, p50 and p99 | Seeds that muted a frame |
+|---|---|---|---|---|
+| ticks, with the new admission | 100 | 0 of 5,089 | 1.66, 12.06 | 0 |
+| frames named from measurements, first draft | 100 | 4 of 5,085 | 1.10, 3.95 | 0 |
+| slots, with the old planner | 120 | 0 of 5,839 | 1.66, 16.08 | 5 |
+| the same, with the three mutes above mended | 200 | 0 of 9,719 | 1.69, 16.08 | 2 |
+| slots and the new planner (78153af) | 100 | 0 of 4,654 | 1.19, 9.41 | 2 |
+
+In the last row's mutes, a route that was not hurried counted on the slot after the frame's end for word of its clock, and the clock was not yet confirmed then.
