@@ -103,8 +103,10 @@ bool Courier::hints_were_late(const pb::Entry& entry) {
   // They left before the entry did, which has since been to another replica.
   Nanos way = Nanos::max();
   for (ProcessId other : context_.plant.replicas) {
-    if (other != context_.self) way = std::min(way, context_.transit.at_least(other, context_.self));
+    if (other != context_.self && context_.transit.between(other, context_.self))
+      way = std::min(way, context_.transit.at_least(other, context_.self));
   }
+  if (way == Nanos::max()) way = 0ns;
   if (context_.time() - way * (context_.log->leading() ? 2 : 1) <= deadline) return false;
   const SalvoKey key = digest(entry.salvo().result().id());
   const auto word =
