@@ -37,11 +37,11 @@ which costs one round trip after a power cut.
 |---|---|---|---|
 | 2, 3, 1 (the tests) | replace | 2.9 million | none broken |
 | 3, 2, 1 | replace | 6.4 million | none broken |
-| 3, 3, 1 | replace | 52 million, by hash | none broken |
+| 3, 3, 1 | replace | 60 million, by hash | none broken |
 | 3, 2, 2 | remove | 11 million, by hash | none broken |
 | 3, 2, 3; and 2, 4, 2 | replace | 228 million each, by hash | none broken, but **cut short** at 9 GB |
 
-These figures are from before a leaver was allowed to begin a change, below. The model does not cover five voters, or two changes in a row; the search does.
+Only the row of 60 million was run again after a leaver was allowed to begin a change, below. The model does not cover five voters, or two changes in a row; the search does.
 
 I also worked through letting four of five unproven replicas elect, so that a power cut with one dead would not wait. It has the same flaw, needs the same cure, and
 tolerates one bad disk where five of five tolerate two. It would not help a plant that has lost two with a site. Not built.
@@ -53,8 +53,12 @@ tolerates one bad disk where five of five tolerate two. It would not help a plan
 | the log's search, seed 1572 | The list changed so often that no voter stayed. The leader had no heir, and never began. | A leaver may append the joint entry, and hands over after it. |
 | `replace-replicas-worse` | After a power cut two replicas started on the first edition. Their logs named voters that their plant lacked, and the edition that named those was in the unapplied log. Nobody could ever lead. | The entry carries the commit index, so a restart applies that far and takes the edition up. |
 | `replace-replicas`, seed 9 | A take was planned for three voters 20 ms after the plant shrank, while the log still had five. It missed. | The planner asks the log. |
+| `replace-replicas`, a quarter of 100 seeds | With only three of five in reach, takes missed. An unreachable replica counted as no distance away, so the leader thought its own hints late. | Only those in reach count. |
 | real processes | Every node crashed dialling the newcomer, whose ports its table lacked. The simulator has no ports. | The table follows the edition. |
 | real processes | Growing to five was refused, because newcomers counted toward the majority that had to be in touch. | Only voters count. |
+
+The log's search passed 9,000 seeds with 61,700 changes and 49,000 spoiled disks. It then passed 300 with the joint rule taken out, so it proved less than it seemed to.
+It now splits the network just as an entry of a change leaves, which fails 8 of those 300, and the real rule passes 3,000.
 
 One wrong guess: a tenth of takes missed whenever a newcomer was the only follower, and I looked for the cause in its pushes. The simulator had built its edition with another time of making, so it
 took the log for another plant's. It now fetches the edition, as `--join` does.
