@@ -27,7 +27,7 @@ The costs are read from the code. The changes were measured together, apart from
 | frozen; the same | | 245 | |
 
 The simulated "after" includes other work on naming frames. In the real run with kills, 2 of 1,499 single takes failed. On a shared 8-core machine that withheld 0.7 to 4 s of each 18 s run,
-the worst salvo that kept its frame was 119 and 153 ms when killed, 245 and 254 when frozen, and 133 to 141 with the quick client. In one more run each of the first two, a salvo missed its frame, and in all of them 1% to 12% of single takes did, as did 2% without any failover.
+the worst salvo that kept its frame was 120 and 153 ms when killed, 245 and 254 when frozen, and 133 to 141 with the quick client. In one more run each of the first two, a salvo missed its frame, and in all of them 1% to 12% of single takes did.
 
 **A freeze is now bounded by the client.** A request in a frozen replica's socket is known to nobody else, and the drill's operator asks a second replica after 200 ms.
 I left that default alone, since changing it would only change the measure. The commands wait 1 s and the console longer; teaching them to ask two replicas at once is the next gain.
@@ -45,4 +45,4 @@ Skipping the pre-vote after a closed connection would save 6 ms, and let one bro
 
 Each replica measures how long its late wake-ups and writes would hold up a request at a random moment, and followers report that in their acks.
 The first version never fired on a leader that lost 30% of its time: the stalls averaged 4 ms, and most of each passed while the replica slept. Counting half a heartbeat more for each, and a threshold of 1 ms in place of 1.5, made it hand over.
-Over 12 simulated seconds, single takes of a source in the room went from 53 ms to 33 at p99. Leading is more work than following, so a replica that hands over goes on reporting its old figure for a minute; otherwise the lead would circle on an overloaded plant.
+Over 12 simulated seconds, single takes of a source in the room went from 53 ms to 33 at p99, between two builds that differ in other work too. Leading is more work than following, so a replica that hands over goes on reporting its old figure for a minute; otherwise the lead would circle on an overloaded plant.
