@@ -160,6 +160,9 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
       request.routes.size() <= timing::kMostHinted &&
       (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
   errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
+  // A far leader takes the request as proof that hints with less far to go have arrived.
+  const bool hints_first = leads || context_.transit.are_far_apart(context_.self, leader);
+  if (hints && hints_first) courier_.hint(request, planner_.worth_hinting(request));
   if (!leads) {
     pb::Control message;
     pb::Request& out = *message.mutable_request();
@@ -170,7 +173,7 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
     if (errand.hinted) out.set_hinted(epoch_ns(errand.hinted->at));
     context_.channel.send(leader, message);
   }
-  if (hints) courier_.hint(request, planner_.worth_hinting(request));
+  if (hints && !hints_first) courier_.hint(request, planner_.worth_hinting(request));
   if (leads) leader_.consider(errand);
 }
 

@@ -12,6 +12,18 @@ namespace {
 
 constexpr int kFramesForASlowNode = 2;
 
+// No entry is committed unless `witness` hears from `first`, and by then the hints with less far to go have
+// arrived. Those that would pass `second` anyway come as soon from there.
+SurelyTold surely_told(Transit& transit, ProcessId first, ProcessId witness, ProcessId second) {
+  if (!transit.are_far_apart(first, witness)) return {};
+  return [=, &transit](ProcessId process) {
+    const auto direct = transit.between(first, process);
+    const Nanos by_second = transit.at_least(first, second) + transit.at_least(second, process);
+    return direct && (*direct <= transit.at_least(first, witness) ||
+                      by_second <= transit.at_least(first, process) + timing::kLastChance);
+  };
+}
+
 }  // namespace
 
 void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan) {
@@ -202,24 +214,27 @@ PlantTime Planner::without_first_hints(const SalvoRequest& request, const Plan& 
                                        const Steps& steps, PlantTime cut) {
   const Hinted now{context_.self, context_.time()};
   const Nanos margin = steps.media_margin.typical + timing::kLastChance;
-  const auto by = [&](ProcessId sender, Hinted asked) {
+  const auto by = [&](ProcessId sender, Hinted asked, ProcessId witness) {
+    const SurelyTold told = surely_told(context_.transit, steps.hinted.by, witness, sender);
     const PlantTime sent = asked.at + context_.transit.between(asked.by, sender).value_or(0ns);
     const Nanos enough = cut - sent - margin;
-    const Nanos media = time_for_media(context_, sender, request, plan, enough);
+    const Nanos media = time_for_media(context_, sender, request, plan, enough, told);
     PlantTime ready = media > enough ? sent + media + margin : PlantTime{};
-    for (const auto& [node, party] : parties)
+    for (const auto& [node, party] : parties) {
+      if (told && told(node)) continue;
       ready =
           std::max(ready, sent + context_.transit.between(sender, node).value_or(0ns) + steps.write_ahead);
+    }
     return ready;
   };
   PlantTime ready;
   if (steps.hinted.by != context_.self) {
-    ready = by(context_.self, now);
+    ready = by(context_.self, now, context_.self);
     if (const auto deputy = context_.transit.deputy(steps.hinted.by, context_.self); deputy && !request.frame)
-      ready = std::min(ready, by(*deputy, steps.hinted));
+      ready = std::min(ready, by(*deputy, steps.hinted, context_.self));
   } else {
     for (const ProcessId follower : context_.transit.nearest_followers(context_.self))
-      ready = std::max(ready, by(follower, now));
+      ready = std::max(ready, by(follower, now, follower));
   }
   return std::min(ready, steps.entry + steps.notice);
 }

@@ -77,6 +77,10 @@ std::vector<ProcessId> Transit::nearest_followers(ProcessId leader) {
   return followers;
 }
 
+bool Transit::are_far_apart(ProcessId replica, ProcessId other) {
+  return at_least(replica, other) > kWorthwhile;
+}
+
 std::optional<ProcessId> Transit::deputy(ProcessId follower, ProcessId leader) {
   const auto found = std::ranges::find_if(plant_.replicas, [&](ProcessId other) {
     const auto there = between(follower, other);

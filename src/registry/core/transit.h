@@ -26,6 +26,8 @@ class Transit {
   // Those that an entry may reach first.
   std::vector<ProcessId> nearest_followers(ProcessId leader);
 
+  bool are_far_apart(ProcessId replica, ProcessId other);
+
   // A replica that is so much nearer to `follower` than its leader that it should be the second to hint.
   std::optional<ProcessId> deputy(ProcessId follower, ProcessId leader);
 
