@@ -22,6 +22,7 @@ The first version split salvos on four drawn plants and in one old drill, with n
 |---|---|
 | A leave that was still crossing the link cancelled the offer. Or the offer was ignored, since the link still seemed to carry the flow | An offer always sends its backfill, and outlives leaves and hellos for a round trip |
 | A router ignored a head start for a stream that it had, and then left the stream before the join came | A head start holds a stream as well as joining it |
+| A follower far from the leader took a flow to be playing, and sent no offer; the leader knew better, and counted on one | Such a follower offers warm flows too |
 | The stream had just been joined for a shorter link offset, with less of the past | The head start asks for the rest |
 
 An offer waits until the far end is sure to have had its word, since a router drops what it has not joined. Carrying that word on the trunk itself would save

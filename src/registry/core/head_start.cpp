@@ -110,8 +110,11 @@ pb::HeadStart::Offer& offer_on(pb::HeadStart& start, PortId port, Nanos wait) {
 void send_head_starts(Context& context, const SalvoRequest& request, const Plan& plan, PlantTime not_before) {
   std::map<ProcessId, pb::Control> messages;
   PlantTime captured = PlantTime::max();
+  // A far leader may know that a flow is about to stop playing, and then counts on its head start.
+  const auto leader = context.log->leader();
+  const bool doubts = leader && context.transit.are_far_apart(context.self, *leader);
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
-    if (!gets_head_start(plan, i)) continue;
+    if (doubts ? plan.result.routes[i].state != TakeState::accepted : !gets_head_start(plan, i)) continue;
     const Destination& destination = context.plant.destinations[request.routes[i].destination];
     captured = std::min(captured, frame_start(first_due(destination, not_before), destination.rate));
     for (const FlowId flow : request.routes[i].flows) {
@@ -124,7 +127,7 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
             [&](const Port& port, Nanos wait, std::uint32_t hop) {
               const auto fetch =
                   context.reservations.admission().fetch_time(request.routes[i].destination, flow);
-              if (!fetch || fetch->hurried || hop >= fetch->hops)
+              if (!fetch || fetch->hurried || (hop >= fetch->hops && !doubts))
                 return;  // it plays on this side of that link
               add_flow(offer_on(*messages[port.peer].mutable_head_start(), port.peer_port, wait), join);
             });
