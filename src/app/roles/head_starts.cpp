@@ -26,6 +26,17 @@ void HeadStarts::on_word(LocalTime now, const pb::HeadStart& start) {
   for_each_stream(start, captured, [&](StreamId stream, std::uint32_t first) {
     if (process.role == Role::router) forwarder_.join_early(now, stream, first);
   });
+  for (const pb::HeadStart::Hurry& asked : start.hurries()) {
+    if (asked.port() >= process.ports.size() || asked.flow() >= plant_->flows.size()) continue;
+    wire::Hurry hurry;
+    hurry.set_stream(Streams(*plant_).of(asked.flow(), asked.blue() ? Plane::blue : Plane::red));
+    hurry.set_rate_num(asked.rate_num());
+    hurry.set_rate_den(asked.rate_den());
+    hurry.set_confirm(asked.two_clocks());
+    hurry.set_fresh(true);
+    hurry.set_hops_left(plant_->processes.size());
+    hurries_.on_hurry(now, asked.port(), hurry);
+  }
   for (const pb::HeadStart::Offer& offer : start.offers()) {
     if (offer.port() >= process.ports.size()) continue;
     offers_.emplace(now + std::clamp<Nanos>(Nanos{offer.wait()}, 0ns, timing::kHintLife),

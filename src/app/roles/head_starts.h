@@ -6,13 +6,15 @@
 #include "clock/clock.h"
 #include "control/control.pb.h"
 #include "mesh/forwarder.h"
+#include "mesh/hurries.h"
 
 namespace fabric {
 
 class HeadStarts {
  public:
-  HeadStarts(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Forwarder& forwarder)
-      : plant_(&plant), self_(self), clock_(clock), paths_(paths), forwarder_(forwarder) {}
+  HeadStarts(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Forwarder& forwarder,
+             Hurries& hurries)
+      : plant_(&plant), self_(self), clock_(clock), paths_(paths), forwarder_(forwarder), hurries_(hurries) {}
 
   void replant(const Plant& plant) { plant_ = &plant; }
   void on_word(LocalTime now, const pb::HeadStart& start);
@@ -36,6 +38,7 @@ class HeadStarts {
   const Clock& clock_;
   const Paths& paths_;
   Forwarder& forwarder_;
+  Hurries& hurries_;
   std::uint64_t standby_ = 0;
   LocalTime standby_since_;
   std::vector<StreamId> standby_streams_;

@@ -22,7 +22,7 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
       frame_ends_(plant, clock(), capture_),
       tight_routes_(plant, self, paths(), hurries(), frame_ends_),
       playout_(plant, self, io, clock(), feeds_, [this](const OutputFrame& frame) { edges_.write(frame); }),
-      head_starts_(plant, self, clock(), paths(), forwarder()),
+      head_starts_(plant, self, clock(), paths(), forwarder(), hurries()),
       agent_(plant, self, io, clock(), *this, now),
       panel_(plant, self, io, clock(), agent_, edges_, capture_) {
   hurries().on_own = [this](LocalTime at, PortId port, FlowId flow, const wire::Hurry& hurry) {

@@ -11,7 +11,7 @@ constexpr std::size_t kMostQueuedBytes = 1 << 20;
 RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : Station(plant, self, io, now),
       heartbeat_(plant, self, io, now),
-      head_starts_(plant, self, clock(), paths(), forwarder()),
+      head_starts_(plant, self, clock(), paths(), forwarder(), hurries()),
       priority_(plant.processes[self].clock.priority) {
   heartbeat_.on_head_start = std::bind_front(&HeadStarts::on_word, &head_starts_);
   heartbeat_.on_standby = std::bind_front(&HeadStarts::on_standby, &head_starts_);

@@ -205,7 +205,8 @@ void Crosspoint::note_cut(FrameNumber frame) {
     if (fires_on(i, frame)) firing.push_back(i);
   }
   // A repair is credited only with the changes that no take of this frame accounts for.
-  std::ranges::stable_partition(firing, [&](std::size_t i) { return !timeline_.takes[i].repair; });
+  std::stable_partition(firing.begin(), firing.end(),
+                        [&](std::size_t i) { return !timeline_.takes[i].repair; });
   std::bitset<kMaxLevels> credited;
   for (const std::size_t i : firing) {
     Run& run = runs_[i];

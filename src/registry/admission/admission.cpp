@@ -239,10 +239,10 @@ void Admission::turn(DestinationId id, FlowId flow, Use to) {
   }
 }
 
-std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow) {
+std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow, bool two_clocks) {
   const Destination& destination = plant_.destinations[id];
   clear_survey();
-  survey_flow(destination, flow, false);
+  survey_flow(destination, flow, two_clocks);
   return fastest_fetch(0, readiness(plant_, destination, transits_).late);
 }
 

@@ -14,7 +14,7 @@ struct Fetch {
   Nanos round_trip{0};       // worst delays and jitter, to the first hop where the flow is playing
   std::uint32_t hops = 0;    // links to that hop; 0 if the node has the flow already
   Plane plane = Plane::red;  // for one flow
-  bool hurried = false;      // only the node can ask that of the source, so no head start helps
+  bool hurried = false;      // so word must reach the source, though the flow plays nearer
 };
 
 // What one route must fetch of the past.
@@ -63,7 +63,7 @@ class Admission {
   const FlowTrees& trees() const { return trees_; }
 
   // None if no plane has a path.
-  std::optional<Fetch> fetch_time(DestinationId destination, FlowId flow);
+  std::optional<Fetch> fetch_time(DestinationId destination, FlowId flow, bool two_clocks = false);
 
   // Reserved bits a second, on the link's busier direction.
   std::int64_t load(LinkId link);

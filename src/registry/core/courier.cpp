@@ -127,9 +127,9 @@ void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& c
   const PlantTime now = context_.time();
   const Revision revision = context_.state.revision();
   while (!late_.empty() && late_.begin()->second < now) late_.erase(late_.begin());
-  const bool names_frame = applied.reach_by() != 0 && !changed.empty();
+  const bool may_split = applied.reach_by() != 0 && changed.size() > 1;
   const PlantTime arrival = now + longest_transit + timing::push_noise(changed.size());
-  if (names_frame && (arrival > decode_time(applied.reach_by()) || hints_were_late(applied))) {
+  if (may_split && (arrival > decode_time(applied.reach_by()) || hints_were_late(applied))) {
     late_[revision] = now + timing::kRequestLife;
     ++context_.counts.late_entries;
   }

@@ -23,12 +23,30 @@ struct Join {
   FlowId flow = kNoFlow;
   Plane plane = Plane::red;
   std::uint32_t hops = ~0U;  // to where the flow plays
+  bool hurried = false;
 };
 
+bool on_two_clocks(const Context& context, const RouteRequest& route) {
+  const FrameNumber now = first_due(context.plant.destinations[route.destination], context.time());
+  Flows flows = wanted_at(context.state.timeline(route.destination), now);
+  overlay(flows, Flows(route.flows.begin(), route.flows.end()));
+  std::optional<ProcessId> clock;
+  return std::ranges::any_of(flows, [&](FlowId flow) {
+    if (!is_flow(flow)) return false;
+    const ProcessId node = context.plant.flows[flow].node;
+    return std::exchange(clock, node).value_or(node) != node;
+  });
+}
+
+std::optional<Fetch> fetch_of(Context& context, const RouteRequest& route, FlowId flow) {
+  return context.reservations.admission().fetch_time(route.destination, flow, on_two_clocks(context, route));
+}
+
 // Follows a join upstream, and returns when its media reaches the node, from when `sender` sends its word.
-// Calls start(router), and offer(port, wait, hop) for the far end of a port.
-template <class Start, class Offer>
-Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer offer) {
+// Calls start(router), and for the far end of a port, offer(port, wait, hop) and, where the word is far ahead
+// of the join, overtake(port). Only there is a flow hurried ahead of its node.
+template <class Start, class Offer, class Overtake>
+Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer offer, Overtake overtake) {
   const Plant& plant = context.plant;
   Nanos joined = context.transit.between(sender, join.node).value_or(0ns);
   Nanos ready = joined;
@@ -41,10 +59,13 @@ Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer o
     const Impairment& down = inbound(plant, port);
     Nanos subscribed = joined + worst_delay(outbound(plant, port)) + timing::kPerHop;
     const Nanos told = context.transit.between(sender, port.peer).value_or(subscribed) + timing::kPerHop;
-    const bool starts = told + kWorthAStart <= subscribed && plant.processes[port.peer].role == Role::router;
+    const bool overtakes = told + kWorthAnOffer <= subscribed;
+    const bool starts = (join.hurried ? overtakes : told + kWorthAStart <= subscribed) &&
+                        plant.processes[port.peer].role == Role::router;
     if (starts) start(port.peer);
     const Nanos next_joined = starts ? told : subscribed;
-    if (told + kWorthAnOffer <= subscribed) {
+    if (overtakes) {
+      overtake(port);
       const Nanos heard = joined + kOfferGuard + context.lateness.of_node(context.steady(), at).own();
       const Nanos wait = std::max(heard - down.delay - context.transit.at_least(sender, port.peer), 0ns);
       if (told + wait + kWorthAnOffer <= subscribed) {
@@ -56,7 +77,7 @@ Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer o
     ready = std::max(ready, subscribed + way_back);
     joined = next_joined;
     at = port.peer;
-    if (context.standby.is_flowing(at, join.flow, join.plane)) break;
+    if (!join.hurried && context.standby.is_flowing(at, join.flow, join.plane)) break;
   }
   return ready;
 }
@@ -68,13 +89,13 @@ Nanos time_saved(Context& context, ProcessId sender, const RouteRequest& route) 
   Nanos with = hint;
   for (const FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
-    const auto fetch = context.reservations.admission().fetch_time(route.destination, flow);
+    const auto fetch = fetch_of(context, route, flow);
     if (!fetch) continue;
     without = std::max(without, hint + Planner::time_for(*fetch));
-    if (fetch->hurried) with = std::max(with, hint + Planner::time_for(*fetch));
-    with = std::max(with, follow(
-                              context, sender, {node, flow, fetch->plane, fetch->hops}, [](ProcessId) {},
-                              [](const Port&, Nanos, std::uint32_t) {}));
+    with =
+        std::max(with, follow(
+                           context, sender, {node, flow, fetch->plane, fetch->hops, fetch->hurried},
+                           [](ProcessId) {}, [](const Port&, Nanos, std::uint32_t) {}, [](const Port&) {}));
   }
   return std::max(without - with, 0ns);
 }
@@ -83,7 +104,7 @@ bool needs_no_word(Context& context, const RouteRequest& route, const SurelyTold
   const ProcessId node = context.plant.destinations[route.destination].node;
   return surely_told(node) && std::ranges::all_of(route.flows, [&](FlowId flow) {
            if (!is_flow(flow)) return true;
-           const auto fetch = context.reservations.admission().fetch_time(route.destination, flow);
+           const auto fetch = fetch_of(context, route, flow);
            if (!fetch) return true;
            std::vector<Port> path = context.transit.paths().path(node, flow, fetch->plane);
            path.resize(std::min<std::size_t>(path.size(), fetch->hops));
@@ -125,11 +146,20 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
             context, context.self, join,
             [&](ProcessId router) { add_flow(*messages[router].mutable_head_start(), join); },
             [&](const Port& port, Nanos wait, std::uint32_t hop) {
-              const auto fetch =
-                  context.reservations.admission().fetch_time(request.routes[i].destination, flow);
-              if (!fetch || fetch->hurried || (hop >= fetch->hops && !doubts))
-                return;  // it plays on this side of that link
+              const auto fetch = fetch_of(context, request.routes[i], flow);
+              if (!fetch || (hop >= fetch->hops && !doubts)) return;  // it plays on this side of that link
               add_flow(offer_on(*messages[port.peer].mutable_head_start(), port.peer_port, wait), join);
+            },
+            [&](const Port& port) {
+              const auto fetch = fetch_of(context, request.routes[i], flow);
+              if (!fetch || !fetch->hurried) return;
+              pb::HeadStart::Hurry& hurry = *messages[port.peer].mutable_head_start()->add_hurries();
+              hurry.set_port(port.peer_port);
+              hurry.set_flow(flow);
+              hurry.set_blue(plane == Plane::blue);
+              hurry.set_rate_num(destination.rate.num);
+              hurry.set_rate_den(destination.rate.den);
+              hurry.set_two_clocks(on_two_clocks(context, request.routes[i]));
             });
       }
     }
