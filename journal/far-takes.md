@@ -28,4 +28,10 @@ The first version split salvos on four drawn plants and in one old drill, with n
 An offer waits until the far end is sure to have had its word, since a router drops what it has not joined. Carrying that word on the trunk itself would save
 2 ms, and was not built. The join still asks for its backfill, which so crosses the link twice. That is why an offer must gain 8 ms, and Larkspur has none.
 
-A route that must be hurried gains nothing from a head start, since only its node asks that of the source.
+## What is left
+
+Sending by slots then brought routes that must be hurried, which only their node asked of the source, and drawn plants put operators in every site. On 48 such plants none of 2,539
+takes failed, but p99 was 8.9 frames over the floor, with hints counted as arrived. Hurrying from the head start too brought that to 8.2, and the median is 1.13. The aim was 2.
+
+We did not trace the rest take by take, and did not time the counting of hints by itself. The worst takes are on plants with floors of 90 to 400 ms. Two costs are known there. The floor starts at the operator's site, but
+nothing is hinted until the request reaches a replica. And a salvo of several nodes waits for the second soonest replica's push, so that no replica's failure splits it, while the floor counts the soonest.

@@ -66,6 +66,16 @@ Full-size Larkspur on real processes, on 32 Zen 3 cores, before sending by slots
 The two calm runs cannot be compared, as their cores show: the host was far slower in the first. In the second, the leader also worked out the lead that naming
 at once would have needed: 36 ms, against 43 to 45 for waiting.
 
+With every change in the table, and sending by slots, a quarter Larkspur ran on real processes on 8 cores, for 30 s each with 1 to 3 s withheld:
+
+| Weather | Salvos of 125 failed | p50, worst | Singles failed, of 379; p99 |
+|---|---|---|---|
+| calm | 0 of 15 | 44, 59 | 2; 48, or 37 for a source in the room |
+| `stormy` | 0 of 15 | 56, 70 | 0; 55 |
+| `slow-machine` | 0 of 15 | 79, 89 | 0; 87 |
+
+Both calm singles had their entry in time, but marked late. One route cannot be split, so its push is no longer marked.
+
 **We had guessed that the media was the uncertain step. It is the entry.** The media of 500 routes was 4 to 10 ms later than its forecast in every run. The
 entry was 5 to 12 ms late, 25 on 22 CPUs, and sometimes 30 to 70, and nearly every miss said that it had left its replica late. Waiting for readiness puts that step after the
 fetch, where naming at once hides one behind the other, and so it lost in every weather. The blend gained 1 or 2 ms on 4 CPUs and lost as much as waiting did in a storm. They were not compared on separate machines.

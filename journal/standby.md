@@ -12,5 +12,6 @@ have tripled the wide-area load, so each flow goes only to those that some desti
 **Result.** Every Larkspur source to the core, on real processes on 32 Zen 3 cores, one run of 30 s with 1 s withheld: the media's forecast fell from 26 ms to 10. None of 15 salvos failed, with p50 50 ms
 and the worst 57. Single takes had a p99 of 32 ms, and 1 of 1,448 failed. The entry then sets the frame: it was 11 ms later than its 10 ms forecast, and had a margin of 23. So the
 45 ms that we wanted was not reached on that machine.
+A quarter Larkspur on 8 cores, for 30 s, had no failure in 15 salvos of 125, with p50 31 ms and the worst 38, against 44 and 59 without standby.
 
 It is off by default because it spends capacity on media that nobody watches.
