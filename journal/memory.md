@@ -109,5 +109,5 @@ The replica that judged them went from 47 to 66. The sum of peaks was 4,161, sin
 - A ring's slot has room for 1,400 bytes of data, and timecode needs 64: 90 MiB in all. A later edition may add a foreign source, and a ring cannot move.
 - A receive chunk ends with up to 64 KiB unused of 512, and a backlog's index doubles. We estimate 40 and 30 MiB.
 - Every process keeps each source's name, as any of them takes a fault that names one. That is half of the live heap in ten Larkspurs.
-- Media memory is never given back, so a spell without enough CPU raises it for good.
+- Media memory was never given back. [runs.md](runs.md#memory) has the next round, which mended that.
 - A salvo whose backfill is far larger than the memory touched ahead still faults on the media thread.

@@ -33,7 +33,7 @@ entry, written in order of arrival, points back to the same stream's previous pa
 **Packets are numbered from the epoch.** The first plan asked for backfill by timestamp. But then a router cannot tell
 whether it holds all of a range, and repairing one packet of a large picture resends the picture. With the sequence number
 a function of time, a node names exactly what it lacks, a router knows exactly what to ask upstream, and a join with
-backfill and a repair are the same message. The price is a limit of 30,000 packets of one flow in the backlog time.
+backfill and a repair are the same message. The price was a limit of 30,000 packets of one flow in the backlog time, until [runs](runs.md) made room for 32 bits.
 
 ## What failed
 

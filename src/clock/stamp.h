@@ -11,12 +11,12 @@
 
 namespace fabric {
 
-// The body of the RTP header extension: the clock's identity, timescale, bound and confirmed-through time.
+// Part of each label on a trunk: the clock's identity, timescale, bound and confirmed-through time.
 //
 //   bits:  1        3     12     4    14   14            8      8       24
 //          assumed  pass  clock  run  era  previous era  bound  bridge  confirmed through
 struct ClockStamp {
-  static constexpr std::size_t kBytes = 11;  // 11 or 15, so that the extension needs no padding
+  static constexpr std::size_t kBytes = 11;
   static constexpr Nanos kBoundUnit = 100ns;
   static constexpr unsigned kNoBound = 255;
   static constexpr unsigned kClockMask = 0xFFF;

@@ -22,7 +22,7 @@ std::int64_t packets_per_frame(const Format& format, std::size_t max_bytes = kMa
 // The largest RTP packet that a trunk over this link carries.
 std::size_t packet_room(const Link& link);
 
-// Bits a second on a trunk: the content, and each packet's label, RTP header, extension and payload header.
+// Bits a second on a trunk, at most: the content, and more for each packet than its share of labels.
 std::int64_t trunk_bit_rate(const Format& format);
 
 // What traffic that arrives at, or leaves by, one of a process's ports suffers.
