@@ -180,7 +180,7 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
 void Reservations::replace_claims(DestinationId destination, const Claims& wanted) {
   Claims& held = claims_[destination];
   auto next = held.begin();
-  const auto release_until = [&](Claims::iterator end) {
+  const auto release_until = [&](const Claims::iterator& end) {
     for (; next != end; ++next) changes_.push_back({destination, *next, &Admission::release});
   };
   for (const Claim claim : wanted) {
