@@ -23,7 +23,7 @@ Both are mended, so its figures cannot be set beside the older ones as they stan
 
 ## What changed
 
-Shares are of the leader's main thread at 12,000 changes a second, before and after.
+Shares are of the leader's main thread at 12,000 changes a second, before and after. The hints' share after is from a run at 25,000.
 
 | Change | Share before | After |
 |---|---|---|
@@ -50,7 +50,20 @@ Now it plans 64 routes and lets the log run. The wait comes before the frame is 
 | then frames named from measurements, with head starts for small salvos | 52% | 0.9% |
 | then those head starts shed in a rush | 78% | 1.5% |
 
-A head start goes to each router on a route's way, so unlike pushes they do not gather into a few writes. They were 9% of the main thread, and nearly doubled the writers' time.
+A head start goes to each router on a route's way, so unlike pushes they do not gather into a few writes. They were 9% of the main thread, and added half to the writers' time.
+
+### The whole rig on one quiet 8-core machine
+
+That is a third of the cores that three replicas should have, with the stand-ins on top. One run each of `--seconds 5 --surge 1`; the host withheld 0.4 to 0.9 s in each. Release 8404864 ran its own rig, handshakes and all.
+
+| Changes a second | Build | Requests refused | Misses, of the takes | Big salvos' first frame, p50 and worst, ms | Leader's main thread, CPU s |
+|---|---|---|---|---|---|
+| 3,000 | 8404864 | 17% | 182% | 148, 1,065 | 5.1 |
+| 3,000 | 8be9f29 | 0 | 0.8% | 125, 163 | 2.0 |
+| 6,000 | 8404864 | 9% | 31% | 62, 477 | 2.7 |
+| 6,000 | 8be9f29 | 0 | 7.0% | 187, 291 | 3.2 |
+
+It no longer collapses, but at 6,000 it names later frames and uses more CPU than before. That load is just short of a rush, so every small cold take gets its head starts, which 8404864 did not send. A lower threshold was not tried.
 
 ## What lost
 
