@@ -51,8 +51,8 @@ router also has fewer threads awake, since any of them takes any socket. We did 
 
 | `bench/wide.py` | Result |
 |---|---|
-| `hd-router`, 4 cores | 32 clean in all 6 runs, on 2.7 to 3.5 cores. 40 were late in both runs (0.03% and 68% of packets). The load had only the other 4 cores |
-| `hd-node`, 4 cores, under the judge | 24 clean out of a node on 2.8 cores, and 24 into one on 2.4. With 32 the whole plant does not fit on 8 cores |
+| `hd-router`, 4 cores | 32 clean in all 10 runs, on 2.7 to 3.7 cores, but for those with divided slots (below). 40 were late in both runs (0.03% and 68% of packets). The load had only the other 4 cores |
+| `hd-node`, 4 cores, under the judge | 24 clean out of a node on 2.7 to 2.8 cores, and into one on 2.4 to 2.8, in three runs each. With 32 the judged plant does not fit on 8 cores. Unjudged, 28 went into one with no frame marked on 3.3, and 32 had 6% marked |
 | `uhd`, `hd-long-offset` | two of 2160p50 clean on 2.6 and 3.0 cores in all; four of 1080p50 with 400 ms offsets clean on 1.6 and 1.8 |
 | `hd-salvo`: eight monitors to eight cold sources | 64 to 110 ms, median about 74, in 48 salvos, all clean |
 
@@ -80,6 +80,8 @@ there. `hd-router` now prints the bare loop's figure for that reason. These runs
 - **Black was dearer than a picture.** With 22 flows on 8 cores an output node lost its first frames, drew 22 black pictures on its one thread with the stage held, so received nothing, and never
   played. The profile had 89% of that thread in `memmove`. We had suspected a storm of repairs. Black is now drawn by all threads, from a piece that stays in the cache, and not at all once every slot has it.
   The same plant then recovers by itself. Plants of 24 flows on the Zen 3 host never went live, before this was mended.
+- **Slots counted big pictures**, which do not wait for them, and so divided themselves in 16. Sources then sent each flow every 0.6 ms, in short turns. With that, 32 flows were clean in only two runs of five,
+  and 24 out of a node lost 1.7% in its one run. Slots now count only what waits for them. The latest packet then came after 10 to 34 ms, against 3 to 10 earlier in the day, so the host was probably busier too.
 - The kind byte was to carry the mark, but cues took its top bit.
 
 ## Left

@@ -51,7 +51,9 @@ void Slots::replant(const Plant& plant) {
     neighbours_[id].burst_bytes = std::clamp<std::uint64_t>(carried, kMaxRtpBytes, io_.burst_room());
   }
   std::int64_t bit_rate = 0;
-  for (const FlowId flow : process.flows) bit_rate += trunk_bit_rate(plant.flows[flow].format);
+  for (const FlowId flow : process.flows) {
+    if (!plant.flows[flow].format.big()) bit_rate += trunk_bit_rate(plant.flows[flow].format);
+  }
   least_parts_ =
       parts_for(scale_ceil(bit_rate / 8, slots_.rate.den, slots_.rate.num), io_.burst_room(), slots_.rate);
 }
@@ -143,7 +145,8 @@ bool Slots::due(LocalTime now, PlantTime time, const Clock& clock) {
 
 void Slots::begin_slot(LocalTime now, std::int64_t slots_passed) {
   for (Neighbour& neighbour : neighbours_) {
-    const std::uint64_t bytes = neighbour.sent - std::exchange(neighbour.sent_by_slot, neighbour.sent);
+    const std::uint64_t sent = trunks_.live(&neighbour - neighbours_.data()).slot_bytes();
+    const std::uint64_t bytes = sent - std::exchange(neighbour.sent_by_slot, sent);
     // A late slot goes out with the next, which says nothing of the link's load.
     if (slots_passed != 1 || behind_ > 0) continue;
     const std::uint32_t parts = parts_for(bytes, neighbour.burst_bytes, slots_.rate);

@@ -16,19 +16,23 @@ class TrunkQueue {
 
   void add(const Run& run) {
     bytes_ += wire::kRunLabelBytes + run.size();
-    if (run.big) [[unlikely]]
+    if (run.big) [[unlikely]] {
+      big_bytes_ += wire::kRunLabelBytes + run.size();
       return big_->add(way_, run);
+    }
     runs_.push_back(run);
     __builtin_prefetch(&runs_.back() + 16, 1);
   }
 
-  std::uint64_t bytes() const { return bytes_; }  // ever queued
+  std::uint64_t bytes() const { return bytes_; }                    // ever queued
+  std::uint64_t slot_bytes() const { return bytes_ - big_bytes_; }  // those of them that waited for a slot
 
  private:
   friend class Trunks;
 
   Table<Run> runs_;
   std::uint64_t bytes_ = 0;
+  std::uint64_t big_bytes_ = 0;
   BigRuns* big_;
   BigRuns::Way way_;
 };

@@ -9,7 +9,10 @@ namespace {
 
 constexpr Nanos kLately = 200ms;
 constexpr Nanos kLongestWait = 1s;
-constexpr Nanos kBigPeriod = 2ms;  // half a megabyte of 1080p50, which a receiver takes in one turn
+
+// Half a megabyte of 1080p50, which a receiver takes in one turn, or less where its sockets could not hold
+// that.
+Nanos big_period(const Io& io) { return io.burst_room() >= 1 << 20 ? 2ms : 500us; }
 
 static_assert(std::is_same_v<decltype(ClockStamp::bytes), wire::RunStamp>);
 
@@ -80,13 +83,14 @@ ClockStamp Capture::read_clock(LocalTime now) {
 LocalTime Capture::poll_big(LocalTime now) {
   if (!any_big_ || !running()) return LocalTime::max();
   const Nanos since = abs(clock_.plant_time(clock_.surely_passed(now)) - polled_);
-  if (since < kBigPeriod * 3 / 4) return now + (kBigPeriod - since);
+  const Nanos period = big_period(io_);
+  if (since < period * 3 / 4) return now + (period - since);
   const ClockStamp stamp = read_clock(now);
   for (Sender& sender : senders_) {
     if (sender.due <= polled_ && sender.cadence.packing().format().big()) send_due(now, sender, stamp);
   }
   take_big_pictures(now, stamp);
-  return now + kBigPeriod;
+  return now + period;
 }
 
 void Capture::poll(LocalTime now) {
