@@ -62,7 +62,8 @@ def main(drill: str, seconds: str = "10", *options: str) -> None:
     for role, processes in sorted(roles.items(), reverse=True):
         sums = (sum(each[column] for each in processes) for column in COLUMNS)
         print(f"{len(processes):4} {role:9}", *(f"{total:9.0f}" for total in sums))
-    print(f"{figures['cores']:.2f} cores, {figures['rss_mib']:.0f} MiB, {figures['clean_share']:.4%} clean", end="")
+    print(f"{figures['cores']:.2f} cores, {figures['rss_mib']:.0f} MiB", end="")
+    print(f", {figures['clean_share']:.4%} clean", end="")
     for kind in ("salvo", "single"):
         takes = figures["take_ms"][kind]
         print(f", {kind} {takes['failed']}/{takes['count']} failed, p50 {takes['p50']}", end="")

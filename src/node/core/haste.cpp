@@ -156,7 +156,7 @@ LocalTime TightRoutes::poll(LocalTime now) {
     for (const DestinationId id : std::exchange(to_repeat_, {})) ask(now, held_[id], true);
   }
   std::ranges::sort(changed_);
-  changed_.erase(std::ranges::unique(changed_).begin(), changed_.end());
+  changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
   for (const DestinationId id : std::exchange(changed_, {})) {
     Held& held = held_[id];
     judge(id, held);
