@@ -51,9 +51,9 @@ void Contacts::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
 
   replica->ticket = grant.sent();
   replica->report_number = grant.number();
-  replica->answered = *asked;
+  // A second answer to one report is a copy, and says nothing of how long the way is.
+  if (std::exchange(replica->answered, *asked) != *asked) replica->round_trip = steady - *asked;
   replica->heard = steady;
-  replica->round_trip = steady - *asked;
   if (grant.lease()) replica->lease_ends = *asked + (SABOTAGED("endless-lease") ? 1h : timing::kLease);
 }
 
