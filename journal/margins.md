@@ -38,12 +38,16 @@ a normal spread and 0.5% for an exponential one.
 | add every node's round-trip excess | 1 to 2 ms on every big salvo on a calm day, which the salvos' own samples had already | only past 2 ms |
 | leave a node behind once its margin passes two frames | in `slow-machine` the slow nodes' margins are 42 to 47 ms, so 11 or 12 takes in each run were failed on purpose | only if it would probably miss even then |
 | give such a node's take its later frame as its place in the order | `salvo-failover-worse` saw it undo a later take | it keeps the salvo's place, as a renamed take does |
+| take a round trip from every answer | replayed answers made a sound node seem 50 ms behind, and salvos left it | only from the first answer to a report |
+
+Tighter leads also uncovered an older fault, in 2 of 11,500 calm takes on a small plant. A router that had left a stream and joined it again held back a request for its past, because it still
+awaited the answer that it had thrown away.
 
 ## Name at once, or when the nodes are ready
 
 `experiments/naming/` has the other two designs. In **ready**, nodes tell the leader when their media has come, and only then is the frame named.
 **Blend** does that only while the media's margin is over 12 ms. These are a quarter Larkspur in simulation, with costs for computing, 50 s and one seed each,
-before the last four changes above. Each cell is salvos failed of 25, then p50 and worst in ms.
+before all but the first change above. Each cell is salvos failed of 25, then p50 and worst in ms.
 
 | Weather | At once | Ready | Blend |
 |---|---|---|---|
@@ -66,7 +70,7 @@ Full-size Larkspur on real processes, on 32 Zen 3 cores, before sending by slots
 The two calm runs cannot be compared, as their cores show: the host was far slower in the first. In the second, the leader also worked out the lead that naming
 at once would have needed: 36 ms, against 43 to 45 for waiting.
 
-With every change in the table, and sending by slots, a quarter Larkspur ran on real processes on 8 cores, for 30 s each with 1 to 3 s withheld:
+With all but the last change in the table, and sending by slots, a quarter Larkspur ran on real processes on 8 cores, for 30 s each with 1 to 3 s withheld:
 
 | Weather | Salvos of 125 failed | p50, worst | Singles failed, of 379; p99 |
 |---|---|---|---|

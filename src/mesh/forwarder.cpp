@@ -215,7 +215,8 @@ void Forwarder::leave_if_unwanted(StreamId stream) {
     return;
   joins_.leave(stream);
   set_quota(stream, 0);
-  fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
+  asked_[stream].range.reset();  // its answer is gone too, so a later request must not wait for it
+  fanouts_[stream].chain = {};   // so that a later join's backlog is not taken to have arrived
 }
 
 void Forwarder::set_quota(StreamId stream, std::uint32_t packets) {
