@@ -39,6 +39,9 @@ Shares are of the leader's main thread at 12,000 changes a second, before and af
 
 All but the last three together took the leader from 3.8 to 2.7 CPU seconds in those 4 s, and misses from 24% to 3%.
 
+A list of one node's destinations used to work out the status of all 90,000. With 50 such clients at 20,000 changes a second, a replica's query threads went from 1.9 CPU seconds in 4 s to 0.3 to 0.5.
+Those two runs refused 9% and 8% of requests, and missed 0.2% and 1.6% of takes.
+
 ### Requests wait before they are named a frame
 
 This mattered more than any saving. The leader planned every waiting request and only then polled its log, so the first entries were late before they left. They missed, and misses are more work.

@@ -32,8 +32,12 @@ class Filter {
     }
   }
 
+  bool keeps(const Process& node) const {
+    return matches_any(site_, node.site) && matches_any(node_, node.name);
+  }
+
   bool keeps(const std::string& name, const Process& node, std::string_view status) const {
-    return matches_any(name_, name) && matches_any(site_, node.site) && matches_any(node_, node.name) &&
+    return matches_any(name_, name) && keeps(node) &&
            (status_.empty() || std::ranges::count(status_, status) > 0);
   }
 
@@ -176,11 +180,17 @@ StatusView plant_view(const Call&, const Names& names) {
 StatusView destinations_view(const Call& call, const Names& names) {
   return [&names, filter = Filter(call, kLivenessWords)](const StatusSnapshot& status) {
     const Plant& plant = names.plant();
+    // A panel that asks for one node should not pay for the whole plant.
+    std::vector<DestinationId> ids;
+    for (const Process& node : plant.processes) {
+      if (filter.keeps(node)) ids.insert(ids.end(), node.destinations.begin(), node.destinations.end());
+    }
+    std::ranges::sort(ids);
     JsonText json;
-    json.reserve(kUsualRowBytes * plant.destinations.size());
+    json.reserve(kUsualRowBytes * ids.size());
     names.expect_routes();
     json.open('[');
-    for (const DestinationId id : present(plant.destinations)) {
+    for (const DestinationId id : ids) {
       expect_rows(names, status, id);
       const Destination& destination = plant.destinations[id];
       const DestinationStatus row = status.destination(id);
