@@ -114,6 +114,8 @@ void Clock::note_slip(LocalTime now, PortId port, Nanos size) {
   if (size == 0ns && on_hosts()) return;
   const Neighbour& neighbour = neighbours_[port];
   if (!locked() || neighbour.only_listens() || asker_.duty() == Duty::listener) return;
+  // No proof rests on such a link, and its noise would fill the plant with testimony.
+  if (!on_hosts() && !neighbour.link().sharp()) return;
   // The link's readings say nothing of the time before it was last measured afresh.
   const LocalTime from = neighbour.link().ready() ? neighbour.in_step_until() : now - kLinkTimeout;
   witness_.on_slip(now, port, plant_time(from), size);
@@ -125,8 +127,10 @@ void Clock::testify(LocalTime now) {
   const PlantTime time = plant_time(now);
   const Witness::Charge charge{
       .watched = asker_.watched(), .asked = rifts_.any_open(now), .gross_only = on_hosts()};
-  if (const auto testimony = witness_.review(now, time, neighbours_, charge))
+  if (const auto testimony = witness_.review(now, time, neighbours_, charge)) {
+    ++testimonies_;
     rifts_.hear(now, time, *testimony, std::nullopt);
+  }
   alarm_ = rifts_.relay(neighbours_) || alarm_;
 }
 
@@ -363,6 +367,7 @@ void Clock::count(const CounterSink& sink) const {
   sink("clock_exchanges", exchanges_);
   sink("clock_exchanges_discarded", discarded_);
   sink("clock_link_jumps", jumps_);
+  sink("clock_testimonies", testimonies_);
   sink("clock_oscillator_steps", own_steps_);
   sink("clock_time_steps", dial_.steps());
   if (asker_.duty() == Duty::source)

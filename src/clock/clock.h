@@ -161,6 +161,7 @@ class Clock {
   std::uint64_t exchanges_ = 0;
   std::uint64_t discarded_ = 0;
   std::uint64_t jumps_ = 0;
+  std::uint64_t testimonies_ = 0;
   std::uint64_t own_steps_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/time/rate.h"
 #include "clock/estimate.h"
 
 namespace fabric::clock {
@@ -71,6 +72,9 @@ class LinkFilter {
 
   // The most that the offset can be from the estimate, asymmetry apart, while exchanges still agree.
   double blind_spot() const { return tolerance_ + noise_; }
+
+  // It would show a step of one audio sample.
+  bool sharp() const { return blind_spot() * kSampleRate < kNanosPerSecond; }
 
   // The neighbour's oscillator.
   Estimate<LocalTime> estimate(LocalTime now) const;

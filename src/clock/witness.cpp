@@ -1,7 +1,5 @@
 #include "clock/witness.h"
 
-#include "base/time/rate.h"
-
 namespace fabric::clock {
 namespace {
 
@@ -56,7 +54,7 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   const Nanos silence = std::max(assumed_.showing(), kShortestSilence);
   for (PortId port = 0; port < neighbours.size(); ++port) {
     const Neighbour& neighbour = neighbours[port];
-    const bool sharp = charge.gross_only || neighbour.link().blind_spot() * kSampleRate < kNanosPerSecond;
+    const bool sharp = charge.gross_only || neighbour.link().sharp();
     if ((charge.watched >> port & 1) != 0 &&
         !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence))
       next.blind |= std::uint64_t{1} << port;
