@@ -117,7 +117,7 @@ def full_pictures(flows: int, senders: int, receivers: int, lines: int = 1080, o
 
 
 def quarter() -> str:
-    """A quarter of the sources and destinations, on as many routers. An output node does as much as before."""
+    """A quarter of the sources and destinations, on as many routers. Each output node does as much."""
     return changed(
         ("node{1..4}", "node{1..2}"),
         ("cam{001..400}", "cam{001..100}"),

@@ -1,8 +1,11 @@
 #!/usr/bin/env python3
 """Runs match day in each weather, and on fewer and fewer CPUs. Give it a machine that does nothing else.
 
-A case is a drill's name (match-day, noisy, stormy, slow-machine), a number of CPUs, `burst:N`, which takes all
-but N CPUs away for the second fifth of the run, or `every-route`, a salvo to every destination that ever switches.
+A case is one of:
+  a drill      match-day, noisy, stormy or slow-machine
+  N            that many CPUs
+  burst:N      N CPUs for the second fifth of the run; simulate it, since pinned processes escape
+  every-route  a salvo to every destination that ever switches
 """
 import argparse
 import json
@@ -17,13 +20,14 @@ from typing import Any
 import variants
 from plants import BUILD, ROOT
 
-CASES = ["match-day", "noisy", "stormy", "slow-machine", "24", "16", "14", "12", "10", "8", "burst:4", "every-route"]
+CASES = ["match-day", "noisy", "stormy", "slow-machine", "every-route", "24", "20", "16", "12", "8"]
 
 
 def event_of(case: str, options: argparse.Namespace) -> str:
     fifth = options.seconds / 5
     if case == "every-route":
-        return f'{{ kind = "salvo", id = "all", routes = {2025 if options.quarter else 8100}, at_s = {fifth} }}'
+        routes = 2025 if options.quarter else 8100
+        return f'{{ kind = "salvo", id = "all", routes = {routes}, at_s = {fifth} }}'
     if case.startswith("burst:"):
         return f'{{ kind = "squeeze", cpus = {case[6:]}, at_s = {fifth}, duration_s = {fifth} }}'
     return ""
@@ -50,29 +54,31 @@ def run(case: str, options: argparse.Namespace) -> Any:
         plant, drill, report = (Path(name) / file for file in ("plant.toml", "drill.toml", "report.json"))
         plant.write_text(variants.quarter() if options.quarter else variants.LARKSPUR)
         drill.write_text(drill_text(case, plant, options))
-        command = [BUILD / "fabric-lab", "drill", drill, "--seconds", options.seconds, "--seed", options.seed,
-                   "--report", report, *(["--simulate"] if options.simulate else ["--keep", Path(name) / "run"])]
+        command = [BUILD / "fabric-lab", "drill", drill, "--seconds", options.seconds, "--seed", options.seed]
+        command += ["--report", report]
+        command += ["--simulate"] if options.simulate else ["--keep", f"{name}/run"]
         command += ["--base-port", os.environ["FABRIC_BASE_PORT"]] if "FABRIC_BASE_PORT" in os.environ else []
         subprocess.run([str(word) for word in command], stdout=subprocess.DEVNULL, check=False)
         logs = [log.read_text() for log in Path(name).glob("run/logs/*.log")]
-        behind = {word: sum(f"falling behind ({word})" in log for log in logs) for word in ("slow", "overloaded")}
+        behind = {word: sum(f"behind ({word})" in log for log in logs) for word in ("slow", "overloaded")}
         return {**json.loads(text), "behind": behind} if (text := report.read_text()) else None
 
 
 def describe(report: Any) -> str:
-    takes = (f"{kind} {times['failed']}/{times['count']} failed, p50 {times['p50']}, p99 {times['p99']}"
-             for kind, times in report["take_ms"].items() if kind in ("salvo", "single"))
+    parts = [f"{kind} {times['failed']}/{times['count']} failed, p50 {times['p50']}, p99 {times['p99']}"
+             for kind, times in report["take_ms"].items() if kind in ("salvo", "single")]
     unclean = ", ".join(f"{count} {flaw}" for flaw, count in report["frames"]["unclean"].items())
-    return (f"{'; '.join(takes)}; {report['clean_share']:.4%} clean ({unclean}); {report['cores']:.1f} cores; "
-            f"{report['behind']['slow']} slow, {report['behind']['overloaded']} overloaded; broken {report['violation_counts']}")
+    parts += [f"{report['clean_share']:.4%} clean ({unclean})", f"{report['cores']:.1f} cores"]
+    parts += [f"{count} {word}" for word, count in report["behind"].items() if count]
+    return "; ".join([*parts, f"broken {report['violation_counts']}"])
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="*", default=CASES)
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
-    parser.add_argument("--quarter", action="store_true", help="use a quarter of Larkspur's media and traffic")
+    parser.add_argument("--quarter", action="store_true", help="a quarter of the media and traffic")
     parser.add_argument("--simulate", action="store_true")
     options = parser.parse_args()
     print(f"seed {options.seed}")

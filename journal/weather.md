@@ -64,15 +64,31 @@ committed and pushed. A miss keeps both flows, so it never ended.
 
 A budget puts a replica back below media if it takes over 8% of the host, so that a flood of requests cannot cost frames.
 
-Three of our own defences fed the overload.
+Two of our own defences fed the overload.
 
 | Defence | What it did on a full host | Now |
 |---|---|---|
 | [leave real time when late](overload.md) | Those that left were starved by those that had not. On 4 CPUs the replicas logged thousands of links going down and up. | Gone. A thread with more to do yields after each turn instead, where it could have kept its CPU for 100 ms. A later run, pinned and on 5 CPUs, logged nine. |
 | let go of a CPU when late, and cue an understudy | Everybody is late, so everybody moves. On 5 CPUs 80.7% of frames were clean with both, and 97.0% with neither. | A thread lets go only if a quarter of the host is idle. Understudies keep to the spare CPUs. |
-| pin nothing that does not fit in 55% | On 5 CPUs the unpinned plant did not finish its drill in 35 s. | A crowded host is pinned too. |
 
-We first pinned a crowded host on *all* its CPUs. On 6 that lost 0.4% and 0.9% of frames, against 0 and 0.006% with one CPU spare, and 0 and 0.06% unpinned: replicas need somewhere to go.
+We also pinned hosts that are too crowded for the 55% rule, with a tenth of their CPUs spare, since the quarter plant took 3.4 cores that way against 4.1. **That was wrong**, as all of Larkspur showed, and it is gone.
+Probably the judge, the replicas and every control thread did not fit in the one or two spare CPUs. The pinned runs on 16 and 20 CPUs also had 14 and 5 reports of `lost_change`, which we did not examine.
+
+| Larkspur on Zen 3, one run of 10 or 12 s each | Salvos failed | Singles failed | Clean | Cores |
+|---|---|---|---|---|
+| **20 CPUs, not pinned** | 0 of 5, p99 128 ms | 51 of 485 | 99.998% | 16.7 |
+| 20, pinned | 5 of 5 | 377 | 90.3% | 14.3 |
+| **16, not pinned** | 4 of 6 | 166 of 575 | 95.2% | 13.5 |
+| 16, pinned; with a fifth spare | 4 of 6; 4 of 6 | 324; 238 | 90.2%; 94.5% | 13.0; 13.3 |
+| 14, pinned | 5 of 5 | 204 of 484 | 97.3% | 11.4 |
+| 12, pinned | 5 of 5 | 355 of 485 | 83.3% | 10.5 |
+| 10, pinned | did not finish in 50 s | | | |
+
+So **the aim for 16 CPUs is missed** on that processor. Unpinned, Larkspur needs 16.7 of its cores before the judge, so 16 is a true overload that no ranking can cure. The curve bends only because planes are shed.
+Ranking, too, was shown to matter only before media moved in slots: afterwards, on 6 CPUs, the quarter plant failed 3 and 1 singles of 100 with it, and 0 and 1 without.
+
+On all 32 CPUs, `stormy` failed 0 of 10 salvos (p99 92 ms) and 4 of 974 singles in 20 s, with 99.862% clean. `slow-machine` failed no take in 12 s, with 99.908% clean. A salvo of 8,100 routes,
+which is every one that ever switches, marked no frame. The host withheld 1 s in `stormy`, and none in the rest.
 
 The price of keeping real time is that queries, and everything else on a full host, get only what the kernel reserves for them.
 

@@ -9,12 +9,10 @@
 namespace fabric::launch {
 namespace {
 
-constexpr double kLightest = 2;       // cores, for the whole host
-constexpr int kFullestPercent = 55;   // of one CPU
-constexpr int kCrowdedPercent = 150;  // by the estimate, which a fast host beats and one plane halves
-constexpr double kSpareShare = 0.2;   // of the CPUs, left for replicas, web servers and readers of the rings
-constexpr double kCrowdedSpareShare = 0.1;
-constexpr double kSlowHost = 2;  // times the estimate, which a plant that is not pinned has taken
+constexpr double kLightest = 2;      // cores, for the whole host
+constexpr int kFullestPercent = 55;  // of one CPU
+constexpr double kSpareShare = 0.2;  // of the CPUs, left for replicas, web servers and readers of the rings
+constexpr double kSlowHost = 2;      // times the estimate, which a plant that is not pinned has taken
 
 struct Group {
   double load = 0;
@@ -61,19 +59,6 @@ std::map<ProcessId, int> pack(const std::vector<Group>& groups, std::span<const 
   return placed;
 }
 
-// A salvo adds to every CPU's load for a moment, so the fullest is kept as empty as it can be.
-std::map<ProcessId, int> spread(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
-                                std::span<const int> cpus, int most_percent) {
-  if (cpus.empty()) return {};
-  const double load = media_load(plant, estimate, here);
-  for (int percent = static_cast<int>(100 * load / cpus.size()); percent <= most_percent; ++percent) {
-    const double fullest = percent / 100.0;
-    auto placed = pack(group(plant, here, estimate, fullest), cpus, fullest);
-    if (!placed.empty()) return placed;
-  }
-  return {};
-}
-
 }  // namespace
 
 double media_load(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here) {
@@ -84,18 +69,18 @@ double media_load(const Plant& plant, const Estimate& estimate, std::span<const 
 
 bool may_fill(double load, std::size_t cpus) { return kSlowHost * load > static_cast<double>(cpus); }
 
-// Threads that wander cost more, which a crowded host can least afford. So it is pinned too, with fewer CPUs
-// spare, unless a process needs much of a CPU for itself.
+// A salvo adds to every CPU's load for a moment, so the fullest is kept as empty as it can be.
 std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
                                std::span<const int> cpus) {
-  if (media_load(plant, estimate, here) < kLightest) return {};
-  const auto all_but = [&](double share) {
-    return cpus.first(static_cast<std::size_t>(cpus.size() * (1 - share)));
-  };
-  auto placed = spread(plant, estimate, here, all_but(kSpareShare), kFullestPercent);
-  const auto small = [&](ProcessId id) { return 100 * estimate.load[id] <= kFullestPercent; };
-  if (!placed.empty() || !std::ranges::all_of(here, small)) return placed;
-  return spread(plant, estimate, here, all_but(kCrowdedSpareShare), kCrowdedPercent);
+  cpus = cpus.first(static_cast<std::size_t>(cpus.size() * (1 - kSpareShare)));
+  const double load = media_load(plant, estimate, here);
+  if (cpus.empty() || load < kLightest) return {};
+  for (int percent = static_cast<int>(100 * load / cpus.size()); percent <= kFullestPercent; ++percent) {
+    const double fullest = percent / 100.0;
+    auto placed = pack(group(plant, here, estimate, fullest), cpus, fullest);
+    if (!placed.empty()) return placed;
+  }
+  return {};
 }
 
 std::vector<int> left_over(const std::map<ProcessId, int>& placed, std::vector<int> cpus) {

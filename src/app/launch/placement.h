@@ -12,7 +12,7 @@
 namespace fabric::launch {
 
 // Places the processes `here` on `cpus`. Empty if the plant is too light
-// to gain from it, or far too heavy to fit. Replicas are left free.
+// to gain from it, or too heavy to fit. Replicas are left free.
 std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std::span<const ProcessId> here,
                                std::span<const int> cpus);
 

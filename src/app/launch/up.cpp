@@ -235,9 +235,8 @@ class Supervisor {
   void check_room() {
     const double load = media_load(*plant_, estimate_, here_);
     const std::size_t cpus = runtime::allowed_cpus().size();
-    overfull_ = cpus_.empty() &&
-                load > static_cast<double>(cpus);  // real-time threads would starve the rest of the host
-    if (!may_fill(load, cpus)) return;
+    overfull_ = load > static_cast<double>(cpus);  // real-time threads would starve the rest of the host
+    if (!cpus_.empty() || !may_fill(load, cpus)) return;
     herald_.trouble(
         "crowded",
         fmt::format("media needs about {:.1f} cores, or twice that on a slow host, and this one has {}. "

@@ -89,18 +89,8 @@ TEST(Placement, LarkspurMayFillSixteenCpusButTheDemoNotEvenOne) {
 TEST(Placement, PinsNothingThatIsLightOrDoesNotFit) {
   EXPECT_TRUE(place_all(load_plant(FABRIC_SOURCE_DIR "/plants/demo.toml"), 32).empty());
   const Plant larkspur = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");
-  EXPECT_TRUE(place_all(larkspur, 4).empty());
+  EXPECT_TRUE(place_all(larkspur, 8).empty());
   EXPECT_TRUE(place_all(larkspur, 1).empty());
-}
-
-TEST(Placement, ACrowdedHostIsPinnedWithFewerCpusSpare) {
-  const Plant plant = load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml");
-  const Estimate estimated = estimate(plant);
-  std::map<int, double> loads;
-  for (const auto& [process, cpu] : place_all(plant, 12)) loads[cpu] += estimated.load[process];
-  ASSERT_EQ(loads.size(), 10);
-  const double total = media_load(plant, estimated, present(plant.processes));
-  for (const auto& [cpu, load] : loads) EXPECT_LT(load, 1.15 * total / 10) << cpu;
 }
 
 }  // namespace
