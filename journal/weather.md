@@ -109,7 +109,7 @@ So it helps no existing reader. The last row is also too kind, since a node that
 
 It follows the *third* longest stall of 5 to 10 s. On a calm virtual machine some node has one long stall every few seconds, and reacting to each would slow enough takes to move the p99.
 The price is the first 3 s of bad weather, which is most of the difference between the second and third rows. In every row about 1,600 more frames were muted because a second clock was confirmed late, which has since been mended.
-With [leads that know of it](leads.md), 20 s of `stormy` failed none of 266 takes, and the median single took 37 ms.
+With [leads that know of it](margins.md), 20 s of `stormy` failed none of 266 takes, and the median single took 37 ms.
 
 ## A slow router
 
