@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Counts what a plant does each second while it plays its first routes: CPU, wake-ups and sends, by kind of process."""
+"""Counts the CPU, wake-ups and sends of each kind of process, a second, as a plant plays its first routes."""
 import argparse
 import json
 import re
@@ -23,8 +23,8 @@ def switches(pid: int) -> int:
 
 
 def read(process: Any) -> dict[str, float]:
-    metrics = dict(re.findall(r"^fabric_(\w+?)(?:_total)?(?:{.*})? (\S+)$", fetch(process["url"] + "/metrics").decode(),
-                              re.MULTILINE))
+    text = fetch(process["url"] + "/metrics").decode()
+    metrics = dict(re.findall(r"^fabric_(\w+?)(?:_total)?(?:{.*})? (\S+)$", text, re.MULTILINE))
     return {"time": time.monotonic(), "cpu_ms": 1000 * cpu_seconds([process["pid"]]),
             "switches": switches(process["pid"]), **{name: float(metrics.get(name, 0)) for name in COUNTERS}}
 
@@ -43,7 +43,8 @@ def main() -> None:
         if options.plant == "quarter":
             plant = Path(name) / "plant.toml"
             plant.write_text(variants.quarter())
-        with started([BUILD / "fabric", "up", plant, "--dir", listing.parent, "--base-port", BASE_PORT], stdout=subprocess.DEVNULL):
+        with started([BUILD / "fabric", "up", plant, "--dir", listing.parent, "--base-port", BASE_PORT],
+                     stdout=subprocess.DEVNULL):
             wait_until(listing.exists, "the plant plays")
             time.sleep(2)
             processes = json.loads(listing.read_text())["processes"]

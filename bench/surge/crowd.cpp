@@ -14,7 +14,8 @@ namespace fabric::surge {
 namespace {
 
 constexpr std::size_t kThreads = 4;
-constexpr std::size_t kDialling = 2;  // more handshakes at once, in one process, only fight for OpenSSL's locks
+constexpr std::size_t kDialling =
+    2;  // more handshakes at once, in one process, only fight for OpenSSL's locks
 
 LocalTime local_now() { return LocalTime{runtime::true_now().time_since_epoch()}; }
 

@@ -370,8 +370,7 @@ TEST(PacketSizes, ThePlantFilesBoundHoldsForThePacker) {
     const wire::VideoPacker packer(format, packets_per_frame(format));
     const Packet picture(format.max_frame_bytes());
     for (std::size_t packet = 0; packet < packer.packet_count(); ++packet) {
-      ASSERT_LE(32 + packer.pack(packet, picture, 0, payload.data()),
-                largest_packet(format));
+      ASSERT_LE(32 + packer.pack(packet, picture, 0, payload.data()), largest_packet(format));
     }
   }
 }
