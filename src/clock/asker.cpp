@@ -15,6 +15,8 @@ constexpr Nanos kOuterPeriod = 40ms;  // on a link that no two sources' clocks d
 constexpr Nanos kSourcePeriod = 2ms;
 constexpr Nanos kMidFramePeriod = 4ms;
 constexpr Nanos kFrameEnd = 3 * kSourcePeriod;
+constexpr Nanos kAnswer = 1900us;  // from a near parent, as a rule
+constexpr Nanos kBlipWatch = 20ms;
 constexpr Nanos kPastEnd{2 << ClockStamp::kTimeShift};  // a stamp rounds its time down
 static_assert(kPastEnd < kSlotMargin);
 
@@ -38,7 +40,11 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
   // A source asks them all after the middle too, or its data, sent as it asks again, would vouch for less.
   const Nanos since_end = since_part_end(time, duty_ == Duty::source ? 2 : 1);
   const auto agreed = [&](const Neighbour& each) { return each.link().confirmed() > now - since_end; };
-  const bool awaited = since_end < kFrameEnd && std::ranges::none_of(neighbours, agreed);
+  const auto answering = [&](const Neighbour& each) {
+    return each.asked() > now - kAnswer && each.about_to_answer(now);
+  };
+  const bool awaited = since_end < kFrameEnd && std::ranges::none_of(neighbours, agreed) &&
+                       std::ranges::none_of(neighbours, answering);
   // Links that join sources are asked then too, so that word of a joint step keeps up with the frame.
   for (PortId port = 0; port < neighbours.size() && since_end >= kPastEnd && since_end < kFrameEnd; ++port) {
     Neighbour& neighbour = neighbours[port];
@@ -47,7 +53,15 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
     neighbour.send_sync(now, duty_ == Duty::router);
     asked_ = now;
   }
-  if (duty_ == Duty::source && due(now, asked_, kSourcePeriod)) {
+  // Only by asking them together can a source tell a parent's blip from its own.
+  const auto just_slipped = [now](const Neighbour& each) {
+    return each.link().slipping() && abs(now - each.link().agreed_at()) < kBlipWatch;
+  };
+  if (duty_ == Duty::source && now != asked_ && std::ranges::any_of(neighbours, just_slipped)) {
+    for (Neighbour& neighbour : neighbours) neighbour.send_sync(now);
+    asked_ = now;
+  }
+  if (duty_ == Duty::source && now != asked_ && due(now, asked_, kSourcePeriod)) {
     const bool troubled = std::ranges::any_of(neighbours, [](const Neighbour& neighbour) {
       return neighbour.link().slipping() || (neighbour.link().measuring() && !neighbour.link().ready());
     });
@@ -76,7 +90,12 @@ Nanos Asker::since_part_end(PlantTime time, std::int64_t parts) const {
   return least;
 }
 
-bool Asker::is_awaited(PlantTime time) const { return rates_.empty() || since_part_end(time, 2) < kFrameEnd; }
+bool Asker::is_awaited(PlantTime before, PlantTime time) const {
+  return rates_.empty() || std::ranges::any_of(rates_, [&](Rate rate) {
+           const Rate halves{2 * rate.num, rate.den};
+           return frame_at(before - kPastEnd, halves) != frame_at(time - kPastEnd / 2, halves);
+         });
+}
 
 // One wake-up to send, and one to read what the neighbours sent.
 Nanos Asker::until_frame_end(PlantTime time) const {

@@ -16,8 +16,8 @@ class Asker {
   void ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry);
   Duty duty() const { return duty_; }
 
-  // Whether a source's stamps may be waiting for an exchange: just after the end or the middle of a frame.
-  bool is_awaited(PlantTime time) const;
+  // Whether a source's stamps wait for an exchange: its first since the end or the middle of a frame.
+  bool is_awaited(PlantTime before, PlantTime time) const;
 
   // Until the links should next be asked or read, to show a step as soon after a frame's end as they can.
   Nanos until_frame_end(PlantTime time) const;

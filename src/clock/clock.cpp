@@ -79,8 +79,8 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
       rifts_.hear(now, plant_time(now), testimony, port);
   }
-  if (neighbour.is_source())
-    neighbour.answer_promptly(!neighbour.link().ready() || asker_.is_awaited(plant_time(now)));
+  if (neighbour.is_source() && std::holds_alternative<ptp::Sync>(parsed->body))
+    neighbour.answer_promptly(asker_.is_awaited(plant_time(neighbour.last_sync()), plant_time(arrived)));
   if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) on_exchange(now, port, *verdict);
 }
 
@@ -94,9 +94,18 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   if (verdict == agreed) {
     // Media that was captured while the oscillator was out may still be unsent.
     if (!custody_.extend(link, neighbours_)) recent_bounds_.add(now, kUnknown);
+    if (const auto blip = blips_.on_agreement(port, link.checked())) {
+      for (PortId each = 0; each < neighbours_.size(); ++each)
+        witness_.on_slip(now, each, blip->from, blip->size);
+    }
     return;
   }
   ++discarded_;
+  if (verdict == slipped && asker_.duty() == Duty::source && locked() && !on_hosts()) {
+    blips_.on_slip(now, port, link.checked(), {plant_time(neighbour.in_step_until()), link.slip()});
+  } else if (verdict != discarded) {
+    blips_.forget(port);
+  }
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
   if (verdict == shifted || (verdict == rerouted && on_hosts()))
     witness_.excuse(port, link, verdict == rerouted);
@@ -104,7 +113,8 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   if (verdict != stepped && verdict != rerouted) return;
   ++jumps_;
   // A line that was drawn through noise can itself be out by a little more than the link's blind spot.
-  const bool plain = verdict == stepped && link.slipping() && to_double(link.slip()) > 2 * link.blind_spot();
+  const bool plain = verdict == stepped && link.slipping() &&
+                     to_double(link.slip()) > 2 * link.blind_spot() + link.estimate(now).error;
   if (!Custody::cleared(link, neighbours_)) on_own_step(plain);
   neighbour.restart();
 }

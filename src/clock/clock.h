@@ -6,6 +6,7 @@
 #include "base/io/counters.h"
 #include "base/io/io.h"
 #include "clock/asker.h"
+#include "clock/blips.h"
 #include "clock/custody.h"
 #include "clock/dial.h"
 #include "clock/follower.h"
@@ -138,6 +139,7 @@ class Clock {
   clock::Witness witness_;
   clock::Rifts rifts_;
   clock::Custody custody_;
+  clock::Blips blips_;
   clock::Dial dial_;
   clock::Leaps leaps_;
   clock::PeakHold recent_bounds_;  // packets carry media that was captured a while ago

@@ -3,12 +3,14 @@
 #include <bit>
 
 #include "plant/timetable.h"
+#include "plant/timing.h"
 
 namespace fabric::clock {
 namespace {
 
 constexpr std::uint32_t kSyncToken = 0x10000;  // with the sequence number
 constexpr std::uint32_t kFollowUpToken = 0x20000;
+constexpr int kOutUses = 3;            // two Syncs may come for one of ours, and the second be followed up
 constexpr unsigned kFurthestWord = 8;  // in hops
 
 // Several exchanges on a link that joins sources, so that noise and the odd loss do not count.
@@ -43,6 +45,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       peer_(plant.processes[self].ports[port].peer),
       peer_duty_(duty_of(plant.processes[peer_])),
       answers_(duty_of(plant.processes[self]) == Duty::router && !is_router()),
+      captures_(duty_of(plant.processes[self]) == Duty::source),
       drift_(assumed.drift),
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
@@ -56,6 +59,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
 void Neighbour::replant(const Plant& plant) {
   const Link& link = plant.links[plant.processes[self_].ports[port_].link];
   removed_ = link.removed;
+  near_ = worst_delay(link.a_to_b) + worst_delay(link.b_to_a) < kSlotMargin;
   needs_testimony_ = plant.processes[peer_].role != Role::registry;
   if (removed_) return restart();
   peer_duty_ = duty_of(plant.processes[peer_]);
@@ -84,16 +88,22 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
   const Nanos correction = message.correction - to_nanos(drift_ * to_double(message.correction));
   next_sync_.received = {message.sequence, arrived - correction};
   arrivals_.put(*next_sync_.received);
-  if (answers_) send_sync(now, peer_duty_ == Duty::source && promptly_);
+  if (answers_) send_sync(now);
 
   const auto& sync = std::get<ptp::Sync>(message.body);
+  // A source checks every crossing. One that has waited for this stamp goes with it, before the next replaces
+  // it.
+  const bool waited = out_uses_left_ == kOutUses && captures_;
+  std::optional<LinkFilter::Verdict> verdict = waited && sync.sent ? on_departure(*sync.sent) : std::nullopt;
   if (sync.received) {
     if (const auto left = departures_.take(sync.received->sequence)) {
       out_ = {*left, sync.received->time};
-      out_uses_left_ = 3;  // two Syncs may come for one of ours, and the second be followed up
+      out_uses_left_ = kOutUses;
     }
   }
-  return sync.sent ? on_departure(*sync.sent) : std::nullopt;
+  if (!waited && sync.sent) verdict = on_departure(*sync.sent);
+  promptly_ = promptly_ || !near_ || !link_.ready() || verdict != LinkFilter::Verdict::agreed;
+  return verdict;
 }
 
 std::optional<LinkFilter::Verdict> Neighbour::on_departure(const ptp::Stamped& sent) {
@@ -108,7 +118,8 @@ void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
   const ptp::Stamped sent{static_cast<std::uint16_t>(token), left};
   departures_.put(sent);
   next_sync_.sent = sent;
-  if ((token & kFollowUpToken) != 0) send(sent.sequence, ptp::FollowUp{left}, 0);
+  if ((token & kFollowUpToken) != 0 || (answers_ && is_source() && promptly_))
+    send(sent.sequence, ptp::FollowUp{left}, 0);
 }
 
 void Neighbour::send_sync(LocalTime now, bool follow_up) {

@@ -34,9 +34,10 @@ class Neighbour {
                                                 LocalTime arrived);
   void on_sent(std::uint32_t token, LocalTime left);
 
-  // Otherwise a source learns when an answer left only from the next.
+  // Otherwise a near source whose last exchange agreed learns when an answer left only from the next.
   void answer_promptly(bool on) { promptly_ = on; }
 
+  LocalTime last_sync() const { return next_sync_.received ? next_sync_.received->time : LocalTime{}; }
   bool answers() const { return answers_; }
   bool responsive() const { return asked_ - heard_ < answer_time_; }
 
@@ -113,12 +114,14 @@ class Neighbour {
   ProcessId peer_;
   Duty peer_duty_;
   bool answers_;
+  bool captures_;
   double drift_;
   Nanos patience_;
   LinkFilter link_;
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
   Nanos prompt_answer_;
+  bool near_ = false;
   bool promptly_ = true;
   bool removed_ = false;
   bool needs_testimony_ = false;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "plant/timetable.h"
+
 namespace fabric {
 namespace {
 
@@ -133,7 +135,7 @@ void compare_settings(const Plant& running, const Plant& next, std::vector<std::
     std::map<std::string, std::uint64_t> settings = plant.edition.settings;
     settings["name"] = std::hash<std::string>()(plant.name);
     settings["time_zone"] = std::hash<std::string>()(plant.time_zone.name());
-    settings["tick"] = plant.tick.count();
+    settings["tick"] = plant.tick == choose_tick(plant) ? 0 : plant.tick.count();
     settings["house_rate"] = frame_period(plant.house_rate).count();
     settings["allow_faults"] = plant.allow_faults ? 1 : 0;
     return settings;

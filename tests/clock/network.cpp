@@ -91,7 +91,8 @@ Network::Network(Plant plant, std::uint64_t seed) : plant_(std::move(plant)), le
 
 Tally Network::run(Nanos span) {
   Tally tally;
-  for (const TrueTime end = now_ + span; now_ < end; now_ += beat_period(plant_)) {
+  const Nanos step = beat_period(plant_) / (beats_per_slot(plant_) > 1 ? 2 : 1);
+  for (const TrueTime end = now_ + span; now_ < end; now_ += step) {
     if (beats_per_slot(plant_) > 1) keep_to_beats();
     for (const auto& [phase, id] : phases_) {
       while (!deadlines_.empty() && deadlines_.begin()->second < now_ + phase) {
@@ -107,13 +108,14 @@ Tally Network::run(Nanos span) {
   return tally;
 }
 
-// As a station does. With a stated tick the phases stay as they were drawn, which is harder on the clocks.
+// As a station does, and once between beats, as on a hurried route. With a stated tick the phases stay as
+// they were drawn, which is harder on the clocks.
 void Network::keep_to_beats() {
   for (auto& [phase, id] : phases_) {
     const Host& host = hosts_[id];
     if (!host.clock || !host.clock->locked()) continue;
     const PlantTime time = host.clock->plant_time(host.oscillator.read(now_));
-    phase = beats_of(plant_, id).next_after(time) - time;
+    phase = beats_of(plant_, id).divided(2).next_after(time) - time;
   }
   std::ranges::sort(phases_);
 }
