@@ -41,7 +41,7 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
   const Nanos since_end = since_part_end(time, duty_ == Duty::source ? 2 : 1);
   const auto agreed = [&](const Neighbour& each) { return each.link().confirmed() > now - since_end; };
   const auto answering = [&](const Neighbour& each) {
-    return each.asked() > now - kAnswer && each.about_to_answer(now);
+    return each.asked() > now - kAnswer && each.link().checked() < each.asked();
   };
   const bool awaited = since_end < kFrameEnd && std::ranges::none_of(neighbours, agreed) &&
                        std::ranges::none_of(neighbours, answering);

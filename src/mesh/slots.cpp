@@ -20,10 +20,13 @@ constexpr Nanos kShortestPart = 500us;
 constexpr Nanos kPartsLife = 1s;
 constexpr std::uint32_t kFurthestParts = 12;  // hops, so that a wish dies out as it goes round a loop
 
+std::uint32_t within_reason(std::uint64_t parts, Rate slots) {
+  return std::min(
+      parts, std::bit_floor<std::uint64_t>(std::max(frame_period(slots), kShortestPart) / kShortestPart));
+}
+
 std::uint32_t parts_for(std::uint64_t bytes, std::uint64_t room, Rate slots) {
-  const std::uint64_t most =
-      std::bit_floor<std::uint64_t>(std::max(frame_period(slots), kShortestPart) / kShortestPart);
-  return std::min(std::bit_ceil((bytes + room - 1) / room), most);
+  return within_reason(std::bit_ceil((bytes + room - 1) / room), slots);
 }
 
 }  // namespace
@@ -47,6 +50,9 @@ void Slots::replant(const Plant& plant) {
     const std::int64_t carried =
         scale_ceil(plant.links[port.link].capacity / 8, kLongestBurst.count(), kNanosPerSecond);
     neighbours_[id].router = plant.processes[port.peer].role == Role::router;
+    between_machines_ =
+        between_machines_ || (relays_ && plant.links[port.link].media && beats_per_slot(plant) > 1 &&
+                              plant.processes[port.peer].host != process.host);
     neighbours_[id].slots_behind = slots_behind(plant, self_, port);
     neighbours_[id].burst_bytes = std::clamp<std::uint64_t>(carried, kMaxRtpBytes, io_.burst_room());
   }
@@ -130,13 +136,16 @@ bool Slots::due(LocalTime now, PlantTime time, const Clock& clock) {
   const std::int64_t was_behind = behind_;
   behind_ = relays_ ? furthest_behind(now) : is_unconfirmed(now, clock) ? 1 : 0;
   if (behind_ == 0 || !relays_) return behind_ == 0 || new_part;
+  // Where lateness is the rule, sending early as well would only add to the work that causes it.
+  const Nanos half_part = frame_period(slots_.rate) / parts_ / 2;
+  was_late_ = true;
   if (slots_passed != 0 && was_behind == 0) {
     ++slots_late_;
-    send_by_ = now + std::min(kStragglerWait, frame_period(slots_.rate) / parts_ / 2);
+    send_by_ = now + (tardiness_.chronic() ? half_part : std::min(kStragglerWait, half_part));
   } else if (new_part) {
     return true;
   } else if (arrived_ && !send_by_) {
-    send_by_ = std::min(sent_late_at_, now) + kLatePause;
+    send_by_ = std::min(sent_late_at_, now) + std::max(kLatePause, tardiness_.chronic() ? half_part : 0ns);
   }
   if (!send_by_ || now < *send_by_) return false;
   sent_late_at_ = now;
@@ -152,6 +161,8 @@ void Slots::begin_slot(LocalTime now, std::int64_t slots_passed) {
     const std::uint32_t parts = parts_for(bytes, neighbour.burst_bytes, slots_.rate);
     if (parts >= own_parts_.count || abs(now - own_parts_.at) > kPartsLife) own_parts_ = {parts, 0, now};
   }
+  tardiness_.note(std::exchange(was_late_, false));
+  if (between_machines_ && tardiness_.parts() >= own_parts_.count) own_parts_ = {tardiness_.parts(), 0, now};
   parts_ = std::max(least_parts_, parts_wanted(now, std::nullopt).count);
 }
 
@@ -175,7 +186,7 @@ void Slots::fill(LocalTime now, PortId port, wire::Hello& hello) const {
 void Slots::on_hello(LocalTime now, PortId port, const wire::Hello& hello) {
   const bool heeded = hello.parts() > 1 && hello.parts_hops() <= kFurthestParts;
   neighbours_[port].parts =
-      heeded ? Parts{parts_for(hello.parts(), 1, slots_.rate), hello.parts_hops(), now} : Parts{};
+      heeded ? Parts{within_reason(hello.parts(), slots_.rate), hello.parts_hops(), now} : Parts{};
 }
 
 // Hurries are known by port, so those of different flows can lead a bare cue round and round a ring of

@@ -12,6 +12,8 @@ constexpr Nanos kReplicaRest = 5ms;
 
 // An alarm can overtake the testimony that it is about, by a link's jitter.
 constexpr Nanos kAlarmLead = 700us;
+constexpr Nanos kAlarmCost = 50ms;
+constexpr int kAlarmsSaved = 40;
 
 }  // namespace
 
@@ -103,7 +105,7 @@ LocalTime Station::poll(LocalTime now) {
   // An oscillator that has stepped back must not silence the process for the length of the step.
   if (now < ticked_) ticked_ = next_hello_ = look_again_at_ = now;
   clock_.poll(now);
-  if (clock_.take_alarm()) pass_alarm();
+  if (clock_.take_alarm()) pass_alarm(now);
 
   // A process that only receives ticks when it is awake anyway, if it can.
   const PlantTime time = clock_.locked() ? clock_.plant_time(now) : PlantTime{now.time_since_epoch()};
@@ -137,8 +139,12 @@ LocalTime Station::next_wake(LocalTime now, PlantTime time) const {
   return (look_again_at_ > now ? std::min(next, look_again_at_) : next) + kSurely;
 }
 
-// Nodes read what has come before they write a frame.
-void Station::pass_alarm() {
+// Nodes read what has come before they write a frame. On a noisy network links slip all the time, and
+// testimony then goes at the next wake-up.
+void Station::pass_alarm(LocalTime now) {
+  alarms_paid_to_ = std::clamp(alarms_paid_to_, now - kAlarmsSaved * kAlarmCost, now);
+  if (alarms_paid_to_ + kAlarmCost > now) return;
+  alarms_paid_to_ += kAlarmCost;
   for (PortId port = 0; port < trunks_.port_count(); ++port) {
     if ((routers_ & port_bit(port)) == 0 || link_states_.closed(port)) continue;
     message_.Clear();

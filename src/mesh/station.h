@@ -84,7 +84,7 @@ class Station : public Machine {
   void on_cue(LocalTime now, PortId port, wire::Cue cue);
   void set_pace(const Plant& plant);
   LocalTime next_wake(LocalTime now, PlantTime time) const;
-  void pass_alarm();
+  void pass_alarm(LocalTime now);
   void watch_links(LocalTime now);
 
   Io& io_;
@@ -106,6 +106,7 @@ class Station : public Machine {
   Nanos idle_rest_{0};
   LocalTime ticked_;
   LocalTime look_again_at_;
+  LocalTime alarms_paid_to_;
   LocalTime next_hello_;
   Stalls stalls_;
   wire::TrunkMessage message_;

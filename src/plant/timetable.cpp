@@ -189,7 +189,8 @@ bool needs_hurry(const Plant& plant, const Destination& destination, FlowId flow
                  std::span<const Port> path) {
   const Nanos most = destination.link_offset - live_transit(plant, flow, path);
   const Nanos left = destination.link_offset - slot_transit(plant, flow, destination.rate, two_clocks, path);
-  return left < std::max(most / 2, kLeastSlack);
+  // Noise may spoil the exchanges after a frame, and word of the clock then comes a slot later.
+  return left < std::max({most / 2, kLeastSlack, two_clocks ? plant.tick + kHandling : 0ns});
 }
 
 }  // namespace fabric

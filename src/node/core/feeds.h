@@ -125,6 +125,7 @@ class Feeds {
   std::uint64_t planes_shed_ = 0;
   double repair_budget_ = 0;  // in packets
   std::uint64_t stored_when_paid_ = 0;
+  Nanos grace_{0};  // with what this clock may be out by
   PlantTime paid_at_;
   PlantTime asked_at_;  // for a repair
   bool restoring_ = false;

@@ -25,6 +25,7 @@ void Feeds::repair(LocalTime now) {
   if (!clock_.locked()) return;
   const PlantTime time = clock_.plant_time(now);
   ledger_.advance(time);
+  grace_ = kGrace + std::min(clock_.bound(now), clock::kGuess);
   if (!std::exchange(clock_known_, true) || time < paid_at_ - retention_) start_on_clock(time);
   if (std::exchange(paths_version_, paths_.version()) != paths_.version() ||
       overloaded_ != paths_.overloaded()) {
@@ -127,7 +128,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
       std::clamp(held.whole_to, cadence.next_after(now - held.useful_for), cadence.next_after(now));
   held.whole_to = line.feed.next_missing(held.whole_to);
   const PlantTime overdue_at =
-      sends_.next_after(cadence.send_time(held.whole_to) - 1ns) + held.transit + kGrace;
+      sends_.next_after(cadence.send_time(held.whole_to) - 1ns) + held.transit + grace_;
   if (overdue_at > now && held.whole_to == line.feed.newest() + 1) {
     line.gapless = true;
     return overdue_at;
@@ -144,7 +145,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
     if (delivers(index, plane, now)) passed = std::min(passed, line.delivered[static_cast<int>(plane)]);
   }
   const PacketNumber lost_to =
-      std::max(passed, cadence.next_after(sends_.latest_by(now - held.transit - kGrace)));
+      std::max(passed, cadence.next_after(sends_.latest_by(now - held.transit - grace_)));
   if (held.whole_to >= lost_to) return now;
   if (repair_budget_ <= 0) return now + kShortestRetry;
 

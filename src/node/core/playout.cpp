@@ -121,13 +121,15 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
     }
     while (time >= group.due - write_ahead_.used()) {
       output_ready(now, switcher, group, time >= group.due + (SABOTAGED("playout-waits") ? 20ms : 0ms));
+      group.tried = group.frame;
       if (!group.waiting.empty()) break;
       begin_frame(group, group.frame + 1);
     }
-    // A frame that waits is tried again each millisecond. A microsecond on, so that rounding cannot wake the
-    // node just short of the time.
+    // A frame that waits is tried again halfway to its time: when many do, the host is short of CPU. A
+    // microsecond on, so that rounding cannot wake the node just short of the time.
+    const Nanos pause = group.tried == group.frame ? std::max<Nanos>(2ms, (group.due - time) / 2) : 0ns;
     const PlantTime next =
-        std::clamp(std::max(time + 1ms, group.no_use_before), group.due - write_ahead_.used(), group.due);
+        std::clamp(std::max(time + pause, group.no_use_before), group.due - write_ahead_.used(), group.due);
     wake = std::min(wake, clock_.local_time(next - clock_.output_lead()) + 1us);
   }
   return wake;

@@ -49,6 +49,7 @@ class Playout {
     PlantTime start;  // of its capture
     PlantTime end;
     PlantTime due;
+    FrameNumber tried;
     PlantTime no_use_before;                                   // in waking for it
     std::vector<std::pair<const Packing*, FrameParts>> parts;  // by level, for the packing last seen there
   };
