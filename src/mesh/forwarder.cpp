@@ -214,6 +214,7 @@ void Forwarder::leave_if_unwanted(StreamId stream) {
       std::ranges::binary_search(standby_, stream))
     return;
   joins_.leave(stream);
+  asked_[stream] = {};  // or a later request would wait for an answer that has been and gone
   set_quota(stream, 0);
   asked_[stream].range.reset();  // its answer is gone too, so a later request must not wait for it
   fanouts_[stream].chain = {};   // so that a later join's backlog is not taken to have arrived
