@@ -31,7 +31,8 @@ def prepare(options: argparse.Namespace) -> None:
     (folder / "drill.toml").write_text(
         f'plant = "plant.toml"\nseconds = {options.seconds}\nseed = {options.seed}\n'
         f"traffic = {{ changes_per_s = {600 * regions}, salvo_interval_s = {2 / regions}, "
-        "salvo_routes = 500, cold_share = 0.25, surge_factor = 5, zipf = 0.8, fixed_share = 0.1"
+        "salvo_routes = 500, cold_share = 0.25, surge_factor = 5, zipf = 0.8, fixed_share = 0.1, "
+        f"breakaway_share = {options.breakaways}"
         + (f", regions = {regions} }}\n" if regions > 1 else " }\n")
     )
     (folder / "seed").write_text(str(options.seed))
@@ -137,6 +138,7 @@ def main() -> None:
     step[prepare].add_argument("--larkspurs", type=float, default=1)
     step[prepare].add_argument("--seconds", type=int, default=400)
     step[prepare].add_argument("--seed", type=int, default=1)
+    step[prepare].add_argument("--breakaways", type=float, default=0.05, help="0 if clocks cannot be proven")
     step[prepare].add_argument("--shape", type=str.split, default=[], help="more options for hosts.py")
     step[run].add_argument("--address", required=True, help="of this machine")
     step[run].add_argument("--begin", type=int, required=True, help="a Unix time, 40 s or more ahead")
