@@ -36,6 +36,11 @@ void Hurries::on_hurry(LocalTime now, PortId port, const wire::Hurry& hurry) {
   if (hurry.hops_left() == 0) return;
   wire::Hurry passed = hurry;
   passed.set_hops_left(std::min<std::uint32_t>(hurry.hops_left(), plant_->processes.size()) - 1);
+  if (hurry.unhurried() > 0) {
+    passed.set_unhurried(hurry.unhurried() - 1);
+    ask(passed);
+    return;
+  }
   passed.set_patience_us(hurry.patience_us() / kPatienceDivisor);
   const std::optional<PortId> upstream = ask(passed);
   if (!upstream) return;

@@ -46,6 +46,14 @@ Nanos audio_packet_time(const Format& format) {
   return format.essence == Essence::audio ? sample_time({format.samples_per_packet}).time_since_epoch() : 0ns;
 }
 
+// Noise may spoil the exchanges after a frame, and word of the clock then comes a slot later.
+Nanos time_to_spend(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,
+                    std::span<const Port> path) {
+  const Nanos slack = destination.link_offset - live_transit(plant, flow, path);
+  return destination.link_offset -
+         std::max({slack / 2, kLeastSlack, two_clocks ? plant.tick + kHandling : 0ns});
+}
+
 // What would pass each process if every destination took every flow.
 struct Passing {
   double weight = 0;
@@ -187,10 +195,23 @@ Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, 
 
 bool needs_hurry(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,
                  std::span<const Port> path) {
-  const Nanos most = destination.link_offset - live_transit(plant, flow, path);
-  const Nanos left = destination.link_offset - slot_transit(plant, flow, destination.rate, two_clocks, path);
-  // Noise may spoil the exchanges after a frame, and word of the clock then comes a slot later.
-  return left < std::max({most / 2, kLeastSlack, two_clocks ? plant.tick + kHandling : 0ns});
+  return slot_transit(plant, flow, destination.rate, two_clocks, path) >
+         time_to_spend(plant, destination, flow, two_clocks, path);
+}
+
+// Hurried media may just miss the slot of the first router that leaves it.
+std::size_t unhurried_routers(const Plant& plant, const Destination& destination, FlowId flow,
+                              bool two_clocks, std::span<const Port> path) {
+  const Flow& spec = plant.flows[flow];
+  const Nanos waits = audio_packet_time(spec.format) +
+                      (two_clocks ? confirmed_after(plant, spec.node) : 0ns) + kHandling + plant.tick;
+  const Nanos limit = time_to_spend(plant, destination, flow, two_clocks, path);
+  for (std::size_t routers = std::max<std::size_t>(path.size(), 1) - 1; routers > 0; --routers) {
+    if (live_transit(plant, flow, path.subspan(routers)) + waits + slot_journey(plant, path.first(routers)) <=
+        limit)
+      return routers;
+  }
+  return 0;
 }
 
 }  // namespace fabric

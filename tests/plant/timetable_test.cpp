@@ -39,6 +39,16 @@ TEST(Timetable, ARouteIsHurriedBeforeSlotsTakeAllItsSlack) {
   EXPECT_TRUE(hurried("18ms"));
 }
 
+TEST(Timetable, RoutersNearTheDestinationKeepToTheirSlotsIfTheyCan) {
+  const auto unhurried = [](const std::string& link_offset) {
+    const Plant plant = chain("link_offset = \"" + link_offset + "\"");
+    return unhurried_routers(plant, plant.destinations[0], 0, false, path_of(plant));
+  };
+  EXPECT_EQ(unhurried("18ms"), 0U);
+  EXPECT_EQ(unhurried("32ms"), 1U);
+  EXPECT_EQ(unhurried("40ms"), 4U);
+}
+
 TEST(Timetable, SlotsKeepToTheHouseFrameAtAFractionalRate) {
   const Plant plant = small_plant("house_rate = 59.94");
   const PlantTime start = frame_start({107'865'469'373}, plant.house_rate);

@@ -135,7 +135,9 @@ void TightRoutes::judge(DestinationId id, Held& held) const {
       hurry.set_rate_den(destination.rate.den);
       hurry.set_confirm(confirms);
       hurry.set_hops_left(2 * path.size());
-      hurry.set_patience_us(std::clamp<Nanos>(slack / kPatienceDivisor, 0ns, kLongestGathering) / 1us);
+      hurry.set_unhurried(unhurried_routers(*plant_, destination, flow, two_clocks, path));
+      const Nanos longest = hurry.unhurried() > 0 ? handling_time(*plant_) / 2 : kLongestGathering;
+      hurry.set_patience_us(std::clamp<Nanos>(slack / kPatienceDivisor, 0ns, longest) / 1us);
     }
   }
 }
