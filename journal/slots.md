@@ -69,6 +69,7 @@ A node that cannot afford slots says so along the path, and restates it every 40
 | Two-clock routes were muted now and then. | drawn plants | The source asked whether its clock was confirmed, and not whether a packet had said so. |
 | A warm take to a tight, far destination would get its second frame late. | reasoning | Word to hurry must reach the source, so admission counts such a flow as cold. |
 | An access router sent to each node three times a frame. | counts | Every router gathered for an equal share. The last now has most of it, and `many-nodes-quarter` fell from 84,000 sends a second to 76,000. |
+| In the whole of `many-nodes`, routes between rooms were hurried to the last router. | counts | They go against the slots' order only on the way up. A node now says how many routers can keep to their slots. |
 
 ## Clocks
 
@@ -92,7 +93,11 @@ One is not enough, or a router that was paused once would be slow to be missed w
 On 32 Zen 3 cores `many-nodes` collapsed: 29 cores, 74% clean, and 528,000 sends a second. Late routers sent on every 1.5 ms to 37 nodes each, and 222 nodes tried their waiting frames every millisecond.
 A router whose slots are often late now sends at most twice in one, and a waiting frame is tried again halfway to its time. The quarter plant on 5 CPUs, 86% busy, then sent no more than on 8, and marked 0.6% of its frames.
 
-On 44 machines 45% of slots were late. Routers that are fed by another machine now start with five parts to a slot, and go down only after calm.
-Noisy links there slipped all the time, and each testimony woke every router, so those wake-ups are rationed. Neither change was measured by itself.
+The whole plant, on a 32-core machine that was also compiling, then marked nothing in 4 s, on 19.5 cores and 455,000 sends a second.
+
+On 44 machines 45% of slots were late, and noisy links slipped all the time, each testimony waking every router. Those wake-ups are now rationed.
+We guessed that a slot's burst took too long at each hop, and had routers that another machine feeds send each slot in five parts (`experiments/slots/parts-between-machines.patch`).
+**That was worse**, since those tunnels are limited by CPU and not by bursts. In one 30 s run each it lost 5.3% of frames against 0.75%, on 40.7 cores against 28.6, and a room's machine took in
+20,800 datagrams a second against 14,800. The release before took in about 18,000, so the aim of a quarter is far off.
 
 Slower repair checks uncovered a fault that they had been hiding. A router kept what it had asked upstream after it left a stream. If a hello rejoined it just before the next join, that join's backfill was taken to be on its way.

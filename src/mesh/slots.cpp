@@ -13,6 +13,9 @@ constexpr Nanos kStragglerWait = 1500us;
 // Late media goes on as it comes, but no more often than this, or lateness would feed on itself.
 constexpr Nanos kLatePause = 1500us;
 
+constexpr double kRecentSlots = 50;
+constexpr double kChronic = 0.15;  // of those, late
+
 constexpr Nanos kSilenceEnds = 80ms;  // a link that has had no media for this long expects none
 
 constexpr Nanos kLongestBurst = 2ms;  // at a link's capacity
@@ -50,9 +53,6 @@ void Slots::replant(const Plant& plant) {
     const std::int64_t carried =
         scale_ceil(plant.links[port.link].capacity / 8, kLongestBurst.count(), kNanosPerSecond);
     neighbours_[id].router = plant.processes[port.peer].role == Role::router;
-    between_machines_ =
-        between_machines_ || (relays_ && plant.links[port.link].media && beats_per_slot(plant) > 1 &&
-                              plant.processes[port.peer].host != process.host);
     neighbours_[id].slots_behind = slots_behind(plant, self_, port);
     neighbours_[id].burst_bytes = std::clamp<std::uint64_t>(carried, kMaxRtpBytes, io_.burst_room());
   }
@@ -138,14 +138,15 @@ bool Slots::due(LocalTime now, PlantTime time, const Clock& clock) {
   if (behind_ == 0 || !relays_) return behind_ == 0 || new_part;
   // Where lateness is the rule, sending early as well would only add to the work that causes it.
   const Nanos half_part = frame_period(slots_.rate) / parts_ / 2;
+  const bool chronic = late_share_ > kChronic;
   was_late_ = true;
   if (slots_passed != 0 && was_behind == 0) {
     ++slots_late_;
-    send_by_ = now + (tardiness_.chronic() ? half_part : std::min(kStragglerWait, half_part));
+    send_by_ = now + (chronic ? half_part : std::min(kStragglerWait, half_part));
   } else if (new_part) {
     return true;
   } else if (arrived_ && !send_by_) {
-    send_by_ = std::min(sent_late_at_, now) + std::max(kLatePause, tardiness_.chronic() ? half_part : 0ns);
+    send_by_ = std::min(sent_late_at_, now) + std::max(kLatePause, chronic ? half_part : 0ns);
   }
   if (!send_by_ || now < *send_by_) return false;
   sent_late_at_ = now;
@@ -161,8 +162,7 @@ void Slots::begin_slot(LocalTime now, std::int64_t slots_passed) {
     const std::uint32_t parts = parts_for(bytes, neighbour.burst_bytes, slots_.rate);
     if (parts >= own_parts_.count || abs(now - own_parts_.at) > kPartsLife) own_parts_ = {parts, 0, now};
   }
-  tardiness_.note(std::exchange(was_late_, false));
-  if (between_machines_ && tardiness_.parts() >= own_parts_.count) own_parts_ = {tardiness_.parts(), 0, now};
+  late_share_ += ((std::exchange(was_late_, false) ? 1.0 : 0.0) - late_share_) / kRecentSlots;
   parts_ = std::max(least_parts_, parts_wanted(now, std::nullopt).count);
 }
 

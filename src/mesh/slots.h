@@ -5,7 +5,6 @@
 #pragma once
 
 #include "clock/clock.h"
-#include "mesh/tardiness.h"
 #include "mesh/trunks.h"
 #include "plant/timetable.h"
 
@@ -87,10 +86,9 @@ class Slots {
   std::uint32_t parts_ = 1;
   std::uint32_t least_parts_ = 1;  // for a node's own flows
   Parts own_parts_;
-  Tardiness tardiness_;
-  bool between_machines_ = false;  // it has slots of full length, and takes media from another machine
-  bool was_late_ = false;          // in this slot
-  std::int64_t behind_ = 0;        // slots, by which the latest neighbour is late
+  double late_share_ = 0;    // of recent slots
+  bool was_late_ = false;    // in this slot
+  std::int64_t behind_ = 0;  // slots, by which the latest neighbour is late
   std::optional<LocalTime> send_by_;
   LocalTime sent_late_at_;
   bool arrived_ = false;  // since all was last sent
