@@ -6,9 +6,11 @@ set(packaging ${PROJECT_SOURCE_DIR}/packaging)
 install(TARGETS fabric fabric-lab)
 
 # These keep the layout of the checkout, as drills and the manual refer to other files by relative paths.
+# They are a component so that tests/docs can install them alone, and follow their links.
 install(DIRECTORY docs drills examples experiments journal monitoring plants
-        DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
-install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric)
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric COMPONENT manual
+        USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric COMPONENT manual)
 
 # The licences of the code that is compiled or bundled into the programs ask for these to go with them.
 install(FILES ${packaging}/NOTICE DESTINATION ${CMAKE_INSTALL_DATADIR}/fabric)

@@ -6,23 +6,41 @@ Each page records a design decision: the problem, the options with their figures
 ## Media
 
 - [Trunks, joins and backfill](trunks.md)
+- [Backfill from far venues](far-backfill.md)
+- [Slots, in place of one tick for the plant](slots.md), with [`slots`](../experiments/slots)
+- [Runs: fewer bytes, fewer times](runs.md), with [`single-packets`](../experiments/single-packets), [`held-runs`](../experiments/held-runs)
+- [Big pictures on every core](shards.md), with [`router-per-shard`](../experiments/router-per-shard)
 - [Choosing among equal paths](paths.md)
 - [Putting a foreign stream on the timeline](foreign-streams.md)
+- [Believing a foreign sender only as far as its stream bears it out](untrusted-senders.md)
+- [Keeping to what an SDP declares](pacing.md)
 - [The real runtime](runtime.md)
+- [Sockets on real networks](sockets.md)
 
 ## Clocks
 
 - [The clock bound](clock-bound.md)
 - [Jumps, queues and steps](clock-jumps.md)
+- [Clocks that step together](clock-testimony.md)
 - [Using a host's disciplined clock](host-clocks.md)
 
 ## Salvos and the registry
 
 - [The salvo protocol](salvo-protocol.md)
+- [Naming frames from measurements](margins.md), with [`naming`](../experiments/naming)
+- [Takes across long links](far-takes.md)
+- [Standby sources](standby.md)
+- [One state machine for a take](take-states.md)
 - [Takes that are replaced, withdrawn or forced](withdrawn-takes.md)
 - [Counting capacity fast enough for a salvo](admission.md)
+- [The link offset that a route needs](readiness.md)
 - [Status that cannot look fresher than it is](status.md)
+- [Status that showed green and should not have](degraded-and-protection.md)
 - [The replicated log](log.md), with [`etcd-log`](../experiments/etcd-log), [`log-store`](../experiments/log-store)
+- [Failing over within a few frames](failover.md)
+- [Changing which replicas vote](voters.md)
+- [Nothing enters the log unless it applies](sound-entries.md)
+- [A registry that went back in time](gone-back.md)
 - [Locks, undo, explanations, events and drains](operations.md)
 - [Changing a running plant](editions.md)
 - [Marked frames when the replicas return](returning-replicas.md)
@@ -31,7 +49,12 @@ Each page records a design decision: the problem, the options with their figures
 
 - [The API's place beside the machine](api.md)
 - [The web server under a crowd](web-server.md)
+- [Limits that locked others out](fair-shares.md)
+- [Changing credentials on air](credentials.md)
 - [The console](console.md)
+- [The console airs only what was chosen](console-slips.md)
+- [The text of sheets](sheet-text.md)
+- [The plant's time zone](time-zone.md)
 - [The NMOS registry](nmos-registry.md)
 - [IS-05 on top of the log](nmos-node.md)
 - [Packaging and monitoring](packaging.md)
@@ -47,20 +70,25 @@ Each page records a design decision: the problem, the options with their figures
 - [Memory](memory.md), with [`unmap-code`](../experiments/unmap-code)
 - [Three trade-offs, built both ways](tradeoffs.md), with [`tradeoffs`](../experiments/tradeoffs)
 - [A plant that is too heavy for its host](overload.md)
+- [Busy hosts, slow machines and overload](weather.md), with [`weather`](../experiments/weather)
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)
 - [Ten Larkspurs, and separate machines](scale.md), with [`mended-paths`](../experiments/mended-paths)
 - [A surge at ten Larkspurs](surge.md), with [`denser-trees`](../experiments/denser-trees)
+- [A registry that takes more changes](registry-throughput.md), with [`trees-by-place`](../experiments/trees-by-place)
 
-## Checking
+## Checking and building
 
 - [The judge, its test signal, and what the network drills found](judge.md)
+- [A judge that can fail](a-judge-that-can-fail.md)
 - [Simulation, drills and the seeded search](simulation.md)
+- [Plants drawn from a seed](drawn-plants.md)
 - [The independent check](independent-check.md)
 - [Tests that were changed after they failed](changed-tests.md)
 - [Reading the code against what it relies on](rereading.md)
 - [What the code relies on, with the documents open](dependencies.md)
 - [What CI costs](ci-cost.md)
+- [Ten folders, and six files to a compiler](layout.md)
 
 Two scripts serve the experiments. [`compare-designs`](../experiments/compare-designs) builds a commit with a patch and runs each of its designs in turn.
 [`run-alone`](../experiments/run-alone) builds one C++ file and runs it with only loopback.
