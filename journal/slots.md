@@ -69,7 +69,7 @@ A node that cannot afford slots says so along the path, and restates it every 40
 | Two-clock routes were muted now and then. | drawn plants | The source asked whether its clock was confirmed, and not whether a packet had said so. |
 | A warm take to a tight, far destination would get its second frame late. | reasoning | Word to hurry must reach the source, so admission counts such a flow as cold. |
 | An access router sent to each node three times a frame. | counts | Every router gathered for an equal share. The last now has most of it, and `many-nodes-quarter` fell from 84,000 sends a second to 76,000. |
-| In the whole of `many-nodes`, routes between rooms were hurried to the last router. | counts | They go against the slots' order only on the way up. A node now says how many routers can keep to their slots. |
+| In the whole of `many-nodes`, routes between rooms were hurried to the last router. | counts | They go against the slots' order only on the way up. A node now says how many routers can keep to their slots. Hurried sends fell from 10,800 a second to 8,300, but all sends did not (455,000, then 468,000 on a busier machine), so no saving in CPU is shown. |
 
 ## Clocks
 
