@@ -7,7 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import doctor, rings
+from . import doctor, drawn, rings
 from .checker import check
 from .clients import Clients
 from .cues import Cues
@@ -15,15 +15,16 @@ from .engineers import Engineers
 from .epilogue import Epilogue
 from .faults import Faults
 from .follower import Follower
-from .plant import Plant, free_ports
+from .plant import PLANT_FILE, Plant, free_ports
 from .record import Record, load, now
 from .surge import Surge
 
 
 def run(options: argparse.Namespace, folder: Path) -> Record:
-    plant = Plant(options.fabric, folder, options.base_port or free_ports(), options.seed)
+    file = drawn.draw_plant(options.fabric, options.seed, folder) if options.drawn else PLANT_FILE
+    plant = Plant(options.fabric, folder, options.base_port or free_ports(), options.seed, file, options.cpus)
     try:
-        record = plant.blank_record()
+        record = drawn.blank_record(file, plant.roles()) if options.drawn else plant.blank_record()
         clients = Clients(plant, record, options.seed)
         engineers = Engineers(clients, options.seed)
         faults = Faults(engineers, options.seed)
@@ -32,7 +33,7 @@ def run(options: argparse.Namespace, folder: Path) -> Record:
         with rings.reading(folder, record):
             record.began = now()
             with clients.working([*engineers.tasks(), *others]):
-                faults.run(options.seconds, not options.no_opening, options.only)
+                faults.run(options.seconds, not (options.no_opening or options.drawn), options.only)
             clients.settle(engineers.acknowledge_failures)
             engineers.settle()
             time.sleep(0.3)
@@ -50,6 +51,8 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="draws the requests, faults and clock errors")
     parser.add_argument("--no-opening", action="store_true", help="draw every fault at random")
     parser.add_argument("--only", default="", help="draw only faults of this KIND or KIND:ROLE")
+    parser.add_argument("--drawn", action="store_true", help="draw the plant from the seed too; no opening")
+    parser.add_argument("--cpus", default="", help="confine the plant to these CPUs, such as 0 or 2-3")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, help="default: a free block")
     parser.add_argument(

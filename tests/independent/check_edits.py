@@ -74,6 +74,9 @@ def check_editions(record: Record, verdict: Verdict) -> None:
             (last["edition"], last["behind"]) == (changes, []),
             lambda: f"after {changes} changes {via} has edition {last['edition']}; behind: {last['behind']}",
         )
+    for seen in record.replacements:
+        right = seen["ready"] == 200 and sorted(seen["voters"]) == sorted(seen["replicas"])
+        verdict.expect("edit voters", right, lambda: str(seen))
     for name, stopped in record.stopped.items():
         verdict.expect("edit stops", stopped, lambda: f"{name} still runs")
 

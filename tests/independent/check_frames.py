@@ -37,21 +37,22 @@ def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> Non
     right = ["blank" if mark else source for source, mark in zip(run.labels, run.marks)]
     verdict.expect("P2 intact", run.payloads == right and run.due_error == 0, evidence, frames)
     clocks = clocks_of(record, run, unmarked=True)
+    # When all its clocks step at once, so does the signal's notion of true time, within one frame.
+    captured = run.first * FRAME
+    stepped = frames <= 2 and any(
+        fault.kind in STEPS
+        and clocks <= set(fault.targets)
+        and fault.earliest - 2 * FRAME - CLOCK_SLACK < captured
+        and captured < fault.start + CLOCK_SLACK + LONGEST_BLIP * (fault.kind == "clock_blip")
+        for fault in record.faults
+    )
     if len(clocks) > 1:
-        verdict.expect("P3 two_clocks", run.skew <= ONE_SAMPLE, evidence, frames)
+        skew = run.skew_at_start if stepped else run.skew
+        verdict.expect("P3 two_clocks", skew <= ONE_SAMPLE, evidence, frames)
         for fault in record.during(run.first * FRAME - SECOND, (run.last + 1) * FRAME):
             if fault.kind in ("clock_blip", "joint_step") and clocks & set(fault.targets):
-                verdict.expect("P3 stepped", run.skew <= ONE_SAMPLE, evidence)
+                verdict.expect("P3 stepped", skew <= ONE_SAMPLE, evidence)
     elif run.marks.count(0) > 1:
-        # When a source's own clock steps, so does the signal's notion of true time, within one frame.
-        captured = run.first * FRAME
-        stepped = frames <= 2 and any(
-            fault.kind in STEPS
-            and clocks <= set(fault.targets)
-            and fault.earliest - 2 * FRAME - CLOCK_SLACK < captured
-            and captured < fault.start + CLOCK_SLACK + LONGEST_BLIP * (fault.kind == "clock_blip")
-            for fault in record.faults
-        )
         # A clock that makes up a jump runs up to 4% off, so only the frame's start can be compared.
         turning = just_jumped(record, clocks, run, ["clock_jump", "clock_blip", "joint_step"])
         skew = run.skew_at_start if stepped or turning else run.skew
@@ -79,6 +80,8 @@ def statement_for(record: Record, due: int, nodes: set[str]) -> str | None:
     planes = {fault.targets[0].split("-")[1] for fault in faults if is_of_one_plane(record, fault)}
     if len(planes) > 1 or any(harms_media(record, fault, nodes) for fault in faults):
         return None
+    if record.drawn and any("router" in map(record.roles.get, fault.targets) for fault in faults):
+        return None  # the route may have only one plane, and may pass through any site
     if planes:
         return "P6 hitless"
     if any(is_of_registry(record, fault) or fault.kind in CUTS for fault in record.during(due, due)):

@@ -1,6 +1,6 @@
 """Checks the statuses that say worse than `live`: `failed`, `degraded`, a lossy plane, and IS-04's list."""
 
-from itertools import groupby
+from itertools import pairwise
 
 from .check_as_run import shown
 from .check_status import read
@@ -46,10 +46,15 @@ def check_failed(
 
 
 def check_degraded(record: Record, name: str, reads: list[Listing], verdict: Verdict) -> None:
+    """A run of losses is all that lies between two good frames, marked or skipped. A long one is an outage."""
     destination = record.destinations[name]
-    groups = [list(runs) for lost, runs in groupby(record.outputs[name], lambda run: any(run.marks)) if lost]
-    losses = [(destination.due(runs[0].first), destination.due(runs[-1].last + 1)) for runs in groups]
-    short = [(start, end) for start, end in losses if end - start < 500 * MS]
+    unmarked = [(index, run) for index, run in enumerate(record.outputs[name]) if not any(run.marks)]
+    losses = [
+        (destination.due(old.last + 1), destination.due(new.first))
+        for (at, old), (until, new) in pairwise(unmarked)
+        if not any(run.unread_before for run in record.outputs[name][at + 1:until + 1])
+    ]
+    short = [(start, end) for start, end in losses if 0 < end - start < 500 * MS]
     for listing in reads if len(short) > 1 else []:
         # Whichever report the status rests on, these had happened, and under 4 s before it.
         since, until = listing.done - 3900 * MS, listing.sent - EVIDENCE

@@ -94,7 +94,7 @@ def check_protection(record: Record, listing: Listing, added: dict[str, Span], v
             and span.perhaps(listing.sent - 3 * SECOND, listing.done)
             for name, span in added.items()
         )
-        if bypassed or fault.kind == "lossy" or not is_of_one_plane(record, fault):
+        if bypassed or fault.kind in ("lossy", "overload") or not is_of_one_plane(record, fault):
             continue
         site = fault.targets[-1].split("-")[0]
         for name, row in listing.rows.items():
@@ -117,12 +117,11 @@ def check(record: Record, takes: dict[str, list[Take]], verdict: Verdict) -> Non
             verdict.expect("P4 dated", listing.sent <= listing.done, lambda: read(record, listing, "a tick"))
         if listing.what == "destinations" and not missing:
             check_live(record, listing, verdict)
-            check_protection(record, listing, added, verdict)
+            if not record.drawn:
+                check_protection(record, listing, added, verdict)
             last[listing.via] = listing
             confirmed += [listing] if listing.confirmed else []
     for name, its_takes in takes.items():
         check_wanted(record, name, its_takes, [each for each in confirmed if name in each.rows], verdict)
         for listing in (each for each in last.values() if name in each.rows):
-            verdict.expect(
-                "P4 recovers", listing.rows[name][:2] == ["live", "both"], lambda: read(record, listing, name)
-            )
+            verdict.expect("P4 recovers", record.is_well(listing.rows[name]), lambda: read(record, listing, name))

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from urllib.parse import quote
 
-from .plant import Plant, wait_for
+from .plant import Plant, seat_of, wait_for
 from .record import FRAME, LEVELS, SECOND, Call, Json, Line, Listing, Record, now
 
 OPERATORS = 8
@@ -144,7 +144,8 @@ class Clients:
             return {}
         done = now()
         rows = {
-            row["name"]: [row["status"]] if what == "nodes" else destination_row(row) for row in answer.body
+            seat_of(row["name"]): [row["status"]] if what == "nodes" else destination_row(row)
+            for row in answer.body
         }
         self.record.listings.append(Listing(what, via, sent, done, answer.confirmed, rows))
         return rows
@@ -189,7 +190,7 @@ class Clients:
     def all_well(self, via: str, acknowledge: Callable[[], None]) -> bool:
         acknowledge()
         rows = self.read_status(via, "destinations")
-        return bool(rows) and all(row[:2] == ["live", "both"] for row in rows.values())
+        return bool(rows) and all(map(self.record.is_well, rows.values()))
 
     def settle(self, acknowledge: Callable[[], None]) -> None:
         """Lets the last scheduled salvo fire and the plant recover, then looks up every id."""

@@ -43,6 +43,8 @@ def forged_changes(record: Record) -> Iterator[Forgery]:
     yield "edit ids", replace(record, editions=[*record.editions, last | {"sources": last["sources"][1:]}])
     for forged in ({"edition": last["edition"] + 1}, {"behind": [{"name": "core-red"}]}):
         yield "edit taken_up", replace(record, editions=[*record.editions, last | forged])
+    for voters, ready in ((["old", "new"], 200), (["new"], 503)):
+        yield "edit voters", replace(record, replacements=[{"replicas": ["new"], "voters": voters, "ready": ready}])
     yield "edit stops", replace(record, stopped=dict.fromkeys(record.stopped, False))
     yield "edit listed", with_edits(record, "apply", "removes", {"outcome": "rejected"})
     granted = with_edits(record, "apply", "removes", {"outcome": "accepted"})

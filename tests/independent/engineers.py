@@ -12,7 +12,7 @@ from functools import partial
 
 from .clients import VERDICTS, Clients
 from .parts import Part, draw_part, plant_text
-from .plant import wait_for
+from .plant import SUCCESSOR, wait_for
 from .record import ADDED_OFFSET, CLOCK_SLACK, FRAME, SECOND, Call, Destination, Fault, Json, now
 
 PATHS = {
@@ -20,8 +20,8 @@ PATHS = {
     "acknowledge": "acknowledge",
     "lock": "locks",
     "unlock": "unlock",
-    "drain": "nodes/{processes[0]}/drain",
-    "undrain": "nodes/{processes[0]}/undrain",
+    "drain": "nodes/{process}/drain",
+    "undrain": "nodes/{process}/undrain",
 }
 
 
@@ -35,12 +35,14 @@ class Engineers:
         self.removed: list[str] = []
 
     def tasks(self) -> list[Callable[[], None]]:
-        return [*(partial(self.rebuild, name) for name in self.clients.benches), self.keep_locks]
+        benches = [] if self.record.drawn else self.clients.benches  # parts fit only plant.toml
+        return [*(partial(self.rebuild, name) for name in benches), self.keep_locks]
 
     def edit(self, draw: random.Random, action: str, body: Json, noted: Json | None = None) -> bool:
         """Sends until there is a verdict, and sometimes once more. `noted` is recorded for the body."""
         name, sent = f"{action}-{next(self.numbers)}", now()
-        path = "/api/v1/" + PATHS[action].format_map(noted or {})
+        process = (noted or {}).get("processes", [""])[0]
+        path = "/api/v1/" + PATHS[action].format(process=self.plant.holder(process))
         for _ in range(draw.choice([1, 2])):
             while True:
                 via, timeout = draw.choice(self.clients.replicas), draw.choice([0.015, 0.5, 1])
@@ -59,7 +61,7 @@ class Engineers:
     def change(self, draw: random.Random, part: Part, direction: str) -> bool:
         with self.editing:
             parts = [each for each in self.parts if each is not part] + [part] * (direction == "adds")
-            body = {"toml": plant_text(draw, parts), "force": direction == "removes"}
+            body = {"toml": plant_text(draw, parts, self.plant.seated), "force": direction == "removes"}
             if not self.edit(draw, "apply", body, {direction: part.names}):
                 return False
             self.parts = parts
@@ -68,6 +70,29 @@ class Engineers:
             else:
                 self.removed += part.processes
             return True
+
+    def replace_replica(self, draw: random.Random, seat: str) -> bool:
+        """As docs/replicas.md says, on a host where `fabric up` runs."""
+        with self.editing:
+            newcomer = f"{seat}{SUCCESSOR}{next(self.numbers)}"
+            body = {"toml": plant_text(draw, self.parts, self.plant.seated | {seat: newcomer})}
+            if not self.edit(draw, "apply", body, {"replaces": seat}):
+                return False
+            if not wait_for(lambda: self.plant.adopt([newcomer]), 30):
+                raise RuntimeError(f"{newcomer} was added and never started")
+            self.removed.append(self.plant.seat(seat, newcomer))
+        return True
+
+    def await_vote(self, seat: str) -> None:
+        seen: Json = {"replicas": [self.plant.holder(each) for each in self.clients.replicas]}
+
+        def votes() -> bool:
+            seen["voters"] = self.plant.ask(seat, "GET", "/api/v1/admin/log").body.get("voters", [])
+            seen["ready"] = self.plant.ask(seat, "GET", "/readyz").status
+            return self.plant.holder(seat) in seen["voters"] and seen["ready"] == 200
+
+        wait_for(votes, 30)
+        self.record.replacements.append(seen)
 
     def read_edition(self, via: str) -> list[str | None]:
         answer = self.plant.ask(via, "GET", "/api/v1/plant/edition", timeout=0.5)

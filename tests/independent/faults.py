@@ -4,12 +4,13 @@ import queue
 import random
 import shutil
 import signal
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from .engineers import Engineers
-from .plant import Answer, wait_for
+from .plant import Answer, seat_of, wait_for
 from .reach import CORES, LONGEST_BLIP, STEPS
 from .record import LEVELS, MS, SECOND, Fault, Json, now
 
@@ -18,6 +19,7 @@ Episode = tuple[float, list[Step]]
 
 JUMPS_MS = (-4000, -1500, -200, -30, -3, 3, 30, 200, 1500, 4000)
 STEPS_US = (-700, -60, -30, 30, 60, 700)
+OF_PLANT_TOML = ("drain", "lossy", "link_cut", "replace")  # these rely on its names
 KILLS = ("kill", "old_disk")
 # The record's name for each injected fault, and its fields.
 INJECTED: dict[str, Json] = {
@@ -46,7 +48,7 @@ class Faults:
         self.draw = random.Random(f"{seed} faults")
         self.replicas = record.named("registry")
         self.players = sorted({destination.node for destination in record.destinations.values()})
-        self.senders = [node for node in record.named("node") if node not in self.players]
+        self.senders = sorted({node for nodes in record.sources.values() for node in nodes})
         self.sources = list(record.sources)  # those that are added come and go
         self.halted: dict[str, Fault] = {}
         self.coming: queue.Queue[Fault] = queue.Queue()  # each injected fault, just before it starts
@@ -56,7 +58,7 @@ class Faults:
         for replica in self.replicas:
             leader: str | None = self.plant.ask(replica, "GET", "/api/v1/admin/log").body.get("leader")
             if leader:
-                return leader
+                return seat_of(leader)
         return self.replicas[0]
 
     def one(self, names: list[str]) -> list[str]:
@@ -104,6 +106,11 @@ class Faults:
             return 1.5, [(kind, self.draw.choice([sender, self.together()]))]
         if self.draw.random() < 0.06:
             return self.draw.choice([0.3, 4.5]), [("drain", self.draw.choice([CORES, pair]))]
+        if self.draw.random() < 0.1:
+            return self.draw.choice([0, 0.3, 1.5]), [("replace", self.draw.choice([leader, replica]))]
+        if self.draw.random() < 0.1:
+            slowed = [player, sender, router, leader, self.site(player[0]), list(self.record.roles)]
+            return self.draw.choice([1.5, 4.5]), [("overload", self.draw.choice(slowed))]
         halt = self.draw.choice(["kill", "pause"])
         cut = self.draw.choice(["isolate", "cut_control", "cut_sending"])
         silent = [f"{name}/{self.draw.choice(LEVELS)}" for name in self.draw.sample(self.sources, 8)]
@@ -147,6 +154,8 @@ class Faults:
         for _ in range(5000):
             episode = self.random_episode()
             kind, names = episode[1][0]
+            if self.record.drawn and any(each in OF_PLANT_TOML for each, _ in episode[1]):
+                continue
             if only in ("", kind, f"{kind}:{self.record.roles.get(names[0])}"):
                 return episode
         raise ValueError(f"no episode begins with {only}")
@@ -172,8 +181,9 @@ class Faults:
         self.note_crashes()
 
     def play(self, seconds: float, steps: list[Step]) -> None:
-        if steps[0][0] == "drain":
-            self.engineers.drain_together(steps[0][1], seconds)
+        alone = {"drain": self.engineers.drain_together, "replace": self.replace, "overload": self.overload}
+        if steps[0][0] in alone:
+            alone[steps[0][0]](steps[0][1], seconds)
             steps = []
         halts = [step for step in steps if step[0] not in INJECTED]
         injections = [step for step in steps if step[0] in INJECTED]
@@ -191,11 +201,51 @@ class Faults:
             wait_for(self.all_ready, 30)
         time.sleep(self.draw.uniform(0.3, 1.8))
 
+    def replace(self, names: list[str], seconds: float) -> None:
+        """Replaces a replica, dead or alive. At some moment of that, another is paused for so long."""
+        (seat,) = names
+        wait_for(self.all_ready, 30)  # one that is unproven would wait for the leaver, as the manual says
+        other = self.one([name for name in self.replicas if name != seat])
+        if self.draw.random() < 0.5:
+            self.halt("kill", names)
+            time.sleep(self.draw.choice([0, 1]))
+
+        def pause() -> None:
+            earliest = now()
+            self.plant.signal(other[0], signal.SIGSTOP)
+            start = now()
+            time.sleep(seconds)
+            end = now()
+            self.plant.signal(other[0], signal.SIGCONT)
+            self.record.faults.append(Fault("pause", other, earliest, start, end, now()))
+
+        with self.engineers.editing:
+            start, pauser = now(), threading.Timer(self.draw.choice([0.005, 0.02, 0.1, 0.5, 1.2]), pause)
+            pauser.start()
+            if not wait_for(lambda: self.engineers.replace_replica(self.draw, seat), 30):
+                raise RuntimeError(f"{seat} could not be replaced: {self.record.edits[-1]}")
+        pauser.join()
+        self.engineers.await_vote(seat)
+        if dead := self.halted.pop(seat, None):
+            self.record.faults.append(dead._replace(end=start, latest=now()))
+        self.record.faults.append(Fault("replace", names, start, start, now(), now()))
+
+    def overload(self, names: list[str], seconds: float) -> None:
+        """Leaves them a small share of the time, in short turns, as a host that is far too busy would."""
+        start, stall = now(), self.draw.choice([0.02, 0.06, 0.2])
+        while now() < start + seconds * SECOND:
+            for number, longest in ((signal.SIGSTOP, stall), (signal.SIGCONT, 0.005)):
+                for name in names:
+                    self.plant.signal(name, number)
+                time.sleep(self.draw.uniform(0, longest))
+        self.record.faults.append(Fault("overload", names, start, start, now(), now()))
+
     def inject(self, steps: list[Step], seconds: float) -> int:
         start = now() + 150 * MS
         end = start + int(seconds * SECOND)
         events = []
-        for kind, names in steps:
+        for kind, seats in steps:
+            names = [self.plant.holder(seat) for seat in seats]
             event = INJECTED[kind] | {"start_ns": start} | ({} if kind in STEPS else {"duration_s": seconds})
             if kind == "clock_jump":
                 self.record.jumps_ms.append(self.draw.choice(JUMPS_MS))
@@ -205,7 +255,7 @@ class Faults:
             if kind == "clock_blip":
                 back = start + LONGEST_BLIP // self.draw.choice([10, 5, 2, 1])
                 events.append(event | {"target": names, "start_ns": back, "amount_us": -event["amount_us"]})
-            self.coming.put(Fault(kind, names, start, start, end, end))
+            self.coming.put(Fault(kind, seats, start, start, end, end))
             if kind == "essence_loss":
                 events += [event | {"target": name} for name in names]
             elif kind == "link_cut":
@@ -248,7 +298,8 @@ class Faults:
         """A replica's old disk is the one that it had when first killed, or else an empty one."""
         if name not in self.replicas:
             return
-        disk, saved = self.plant.processes[name]["data_dir"], self.plant.folder / "old" / name
+        disk = self.plant.processes[name]["data_dir"]
+        saved = self.plant.folder / "old" / self.plant.holder(name)
         if kind == "old_disk":
             shutil.rmtree(disk)
             if saved.exists():

@@ -56,8 +56,10 @@ def draw_part(draw: random.Random, number: int) -> Part:
     return Part(source, nodes[0], destination, nodes[1], processes, tables)
 
 
-def plant_text(draw: random.Random, parts: list[Part]) -> str:
+def plant_text(draw: random.Random, parts: list[Part], seated: dict[str, str]) -> str:
     """The parts go before or after the first entries, so that whatever survives moves about in the file."""
     text, added = PLANT_FILE.read_text(), "".join(table for part in parts for table in part.tables)
+    for seat, replica in seated.items():
+        text = text.replace(f'"{seat}"', f'"{replica}"')
     at = draw.choice([text.index("[[router]]"), len(text)])
     return text[:at] + added + text[at:]

@@ -19,6 +19,7 @@ from urllib.parse import urlsplit
 from .record import MS, Destination, Record
 
 PLANT_FILE = Path(__file__).with_name("plant.toml")
+SUCCESSOR = "-successor"  # and a number, after the seat's name
 PORTS = 250  # with room for the processes that are added
 
 
@@ -26,6 +27,10 @@ class Answer(NamedTuple):
     status: int
     body: Any
     confirmed: bool
+
+
+def seat_of(name: str) -> str:
+    return name.partition(SUCCESSOR)[0]
 
 
 def wait_for(condition: Callable[[], bool], seconds: float) -> bool:
@@ -47,8 +52,14 @@ def free_ports() -> int:
 
 
 class Plant:
-    def __init__(self, fabric: Path, folder: Path, base_port: int, seed: int) -> None:
+    """A replica that replaces another takes its seat: it goes by the name of the one that the run began with."""
+
+    def __init__(
+        self, fabric: Path, folder: Path, base_port: int, seed: int, file: Path = PLANT_FILE, cpus: str = ""
+    ) -> None:
         self.folder = folder
+        self.confine = ["taskset", "--cpu-list", cpus] if cpus else []
+        self.seated: dict[str, str] = {}
         self.starter = ThreadPoolExecutor(1)
         self.children: list[subprocess.Popen[bytes]] = []
         self.handles: dict[str, int] = {}  # pidfds, which cannot come to mean another process
@@ -57,7 +68,7 @@ class Plant:
             [
                 str(fabric),
                 "up",
-                str(PLANT_FILE),
+                str(file),
                 "--dir",
                 str(folder),
                 "--base-port",
@@ -84,7 +95,7 @@ class Plant:
         (self.folder / "logs").mkdir(parents=True, exist_ok=True)
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             child = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "TERM" if name == "up" else "KILL", *argv],
+                ["setpriv", "--pdeathsig", "TERM" if name == "up" else "KILL", *self.confine, *argv],
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
@@ -92,9 +103,12 @@ class Plant:
         self.children.append(child)
         return child
 
+    def roles(self) -> dict[str, str]:
+        return {name: process["role"] for name, process in self.processes.items()}
+
     def blank_record(self) -> Record:
         """The names come from the API. What it does not tell is as plant.toml has it."""
-        roles = {name: process["role"] for name, process in self.processes.items()}
+        roles = self.roles()
         replica = next(iter(roles))
         sources = {}
         for row in self.ask(replica, "GET", "/api/v1/sources", timeout=30).body:
@@ -117,6 +131,17 @@ class Plant:
             self.processes[name] = listed[name]
             self.handles[name] = os.pidfd_open(listed[name]["pid"])
         return True
+
+    def seat(self, seat: str, newcomer: str) -> str:
+        """Gives the seat to an adopted replica. Returns the name by which its predecessor can be watched."""
+        leaver = f"{self.holder(seat)}, replaced"
+        self.handles[leaver] = self.handles[seat]
+        self.processes[seat], self.handles[seat] = self.processes.pop(newcomer), self.handles.pop(newcomer)
+        self.seated[seat] = newcomer
+        return leaver
+
+    def holder(self, seat: str) -> str:
+        return self.seated.get(seat, seat)
 
     def connect(self, name: str, timeout: float) -> http.client.HTTPConnection:
         return http.client.HTTPConnection(urlsplit(self.processes[name]["url"]).netloc, timeout=timeout)

@@ -16,7 +16,7 @@ def without_quorum(record: Record, name: str, faults: list[Fault]) -> bool:
     for fault in faults:
         if fault.kind in CUTS:
             reachable = {other for other in reachable if (other in fault.targets) == (name in fault.targets)}
-    return name in halted or len(reachable) < 2
+    return name in halted or 2 * len(reachable) < len(record.named("registry"))
 
 
 def is_of_registry(record: Record, fault: Fault) -> bool:
@@ -33,9 +33,9 @@ def harms_media(record: Record, fault: Fault, nodes: set[str]) -> bool:
         return any(nodes & set(record.sources[target.split("/")[0]]) for target in fault.targets)
     if fault.kind in ("clock_blip", "joint_step"):  # a node whose routers step has only slipped links
         nodes = nodes | {f"{node.split('-')[0]}-{plane}" for node in nodes for plane in ("red", "blue")}
-    if fault.kind == "isolate":  # an added node loses its site's routers
+    if fault.kind in ("isolate", "overload"):  # an added node loses its site's routers
         nodes = nodes | {f"{node.split('-')[0]}-red" for node in nodes}
-    return fault.kind in (*HALTS, "isolate", "starve", *STEPS) and bool(nodes & set(fault.targets))
+    return fault.kind in (*HALTS, "isolate", "overload", "starve", *STEPS) and bool(nodes & set(fault.targets))
 
 
 def until_routed(record: Record, fault: Fault) -> Fault:

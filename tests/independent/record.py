@@ -130,6 +130,8 @@ class Record:
     results: dict[str, dict[str, str]] = field(default_factory=dict)  # the history, by id and destination
     as_run: dict[str, list[Line]] = field(default_factory=dict)
     is04: list[Listing] = field(default_factory=list)  # the nodes that it lists, or whose receivers it lists
+    replacements: list[Json] = field(default_factory=list)  # what each new replica said of the voters
+    drawn: bool = False  # the plant is not plant.toml, so its paths are not known
     epilogue: list[Call] = field(default_factory=list)  # `method` is the step, and `reply` an extract
 
     def named(self, role: str) -> list[str]:
@@ -142,6 +144,10 @@ class Record:
     def throughout(self, start: int, end: int) -> list[Fault]:
         """The faults that were surely in force for all of it."""
         return [fault for fault in self.faults if fault.start <= start and end <= fault.end]
+
+    def is_well(self, row: list[str]) -> bool:
+        """Of a destination's row. On a drawn plant, a link offset may be too short for one of the planes."""
+        return row[0] == "live" and (row[1] == "both" or self.drawn)
 
     def at(self, instant: int) -> str:
         return f"{(instant - self.began) / SECOND:.3f} s"

@@ -82,19 +82,6 @@ def killed_and_started(plant: Plant, options: argparse.Namespace) -> Plant:
     return Plant(options.fabric, plant.folder, options.base_port, 1)
 
 
-def upgraded(plant: Plant, options: argparse.Namespace) -> Plant:
-    if options.rolling:
-        for name, process in plant.processes.items():
-            plant.signal(name, signal.SIGTERM)
-            plant.has_ended(name, within=30)
-            process["argv"][0] = str(options.fabric)
-            plant.start(name)
-            if process["role"] == "registry":
-                wait_for(lambda: plant.ask(name, "GET", "/readyz").status == 200, 20)
-        return plant
-    return killed_and_started(plant, options)
-
-
 def cuts_of(record: Record, name: str) -> list[int]:
     runs = record.outputs[name]
     return [new.first for old, new in zip(runs, runs[1:]) if old.labels != new.labels]
@@ -116,7 +103,7 @@ def check_folder(options: argparse.Namespace, folder: Path, results: dict[str, b
         before, contents, backup = stored(plant), backup_of(plant), api(plant, "GET", "admin/backup")
         request = salvo("soon", "room1-mon07", "venue2-cam04", frame=now() // FRAME + SOON)
         soon = api(plant, "POST", "salvos", request)
-        plant = upgraded(plant, options)
+        plant = killed_and_started(plant, options)
         results["every destination is live"] = all_live(plant)
         for path, value in stored(plant).items():
             results[f"{path} is as it was"] = keeps(before[path], value)
@@ -171,9 +158,6 @@ def main() -> int:
     parser.add_argument("old", type=Path, help="the earlier build's fabric")
     parser.add_argument("--fabric", type=Path, default=Path("build/fabric"))
     parser.add_argument("--base-port", type=int, default=free_ports())
-    parser.add_argument(
-        "--rolling", action="store_true", help="restart one process at a time, not all at once"
-    )
     options = parser.parse_args()
     results: dict[str, bool] = {}
     with tempfile.TemporaryDirectory(prefix="fabric-upgrade-") as folder:

@@ -69,6 +69,7 @@ ALWAYS = {
     "edit ids": "an id never comes to mean another source or destination",
     "edit in_use": "no change removes a source that is routed or being taken, or a locked destination",
     "edit taken_up": "in the end there is one edition for each accepted change, and no process is behind",
+    "edit voters": "a replica that replaces another comes to vote, and the other ceases to",
     "edit stops": "a removed process ends",
     "lock rejects": "a route to a locked destination is rejected, unless it overrides",
     "lock lifts": "a route meets a lock only while there is one",

@@ -1,0 +1,62 @@
+"""A plant from `fabric-lab draw`, with the one format that the ring reader decodes.
+
+Its sites, routers, links, clocks, replicas, packet sizes, lags and link offsets stay as they were drawn.
+"""
+
+import re
+import subprocess
+import tomllib
+from pathlib import Path
+
+from .record import MS, Destination, Record
+
+SCALE = "0.024"  # as many destinations as plant.toml has
+REWRITES = {
+    r"^(house_rate|rate) = .*": r"\1 = 25",
+    r"width = \d+, height = \d+, depth = \d+, interlaced = \w+": "width = 32, height = 18",
+    r'channels = \d+, encoding = "\w+"': 'channels = 1, encoding = "L16"',
+    r"^audio\d.*\n": "",
+}
+LEVELS = {
+    "video": "{ width = 32, height = 18, packets_per_frame = 2 }",
+    "audio": '{ channels = 1, encoding = "L16" }',
+    "data": "true",
+}
+
+
+def with_every_level(table: str) -> str:
+    if not table.startswith(("[[source]]", "[[destination]]")):
+        return table
+    return table.rstrip() + "".join(
+        f"\n{level} = {value}" for level, value in LEVELS.items() if f"\n{level} = " not in table
+    )
+
+
+def draw_plant(fabric: Path, seed: int, folder: Path) -> Path:
+    command = [str(fabric.with_name("fabric-lab")), "draw", "--seed", str(seed), "--scale", SCALE]
+    text = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    for pattern, replacement in REWRITES.items():
+        text = re.sub(pattern, replacement, text, flags=re.MULTILINE)
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "drawn.toml").write_text("\n\n".join(map(with_every_level, text.split("\n\n"))))
+    return folder / "drawn.toml"
+
+
+def names_of(pattern: str) -> list[str]:
+    stem, first, last = re.findall(r"(\w+)\{(\d+)\.\.(\d+)\}", pattern)[0]
+    return [f"{stem}{number}" for number in range(int(first), int(last) + 1)]
+
+
+def blank_record(file: Path, roles: dict[str, str]) -> Record:
+    plant = tomllib.loads(file.read_text())
+    sources = {
+        name: [each["node"], each["audio"].get("node", each["node"]), each["node"]]
+        for each in plant["source"]
+        for name in names_of(each["name"])
+    }
+    destinations = {
+        name: Destination(each["node"], int(each["link_offset"].removesuffix("ms")) * MS)
+        for each in plant["destination"]
+        for name in names_of(each["name"])
+    }
+    return Record(roles, sources, destinations, drawn=True)
