@@ -52,6 +52,13 @@ The word is flooded, and a node sheds a flow's plane when *both* paths pass an o
 Most of the middle row's loss was the *return*. Leaves had also waited for a hello, 40 ms at each hop. With 1.8 CPUs the rows were 57.6%, 69.5% and 74.5%. In every row frames were clean within a second of the CPUs' return.
 A hold that doubled up to 16 s was dropped, since protection then came back too late.
 
+With measured leads too, a simulated plant that needs 2.5 CPUs had these for 2 s of 10. No salvo of five failed, and no frame was lost later than a second after.
+
+| CPUs | 3 | 2.5 | 2.2 | 2 | 1.6 |
+|---|---|---|---|---|---|
+| frames clean during those 2 s | 100% | 97.9% | 91% | 80% | 2% |
+| single takes failed, of 122 | 0 | 0 | 0 | 2 | 17 |
+
 ## Takes on a full host
 
 Media threads ranked above those that carry takes, because replicas on media's CPUs had [once made salvos miss](salvo-tail.md). But a salvo fills every CPU with its own backfill just when its entry must be

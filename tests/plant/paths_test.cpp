@@ -34,6 +34,26 @@ link = [{ a = "r1", b = "{in,out}" }, { a = "r2", b = "{in,r3}", plane = "red" }
   EXPECT_EQ(walk(plant, paths, 0), "r1 in ");
 }
 
+TEST(Paths, KeepOffASlowRouterUnlessThereIsNoChoiceOrOthersAreSlowToo) {
+  const Plant plant = small_plant(R"(source = [{ name = "a{1..50}" }]
+link = [{ a = "in", b = "r{1..2}" }, { a = "r{1..2}", b = "r3" }, { a = "r3", b = "out" }])");
+  Paths paths(plant);
+  const auto ways_when_slow = [&](std::initializer_list<const char*> names) {
+    std::vector<Strain> strains(plant.processes.size());
+    for (const char* name : names) strains[plant.process_ids.at(name)] = Strain::slow;
+    paths.set_strains(strains);
+    std::map<std::string, int> ways;
+    for (FlowId flow = 0; flow < plant.flows.size(); ++flow) ++ways[walk(plant, paths, flow)];
+    return ways;
+  };
+  const auto usual = ways_when_slow({});
+  EXPECT_EQ(usual.size(), 2);
+  EXPECT_EQ(ways_when_slow({"r1"}).at("r3 r2 in "), plant.flows.size());
+  EXPECT_EQ(ways_when_slow({"r3"}), usual);
+  EXPECT_EQ(ways_when_slow({"r1", "r3"}), usual);
+  EXPECT_EQ(ways_when_slow({}), usual);
+}
+
 TEST(Paths, ARealLinksLatencyCountsInTransitAndIsNotInjected) {
   const Plant plant = small_plant(R"(source = [{ name = "a" }]
 link = [{ a = "in", b = "out", latency = "7ms", delay = "1ms" }])");

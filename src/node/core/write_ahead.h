@@ -16,7 +16,8 @@ class WriteAhead {
     const Nanos wanted =
         std::clamp(4 * (stall - kHarmless), kWriteAhead, std::clamp(stall, kUsualMost, kMost));
     if (used_ == promised_ || now < promised_at_ || now >= promised_at_ + kNotice) {
-      used_ = std::exchange(promised_, wanted);
+      const Nanos elapsed = now < promised_at_ ? 0ns : now - promised_at_;
+      used_ = std::exchange(promised_, std::max(wanted, promised_ - elapsed / kSlowness));
       promised_at_ = now;
     }
     used_ = std::min(used_, promised_);
@@ -28,6 +29,7 @@ class WriteAhead {
  private:
   // Stalls have long tails: where those of 9 ms recur, those of 20 come too.
   static constexpr Nanos kHarmless = 4ms;
+  static constexpr int kSlowness = 600;  // it shrinks by 12 ms in 7 s, so as to outlast a lull
   static constexpr Nanos kUsualMost = 20ms;
   static constexpr Nanos kMost = 40ms;  // under five of the ring's eight frames, at any rate up to 120
   static constexpr Nanos kNotice =

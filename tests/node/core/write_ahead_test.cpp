@@ -21,6 +21,18 @@ TEST(WriteAhead, GrowsOnlyWithStallsThatThreatenFrames) {
   EXPECT_EQ(settled(5s), 40ms);
 }
 
+TEST(WriteAhead, OutlastsALullAndThenGoesBack) {
+  WriteAhead ahead;
+  LocalTime now;
+  const auto after = [&](Nanos length, Nanos stall) {
+    for (const LocalTime end = now + length; now < end; now += 5ms) ahead.follow(now, stall);
+    return ahead.used();
+  };
+  EXPECT_EQ(after(1s, 12ms), 20ms);
+  EXPECT_GT(after(2s, 0ms), 16ms);
+  EXPECT_EQ(after(6s, 0ms), kWriteAhead);
+}
+
 TEST(WriteAhead, IsPromisedForLongerThanAReportPeriodBeforeItIsUsed) {
   WriteAhead ahead;
   std::optional<LocalTime> promised;
