@@ -127,7 +127,9 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
     }
     // A frame that waits is tried again halfway to its time: when many do, the host is short of CPU. A
     // microsecond on, so that rounding cannot wake the node just short of the time.
-    const Nanos pause = group.tried == group.frame ? std::max<Nanos>(2ms, (group.due - time) / 2) : 0ns;
+    // A node that writes further ahead must not sleep through most of that.
+    const Nanos half = time < group.due - kWriteAhead ? 0ns : (group.due - time) / 2;
+    const Nanos pause = group.tried == group.frame ? std::max<Nanos>(2ms, half) : 0ns;
     const PlantTime next =
         std::clamp(std::max(time + pause, group.no_use_before), group.due - write_ahead_.used(), group.due);
     wake = std::min(wake, clock_.local_time(next - clock_.output_lead()) + 1us);
