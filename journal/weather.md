@@ -118,6 +118,9 @@ It follows the *third* longest stall of 5 to 10 s. On a calm virtual machine som
 The price is the first 3 s of bad weather, which is most of the difference between the second and third rows. In every row about 1,600 more frames were muted because a second clock was confirmed late, which has since been mended.
 With [leads that know of it](margins.md), 20 s of `stormy` failed none of 266 takes, and the median single took 37 ms.
 
+A later change had a waiting frame tried again only halfway to its due time, which gave back half the margin: 4,194 frames were late in 40 s, and 3,041 once that was mended (99.925% clean).
+Before it and the routers' own backing off, there were 2,450. We had blamed the write-ahead for falling back in lulls, and made it fall slowly. That was kept, but its gain was not shown by itself.
+
 ## A slow router
 
 With one core router held up for 30% of the time, the other plane hid everything, whether flows moved or not. Moving matters when the other plane then fails: 88 frames were lost without it, and none with it
