@@ -37,8 +37,8 @@ slope: at 99% of its CPU it is clean, and at 101% it is black for as long as tha
 | 0.03, too little for one plane | 30% | 31% |
 
 The simulator flatters that, because it charges a node by the bytes that come in. A real node spends most of its time on playout, which shedding does not touch. We stopped one for 95% of the time, for 4 s of 6,
-and it was past saving: the plant's clean frames were 94.5%, 93.4% and 96.8% with both planes, and 94.9% and 94.3% with one. In one run at 93%, shedding was worse, 97.3% against 99.1%. So its gain on real processes is **not shown** for a lone node.
-We also threw away, unread, the media that had waited for longer than the link offset. That gave 95.0%, 96.6% and 96.1%, and turned late frames into black ones, so it was dropped.
+and it was past saving: the plant's clean frames were 94.5%, 93.4%, 96.8% and 94.3% with both planes, and 94.9%, 94.3%, 94.6% and 97.7% with one. In one run at 93%, shedding was worse, 97.3% against 99.1%. So its gain on real processes is **not shown** for a lone node.
+We also threw away, unread, the media that had waited for longer than the link offset. That gave 95.0%, 96.6%, 93.6% and 95.9% (96.1% at 93%), and turned late frames into black ones, so it was dropped.
 
 Overload is told from stalls as CoDel tells a standing queue from a burst: a process that only stalls is on time in between. Shedding helps only the first kind.
 The word is flooded, and a node sheds a flow's plane when *both* paths pass an overloaded process. That one rule covers the node itself, a source, and a machine that holds both of a room's routers.
