@@ -67,7 +67,8 @@ JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t plac
   write_destination_of(json, route, names).key("state").plain(word(route.state)).key("frame");
   route.state == TakeState::rejected || route.frame.value == 0 ? json.null() : json.number(route.frame.value);
   if (route.renamed) json.key("renamed").flag(true);
-  const std::span stopped = std::ranges::equal_range(salvo.stopped, place, {}, &Stoppage::route);
+  const std::span stopped(std::ranges::lower_bound(salvo.stopped, place, {}, &Stoppage::route),
+                          std::ranges::upper_bound(salvo.stopped, place, {}, &Stoppage::route));
   write_reason(json, route, stopped);
   if (!stopped.empty()) write_withdrew(json, stopped);
   if (route.state == TakeState::replaced) json.key("replaced").flag(true);

@@ -22,7 +22,6 @@ namespace fabric::http {
 namespace {
 
 using asio::ip::tcp;
-using boost::system::error_code;
 using security::Socket;
 using Steady = std::chrono::steady_clock;
 
@@ -116,7 +115,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   // Continues with `step` if all is well and the exchange has not timed out meanwhile.
   template <class Step>
   auto then(Step step) {
-    return [self = shared_from_this(), step](error_code error, const auto& result) -> void {
+    return [self = shared_from_this(), step](beast::error_code error, const auto& result) -> void {
       if (error) return self->fail(error.message());
       if (self->done_) step(result);
     };
@@ -124,14 +123,14 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void set_timer() {
     timer_.expires_after(timeout_);
-    timer_.async_wait([self = shared_from_this()](error_code error) {
+    timer_.async_wait([self = shared_from_this()](beast::error_code error) {
       if (!error) self->fail("no answer within " + std::to_string(self->timeout_.count()) + " ms");
     });
   }
 
   void find_server() {
     // A numeric address needs no resolver thread.
-    error_code error;
+    beast::error_code error;
     const auto numeric = resolver_.resolve(origin_->host, origin_->port, tcp::resolver::numeric_host, error);
     if (!error) return connect(numeric);
     resolver_.async_resolve(origin_->host, origin_->port,
@@ -140,7 +139,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void connect(const tcp::resolver::results_type& endpoints) {
     asio::async_connect(socket_.next_layer(), endpoints, then([this](const tcp::endpoint&) {
-                          error_code ignored;
+                          beast::error_code ignored;
                           socket_.next_layer().set_option(tcp::no_delay(true), ignored);
                           shake_hands();
                         }));
@@ -148,7 +147,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void shake_hands() {
     socket_.handshake_as_client(
-        origin_->host, [next = then([this](int) { write(); })](error_code error) { next(error, 0); });
+        origin_->host, [next = then([this](int) { write(); })](beast::error_code error) { next(error, 0); });
   }
 
   void write() {
@@ -195,7 +194,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void fail(std::string cause) {
     if (!done_) return;
-    error_code ignored;
+    beast::error_code ignored;
     socket_.next_layer().close(ignored);
     resolver_.cancel();
     finish({.error = std::move(cause), .sent = sent_});

@@ -239,10 +239,10 @@ TEST(DeclaredData, AFrameThatIsLargerIsNotPlayedAndTheNextIs) {
   send(3, 2, false);
   send(3, 1, true);
   send(4, 2, true);
-  std::vector<std::size_t> sizes;
+  std::vector<std::size_t> sizes(5);
   Packet out(kMaxDataBytes);
   for (int frame = 0; frame < 5; ++frame)
-    sizes.push_back(bench.edges.input(2)->data(frame_at(kStart + 120ms, {25, 1}) + frame, {}, out));
+    sizes[frame] = bench.edges.input(2)->data(frame_at(kStart + 120ms, {25, 1}) + frame, {}, out);
   EXPECT_EQ(sizes, (std::vector<std::size_t>{32, 0, 20, 0, 32}));
 }
 

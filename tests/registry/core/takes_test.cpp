@@ -29,7 +29,7 @@ class Life : public Operations {
     sim.inject(loss);
     run(60ms);  // so that the loss has reached the frames being output, and has not yet been reported
   }
-  std::string take(const std::string& source, std::optional<Nanos> in = {}, std::string user = "ada") {
+  std::string take(const std::string& source, std::optional<Nanos> in = {}, const std::string& user = "ada") {
     SalvoRequest request = by(user, {route("mon1", source)});
     if (in) request.frame = frame_in(*in);
     EXPECT_EQ(submit(request)->outcome, Outcome::accepted);
@@ -119,7 +119,7 @@ TEST_F(Life, ALockJustAfterATakeKeepsIt) {
     EXPECT_LT(sim.now() - asked, 70ms);
     EXPECT_EQ(state(id), cut);
     run(500ms);
-    EXPECT_EQ(playing("mon1"), source + " " + source);
+    EXPECT_EQ(playing("mon1"), fmt::format("{0} {0}", source));
     submit(lock("ada", "mon1", Verb::unlock));
   }
 }

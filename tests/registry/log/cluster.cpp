@@ -63,8 +63,8 @@ class Cluster::Process final : public Application {
 };
 
 Cluster::Cluster(std::uint64_t seed, Options options)
-    : options_(options), random_(seed), disks_(kMostReplicas), processes_(kMostReplicas) {
-  for (const Replica id : options.roster) start(id);
+    : options_(std::move(options)), random_(seed), disks_(kMostReplicas), processes_(kMostReplicas) {
+  for (const Replica id : options_.roster) start(id);
 }
 
 Cluster::~Cluster() = default;

@@ -13,7 +13,7 @@ namespace {
 
 class Search {
  public:
-  Search(std::uint64_t seed, Roster roster, bool reseats)
+  Search(std::uint64_t seed, const Roster& roster, bool reseats)
       : cluster_(seed, {.roster = roster, .snapshot_entries = 20 + seed % 200}),
         known_(roster.size()),
         reseats_(reseats) {}
