@@ -1,5 +1,7 @@
 #include "lab/sim/process.h"
 
+#include <algorithm>
+#include <array>
 #include <cassert>
 #include <cmath>
 #include <cstring>
@@ -104,7 +106,8 @@ void SimulatedProcess::take_in(TrueTime now) {
   charge(cost::kWakeUp);
   faults_.act_out(now, oscillator_, *role_.machine);
   const LocalTime local = oscillator_.read(now);
-  const auto earliest = [this] { return std::ranges::min({&quiet_, &live_, &waking_}, {}, &Inbox::next); };
+  const std::array inboxes{&quiet_, &live_, &waking_};
+  const auto earliest = [&] { return std::ranges::min(inboxes, {}, &Inbox::next); };
   while (earliest()->next() <= now) deliver(earliest()->take(), local);
   while (!jobs_.empty() && jobs_.front().due <= now) run_job();
   for (; !posted_.empty(); posted_.pop_front()) posted_.front()(local);

@@ -168,8 +168,8 @@ void Links::receive(bool urgent) {
 void Links::plan_drain(TrueTime now) {
   if (now - window_start_ >= kRateWindow) {
     const std::uint64_t bytes = counts_.bytes_received - bytes_before_window_;
-    fills_in_ =
-        (now - window_start_) / 1024 * static_cast<std::int64_t>(1024 * receive_limit_ / (bytes + 1024));
+    const Nanos window = std::min<Nanos>(now - window_start_, std::chrono::minutes{1});  // against overflow
+    fills_in_ = window / 1024 * static_cast<std::int64_t>(1024 * receive_limit_ / (bytes + 1024));
     torrent_ = fills_in_ < kTorrentFills;
     window_start_ = now;
     bytes_before_window_ = counts_.bytes_received;
