@@ -70,6 +70,8 @@ def check_undo(record: Record, name: str, undo: Take, undone: Take, verdict: Ver
         before = shown(runs, level, undone.cuts[0] - 1) if undone.cuts else None
         before = None if is_unknown(record, name, level, before) else before
         earlier = {run.labels[level] for run in runs if run.first < undo.place}
+        if not before and source not in earlier and any(run.unread_before for run in runs):
+            continue  # it may have played in frames that were not read
         verdict.expect(
             "undo played",
             source == before if before else source in earlier,

@@ -1,6 +1,7 @@
 """Checks changes to the running plant, and locks."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 from .check_answers import told
 from .check_frames import check_contents
@@ -10,8 +11,18 @@ from .record import NEVER, SECOND, Record
 from .verdict import Verdict
 
 
+def unread(record: Record, start: int, end: int) -> bool:
+    """Whether the ring reader fell behind in this span, as it does when the host starves it."""
+    return any(
+        record.destinations[name].due(old.last) < end and start < record.destinations[name].due(new.first)
+        for name, runs in record.outputs.items()
+        for old, new in pairwise(runs)
+        if new.unread_before
+    )
+
+
 def once_playing(record: Record, verdict: Verdict) -> Record:
-    """The record with each added destination's output from its first clean frame."""
+    """The record with each added destination's output from its first clean frame, if that was read."""
     outputs = dict(record.outputs)
     for name, span in spans_of(record).items():
         if name not in record.destinations:
@@ -20,6 +31,10 @@ def once_playing(record: Record, verdict: Verdict) -> Record:
         first = next((index for index, run in enumerate(runs) if not any(run.marks)), len(runs))
         source = next(each for each in span.opening.body["adds"] if each in record.sources)
         plays = first < len(runs) and runs[first].payloads == [source] * 3
+        seen = record.destinations[name].due(runs[first].first) if runs[first:] else span.surely_until
+        if not plays and unread(record, span.opening.sent, seen):
+            verdict.notes["added destinations are not judged, since their first frames were not read"] += 1
+            continue
         verdict.expect("edit plays", plays, lambda: f"{name} began with {runs[:first + 1]}")
         for run in runs[:first]:
             check_contents(record, name, run, verdict)

@@ -46,7 +46,7 @@ def check_failed(
 
 
 def check_degraded(record: Record, name: str, reads: list[Listing], verdict: Verdict) -> None:
-    """A run of losses is all that lies between two good frames, marked or skipped. A long one is an outage."""
+    """All between two good frames, marked or skipped, is one run of losses. A long one is an outage."""
     destination = record.destinations[name]
     unmarked = [(index, run) for index, run in enumerate(record.outputs[name]) if not any(run.marks)]
     losses = [

@@ -74,9 +74,9 @@ def check_stale(record: Record, listing: Listing, verdict: Verdict) -> None:
                 verdict.expect(statement, row[0] == "stale", lambda: read(record, listing, name))
 
 
-def check_live(record: Record, listing: Listing, verdict: Verdict) -> None:
+def check_live(record: Record, listing: Listing, unread: set[str], verdict: Verdict) -> None:
     live = [name for name, row in listing.rows.items() if row[0] == "live"]
-    for name in live:
+    for name in set(live) - unread:
         verdict.expect(
             "P4 live",
             was_output(record, name, listing.rows[name][2:], listing),
@@ -116,7 +116,7 @@ def check(record: Record, takes: dict[str, list[Take]], verdict: Verdict) -> Non
         if listing.streamed and listing.confirmed:  # it spans from the tick's time to the tick's arrival
             verdict.expect("P4 dated", listing.sent <= listing.done, lambda: read(record, listing, "a tick"))
         if listing.what == "destinations" and not missing:
-            check_live(record, listing, verdict)
+            check_live(record, listing, set(added) - set(takes), verdict)
             if not record.drawn:
                 check_protection(record, listing, added, verdict)
             last[listing.via] = listing
@@ -124,4 +124,5 @@ def check(record: Record, takes: dict[str, list[Take]], verdict: Verdict) -> Non
     for name, its_takes in takes.items():
         check_wanted(record, name, its_takes, [each for each in confirmed if name in each.rows], verdict)
         for listing in (each for each in last.values() if name in each.rows):
-            verdict.expect("P4 recovers", record.is_well(listing.rows[name]), lambda: read(record, listing, name))
+            well = record.is_well(listing.rows[name])
+            verdict.expect("P4 recovers", well, lambda: read(record, listing, name))

@@ -44,7 +44,8 @@ def forged_changes(record: Record) -> Iterator[Forgery]:
     for forged in ({"edition": last["edition"] + 1}, {"behind": [{"name": "core-red"}]}):
         yield "edit taken_up", replace(record, editions=[*record.editions, last | forged])
     for voters, ready in ((["old", "new"], 200), (["new"], 503)):
-        yield "edit voters", replace(record, replacements=[{"replicas": ["new"], "voters": voters, "ready": ready}])
+        seen = {"replicas": ["new"], "voters": voters, "ready": ready}
+        yield "edit voters", replace(record, replacements=[seen])
     yield "edit stops", replace(record, stopped=dict.fromkeys(record.stopped, False))
     yield "edit listed", with_edits(record, "apply", "removes", {"outcome": "rejected"})
     granted = with_edits(record, "apply", "removes", {"outcome": "accepted"})

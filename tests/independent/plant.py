@@ -52,7 +52,7 @@ def free_ports() -> int:
 
 
 class Plant:
-    """A replica that replaces another takes its seat: it goes by the name of the one that the run began with."""
+    """A replica that replaces another takes its seat, and goes by the name of the seat's first holder."""
 
     def __init__(
         self, fabric: Path, folder: Path, base_port: int, seed: int, file: Path = PLANT_FILE, cpus: str = ""

@@ -35,7 +35,8 @@ def harms_media(record: Record, fault: Fault, nodes: set[str]) -> bool:
         nodes = nodes | {f"{node.split('-')[0]}-{plane}" for node in nodes for plane in ("red", "blue")}
     if fault.kind in ("isolate", "overload"):  # an added node loses its site's routers
         nodes = nodes | {f"{node.split('-')[0]}-red" for node in nodes}
-    return fault.kind in (*HALTS, "isolate", "overload", "starve", *STEPS) and bool(nodes & set(fault.targets))
+    harmful = (*HALTS, "isolate", "overload", "starve", *STEPS)
+    return fault.kind in harmful and bool(nodes & set(fault.targets))
 
 
 def until_routed(record: Record, fault: Fault) -> Fault:

@@ -144,7 +144,8 @@ def read(folder: Path, record: Record) -> tuple[dict[str, list[Run]], list[str]]
                 outputs += found
         for output in outputs:
             output.poll()
-        (folder / "reading").touch()
+        if not (folder / "reading").exists():  # a write can wait for a busy disk
+            (folder / "reading").touch()
         time.sleep(0.005)
     return {output.name: output.runs for output in outputs}, [data.hex() for data in outputs[0].sample]
 
