@@ -11,3 +11,12 @@ some browsers refuse, and no token could be replaced without a restart.
 | a lapsed certificate | Control connections ignore dates. | With 396 days, a forgotten renewal would cut every node off at its next reconnection. |
 
 The link key is still read once. Changing it on air needs two keys on every link for a while, and was not built.
+
+## What they cost in 0.2.0
+
+`bench/credentials.py plants/larkspur.toml` plays the reference plant with no takes, for 5 s each way, on an otherwise idle 32-core machine. These figures are of 0.2.0, which took [more memory](memory.md):
+
+| | Cores | Of those, the replicas | Memory (PSS) |
+|---|---|---|---|
+| without credentials | 10.57 | 0.29 | 2,614 MiB |
+| with | 10.60 | 0.34 | 2,715 MiB |

@@ -89,7 +89,7 @@ Half a round is less than the one web thread needs to turn 48 requests round, so
 
 ## Beside nmos-cpp
 
-Current figures are in [nmos.md](../docs/nmos.md#speed). The first version, in one run of `nmos_bench` on each in turn, at a load average of 100 to 125, neither with real-time priority. Ours had three replicas
+Current figures are in [nmos.md](#speed-in-020). The first version, in one run of `nmos_bench` on each in turn, at a load average of 100 to 125, neither with real-time priority. Ours had three replicas
 with real syncs, and was asked through a follower.
 
 | | Ours | nmos-cpp | Ratio |
@@ -106,3 +106,58 @@ with real syncs, and was asked through a follower.
 The goal of five times was met for filters on equality, and missed for registration and ranges. Other
 runs took 4.4, 5.0 and 8.4 s (the last with lingering), 11.1 s on 24 connections, and 1.05 to 1.25 s with real-time priority. Four more
 runs of nmos-cpp did not finish under that load.
+
+## Speed in 0.2.0
+
+Version 0.2.0 beside nmos-cpp (commit df7fc571, release build), one after the other on an otherwise idle 32-core virtual machine. The fabric has three
+replicas that sync to disk, and is asked through a follower. nmos-cpp keeps one copy, in memory.
+
+```sh
+bench/nmos_peers.py registry --nmos-cpp FOLDER
+bench/nmos_peers.py bulk --nmos-cpp FOLDER
+```
+
+| | fabric | nmos-cpp | Ratio |
+|---|---|---|---|
+| register 16,296 resources on 48 connections | 1.44 s | 9.67 s | 6.7 |
+| heartbeats a second | 27,200 | 7,186 | 3.8 |
+| query of 9,000 receivers, median: by id | 0.71 ms | 1.47 ms | 2.1 |
+| by label | 1.19 ms | 22.1 ms | 19 |
+| by device, 188 found | 1.10 ms | 33.7 ms | 31 |
+| by RQL range | 5.10 ms | 70.2 ms | 14 |
+| by RQL negation | 4.82 ms | 56.1 ms | 12 |
+| all of them | 8.00 ms | 98.1 ms | 12 |
+| updates a second of 600, beside four query clients | 600 | 171 | |
+| IS-05 bulk of 500, median of 15 (range) | 60 ms (42 to 91) | 334 ms (242 to 445) | 5.5 |
+| single IS-05 PATCH | 10.2 ms | 8.8 ms | 0.9 |
+
+Each is one run. Registration took 1.34 and 1.38 s in two others. The fabric's IS-05 times include the wait for
+a frame at 50 Hz, since it answers only once the change plays. `build/nmos_bench URL [CONNECTIONS]` gives any registry the same load.
+
+`bench/busy_web.py` times about 100 single takes a row at a replica with credentials, while another address keeps it busy:
+
+| Median / worst, ms | Reply | Reply on a new TLS connection | Request to cut |
+|---|---|---|---|
+| alone | 4.3 / 9.0 | 13.7 / 15.8 | 21.6 / 30.8 |
+| 8 clients querying 9,000 receivers without a pause | 3.6 / 12.7 | 12.1 / 26.1 | 21.6 / 31.4 |
+| 400 TLS handshakes under way at all times | 3.4 / 4.4 | 12.5 / 91.9 | 20.6 / 30.6 |
+
+## The AMWA suites
+
+AMWA's nmos-testing (commit 264fb7a) on version 0.2.0, with multicast DNS-SD on, in network and mount namespaces with their own Avahi and no route out. IS-04-02
+ran against three replicas, and the others against a two-leg node with 12 senders and 6 receivers.
+
+| Suite | Pass | Fail | Others |
+|---|---|---|---|
+| IS-04-01 | 57 | 0 | 10 disabled (7 IS-10, 2 unicast DNS-SD, 1 for older nodes); 1 manual; 2 optional and not implemented (`attached_network_device`, constraint set preferences); 1 warning (the deprecated `senders` and `receivers` lists are empty) |
+| IS-04-02 | 74 | 0 | 16 disabled (IS-10); 2 automatic checks find no resource to try; 1 manual |
+| IS-05-01 | 62 | 0 | 7 disabled (IS-10); 9 that the suite has replaced |
+| IS-05-02 | 56 | 0 | 14 disabled (IS-10) |
+
+No test was changed. The suite had `SDP_PREFERENCES` set to the node's format, SDPoker 0.4.0, local copies of the specifications, and small
+stand-ins for its `ramlfications` and `xeger` libraries. IS-04-01 ran as two halves. The plants allowed the origin `null` and the suite's
+made-up addresses, and the registry had one persistent subscription.
+
+nmos-cpp's example node, listed in `devices.txt` of a plant with credentials, finds the replicas by DNS-SD, registers all its resources
+and keeps them when the leader is killed. One salvo then switches its video, audio and data receivers to its own senders and to a source
+of the plant, at the named instant by its own account.

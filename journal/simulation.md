@@ -109,3 +109,13 @@ one replica fails and nothing else does, which a mix of up to six faults seldom 
 It still misses some. `always-vouch` survived 500 seeds, and needs the `salvo-late` drill. `resend-cuts-again`, `endless-lease`,
 `clock-ignores-path-change`, `no-repair` and `backfill-floods` each survived 200. The search sends no activation to a node, overloads
 no link, excuses frames under loss, and is too short for the log to take a snapshot, so those belong to the drills and the log's own tests.
+
+## An earlier count of seeds and fuzzing
+
+This was the state before the search was widened.
+
+The search did about 150 seeds a second with 14 jobs on a shared machine. The latest run of 100,000 fresh seeds had one failure, and 60,000 more after its fix had none, so fresh seeds may still find more.
+Every seed that [has failed](#what-the-search-found) passes, and each cause is in `tests/drills/found/`.
+
+`scripts/fuzz` has 23 targets. Each has run for 10 minutes under ASan and UBSan with no finding, on a shared machine that gave it 3.5 to 6 minutes of CPU,
+except that `edge` and `edge_timing`, which sends valid RTP at hostile times, have had about two minutes each on that code.
