@@ -697,7 +697,7 @@ components:
               destination: {type: string}
               state: {enum: [accepted, rejected, cancelled, failed]}
               frame: {type: [integer, "null"]}
-              renamed: {const: true}
+              renamed: {const: true, description: It was rescheduled to a later frame than the salvo's}
               reason: {type: string}
               replaced: {const: true, description: "It never played, since a later take cut first or on the same frame"}
               levels: &level_runs
@@ -841,7 +841,7 @@ components:
       properties:
         count: {type: integer}
         destination: {type: string, description: "Its name, if there is just one"}
-        renamed: {type: integer, description: How many routes missed and got a new frame}
+        renamed: {type: integer, description: How many routes were rescheduled to a later frame}
         results:
           type: object
           propertyNames: &result {enum: [waiting, cut, missed, unconfirmed, rejected, cancelled, failed, done, relayed, replaced, reverted, resumed]}
