@@ -159,8 +159,9 @@ void Rifts::find_parts(PlantTime start, PlantTime end) const {
   for (const auto& [witness, neighbour] : unheard) {
     if (std::ranges::count(parts_, parts_[witness]) > 1) missing[neighbour] = true;
   }
+  // The two ends of a link stop doubting it at different times, so one that has just spoken is alive.
   for (const Record& record : records_) {
-    if (start <= record.until) missing[record.testimony.witness] = false;
+    if (start - kAftermath <= record.until) missing[record.testimony.witness] = false;
   }
   join_parts(broken, missing);
 

@@ -78,6 +78,7 @@ class Feeds {
     Nanos transit{0};                          // from the source's slot, on the slower plane
     Nanos round_trip{0};                       // to the source, on the faster plane
     mutable std::array<LastingLag, 2> lags{};  // by plane
+    mutable std::array<PlantTime, 2> silent_at{};
   };
 
   void receive_big(std::span<const Run> runs, bool live);

@@ -38,7 +38,7 @@ void Feeds::repair(LocalTime now) {
   restore_due(time);
   plane_loss_.settle(time, [this](FlowId flow) -> PlaneLoss::Subject {
     if (index_[flow] == kNotHeld) return {};
-    return {&lines_[index_[flow]].feed, held_[index_[flow]].useful_for};
+    return {&lines_[index_[flow]].feed, held_[index_[flow]].useful_for, plant_->flows[flow].node};
   });
   const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];
   const double earned =
@@ -98,8 +98,11 @@ bool Feeds::would_carry(std::size_t index, Plane plane, const Destination& desti
   const FrameNumber frame = frame_at(line.feed.packing().packet_start(awaited), destination.rate);
   const Nanos lag =
       held_[index].lags[static_cast<int>(plane)].look(now, now - frame_start(frame + 1, destination.rate));
-  return lag <= destination.link_offset && delivers(index, plane, now) &&
-         !plane_loss_.is_losing(held_[index].flow, plane, held_[index].opened_at, now);
+  const Held& held = held_[index];
+  PlantTime& silent_at = held.silent_at[static_cast<int>(plane)];
+  if (!delivers(index, plane, now)) silent_at = now;
+  return lag <= destination.link_offset && silent_at != now &&
+         !plane_loss_.is_losing(plant_->flows[held.flow].node, plane, {held.opened_at, silent_at}, now);
 }
 
 // Returns when to look again.

@@ -25,8 +25,9 @@ void Feeds::review_shedding(std::size_t index, PlantTime now) {
     const std::vector<Port> path = paths_.path(self_, held.flow, plane);
     if (path.empty()) return restore(held);
     both_overloaded &= paths_.passes_overload(self_, path);
-    drawbacks[static_cast<int>(plane)] = {plane_loss_.is_losing(held.flow, plane, held.opened_at, now),
-                                          live_transit(*plant_, held.flow, path)};
+    drawbacks[static_cast<int>(plane)] = {
+        plane_loss_.is_losing(plant_->flows[held.flow].node, plane, {held.opened_at}, now),
+        live_transit(*plant_, held.flow, path)};
   }
   if (both_overloaded) {
     held.restore_at = PlantTime::max();

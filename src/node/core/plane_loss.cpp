@@ -68,14 +68,13 @@ bool PlaneLoss::settle(PlantTime now, Watch& watch, const Subject& subject) {
   bool watched = false;
   for (std::size_t plane = 0; plane < watch.size(); ++plane) {
     Leg& leg = watch[plane];
-    if (subject.feed == nullptr || is_ahead(leg))
-      leg = {.lost_at = leg.lost_at, .lost_before = leg.lost_before};
+    if (subject.feed == nullptr || is_ahead(leg)) leg = {.lost_at = leg.lost_at, .lossy = leg.lossy};
     auto gap = leg.gaps.begin();
     for (; gap != leg.gaps.end() && is_past_use(*gap); ++gap) {
       if (subject.feed->next_present(gap->first, gap->end) == gap->end) continue;
       lost_[plane] += gap->end - gap->first;
-      leg.lost_before = is_within(kMemory, std::exchange(leg.lost_at, now), now);
-      if (leg.lost_before) lossy_at_[plane] = now;
+      leg.lossy = is_within(kMemory, std::exchange(leg.lost_at, now), now);
+      if (leg.lossy) lossy_at_[plane] = lossy_from_[subject.origin][plane] = now;
     }
     leg.gaps.erase(leg.gaps.begin(), gap);
     std::erase_if(leg.backfilled, is_past_use);
@@ -84,13 +83,12 @@ bool PlaneLoss::settle(PlantTime now, Watch& watch, const Subject& subject) {
   return watched;
 }
 
-bool PlaneLoss::is_losing(FlowId flow, Plane plane, PlantTime watched_since, PlantTime now) const {
-  if (is_within(kDoubt, watched_since, now) && is_within(kDoubt, lossy_at_[static_cast<int>(plane)], now))
-    return true;
-  const auto found = watches_.find(flow);
-  if (found == watches_.end()) return false;
-  const Leg& leg = found->second[static_cast<int>(plane)];
-  return leg.lost_before && is_within(kDoubt, leg.lost_at, now);
+bool PlaneLoss::is_losing(ProcessId origin, Plane plane, Watched watched, PlantTime now) const {
+  const auto index = static_cast<std::size_t>(plane);
+  if (is_within(kDoubt, watched.since, now) && is_within(kDoubt, lossy_at_[index], now)) return true;
+  const auto found = lossy_from_.find(origin);
+  const Nanos doubt = is_within(kDoubt, watched.silent_at, now) ? kMemory : kDoubt;
+  return found != lossy_from_.end() && is_within(doubt, found->second[index], now);
 }
 
 void PlaneLoss::count(const CounterSink& sink) const {

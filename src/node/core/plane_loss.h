@@ -10,9 +10,9 @@ namespace fabric {
 
 // A plane that skips packet numbers has not always lost them: they may come out of order, or as backfill
 // after a join has moved, or the source may never have sent them. So a gap is a loss only if it is still open
-// when its packets are past use, and the feed has had one of them some other way. One loss is an outage that
-// is over, as when a router comes back. It takes a second to make the plane a lossy one. A flow without gaps
-// costs nothing here.
+// when its packets are past use, and the feed has had one of them some other way. One loss is an outage
+// that is over, as when a router comes back. It takes a second to make the plane a lossy
+// one. A flow without gaps costs nothing here.
 class PlaneLoss {
  public:
   static constexpr Nanos kMemory = 10s;  // two losses this close make a plane lossy
@@ -26,6 +26,7 @@ class PlaneLoss {
   struct Subject {
     const Feed* feed = nullptr;  // null if the flow is no longer held
     Nanos useful_for{0};         // from the start of a packet's time
+    ProcessId origin = 0;
   };
 
   // Judges the gaps that are past use. `find(flow)` gives a Subject.
@@ -35,8 +36,14 @@ class PlaneLoss {
       each = settle(now, each->second, find(each->first)) ? std::next(each) : watches_.erase(each);
   }
 
-  // A flow that has not yet been watched for kDoubt is not cleared of what its plane has done to others.
-  bool is_losing(FlowId flow, Plane plane, PlantTime watched_since, PlantTime now) const;
+  // A flow that has not yet been watched for kDoubt is not cleared of what its plane has done to others,
+  // and silence clears nothing. Flows from one node share their doubt: one flow has too few datagrams to show
+  // light loss soon.
+  struct Watched {
+    PlantTime since;
+    PlantTime silent_at;  // when the plane was last found to bring nothing
+  };
+  bool is_losing(ProcessId origin, Plane plane, Watched watched, PlantTime now) const;
   void count(const CounterSink& sink) const;
 
  private:
@@ -49,7 +56,7 @@ class PlaneLoss {
     std::vector<Range> backfilled;  // ahead of live packets, so the jump that skips them is yet to come
     PacketNumber highest;           // as of the last jump
     PlantTime lost_at;
-    bool lost_before = false;  // within kMemory of that
+    bool lossy = false;  // as of then
   };
   using Watch = std::array<Leg, std::size(kPlanes)>;
 
@@ -58,6 +65,7 @@ class PlaneLoss {
 
   std::map<FlowId, Watch> watches_;
   std::array<PlantTime, std::size(kPlanes)> lossy_at_{};  // for any flow, though it be held no longer
+  std::map<ProcessId, std::array<PlantTime, std::size(kPlanes)>> lossy_from_;  // by source node
   std::array<std::uint64_t, std::size(kPlanes)> lost_{};
 };
 

@@ -20,10 +20,10 @@ TEST(PlaneLoss, ANewFlowBearsItsPlanesDoubtUntilItHasBeenWatched) {
   loss.settle(now, [&](FlowId) { return PlaneLoss::Subject{&feed, 60ms}; });
   loss.settle(now, [](FlowId) { return PlaneLoss::Subject{}; });  // the take has let it go
 
-  EXPECT_TRUE(loss.is_losing(1, Plane::red, now, now + 100ms));
-  EXPECT_FALSE(loss.is_losing(1, Plane::blue, now, now + 100ms));
-  EXPECT_FALSE(loss.is_losing(2, Plane::red, now - 5s, now + 100ms)) << "it has come whole all the while";
-  EXPECT_FALSE(loss.is_losing(1, Plane::red, now + 2s, now + PlaneLoss::kDoubt));
+  EXPECT_TRUE(loss.is_losing(1, Plane::red, {now}, now + 100ms));
+  EXPECT_FALSE(loss.is_losing(1, Plane::blue, {now}, now + 100ms));
+  EXPECT_FALSE(loss.is_losing(2, Plane::red, {now - 5s}, now + 100ms)) << "it has come whole all the while";
+  EXPECT_FALSE(loss.is_losing(1, Plane::red, {now + 2s}, now + PlaneLoss::kDoubt));
 }
 
 }  // namespace
