@@ -158,7 +158,8 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
   const bool hints =
       !errand.cancel && !plan_will_hint && verb_of(request.intent) <= Verb::fire && context_.in_service() &&
       request.routes.size() <= timing::kMostHinted &&
-      (!request.frame || *request.frame <= frame_at(context_.time() + timing::kHintWait, house));
+      (!request.frame || (*request.frame > frame_at(context_.time(), house) &&
+                          *request.frame <= frame_at(context_.time() + timing::kHintWait, house)));
   errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
   // A far leader takes the request as proof that hints with less far to go have arrived.
   const bool hints_first = leads || context_.transit.are_far_apart(context_.self, leader);

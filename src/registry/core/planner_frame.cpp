@@ -75,6 +75,7 @@ Planner::Parties Planner::parties_to(const SalvoRequest& request, const Plan& pl
     ++party.routes;
     if (!request.frame) party.in_order = std::max(party.in_order, after_earlier_takes(route.destination));
   }
+  if (parties.empty()) return parties;
   Nanos least = Nanos::max();
   for (auto& [node, party] : parties) {
     party.slowness = context_.lateness.of_node(context_.steady(), node);
