@@ -236,3 +236,46 @@ These were made by this reader, and **have had no second reading**.
 | `P4 history` accepts `resumed` and `unconfirmed` about a restart | The record no longer says `cut` without the node's word. |
 | a cancel's 200 may list a `replaced` route | It never plays, which `P4 history` checks. |
 | after a blip or joint step, one clock's essences are compared at the frame's start | As after a jump. These faults are new. |
+
+## The seventh reading
+
+Every listed change from d64f7ce to 891bf10, and the table above, by a reader who had written none of them. "By notes" means that the diff was not read.
+
+### The independent check's four
+
+All four are required. `P4 failed` and `P4 cleared` do hold both sides of an acknowledgement, `resumed` and `unconfirmed` are accepted only about a
+restart, and a `replaced` route is held to the ring. Comparing at the frame's start lasts 3 s after a 30 us blip, which is longer than its clock can need. It was kept, since one clock cannot part its own essences.
+
+### The judge's looser rules
+
+| Change | Verdict |
+|---|---|
+| fc906e9: a delay's excuse lasts for the way from the fault to the destination | Required, and exact: the last delayed packet arrives no later. The delay must still exceed the route's slack. |
+| 9920b55: a fault may excuse a straggler until its own frame is due | Required with mixed rates. The fault must still bear on that route. |
+| `hidden()`: a level that was already on air need not be covered by the other take | Required: the ring is the same whichever take fired. It still needs another take that cut on that frame. |
+| a plane that the plant file makes too late need not carry a route | Required by P6, which binds only `both`. **The judge asks the product's own `readiness`**, so one that is too gloomy would excuse frames. It would also show `single`, and the independent check demands `both` on its own plant. |
+| no `protection_not_restored` with `cpus`, or near a stall of the host | Required by the order of shedding. With `cpus` it lasts the whole run, however many there are, so those drills do not show that a shed plane returns. A `squeeze` event has no such excuse. |
+| drills with weather are not `strict` | They are new, and their limits bind. |
+| a quorum is counted among the replicas of the moment | The same where they do not change. During a change it takes any of three majorities to be enough, so it accuses less only then. |
+
+### The others
+
+| Change | Verdict |
+|---|---|
+| `salvo-late` has calm salvos between its stalls, and longer stalls | Required for its bite, since the planner now learns. But it dropped the short and the rising stalls. **Tightened:** the old events are back as `salvo-late-rising`, which allows no split and no lost frame. They rename nothing now, so the 300 ms binds every salvo. |
+| `recovery.py` waits for a killed replica to end, not to stop answering | Stricter: the same kill, and a surer condition. |
+| the clock rig wakes on the product's beats, and halfway between | **Looser, and left.** The rig's timing changed after it muted, and halfway is what only a hurried route gets. Unhurried two-clock routes are now shown only by drills, and by the rig's plants with a stated tick. |
+| a new rig in each round of the held-up replica's test; a far single take gets a head start | The same assertions; and more of them. No test now says that a near, small salvo gets none. |
+| undo skips after a restart over two takes | Required by P1: the old guess could air what never played. The case with one take is asserted anew. |
+| the log's search has more faults, five replicas and changes of voters | Stricter. |
+| Larkspur's tick and worst transit; a longer link offset needs no restart | They follow the design, and are as exact. |
+| admission's rule for the slower plane; runs in place of packets; the pin's beat and the brake; the chunk pool; a drawn load asks only what is in reach; the surge's rig; `replacing.py`'s dry run | By notes and the tests' names. Each replaces or goes with the code that it tested. |
+
+### Made by this reader, with no second reading
+
+| Change | Why |
+|---|---|
+| judge: a cancel sent within one salvo's round trip and 50 ms of the cut may be too late, if a fault follows within 500 ms, or if times do not bind | Five seeds were accused of `withdrawn_fired`. In 35003974, 35007103, 35015348 and 62420 the node died before it could report its cut. In 29194 starved replicas held up a cancel for 17 ms. P2 lets a take that is not known to have cut be withdrawn. No answer said that any was stopped: each was 409, with `unconfirmed` or `fired`. An answer that does say so is still accused, as is an earlier cancel, and a put-back with no fault in a strict run. |
+| independent: a run of lost frames includes those skipped | The last black of a restart's long outage was counted as a short run. Skipped frames now count as lost too, which is stricter. |
+| independent: two clocks that step as one are compared at the start of that frame | As one clock was. Both stepped 30 us in mid-frame, and the end of the audio was compared with the picture's start. |
+| independent: an added destination whose first frames the reader missed is not judged, nor an undo to what it may have missed | They were accused for what nobody had seen. The report counts such destinations. |

@@ -8,12 +8,13 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Kind = FaultNote::Kind;
 
-// A take for frame 130 is cancelled at frame 110, fires all the same, and is put back.
-std::vector<std::string> cancelled_take_fires(const std::function<void(Stage&)>& injure) {
+// A take for frame 130 is cancelled, fires all the same, and is put back.
+std::vector<std::string> cancelled_take_fires(const std::function<void(Stage&)>& injure,
+                                              std::int64_t cancelled = 110) {
   Stage stage;
   injure(stage);
   stage.post("a", 10, "accepted", 130, {{"mon1", "cam2"}});
-  stage.ask("DELETE", "a", 110, "accepted", 130, {{"mon1", "cam2", "cancelled"}});
+  stage.ask("DELETE", "a", cancelled, "accepted", 130, {{"mon1", "cam2", "cancelled"}});
   stage.play(350, [](Shot& shot) {
     if (shot.destination == "mon1") shot.show(shot.number >= 130 && shot.number < 170 ? "cam2" : "cam1");
   });
@@ -46,6 +47,19 @@ TEST(Excuses, ACancelledTakeMayFireOnlyIfAFaultCanHoldUpTheCancel) {
   EXPECT_THAT(cancelled_take_fires(Kind::essence, {}), ElementsAre("withdrawn_fired"));
   EXPECT_THAT(cancelled_take_fires([](Stage& stage) { stage.fault(Kind::partition, {"out"}, 15, 40); }),
               ElementsAre("withdrawn_fired"));
+}
+
+TEST(Excuses, ANodeThatDiesJustAfterItsCutExcusesOnlyACancelThatCameTooNear) {
+  const auto dies = [](Stage& stage) { stage.fault(Kind::partition, {"out"}, 132, 160); };
+  const auto denied = [&](Stage& stage) {
+    stage.cancels_are_sure = true;
+    dies(stage);
+  };
+  EXPECT_THAT(cancelled_take_fires(dies, 130), IsEmpty());
+
+  EXPECT_THAT(cancelled_take_fires(dies, 128), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(denied, 130), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires([](Stage&) {}, 130), ElementsAre("withdrawn_fired"));
 }
 
 TEST(Excuses, NoFaultExcusesATakeThatAnAnswerSaidWasStopped) {
