@@ -215,7 +215,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
       if (timeline_.takes[i].repair && !credited[level] && cut_[level] != active_[level])
         run.to[level] = cut_[level];
       if (run.to[level] == kKeepFlow) continue;
-      run.from[level] = resuming ? kKeepFlow : active_[level];
+      run.from[level] = resuming && is_inherited(level) ? kKeepFlow : active_[level];
       credited[level] = true;
     }
     run.frame = frame;
@@ -235,6 +235,14 @@ void Crosspoint::note_cut(FrameNumber frame) {
 bool Crosspoint::is_resuming() const {
   return std::ranges::any_of(
       runs_, [](const Run& run) { return run.state == TakeState::resumed && run.frame == kNever; });
+}
+
+// Whether a take that an earlier run of this node may or may not have fired sets this level.
+bool Crosspoint::is_inherited(std::size_t level) const {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (predates_start(i) && timeline_.takes[i].flows[level] != kKeepFlow) return true;
+  }
+  return active_[level] != timeline_.base[level];  // by one that has since been withdrawn
 }
 
 void Crosspoint::note_misses(FrameNumber next) {

@@ -54,7 +54,7 @@ class Crosspoint {
     FrameNumber missed_at;        // the next frame, when it missed
 
     // Once it has aired. Both have kKeepFlow on the levels that it did not set, or that a later take had.
-    Flows from;
+    Flows from;  // also kKeepFlow where nobody can say what played
     Flows to;
     FrameNumber frame;
 
@@ -78,6 +78,7 @@ class Crosspoint {
   void start(FrameNumber next);
   void note_cut(FrameNumber frame);
   bool is_resuming() const;
+  bool is_inherited(std::size_t level) const;
   bool predates_start(std::size_t take) const { return timeline_.takes[take].place < started_; }
   void accept_vouching(const Timeline& older);
   bool fires_on(std::size_t take, FrameNumber frame) const;

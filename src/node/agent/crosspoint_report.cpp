@@ -7,9 +7,11 @@ namespace {
 
 // Whether a take aired every level that it sets, each in place of what the takes before it had set.
 bool as_foretold(const Take& take, const Flows& before, const Flows& from, const Flows& to) {
-  return to == take.flows && std::ranges::equal(from, before, [](FlowId was, FlowId foretold) {
-           return was == kKeepFlow || was == foretold;
-         });
+  if (to != take.flows) return false;
+  for (std::size_t level = 0; level < to.size(); ++level) {
+    if (to[level] != kKeepFlow && (from[level] == kKeepFlow || from[level] != before[level])) return false;
+  }
+  return true;
 }
 
 }  // namespace

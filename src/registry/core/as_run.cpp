@@ -15,8 +15,8 @@ void note_airing(RouteResult& route, const pb::TakeReport& report) {
     if (change == route.levels.end())
       change = route.levels.insert(change, {.level = static_cast<std::uint32_t>(level), .to = to});
     change->aired = true;
-    if (level < report.from_size() && decode_flow(report.from(level)) != kKeepFlow)
-      change->from = decode_flow(report.from(level));
+    // This is kKeepFlow if the node restarted, and cannot say what played before.
+    if (level < report.from_size()) change->from = decode_flow(report.from(level));
   }
 }
 

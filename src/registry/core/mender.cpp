@@ -84,7 +84,8 @@ void Mender::mend_misses() {
     const bool fetching =
         std::ranges::any_of(misses, [](const auto& each) { return each.second->miss().fetching(); });
     if (((awaited.empty() && !fetching) || now - gathering.began >= timing::kMissGather) &&
-        amending_.size() < kMostAmending) {
+        amending_.size() < kMostAmending &&
+        (now - gathering.began >= timing::kContact || !awaits_withdrawal(*salvo))) {
       amend(*salvo, misses);
       continue;
     }
@@ -124,6 +125,21 @@ std::vector<DestinationId> Mender::overtaken(const Record& salvo) const {
       destinations.push_back(route.destination);
   }
   return destinations;
+}
+
+// Whether one of its routes is overtaken by a take that missed and is being stopped. Until its node has that
+// withdrawal, the route would let a new frame pass, and then cut after the rest.
+bool Mender::awaits_withdrawal(const Record& salvo) const {
+  for (const DestinationId id : overtaken(salvo)) {
+    const Timeline& timeline = context_.state.timeline(id);
+    const Take* end = timeline.takes.data() + timeline.takes.size();
+    for (const Take& later : std::span(timeline.find(salvo.entry) + 1, end)) {
+      if (!has_missed(word_on(id, later).state)) continue;
+      const auto other = context_.state.history().record(later.key);
+      if (other && (other->closed_by.contains(id) || is_stopping(*other))) return true;
+    }
+  }
+  return false;
 }
 
 void Mender::amend(const Record& salvo, const Misses& misses) {

@@ -33,6 +33,7 @@ class Mender {
   NodeWord word_on(DestinationId destination, const Take& take) const;
   bool is_stopping(const Record& salvo) const;
   std::vector<DestinationId> overtaken(const Record& salvo) const;
+  bool awaits_withdrawal(const Record& salvo) const;
   void amend(const Record& salvo, const Misses& misses);
   void propose_amend(pb::Entry& entry);
   void close_takes();

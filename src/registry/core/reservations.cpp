@@ -143,12 +143,18 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   PlantTime next_cut = PlantTime::max();
   for (const Take& take : timeline.takes) {
     const PlantTime due = due_at(plant_.destinations[destination], take.frame);
-    // The flows that an immediate take replaces count no longer, and its own only once they are reported.
+    // A scheduled take that is this near may drop a flow before the next take's hint or entry can join it.
+    if (const PlantTime near = due - timing::kHintLife; near > now && !take.immediate) {
+      next_cut = std::min(next_cut, near);
+      continue;
+    }
+    // The flows that it replaces count no longer, and its own only once they are reported.
     if (due > now && (!take.immediate || std::ranges::any_of(take.flows, is_reported)))
       next_cut = std::min(next_cut, due);
-    if (due > now && !take.immediate) continue;
     for (std::size_t level = 0; level < playing.size(); ++level) {
-      if (take.flows[level] != kKeepFlow) playing[level] = due > now ? kNoFlow : take.flows[level];
+      if (take.flows[level] == kKeepFlow || (!take.immediate && take.flows[level] == playing[level]))
+        continue;
+      playing[level] = due > now ? kNoFlow : take.flows[level];
     }
   }
   if (const PlantTime was = std::exchange(next_cut_[destination], next_cut); was != next_cut) {

@@ -12,8 +12,8 @@ namespace fabric::registry {
 
 // Every flow on a timeline takes capacity, until a later take is known to have replaced it. A flow counts as
 // playing, and so as near at hand for the next take, from its node's report of it until a take is asked to
-// replace it, and only while that node is heard: one that is cut off may never have joined it, or may have
-// restarted.
+// replace it at once or is soon due to, and only while that node is heard: one that is cut off may never have
+// joined it, or may have restarted.
 class Reservations {
  public:
   Reservations(const Plant& plant, const Paths& paths, const State& state, const Evidence& evidence);
