@@ -98,8 +98,17 @@ Salvaged Registry::held_routes(LocalTime now) {
 
 void Registry::start_epoch(LocalTime now, const Restored* restored, std::function<void(bool)> done) {
   replica_->wake(now);
+  constexpr Nanos kEpochWait = 4s;
   registry::start_epoch(replica_->context, restored);
-  log().read(now, [done = std::move(done)](LocalTime, bool current) { done(current); });
+  await_epoch(now, now + kEpochWait, std::move(done));
+}
+
+// The whole state goes to disk, which on a busy host outlasts one read's patience.
+void Registry::await_epoch(LocalTime now, LocalTime until, std::function<void(bool)> done) {
+  log().read(now, [this, now, until, done = std::move(done)](LocalTime later, bool current) {
+    const bool waited = later > now;
+    current || !waited || later >= until ? done(current) : await_epoch(later, until, done);
+  });
 }
 
 void Registry::count(const CounterSink& sink) const {

@@ -70,6 +70,8 @@ class Registry {
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
 
  private:
+  void await_epoch(LocalTime now, LocalTime until, std::function<void(bool)> done);
+
   std::unique_ptr<registry::Replica> replica_;
 };
 
