@@ -32,6 +32,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Standby sources](standby.md)
 - [One state machine for a take](take-states.md)
 - [Takes that are replaced, withdrawn or forced](withdrawn-takes.md)
+- [Takes beside other takes](takes-beside-takes.md)
 - [Counting capacity fast enough for a salvo](admission.md)
 - [The link offset that a route needs](readiness.md)
 - [Status that cannot look fresher than it is](status.md)
@@ -74,6 +75,8 @@ Each page records a design decision: the problem, the options with their figures
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)
 - [Ten Larkspurs, and separate machines](scale.md), with [`mended-paths`](../experiments/mended-paths)
+- [Scale, as measured on 0.3.0](scale-0.3.md)
+- [The first run of slots and testimony on real machines](across-machines.md)
 - [A surge at ten Larkspurs](surge.md), with [`denser-trees`](../experiments/denser-trees)
 - [A registry that takes more changes](registry-throughput.md), with [`trees-by-place`](../experiments/trees-by-place)
 

@@ -78,7 +78,7 @@ Four of the drills were run as real processes at once, on 16 cores with a load a
 mostly from stalls of the processes and the judge, and about 2% were muted as unconfirmed: a source or both its parents stalling for longer than the slack does that.
 
 `leader-handover-back` **failed** as real processes, at a load average of 65: nothing was misaligned, but only 90.8% of frames were clean, and the judge
-reported lost frames. Most were missing or skipped at all four destinations at once, one-clock routes included, which points to stalls and not to the clocks. On idle machines [it passes](../docs/scale.md#long-runs-and-drills-on-real-processes).
+reported lost frames. Most were missing or skipped at all four destinations at once, one-clock routes included, which points to stalls and not to the clocks. On idle machines [it passes](scale-0.3.md#long-runs-and-drills-on-real-processes).
 
 The fuzz target ran 81,967 inputs in 10 minutes under ASan and UBSan with no finding. Each input is 4 s of two clocks' life, hence so few.
 

@@ -141,7 +141,7 @@ often out of contact; we cannot show that they cut later. The tenth waited 2.8 s
 
 ## The faults again, on commit 7712363
 
-One run of 420 s: the upgrade from 0.2.0, then every fault. [The manual](../docs/scale.md#faults) has the table; no promise was broken. Against 0.2.0's run, restarting the routers and pausing one
+One run of 420 s: the upgrade from 0.2.0, then every fault. [The figures of 0.3.0](scale-0.3.md#faults) has the table; no promise was broken. Against 0.2.0's run, restarting the routers and pausing one
 cost no frame (then 0.037% and 0.022%), and nothing else moved much. The five takes that failed under a paused follower, and 390 incomplete frames at 382 s, were not traced.
 A first attempt was void, because our script did not start the replicas again after their power loss.
 

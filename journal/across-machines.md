@@ -1,0 +1,31 @@
+# The first run of slots and testimony on real machines
+
+## The problem
+
+Slots, runs and testimony had been built and tuned in simulation and on one host. On 44 virtual machines joined by tunnels, the plant never went live: with only its first routes,
+4 to 8% of frames were marked and 5,700 of 9,000 destinations were `degraded`. Release 0.3.0 went live on the same machines.
+
+## The wrong guess
+
+Routers counted 45% of their slots as late, and a 10 ms slot is a burst of 1.1 MB at a core router, which a tunnel takes 3 to 5 ms to carry. So we blamed the bursts.
+A stated tick of 2 ms then did no better, and a room's machine took in 43,000 datagrams a second where 0.3.0 took 18,000.
+
+The count that did not fit was a core router's 27,000 sends a second. Media, clocks and hellos explain about 8,000. Its links had each been measured afresh 50 to 100 times in 75 s, for noise.
+Every such slip was a testimony, told to the whole plant with an alarm that woke every router. The tunnels use the machines' CPUs, so the flood made the noise that made the flood.
+
+A link that is too noisy to show one sample proves nothing, and the bound across it is already too wide. So it no longer testifies. That one change brought the plant live.
+
+## Runs
+
+One Larkspur with its full media, on one set of 44 machines of 4 cores (6 for a venue). One run a row, in this order.
+The first three have match day's breakaways, which are rightly muted here and fail their salvos. "Lost" leaves those frames out.
+
+| Design | Seconds | Frames lost | Salvos failed | Cores | A room's machine: datagrams, task switches a second |
+|---|---|---|---|---|---|
+| noisy links silent, slots of 10 ms | 30 | 0.75% | 7 of 15 | 28.6 | 14,800; 54,500 |
+| that, with slots split in five between machines | 30 | 5.3% | 13 of 15 | 40.7 | 20,800; 60,900 |
+| 0.3.0, with a 2 ms tick | 30 | 1.9% | 13 of 15 | 27.7 | 20,000; 55,100 |
+| slots split in five, no breakaways (one machine starved) | 60 | 8.5% | 30 of 30 | 40.2 | |
+
+Splitting slots was built for the wrong guess, and lost twice: where the network costs CPU for each datagram, more datagrams are worse. It is in `experiments/slots`.
+Two runs gave no verdict, because the witnesses began before `up` had stopped waiting for every destination. The script now allows for that wait.
