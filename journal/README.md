@@ -64,6 +64,7 @@ Each page records a design decision: the problem, the options with their figures
 
 - [The real bottleneck in pg_test](pg-test.md)
 - [Baseline](baseline.md)
+- [The figures of release 0.4, beside the release before](figures-0.4.md)
 - [Larkspur on 12 cores](cores.md)
 - [The tail: stalls, margins and memory](stalls.md)
 - [Why big salvos missed their frame](salvo-tail.md), with [`scheduling`](../experiments/scheduling)

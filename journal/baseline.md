@@ -75,7 +75,7 @@ Of those 420 salvos 3 failed, so there was still no p99 of 1,000. [The understud
 
 ## A thousand salvos, at last
 
-Commit 0528c6f failed none of 1,005 on Zen 5, with 109 CPU seconds withheld, and none of 540 on Zen 3. [The manual](../docs/performance.md#match-day) has the figures.
+Commit 0528c6f failed none of 1,005 on Zen 5, with 109 CPU seconds withheld, and none of 540 on Zen 3. [The manual](../docs/performance.md#match-day) has the current figures.
 The p99 of 58 ms is the planner's own sum, of which 20 is the wait for the next frame, so only a shorter lead would move it.
 
 On the same Zen 5 machine that morning, a run of 12 s took 6.2 cores, and these took 10.3 to 10.8. We put that down to the host's other tenants, and compare only runs that are taken in turn.

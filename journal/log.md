@@ -43,7 +43,7 @@ in take times, look here first.
 
 `experiments/etcd-log/run`: one gRPC client, puts on schedule for 8 s, three processes, real syncs, no added delay. Ours runs on the
 product's runtime and store. etcd 3.4.23 has 10 ms heartbeats, an 80 ms election timeout and pre-vote.
-The first version lost: its p99 was 3.3 and 6.8 ms at 600 and 6,000 puts a second, against 2.3 and 3.9. The [current figures](../docs/performance.md#the-log-beside-etcd)
+The first version lost: its p99 was 3.3 and 6.8 ms at 600 and 6,000 puts a second, against 2.3 and 3.9. The [latest figures](figures-0.4.md#the-log-beside-etcd)
 are ahead on every count, but twice as good only on cores, and at 6,000 a second only in one run of three.
 
 **Where a commit's time went,** from timestamps in the three processes, at 600 a second. Median and p99 in microseconds, one run each with other work paused.
