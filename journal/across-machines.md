@@ -26,6 +26,12 @@ The first three have match day's breakaways, which are rightly muted here and fa
 | that, with slots split in five between machines | 30 | 5.3% | 13 of 15 | 40.7 | 20,800; 60,900 |
 | 0.3.0, with a 2 ms tick | 30 | 1.9% | 13 of 15 | 27.7 | 20,000; 55,100 |
 | slots split in five, no breakaways (one machine starved) | 60 | 8.5% | 30 of 30 | 40.2 | |
+| the final code, no breakaways | 60 | 0.90% | 16 of 30 | 30.6 | 14,600; 49,200 |
+| 0.3.0, no breakaways | 60 | 5.0% | 29 of 30 | 30.8 | 20,500; 49,500 |
+| the final code again | 60 | 4.1% | 25 of 30 | 30.6 | 14,900; 50,300 |
+
+In each of the last three, one core router's machine lost 25 to 50% of its CPU time. The same code lost 0.9% and 4.1%, so the machines vary as much as the designs do.
+The final code has a quarter fewer datagrams than 0.3.0, and the same task switches and cores. Why so many salvos still fail was not traced.
 
 Splitting slots was built for the wrong guess, and lost twice: where the network costs CPU for each datagram, more datagrams are worse. It is in `experiments/slots`.
-Two runs gave no verdict, because the witnesses began before `up` had stopped waiting for every destination. The script now allows for that wait.
+One more run of 0.3.0 was deleted before it was gathered. Two gave no verdict, because the witnesses began before `up` had stopped waiting for every destination. The script now allows for that wait.

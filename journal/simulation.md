@@ -110,6 +110,21 @@ It still misses some. `always-vouch` survived 500 seeds, and needs the `salvo-la
 `clock-ignores-path-change`, `no-repair` and `backfill-floods` each survived 200. The search sends no activation to a node, overloads
 no link, excuses frames under loss, and is too short for the log to take a snapshot, so those belong to the drills and the log's own tests.
 
+## 100,000 seeds of the widened search
+
+On commit ddeaaf3, seeds 70000000 to 70062499, 70075000 to 70087499 and 70100000 to 70124999. 48 failed, and none of them is mended.
+
+| Kind | Count | Seeds |
+|---|---|---|
+| two-clock audio marked with no excuse | 36 | such as 70020311, 70045325, 70060374, 70085477 and 70111037 |
+| misaligned; one or two frames in the three that we read | 4 | 70042355, 70080341, 70084487, 70113191 |
+| a split salvo | 2 | 70030605, 70052196 |
+| frames lost on a long link | 2 | 70009314, 70057428 |
+| `protection` wrong: too high, too low | 2 | 70062477, 70042946 |
+| the history or the wanted route disputed, among several undos | 2 | 70001278, 70118674 |
+
+`fabric-lab search --first N --seeds 1 --keep DIR` writes each as a drill. We did not find out whether the product or the judge is wrong in the last two.
+
 ## An earlier count of seeds and fuzzing
 
 This was the state before the search was widened.
