@@ -161,3 +161,14 @@ made-up addresses, and the registry had one persistent subscription.
 nmos-cpp's example node, listed in `devices.txt` of a plant with credentials, finds the replicas by DNS-SD, registers all its resources
 and keeps them when the leader is killed. One salvo then switches its video, audio and data receivers to its own senders and to a source
 of the plant, at the named instant by its own account.
+
+### Again on 0.4.0
+
+The same commit of the suite ran against a2921d93, with three replicas and a two-leg node of 24 senders and 6 receivers, all on loopback. The
+stand-ins were written anew, and IS-04-01 ran whole. IS-04-01, IS-04-02 and IS-05-01 gave 57, 74 and 62 passes and no failure, as before. (A first
+run of IS-04-02 failed its two DNS-SD tests, because Avahi had not started.)
+
+IS-05-02 gave 55 passes and failed `test_17`, where 8404864 passes all 56 in the same setting. The test wants each leg's `ts-refclk:localmac` to be
+the `port_id` of the interface that the leg is bound to. Since ef1cd4fa, `localmac` is one value for the plant, so that a receiver can tell that
+streams from different nodes share a clock, while `port_id` still differs by node and leg. None of our own tests compares the two. Going back
+would lose the shared clock, and giving every interface the plant's value would leave `port_id` naming no port.
