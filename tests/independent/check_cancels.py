@@ -19,9 +19,12 @@ def is_vouched_for(route: Json) -> bool:
 
 
 def check_stopped(record: Record, call: Call, name: str, take: Take, verdict: Verdict) -> None:
+    """Of a salvo that a lock cancelled whole, some takes may have been replaced already. They never play."""
     verdict.expect(
         "cancel stops",
-        take.state == "cancelled" and not take.cuts and not take.fired,
+        (take.state == "cancelled" or (call.method == "lock" and take.replaced))
+        and not take.cuts
+        and not take.fired,
         lambda: f"{name}: {take} cut on {take.cuts}, after {told(record, call)}",
     )
 
