@@ -319,7 +319,7 @@ class Receivers(WithRegistry):
         routes = [{"destination": self.speaker["id"], "source": "mic"}]
         routes += [{"destination": "speaker", "source": None}] * 45_000
         salvo = {"id": "big", "override": True, "routes": routes}
-        first, *repeats = self.plant.call("POST", "/api/v1/salvos", salvo)[1]["routes"]
+        first, *repeats = self.plant.post(salvo)[1]["routes"]
         self.assertEqual(first["state"], "accepted")
         self.assertEqual(
             {route["reason"] for route in repeats}, {"the salvo has an earlier route to this destination"}
