@@ -279,3 +279,4 @@ restart, and a `replaced` route is held to the ring. Comparing at the frame's st
 | independent: a run of lost frames includes those skipped | The last black of a restart's long outage was counted as a short run. Skipped frames now count as lost too, which is stricter. |
 | independent: two clocks that step as one are compared at the start of that frame | As one clock was. Both stepped 30 us in mid-frame, and the end of the audio was compared with the picture's start. |
 | independent: an added destination whose first frames the reader missed is not judged, nor an undo to what it may have missed | They were accused for what nobody had seen. The report counts such destinations. |
+| independent: a take that was `replaced` satisfies a lock's word that its whole salvo is cancelled | It never plays, and a cut is still accused. |

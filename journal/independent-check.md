@@ -188,3 +188,54 @@ Seed 801 also had a `from` that named the source from before a restart, and not 
 - Seed 802 met no case at a cut-off node. Telling a paused added process of the fault had held up the record of its start. The check now waits 0.1 s for those.
 - One clock's essences seemed 100 us apart at the frame's end (807). The clock was turning back after its step, as after a jump, and is now compared in the same way.
 - `resumed` seemed to have no restart behind it (808). The node had been cut off before it got its routes. The ring's own mark now says how long a start lasts.
+
+## Replaced replicas, overload and drawn plants
+
+**Problem.** Replicas can now be replaced on air, overload is shed, and any plant is admitted. The check knew one plant with three fixed replicas and
+processes that ran or did not. Another reader, who had written none of the product and did not open `src/`, listed what was claimed and not covered.
+
+| Claim | Now |
+|---|---|
+| a replica is replaced, dead or alive, while takes go on | `replace`, with another replica paused meanwhile. The newcomer takes the leaver's name in the record, so every old statement binds it. `edit voters` is new. |
+| overload costs time, never a right answer, and a slow process harms only its own routes | `overload` stops one process, a site or all of them for most of each few tens of ms. `--cpus` confines the plant. |
+| the promises hold on drawn plants | `--drawn`. Media is changed to the one format that the reader decodes, so mixed rates are not covered, nor is `protection`. Seed 928 is refused once so changed. |
+| three replicas to five; power cuts during a change; the order of shedding; standby; the reasons for a miss; certificates and tokens on air; big pictures; two-leg inputs; separate machines | Not covered. The manual lists most of these. |
+| a rolling upgrade from 8404864 | No longer promised, so `--rolling` is gone. |
+
+### Why CI had been red
+
+| Commit | Statement | Whose fault |
+|---|---|---|
+| 1b1d2c3, 600ec11, c72c766, a9a865b | `P4 recovers`, `P4 history` | The check's, before it knew of `failed`, `resumed` and `unconfirmed` (above). Judged from the logs. |
+| d64f7ce | `P4 degraded` | The check's. A restart's outage of 1.1 s ended in four black frames, which it took for a short run. The promise is about losing frames again and again, and the manual exempts a run of over 500 ms. |
+| 811772e | `P3 two_clocks` | The check's. Both clocks stepped 30 us together in mid-frame, and it compared the audio's end with the picture's start. |
+| 1226e07 | `edit plays` and three more | The check's. Its reader was starved for up to 6 s at a time, and it accused the plant of what it had not seen. |
+| ddeaaf3 | `cancel stops` | The check's. A lock cancelled a whole salvo, some of whose takes were already `replaced`. None played. |
+
+The last four records hold once the check is mended, and all 107 forgeries are caught. [The changes](changed-tests.md#made-by-this-reader-with-no-second-reading) have had no second reading.
+
+### Two rounds
+
+Each seed ran once, for 30 to 50 s, on two 8-core virtual machines with two or three plants on each. So timing was not judged.
+
+| Build | Runs | Must always hold |
+|---|---|---|
+| f902957 | 901 to 903 with the opening; 911 to 918 without, 913 on one CPU; drawn 921, 922, 924, 927. 26 replicas were replaced. | Held, but for 903's `P4 degraded`, a restart's last black as at d64f7ce. A first run of 921 gave no verdict: the reader met a source with no picture. |
+| 47cad27 | 931 to 936, as CI runs it, four with the plant and the check on two CPUs | Held. |
+| ddeaaf3, frozen for the release | 941 to 950, 947 on one CPU; drawn 923, 925, 926, 929, 930. 37 replicas were replaced. | **943 broke `cancel stops`.** The other 14 held. |
+
+A folder and a backup written by 8404864 held their 24 statements on f902957 and on ddeaaf3.
+
+### Found, and open when this was written
+
+- **A lock said that it had cancelled the whole of a salvo, and two of its five routes cut and stood** (943). The salvo required all its routes. The lock was sent 240 ms
+  before the frame, 0.7 s after an overload, and its answer had no `unconfirmed` or `fired`. The look-up and the history were true.
+- **A mute after a clock's step lasts either under 2 s or about 8 s.** Eleven were measured at 7.8 to 8.8 s, after single steps of microseconds, blips, joint steps and a jump of 3 ms, which
+  suggests a timer. Every round had them. Seed 903 also had a mute of 1.1 s with no clock fault near it.
+- Two salvos split by two frames when a dead replica was replaced (942), and one when a replica was overloaded (912).
+- Drawn plants lost up to 0.4% of the frames that no fault excused. Seed 924, starved on three CPUs, lost 7% and gave no wrong answer.
+
+### Wrong guesses
+
+- A cut of control alone seemed to mute a node's two-clock routes, since 903's mute matched one to 0.2 s. Sixteen more such cuts (917) muted nothing for longer than a frame.
+- The long mutes seemed to need a second fault. Laid side by side, they had one length whatever followed.
