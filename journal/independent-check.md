@@ -222,7 +222,7 @@ Each seed ran once, for 30 to 50 s, on two 8-core virtual machines with two or t
 |---|---|---|
 | f902957 | 901 to 903 with the opening; 911 to 918 without, 913 on one CPU; drawn 921, 922, 924, 927. 26 replicas were replaced. | Held, but for 903's `P4 degraded`, a restart's last black as at d64f7ce. A first run of 921 gave no verdict: the reader met a source with no picture. |
 | 47cad27 | 931 to 936, as CI runs it, four with the plant and the check on two CPUs | Held. |
-| ddeaaf3, frozen for the release | 941 to 950, 947 on one CPU; drawn 923, 925, 926, 929, 930. 37 replicas were replaced. | **943 broke `cancel stops`.** The other 14 held. |
+| ddeaaf3, frozen for the release | 941 to 950, 947 on one CPU; drawn 923, 925, 926, 929, 930, 932. 37 replicas were replaced. | **943 broke `cancel stops`.** The other 15 held. |
 
 A folder and a backup written by 8404864 held their 24 statements on f902957 and on ddeaaf3.
 
@@ -230,7 +230,7 @@ A folder and a backup written by 8404864 held their 24 statements on f902957 and
 
 - **A lock said that it had cancelled the whole of a salvo, and two of its five routes cut and stood** (943). The salvo required all its routes. The lock was sent 240 ms
   before the frame, 0.7 s after an overload, and its answer had no `unconfirmed` or `fired`. The look-up and the history were true.
-- **A mute after a clock's step lasts either under 2 s or about 8 s.** Eleven were measured at 7.8 to 8.8 s, after single steps of microseconds, blips, joint steps and a jump of 3 ms, which
+- **A mute after a clock's step mostly lasts under 2 s or about 8 s.** Ten were measured at 7.8 to 8.8 s, after single steps of microseconds, blips, joint steps and a jump of 3 ms, which
   suggests a timer. Every round had them. Seed 903 also had a mute of 1.1 s with no clock fault near it.
 - Two salvos split by two frames when a dead replica was replaced (942), and one when a replica was overloaded (912).
 - Drawn plants lost up to 0.4% of the frames that no fault excused. Seed 924, starved on three CPUs, lost 7% and gave no wrong answer.
