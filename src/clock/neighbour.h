@@ -38,6 +38,7 @@ class Neighbour {
   void answer_promptly(bool on) { promptly_ = on; }
 
   LocalTime last_sync() const { return next_sync_.received ? next_sync_.received->time : LocalTime{}; }
+  bool removed() const { return removed_; }
   bool answers() const { return answers_; }
   bool responsive() const { return asked_ - heard_ < answer_time_; }
 

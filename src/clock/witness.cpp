@@ -44,7 +44,8 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   bool slipping = false;
   for (Slip& slip : slips_) {
     const Neighbour& neighbour = neighbours[slip.port];
-    slip.over = slip.over || (sees(now, neighbour) && !neighbour.link().slipping()) ||
+    // A removed link joins nothing, and would keep the others' slips open until it was lost for good.
+    slip.over = slip.over || neighbour.removed() || (sees(now, neighbour) && !neighbour.link().slipping()) ||
                 abs(now - slip.seen) > kLostForGood;
     slipping = slipping || !slip.over;
     next.slipped |= std::uint64_t{1} << slip.port;
