@@ -21,9 +21,14 @@ std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
 // Brings what a lock says of one salvo up to date. A take that ended by itself is no news.
 void follow_salvo(SalvoResult& lock, const SalvoResult& salvo) {
   const auto doubt = worst_doubt(salvo);
+  // Some of its routes may have been due before the lock could stop them.
+  const bool partly_aired = std::ranges::any_of(salvo.routes, [](const RouteResult& route) {
+    return is_one_of(route.state, {TakeState::cut, TakeState::resumed, TakeState::unknown});
+  });
   for (Stoppage& each : lock.stopped) {
     if (each.salvo != salvo.id || each.place >= salvo.routes.size()) continue;
     each.state = salvo.routes[each.place].state;
+    each.whole = each.whole && !partly_aired;
     if (each.whole && doubt && each.state == TakeState::cancelled) each.state = *doubt;
   }
   std::erase_if(lock.stopped, [&](const Stoppage& each) {
