@@ -239,3 +239,18 @@ A folder and a backup written by 8404864 held their 24 statements on f902957 and
 
 - A cut of control alone seemed to mute a node's two-clock routes, since 903's mute matched one to 0.2 s. Sixteen more such cuts (917) muted nothing for longer than a frame.
 - The long mutes seemed to need a second fault. Laid side by side, they had one length whatever followed.
+
+## The same check on fifty machines
+
+CI's run of the check (seed 1, 30 s) was started once on each of 52 virtual machines of 4 to 8 cores, to see how often it fails. They were noisy ones.
+
+| Commit | Runs with a verdict | Failed | What broke |
+|---|---|---|---|
+| ddeaaf3 | 50 | 4 | a lock's claim to have cancelled a whole salvo, twice (once the check's own mistake); `live` at an added destination; a resend that got 504 counted as another verdict |
+| 0a6f58e5 | 50 | 5 | `live` at an added destination, twice; `P4 history`, `P1 applied` and `lock withdraws`, once each |
+
+Second runs on the same machines mostly failed to start, because the check's ports are ephemeral ones there. Between the two rows, a lock's reply stopped claiming a whole salvo once any route of it had cut.
+A slip on a removed link also stopped holding the clock's other slips open for 8 s, which is our guess at the long mutes; we did not confirm it.
+
+In the one `live` case that we opened, the reader had found the added ring late and begun at its newest frame, without noting that it had skipped any. It now reads such a ring from its start.
+The other three findings are not traced.

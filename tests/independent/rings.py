@@ -37,7 +37,8 @@ class Output:
         self.ring = ring
         # A cast view loads the head in one piece.
         self.head = memoryview(ring)[heads + 8 * index:heads + 8 * index + 8].cast("Q")
-        self.next: int = max(self.head[0] - 1, 0)
+        # An added destination may have played before its ring was found.
+        self.next: int = max(self.head[0] - 1, 0) if self.name in record.destinations else 0
         self.looked = 0
         self.unread = False
         self.runs: list[Run] = []
