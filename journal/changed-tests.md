@@ -280,3 +280,19 @@ restart, and a `replaced` route is held to the ring. Comparing at the frame's st
 | independent: two clocks that step as one are compared at the start of that frame | As one clock was. Both stepped 30 us in mid-frame, and the end of the audio was compared with the picture's start. |
 | independent: an added destination whose first frames the reader missed is not judged, nor an undo to what it may have missed | They were accused for what nobody had seen. The report counts such destinations. |
 | independent: a take that was `replaced` satisfies a lock's word that its whole salvo is cancelled | It never plays, and a cut is still accused. |
+
+## The eighth reading
+
+The five changes in the table above, and three more, up to 24deb2c5. The reader was a model that had written none of them. It read the diffs, ran nothing and
+changed no code, so the seeds and failures that prompted the changes are taken from their notes. All eight are kept. Those in bold should be narrowed or tested.
+
+| Change | Verdict |
+|---|---|
+| judge: a last-moment cancel may be too late | Looser, and required by P2. An answer that says the take was stopped is still accused. **Wider than needed:** the window lies on both sides of the cut and grows with the salvo's own answer time, up to 550 ms. In a run that is not strict (any real one, or one with weather or `cpus`) it needs no fault, so a needless put-back passes there. The new test covers only the strict case. |
+| independent: a run of lost frames includes those skipped | Required: the end of an outage is no short loss. Stricter for skipped frames. It no longer counts a run that the reader partly missed, or one at either end of the record. |
+| independent: two clocks that step as one are compared at the frame's start | Required: true time itself moves within that frame. The limit is the same, every clock must be a target of one fault, and only runs of one or two frames at the step qualify. |
+| independent: an added destination whose first frames were missed is not judged, nor an undo to what was missed | Looser. It is right not to accuse from unread frames, but **both excuses are wider than needed.** A gap in any ring while the destination starts excuses a wrong first picture, and then none of its frames is judged for the whole run; the report counts these. A gap at any time in a destination's ring, even after the undo, excuses an undo to a source never seen, unless what played before is known; these are not counted. |
+| independent: a `replaced` take satisfies a lock's cancel | Required: it never plays, and a cut or `fired` is still accused. The code also allows it where the lock names only its own take, which the note does not say. |
+| `nmos_registry.EndToEnd.Receivers` resends its 45,000-route salvo | Allowed by P1: a 504 is no verdict, and the id is the same. The assertions are unchanged, and one override must still be all there is. It no longer shows that the first try is answered, and it resends after any 5xx, not only 504. |
+| `rings.py` reads an added ring from its start | Stricter: frames that were passed over are now judged, and overwritten slots are marked unread. That mark on a first run also opens the undo excuse above for that destination. |
+| `plane_loss_test.cpp` asks by source node, not by flow | The four assertions and their times are the same, but 1 and 2 now name other nodes. "It has come whole all the while" thus holds only for another node's flow. That is more cautious about `both`, as P6 allows. **The new behaviour has no unit test:** nothing asks about the lossy node itself, or sets `silent_at`. |
