@@ -24,6 +24,11 @@ TEST(PlaneLoss, ANewFlowBearsItsPlanesDoubtUntilItHasBeenWatched) {
   EXPECT_FALSE(loss.is_losing(1, Plane::blue, {now}, now + 100ms));
   EXPECT_FALSE(loss.is_losing(2, Plane::red, {now - 5s}, now + 100ms)) << "it has come whole all the while";
   EXPECT_FALSE(loss.is_losing(1, Plane::red, {now + 2s}, now + PlaneLoss::kDoubt));
+
+  // The lossy flow came from process 0.
+  EXPECT_TRUE(loss.is_losing(0, Plane::red, {now - 5s}, now + 100ms)) << "its other flows share the doubt";
+  EXPECT_FALSE(loss.is_losing(0, Plane::red, {now - 5s}, now + 4s));
+  EXPECT_TRUE(loss.is_losing(0, Plane::red, {now - 5s, now + 3s}, now + 4s)) << "silence clears nothing";
 }
 
 }  // namespace
