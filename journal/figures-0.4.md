@@ -94,3 +94,18 @@ On a host that withheld CPU time, p99 was 11 to 41 ms, against 5 to 92 for etcd,
 |---|---|---|
 | leader killed until the next commit, median and worst of 20 | 97 and 102 ms | 97 and 138 ms |
 | acknowledged puts kept after a replica returns with an old disk | 300 of 300 | 0 of 300 |
+
+## The last commit on Zen 5
+
+`match-day --seconds 24`, seeds 901 to 903, in turn with Start, on another machine of 32 cores that ran nothing else. Its host withheld more time. Each run has 12 salvos, so their p99 is the slowest.
+
+| | Seconds withheld | Cores | Salvos failed; median, slowest, ms | Singles failed; p99, ms | Clean frames |
+|---|---|---|---|---|---|
+| Start | 37 | 14.1 | 0; 47.8, 59.5 | 16 of 1,127 | 100% |
+| 0.4.0, inconclusive | 30 | 13.1 | 0; 61.1, 77.1 | 5 of 1,127; 51.8 | 99.997% |
+| Start | 16 | 14.0 | 0; 49.1, 57.1 | 2 of 1,214; 41.5 | 99.853% |
+| 0.4.0, inconclusive | 12 | 12.4 | 1; 53.7 | 1 of 1,214; 41.1 | 99.9999% |
+| Start | 5 | 13.9 | 0; 47.3, 58.4 | 0 of 1,197; 36.6 | 100% |
+| 0.4.0 | 7 | 12.5 | 0; 49.6, 65.6 | 0 of 1,196; 39.3 | 99.9998% |
+
+So here too it takes 0.9 of Start's cores, and its salvos are slower: by 2 ms at the median on the calmest pair, and by 13 on the roughest.

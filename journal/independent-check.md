@@ -248,9 +248,10 @@ CI's run of the check (seed 1, 30 s) was started once on each of 52 virtual mach
 |---|---|---|---|
 | ddeaaf3 | 50 | 4 | a lock's claim to have cancelled a whole salvo, twice (once the check's own mistake); `live` at an added destination; a resend that got 504 counted as another verdict |
 | 0a6f58e5 | 50 | 5 | `live` at an added destination, twice; `P4 history`, `P1 applied` and `lock withdraws`, once each |
+| the same, with the reader mended | 52 | 1 | `both` on a lossy plane, at an added destination |
 
-Second runs on the same machines mostly failed to start, because the check's ports are ephemeral ones there. Between the two rows, a lock's reply stopped claiming a whole salvo once any route of it had cut.
+Second runs on the same machines mostly failed to start, because the check's ports are ephemeral ones there. Between the first two rows, a lock's reply stopped claiming a whole salvo once any route of it had cut.
 A slip on a removed link also stopped holding the clock's other slips open for 8 s, which is our guess at the long mutes; we did not confirm it.
 
 In the one `live` case that we opened, the reader had found the added ring late and begun at its newest frame, without noting that it had skipped any. It now reads such a ring from its start.
-The other three findings are not traced.
+The other four findings are not traced.
