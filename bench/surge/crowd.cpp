@@ -8,7 +8,7 @@
 #include "host/runtime/true_clock.h"
 #include "node/agent/agent.h"
 #include "plant/seeded.h"
-#include "registry/core/transit.h"
+#include "registry/evidence/transit.h"
 
 namespace fabric::surge {
 namespace {

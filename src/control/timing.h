@@ -7,7 +7,7 @@
 
 namespace fabric::timing {
 
-// Naming a frame. Margins are measured (registry/core/margin.h), and these are what the plant file leaves
+// Naming a frame. Margins are measured (registry/evidence/margin.h), and these are what the plant file leaves
 // out.
 inline constexpr Nanos kDiskSync = 500us;  // paid twice: by the leader, then by a follower
 inline constexpr Nanos kLastChance = 1ms;  // an entry or its media must reach a node this early

@@ -1,4 +1,4 @@
-// Acts on a replica's word that joins are on their way: see registry/core/head_start.h.
+// Acts on a replica's word that joins are on their way: see registry/planning/head_start.h.
 #pragma once
 
 #include <map>
@@ -19,7 +19,7 @@ class HeadStarts {
   void replant(const Plant& plant) { plant_ = &plant; }
   void on_word(LocalTime now, const pb::HeadStart& start);
 
-  // See registry/core/standby.h. A list counts as flowing once its backlog has had time to fill.
+  // See registry/planning/standby.h. A list counts as flowing once its backlog has had time to fill.
   void on_standby(LocalTime now, const pb::Standby& list);
   std::uint64_t standby_flowing(LocalTime now) const {
     return all_stand_by_ && now - standby_since_ > 3 * forwarder_.retention() ? standby_ : 0;

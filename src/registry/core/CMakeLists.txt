@@ -1,1 +1,1 @@
-fabric_library(registry fabric_control fabric_admission fabric_log spdlog::spdlog)
+fabric_library(registry fabric_planning)

@@ -5,7 +5,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
-#include "registry/core/intents.h"
+#include "registry/planning/intents.h"
 
 namespace fabric::registry {
 namespace {

@@ -2,9 +2,9 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
-#include "registry/core/as_run.h"
 #include "registry/core/desk.h"
 #include "registry/core/recovery.h"
+#include "registry/state/as_run.h"
 
 namespace fabric::registry {
 

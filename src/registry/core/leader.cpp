@@ -7,9 +7,9 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
-#include "registry/core/intents.h"
-#include "registry/core/soundness.h"
-#include "registry/core/undo.h"
+#include "registry/planning/intents.h"
+#include "registry/planning/undo.h"
+#include "registry/state/soundness.h"
 
 namespace fabric::registry {
 namespace {

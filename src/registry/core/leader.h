@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "registry/core/content.h"
-#include "registry/core/courier.h"
+#include "registry/planning/courier.h"
+#include "registry/state/content.h"
 
 namespace fabric::registry {
 

@@ -5,7 +5,7 @@
 
 #include "control/switching.h"
 #include "control/timing.h"
-#include "registry/core/miss_cause.h"
+#include "registry/state/miss_cause.h"
 
 namespace fabric::registry {
 

@@ -3,7 +3,7 @@
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/timing.h"
-#include "registry/core/soundness.h"
+#include "registry/state/soundness.h"
 
 namespace fabric::registry {
 namespace {

@@ -1,8 +1,8 @@
 // Starting a new epoch from what one replica holds and what the nodes play.
 #pragma once
 
-#include "registry/core/context.h"
-#include "registry/core/restored.h"
+#include "registry/planning/context.h"
+#include "registry/state/restored.h"
 
 namespace fabric::registry {
 

@@ -5,9 +5,9 @@
 #include "control/salvo.h"
 #include "control/setting.h"
 #include "plant/paths.h"
-#include "registry/core/chronicle.h"
-#include "registry/core/restored.h"
-#include "registry/core/status.h"
+#include "registry/evidence/chronicle.h"
+#include "registry/evidence/status.h"
+#include "registry/state/restored.h"
 
 namespace fabric {
 

@@ -4,11 +4,11 @@
 #include <mutex>
 
 #include "control/heartbeat.h"
-#include "registry/core/chronicle.h"
 #include "registry/core/desk.h"
-#include "registry/core/loans.h"
 #include "registry/core/mender.h"
-#include "registry/core/status.h"
+#include "registry/evidence/chronicle.h"
+#include "registry/evidence/status.h"
+#include "registry/planning/loans.h"
 
 namespace fabric::registry {
 

@@ -3,7 +3,7 @@
 
 #include "control/codec.h"
 #include "registry/core/replica.h"
-#include "registry/core/soundness.h"
+#include "registry/state/soundness.h"
 
 namespace fabric::registry {
 namespace {

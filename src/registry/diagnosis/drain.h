@@ -1,7 +1,7 @@
 // What would be lost if a process were switched off, along with those that are drained already.
 #pragma once
 
-#include "registry/core/status.h"
+#include "registry/evidence/status.h"
 
 namespace fabric::diagnosis {
 

@@ -1,8 +1,8 @@
 // Why an output is as it is, or was as it was, in plain words. For any thread: it reads only frozen copies.
 #pragma once
 
-#include "registry/core/chronicle.h"
-#include "registry/core/status.h"
+#include "registry/evidence/chronicle.h"
+#include "registry/evidence/status.h"
 
 namespace fabric::diagnosis {
 

@@ -3,9 +3,9 @@
 #pragma once
 
 #include "control/salvo.h"
-#include "registry/core/restored.h"
-#include "registry/core/status.h"
+#include "registry/evidence/status.h"
 #include "registry/log/log.h"
+#include "registry/state/restored.h"
 #include "web/api/json_text.h"
 #include "web/api/names.h"
 

@@ -1,8 +1,8 @@
 #include "web/api/handlers.h"
 
 #include "node/agent/agent.h"
-#include "registry/core/content.h"
 #include "registry/core/registry.h"
+#include "registry/state/content.h"
 #include "web/api/front.h"
 #include "web/api/json_text.h"
 #include "web/api/metrics.h"

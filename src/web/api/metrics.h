@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "registry/core/status.h"
+#include "registry/evidence/status.h"
 #include "web/api/handlers.h"
 
 namespace fabric::api {

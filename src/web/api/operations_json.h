@@ -3,7 +3,7 @@
 
 #include <boost/json/value.hpp>
 
-#include "registry/core/restored.h"
+#include "registry/state/restored.h"
 #include "web/api/status_json.h"
 
 namespace fabric::api {

@@ -3,8 +3,8 @@
 
 #include <boost/json/value.hpp>
 
-#include "registry/core/restored.h"
-#include "registry/core/status.h"
+#include "registry/evidence/status.h"
+#include "registry/state/restored.h"
 #include "web/api/json_text.h"
 
 namespace fabric::api {

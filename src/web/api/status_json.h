@@ -1,7 +1,7 @@
 // Status as the API shows it.
 #pragma once
 
-#include "registry/core/status.h"
+#include "registry/evidence/status.h"
 #include "web/api/json_text.h"
 #include "web/api/names.h"
 #include "web/api/router.h"

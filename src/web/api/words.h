@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "control/salvo.h"
-#include "registry/core/status.h"
+#include "registry/evidence/status.h"
 
 namespace fabric::api {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "registry/core/state.h"
+#include "registry/state/state.h"
 
 namespace fabric::nmos {
 namespace {

@@ -5,8 +5,8 @@
 #include <unordered_map>
 
 #include "control/timeline.h"
-#include "registry/core/paged.h"
 #include "registry/log/log.h"
+#include "registry/state/paged.h"
 #include "web/nmos_registry/schema.h"
 
 namespace fabric::nmos {

@@ -1,5 +1,5 @@
 // The ledger as pieces of the registry's snapshot, and back.
-#include "registry/core/state.h"
+#include "registry/state/state.h"
 #include "web/nmos_registry/ledger.h"
 
 namespace fabric::nmos {

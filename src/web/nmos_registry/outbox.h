@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "registry/core/context.h"
+#include "registry/planning/context.h"
 #include "web/nmos_registry/ledger.h"
 
 namespace fabric::nmos {

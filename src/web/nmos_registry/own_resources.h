@@ -1,7 +1,7 @@
 // The plant's own resources as records, with stamps that follow from the log alone.
 #pragma once
 
-#include "registry/core/state.h"
+#include "registry/state/state.h"
 #include "web/nmos/resources.h"
 #include "web/nmos_registry/ledger.h"
 

@@ -1,7 +1,7 @@
 // Registered receivers as destinations.
 #pragma once
 
-#include "registry/core/annex.h"
+#include "registry/evidence/annex.h"
 #include "web/nmos/resources.h"
 #include "web/nmos_registry/ledger.h"
 

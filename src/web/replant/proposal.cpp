@@ -7,8 +7,8 @@
 #include "plant/change.h"
 #include "plant/describe.h"
 #include "registry/admission/reach.h"
-#include "registry/core/removals.h"
 #include "registry/diagnosis/change.h"
+#include "registry/state/removals.h"
 #include "web/nmos_node/keys.h"
 
 namespace fabric::replant {

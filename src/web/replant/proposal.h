@@ -1,7 +1,7 @@
 // An edited plant file, judged against the plant as it runs now. Too slow for a replica's own thread.
 #pragma once
 
-#include "registry/core/status.h"
+#include "registry/evidence/status.h"
 #include "web/replant/editions.h"
 #include "web/replant/summary.h"
 

@@ -1,8 +1,8 @@
 #include "web/replant/rejudge.h"
 
 #include "plant/change.h"
-#include "registry/core/context.h"
 #include "registry/diagnosis/change.h"
+#include "registry/planning/context.h"
 
 namespace fabric::replant {
 namespace {

@@ -1,7 +1,7 @@
 // Every replica restarts from a disk that lacks acknowledged takes.
 #include <gmock/gmock.h>
 
-#include "registry/core/sittings.h"
+#include "registry/evidence/sittings.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {

@@ -1,4 +1,4 @@
-#include "registry/core/margin.h"
+#include "registry/evidence/margin.h"
 
 #include <gtest/gtest.h>
 

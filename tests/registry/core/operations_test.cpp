@@ -1,6 +1,6 @@
 #include "tests/registry/core/operations.h"
 
-#include "registry/core/intents.h"
+#include "registry/planning/intents.h"
 
 namespace fabric::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "registry/core/paged.h"
+#include "registry/state/paged.h"
 
 #include <gtest/gtest.h>
 

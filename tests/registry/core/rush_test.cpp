@@ -1,4 +1,4 @@
-#include "registry/core/rush.h"
+#include "registry/planning/rush.h"
 
 #include <gtest/gtest.h>
 

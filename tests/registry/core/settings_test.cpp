@@ -1,8 +1,8 @@
-#include "registry/core/settings.h"
+#include "registry/state/settings.h"
 
 #include <gmock/gmock.h>
 
-#include "registry/core/state.h"
+#include "registry/state/state.h"
 #include "tests/registry/core/rig.h"
 
 namespace fabric::test {

@@ -1,4 +1,4 @@
-#include "registry/core/soundness.h"
+#include "registry/state/soundness.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "registry/core/state.h"
+#include "registry/state/state.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+fabric_library(evidence fabric_registry_state)

@@ -1,0 +1,42 @@
+// A second state machine that shares the registry's log, and may drive destinations that the plant file
+// lacks.
+#pragma once
+
+#include "registry/evidence/status.h"
+
+namespace fabric::registry {
+
+// A take for a third-party destination is handed to its device this long ahead, and is then past cancelling.
+inline constexpr Nanos kRelayLead = 1s;
+
+// The annex's verdict on a route.
+struct Relay {
+  std::string refusal;
+  PlantTime earliest;
+  std::string order;  // recorded in the salvo's entry
+  std::string id;     // of the receiver
+};
+
+// Everything is called on the machine's thread.
+class Annex {
+ public:
+  virtual ~Annex() = default;
+
+  // Every entry, after the registry's own state has taken it.
+  virtual void apply(const pb::Entry& entry, std::span<const DestinationId> changed) = 0;
+
+  // Its pieces set Piece::annex alone. `restore` is given the registry's pieces too.
+  virtual log::SnapshotPieces snapshot() = 0;
+  virtual void restore(std::span<const std::string> pieces) = 0;
+
+  virtual void on_message(std::string_view message) = 0;  // from another replica
+  virtual SteadyTime poll() = 0;
+  virtual void count(const CounterSink& sink) const = 0;
+
+  // Nothing if the annex does not know the route's destination either.
+  virtual std::optional<Relay> check(const RouteRequest& route) const = 0;
+  virtual std::optional<pb::ThirdPartyTarget> find_target(const std::string& name) const = 0;
+  virtual ListThirdParties freeze_destinations() = 0;
+};
+
+}  // namespace fabric::registry

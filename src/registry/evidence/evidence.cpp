@@ -1,0 +1,105 @@
+#include "registry/evidence/evidence.h"
+
+#include "base/io/sabotage.h"
+#include "control/codec.h"
+
+namespace fabric::registry {
+namespace {
+
+std::shared_ptr<const std::vector<FlowId>> sorted_or_null(
+    const google::protobuf::RepeatedField<FlowId>& listed) {
+  if (listed.empty()) return nullptr;
+  std::vector<FlowId> flows(listed.begin(), listed.end());
+  std::ranges::sort(flows);
+  return std::make_shared<const std::vector<FlowId>>(std::move(flows));
+}
+
+}  // namespace
+
+bool fits(const Plant& plant, const Destination& destination, const Observation& seen) {
+  const auto exists = [&](FlowId flow) { return flow == kNoFlow || flow < plant.flows.size(); };
+  return seen.active.size() == destination.levels.size() &&
+         std::max(seen.marked_level, seen.losses.level) < seen.active.size() &&
+         std::ranges::all_of(seen.active, exists);
+}
+
+Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
+    : plant_(plant), clock_(run, now), listening_since_(clock_.now()) {
+  replant();
+}
+
+// A node that was first to take up the edition has reported things unknown here, so it must say all again.
+void Evidence::replant() {
+  threads_.resize(plant_.processes.size());
+  testimony_.resize(plant_.processes.size());
+  for (ProcessId id = 0; id < threads_.size(); ++id) {
+    if (testimony_[id].edition > edition_) threads_[id].number = 0;
+    if (plant_.processes[id].removed) testimony_[id] = {};
+  }
+  edition_ = plant_.edition.number();
+  takes_.forget_removed(plant_);
+  const auto nothing = std::make_shared<const Observation>();
+  while (observations_.size() < plant_.destinations.size()) observations_.push_back(nothing);
+  for (DestinationId id = 0; id < observations_.size(); ++id) {
+    if (plant_.destinations[id].removed) observations_.set(id, nothing);
+  }
+}
+
+bool Evidence::hear(ProcessId from, const pb::Report& report, pb::Grant& grant) {
+  const bool trusting = SABOTAGED("trust-arrival-time");
+  const auto proved = trusting ? clock_.now() : clock_.redeem(report.echo());
+  const bool news = proved && (trusting || is_news(from, report, *proved));
+  if (news) take_in(from, report, *proved);
+
+  clock_.issue(*grant.mutable_sent());
+  *grant.mutable_echo() = report.sent();
+  if (report.sent().run() == threads_[from].run) grant.set_number(threads_[from].number);
+  return news;
+}
+
+bool Evidence::is_news(ProcessId from, const pb::Report& report, SteadyTime proved) const {
+  const Thread& thread = threads_[from];
+  // A later run holds a later ticket than any of the run before it.
+  if (report.sent().run() != thread.run) return proved > testimony_[from].proved && report.since() == 0;
+  return proved >= testimony_[from].proved && report.since() <= thread.number &&
+         std::pair(report.sent().time(), report.number()) > std::pair(thread.sent, thread.number);
+}
+
+void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime proved) {
+  threads_[from] = {report.sent().run(), report.sent().time(), report.number()};
+  Testimony& testimony = testimony_[from];
+  testimony = {.proved = proved,
+               .locked = report.locked(),
+               .emptied = report.emptied(),
+               .edition = report.edition(),
+               .era = decode(report.era()),
+               .revision = report.revision(),
+               .sitting = report.sitting(),
+               .clock_bound = std::clamp<Nanos>(Nanos{report.clock_bound()}, 0s, 1h),
+               .absent = sorted_or_null(report.absent_flows()),
+               .unprotected = sorted_or_null(report.unprotected_flows()),
+               .version = report.version()};
+  for (const pb::Observation& observation : report.observations()) observe(from, observation);
+  takes_.hear(plant_, from, report);
+}
+
+void Evidence::observe(ProcessId from, const pb::Observation& observation) {
+  if (observation.destination() >= plant_.destinations.size()) return;
+  const Destination& destination = plant_.destinations[observation.destination()];
+  if (destination.node != from) return;
+
+  Observation seen{.active = decode_flows(observation.active()),
+                   .mark = decode_enum(observation.mark(), Mark::clock_bound),
+                   .marked_level = static_cast<std::uint8_t>(observation.marked_level()),
+                   .alignment = decode_enum(observation.alignment(), Alignment::assumed),
+                   .protection = decode_enum(observation.protection(), Protection::both),
+                   .losses = {.frames = observation.lost_frames(),
+                              .mark = decode_enum(observation.lost_mark(), Mark::clock_bound),
+                              .level = static_cast<std::uint8_t>(observation.lost_level()),
+                              .unbroken = observation.lost_unbroken()},
+                   .unsent = observation.unsent()};
+  if (!fits(plant_, destination, seen)) seen = {};
+  observations_.set(observation.destination(), std::make_shared<const Observation>(std::move(seen)));
+}
+
+}  // namespace fabric::registry

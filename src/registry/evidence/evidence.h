@@ -1,0 +1,89 @@
+// What processes have reported to this replica, and how long ago. None of it is in the log.
+#pragma once
+
+#include "control/observation.h"
+#include "control/steady.h"
+#include "registry/state/paged.h"
+#include "registry/state/take_reports.h"
+
+namespace fabric::registry {
+
+using Observations = Paged<std::shared_ptr<const Observation>>;
+
+inline constexpr std::string_view kEstranged =
+    "its node plays routes that this registry has lost; see `fabric recover`";
+
+// One process's latest report.
+struct Testimony {
+  // When this replica issued the ticket that the report echoed. The report is no older than that.
+  SteadyTime proved;
+  bool locked = false;
+  bool emptied = false;
+  std::uint32_t edition = 0;
+  Era era;
+  Revision revision = 0;
+  std::uint64_t sitting = 0;
+  Nanos clock_bound{0};
+  std::shared_ptr<const std::vector<FlowId>> absent;       // sorted; null if there are none
+  std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
+  std::string version;
+
+  bool reports_absent(FlowId flow) const { return absent && std::ranges::binary_search(*absent, flow); }
+};
+
+// Whether it has the destination's levels, and only flows that exist.
+bool fits(const Plant& plant, const Destination& destination, const Observation& seen);
+
+class Evidence {
+ public:
+  Evidence(const Plant& plant, std::uint64_t run, LocalTime now);
+
+  void replant();
+  void advance(LocalTime now) { clock_.advance(now); }
+  const SteadyClock& clock() const { return clock_; }
+
+  // Takes the report in, unless it is unproven or stale, and fills in the answer. Returns whether it did.
+  bool hear(ProcessId from, const pb::Report& report, pb::Grant& grant);
+
+  // Its last report counts as one from another registry's node, for it has followed a history that is lost.
+  void estrange(ProcessId node) {
+    testimony_[node].era.lineage = ~testimony_[node].era.lineage;
+    takes_.forget(node);
+  }
+
+  const Testimony& of(ProcessId process) const { return testimony_[process]; }
+  Nanos age(ProcessId process) const { return clock_.now() - testimony_[process].proved; }
+  const TakeReports& takes() const { return takes_; }
+
+  // Silence means something only while this replica was there to listen, and was not the one cut off.
+  void note_deafness() { listening_since_ = clock_.now(); }
+  bool silent_for(ProcessId process, Nanos time) const {
+    return age(process) > time && clock_.now() - listening_since_ > time;
+  }
+
+  const std::vector<Testimony>& all() const { return testimony_; }
+  const std::shared_ptr<const Observation>& observation(DestinationId id) const { return observations_[id]; }
+  Observations freeze_observations() { return observations_.freeze(); }
+
+ private:
+  struct Thread {  // one run of one process
+    std::uint64_t run = 0;
+    std::int64_t sent = 0;
+    std::uint64_t number = 0;
+  };
+
+  bool is_news(ProcessId from, const pb::Report& report, SteadyTime proved) const;
+  void take_in(ProcessId from, const pb::Report& report, SteadyTime proved);
+  void observe(ProcessId from, const pb::Observation& observation);
+
+  const Plant& plant_;
+  std::uint32_t edition_ = 0;
+  SteadyClock clock_;
+  SteadyTime listening_since_;
+  std::vector<Thread> threads_;
+  std::vector<Testimony> testimony_;
+  TakeReports takes_;
+  Observations observations_;
+};
+
+}  // namespace fabric::registry

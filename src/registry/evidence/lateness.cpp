@@ -1,0 +1,133 @@
+#include "registry/evidence/lateness.h"
+
+#include "base/time/stalls.h"
+#include "control/codec.h"
+#include "control/timing.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr Nanos kMostLate = 1s;  // past this, a take is better missed than put off
+constexpr Nanos kMarginLife = 50ms;
+constexpr Nanos kLagLife = 3s;
+constexpr Nanos kAnswering = 2ms;  // a round trip that is over by less is left to the salvos' own margins
+
+Nanos prior_for(Step step, std::size_t routes) {
+  return timing::kNoise + (step == Step::entry ? timing::kEntryPerRoute : timing::kMediaPerRoute) * routes;
+}
+
+Nanos rescale(Nanos time, Step step, std::size_t from_routes, std::size_t to_routes) {
+  const double ratio = static_cast<double>(prior_for(step, to_routes).count()) /
+                       static_cast<double>(prior_for(step, from_routes).count());
+  return std::chrono::round<Nanos>(time * ratio);
+}
+
+Nanos believable(std::int64_t time) { return std::clamp(Nanos{time}, -kMostLate, kMostLate); }
+
+}  // namespace
+
+// One salvo's nodes make one sample. So do all the salvos that one stall held up.
+void Lateness::Series::add(Sample sample, Nanos frame) {
+  const auto same = std::ranges::find_if(samples, [&](const Sample& other) {
+    return other.forecast == sample.forecast ||
+           (std::min(other.late, sample.late) > frame / 2 && other.forecast < sample.forecast + sample.late &&
+            sample.forecast < other.forecast + other.late);
+  });
+  if (same == samples.end()) {
+    samples.push_front(sample);
+  } else if (sample.late > same->late) {
+    *same = sample;
+  }
+}
+
+void Lateness::hear(SteadyTime now, ProcessId from, const pb::Report& report, Nanos round_trip) {
+  std::vector<Nanos> stalls;
+  for (const std::uint32_t stall : report.stalls_us()) {
+    if (stalls.size() < Stalls::kMost) stalls.push_back(std::min<Nanos>(1us * stall, kMostLate));
+  }
+  hear_stalls(now, from, std::move(stalls));
+  if (plant_.processes[from].role != Role::node) return;
+
+  OfProcess& node = processes_[from];
+  std::shift_right(node.delays.begin(), node.delays.end(), 1);
+  node.delays.front() = std::max(believable(report.round_trip()) - round_trip - kAnswering, 0ns);
+  node.write_ahead = std::max(believable(report.write_ahead()), 0ns);
+  for (const pb::Arrival& arrival : report.arrivals()) {
+    const std::size_t routes = std::clamp<std::size_t>(arrival.routes(), 1, kMaxSalvoRoutes);
+    note(now, from, Step::entry, routes, decode_time(arrival.entry_at()), believable(arrival.entry_late()));
+    if (arrival.has_media_late())
+      note(now, from, Step::media, routes, decode_time(arrival.media_at()), believable(arrival.media_late()));
+  }
+}
+
+void Lateness::hear_stalls(SteadyTime now, ProcessId from, std::vector<Nanos> stalls) {
+  processes_.resize(plant_.processes.size());
+  OfProcess& process = processes_[from];
+  process.heard = now;
+  process.stalls = habitual(std::move(stalls));
+  process.stalled = margin_for_stalls(process.stalls, frame());
+}
+
+// What a node's own slowness explains is not held against the rest of the plant.
+void Lateness::note(SteadyTime now, ProcessId node, Step step, std::size_t routes, PlantTime forecast,
+                    Nanos late) {
+  const Slowness slowness = of_node(now, node);
+  const Margin before = of_salvos(now, step, routes);
+  processes_[node].lags[static_cast<int>(step)].add({forecast, late - before.typical, now}, frame());
+
+  const Nanos stalled = slowness.stalled > frame() ? slowness.stalled : 0ns;
+  const Nanos explained = std::max(slowness.lag, slowness.delay + stalled);
+  const Nanos rest = std::max(late - explained, std::min(late, before.typical));
+  Size& size = sizes_[static_cast<int>(step)][size_of(routes)];
+  size.series.add({forecast, rescale(rest, step, routes, kSizes[size_of(routes)]), now}, frame());
+  if (rest > before.safe || size.series.samples.size() < size.series.samples.capacity()) size.worked_out = {};
+}
+
+std::size_t Lateness::size_of(std::size_t routes) {
+  return std::min<std::size_t>(std::ranges::lower_bound(kSizes, routes) - kSizes.begin(), kSizes.size() - 1);
+}
+
+Margin Lateness::of_salvos(SteadyTime now, Step step, std::size_t routes) {
+  const std::size_t index = size_of(routes);
+  const std::size_t largest = kSizes[index];
+  Size& size = sizes_[static_cast<int>(step)][index];
+  if (now - size.worked_out > kMarginLife) {
+    Nanos prior = prior_for(step, largest);
+    // Whatever holds up single takes, which are many, holds up a salvo in more places.
+    if (index > 0) prior += 2 * std::max(of_salvos(now, step, 1).safe - prior_for(step, 1), 0ns);
+    std::vector<Observed> salvos;
+    salvos.reserve(size.series.samples.size());
+    for (const Sample& sample : size.series.samples) salvos.push_back({sample.late, now - sample.heard});
+    // Small salvos are many, so a second soon shows whether one that was late was alone.
+    const Nanos one_off = index < 2 ? 0ns : 2 * frame();
+    size.margin = margin_from(std::move(salvos), prior, one_off, rescale(frame(), step, routes, largest));
+    size.worked_out = now;
+  }
+  const auto to_size = [&](Nanos time) {
+    return std::min(rescale(time, step, largest, routes), kMostLate + prior_for(step, routes));
+  };
+  return {to_size(size.margin.typical), to_size(size.margin.safe)};
+}
+
+Slowness Lateness::of_node(SteadyTime now, ProcessId node) const {
+  if (node >= processes_.size() || now - processes_[node].heard > Stalls::kWindow) return {};
+  const OfProcess& process = processes_[node];
+  Slowness slowness{.delay = std::ranges::min(process.delays),
+                    .stalled = process.stalled,
+                    .write_ahead = process.write_ahead};
+  for (const Series& series : process.lags) {
+    std::array<Nanos, 3> last{};
+    for (std::size_t i = 0; i < series.samples.size() && now - series.samples[i].heard < kLagLife; ++i)
+      last[i] = series.samples[i].late;
+    std::ranges::sort(last);
+    if (last[1] > frame() / 2) slowness.lag = std::max(slowness.lag, last[1]);
+  }
+  return slowness;
+}
+
+std::span<const Nanos> Lateness::stalls(SteadyTime now, ProcessId process) const {
+  if (process >= processes_.size() || now - processes_[process].heard > Stalls::kWindow) return {};
+  return processes_[process].stalls;
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,80 @@
+// How late the steps of takes have been, and how slow each process is, as they report it. Every replica keeps
+// this, so a new leader starts with it.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "control/steady.h"
+#include "control/switching.h"
+#include "registry/evidence/margin.h"
+
+namespace fabric::registry {
+
+enum class Step : std::uint8_t { entry, media };
+
+// What one node needs, beyond what all do.
+struct Slowness {
+  Nanos delay{0};    // by which its round trips to this replica outlast the plant file's
+  Nanos stalled{0};  // the margin for its stalls alone
+  Nanos lag{0};      // by which its last takes were later than is typical, if that is much
+  Nanos write_ahead = kWriteAhead;
+
+  Nanos own() const { return delay + stalled; }  // nothing else can have caused this
+  Nanos usual() const { return delay + stalled / 2; }
+};
+
+class Lateness {
+ public:
+  explicit Lateness(const Plant& plant) : plant_(plant) {}
+
+  // `round_trip` is the longest that the plant file allows.
+  void hear(SteadyTime now, ProcessId from, const pb::Report& report, Nanos round_trip);
+  void hear_stalls(SteadyTime now, ProcessId from, std::vector<Nanos> stalls);
+
+  Margin of_salvos(SteadyTime now, Step step, std::size_t routes);
+  Slowness of_node(SteadyTime now, ProcessId node) const;
+  std::span<const Nanos> stalls(SteadyTime now, ProcessId process) const;
+
+ private:
+  static constexpr std::array<std::size_t, 5> kSizes{1, 15, 127, 1'000, 10'000};  // the most routes in each
+
+  struct Sample {
+    PlantTime forecast;
+    Nanos late{0};
+    SteadyTime heard;
+  };
+
+  // The newest first.
+  struct Series {
+    explicit Series(std::size_t length) : samples(length) {}
+    void add(Sample sample, Nanos frame);
+
+    boost::circular_buffer<Sample> samples;
+  };
+
+  // Its lateness is scaled to the largest salvo of its size.
+  struct Size {
+    Series series{64};
+    Margin margin;
+    SteadyTime worked_out;
+  };
+
+  struct OfProcess {
+    SteadyTime heard;
+    std::vector<Nanos> stalls;
+    Nanos stalled{0};
+    std::array<Nanos, 3> delays{};  // in its last reports
+    Nanos write_ahead = kWriteAhead;
+    std::array<Series, 2> lags{Series(3), Series(3)};  // by step
+  };
+
+  void note(SteadyTime now, ProcessId node, Step step, std::size_t routes, PlantTime forecast, Nanos late);
+  static std::size_t size_of(std::size_t routes);
+  Nanos frame() const { return frame_period(plant_.house_rate); }
+
+  const Plant& plant_;
+  std::array<std::array<Size, kSizes.size()>, 2> sizes_;  // by step
+  std::vector<OfProcess> processes_;
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,70 @@
+// What became of each route of a salvo, by the log and by what its node has reported since.
+#include "registry/evidence/status.h"
+#include "registry/state/as_run.h"
+
+namespace fabric {
+
+const Take* StatusSnapshot::find_take(const registry::Record& salvo, const RouteResult& route) const {
+  if (!is_pending(route.state) || route.destination >= contents_.timelines.size()) return nullptr;
+  return contents_.timelines[route.destination]->find(salvo.entry);
+}
+
+registry::NodeWord StatusSnapshot::word_on(DestinationId destination, const Take& take) const {
+  // A node that has later entries than this replica says nothing of the takes that those have ended.
+  if (contents_.testimony[plant_.destinations[destination].node].revision > contents_.revision) return {};
+  const registry::NodeWord word = contents_.takes.of(plant_, contents_.era, destination, take);
+  // Until the log says that it never played, it is wanted again if the later take turns out to be cancelled.
+  return is_over(word.state) && !has_aired(word.state) ? registry::NodeWord{TakeState::overtaken} : word;
+}
+
+RouteResult StatusSnapshot::as_run(const registry::Record& salvo, const RouteResult& route) const {
+  RouteResult run = route;
+  if (const Take* take = find_take(salvo, route)) {
+    run.levels = registry::foresee(*contents_.timelines[route.destination], *take);
+    if (const auto word = word_on(route.destination, *take); has_aired(word.state))
+      registry::conclude(run, word);
+  }
+  return run;
+}
+
+Progress StatusSnapshot::progress(const registry::Record& salvo, const RouteResult& route) const {
+  if (is_edit(salvo.result.verb) && route.state == TakeState::accepted) return Progress::done;
+  TakeState state = route.state;
+  if (const Take* take = find_take(salvo, route)) {
+    if (due_at(plant_.destinations[route.destination], take->frame) > contents_.time)
+      return Progress::waiting;
+    state = word_on(route.destination, *take).state;
+  }
+  switch (state) {
+    case TakeState::rejected:
+      return Progress::rejected;
+    case TakeState::cancelled:
+      return Progress::cancelled;
+    case TakeState::failed:
+      return Progress::failed;
+    case TakeState::relayed:
+      return Progress::relayed;
+    case TakeState::kept:
+      return Progress::done;
+    case TakeState::reverted:
+      return Progress::reverted;
+    case TakeState::cut:
+      return Progress::cut;
+    case TakeState::resumed:
+      return Progress::resumed;
+    case TakeState::replaced:
+      return Progress::replaced;
+    case TakeState::missed:
+    case TakeState::overtaken:
+      return Progress::missed;
+    case TakeState::accepted:
+    case TakeState::closing:
+    case TakeState::withdrawn:
+    case TakeState::lost:
+    case TakeState::unknown:
+      break;
+  }
+  return Progress::unconfirmed;
+}
+
+}  // namespace fabric

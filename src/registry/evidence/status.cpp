@@ -1,0 +1,177 @@
+#include "registry/evidence/status.h"
+
+#include <fmt/format.h>
+
+#include "base/io/sabotage.h"
+#include "clock/assumptions.h"
+#include "control/timing.h"
+#include "control/version.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::size_t kMarks = static_cast<std::size_t>(Mark::clock_bound) + 1;
+const Flows kNoFlows;
+
+std::string_view explain(Essence essence, Mark mark) {
+  static const auto kTexts = [] {
+    std::vector<std::string> texts;
+    for (const char* name : {"video", "audio", "data"}) {
+      for (std::size_t i = 0; i < kMarks; ++i)
+        texts.push_back(fmt::format("{}: {}", name, describe(Mark(i))));
+    }
+    return texts;
+  }();
+  return kTexts[static_cast<std::size_t>(essence) * kMarks + static_cast<std::size_t>(mark)];
+}
+
+std::string_view explain(const Destination& spec, const Losses& losses) {
+  if (losses.mark == Mark::none) return "its node stalls, and skips frames or writes them late";
+  return explain(spec.levels[losses.level].format.essence, losses.mark);
+}
+
+std::span<const FlowId> unrouted(std::size_t levels) {
+  static const Route kNothing(kMaxLevels, kNoFlow);
+  return std::span(kNothing).first(levels);
+}
+
+}  // namespace
+
+// Only a source's node sees the legs of its inputs, so while it is silent none of them is vouched for.
+StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
+    : plant_(plant), contents_(std::move(contents)) {
+  const auto is_foreign = [&](FlowId flow) { return plant.flows[flow].input || plant.flows[flow].spare; };
+  for (ProcessId node = 0; node < std::min(plant.processes.size(), contents_.testimony.size()); ++node) {
+    if (age(node) > timing::kEvidenceAge) {
+      std::ranges::copy_if(plant.processes[node].flows, std::back_inserter(unprotected_), is_foreign);
+    } else if (const auto& reported = contents_.testimony[node].unprotected) {
+      std::ranges::copy(*reported, std::back_inserter(unprotected_));
+    }
+  }
+  std::ranges::sort(unprotected_);
+}
+
+Protection StatusSnapshot::protection_of(const Observation& seen) const {
+  const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
+  return std::ranges::any_of(seen.active, on_one_leg) ? std::min(seen.protection, Protection::single)
+                                                      : seen.protection;
+}
+
+StatusSnapshot::Wanted StatusSnapshot::wanted(DestinationId destination) const {
+  if (destination >= contents_.timelines.size()) return {kNoFlows};
+  const Timeline& timeline = *contents_.timelines[destination];
+  if (timeline.takes.empty()) return {timeline.base};
+  const FrameNumber last_due = first_due(plant_.destinations[destination], contents_.time) - 1;
+  Revision entry = 0;
+  for (const Take& take : timeline.takes) {
+    if (take.immediate || take.place <= last_due) entry = std::max(entry, take.entry);
+  }
+  const std::lock_guard lock(mutex_);
+  return {overlaid_.try_emplace(destination, wanted_at(timeline, last_due)).first->second, entry};
+}
+
+bool StatusSnapshot::may_have_come_due(DestinationId destination) const {
+  if (contents_.guesswork == 0ns) return false;
+  const Nanos reach = contents_.guesswork + clock::kGuess;
+  return std::ranges::any_of(contents_.timelines[destination]->takes, [&](const Take& take) {
+    const PlantTime due = due_at(plant_.destinations[destination], take.place);
+    return due >= contents_.time && due - contents_.time <= reach;
+  });
+}
+
+void StatusSnapshot::expect(DestinationId destination) const {
+  if (destination >= contents_.timelines.size()) return;
+  prefetch(&*contents_.observations[destination], sizeof(Observation));
+  prefetch(&*contents_.timelines[destination], sizeof(Timeline));
+}
+
+DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
+  const Destination& spec = plant_.destinations[destination];
+  const Wanted wanted = this->wanted(destination);
+  const Observation& seen = *contents_.observations[destination];
+  const registry::Testimony& said = contents_.testimony[spec.node];
+  const auto view = [&](const Flows& flows) {
+    return flows.empty() ? unrouted(spec.levels.size()) : std::span(flows.data(), flows.size());
+  };
+
+  DestinationStatus status{.wanted = view(wanted.flows), .active = view(seen.active)};
+  if (!wanted.flows.empty()) status.lock = contents_.timelines[destination]->lock.get();
+  if (!wanted.flows.empty() && contents_.timelines[destination]->failed) {
+    status.alarm = "its last take failed, because the source was absent";
+  }
+  if (wanted.flows.empty() || !(contents_.confirmed || SABOTAGED("unconfirmed-status"))) {
+    status.reason = "this replica cannot confirm with a quorum that its routes are current";
+    return status;
+  }
+  if (age(spec.node) > timing::kEvidenceAge) {
+    status.reason = "its node has not been heard from";
+    return status;
+  }
+
+  status.alignment = seen.alignment;
+  status.protection = protection_of(seen);
+  status.lost_frames = seen.losses.frames;
+  if (said.era != contents_.era || said.revision < wanted.entry || seen.active != wanted.flows ||
+      may_have_come_due(destination)) {
+    status.status = Liveness::pending;
+    status.reason =
+        seen.active.empty() ? describe(Mark::no_routes_yet) : "the take has not been seen to fire";
+    if (shuns(said.era, contents_.era)) status.reason = registry::kEstranged;
+  } else if (std::ranges::none_of(wanted.flows, is_flow)) {
+    status.status = Liveness::idle;
+  } else if (seen.losses.frames > 0 && !seen.losses.unbroken) {
+    status.status = Liveness::degraded;
+    status.reason = explain(spec, seen.losses);
+  } else if (seen.mark != Mark::none) {
+    status.status = Liveness::marked;
+    status.reason = explain(spec.levels[seen.marked_level].format.essence, seen.mark);
+  } else if (seen.unsent) {
+    status.status = Liveness::degraded;
+    status.reason = "its plain RTP is not being sent";
+  } else {
+    status.status = Liveness::live;
+  }
+  // Whatever else is wrong with it stays in the reason.
+  if (!status.alarm.empty()) {
+    status.status = Liveness::failed;
+    if (status.reason.empty()) status.reason = "it keeps what it had; take again, or acknowledge the failure";
+  }
+  return status;
+}
+
+Presence StatusSnapshot::flow(FlowId flow) const {
+  const ProcessId node = plant_.flows[flow].node;
+  if (age(node) > timing::kEvidenceAge || !contents_.testimony[node].locked) return Presence::unknown;
+  return contents_.testimony[node].reports_absent(flow) ? Presence::absent : Presence::present;
+}
+
+Presence StatusSnapshot::source(SourceId source) const {
+  Presence presence = Presence::present;
+  for (FlowId id : plant_.sources[source].flows) {
+    if (flow(id) == Presence::absent) return Presence::absent;
+    if (flow(id) == Presence::unknown) presence = Presence::unknown;
+  }
+  return presence;
+}
+
+ProcessStatus StatusSnapshot::process(ProcessId process) const {
+  ProcessStatus status{
+      .alive = process == contents_.self || age(process) <= timing::kProcessAge,
+      .leader = process == contents_.leader,
+      .version = process == contents_.self ? program_version() : contents_.testimony[process].version};
+  if (status.alive && process < contents_.strains.size()) status.strain = contents_.strains[process];
+  if (!is_drained(process)) return status;
+  const bool carries =
+      plant_.processes[process].role == Role::router && !contents_.testimony[process].emptied;
+  status.drain = status.alive && (carries || status.leader) ? Drain::draining : Drain::drained;
+  return status;
+}
+
+std::vector<ThirdParty> StatusSnapshot::third_parties() const {
+  if (!contents_.third_parties) return {};
+  std::vector<ThirdParty> rows = contents_.third_parties();
+  for (ThirdParty& row : rows) row.lock = registry::find_lock(*contents_.third_party_locks, row.id);
+  return rows;
+}
+
+}  // namespace fabric

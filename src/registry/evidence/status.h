@@ -1,0 +1,148 @@
+// What one replica knew at one moment. Immutable, so any thread may read it.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <span>
+#include <string_view>
+
+#include "base/media/mark.h"
+#include "plant/strain.h"
+#include "registry/evidence/evidence.h"
+#include "registry/state/state.h"
+
+namespace fabric {
+
+enum class Liveness : std::uint8_t { live, pending, marked, stale, idle, unverified, degraded, failed };
+
+enum class Progress : std::uint8_t {
+  waiting,
+  cut,
+  missed,
+  unconfirmed,
+  rejected,
+  cancelled,
+  failed,
+  done,
+  relayed,
+  replaced,
+  reverted,
+  resumed
+};
+
+struct DestinationStatus {
+  // One flow or kNoFlow a level. The views last as long as the snapshot.
+  std::span<const FlowId> wanted;  // by the log; a scheduled take counts from its frame
+  std::span<const FlowId> active;  // as its node last reported
+  Liveness status = Liveness::stale;
+  Alignment alignment = Alignment::none;
+  Protection protection = Protection::none;
+  std::string_view reason;  // unless live or idle
+  std::string_view alarm;   // why its last take failed, until another is taken or it is acknowledged
+  const pb::Lock* lock = nullptr;
+  std::uint32_t lost_frames = 0;  // within timing::kLossWindow, if it keeps losing them
+};
+
+enum class Presence : std::uint8_t { present, absent, unknown };
+
+enum class Drain : std::uint8_t { none, draining, drained };
+
+struct ProcessStatus {
+  bool alive = false;
+  bool leader = false;
+  Drain drain = Drain::none;
+  Strain strain = Strain::none;
+  std::string_view version;  // as it last reported; empty if it never has
+};
+
+// A receiver that registered through NMOS. Nothing is known of what it plays but what it says.
+struct ThirdParty {
+  std::string name;
+  std::string id;
+  std::string node;
+  std::string level;
+  std::string wanted;
+  std::string active;
+  std::string alarm;
+  const pb::Lock* lock = nullptr;
+};
+
+inline constexpr std::string_view kUnverifiable =
+    "a third-party receiver: the fabric cannot verify what it plays, or when it cuts";
+
+using ListThirdParties = std::function<std::vector<ThirdParty>()>;
+
+class StatusSnapshot {
+ public:
+  struct Contents {
+    registry::Timelines timelines;  // empty unless the log's ids are the plant's
+    registry::Observations observations;
+    std::vector<registry::Testimony> testimony;
+    SteadyTime taken;
+    PlantTime time;
+    Nanos guesswork{0};  // how much later it may be, if this replica has only guessed the time
+    Era era;
+    Revision revision = 0;
+    ProcessId self = 0;
+    std::optional<ProcessId> leader;
+    bool confirmed = false;
+    ListThirdParties third_parties;  // may be unset
+    std::shared_ptr<const registry::ThirdPartyLocks> third_party_locks =
+        std::make_shared<registry::ThirdPartyLocks>();
+    registry::History::Records records;
+    registry::Overrides overrides;
+    std::shared_ptr<const registry::Library> library;
+    std::shared_ptr<const registry::Drains> drains;
+    registry::TakeReports takes;
+    std::vector<Strain> strains;  // by process, or none
+    bool overtaken = false;       // by a later edition of the plant
+  };
+
+  StatusSnapshot(const Plant& plant, Contents contents);
+
+  const Plant& plant() const { return plant_; }
+  DestinationStatus destination(DestinationId destination) const;
+  void expect(DestinationId destination) const;  // fetches what that will read, for a long list
+  Presence flow(FlowId flow) const;
+  bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
+  Presence source(SourceId source) const;  // absent if any of its flows is
+  ProcessStatus process(ProcessId process) const;
+  Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }
+  std::vector<ThirdParty> third_parties() const;
+
+  bool is_drained(ProcessId process) const {
+    return contents_.drains && contents_.drains->names.contains(plant_.processes[process].name);
+  }
+  Progress progress(const registry::Record& salvo, const RouteResult& route) const;
+  // The route with its levels: as foreseen while it waits, and as its node reported once it has aired.
+  RouteResult as_run(const registry::Record& salvo, const RouteResult& route) const;
+  const Contents& contents() const { return contents_; }
+
+  // Whether a quorum confirmed that the log was current for this read. If not, nothing is live.
+  bool confirmed() const { return contents_.confirmed; }
+  std::uint64_t revision() const { return contents_.revision; }  // the last entry applied
+  PlantTime time() const { return contents_.time; }
+
+ private:
+  struct Wanted {
+    const Flows& flows;
+    Revision entry = 0;  // the latest that it rests on
+  };
+
+  const Take* find_take(const registry::Record& salvo, const RouteResult& route) const;
+  registry::NodeWord word_on(DestinationId destination, const Take& take) const;
+  Wanted wanted(DestinationId destination) const;
+  bool may_have_come_due(DestinationId destination) const;
+  Protection protection_of(const Observation& seen) const;
+
+  const Plant& plant_;
+  std::shared_ptr<const Plant> edition_ = keep_alive(plant_);
+  Contents contents_;
+  std::vector<FlowId> unprotected_;  // sorted: foreign streams that are not known to have both their legs
+
+  // The wanted routes of destinations that have takes, kept for the views that readers were given.
+  mutable std::mutex mutex_;
+  mutable std::map<DestinationId, Flows> overlaid_;
+};
+
+}  // namespace fabric

@@ -1,0 +1,114 @@
+#include "registry/evidence/transit.h"
+
+#include <boost/container/small_vector.hpp>
+
+#include "control/timing.h"
+#include "plant/cheapest.h"
+#include "plant/timing.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr Nanos kNoPath = Nanos::max();
+
+// A quarter of a frame: less than this is given up for simplicity or safety.
+constexpr Nanos kWorthwhile = 5ms;
+
+}  // namespace
+
+const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
+  if (times_.empty() || version_ != paths_.version()) times_.assign(plant_.processes.size(), {});
+  version_ = paths_.version();
+  std::vector<Times>& times = times_[replica];
+  if (!times.empty()) return times;
+
+  using Delays = std::pair<Nanos, Nanos>;  // the least, which decides the way, and the worst
+  const auto step = [&](ProcessId at, const Port& port, Delays so_far) -> std::optional<Delays> {
+    if (!paths_.link_up(port.link) || (at != replica && plant_.processes[at].role != Role::router)) return {};
+    const Impairment& way = outbound(plant_, port);
+    return Delays{so_far.first + way.delay, so_far.second + worst_delay(way)};
+  };
+  for (const auto& way : cheapest_ways<Delays>(plant_, replica, step))
+    times.push_back(way ? Times{way->cost.first, way->cost.second} : Times{});
+  return times;
+}
+
+std::optional<Nanos> Transit::between(ProcessId replica, ProcessId to) { return from(replica)[to].most; }
+
+Nanos Transit::at_least(ProcessId replica, ProcessId to) { return from(replica)[to].least; }
+
+Nanos Transit::to_farthest_node(ProcessId replica) {
+  Nanos longest{0};
+  for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
+    if (plant_.processes[id].role == Role::node)
+      longest = std::max(longest, between(replica, id).value_or(0ns));
+  }
+  return longest;
+}
+
+// Any replica's push will do, so this is the second soonest. One node's takes cannot be split, and do not
+// wait long for that.
+Nanos Transit::entry(ProcessId leader, std::span<const ProcessId> nodes) {
+  const Nanos committed = commit(leader);
+  boost::container::small_vector<Nanos, 5> pushes;
+  for (const ProcessId replica : plant_.replicas) {
+    const auto there = between(leader, replica);
+    if (!there) continue;
+    // Of three replicas, a follower and the leader are a majority, so the follower need not be told.
+    const bool knows_alone = replica != leader && voters_ <= 3;
+    Nanos onward{0};
+    for (const ProcessId node : nodes) onward = std::max(onward, between(replica, node).value_or(0ns));
+    pushes.push_back(*there + (knows_alone ? 2 * timing::kDiskSync : committed) + onward);
+  }
+  std::ranges::sort(pushes);
+  if (pushes.size() < voters_ / 2 + 2) return pushes.front();  // one more failure would stop the log
+  return nodes.size() > 1 ? pushes[1] : std::min(pushes[1], pushes[0] + kWorthwhile);
+}
+
+std::vector<ProcessId> Transit::nearest_followers(ProcessId leader) {
+  Nanos nearest = kNoPath;
+  std::vector<ProcessId> followers;
+  for (const ProcessId replica : plant_.replicas) {
+    if (replica == leader || !between(leader, replica)) continue;
+    followers.push_back(replica);
+    nearest = std::min(nearest, *between(leader, replica));
+  }
+  std::erase_if(followers, [&](ProcessId each) { return at_least(leader, each) > nearest; });
+  return followers;
+}
+
+bool Transit::are_far_apart(ProcessId replica, ProcessId other) {
+  return at_least(replica, other) > kWorthwhile;
+}
+
+std::optional<ProcessId> Transit::deputy(ProcessId follower, ProcessId leader) {
+  const auto found = std::ranges::find_if(plant_.replicas, [&](ProcessId other) {
+    const auto there = between(follower, other);
+    return other != follower && there && *there + kWorthwhile < at_least(follower, leader);
+  });
+  return found == plant_.replicas.end() ? std::nullopt : std::optional(*found);
+}
+
+Nanos Transit::commit(ProcessId leader) {
+  boost::container::small_vector<Nanos, 4> trips;
+  for (ProcessId follower : plant_.replicas) {
+    const auto there = between(leader, follower);
+    const auto back = between(follower, leader);
+    if (follower != leader && there && back) trips.push_back(*there + *back + timing::kDiskSync);
+  }
+  std::ranges::sort(trips);
+  const std::size_t needed = std::min(voters_ / 2, trips.size());
+  return timing::kDiskSync + (needed == 0 ? 0ns : trips[needed - 1]);
+}
+
+Nanos Transit::longest_round_trip() {
+  Nanos longest{0};
+  for (ProcessId a : plant_.replicas) {
+    for (ProcessId b : plant_.replicas) {
+      longest = std::max(longest, between(a, b).value_or(0ns) + between(b, a).value_or(0ns));
+    }
+  }
+  return longest;
+}
+
+}  // namespace fabric::registry

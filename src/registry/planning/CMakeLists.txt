@@ -1,0 +1,1 @@
+fabric_library(planning fabric_evidence)

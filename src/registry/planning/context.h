@@ -1,0 +1,86 @@
+// What the parts of one replica share.
+#pragma once
+
+#include "clock/clock.h"
+#include "control/channel.h"
+#include "registry/evidence/annex.h"
+#include "registry/evidence/evidence.h"
+#include "registry/evidence/lateness.h"
+#include "registry/evidence/sittings.h"
+#include "registry/evidence/transit.h"
+#include "registry/planning/reservations.h"
+#include "registry/planning/standby.h"
+
+namespace fabric::registry {
+
+struct Counts {
+  std::uint64_t salvos = 0;
+  std::uint64_t routes_accepted = 0;
+  std::uint64_t routes_rejected = 0;
+  std::uint64_t takes_renamed = 0;
+  std::uint64_t takes_failed = 0;
+  std::uint64_t repairs = 0;
+  std::uint64_t late_entries = 0;
+  std::uint64_t requests_unanswered = 0;
+  std::uint64_t requests_shed = 0;
+  std::uint64_t malformed = 0;
+  std::uint64_t unsound_entries = 0;
+  std::uint64_t other_plant = 0;
+  std::uint64_t stale_reports = 0;
+};
+
+// On a drain or a change to the plant.
+struct Verdict {
+  Revision revision = 0;  // of the routes that were judged
+  std::string objection;
+  std::function<std::string(DestinationId, const Timeline&)> judge_later;  // unset if no route can matter
+};
+
+// Judges one against the routes of now, off the machine's thread. It calls back later, once, with nothing if
+// it cannot.
+using Rejudge = std::function<void(const Intent& change, std::function<void(std::optional<Verdict>)> done)>;
+
+struct Context {
+  const Plant& plant;         // the replica's own copy, which changes in place with each edition
+  const Plant* shared_plant;  // the same, for other threads: it never changes, and keep_alive holds it
+  std::uint64_t catalog;      // its digest
+  ProcessId self;
+  Io& io;
+  const Clock& clock;
+  Channel channel;
+  Transit transit;
+  Evidence evidence;
+  State state;
+  Reservations reservations;
+  Counts counts;
+  std::unique_ptr<log::Log> log;
+  LocalTime now;
+  Annex* annex = nullptr;
+  Rejudge rejudge;
+  Sittings sittings;
+  Lateness lateness{plant};
+  Standby standby;
+
+  void advance(LocalTime time) {
+    now = time;
+    evidence.advance(time);
+  }
+
+  SteadyTime steady() const { return evidence.clock().now(); }
+  PlantTime time() const { return clock.plant_time(now); }
+  // For dating what happens: after a gap, the time as it would be if that had been a step.
+  PlantTime earliest_time() const { return time() - clock.leap(now); }
+  Era era() const { return {state.lineage(), log->epoch()}; }
+
+  // Whether the stored ids are those of this replica's plant file.
+  bool same_plant() const { return state.catalog_digest() == catalog; }
+  bool is_drained(ProcessId process) const {
+    return state.drains()->names.contains(plant.processes[process].name);
+  }
+  // Whether it plays routes that this registry has lost, and so is to be given no others.
+  bool is_estranged(ProcessId node) const { return shuns(evidence.of(node).era, era()); }
+  bool knows_time() const { return clock.locked() && !clock.has_lost_time(now); }
+  bool in_service() const { return log->serving() && same_plant() && knows_time(); }
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,225 @@
+#include "registry/planning/courier.h"
+
+#include "base/io/sabotage.h"
+#include "control/codec.h"
+#include "control/digest.h"
+#include "control/timing.h"
+#include "registry/planning/head_start.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr Nanos kDoubt = 2ms;  // the leader may know of flows that have just begun to play nearer
+
+// Calls `each(node, items)` once for every node that any of `items` concerns.
+template <class Each>
+void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each each) {
+  std::ranges::sort(items);
+  std::vector<std::uint32_t> group;
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    group.push_back(items[i].second);
+    if (i + 1 < items.size() && items[i + 1].first == items[i].first) continue;
+    each(items[i].first, group);
+    group.clear();
+  }
+}
+
+}  // namespace
+
+Courier::Courier(Context& context) : context_(context), revisions_(context.plant.processes.size()) {}
+
+void Courier::hint(const SalvoRequest& request, const Plan& plan) {
+  std::vector<std::pair<ProcessId, std::uint32_t>> routes;
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    if (plan.result.routes[i].state != TakeState::accepted) continue;
+    routes.emplace_back(context_.plant.destinations[request.routes[i].destination].node, i);
+  }
+
+  // Nodes ask for no backfill older than this, so it must not be later than the frame that will be named.
+  pb::Control message;
+  pb::Hint& hint = *message.mutable_hint();
+  hint.set_key(digest(request.id));
+  PlantTime not_before =
+      request.frame ? frame_start(*request.frame, context_.plant.house_rate) : plan.result.time;
+  if (not_before == PlantTime{})
+    not_before = context_.time() + time_for_media(context_, context_.self, request, plan) - kDoubt;
+  hint.set_not_before(epoch_ns(not_before));
+  const bool several = routes.size() > 1;
+  for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
+    hint.clear_destinations();
+    hint.clear_flows();
+    for (std::uint32_t i : group) {
+      hint.add_destinations(request.routes[i].destination);
+      append_flows(*hint.mutable_flows(), request.routes[i].flows);
+    }
+    context_.channel.send(node, message);
+  });
+
+  send_head_starts(context_, request, plan, not_before);
+
+  if (const auto leader = context_.log->leader(); several && !request.frame && leader) {
+    if (const auto deputy = context_.transit.deputy(context_.self, *leader))
+      ask_to_hint(*deputy, request, plan, frame_at(not_before, context_.plant.house_rate));
+  }
+
+  // A leader cannot tell how long it was held up before they left, so its followers time this.
+  hint.clear_destinations();
+  hint.clear_flows();
+  for (ProcessId replica : context_.plant.replicas) {
+    if (several && context_.log->leading() && replica != context_.self)
+      context_.channel.send(replica, message);
+  }
+}
+
+void Courier::ask_followers_to_hint(const SalvoRequest& request, const Plan& plan) {
+  for (const ProcessId follower : context_.transit.nearest_followers(context_.self))
+    ask_to_hint(follower, request, plan, plan.result.frame);
+}
+
+void Courier::ask_to_hint(ProcessId replica, const SalvoRequest& request, const Plan& plan,
+                          FrameNumber frame) {
+  SalvoRequest accepted{.id = request.id, .frame = frame, .override_locks = true};
+  for (std::size_t i = 0; i < request.routes.size(); ++i) {
+    if (plan.result.routes[i].state == TakeState::accepted) accepted.routes.push_back(request.routes[i]);
+  }
+  pb::Control message;
+  encode(accepted, *message.mutable_request());
+  message.mutable_request()->set_only_hint(true);
+  context_.channel.send(replica, message);
+}
+
+void Courier::on_hinted(ProcessId leader, SalvoKey key) {
+  if (!context_.knows_time()) return;
+  const PlantTime now = context_.time();
+  while (!hinted_.empty() && hinted_.front().second < now - timing::kHintWait) hinted_.pop_front();
+  hinted_.emplace_back(key, now - context_.transit.at_least(leader, context_.self));
+}
+
+// Late hints would let a salvo's warm routes cut while its cold ones miss.
+bool Courier::hints_were_late(const pb::Entry& entry) {
+  if (entry.hints_by() == 0) return false;
+  const PlantTime deadline = decode_time(entry.hints_by());
+
+  // They left before the entry did, which has since been to another replica.
+  Nanos way = Nanos::max();
+  for (ProcessId other : context_.plant.replicas) {
+    if (other != context_.self && context_.transit.between(other, context_.self))
+      way = std::min(way, context_.transit.at_least(other, context_.self));
+  }
+  if (way == Nanos::max()) way = 0ns;
+  if (context_.time() - way * (context_.log->leading() ? 2 : 1) <= deadline) return false;
+  const SalvoKey key = digest(entry.salvo().result().id());
+  const auto word =
+      std::ranges::find(hinted_.rbegin(), hinted_.rend(), key, &decltype(hinted_)::value_type::first);
+  return word == hinted_.rend() || word->second > deadline;
+}
+
+void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& changed) {
+  std::vector<std::pair<ProcessId, std::uint32_t>> destinations;
+  Nanos longest_transit{0};
+  for (DestinationId destination : changed) {
+    if (context_.state.timeline(destination).revision != context_.state.revision()) continue;  // only settled
+    const ProcessId node = context_.plant.destinations[destination].node;
+    destinations.emplace_back(node, destination);
+    longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
+  }
+
+  const PlantTime now = context_.time();
+  const Revision revision = context_.state.revision();
+  while (!late_.empty() && late_.begin()->second < now) late_.erase(late_.begin());
+  const bool may_split = applied.reach_by() != 0 && changed.size() > 1;
+  const PlantTime arrival = now + longest_transit + timing::push_noise(changed.size());
+  if (may_split && (arrival > decode_time(applied.reach_by()) || hints_were_late(applied))) {
+    late_[revision] = now + timing::kRequestLife;
+    ++context_.counts.late_entries;
+  }
+  pb::Push heading;
+  if (applied.has_forecast()) {
+    heading.set_salvo(digest(applied.salvo().result().id()));
+    *heading.mutable_forecast() = applied.forecast();
+    heading.set_behind((arrival - decode_time(applied.forecast().entry_at())).count());
+  }
+  for_each_node(std::move(destinations), [&](ProcessId node, const std::vector<DestinationId>& group) {
+    send(node, std::exchange(revisions_[node], revision), group, heading);
+  });
+  for (const auto& [name, settings] : context_.state.settings().nodes()) {
+    if (settings.revision != revision) continue;
+    const auto node = context_.plant.process_ids.find(name);
+    if (node != context_.plant.process_ids.end() && revisions_[node->second] != revision)
+      send(node->second, std::exchange(revisions_[node->second], revision), {});
+  }
+}
+
+void Courier::catch_up(ProcessId node, const pb::Report& report) {
+  const Revision has = decode(report.era()) == context_.era() ? report.revision() : 0;
+  if (!report.locked() || has >= revisions_[node]) return;
+  std::vector<DestinationId> lacking;
+  for (DestinationId destination : context_.plant.processes[node].destinations) {
+    if (context_.state.timeline(destination).revision > has) lacking.push_back(destination);
+  }
+  send(node, has, lacking);
+}
+
+void Courier::send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
+                   const pb::Push& heading) {
+  if (SABOTAGED("lone-push") && !context_.log->leading()) return;
+  if (context_.is_estranged(node)) return;
+  Pooled<pb::Control> message;
+  pb::Push& push = *message->mutable_push() = heading;
+  encode(context_.era(), *push.mutable_era());
+  push.set_since(since);
+  push.set_revision(revisions_[node]);
+  push.set_sitting(context_.sittings.of(revisions_[node]));
+  for (DestinationId destination : destinations) {
+    const Timeline& timeline = context_.state.timeline(destination);
+    pb::Timeline& out = *push.add_timelines();
+    encode(destination, timeline, out);
+    for (int i = 0; i < out.takes_size(); ++i)
+      out.mutable_takes(i)->set_late(is_late(destination, timeline.takes[i]));
+  }
+  if (const auto& settings = settings_of(node); settings.revision > since) {
+    for (const auto& [key, setting] : settings.by_key) {
+      if (setting->revision() > since) *push.add_settings() = *setting;
+    }
+  }
+  context_.channel.send(node, *message);
+}
+
+const Settings::OfNode& Courier::settings_of(ProcessId node) const {
+  return context_.state.settings().of(context_.plant.processes[node].name);
+}
+
+bool Courier::is_late(DestinationId destination, const Take& take) const {
+  if (SABOTAGED("lone-push") || SABOTAGED("always-vouch")) return false;
+  if (take.named_by > unseen_through_) return late_.contains(take.named_by);
+  const Destination& spec = context_.plant.destinations[destination];
+  return due_at(spec, take.frame) < resumed_at_ + timing::prefetch(spec.link_offset);
+}
+
+void Courier::offer_edition(ProcessId to) {
+  if (to == context_.self) return;
+  pb::Control message;
+  message.set_edition(context_.plant.edition.record);
+  context_.channel.send(to, message);
+}
+
+void Courier::probe(ProcessId node) {
+  pb::Control message;
+  message.set_probe(true);
+  context_.channel.send(node, message);
+}
+
+void Courier::resume() {
+  late_.clear();
+  unseen_through_ = context_.state.revision();
+  resumed_at_ = context_.time();
+  for (ProcessId node = 0; node < revisions_.size(); ++node) {
+    revisions_[node] = settings_of(node).revision;
+    for (DestinationId destination : context_.plant.processes[node].destinations) {
+      revisions_[node] = std::max(revisions_[node], context_.state.timeline(destination).revision);
+    }
+    if (revisions_[node] != 0) probe(node);
+  }
+}
+
+}  // namespace fabric::registry

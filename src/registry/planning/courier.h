@@ -1,0 +1,56 @@
+// What a replica sends to others: hints, editions, and the timelines that committed entries have changed.
+#pragma once
+
+#include <deque>
+
+#include "registry/planning/planner.h"
+
+namespace fabric::registry {
+
+class Courier {
+ public:
+  explicit Courier(Context& context);
+
+  void replant() { revisions_.resize(context_.plant.processes.size()); }
+
+  // Sends the edition that this replica runs, to a process that runs an earlier one.
+  void offer_edition(ProcessId to);
+
+  void hint(const SalvoRequest& request, const Plan& plan);
+
+  // The leader has its followers hint too, in case its own hints reach only some nodes.
+  void ask_followers_to_hint(const SalvoRequest& request, const Plan& plan);
+
+  // The leader's word that its hints for this salvo have left.
+  void on_hinted(ProcessId leader, SalvoKey key);
+
+  void push(const pb::Entry& applied, const std::vector<DestinationId>& changed);
+
+  // Sends a node what its report shows that it lacks.
+  void catch_up(ProcessId node, const pb::Report& report);
+
+  void probe(ProcessId node);
+
+  // After entries were applied that this replica could not push.
+  void resume();
+
+ private:
+  void ask_to_hint(ProcessId replica, const SalvoRequest& request, const Plan& plan, FrameNumber frame);
+  void send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
+            const pb::Push& heading = {});
+  const Settings::OfNode& settings_of(ProcessId node) const;
+  bool hints_were_late(const pb::Entry& entry);
+  bool is_late(DestinationId destination, const Take& take) const;
+
+  Context& context_;
+  std::vector<Revision> revisions_;  // by node: of the last entry that changed one of its timelines
+
+  std::deque<std::pair<SalvoKey, PlantTime>> hinted_;  // lately by the leader, and by when they had left
+
+  // The entries whose frames this replica learned too late to vouch for.
+  std::map<Revision, PlantTime> late_;  // and when each can be forgotten
+  Revision unseen_through_ = 0;
+  PlantTime resumed_at_;
+};
+
+}  // namespace fabric::registry

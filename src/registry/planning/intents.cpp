@@ -1,0 +1,44 @@
+#include "registry/planning/intents.h"
+
+#include "registry/planning/undo.h"
+
+namespace fabric::registry {
+namespace {
+
+bool would_be_ignored(const Context& context, const SettingChange& change) {
+  const auto node = context.plant.process_ids.find(change.node);
+  return node != context.plant.process_ids.end() && context.is_estranged(node->second);
+}
+
+std::shared_ptr<const SalvoRequest> refused(SalvoRequest request, std::string cause) {
+  request.refusal = std::move(cause);
+  return std::make_shared<const SalvoRequest>(std::move(request));
+}
+
+}  // namespace
+
+std::shared_ptr<const SalvoRequest> resolve(const Context& context, const Planner& planner,
+                                            std::shared_ptr<const SalvoRequest> request) {
+  if (std::ranges::any_of(request->settings, std::bind_front(would_be_ignored, std::cref(context))))
+    return refused(*request, std::string(kEstranged));
+  if (verb_of(request->intent) == Verb::undo) {
+    SalvoRequest undo = *request;
+    undo.routes.clear();
+    undo.refusal = add_undo_routes(context, planner, undo);
+    return std::make_shared<const SalvoRequest>(std::move(undo));
+  }
+  const auto* fire = std::get_if<ask::Fire>(&request->intent);
+  if (fire == nullptr) return request;
+  const Library& library = *context.state.library();
+  std::string refusal =
+      library.check(fire->name, library.find(fire->name) ? std::optional(fire->revision) : std::nullopt);
+  if (refusal.empty()) return request;
+  return refused({.id = request->id,
+                  .dry_run = request->dry_run,
+                  .who = request->who,
+                  .intent = *fire,
+                  .fingerprint = request->fingerprint},
+                 std::move(refusal));
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,214 @@
+// Why one route must be refused.
+#include <fmt/format.h>
+
+#include "control/timing.h"
+#include "plant/describe.h"
+#include "plant/timing.h"
+#include "registry/planning/loans.h"
+#include "registry/planning/planner.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr const char* kListedTwice = "the salvo has an earlier route to this destination";
+constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
+
+}  // namespace
+
+Nanos Planner::time_for(Fetch fetch) { return fetch.round_trip + 2 * timing::kPerHop * fetch.hops; }
+
+// A fetch starts again, from as far off as the source, if its flow moves to another path meanwhile.
+Nanos Planner::time_to_move(const Destination& destination, const Route& route) const {
+  Nanos longest{0};
+  for (const FlowId flow : route) {
+    std::optional<Nanos> fastest;
+    for (const Plane plane : kPlanes) {
+      if (flow == kNoFlow || !destination.planes.has(plane)) continue;
+      Fetch fetch;
+      for (const Port& port : context_.transit.paths().path(destination.node, flow, plane)) {
+        fetch.round_trip += worst_delay(inbound(plant_, port)) + worst_delay(outbound(plant_, port));
+        ++fetch.hops;
+      }
+      if (fetch.hops > 0) fastest = std::min(fastest.value_or(Nanos::max()), time_for(fetch));
+    }
+    longest = std::max(longest, fastest.value_or(0ns));
+  }
+  return longest;
+}
+
+bool Planner::check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
+                          RouteResult& result) const {
+  auto relay = context_.annex != nullptr ? context_.annex->check(route) : std::nullopt;
+  if (!relay) return false;
+  if (relay->refusal.empty() && !plan.receivers.insert(relay->id).second) relay->refusal = kListedTwice;
+  if (relay->refusal.empty())
+    relay->refusal =
+        check_lock(request, find_lock(*context_.state.third_party_locks(), relay->id), plan, result);
+  if (!relay->refusal.empty()) {
+    result.state = TakeState::rejected;
+    result.reason = std::move(relay->refusal);
+    return true;
+  }
+  result.state = TakeState::relayed;
+  if (result.locked) {
+    pb::ThirdPartyTarget& target = plan.overridden.emplace_back();
+    target.set_route(plan.result.routes.size() - 1);
+    target.set_id(relay->id);
+    result.reason += "; ";
+  }
+  result.reason += kUnverifiable;
+  plan.orders.push_back(std::move(relay->order));
+  plan.relayable = std::max(plan.relayable, relay->earliest);
+  return true;
+}
+
+std::string Planner::check_shape(const RouteRequest& route) {
+  if (!route.refusal.empty()) return route.refusal;
+  if (route.destination >= plant_.destinations.size()) return "there is no such destination";
+  if (plant_.destinations[route.destination].removed)
+    return "the destination has been removed from the plant";
+  const auto exists = [&](FlowId flow) { return !is_flow(flow) || flow < plant_.flows.size(); };
+  if (route.flows.size() != plant_.destinations[route.destination].levels.size() ||
+      !std::ranges::all_of(route.flows, exists)) {
+    return "the route does not fit the destination's levels";
+  }
+  if (std::ranges::any_of(route.flows,
+                          [&](FlowId flow) { return is_flow(flow) && plant_.flows[flow].removed; }))
+    return "the source has been removed from the plant";
+  if (keeps_all(route.flows)) {
+    return "the route changes no essence";
+  }
+  if (std::exchange(listed_[route.destination], checks_) == checks_) {
+    return kListedTwice;
+  }
+  return {};
+}
+
+std::string Planner::check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
+                                RouteResult& route) const {
+  if (is_locking(route.destination)) {
+    plan.undecided = true;
+    return "its lock is being changed";
+  }
+  if (lock == nullptr) return {};
+  route.locked = true;
+  if (!request.override_locks) return describe(*lock);
+  route.reason = "overrode: it is " + describe(*lock);
+  return {};
+}
+
+// A saved salvo's route that would leave a locked destination as it is. It makes no take, which could cut
+// through the lock if an override changed the destination meanwhile.
+bool Planner::is_kept(const SalvoRequest& request, const RouteRequest& route) const {
+  const Timeline& timeline = context_.state.timeline(route.destination);
+  if (!timeline.lock || verb_of(request.intent) != Verb::fire || request.override_locks ||
+      is_locking(route.destination) || is_changing(route.destination))
+    return false;
+  const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
+  return changes_nothing(wanted_at(timeline, now), route.flows);
+}
+
+// A node avoids the spares that it knows to be lent, but it learns of a loan only from its next grant.
+std::string Planner::check_spares(const SalvoRequest& request, std::size_t route) const {
+  if (request.settings.empty()) return {};
+  for (FlowId flow : request.routes[route].flows) {
+    if (!is_flow(flow) || !plant_.flows[flow].spare) continue;
+    if (std::ranges::count(request.settings, input_key(plant_, flow), &SettingChange::key) == 0) continue;
+    if (unapplied_loans_.contains(flow) || lent_spares(plant_, context_.state).contains(flow))
+      return fmt::format("a destination on another node has just taken {}; ask again",
+                         describe_flow(plant_, flow));
+  }
+  return {};
+}
+
+std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan& plan,
+                                    std::string& warning) const {
+  const Timeline& timeline = context_.state.timeline(route.destination);
+  if (timeline.takes.size() + timeline.withdrawn.size() + unapplied_[route.destination] >= kMaxTakes) {
+    return fmt::format("the destination already has {} takes waiting", kMaxTakes);
+  }
+  const Evidence& evidence = context_.evidence;
+  const ProcessId node = plant_.destinations[route.destination].node;
+  if (evidence.age(node) > timing::kContact) {
+    plan.undecided = plan.undecided || !evidence.silent_for(node, timing::kContact);
+    return fmt::format("the registry has no contact with its node, \"{}\"", plant_.processes[node].name);
+  }
+  if (!force && context_.is_drained(node))
+    return fmt::format("its node, \"{}\", is drained", plant_.processes[node].name);
+  if (context_.is_estranged(node)) return std::string(kEstranged);
+  for (FlowId flow : route.flows) {
+    if (!is_flow(flow)) continue;
+    const ProcessId sender = plant_.flows[flow].node;
+    if (!force && context_.is_drained(sender))
+      return fmt::format("{} comes from \"{}\", which is drained", describe_flow(plant_, flow),
+                         plant_.processes[sender].name);
+    std::string cause = absence(flow);
+    if (cause.empty()) continue;
+    if (!force) return cause;
+    warning = std::move(cause);
+  }
+  return {};
+}
+
+std::string Planner::absence(FlowId flow) const {
+  const Evidence& evidence = context_.evidence;
+  const ProcessId sender = plant_.flows[flow].node;
+  const bool gone = evidence.silent_for(sender, timing::kProcessAge);
+  const bool reported =
+      evidence.age(sender) <= timing::kEvidenceAge && evidence.of(sender).reports_absent(flow);
+  if (!gone && !reported) return {};
+  return fmt::format("{} is absent{}", describe_flow(plant_, flow), gone ? ": its node is stale" : "");
+}
+
+// A spare input may be given its stream by the same salvo, so what it carries now says nothing.
+std::uint32_t Planner::expected_levels(const RouteRequest& route) {
+  std::uint32_t levels = 0;
+  for (std::size_t level = 0; level < route.flows.size(); ++level) {
+    const FlowId flow = route.flows[level];
+    if (is_flow(flow) && !plant_.flows[flow].spare && absence(flow).empty() &&
+        context_.reservations.admission().fetch_time(route.destination, flow))
+      levels |= 1U << level;
+  }
+  return levels;
+}
+
+std::string Planner::check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
+                                   Backfill& backfill, std::string& warning) {
+  const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
+  const Flows before = wanted_at(context_.state.timeline(route.destination), now);
+  const auto check = [&](bool with_kept_flows) {
+    route_ = route.flows;
+    for (std::size_t level = 0; level < route_.size(); ++level) {
+      if (route_[level] == kKeepFlow) route_[level] = with_kept_flows ? before[level] : kNoFlow;
+    }
+    return context_.reservations.admission().check(route.destination, route_);
+  };
+  Admitted admitted = check(true);
+  if (admitted.two_clocks && warning.empty()) warning = warn_of_mute(route_);
+  if (admitted.unreachable) admitted = check(false);  // a breakaway need not answer for what it leaves
+  fetch = time_for(admitted.fetch);
+  if (context_.steady() < moving_until_)
+    fetch += time_to_move(plant_.destinations[route.destination], route_);
+  if (admitted.unreachable && request.force) warning = std::exchange(admitted.refusal, {});
+  if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
+  if (admitted.refusal.empty())
+    backfill = context_.reservations.admission().add_backfill(route.destination, admitted.fetch);
+  return std::move(admitted.refusal);
+}
+
+std::string Planner::warn_of_mute(const Route& route) const {
+  std::optional<ProcessId> first;
+  for (FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    const ProcessId node = plant_.flows[flow].node;
+    if (!first) first = node;
+    const Nanos bounds = context_.evidence.of(*first).clock_bound + context_.evidence.of(node).clock_bound;
+    if (node != *first && bounds > kOneSample) {
+      return fmt::format("{} would be muted: its clock is not known to be within one sample of \"{}\"",
+                         describe_flow(plant_, flow), plant_.processes[*first].name);
+    }
+  }
+  return {};
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,204 @@
+#include "registry/planning/reservations.h"
+
+#include <numeric>
+
+#include "control/codec.h"
+#include "control/timing.h"
+
+namespace fabric::registry {
+
+Reservations::Reservations(const Plant& plant, const Paths& paths, const State& state,
+                           const Evidence& evidence)
+    : plant_(plant),
+      state_(state),
+      evidence_(evidence),
+      flooded_(paths),
+      paths_(plant),
+      admission_(plant, paths_),
+      claims_(plant.destinations.size()),
+      next_cut_(plant.destinations.size(), PlantTime::max()),
+      expected_(plant.destinations.size()),
+      is_touched_(plant.destinations.size()),
+      silent_(plant.processes.size()) {}
+
+void Reservations::release_removed(const Plant& next) {
+  for (DestinationId id = 0; id < claims_.size(); ++id) {
+    if (!next.destinations[id].removed) continue;
+    for (const Claim claim : std::exchange(claims_[id], {})) admission_.release(id, claim.flow, claim.use());
+  }
+}
+
+void Reservations::replant() {
+  paths_.replant(plant_);
+  admission_.replant();
+  claims_.resize(plant_.destinations.size());
+  next_cut_.resize(plant_.destinations.size(), PlantTime::max());
+  expected_.resize(plant_.destinations.size());
+  is_touched_.resize(plant_.destinations.size());
+  silent_.resize(plant_.processes.size());
+}
+
+// A router floods that it is drained only once it has heard so. No take may count on it meanwhile.
+void Reservations::follow_paths() {
+  const Drains& drains = *state_.drains();
+  const std::pair version(flooded_.version(), drains.revision);
+  if (std::exchange(followed_, version) == version) return;
+  const auto drained = [&](ProcessId id) {
+    return plant_.processes[id].role == Role::router && drains.names.contains(plant_.processes[id].name);
+  };
+  for (LinkId id = 0; id < plant_.links.size(); ++id)
+    paths_.set_link_up(
+        id, flooded_.carries_media(id) && !drained(plant_.links[id].a) && !drained(plant_.links[id].b));
+}
+
+void Reservations::follow_silences() {
+  if (evidence_.clock().now() < next_listen_) return;
+  next_listen_ = evidence_.clock().now() + timing::kSettlePeriod;
+  for (ProcessId id = 0; id < silent_.size(); ++id) {
+    const bool silent = evidence_.silent_for(id, timing::kContact);
+    if (silent != silent_[id]) touch(plant_.processes[id].destinations);
+    silent_[id] = silent;
+  }
+}
+
+void Reservations::on_report(const pb::Report& report) {
+  for (const pb::Observation& seen : report.observations()) {
+    if (seen.destination() < claims_.size()) touch(seen.destination());
+  }
+}
+
+void Reservations::touch(const std::vector<DestinationId>& destinations) {
+  for (const DestinationId destination : destinations) touch(destination);
+}
+
+void Reservations::touch(DestinationId destination) {
+  if (all_touched_ || is_touched_[destination]) return;
+  is_touched_[destination] = true;
+  touched_.push_back(destination);
+}
+
+void Reservations::expect_take(DestinationId destination, const Route& flows) {
+  for (std::size_t level = 0; level < flows.size(); ++level) {
+    if (flows[level] != kKeepFlow) expected_[destination] |= 1U << level;
+  }
+  touch(destination);
+}
+
+void Reservations::expect_no_take(DestinationId destination) {
+  if (std::exchange(expected_[destination], 0) != 0) touch(destination);
+}
+
+void Reservations::adopt(DestinationId destination, FlowId flow) {
+  const Claim claim{flow};
+  Claims& claims = claims_[destination];
+  claims.insert(std::upper_bound(claims.begin(), claims.end(), claim), claim);
+  touch(destination);
+}
+
+void Reservations::touch_all() {
+  all_touched_ = true;
+  touched_.clear();
+}
+
+void Reservations::finish(PlantTime now, std::size_t spared) {
+  while (catch_up(now) && touched_.size() >= spared) continue;
+}
+
+bool Reservations::catch_up(PlantTime now) {
+  constexpr std::size_t kAtOnce = 24;
+  follow_paths();
+  follow_silences();
+  if (std::exchange(all_touched_, false)) {
+    touched_.resize(claims_.size());
+    std::iota(touched_.begin(), touched_.end(), 0);
+  }
+  const auto cut_due = [&] { return !cuts_.empty() && cuts_.begin()->first <= now; };
+  for (auto cut = cuts_.begin(); touched_.size() < kAtOnce && cut != cuts_.end() && cut->first <= now; ++cut)
+    touch(cut->second);
+  const auto end = touched_.begin() + static_cast<std::ptrdiff_t>(std::min(touched_.size(), kAtOnce));
+  std::for_each(touched_.begin(), end, [&](DestinationId destination) {
+    state_.expect(destination);
+    prefetch(plant_.destinations[destination].node);
+    prefetch(claims_[destination]);
+    prefetch(evidence_.observation(destination)->active);
+  });
+  std::for_each(touched_.begin(), end, [&](DestinationId destination) {
+    recount(destination, now);
+    is_touched_[destination] = false;
+  });
+  touched_.erase(touched_.begin(), end);
+  for (const Change& change : changes_) admission_.trees().expect_tree(change.claim.flow);
+  for (const Change& change : changes_) admission_.trees().expect_branches(change.claim.flow);
+  for (const auto& [destination, claim, make] : changes_)
+    (admission_.*make)(destination, claim.flow, claim.use());
+  changes_.clear();
+  return !touched_.empty() || cut_due();
+}
+
+void Reservations::recount(DestinationId destination, PlantTime now) {
+  const Timeline& timeline = state_.timeline(destination);
+  const auto& reported = evidence_.observation(destination)->active;
+  const auto is_reported = [&](FlowId flow) { return std::ranges::count(reported, flow) != 0; };
+  Flows playing = timeline.base;
+  PlantTime next_cut = PlantTime::max();
+  for (const Take& take : timeline.takes) {
+    const PlantTime due = due_at(plant_.destinations[destination], take.frame);
+    // A scheduled take that is this near may drop a flow before the next take's hint or entry can join it.
+    if (const PlantTime near = due - timing::kHintLife; near > now && !take.immediate) {
+      next_cut = std::min(next_cut, near);
+      continue;
+    }
+    // The flows that it replaces count no longer, and its own only once they are reported.
+    if (due > now && (!take.immediate || std::ranges::any_of(take.flows, is_reported)))
+      next_cut = std::min(next_cut, due);
+    for (std::size_t level = 0; level < playing.size(); ++level) {
+      if (take.flows[level] == kKeepFlow || (!take.immediate && take.flows[level] == playing[level]))
+        continue;
+      playing[level] = due > now ? kNoFlow : take.flows[level];
+    }
+  }
+  if (const PlantTime was = std::exchange(next_cut_[destination], next_cut); was != next_cut) {
+    if (was != PlantTime::max()) cuts_.erase({was, destination});
+    if (next_cut != PlantTime::max()) cuts_.emplace(next_cut, destination);
+  }
+
+  for (std::size_t level = 0; level < playing.size(); ++level) {
+    if ((expected_[destination] >> level & 1U) != 0) playing[level] = kNoFlow;
+  }
+  const bool heard = !silent_[plant_.destinations[destination].node];
+  const auto plays = [&](FlowId flow) {
+    return heard && std::ranges::count(playing, flow) != 0 && is_reported(flow);
+  };
+  Claims claims;
+  const auto claim = [&](const Flows& flows) {
+    for (FlowId flow : flows) {
+      if (is_flow(flow)) claims.push_back({flow, plays(flow)});
+    }
+  };
+  claim(timeline.base);
+  for (const Take& take : timeline.takes) claim(take.flows);
+  std::sort(claims.begin(), claims.end());
+  claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
+  replace_claims(destination, claims);
+}
+
+// `wanted` has each flow once. What is held may have it several times, by adoption.
+void Reservations::replace_claims(DestinationId destination, const Claims& wanted) {
+  Claims& held = claims_[destination];
+  auto next = held.begin();
+  const auto release_until = [&](const Claims::iterator& end) {
+    for (; next != end; ++next) changes_.push_back({destination, *next, &Admission::release});
+  };
+  for (const Claim claim : wanted) {
+    const auto [first, last] = std::equal_range(next, held.end(), claim);
+    const auto same = std::find(first, last, claim);
+    release_until(same == last ? first : same);
+    if (same == last)
+      changes_.push_back({destination, claim, first == last ? &Admission::reserve : &Admission::turn});
+    if (first != last) ++next;
+  }
+  release_until(held.end());
+  held = wanted;
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,89 @@
+// Keeps admission's accounts in step with the timelines.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "registry/admission/admission.h"
+#include "registry/evidence/evidence.h"
+#include "registry/state/state.h"
+
+namespace fabric::registry {
+
+// Every flow on a timeline takes capacity, until a later take is known to have replaced it. A flow counts as
+// playing, and so as near at hand for the next take, from its node's report of it until a take is asked to
+// replace it at once or is soon due to, and only while that node is heard: one that is cut off may never have
+// joined it, or may have restarted.
+class Reservations {
+ public:
+  Reservations(const Plant& plant, const Paths& paths, const State& state, const Evidence& evidence);
+
+  // Before the plant becomes `next`, and then after.
+  void release_removed(const Plant& next);
+  void replant();
+
+  void touch(const std::vector<DestinationId>& destinations);
+  void touch_all();
+  void on_report(const pb::Report& report);  // that the evidence has taken in
+
+  // A take that is on its way into the log may cut, by a follower's push, before this replica applies it.
+  void expect_take(DestinationId destination, const Route& flows);
+  void expect_no_take(DestinationId destination);
+
+  // Takes over a flow that was reserved as planned. It is released unless the timeline now has it.
+  void adopt(DestinationId destination, FlowId flow);
+
+  // Does a little of the accounting that was put off so that pushes could leave first. For a big salvo it
+  // lasts milliseconds, and no other entry should wait for it. Returns whether more is left.
+  bool catch_up(PlantTime now);
+
+  // Does all of it, or all but that of `spared` destinations.
+  void finish(PlantTime now, std::size_t spared = 0);
+  Admission& admission() {
+    follow_paths();
+    return admission_;
+  }
+
+ private:
+  struct Claim {
+    FlowId flow : 31 = 0;
+    bool playing : 1 = false;
+
+    Use use() const { return playing ? Use::playing : Use::planned; }
+    bool operator==(const Claim&) const = default;
+    bool operator<(const Claim& other) const { return flow < other.flow; }
+  };
+  using Claims = boost::container::small_vector<Claim, 10>;  // one cache line
+
+  struct Change {
+    DestinationId destination = 0;
+    Claim claim;
+    void (Admission::*make)(DestinationId, FlowId, Use) = nullptr;
+  };
+
+  void follow_paths();
+  void follow_silences();
+  void touch(DestinationId destination);
+  void recount(DestinationId destination, PlantTime now);
+  void replace_claims(DestinationId destination, const Claims& wanted);
+
+  const Plant& plant_;
+  const State& state_;
+  const Evidence& evidence_;
+  const Paths& flooded_;
+  Paths paths_;  // the same, less the routers that the log has drained
+  std::optional<std::pair<std::uint64_t, Revision>> followed_;  // the version of both
+  Admission admission_;
+  std::vector<Claims> claims_;  // by destination, sorted
+  std::vector<PlantTime> next_cut_;
+  std::vector<std::uint32_t> expected_;  // by destination: a bit for each level that such a take sets
+  std::set<std::pair<PlantTime, DestinationId>> cuts_;
+  std::deque<DestinationId> touched_;
+  std::vector<bool> is_touched_;
+  std::vector<Change> changes_;  // from recount, for admission
+  std::vector<bool> silent_;     // by process
+  SteadyTime next_listen_;
+  bool all_touched_ = false;
+};
+
+}  // namespace fabric::registry

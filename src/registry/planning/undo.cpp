@@ -1,0 +1,129 @@
+#include "registry/planning/undo.h"
+
+#include "control/digest.h"
+#include "registry/state/as_run.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr std::string_view kUnreported = "skipped: its node has not reported what played before";
+
+// The last salvo to have changed a destination, or to be doing so.
+struct LastChange {
+  SalvoKey salvo = 0;
+  Flows before;  // kKeepFlow where nobody can say what played
+  Flows after;
+  bool certain = true;  // that `before` played
+};
+
+// Takes that are still on the timeline count as their node says that they went.
+LastChange last_change_of(const Context& context, DestinationId id, FrameNumber last_due) {
+  const Timeline& timeline = context.state.timeline(id);
+  LastChange last{timeline.last_salvo, timeline.before_last, timeline.base};
+  Flows played = timeline.base;
+  bool certain = true;
+  bool restarted = false;  // then only the log works out which levels are in doubt
+  for (const Take& take : timeline.takes) {
+    if (take.repair || (!take.immediate && take.place > last_due)) continue;
+    const NodeWord word = context.evidence.takes().of(context.plant, context.era(), id, take);
+    restarted = restarted || word.state == TakeState::unknown;
+    if (word.state == TakeState::overtaken || (is_over(word.state) && !has_aired(word.state))) continue;
+    RouteResult run{.levels = level_changes(played, take.flows)};
+    if (has_aired(word.state)) conclude(run, word);
+    last = {take.key, played, played, !restarted && (certain || word.state == TakeState::cut)};
+    for (const LevelChange& change : run.levels) {
+      last.before[change.level] = change.from;
+      last.after[change.level] = change.to;
+      if (change.aired) played[change.level] = change.to;
+    }
+    certain = certain && word.state != TakeState::accepted;
+    restarted = restarted || word.state == TakeState::resumed;
+  }
+  return last;
+}
+
+// A record from format 1 lists no levels.
+bool sets_level(const State& state, const Record& salvo, const RouteResult& cut, std::uint32_t level) {
+  if (const Take* take = state.timeline(cut.destination).find(salvo.entry))
+    return take->flows[level] != kKeepFlow;
+  return cut.levels.empty() || std::ranges::count(cut.levels, level, &LevelChange::level) != 0;
+}
+
+// Returns why the destination is to be left alone, or else fills in the route.
+std::string undo_route(const Context& context, const Record& undone, const RouteResult& cut,
+                       RouteRequest& route) {
+  const SalvoKey salvo = undone.key;
+  const FrameNumber last_due = first_due(context.plant.destinations[route.destination], context.time()) - 1;
+  for (const Take& take : context.state.timeline(route.destination).takes) {
+    if (take.key == salvo && !take.immediate && take.place > last_due)
+      return "skipped: its take has not fired yet; cancel the salvo instead";
+  }
+  const LastChange last = last_change_of(context, route.destination, last_due);
+  if (last.salvo != salvo) {
+    const auto other = context.state.history().record(last.salvo);
+    return other ? fmt::format("skipped: changed since by {}, in salvo \"{}\"", other->result.who,
+                               other->result.id)
+                 : "skipped: changed since";
+  }
+  if (!last.certain) return std::string(kUnreported);
+  // Either guess could put a source on air that was not there.
+  if (std::ranges::count(last.before, kKeepFlow) != 0)
+    return "skipped: its node restarted, so nobody can say what played before; take the source that you want";
+  // If it changed nothing, it is repeated. Setting other levels too could beat a take on the same frame.
+  const bool same = last.before == last.after;
+  for (std::uint32_t level = 0; level < last.before.size(); ++level) {
+    if (same ? sets_level(context.state, undone, cut, level) : last.before[level] != last.after[level])
+      route.flows[level] = last.before[level];
+  }
+  return {};
+}
+
+bool can_undo(const RouteResult& route) { return stands(route.state) && route.destination != kNoDestination; }
+
+bool changed_routes(const Record& salvo) {
+  return !is_edit(salvo.result.verb) && std::ranges::any_of(salvo.result.routes, can_undo);
+}
+
+// One that never played is passed over, with a search that is short enough for the registry's
+// thread.
+std::shared_ptr<const Record> last_change(const History& history, std::string_view user) {
+  constexpr std::size_t kMaxSearched = 2'000;
+  auto last = history.last_of(user);
+  const History::Records& records = history.records();
+  if (!last || changed_routes(*last)) return last;
+  std::shared_ptr<const Record> best;
+  for (std::size_t at = records.end() - std::min(records.size(), kMaxSearched); at < records.end(); ++at) {
+    const auto& salvo = records[at];
+    if (user_of(salvo->result.who) == user && changed_routes(*salvo) && (!best || salvo->entry > best->entry))
+      best = salvo;
+  }
+  return best ? best : last;
+}
+
+}  // namespace
+
+std::string add_undo_routes(const Context& context, const Planner& planner, SalvoRequest& request) {
+  const History& history = context.state.history();
+  const std::string_view user = user_of(request.who);
+  std::string& subject = std::get<ask::Undo>(request.intent).salvo;
+  const auto record = subject.empty() ? last_change(history, user) : history.record(digest(subject));
+  if (!record)
+    return subject.empty() ? fmt::format("no salvo of {} is on record", user) : "no such salvo is on record";
+  subject = record->result.id;
+  if (user_of(record->result.who) != user) return "only its sender can undo it: " + record->result.who;
+
+  for (const RouteResult& cut : record->result.routes) {
+    if (is_edit(record->result.verb) || !can_undo(cut)) continue;
+    RouteRequest& route = request.routes.emplace_back();
+    route.destination = cut.destination;
+    route.flows.assign(context.plant.destinations[cut.destination].levels.size(), kKeepFlow);
+    route.refusal = planner.is_changing(cut.destination) ? "skipped: another salvo is changing it"
+                                                         : undo_route(context, *record, cut, route);
+  }
+  return request.routes.empty() ? fmt::format("\"{}\" changed no route, so there is nothing to undo", subject)
+                                : "";
+}
+
+bool awaits_report(const RouteRequest& route) { return route.refusal == kUnreported; }
+
+}  // namespace fabric::registry

@@ -1,0 +1,14 @@
+// An undo is a salvo that takes each destination back to what played there before another salvo.
+#pragma once
+
+#include "registry/planning/planner.h"
+
+namespace fabric::registry {
+
+// Returns why there is nothing to undo, if so.
+std::string add_undo_routes(const Context& context, const Planner& planner, SalvoRequest& request);
+
+// Whether an undo skips this route only because its node has yet to say what played.
+bool awaits_report(const RouteRequest& route);
+
+}  // namespace fabric::registry

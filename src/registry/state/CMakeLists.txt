@@ -1,0 +1,1 @@
+fabric_library(registry_state fabric_control fabric_admission fabric_log spdlog::spdlog)

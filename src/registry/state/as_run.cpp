@@ -1,0 +1,56 @@
+#include "registry/state/as_run.h"
+
+#include "control/codec.h"
+
+namespace fabric::registry {
+namespace {
+
+void note_airing(RouteResult& route, const pb::TakeReport& report) {
+  route.aired_from = decode_frame(report.frame());
+  for (int level = 0; level < report.to_size(); ++level) {
+    const FlowId to = decode_flow(report.to(level));
+    if (to == kKeepFlow) continue;
+    auto change = std::ranges::find(route.levels, static_cast<std::uint32_t>(level), &LevelChange::level);
+    // A repair names no flows, so only its node knows which levels it set.
+    if (change == route.levels.end())
+      change = route.levels.insert(change, {.level = static_cast<std::uint32_t>(level), .to = to});
+    change->aired = true;
+    // This is kKeepFlow if the node restarted, and cannot say what played before.
+    if (level < report.from_size()) change->from = decode_flow(report.from(level));
+  }
+}
+
+}  // namespace
+
+std::vector<LevelChange> foresee(const Timeline& timeline, const Take& take) {
+  Flows before = timeline.base;
+  for (const Take* earlier = timeline.takes.data(); earlier != &take; ++earlier)
+    overlay(before, earlier->flows);
+  return level_changes(before, take.flows);
+}
+
+std::vector<LevelChange> level_changes(const Flows& before, const Flows& flows) {
+  std::vector<LevelChange> levels;
+  levels.reserve(flows.size() - std::ranges::count(flows, kKeepFlow));
+  for (std::uint32_t level = 0; level < flows.size(); ++level) {
+    if (flows[level] != kKeepFlow) levels.push_back({level, before[level], flows[level]});
+  }
+  return levels;
+}
+
+void conclude(RouteResult& route, NodeWord word) {
+  advance(Holder::log, route.state, word.state);
+  if (has_aired(word.state) && word.report != nullptr && !word.report->to().empty()) {
+    note_airing(route, *word.report);
+  } else if (has_aired(word.state)) {
+    route.aired_from = route.frame;
+    for (LevelChange& change : route.levels) change.aired = true;
+  }
+  if (word.state == TakeState::replaced) route.reason = "it never played, since a later take cut first";
+  if (word.state == TakeState::resumed)
+    route.reason = "its node restarted and started on it, and cannot tell whether it had cut on its frame";
+  if (word.state == TakeState::unknown)
+    route.reason = "its node restarted on a later take, and cannot tell whether this one had played";
+}
+
+}  // namespace fabric::registry

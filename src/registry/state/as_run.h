@@ -1,0 +1,17 @@
+// What a take does to each level of its destination: as foreseen, and as its node says that it went.
+#pragma once
+
+#include "registry/state/take_reports.h"
+
+namespace fabric::registry {
+
+// The levels that a take on this timeline sets, each from what the takes before it set.
+std::vector<LevelChange> foresee(const Timeline& timeline, const Take& take);
+
+// The same, each from `before`.
+std::vector<LevelChange> level_changes(const Flows& before, const Flows& flows);
+
+// Brings a route, with its levels as foreseen, to the state in which its node says that it ended.
+void conclude(RouteResult& route, NodeWord word);
+
+}  // namespace fabric::registry

@@ -1,0 +1,27 @@
+#include "registry/state/content.h"
+
+#include <fmt/format.h>
+
+#include "control/digest.h"
+
+namespace fabric::registry {
+
+std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
+  if (request.fingerprint != 0) return request.fingerprint;
+  std::string text = fmt::format("{} {} {}", request.frame.value_or(FrameNumber{}).value, request.require_all,
+                                 request.force);
+  for (const RouteRequest& route : request.routes) {
+    const bool known = route.destination < plant.destinations.size();
+    text.append(1, '\n').append(known ? plant.destinations[route.destination].name
+                                      : route.name + route.asked);
+    for (FlowId flow : route.flows) {
+      text += flow == kKeepFlow ? '\0' : '\t';
+      if (flow < plant.flows.size()) text.append(plant.source_of(flow).name).append(plant.flows[flow].level);
+    }
+  }
+  for (const SettingChange& change : request.settings) text.append(change.key).append(change.value);
+  if (request.override_locks) text += "\noverride";
+  return digest(text);
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,80 @@
+#include "registry/state/history.h"
+
+namespace fabric::registry {
+namespace {
+
+constexpr int kMaxSparedAtOnce = 8;
+
+}  // namespace
+
+std::optional<std::size_t> History::Index::find(SalvoKey key) const {
+  const auto& part = parts_[key % parts_.size()];
+  const auto found = part.find(key);
+  return found == part.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::shared_ptr<const Record> History::record(SalvoKey key) const {
+  const auto at = record_index_.find(key);
+  return at ? records_[*at] : nullptr;
+}
+
+const Stub* History::stub(SalvoKey key) const {
+  const auto at = stub_index_.find(key);
+  return at ? &stubs_[*at] : nullptr;
+}
+
+std::shared_ptr<const Record> History::last_of(std::string_view user) const {
+  const auto last = last_by_user_.find(user);
+  return last == last_by_user_.end() ? nullptr : record(last->second.second);
+}
+
+Record* History::edit(SalvoKey key) {
+  const auto at = record_index_.find(key);
+  return at ? &records_.edit(*at) : nullptr;
+}
+
+void History::put(Record record) {
+  auto shared = std::make_shared<Record>(std::move(record));
+  if (const auto at = record_index_.find(shared->key)) return records_.set(*at, std::move(shared));
+  routes_ += shared->result.routes.size();
+  const SalvoResult& result = shared->result;
+  if (result.outcome == Outcome::accepted && !is_edit(result.verb) && !result.routes.empty()) {
+    auto& last = last_by_user_[std::string(user_of(result.who))];
+    last = std::max(last, {shared->entry, shared->key});
+  }
+  append(std::move(shared));
+}
+
+void History::append(std::shared_ptr<const Record> record) {
+  record_index_.part(record->key)[record->key] = records_.end();
+  records_.push_back(std::move(record));
+}
+
+void History::add(const Stub& stub) {
+  stub_index_.part(stub.key)[stub.key] = stubs_.end();
+  stubs_.push_back(stub);
+  if (stubs_.size() <= limits_.stubs) return;
+  const SalvoKey oldest = stubs_[stubs_.first()].key;
+  stub_index_.part(oldest).erase(oldest);
+  stubs_.pop_front();
+}
+
+void History::trim(const std::function<bool(const Record&)>& pending) {
+  int spared = 0;
+  while ((records_.size() > limits_.records || routes_ > limits_.routes) && spared < kMaxSparedAtOnce) {
+    auto oldest = records_[records_.first()];
+    records_.pop_front();
+    if (pending(*oldest)) {
+      append(std::move(oldest));
+      ++spared;
+      continue;
+    }
+    record_index_.part(oldest->key).erase(oldest->key);
+    const auto last = last_by_user_.find(user_of(oldest->result.who));
+    if (last != last_by_user_.end() && last->second.second == oldest->key) last_by_user_.erase(last);
+    routes_ -= oldest->result.routes.size();
+    add({oldest->key, oldest->content, oldest->result.frame, oldest->result.outcome == Outcome::accepted});
+  }
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,15 @@
+// Says which step of a missed take was late, where, and by how much.
+#pragma once
+
+#include "plant/plant.h"
+#include "registry/state/stored.pb.h"
+
+namespace fabric::registry {
+
+// Such as: its entry reached "wall" 3.2 ms too late.
+std::string describe_miss(const Plant& plant, ProcessId node, const pb::Miss& miss);
+
+// Of one of an entry's renamed takes. Empty if it had not missed.
+std::string_view cause_of_miss(const pb::AmendEntry& entry, int renamed);
+
+}  // namespace fabric::registry

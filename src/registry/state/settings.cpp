@@ -1,0 +1,66 @@
+#include "registry/state/settings.h"
+
+namespace fabric::registry {
+namespace {
+
+// The one in force, one that is scheduled, and one that is about to replace that.
+constexpr int kMaxValues = 3;
+
+}  // namespace
+
+void Settings::change(const pb::SettingChange& change, SalvoKey salvo, const SalvoResult& result,
+                      Revision revision) {
+  const SettingsByKey& known = of(change.node()).by_key;
+  const auto before = known.find(change.key());
+  pb::Setting setting = before == known.end() ? pb::Setting{} : *before->second;
+  setting.set_node(change.node());
+  setting.set_key(change.key());
+  setting.set_revision(revision);
+
+  auto& values = *setting.mutable_values();
+  if (is_input(setting)) values.Clear();
+  const auto outlived = [&] { return values.size() > 1 && values[1].time() <= epoch_ns(result.asked); };
+  while (values.size() >= kMaxValues || outlived()) values.DeleteSubrange(0, 1);
+  pb::Setting::Value& value = *values.Add();
+  value.set_salvo(salvo);
+  value.set_time(epoch_ns(result.time));
+  value.set_content(change.value());
+  for (int i = values.size() - 1; i > 0 && values[i].time() < values[i - 1].time(); --i) {
+    values.SwapElements(i, i - 1);
+  }
+  put(std::move(setting));
+}
+
+void Settings::cancel(SalvoKey salvo, Revision revision) {
+  for (const SettingPtr& old : all()) {
+    const auto value = std::ranges::find(old->values(), salvo, &pb::Setting::Value::salvo);
+    if (value == old->values().end() || is_input(*old)) continue;
+    pb::Setting setting = *old;
+    setting.mutable_values()->DeleteSubrange(static_cast<int>(value - old->values().begin()), 1);
+    setting.set_revision(revision);
+    put(std::move(setting));
+  }
+}
+
+void Settings::put(pb::Setting setting) {
+  OfNode& node = nodes_[setting.node()];
+  node.revision = std::max(node.revision, setting.revision());
+  SettingPtr& place = node.by_key[setting.key()];
+  place = std::make_shared<const pb::Setting>(std::move(setting));
+}
+
+const Settings::OfNode& Settings::of(const std::string& node) const {
+  static const OfNode none;
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? none : found->second;
+}
+
+std::vector<SettingPtr> Settings::all() const {
+  std::vector<SettingPtr> all;
+  for (const auto& [name, node] : nodes_) {
+    for (const auto& [key, setting] : node.by_key) all.push_back(setting);
+  }
+  return all;
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,155 @@
+// Taking takes back, by a cancel or a lock. One that is far enough off is withdrawn at once. Any other is
+// `closing`, so that a salvo which is about to cut is not split, and one that has just cut is left alone.
+#include "control/codec.h"
+#include "control/digest.h"
+#include "registry/state/as_run.h"
+#include "registry/state/state.h"
+
+namespace fabric::registry {
+namespace {
+
+// Of the states that leave a lock's answer in doubt, the one that matters most.
+std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
+  for (const TakeState state :
+       {TakeState::closing, TakeState::reverted, TakeState::withdrawn, TakeState::lost}) {
+    if (std::ranges::count(salvo.routes, state, &RouteResult::state) != 0) return state;
+  }
+  return std::nullopt;
+}
+
+// Brings what a lock says of one salvo up to date. A take that ended by itself is no news.
+void follow_salvo(SalvoResult& lock, const SalvoResult& salvo) {
+  const auto doubt = worst_doubt(salvo);
+  // Some of its routes may have been due before the lock could stop them.
+  const bool partly_aired = std::ranges::any_of(salvo.routes, [](const RouteResult& route) {
+    return is_one_of(route.state, {TakeState::cut, TakeState::resumed, TakeState::unknown});
+  });
+  for (Stoppage& each : lock.stopped) {
+    if (each.salvo != salvo.id || each.place >= salvo.routes.size()) continue;
+    each.state = salvo.routes[each.place].state;
+    each.whole = each.whole && !partly_aired;
+    if (each.whole && doubt && each.state == TakeState::cancelled) each.state = *doubt;
+  }
+  std::erase_if(lock.stopped, [&](const Stoppage& each) {
+    if (each.salvo != salvo.id || each.place >= salvo.routes.size()) return false;
+    if (each.state == TakeState::cut) return salvo.time < lock.asked && !salvo.routes[each.place].renamed;
+    return is_one_of(each.state, {TakeState::replaced, TakeState::unknown, TakeState::failed});
+  });
+}
+
+}  // namespace
+
+State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
+  Drafts drafts(history_);
+  Record* record = drafts.record(entry.key());
+  if (record == nullptr) return {};
+  const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
+  Changed changed;
+  for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near(), changed);
+  if (!entry.near()) drop_settings_if_void(*record);
+  commit(drafts);
+  return changed;
+}
+
+// For each salvo that has a take waiting for one of a lock's destinations, the lock's routes to those.
+State::Waiting State::find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const {
+  Waiting waiting;
+  for (std::uint32_t i = 0; i < lock.routes.size(); ++i) {
+    const RouteResult& route = lock.routes[i];
+    if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
+    for (const Take& take : timeline(route.destination).takes) {
+      if (!take.repair) waiting[take.key][{route.destination, ""}] = i;
+    }
+  }
+  for (const pb::ThirdPartyTarget& target : entry.third_parties()) {
+    if (lock.routes[target.route()].state != TakeState::accepted) continue;
+    for (int i = 0; i < target.salvos_size(); ++i) {
+      const auto record = history_.record(target.salvos(i));
+      if (record && record->result.time >= lock.asked)
+        waiting[record->key][{kNoDestination, target.names(i)}] = target.route();
+    }
+  }
+  return waiting;
+}
+
+// Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
+State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
+  const PlantTime from = decode_time(entry.binds_from());
+  const PlantTime relays_from = result.asked + 2 * kRelayLead;  // a device may hold a nearer one already
+  Drafts drafts(history_);
+  Changed changed;
+  for (const auto& [key, locked] : find_waiting(entry, result)) {
+    Record* record = drafts.record(key);
+    if (record == nullptr) continue;
+    SalvoResult& salvo = record->result;
+    const auto is_near = [&](const RouteResult& route) {
+      if (route.destination == kNoDestination) return salvo.time < relays_from;
+      const Take* take = timeline(route.destination).find(record->entry);
+      return salvo.time < from || (take != nullptr && take->immediate);
+    };
+    const bool whole = salvo.require_all && std::ranges::count(entry.spared(), key) == 0;
+    std::string cause = describe(lock);
+    std::vector<RouteResult*> stopped;
+    for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
+      RouteResult& route = salvo.routes[place];
+      const auto by = locked.find({route.destination, route.name});
+      if (by == locked.end() || !stands(route.state)) continue;
+      result.stopped.push_back({by->second, salvo.id, salvo.who, place, whole});
+      if (route.state != TakeState::relayed || !is_near(route)) stopped.push_back(&route);
+    }
+    if (whole && !stopped.empty()) {
+      cause = fmt::format("all routes were required, and \"{}\" was {}", name_of(*stopped.front()), cause);
+      stopped.clear();
+      for (RouteResult& route : salvo.routes) stopped.push_back(&route);
+    }
+    for (RouteResult* route : stopped) stop(*record, *route, cause, is_near(*route), changed);
+    record->locks.push_back(digest(result.id));
+    follow_salvo(result, salvo);
+    drop_settings_if_void(*record);
+  }
+  commit(drafts);
+  std::ranges::stable_sort(result.stopped, {}, &Stoppage::route);
+  std::ranges::sort(changed);
+  changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
+  return changed;
+}
+
+void State::stop(Record& record, RouteResult& route, const std::string& cause, bool near, Changed& changed) {
+  if (route.state == TakeState::relayed && !near) {
+    advance(Holder::log, route.state, TakeState::cancelled);
+    route.reason = cause;
+  } else if (is_pending(route.state) && !near) {
+    withdraw(record, route, cause, changed);
+  } else if (route.state == TakeState::accepted && holds(route.destination, record.entry)) {
+    advance(Holder::log, route.state, TakeState::closing);
+    record.closed_by[route.destination] = cause;
+  }
+}
+
+void State::withdraw(const Record& record, RouteResult& route, const std::string& cause, Changed& changed) {
+  const auto remove = [&](Timeline& timeline, auto take) {
+    advance(Holder::log, route.state, TakeState::withdrawn);
+    route.reason = cause;
+    route.levels = foresee(timeline, *take);
+    timeline.withdrawn.push_back({record.key, due(route.destination, take->place), revision_});
+    timeline.takes.erase(take);
+  };
+  if (change_take(route.destination, record.entry, remove)) changed.push_back(route.destination);
+}
+
+void State::drop_settings_if_void(const Record& record) {
+  if (std::ranges::none_of(record.result.routes, stands, &RouteResult::state))
+    settings_.cancel(record.key, revision_);
+}
+
+void State::update_locks(const Record& salvo) {
+  for (const SalvoKey key : salvo.locks) {
+    const auto found = history_.record(key);
+    if (!found) continue;
+    Record lock = *found;
+    follow_salvo(lock.result, salvo.result);
+    history_.put(std::move(lock));
+  }
+}
+
+}  // namespace fabric::registry

@@ -1,0 +1,81 @@
+#include "registry/state/take_reports.h"
+
+#include "control/codec.h"
+
+namespace fabric::registry {
+namespace {
+
+// Some of it goes into the log.
+bool is_well_formed(const Plant& plant, const pb::TakeReport& take) {
+  const auto fits = [&](const WireFlows& wire) {
+    const auto exists = [&](FlowId flow) { return !is_flow(flow) || flow < plant.flows.size(); };
+    return wire.empty() ||
+           (std::cmp_equal(wire.size(), plant.destinations[take.destination()].levels.size()) &&
+            std::ranges::all_of(wire, exists, decode_flow));
+  };
+  return take.state() <= static_cast<std::uint32_t>(kLastTakeState) && fits(take.from()) && fits(take.to());
+}
+
+}  // namespace
+
+void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& report) {
+  if (plant.processes[from].destinations.empty()) return;
+  const auto its_own = [&](DestinationId destination) {
+    return destination < plant.destinations.size() && plant.destinations[destination].node == from;
+  };
+  OfNode said{decode(report.era()), report.revision(), decode_time(report.decided_through())};
+  said.takes.reserve(report.takes_size());
+  for (const pb::TakeReport& take : report.takes()) {
+    if (!its_own(take.destination())) continue;
+    if (!is_well_formed(plant, take)) return;  // leaving it out would say that it cut
+    said.takes[{take.destination(), take.key()}] = take;
+  }
+  for (const pb::Stray& stray : report.strays()) {
+    if (its_own(stray.destination())) said.strays.push_back(stray);
+  }
+  const auto& kept = nodes_[from] = std::make_shared<const OfNode>(std::move(said));
+  if (kept->strays.empty() &&
+      std::ranges::count(report.takes(), static_cast<std::uint32_t>(TakeState::missed),
+                         &pb::TakeReport::state) == 0) {
+    troubled_.erase(from);
+  } else {
+    troubled_[from] = kept;
+  }
+}
+
+void TakeReports::forget_removed(const Plant& plant) {
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    if (plant.processes[id].removed) forget(id);
+  }
+}
+
+const TakeReports::OfNode* TakeReports::since(ProcessId node, Era era, Revision entry) const {
+  const auto said = nodes_.find(node);
+  const bool knows = said != nodes_.end() && said->second->era == era && said->second->revision >= entry;
+  return knows ? said->second.get() : nullptr;
+}
+
+NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination, const Take& take) const {
+  const OfNode* said = since(plant.destinations[destination].node, era, take.named_by);
+  if (said == nullptr) return {};
+  const auto found = said->takes.find({destination, take.key});
+  if (found == said->takes.end()) {
+    const bool decided = said->decided_through >= due_at(plant.destinations[destination], take.frame);
+    return {decided ? TakeState::cut : TakeState::accepted};
+  }
+  const auto state = static_cast<TakeState>(found->second.state());
+  const bool current = found->second.named_by() == take.named_by && (is_over(state) || has_missed(state));
+  return current ? NodeWord{state, &found->second} : NodeWord{};
+}
+
+NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination,
+                         const Withdrawal& withdrawal) const {
+  const OfNode* said = since(plant.destinations[destination].node, era, withdrawal.entry);
+  if (said == nullptr) return {TakeState::withdrawn};
+  const auto found = said->takes.find({destination, withdrawal.key});
+  if (found == said->takes.end()) return {TakeState::cancelled};
+  const auto state = static_cast<TakeState>(found->second.state());
+  return is_called_off(state) ? NodeWord{state, &found->second} : NodeWord{TakeState::withdrawn};
+}
+
+}  // namespace fabric::registry
