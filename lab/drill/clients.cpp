@@ -49,7 +49,7 @@ struct Clients::Errand {
   bool ended = false;
 };
 
-Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history,
+Clients::Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, AnswerCheck* history,
                  Nanos patience)
     : plant_(plant),
       seed_(seed),

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "lab/harness/harness.h"
-#include "lab/history/history.h"
+#include "lab/history/answer_check.h"
 
 namespace fabric::lab {
 
@@ -17,7 +17,7 @@ std::string outcome_of(const std::optional<web::Response>& response);
 
 class Clients {
  public:
-  Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, History* history,
+  Clients(const Plant& plant, std::uint64_t seed, Harness& harness, Judge& judge, AnswerCheck* history,
           Nanos patience);
   ~Clients() { harness_.flush(); }
 
@@ -60,7 +60,7 @@ class Clients {
   std::uint64_t seed_;
   Harness& harness_;
   Judge& judge_;
-  History* history_;  // may be null
+  AnswerCheck* history_;  // may be null
   Nanos patience_;
   std::map<ProcessId, ProcessId> desks_;      // by replica: the router that its room's operators sit at
   std::map<ProcessId, FaultInjector> paths_;  // to each replica and desk

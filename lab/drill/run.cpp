@@ -119,7 +119,7 @@ namespace {
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
                             Judge& judge, bool watch_host) {
-  History history(plant);
+  AnswerCheck history(plant);
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience);
   Injuries injuries(plant, harness, clients, judge);
   clients.poll_nodes();

@@ -150,7 +150,7 @@ void Script::send(const Cue& cue, Call call, TrueTime due) {
     const std::string status = response ? std::to_string(response->status) : "no reply";
     if (response && call.kind == Call::Kind::other) replies_[call.id] = response->body;
     if (applies && outcome == "accepted" && editions_.made_by(call.id) != nullptr)
-      harness_->replant(*editions_.made_by(call.id));
+      harness_->take_edition(*editions_.made_by(call.id));
     if ((posts || applies) && outcome == "accepted") trigger(Anchor::acknowledged, call.id);
     if (call.expect && *call.expect != outcome && *call.expect != status) {
       report(cue, fmt::format("expected {}, got {}: {:.300}", *call.expect, status,

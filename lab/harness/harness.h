@@ -57,7 +57,7 @@ class Harness {
 
   // The registry has accepted this edition, so processes start and stop as `fabric up` has them. It must
   // outlive the harness.
-  virtual void replant(const Plant& /*edition*/) {
+  virtual void take_edition(const Plant& /*edition*/) {
     throw std::invalid_argument("this plant cannot be changed");
   }
 

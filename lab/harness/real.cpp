@@ -57,7 +57,7 @@ class RealPlant final : public RealTime {
     processes_.set_paused(process, paused);
   }
   void change_disk(ProcessId replica, DiskChange change) override { processes_.change_disk(replica, change); }
-  void replant(const Plant& edition) override {
+  void take_edition(const Plant& edition) override {
     for (ProcessId id = 0; id < edition.processes.size(); ++id) {
       if (edition.processes[id].removed && removed_.insert(id).second) processes_.forget(id);
     }

@@ -56,7 +56,7 @@ class SimulatedPlant final : public Harness {
     if (change == DiskChange::corrupt) disk.corrupt();
   }
 
-  void replant(const Plant& edition) override {
+  void take_edition(const Plant& edition) override {
     const Nanos time_to_stop = kTimeToStop + 3 * extra_move_time(*edition_, edition);
     const Delta processes = delta(std::exchange(edition_, &edition)->processes, edition.processes);
     world_.add_processes(edition);

@@ -122,7 +122,7 @@ class Grounds {
     return flows;
   }
 
-  bool plant_changes() const { return !ledger_.replants.empty(); }
+  bool plant_changes() const { return !ledger_.editions_asked.empty(); }
   bool id_is_disputed() const { return salvo_.id_disputed; }
   bool log_went_back() const { return faults_.may_have_lost_log({TrueTime::min(), window_.until}); }
   bool is_overloaded() const { return crowd_.during(window_) >= kOverloadedAt; }

@@ -118,7 +118,7 @@ class RowCheck {
   // A change to the plant moves flows one plane at a time, and each is out for a round trip or more. On a
   // near plant all that is over within the time to settle.
   bool far_flows_may_move(Window window) const {
-    return hearing_.reach > 130ms && std::ranges::any_of(hearing_.ledger.replants, [&](TrueTime asked) {
+    return hearing_.reach > 130ms && std::ranges::any_of(hearing_.ledger.editions_asked, [&](TrueTime asked) {
              return asked <= window.until && asked + 5 * hearing_.reach >= window.from;
            });
   }

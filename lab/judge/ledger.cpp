@@ -123,7 +123,7 @@ void Ledger::record(const Exchange& exchange, const json::value& reply) {
 // A lock withdraws takes as a cancel does, and only a new lookup tells which.
 void Ledger::record_other_change(const Exchange& exchange, const json::value& reply) {
   if (exchange.target.starts_with("/api/v1/admin/plant") && field(reply, "outcome") != "rejected")
-    replants.push_back(exchange.due);
+    editions_asked.push_back(exchange.due);
   if (exchange.target == "/api/v1/acknowledge") acknowledgements.push_back(exchange.due);
   for (const DestinationId locked : holds.record(exchange, reply)) {
     for (const Take* take : timelines_[locked]) {

@@ -146,7 +146,7 @@ class Ledger {
   Holds holds;
   std::vector<Window> changes;             // when each request that was no read was under way
   std::vector<TrueTime> acknowledgements;  // of failed takes, by an operator: when each was sent
-  std::vector<TrueTime> replants;          // when each change to the plant was asked for
+  std::vector<TrueTime> editions_asked;    // when each change to the plant was asked for
 
   const Salvo* find(const std::string& id) const { return by_id_.contains(id) ? by_id_.at(id) : nullptr; }
   std::span<Take* const> takes_for(DestinationId destination) const { return timelines_[destination]; }

@@ -225,9 +225,9 @@ MutableBytes SimulatedProcess::map_added_ring(DestinationId destination, std::si
   return world_.map_added_ring(self_, destination, size);
 }
 
-void SimulatedProcess::replant(const Plant& plant) {
+void SimulatedProcess::take_edition(const Plant& plant) {
   ports_ = plant.processes[self_].ports;
-  faults_.replant(plant);
+  faults_.take_edition(plant);
 }
 
 void SimulatedProcess::offload(std::function<void()> work, std::function<void(LocalTime)> done) {

@@ -37,7 +37,7 @@ class SimulatedProcess final : public Io {
   void send_edge(EdgeSocket /*socket*/, const EdgeAddress& /*to*/, Datagrams /*datagrams*/) override {}
   MutableBytes map_ring(std::size_t size) override;
   MutableBytes map_added_ring(DestinationId destination, std::size_t size) override;
-  void replant(const Plant& plant) override;
+  void take_edition(const Plant& plant) override;
   void offload(std::function<void()> work, std::function<void(LocalTime)> done) override;
   void post(std::function<void(LocalTime)> task) override;
   std::uint64_t random() override { return dice_.next(); }

@@ -49,19 +49,19 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
 }
 
 // No later edition may have worse oscillators, which the links' measurements so far would not allow for.
-void Clock::replant(const Plant& plant) {
+void Clock::take_edition(const Plant& plant) {
   const Assumptions next(plant);
   assumed_.longest_link = std::max(assumed_.longest_link, next.longest_link);
   assumed_.longest_lag = std::max(assumed_.longest_lag, next.longest_lag);
   assumed_.loosest_host = next.loosest_host;
   outputs_ = !plant.processes[self_].destinations.empty();
   recent_bounds_.set_span(assumed_.longest_lag + 2 * kUpdatePeriod);
-  follower_.replant(plant);
+  follower_.take_edition(plant);
   asker_ = Asker(plant, self_, follower_.ranking(), assumed_);
-  rifts_.replant(plant, plant_time(latest_));
+  rifts_.take_edition(plant, plant_time(latest_));
   while (neighbours_.size() < plant.processes[self_].ports.size())
     neighbours_.emplace_back(plant, assumed_, self_, neighbours_.size(), io_);
-  for (Neighbour& neighbour : neighbours_) neighbour.replant(plant);
+  for (Neighbour& neighbour : neighbours_) neighbour.take_edition(plant);
 }
 
 void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived) {

@@ -37,7 +37,7 @@ class Clock {
   Clock(const Clock&) = delete;
   Clock& operator=(const Clock&) = delete;
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   void on_message(LocalTime now, PortId port, Bytes message, LocalTime arrived);
   void on_sent(PortId port, std::uint32_t token, LocalTime left);

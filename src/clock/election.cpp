@@ -20,7 +20,7 @@ Election::Election(const Plant& plant, ProcessId self, const Ranking& ranking, c
       priority_(plant.processes[self].clock.priority),
       leader_{.process = self, .priority = priority_} {}
 
-void Election::replant(const Plant& plant, const Assumptions& assumed) {
+void Election::take_edition(const Plant& plant, const Assumptions& assumed) {
   processes_ = plant.processes.size();
   timeout_ = 1s + assumed.root_timeout();
 }

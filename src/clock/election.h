@@ -12,7 +12,7 @@ class Election {
  public:
   Election(const Plant& plant, ProcessId self, const Ranking& ranking, const Assumptions& assumed);
 
-  void replant(const Plant& plant, const Assumptions& assumed);
+  void take_edition(const Plant& plant, const Assumptions& assumed);
   void set_rank(std::uint8_t priority, bool insist);
 
   // Plant time began as this clock's own, so it has no need to insist.

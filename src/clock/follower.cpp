@@ -45,10 +45,10 @@ Follower::Follower(const Plant& plant, ProcessId self, const Assumptions& assume
       election_(plant, self, ranking_, assumed),
       host_(plant.processes[self].clock.host, io) {}
 
-void Follower::replant(const Plant& plant) {
+void Follower::take_edition(const Plant& plant) {
   processes_ = plant.processes.size();
   ranking_ = Ranking(plant);
-  election_.replant(plant, assumed_);
+  election_.take_edition(plant, assumed_);
   const std::vector<Port>& ports = plant.processes[self_].ports;
   for (PortId port = 0; port < ports.size(); ++port) {
     if (plant.links[ports[port].link].removed) disputes_.forget(port);

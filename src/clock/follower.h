@@ -17,7 +17,7 @@ class Follower {
  public:
   Follower(const Plant& plant, ProcessId self, const Assumptions& assumed, Io& io);
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   // `confirmed` is the latest time through which some link shows that this oscillator has not stepped.
   // `since` grades what it may have done since the time was last measured.

@@ -53,10 +53,10 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       prompt_answer_(answer_time_ - kLateAnswer + beat_period(plant)),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),
       departures_(std::bit_ceil<std::size_t>(200 + answer_time_ / 1ms)) {
-  replant(plant);
+  take_edition(plant);
 }
 
-void Neighbour::replant(const Plant& plant) {
+void Neighbour::take_edition(const Plant& plant) {
   const Link& link = plant.links[plant.processes[self_].ports[port_].link];
   removed_ = link.removed;
   near_ = worst_delay(link.a_to_b) + worst_delay(link.b_to_a) < kSlotMargin;

@@ -27,7 +27,7 @@ class Neighbour {
   Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId self, PortId port, Io& io);
 
   // On a link that is removed, it says and hears no more.
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   // Returns what the link's filter made of the exchange that this message completes, if any.
   std::optional<LinkFilter::Verdict> on_message(LocalTime now, const ptp::Message& message,

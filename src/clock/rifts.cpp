@@ -23,7 +23,7 @@ constexpr ProcessId kAstray = kMaxProcesses;  // in place of a part
 
 }  // namespace
 
-void Rifts::replant(const Plant& plant, PlantTime time) {
+void Rifts::take_edition(const Plant& plant, PlantTime time) {
   if (plant.links.size() > known_links_) {
     if (time > added_until_ + memory_) settled_links_ = known_links_;
     added_until_ = time + kAdoption;

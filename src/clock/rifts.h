@@ -17,7 +17,7 @@ class Rifts {
     take_plant(plant);
   }
 
-  void replant(const Plant& plant, PlantTime time);
+  void take_edition(const Plant& plant, PlantTime time);
 
   // `port` is the one that it came by, if any.
   void hear(LocalTime now, PlantTime time, const Testimony& testimony, std::optional<PortId> port);

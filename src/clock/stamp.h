@@ -109,7 +109,7 @@ class ClockLedger {
  public:
   explicit ClockLedger(const Plant& plant);
 
-  void replant(const Plant& plant) { confirmed_.resize(plant.processes.size() * ClockStamp::kRuns); }
+  void take_edition(const Plant& plant) { confirmed_.resize(plant.processes.size() * ClockStamp::kRuns); }
 
   // Call at every wake-up. A stamp's time wraps, and is taken to be near this.
   void advance(PlantTime now) { now_ = epoch_ns(now) >> ClockStamp::kTimeShift; }

@@ -5,9 +5,11 @@
 
 namespace fabric {
 
-Channel::Channel(Io& io, const Plant& plant) : io_(io), tags_{first_catalog_digest(plant)} { replant(plant); }
+Channel::Channel(Io& io, const Plant& plant) : io_(io), tags_{first_catalog_digest(plant)} {
+  take_edition(plant);
+}
 
-void Channel::replant(const Plant& plant) {
+void Channel::take_edition(const Plant& plant) {
   while (tags_.size() <= plant.edition.number())
     tags_.push_back(mix(tags_.back(), plant.edition.digests[tags_.size()]));
 }

@@ -32,7 +32,7 @@ class Channel {
  public:
   Channel(Io& io, const Plant& plant);
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   void send(ProcessId to, pb::Control& message) {
     message.set_plant(tags_.back());

@@ -17,10 +17,10 @@ constexpr Nanos kHarmlessLoss = 250ms;
 
 Contacts::Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now)
     : clock_(run, now), self_(self), period_(period) {
-  replant(plant);
+  take_edition(plant);
 }
 
-void Contacts::replant(const Plant& plant) {
+void Contacts::take_edition(const Plant& plant) {
   edition_ = plant.edition.number();
   std::erase_if(replicas_, [&](const Replica& replica) { return plant.processes[replica.id].removed; });
   for (ProcessId id : plant.replicas) {

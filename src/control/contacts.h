@@ -26,7 +26,7 @@ class Contacts {
 
   Contacts(const Plant& plant, ProcessId self, std::uint64_t run, Nanos period, LocalTime now);
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   void report_stalls(const Stalls& stalls) { stalls_ = &stalls; }
 

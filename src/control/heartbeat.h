@@ -11,7 +11,7 @@ class Heartbeat {
  public:
   Heartbeat(const Plant& plant, ProcessId self, Io& io, LocalTime now);
 
-  void replant(const Plant& plant) { contacts_.replant(plant); }
+  void take_edition(const Plant& plant) { contacts_.take_edition(plant); }
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 

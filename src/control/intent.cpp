@@ -13,21 +13,21 @@ std::string_view subject_of(const Intent& intent) {
             [](const ask::Erase& erase) { return Text(erase.name); },
             [](const ask::Drain& drain) { return Text(drain.process); },
             [](const ask::Undrain& undrain) { return Text(undrain.process); },
-            [](const ask::Replant& replant) { return Text(replant.summary); },
+            [](const ask::NewEdition& edition) { return Text(edition.summary); },
             [](const ask::Acknowledge&) { return Text(); }},
       intent);
 }
 
 const ask::Judgement* judgement_of(const Intent& intent) {
   if (const auto* drain = std::get_if<ask::Drain>(&intent)) return &drain->judged;
-  if (const auto* replant = std::get_if<ask::Replant>(&intent)) return &replant->judged;
+  if (const auto* edition = std::get_if<ask::NewEdition>(&intent)) return &edition->judged;
   return nullptr;
 }
 
 Intent with_objection(Intent change, std::string objection) {
-  if (auto* replant = std::get_if<ask::Replant>(&change)) {
-    replant->catalog.clear();
-    replant->judged.objection = std::move(objection);
+  if (auto* edition = std::get_if<ask::NewEdition>(&change)) {
+    edition->catalog.clear();
+    edition->judged.objection = std::move(objection);
   } else {
     std::get<ask::Drain>(change).judged.objection = std::move(objection);
   }
@@ -50,11 +50,11 @@ void encode(const Intent& intent, pb::Intent& out) {
                      out.set_note(drain.judged.objection);
                      out.set_revision(drain.judged.revision);
                    },
-                   [&](const ask::Replant& replant) {
-                     out.set_note(replant.judged.objection);
-                     out.set_judged_at(replant.judged.revision);
-                     out.set_routes(replant.catalog);
-                     out.set_revision(replant.running);
+                   [&](const ask::NewEdition& edition) {
+                     out.set_note(edition.judged.objection);
+                     out.set_judged_at(edition.judged.revision);
+                     out.set_routes(edition.catalog);
+                     out.set_revision(edition.running);
                    },
                    [](const auto& /*has only a subject*/) {}},
              intent);
@@ -82,8 +82,9 @@ Intent decode(const pb::Intent& intent) {
       return ask::Drain{subject, {intent.revision(), intent.note()}};
     case Verb::undrain:
       return ask::Undrain{subject};
-    case Verb::replant:
-      return ask::Replant{subject, intent.routes(), intent.revision(), {intent.judged_at(), intent.note()}};
+    case Verb::new_edition:
+      return ask::NewEdition{
+          subject, intent.routes(), intent.revision(), {intent.judged_at(), intent.note()}};
     case Verb::acknowledge:
       return ask::Acknowledge{};
   }

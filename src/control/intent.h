@@ -57,7 +57,7 @@ struct Undrain {
   std::string process;
 };
 
-struct Replant {
+struct NewEdition {
   std::string summary;
   std::string catalog;        // the next one; empty if nothing is to change
   std::uint64_t running = 0;  // the digest of the one before
@@ -70,7 +70,7 @@ struct Acknowledge {};
 }  // namespace ask
 
 using Intent = std::variant<ask::Take, ask::Fire, ask::Undo, ask::Lock, ask::Unlock, ask::Save, ask::Erase,
-                            ask::Drain, ask::Undrain, ask::Replant, ask::Acknowledge>;
+                            ask::Drain, ask::Undrain, ask::NewEdition, ask::Acknowledge>;
 
 // An intent's kind, in the same order. These numbers are stored.
 enum class Verb : std::uint8_t {
@@ -83,7 +83,7 @@ enum class Verb : std::uint8_t {
   erase,
   drain,
   undrain,
-  replant,
+  new_edition,
   acknowledge
 };
 inline constexpr Verb kLastVerb = Verb::acknowledge;

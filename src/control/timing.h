@@ -15,6 +15,9 @@ inline constexpr Nanos kPerHop = 300us;    // each way, for a join and its backf
 inline constexpr Nanos kMoving = 1800ms;   // after links are added or removed, until flows have moved
 inline constexpr Nanos kPutBackLead = 100ms;
 
+// A take for a third-party destination is handed to its device this long ahead, and is then past cancelling.
+inline constexpr Nanos kRelayLead = 1s;
+
 // The margins of a calm machine. They stand in until salvos of a size have been measured.
 inline constexpr Nanos kNoise = 2500us;
 inline constexpr Nanos kEntryPerRoute = 13us;

@@ -29,10 +29,10 @@ Forwarder::Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Tru
       self_(self),
       relays_(plant.processes[self].role == Role::router),
       streams_(plant) {
-  replant(now, plant);
+  take_edition(now, plant);
 }
 
-void Forwarder::replant(LocalTime now, const Plant& plant) {
+void Forwarder::take_edition(LocalTime now, const Plant& plant) {
   plant_ = &plant;
   streams_ = Streams(plant);
   fanouts_.grow(streams_);

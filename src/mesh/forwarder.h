@@ -15,7 +15,7 @@ class Forwarder {
   Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
             LocalTime now);
 
-  void replant(LocalTime now, const Plant& plant);
+  void take_edition(LocalTime now, const Plant& plant);
 
   // Names the buffer that the next runs lie in.
   void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }

@@ -6,10 +6,10 @@ namespace fabric {
 
 Hurries::Hurries(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks)
     : self_(self), streams_(plant), paths_(paths), trunks_(trunks) {
-  replant(plant);
+  take_edition(plant);
 }
 
-void Hurries::replant(const Plant& plant) {
+void Hurries::take_edition(const Plant& plant) {
   plant_ = &plant;
   streams_ = Streams(plant);
   unsent_.resize(trunks_.port_count());

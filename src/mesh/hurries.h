@@ -21,7 +21,7 @@ class Hurries {
  public:
   Hurries(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks);
 
-  void replant(const Plant& plant);  // after the trunks
+  void take_edition(const Plant& plant);  // after the trunks
 
   // Sends it on toward the stream's source, and returns by which port.
   std::optional<PortId> ask(const wire::Hurry& hurry);

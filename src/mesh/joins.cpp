@@ -11,7 +11,7 @@ Joins::Joins(const Plant& plant, ProcessId self, const Paths& paths, Trunks& tru
       port_of_(streams_.count(), kNotJoined),
       upstreams_(trunks.port_count(), Upstream{StreamSet(streams_)}) {}
 
-void Joins::replant(const Plant& plant) {
+void Joins::take_edition(const Plant& plant) {
   streams_ = Streams(plant);
   port_of_.resize(streams_.count(), kNotJoined);
   for (Upstream& upstream : upstreams_) upstream.joined.grow(streams_);

@@ -12,7 +12,7 @@ class Joins {
  public:
   Joins(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks);
 
-  void replant(const Plant& plant);  // after the trunks
+  void take_edition(const Plant& plant);  // after the trunks
 
   bool joined(StreamId stream) const { return port_of_[stream] != kNotJoined; }
   void expect(StreamId stream) const { __builtin_prefetch(&port_of_[stream]); }

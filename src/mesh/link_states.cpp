@@ -85,7 +85,7 @@ void LinkStates::note_ports() {
   }
 }
 
-void LinkStates::replant(LocalTime now, const Plant& plant) {
+void LinkStates::take_edition(LocalTime now, const Plant& plant) {
   const std::size_t old_processes = plant_->processes.size();
   const Nanos extra = extra_move_time(*plant_, plant);
   const std::size_t known = std::exchange(plant_, &plant)->links.size();

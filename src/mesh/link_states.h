@@ -17,7 +17,7 @@ class LinkStates {
 
   // After the paths and the trunks. An added or removed link moves flows as one that comes up or goes down
   // does, by flooding, since processes take up an edition at different moments.
-  void replant(LocalTime now, const Plant& plant);
+  void take_edition(LocalTime now, const Plant& plant);
 
   // Its link was removed, and has had time to empty. Nothing may be sent on it.
   bool closed(PortId port) const { return (closed_ & port_bit(port)) != 0; }

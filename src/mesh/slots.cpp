@@ -36,10 +36,10 @@ std::uint32_t parts_for(std::uint64_t bytes, std::uint64_t room, Rate slots) {
 
 Slots::Slots(const Plant& plant, ProcessId self, Io& io, Trunks& trunks)
     : self_(self), io_(io), trunks_(trunks) {
-  replant(plant);
+  take_edition(plant);
 }
 
-void Slots::replant(const Plant& plant) {
+void Slots::take_edition(const Plant& plant) {
   const Process& process = plant.processes[self_];
   relays_ = process.role == Role::router;
   captures_ = !process.flows.empty();

@@ -14,7 +14,7 @@ class Slots {
  public:
   Slots(const Plant& plant, ProcessId self, Io& io, Trunks& trunks);
 
-  void replant(const Plant& plant);  // after the trunks
+  void take_edition(const Plant& plant);  // after the trunks
 
   void on_cue(LocalTime now, PortId port, wire::Cue cue);
 

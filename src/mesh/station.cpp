@@ -48,16 +48,16 @@ void Station::set_pace(const Plant& plant) {
   idle_rest_ = replica ? kReplicaRest : kHelloInterval;
 }
 
-void Station::replant(LocalTime now, const Plant& plant) {
+void Station::take_edition(LocalTime now, const Plant& plant) {
   streams_ = Streams(plant);
-  clock_.replant(plant);
-  paths_.replant(plant);
-  trunks_.replant(plant, self_);
-  link_states_.replant(now, plant);
-  joins_.replant(plant);
-  forwarder_.replant(now, plant);
-  slots_.replant(plant);
-  hurries_.replant(plant);
+  clock_.take_edition(plant);
+  paths_.take_edition(plant);
+  trunks_.take_edition(plant, self_);
+  link_states_.take_edition(now, plant);
+  joins_.take_edition(plant);
+  forwarder_.take_edition(now, plant);
+  slots_.take_edition(plant);
+  hurries_.take_edition(plant);
   set_pace(plant);
 }
 

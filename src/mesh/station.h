@@ -21,7 +21,7 @@ class Station : public Machine {
   LocalTime poll(LocalTime now) final;
 
   // Moves on to a later edition, which lives until the next.
-  virtual void replant(LocalTime now, const Plant& plant);
+  virtual void take_edition(LocalTime now, const Plant& plant);
 
   virtual void count(const CounterSink& sink) const;
 

@@ -7,10 +7,10 @@ namespace fabric {
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : io_(io), big_(io), sequence_(epoch_ns(now)) {
-  replant(plant, self);
+  take_edition(plant, self);
 }
 
-void Trunks::replant(const Plant& plant, ProcessId self) {
+void Trunks::take_edition(const Plant& plant, ProcessId self) {
   for (const Port& port : std::span(plant.processes[self].ports).subspan(port_count())) {
     datagram_bytes_.push_back(std::min(plant.links[port.link].mtu - wire::kIpAndUdpBytes, kMaxBatchBytes));
     BigRuns::Way way{static_cast<PortId>(port_count()), static_cast<std::uint16_t>(datagram_bytes_.back())};

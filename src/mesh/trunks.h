@@ -41,7 +41,7 @@ class Trunks {
  public:
   Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now);
 
-  void replant(const Plant& plant, ProcessId self);
+  void take_edition(const Plant& plant, ProcessId self);
 
   std::size_t port_count() const { return live_.size(); }
   TrunkQueue& live(PortId port) { return live_[port]; }

@@ -20,7 +20,7 @@ std::size_t slot(std::size_t id, Plane plane) { return id * 2 + static_cast<std:
 }  // namespace
 
 Paths::Paths(const Plant& plant) {
-  replant(plant);
+  take_edition(plant);
   for (LinkId link = 0; link < plant.links.size(); ++link) {
     up_[link] = !plant.links[link].removed;
     usable_[link] = media_planes(plant.links[link]);
@@ -28,7 +28,7 @@ Paths::Paths(const Plant& plant) {
   version_ = 0;
 }
 
-void Paths::replant(const Plant& plant) {
+void Paths::take_edition(const Plant& plant) {
   plant_ = &plant;
   up_.resize(plant.links.size(), false);
   usable_.resize(plant.links.size(), kNeither);

@@ -24,7 +24,7 @@ class Paths {
 
   // Moves on to a later edition, and changes no path: an added link starts down, and a removed one stays as
   // it was until it is set down.
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   bool link_up(LinkId link) const { return up_[link]; }
   void set_link_up(LinkId link, bool up);

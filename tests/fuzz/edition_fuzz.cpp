@@ -4,7 +4,7 @@
 
 #include "plant/change.h"
 #include "tests/fuzz/tiny_plant.h"
-#include "web/replant/summary.h"
+#include "web/editions/summary.h"
 
 namespace fabric {
 namespace {
@@ -23,7 +23,7 @@ std::shared_ptr<const Plant> follow(const Plant& running, const PlantText& text)
   check_rows(running.sources, next->sources);
   check_rows(running.destinations, next->destinations);
   needs_restart(running, *next);
-  replant::summarise(replant::differences(running, *next));
+  editions::summarise(editions::differences(running, *next));
   make_catalog(*next);
   return next;
 }

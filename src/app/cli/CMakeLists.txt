@@ -2,7 +2,7 @@ fabric_library(cli fabric_admission fabric_security fabric_sheet)
 
 add_executable(fabric main.cpp)
 # A template's code lies with the first library that uses it, so those that every process runs come first.
-set(libraries mesh clock wire runtime plant faults control node agent signal roles launch replant http api
+set(libraries mesh clock wire runtime plant faults control node agent signal roles launch editions http api
               console nmos nmos_node edge security registry cli)
 list(TRANSFORM libraries PREPEND fabric_)
 target_link_libraries(fabric PRIVATE ${libraries})

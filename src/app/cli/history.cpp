@@ -50,7 +50,7 @@ void print_salvo(const json::value& salvo) {
   print_table(table);
 }
 
-struct History {
+struct ShowHistory {
   void declare(CLI::App& app) {
     app.add_option("id", id, "Show what became of each route of this one");
     app.add_option("--limit", limit, "How many (20)")->check(CLI::Range(1, 1000).description(""));
@@ -100,10 +100,10 @@ struct Undo {
 }  // namespace
 
 void add_history(Commands& commands) {
-  commands.add<History>("history", "List recent salvos, with who asked and what cut",
-                        "  fabric history --dir run\n"
-                        "  fabric history --waiting --dir run     what is scheduled\n"
-                        "  fabric history half-time --dir run");
+  commands.add<ShowHistory>("history", "List recent salvos, with who asked and what cut",
+                            "  fabric history --dir run\n"
+                            "  fabric history --waiting --dir run     what is scheduled\n"
+                            "  fabric history half-time --dir run");
   commands.add<Undo>("undo", "Put back what your last salvo changed, unless it has been changed since",
                      "  fabric undo --dry-run --dir run\n"
                      "  fabric undo --dir run");

@@ -135,7 +135,7 @@ int run_process(const ProcessOptions& options) {
   plant.allowed_origins.insert(plant.allowed_origins.end(), consoles.begin(), consoles.end());
   boost::asio::steady_timer leaving(worker.context());
   const RunningRole* running = nullptr;
-  const replant::Hooks hooks{
+  const editions::Hooks hooks{
       .finish =
           [&](Plant& edition) {
             urls.add(edition);
@@ -170,7 +170,7 @@ int run_process(const ProcessOptions& options) {
   http::ServerOptions where{options.name, plant.processes[self].address,
                             runtime::PortLayout(plant, options.plant.base_port).http_port(self)};
   auto* replica = dynamic_cast<ReplicaRole*>(role.machine.get());
-  web::Handler handler = replant::per_edition(*role.editions, &worker.context(), [&](const Plant& edition) {
+  web::Handler handler = editions::per_edition(*role.editions, &worker.context(), [&](const Plant& edition) {
     return console::with_endpoints(
         {edition, self, loop, dynamic_cast<Station&>(*role.machine), replica ? &replica->registry() : nullptr,
          worker.context(), options.plant.dir, url_of, access_as(security::Rank::admin, credentials)},
@@ -182,8 +182,8 @@ int run_process(const ProcessOptions& options) {
     handler = with_tokens(*credentials, std::move(handler));
   }
   if (replica) {
-    handler =
-        replant::per_edition(*role.editions, &worker.context(), [&, guarded = handler](const Plant& edition) {
+    handler = editions::per_edition(
+        *role.editions, &worker.context(), [&, guarded = handler](const Plant& edition) {
           return console::with_files(console::page_origins(edition, url_of), guarded);
         });
   }

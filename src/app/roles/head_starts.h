@@ -16,7 +16,7 @@ class HeadStarts {
              Hurries& hurries)
       : plant_(&plant), self_(self), clock_(clock), paths_(paths), forwarder_(forwarder), hurries_(hurries) {}
 
-  void replant(const Plant& plant) { plant_ = &plant; }
+  void take_edition(const Plant& plant) { plant_ = &plant; }
   void on_word(LocalTime now, const pb::HeadStart& start);
 
   // See registry/planning/standby.h. A list counts as flowing once its backlog has had time to fill.

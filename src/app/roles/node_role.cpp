@@ -32,19 +32,19 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
   agent_.report_stalls(stalls());
 }
 
-void NodeRole::replant(LocalTime now, const Plant& plant) {
+void NodeRole::take_edition(LocalTime now, const Plant& plant) {
   now_ = now;
-  agent_.replant(plant);
+  agent_.take_edition(plant);
   plant_ = &plant;
-  Station::replant(now, plant);
-  head_starts_.replant(plant);
-  feeds_.replant(plant);
-  edges_.replant(plant, self_);
-  capture_.replant(plant, self_, std::bind_front(&NodeRole::open_input, this));
-  frame_ends_.replant(plant);
-  tight_routes_.replant(plant);
-  playout_.replant(plant, self_);
-  panel_.replant(plant, self_);
+  Station::take_edition(now, plant);
+  head_starts_.take_edition(plant);
+  feeds_.take_edition(plant);
+  edges_.take_edition(plant, self_);
+  capture_.take_edition(plant, self_, std::bind_front(&NodeRole::open_input, this));
+  frame_ends_.take_edition(plant);
+  tight_routes_.take_edition(plant);
+  playout_.take_edition(plant, self_);
+  panel_.take_edition(plant, self_);
 
   std::erase_if(generators_, [&](const auto& each) { return plant.flows[each.first].removed; });
 }

@@ -20,7 +20,7 @@ class NodeRole final : public Station, private MediaAccess {
   Agent& agent() { return agent_; }
   nmos_node::Panel& panel() { return panel_; }
 
-  void replant(LocalTime now, const Plant& plant) override;
+  void take_edition(LocalTime now, const Plant& plant) override;
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override;
   void on_control(LocalTime now, ProcessId from, std::string_view message) override;
   void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) override;

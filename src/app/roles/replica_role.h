@@ -20,10 +20,10 @@ class ReplicaRole final : public Station {
   Registry& registry() { return registry_; }
   nmos::Registrar& registrar() { return registrar_; }
 
-  void replant(LocalTime now, const Plant& plant) override {
-    Station::replant(now, plant);
-    registry_.replant(plant);
-    registrar_.replant();
+  void take_edition(LocalTime now, const Plant& plant) override {
+    Station::take_edition(now, plant);
+    registry_.take_edition(plant);
+    registrar_.take_edition();
   }
 
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& /*hold*/) override {

@@ -4,12 +4,12 @@
 #include "app/roles/replica_role.h"
 #include "app/roles/router_role.h"
 #include "web/api/handlers.h"
+#include "web/editions/rejudge.h"
+#include "web/editions/routes.h"
 #include "web/nmos/web.h"
 #include "web/nmos_node/node.h"
 #include "web/nmos_node/settings_api.h"
 #include "web/nmos_registry/apis.h"
-#include "web/replant/rejudge.h"
-#include "web/replant/routes.h"
 
 namespace fabric {
 namespace {
@@ -30,17 +30,17 @@ api::ProcessView view_of(const Plant& plant, ProcessId self, Io& io, const Stati
               [&station](LocalTime) { return station.clock().locked() ? "" : "the clock is not locked"; }};
 }
 
-using replant::Editions;
+using editions::Editions;
 
 void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, const RoleOptions& options,
                    RunningRole& role) {
   auto machine = std::make_unique<ReplicaRole>(plant, self, io, options, now);
   ReplicaRole& replica = *machine;
   role.machine = std::move(machine);
-  role.editions->follow_with({.take_up = std::bind_front(&Station::replant, &replica)});
+  role.editions->follow_with({.take_up = std::bind_front(&Station::take_edition, &replica)});
   replica.registry().on_edition(std::bind_front(&Editions::adopt, role.editions.get()));
   replica.registry().on_restored(options.hooks.tidy);
-  replant::rejudge_changes(replica.registry(), io, now);
+  editions::rejudge_changes(replica.registry(), io, now);
   const auto worker = std::make_shared<api::Worker>();
   role.worker = worker;
   const auto make = [self, &io, &replica, threads = options.web_context != nullptr, hooks = options.hooks,
@@ -50,7 +50,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
     view.in_background = in_background;
     api::Router routes =
         api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {
-          replant::add_routes(router, front, hooks);
+          editions::add_routes(router, front, hooks);
           nmos_node::add_settings_api(router, front);
         });
     return api::make_handler(std::move(routes), edition);
@@ -65,7 +65,7 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
   NodeRole& node = *machine;
   role.machine = std::move(machine);
   role.editions->follow_with({[self, &io](const Plant& edition) { RingWriter::prepare(edition, self, io); },
-                              std::bind_front(&Station::replant, &node)});
+                              std::bind_front(&Station::take_edition, &node)});
   node.agent().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web = per_edition(*role.editions, options.web_context, [self, &io, &node](const Plant& edition) {
     return api::make_handler(api::node_routes(view_of(edition, self, io, node), node.agent()), edition);
@@ -83,7 +83,7 @@ void start_node(const Plant& plant, ProcessId self, Io& io, LocalTime now, const
 
 void start_router(const Plant& plant, ProcessId self, Io& io, LocalTime now, RunningRole& role) {
   auto router = std::make_unique<RouterRole>(plant, self, io, now);
-  role.editions->follow_with({.take_up = std::bind_front(&Station::replant, router.get())});
+  role.editions->follow_with({.take_up = std::bind_front(&Station::take_edition, router.get())});
   router->heartbeat().on_edition = std::bind_front(&Editions::offer, role.editions.get());
   role.web = api::process_handler(view_of(plant, self, io, *router));
   role.machine = std::move(router);

@@ -5,7 +5,7 @@
 
 #include "base/io/io.h"
 #include "base/io/web.h"
-#include "web/replant/editions.h"
+#include "web/editions/editions.h"
 
 namespace fabric {
 
@@ -27,11 +27,12 @@ struct RoleOptions {
   // Of the one thread that calls `web`. A node without it, as in a simulation, serves no NMOS.
   boost::asio::io_context* web_context = nullptr;
 
-  replant::Hooks hooks;
+  editions::Hooks hooks;
 };
 
 struct RunningRole {
-  std::unique_ptr<replant::Editions> editions;  // first, since the machine refers to the plants that it holds
+  std::unique_ptr<editions::Editions>
+      editions;  // first, since the machine refers to the plants that it holds
   std::unique_ptr<Machine> machine;
   web::Handler web;              // valid while the machine lives
   std::shared_ptr<void> worker;  // of the web API, which must stop before either goes

@@ -18,10 +18,10 @@ RouterRole::RouterRole(const Plant& plant, ProcessId self, Io& io, LocalTime now
   heartbeat_.report_stalls(stalls());
 }
 
-void RouterRole::replant(LocalTime now, const Plant& plant) {
-  Station::replant(now, plant);
-  head_starts_.replant(plant);
-  heartbeat_.replant(plant);
+void RouterRole::take_edition(LocalTime now, const Plant& plant) {
+  Station::take_edition(now, plant);
+  head_starts_.take_edition(plant);
+  heartbeat_.take_edition(plant);
 }
 
 // A stream is taken only from the neighbour that it was asked of, so no packet can circle.

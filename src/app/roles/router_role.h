@@ -13,7 +13,7 @@ class RouterRole final : public Station {
 
   Heartbeat& heartbeat() { return heartbeat_; }
 
-  void replant(LocalTime now, const Plant& plant) override;
+  void take_edition(LocalTime now, const Plant& plant) override;
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override;
   void on_control(LocalTime now, ProcessId from, std::string_view message) override;
   void count(const CounterSink& sink) const override;

@@ -137,7 +137,7 @@ class Io {
 
   // Moves on to a later edition, which lives until the next. Throws, with nothing changed, if a port cannot
   // be had.
-  virtual void replant(const Plant& /*plant*/) {}
+  virtual void take_edition(const Plant& /*plant*/) {}
 
   // Runs `work` off the machine's thread, in order, and then `done` on it. For disk writes.
   virtual void offload(std::function<void()> work, std::function<void(LocalTime now)> done) = 0;

@@ -34,10 +34,10 @@ bool acted_out(FaultKind kind) {
 
 FaultInjector::FaultInjector(const Plant& plant, ProcessId self, std::uint64_t seed)
     : self_(self), dice_(seed, self) {
-  replant(plant);
+  take_edition(plant);
 }
 
-void FaultInjector::replant(const Plant& plant) {
+void FaultInjector::take_edition(const Plant& plant) {
   plant_ = &plant;
   last_on_port_.resize(plant.processes[self_].ports.size());
   busy_until_.resize(last_on_port_.size());

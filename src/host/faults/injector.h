@@ -34,7 +34,7 @@ class FaultInjector {
  public:
   FaultInjector(const Plant& plant, ProcessId self, std::uint64_t seed);
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   // Every process is given every fault. Throws std::invalid_argument if too many are held.
   void add(const Fault& fault);

@@ -11,10 +11,10 @@ constexpr std::size_t kMaxWeight = 128 << 20;
 
 ControlInbox::ControlInbox(const Plant& plant, ProcessId self, FaultInjector& faults, Mailbox& mailbox)
     : self_(self), faults_(faults), mailbox_(mailbox), senders_(kMaxProcesses) {
-  replant(plant);
+  take_edition(plant);
 }
 
-void ControlInbox::replant(const Plant& plant) {
+void ControlInbox::take_edition(const Plant& plant) {
   for (ProcessId id = 0; id < std::min(senders_.size(), plant.processes.size()); ++id) {
     const Process& sender = plant.processes[id];
     senders_[id].same_host = !sender.removed && sender.host == plant.processes[self_].host;

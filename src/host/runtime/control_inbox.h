@@ -16,7 +16,7 @@ class ControlInbox {
  public:
   ControlInbox(const Plant& plant, ProcessId self, FaultInjector& faults, Mailbox& mailbox);
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   // For the network's thread.
   void accept(ProcessId from, TrueTime sent, std::string message);

@@ -67,7 +67,7 @@ class ControlNetwork::Exchange {
 
   ~Exchange() { worker_.stop(); }
 
-  void replant(const Plant& plant, PortLayout layout) {
+  void take_edition(const Plant& plant, PortLayout layout) {
     asio::post(worker_.context(), [this, &plant, edition = keep_alive(plant), layout = std::move(layout)] {
       plant_ = &plant;
       layout_ = layout;
@@ -288,8 +288,8 @@ ControlNetwork::ControlNetwork(const Plant& plant, ProcessId self, const PortLay
 
 ControlNetwork::~ControlNetwork() = default;
 
-void ControlNetwork::replant(const Plant& plant, PortLayout layout) {
-  exchange_->replant(plant, std::move(layout));
+void ControlNetwork::take_edition(const Plant& plant, PortLayout layout) {
+  exchange_->take_edition(plant, std::move(layout));
 }
 
 void ControlNetwork::send(ProcessId to, std::string message) { exchange_->send(to, std::move(message)); }

@@ -22,7 +22,7 @@ class ControlNetwork {
                  Receiver receiver);
   ~ControlNetwork();
 
-  void replant(const Plant& plant, PortLayout layout);
+  void take_edition(const Plant& plant, PortLayout layout);
 
   // For any thread. The message is dropped if there is no connection, or the peer is too far behind.
   void send(ProcessId to, std::string message);

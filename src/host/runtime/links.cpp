@@ -45,10 +45,10 @@ bool ends_with(Bytes whole, Bytes end) {
 Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults,
              std::string key)
     : faults_(faults), key_(std::move(key)), pool_(kPoolBytes), clock_batch_(kMaxClockBytes) {
-  replant(plant, self, layout);
+  take_edition(plant, self, layout);
 }
 
-void Links::replant(const Plant& plant, ProcessId self, const PortLayout& layout) {
+void Links::take_edition(const Plant& plant, ProcessId self, const PortLayout& layout) {
   const Process& process = plant.processes[self];
   const std::span added = std::span(process.ports).subspan(neighbours_.size());
   const auto group_of = [&](const Port& port) {

@@ -29,7 +29,7 @@ class Links {
   Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults, std::string key);
 
   // Throws, with nothing changed, if a port cannot be had.
-  void replant(const Plant& plant, ProcessId self, const PortLayout& layout);
+  void take_edition(const Plant& plant, ProcessId self, const PortLayout& layout);
 
   void send_trunk(PortId port, Lane lane, Datagrams datagrams);
   void send_clock(PortId port, Bytes message, std::uint32_t token);

@@ -54,13 +54,13 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
   watch_sockets();
 }
 
-void Loop::replant(const Plant& plant) {
+void Loop::take_edition(const Plant& plant) {
   shards_.await_jobs();
-  links_.replant(plant, self_, PortLayout(plant, base_port_));
-  shards_.replant();
-  faults_.replant(plant);
-  inbox_.replant(plant);
-  network_.replant(plant, PortLayout(plant, base_port_));
+  links_.take_edition(plant, self_, PortLayout(plant, base_port_));
+  shards_.take_edition();
+  faults_.take_edition(plant);
+  inbox_.take_edition(plant);
+  network_.take_edition(plant, PortLayout(plant, base_port_));
   watch_sockets();
 }
 

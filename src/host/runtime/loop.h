@@ -79,7 +79,7 @@ class Loop final : public Io {
   MutableBytes map_ring(std::size_t size) override;
   MutableBytes map_added_ring(DestinationId destination, std::size_t size) override;
   void drop_added_ring(DestinationId destination) override;
-  void replant(const Plant& plant) override;
+  void take_edition(const Plant& plant) override;
   void aside(std::function<void()> work, std::function<void(LocalTime now)> done) override;
   void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;
   void post(std::function<void(LocalTime now)> task) override;

@@ -59,10 +59,10 @@ void Shards::open() {
   bell_ = Descriptor(eventfd(0, EFD_CLOEXEC));
   epoll_event stop{EPOLLIN, {.ptr = nullptr}};
   usable_ = epoll_ctl(ready_.get(), EPOLL_CTL_ADD, bell_.get(), &stop) == 0;
-  replant();
+  take_edition();
 }
 
-void Shards::replant() try {
+void Shards::take_edition() try {
   while (usable_ && shards_.size() < links_.socket_count()) {
     shards_.emplace_back();
     open_twins(shards_.size() - 1);

@@ -26,7 +26,7 @@ class Shards {
   Stage& stage() { return stage_; }
 
   void receive_for(Machine& machine);  // from now on
-  void replant();                      // after the links
+  void take_edition();                 // after the links
   void stop();
 
   // As in Io.

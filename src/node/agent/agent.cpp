@@ -17,7 +17,7 @@ Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Med
   set_destinations();
 }
 
-void Agent::replant(const Plant& plant) {
+void Agent::take_edition(const Plant& plant) {
   for (std::uint32_t slot : std::exchange(to_refresh_, {})) refresh(slot);
   for (std::size_t slot = 0; slot < crosspoints_.size(); ++slot) {
     if (!plant.destinations[crosspoints_[slot].id()].removed) continue;
@@ -26,9 +26,9 @@ void Agent::replant(const Plant& plant) {
   }
   arrivals_.forget_flows();
   plant_ = &plant;
-  channel_.replant(plant);
-  contacts_.replant(plant);
-  blemishes_.replant(plant);
+  channel_.take_edition(plant);
+  contacts_.take_edition(plant);
+  blemishes_.take_edition(plant);
   set_destinations();
 }
 

@@ -29,7 +29,7 @@ class Agent final : public Switcher {
   Agent(const Agent&) = delete;
 
   // Call it while the node's media still knows the destinations that are removed.
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
 
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;

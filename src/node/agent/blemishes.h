@@ -12,7 +12,7 @@ class Blemishes {
  public:
   explicit Blemishes(const Plant& plant) : plant_(&plant) {}
 
-  void replant(const Plant& plant) { plant_ = &plant; }
+  void take_edition(const Plant& plant) { plant_ = &plant; }
 
   void note(DestinationId destination, FrameNumber frame, const Route& route, Mark mark, std::uint8_t level);
 

@@ -27,11 +27,11 @@ Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
       streams_(plant),
       retention_(backlog_time(plant)),
       shutter_(io, clock, 2 * retention_) {
-  replant(plant, self, input_of);
+  take_edition(plant, self, input_of);
 }
 
 // Added flows have higher ids than any before, so the order holds.
-void Capture::replant(const Plant& plant, ProcessId self, const InputOf& input_of) {
+void Capture::take_edition(const Plant& plant, ProcessId self, const InputOf& input_of) {
   streams_ = Streams(plant);
   retention_ = std::max(retention_, backlog_time(plant));
   shutter_.remember(2 * retention_);

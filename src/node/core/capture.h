@@ -23,7 +23,7 @@ class Capture {
   Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Forwarder& forwarder, Feeds& feeds,
           const InputOf& input_of);
 
-  void replant(const Plant& plant, ProcessId self, const InputOf& input_of);
+  void take_edition(const Plant& plant, ProcessId self, const InputOf& input_of);
 
   // At every wake-up, before poll().
   void watch(LocalTime now);

@@ -19,12 +19,12 @@ Feeds::Feeds(const Plant& plant, ProcessId self, Io& io, const Clock& clock, con
       forwarder_(forwarder),
       retention_(backlog_time(plant)) {}
 
-void Feeds::replant(const Plant& plant) {
+void Feeds::take_edition(const Plant& plant) {
   plant_ = &plant;
   retention_ = std::max(retention_, backlog_time(plant));
   index_.resize(plant.flows.size(), kNotHeld);
   streams_ = Streams(plant);
-  ledger_.replant(plant);
+  ledger_.take_edition(plant);
 }
 
 // Each run's line is fetched well ahead of it, and then, once the line can say where, its place in the feed.

@@ -20,7 +20,7 @@ class Feeds {
   Feeds(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths, Joins& joins,
         Forwarder& forwarder);
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   void hold(LocalTime now, const Destination& destination, FlowId flow, FrameNumber from);
   void release(const Destination& destination, FlowId flow);

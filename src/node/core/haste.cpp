@@ -17,7 +17,7 @@ bool is_due(PlantTime due, PlantTime time) { return due <= time || due > time + 
 
 }  // namespace
 
-void FrameEnds::replant(const Plant& plant) {
+void FrameEnds::take_edition(const Plant& plant) {
   plant_ = &plant;
   std::erase_if(orders_, [&](const Order& order) { return plant.flows[order.flow].removed; });
 }
@@ -93,7 +93,7 @@ TightRoutes::TightRoutes(const Plant& plant, ProcessId self, const Paths& paths,
     : plant_(&plant), self_(self), paths_(paths), hurries_(hurries), own_(own) {}
 
 // The paths' version changes with the edition, so every route is judged again.
-void TightRoutes::replant(const Plant& plant) { plant_ = &plant; }
+void TightRoutes::take_edition(const Plant& plant) { plant_ = &plant; }
 
 void TightRoutes::hold(DestinationId destination, FlowId flow) {
   held_[destination].flows.push_back(flow);

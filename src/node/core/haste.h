@@ -15,7 +15,7 @@ class FrameEnds {
   FrameEnds(const Plant& plant, const Clock& clock, const Capture& capture)
       : plant_(&plant), clock_(clock), capture_(capture) {}
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   // With no `ports`, it is for a destination of this node.
   void on_hurry(LocalTime now, PortMask ports, FlowId flow, const wire::Hurry& hurry);
@@ -53,7 +53,7 @@ class TightRoutes {
  public:
   TightRoutes(const Plant& plant, ProcessId self, const Paths& paths, Hurries& hurries, FrameEnds& own);
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
   void hold(DestinationId destination, FlowId flow);
   void release(DestinationId destination, FlowId flow);
 

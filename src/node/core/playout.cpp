@@ -43,17 +43,17 @@ std::size_t write_blank(Rate rate, const Format& format, FrameNumber frame, Muta
 Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds,
                  FrameSink sent_out)
     : io_(io), clock_(clock), feeds_(feeds), sent_out_(std::move(sent_out)), ring_(plant, self, io) {
-  replant(plant, self);
+  take_edition(plant, self);
 }
 
 // An output's position is that of its place in the rings, so one that is removed only leaves its group.
-void Playout::replant(const Plant& plant, ProcessId self) {
+void Playout::take_edition(const Plant& plant, ProcessId self) {
   const auto removed = [&](std::size_t index) { return plant.destinations[outputs_[index].id].removed; };
   for (Group& group : groups_) {
     std::erase_if(group.members, removed);
     std::erase_if(group.waiting, removed);
   }
-  ring_.replant(plant, self);
+  ring_.take_edition(plant, self);
   const std::size_t known = index_of_.size();
   index_of_.resize(plant.destinations.size());
   for (const DestinationId id : plant.processes[self].destinations) {

@@ -17,7 +17,7 @@ class Playout {
   // `sent_out` is given the frames of destinations that also have plain RTP outputs.
   Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Feeds& feeds, FrameSink sent_out);
 
-  void replant(const Plant& plant, ProcessId self);
+  void take_edition(const Plant& plant, ProcessId self);
 
   // Writes what is ready. Returns when to try again.
   LocalTime poll(LocalTime now, Switcher& switcher);

@@ -82,7 +82,7 @@ void RingWriter::prepare(const Plant& plant, ProcessId self, Io& io) {
 }
 
 // A removed destination loses its name, so that a search finds only its successor.
-void RingWriter::replant(const Plant& plant, ProcessId self) {
+void RingWriter::take_edition(const Plant& plant, ProcessId self) {
   for (RingEntry& entry : first_entries_) {
     if (plant.destinations[entry.destination].removed) entry.name[0] = 0;
   }

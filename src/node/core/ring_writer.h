@@ -17,7 +17,7 @@ class RingWriter {
 
   // For any thread: maps the rings that an edition needs, which is too slow for the machine's.
   static void prepare(const Plant& plant, ProcessId self, Io& io);
-  void replant(const Plant& plant, ProcessId self);
+  void take_edition(const Plant& plant, ProcessId self);
 
   // The last frame that was written for the destination, by this process or the one before it.
   FrameNumber last_frame(std::size_t index) const;

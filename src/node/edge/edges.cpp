@@ -17,12 +17,12 @@ void Edges::for_each_paced(const auto& visit) const {
   }
 }
 
-void Edges::replant(const Plant& plant, ProcessId self) {
-  inputs_.replant(plant, self);
+void Edges::take_edition(const Plant& plant, ProcessId self) {
+  inputs_.take_edition(plant, self);
   std::erase_if(paced_outputs_,
                 [&](const PacedOutput& each) { return plant.destinations[each.level.destination].removed; });
   std::erase_if(flow_outputs_, [&](const auto& each) { return plant.flows[each.first].removed; });
-  for (auto& [flow, output] : flow_outputs_) output.replant(plant, flow);
+  for (auto& [flow, output] : flow_outputs_) output.take_edition(plant, flow);
   set_outputs(plant, self);
 }
 

@@ -17,7 +17,7 @@ class Edges {
   Edges(const Edges&) = delete;
   Edges& operator=(const Edges&) = delete;
 
-  void replant(const Plant& plant, ProcessId self);
+  void take_edition(const Plant& plant, ProcessId self);
 
   // Null unless the flow is a foreign stream on this node. Valid while this lives.
   Input* input(FlowId flow) { return inputs_.find(flow); }

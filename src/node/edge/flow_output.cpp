@@ -22,7 +22,7 @@ FlowOutput::FlowOutput(const Plant& plant, FlowId flow, Outbox& outbox, Counts& 
       outbox_(paced ? paced->outbox() : outbox),
       counts_(paced ? paced->counts() : counts),
       paced_(std::move(paced)) {
-  replant(plant, flow);
+  take_edition(plant, flow);
   if (!paced_) return;
   paced_->start(
       [this](PlantTime now) {
@@ -37,7 +37,7 @@ void FlowOutput::set(Schedule<Legs> schedule) {
   schedule_ = std::move(schedule);
 }
 
-void FlowOutput::replant(const Plant& plant, FlowId flow) {
+void FlowOutput::take_edition(const Plant& plant, FlowId flow) {
   const auto held = hold();
   const Nanos delay = sender_delay(plant, plant.flows[flow]);
   if (format_.essence != Essence::video || (packets_ && packets_->delay() == delay)) return;

@@ -24,7 +24,7 @@ class FlowOutput final : public Tap {
 
   Paced* paced() const { return paced_.get(); }
 
-  void replant(const Plant& plant, FlowId flow);  // its lag may have changed
+  void take_edition(const Plant& plant, FlowId flow);  // its lag may have changed
   void set(Schedule<Legs> schedule);
   void take(PlantTime captured, wire::RtpHeader header, Bytes payload) override;
   void take_picture(FrameNumber frame, Bytes picture) override;

@@ -32,7 +32,7 @@ Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_
   for (const FlowId id : plant.processes[self].flows) add(plant, id);
 }
 
-void Inputs::replant(const Plant& plant, ProcessId self) {
+void Inputs::take_edition(const Plant& plant, ProcessId self) {
   for (auto& [id, foreign] : flows_) {
     if (plant.flows[id].removed) unbind(foreign);
   }

@@ -16,7 +16,7 @@ class Inputs {
 
   // An added flow whose port cannot be had is absent, since the node has others to go on with. A flow whose
   // address, payload type or input buffer has changed starts again.
-  void replant(const Plant& plant, ProcessId self);
+  void take_edition(const Plant& plant, ProcessId self);
 
   // Null unless the flow is a foreign stream on this node.
   ForeignStream* find(FlowId flow);

@@ -42,8 +42,8 @@ std::int64_t heaviest_flow(const Plant& plant) {
 Admission::Admission(const Plant& plant, const Paths& paths)
     : plant_(plant), trees_(plant, paths), heaviest_(heaviest_flow(plant)) {}
 
-void Admission::replant() {
-  trees_.replant();
+void Admission::take_edition() {
+  trees_.take_edition();
   heaviest_ = heaviest_flow(plant_);
   room_until_ = 0;
 }

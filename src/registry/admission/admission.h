@@ -35,7 +35,7 @@ class Admission {
  public:
   Admission(const Plant& plant, const Paths& paths);
 
-  void replant();  // the plant has become its next edition, and the paths have followed
+  void take_edition();  // the plant has become its next edition, and the paths have followed
 
   // Whether a router has a standby flow. Unset on a plant with none.
   std::function<bool(ProcessId router, FlowId flow, Plane plane)> is_standing_by;

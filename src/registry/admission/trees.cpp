@@ -36,7 +36,7 @@ FlowTrees::FlowTrees(const Plant& plant, const Paths& paths) : plant_(plant), pa
 }
 
 // Any tree may be a detour from the one that added links will give it.
-void FlowTrees::replant() {
+void FlowTrees::take_edition() {
   const bool adds_links = plant_.links.size() > up_.size();
   for (Tree& tree : trees_) tree.detoured = tree.detoured || adds_links;
   intact_ = Paths(plant_);

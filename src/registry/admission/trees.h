@@ -39,7 +39,7 @@ class FlowTrees {
 
   FlowTrees(const Plant& plant, const Paths& paths);
 
-  void replant();  // the plant has become its next edition, and the paths have followed
+  void take_edition();  // the plant has become its next edition, and the paths have followed
 
   // Counts again the flows that a change of links may have moved. Call it before add() and survey().
   void refresh();

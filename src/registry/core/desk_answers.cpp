@@ -61,7 +61,8 @@ bool Desk::is_past_stopping(const std::string& id) const {
   const auto salvo = on_record(id);
   const PlantTime now = context_.time() + context_.clock.rough_bound(context_.now);
   if (salvo->routes.empty()) return now + context_.transit.to_farthest_node(context_.self) > salvo->time;
-  return now + kRelayLead > salvo->time && std::ranges::any_of(salvo->routes, [](const RouteResult& route) {
+  return now + timing::kRelayLead > salvo->time &&
+         std::ranges::any_of(salvo->routes, [](const RouteResult& route) {
            return route.state == TakeState::cancelled && route.destination == kNoDestination;
          });
 }

@@ -33,8 +33,8 @@ void Leader::take_up(const Errand& errand) {
 void Leader::consider_salvo(Errand errand, SalvoKey key) {
   if (proposed_.contains(key) || context_.state.history().knows(key)) return;
   const Intent& intent = errand.request->intent;
-  const auto* replant = std::get_if<ask::Replant>(&intent);
-  if (verb_of(intent) == Verb::drain || (replant != nullptr && !replant->catalog.empty())) {
+  const auto* edition = std::get_if<ask::NewEdition>(&intent);
+  if (verb_of(intent) == Verb::drain || (edition != nullptr && !edition->catalog.empty())) {
     if (!judging_) hold_for(errand, std::nullopt);  // one at a time: its replica forwards it again
     return;
   }
@@ -119,7 +119,7 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
     if (is_pending(route.state) && route.destination != kNoDestination)
       destinations.push_back(route.destination);
   }
-  const bool handed_over = salvo != nullptr && context_.time() + 2 * kRelayLead > salvo->time &&
+  const bool handed_over = salvo != nullptr && context_.time() + 2 * timing::kRelayLead > salvo->time &&
                            std::ranges::count(salvo->routes, TakeState::relayed, &RouteResult::state) > 0;
   const Nanos behind =
       context_.clock.rough_bound(context_.now);  // as when this replica started behind a queue

@@ -10,9 +10,9 @@ namespace fabric::registry {
 
 // It is refused when it is applied.
 bool Leader::is_void(const Intent& change) const {
-  const auto* replant = std::get_if<ask::Replant>(&change);
+  const auto* edition = std::get_if<ask::NewEdition>(&change);
   return judgement_of(change)->revision < context_.state.drains()->revision ||
-         (replant != nullptr && replant->running != context_.catalog);
+         (edition != nullptr && edition->running != context_.catalog);
 }
 
 void Leader::hold_for(const Errand& errand, std::optional<Verdict> verdict) {

@@ -26,7 +26,7 @@ void Registry::on_edition(std::function<void(LocalTime now, const std::string& r
   replica_->adopt = std::move(adopt);
 }
 
-void Registry::replant(const Plant& plant) { replica_->replant(plant); }
+void Registry::take_edition(const Plant& plant) { replica_->take_edition(plant); }
 
 void Registry::on_control(LocalTime now, ProcessId from, std::string_view message) {
   replica_->wake(now);

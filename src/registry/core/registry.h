@@ -29,9 +29,9 @@ class Registry {
   ~Registry();
 
   // Called, inside any other call, when the log holds a later edition than this replica runs. It should lead
-  // to `replant`, after the paths have taken the edition up.
+  // to `take_edition`, after the paths have taken the edition up.
   void on_edition(std::function<void(LocalTime now, const std::string& record)> adopt);
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
 
   // Run off the machine's thread after a snapshot has replaced the state. For a moment the replica held both,
   // and the allocator would keep those pages for good.

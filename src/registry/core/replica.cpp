@@ -51,20 +51,20 @@ Nanos Replica::round_trip() const {
   return std::max(log::Options().round_trip, Transit(own_plant, whole).longest_round_trip());
 }
 
-void Replica::replant(const Plant& plant) {
+void Replica::take_edition(const Plant& plant) {
   context.reservations.release_removed(plant);
   if (moves_flows(own_plant, plant)) planner_.expect_moves(extra_move_time(own_plant, plant));
   own_plant = plant;
   context.shared_plant = &plant;
   context.catalog = catalog_digest(make_catalog(plant));
-  context.channel.replant(plant);
-  context.evidence.replant();
-  context.reservations.replant();
-  chronicle.replant();
-  heartbeat_.replant(plant);
-  context.standby.replant();
-  planner_.replant();
-  courier_.replant();
+  context.channel.take_edition(plant);
+  context.evidence.take_edition();
+  context.reservations.take_edition();
+  chronicle.take_edition();
+  heartbeat_.take_edition(plant);
+  context.standby.take_edition();
+  planner_.take_edition();
+  courier_.take_edition();
   status_.reset();
   context.log->set_roster(plant.replicas, round_trip());
   for (ProcessId id = 0; id < plant.processes.size(); ++id) {

@@ -17,7 +17,7 @@ class Replica final : public log::Application {
   Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
           log::Storage& storage, LocalTime now);
 
-  void replant(const Plant& plant);
+  void take_edition(const Plant& plant);
   void watch_stalls(const Stalls& stalls) {
     stalls_ = &stalls;
     heartbeat_.report_stalls(stalls);

@@ -6,9 +6,6 @@
 
 namespace fabric::registry {
 
-// A take for a third-party destination is handed to its device this long ahead, and is then past cancelling.
-inline constexpr Nanos kRelayLead = 1s;
-
 // The annex's verdict on a route.
 struct Relay {
   std::string refusal;

@@ -45,10 +45,10 @@ const Observation* Annals::observation_at(Topic topic, DestinationId destination
 
 Chronicle::Chronicle(const Plant& plant, ProcessId self, const Paths& paths)
     : plant_(plant), self_(self), paths_(paths) {
-  replant();
+  take_edition();
 }
 
-void Chronicle::replant() {
+void Chronicle::take_edition() {
   const Plant& plant = plant_;
   observed_.resize(plant.destinations.size(), std::make_shared<const Observation>());
   blemished_.resize(plant.destinations.size());

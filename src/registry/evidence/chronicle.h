@@ -60,7 +60,7 @@ class Chronicle {
  public:
   Chronicle(const Plant& plant, ProcessId self, const Paths& paths);
 
-  void replant();
+  void take_edition();
   void on_report(PlantTime now, ProcessId from, const pb::Report& report, const Evidence& evidence);
   void on_entry(PlantTime now, const pb::Entry& entry, const State& state);
 

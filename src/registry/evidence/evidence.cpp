@@ -25,11 +25,11 @@ bool fits(const Plant& plant, const Destination& destination, const Observation&
 
 Evidence::Evidence(const Plant& plant, std::uint64_t run, LocalTime now)
     : plant_(plant), clock_(run, now), listening_since_(clock_.now()) {
-  replant();
+  take_edition();
 }
 
 // A node that was first to take up the edition has reported things unknown here, so it must say all again.
-void Evidence::replant() {
+void Evidence::take_edition() {
   threads_.resize(plant_.processes.size());
   testimony_.resize(plant_.processes.size());
   for (ProcessId id = 0; id < threads_.size(); ++id) {

@@ -38,7 +38,7 @@ class Evidence {
  public:
   Evidence(const Plant& plant, std::uint64_t run, LocalTime now);
 
-  void replant();
+  void take_edition();
   void advance(LocalTime now) { clock_.advance(now); }
   const SteadyClock& clock() const { return clock_; }
 

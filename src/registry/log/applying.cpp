@@ -4,7 +4,7 @@
 namespace fabric::log {
 
 bool Raft::may_serve() const {
-  return !unproven_ && !restore_due_ && applied_ >= serve_at_ && history_.error().empty();
+  return !unproven_ && !restore_due_ && applied_ >= serve_at_ && local_.error().empty();
 }
 
 bool Raft::may_lead() const {
@@ -30,22 +30,22 @@ bool Raft::deliver_one(LocalTime now) {
     told_serving_ = false;
     application_.on_serving(now, false);
   } else if (std::exchange(restore_due_, false)) {
-    const auto snapshot = history_.snapshot();
+    const auto snapshot = local_.snapshot();
     applied_ = snapshot->index;
-    applied_epoch_ = history_.ballot().epoch;
+    applied_epoch_ = local_.ballot().epoch;
     waiters_.unconfirm_reads();
     const bool seated = !snapshot->pieces.empty() && decode_seats(snapshot->pieces.front());
     application_.restore(now, applied_, std::span(snapshot->pieces).subspan(seated ? 1 : 0));
     waiters_.forget_proposals(now);
   } else if (applied_ < commit_) {
-    const Entry entry = history_.at(++applied_);
+    const Entry entry = local_.at(++applied_);
     if (!is_own(*entry.data)) application_.apply(now, {applied_, *entry.data});
     waiters_.on_applied(now, entry.term, applied_);
   } else if (!told_serving_ && may_serve()) {
     told_serving_ = true;
     application_.on_serving(now, true);
   } else if (!told_leading_ && may_lead()) {
-    told_leading_ = history_.ballot();
+    told_leading_ = local_.ballot();
     application_.on_leading(now, true);
   } else {
     return false;
@@ -55,18 +55,18 @@ bool Raft::deliver_one(LocalTime now) {
 
 std::vector<std::shared_ptr<const std::string>> Raft::unapplied() const {
   std::vector<std::shared_ptr<const std::string>> entries;
-  for (Index index = applied_ + 1; !restore_due_ && index <= history_.last(); ++index) {
-    if (!is_own(*history_.at(index).data)) entries.push_back(history_.at(index).data);
+  for (Index index = applied_ + 1; !restore_due_ && index <= local_.last(); ++index) {
+    if (!is_own(*local_.at(index).data)) entries.push_back(local_.at(index).data);
   }
   return entries;
 }
 
 void Raft::snapshot_if_due() {
-  if (restore_due_ || history_.building_snapshot()) return;
-  const Index since = history_.snapshot()->index;
+  if (restore_due_ || local_.building_snapshot()) return;
+  const Index since = local_.snapshot()->index;
   if (applied_ - since >= options_.snapshot_entries ||
-      history_.bytes_between(since, applied_) >= options_.snapshot_bytes) {
-    history_.build_snapshot(applied_, application_.snapshot());
+      local_.bytes_between(since, applied_) >= options_.snapshot_bytes) {
+    local_.build_snapshot(applied_, application_.snapshot());
   }
 }
 

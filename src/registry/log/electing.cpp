@@ -8,7 +8,7 @@ namespace fabric::log {
 void Raft::enter_term(Ballot ballot) {
   forget_early();
   step_down();
-  history_.set_ballot(ballot);
+  local_.set_ballot(ballot);
   may_vote_ = true;
   vote_to_send_.reset();
   following_ = {};
@@ -48,7 +48,7 @@ void Raft::on_hang_up(LocalTime now, Replica from) {
 
 LocalTime Raft::poll_election() {
   // Nothing is promised before the term is on disk, and a slow disk does not use up the election's time.
-  if (!history_.ballot_synced()) {
+  if (!local_.ballot_synced()) {
     deadline_ = std::max(deadline_, now_ + timing_.election);
     return deadline_;
   }
@@ -90,7 +90,7 @@ void Raft::start_round(Role role) {
 }
 
 void Raft::stand() {
-  enter_term({history_.ballot().epoch, term() + 1});
+  enter_term({local_.ballot().epoch, term() + 1});
   may_vote_ = false;
   start_round(Role::candidate);
   ++elections_;
@@ -105,8 +105,8 @@ void Raft::canvass() {
     if (!seats().has(id)) continue;
     pb::Message message = message_to(to);
     message.mutable_canvass()->set_trial(trial);
-    message.mutable_canvass()->set_last_index(history_.last());
-    message.mutable_canvass()->set_last_term(history_.last_term());
+    message.mutable_canvass()->set_last_index(local_.last());
+    message.mutable_canvass()->set_last_term(local_.last_term());
     send(to, message);
   }
   Nanos patience = timing_.retry;
@@ -137,14 +137,14 @@ void Raft::on_canvass(Peer& from, const pb::Canvass& canvass) {
   const bool loyal = is_loyal();
   if (!loyal) forget_early();
   const std::pair theirs{canvass.last_term(), canvass.last_index()};
-  const std::pair ours{history_.last_term(), history_.last()};
+  const std::pair ours{local_.last_term(), local_.last()};
   if (!canvass.trial()) {
     if (theirs < ours || !std::exchange(may_vote_, false)) return;
     step_down();
     vote_to_send_ = from.id;
     return;
   }
-  const bool mid_election = !history_.ballot_synced() || role_ == Role::candidate;
+  const bool mid_election = !local_.ballot_synced() || role_ == Role::candidate;
   if (loyal) from.canvass = {canvass, now_};
   if (loyal || mid_election) return;
   if (theirs < ours) {
@@ -170,7 +170,7 @@ void Raft::on_vote(Peer& from, const pb::Message& message) {
 // A committed entry is on a majority of disks. With every replica voting, fewer than that cannot hide it.
 bool Raft::unanimous() {
   const auto is_lost = [&](Replica id) {
-    return id == self_ ? unproven_ && !history_.damage().empty() : peer(id).damaged;
+    return id == self_ ? unproven_ && !local_.damage().empty() : peer(id).damaged;
   };
   const auto hides_entries = [&](const Roster& roster) {
     return 2 * std::ranges::count_if(roster, is_lost) > std::ssize(roster);
@@ -186,7 +186,7 @@ void Raft::count_votes() {
   const bool majority = !unproven_ && seats().most(proven_vote);
   if (!majority && !unanimous()) return;
   // A recovered epoch begins with entries. If nobody holds them, starting empty would hide the loss.
-  if (history_.ballot().epoch != 0 && history_.last() == 0) return;
+  if (local_.ballot().epoch != 0 && local_.last() == 0) return;
   if (role_ == Role::pre_candidate) {
     stand();
   } else {

@@ -12,34 +12,34 @@ constexpr std::size_t kEntryOverhead = 16;
 
 bool Feed::has_entries(Index last) const { return next_ <= last && flying_bytes_ < kWindowBytes; }
 
-bool Feed::has_more(const History& history, Index last) const {
+bool Feed::has_more(const LocalLog& local, Index last) const {
   if (snapshot_) return !pieces_sent_;
-  return has_entries(last) || (early_ && *early_ <= history.synced());
+  return has_entries(last) || (early_ && *early_ <= local.synced());
 }
 
-void Feed::fill(const History& history, Index last, pb::Message& message) {
+void Feed::fill(const LocalLog& local, Index last, pb::Message& message) {
   if (!restarted_) restarted_ = message.stamp();
-  if (!snapshot_ && next_ <= history.base()) {
-    snapshot_ = history.snapshot();
+  if (!snapshot_ && next_ <= local.base()) {
+    snapshot_ = local.snapshot();
     next_piece_ = 0;
     pieces_sent_.reset();
   }
   if (snapshot_) {
     fill_install(*message.mutable_install(), message.stamp());
   } else {
-    fill_append(history, last, *message.mutable_append());
-    early_ = next_ - 1 > history.synced() ? std::optional(history.synced() + 1) : std::nullopt;
+    fill_append(local, last, *message.mutable_append());
+    early_ = next_ - 1 > local.synced() ? std::optional(local.synced() + 1) : std::nullopt;
   }
 }
 
-void Feed::fill_append(const History& history, Index last, pb::Append& append) {
+void Feed::fill_append(const LocalLog& local, Index last, pb::Append& append) {
   append.set_previous_index(next_ - 1);
-  append.set_previous_term(history.term_at(next_ - 1));
+  append.set_previous_term(local.term_at(next_ - 1));
   if (!has_entries(last)) return;
   std::size_t bytes = 0;
   for (; next_ <= last && bytes < kAppendBytes; ++next_) {
-    const Entry& entry = history.at(next_);
-    pb::Entry& sent = next_ <= history.synced() ? *append.add_entries() : *append.add_early();
+    const Entry& entry = local.at(next_);
+    pb::Entry& sent = next_ <= local.synced() ? *append.add_entries() : *append.add_early();
     sent.set_term(entry.term);
     sent.set_data(*entry.data);
     bytes += entry.data->size() + kEntryOverhead;

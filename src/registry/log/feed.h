@@ -4,7 +4,7 @@
 #include <boost/range/join.hpp>
 #include <deque>
 
-#include "registry/log/history.h"
+#include "registry/log/local_log.h"
 #include "registry/log/peer.pb.h"
 
 namespace fabric::log {
@@ -20,10 +20,10 @@ class Feed {
 
   // Whether there is something to send, and room in the window for it.
   // Entries are sent through `last`, which may be ahead of the leader's disk.
-  bool has_more(const History& history, Index last) const;
+  bool has_more(const LocalLog& local, Index last) const;
 
   // Gives `message`, already stamped, the next entries or pieces, or else makes it a heartbeat.
-  void fill(const History& history, Index last, pb::Message& message);
+  void fill(const LocalLog& local, Index last, pb::Message& message);
 
   void on_ack(const pb::Ack& ack, Stamp echo);
 
@@ -36,7 +36,7 @@ class Feed {
   };
 
   bool has_entries(Index last) const;
-  void fill_append(const History& history, Index last, pb::Append& append);
+  void fill_append(const LocalLog& local, Index last, pb::Append& append);
   void fill_install(pb::Install& install, Stamp stamp);
   void restart_from(Index next);
 

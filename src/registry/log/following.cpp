@@ -37,11 +37,11 @@ bool Raft::follow(Peer& from, const pb::Message& message) {
 bool Raft::fits(const pb::Append& append) {
   const Index previous = append.previous_index();
   if (previous <= commit_) return true;
-  if (previous <= history_.last() && history_.term_at(previous) == append.previous_term()) return true;
-  Index from = std::min(previous, history_.last() + 1);
-  if (from == previous && previous <= history_.last()) {
+  if (previous <= local_.last() && local_.term_at(previous) == append.previous_term()) return true;
+  Index from = std::min(previous, local_.last() + 1);
+  if (from == previous && previous <= local_.last()) {
     const Index agreed = std::max(commit_, following_.matched);
-    while (from - 1 > agreed && history_.term_at(from - 1) == history_.term_at(previous)) --from;
+    while (from - 1 > agreed && local_.term_at(from - 1) == local_.term_at(previous)) --from;
   }
   following_.resend_from = from;
   following_.ack_due = true;
@@ -57,9 +57,9 @@ void Raft::on_append(const pb::Message& message) {
   Index index = append.previous_index();
   for (const pb::Entry& entry : entries_of(append)) {
     if (++index <= std::max(commit_, following_.matched)) continue;
-    if (index <= history_.last() && history_.term_at(index) != entry.term()) history_.drop_from(index);
-    if (index <= history_.last()) continue;
-    history_.append(entry.term(), entry.data());
+    if (index <= local_.last() && local_.term_at(index) != entry.term()) local_.drop_from(index);
+    if (index <= local_.last()) continue;
+    local_.append(entry.term(), entry.data());
     if (!following_.first_added) following_.first_added = index;
   }
   // Only what has been checked counts: a deposed leader's own tail is no copy of the new leader's entries.
@@ -74,7 +74,7 @@ void Raft::on_install(const pb::Install& install) {
   const Index index = install.index();
   following_.leader_synced = std::max(following_.leader_synced, index);
   if (index <= std::max(commit_, following_.matched) ||
-      (index <= history_.last() && history_.term_at(index) == install.term())) {
+      (index <= local_.last() && local_.term_at(index) == install.term())) {
     following_.matched = std::max(following_.matched, index);
     return;
   }
@@ -90,7 +90,7 @@ void Raft::on_install(const pb::Install& install) {
     incoming.pieces.push_back(piece);
   }
   if (incoming.pieces.size() != install.total_pieces()) return;
-  history_.replace_all(std::exchange(incoming, {}));
+  local_.replace_all(std::exchange(incoming, {}));
   following_.matched = commit_ = index;
   restore_due_ = true;
   ++installed_;
@@ -101,25 +101,25 @@ void Raft::on_install(const pb::Install& install) {
 void Raft::forget_early() {
   if (!following_.first_added) return;
   const Index from = std::max(*following_.first_added, following_.leader_synced + 1);
-  if (from > history_.last()) return;
-  history_.drop_from(from);
+  if (from > local_.last()) return;
+  local_.drop_from(from);
   following_.matched = std::min(following_.matched, from - 1);
 }
 
 Index Raft::on_both_disks() const {
-  return std::min({following_.matched, history_.synced(), following_.leader_synced});
+  return std::min({following_.matched, local_.synced(), following_.leader_synced});
 }
 
 void Raft::learn_commit() {
   const Index synced = on_both_disks();
-  if (unproven_ && following_.proven_at != 0 && synced >= following_.proven_at && history_.ballot_synced()) {
+  if (unproven_ && following_.proven_at != 0 && synced >= following_.proven_at && local_.ballot_synced()) {
     unproven_ = false;
     serve_at_ = following_.proven_at;
     following_.ack_due = true;
   }
   // With the leader's copy and ours, a majority holds an entry of this term.
   const Index held = std::min(synced, following_.paired);
-  if (!unproven_ && held > commit_ && history_.term_at(held) == term()) commit_ = held;
+  if (!unproven_ && held > commit_ && local_.term_at(held) == term()) commit_ = held;
 }
 
 void Raft::acknowledge() {

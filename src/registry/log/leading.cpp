@@ -25,7 +25,7 @@ void Raft::lead(Mandate mandate) {
   led_since_ = now_;
   deadline_ = now_ + timing_.resign;
   const bool names_voters = mandate == Mandate::forced || &seats() == &roster_;
-  ready_at_ = history_.append(term(), names_voters ? encode(roster_) : "");
+  ready_at_ = local_.append(term(), names_voters ? encode(roster_) : "");
   if (!founding_) prove_self();
   for (auto& [id, follower] : peers_) {
     static_cast<Pupil&>(follower) = {.feed = Feed(ready_at_), .heartbeat_at = now_};
@@ -47,7 +47,7 @@ bool Raft::pairs_with(const Peer& other) const {
 void Raft::on_ack(Peer& from, const pb::Message& message) {
   const pb::Ack& ack = message.ack();
   if (role_ != Role::leader) return;
-  if (ack.synced() > ack.matched() || ack.matched() > history_.last()) {
+  if (ack.synced() > ack.matched() || ack.matched() > local_.last()) {
     ++malformed_;
     return;
   }
@@ -86,12 +86,12 @@ void Raft::advance() {
   }
   deadline_ = std::max(deadline_, agreed(&Pupil::answered, now_) + timing_.resign);
   confirm(agreed(&Pupil::proven_echo, stamp_), read_index());
-  const Index held = agreed(&Pupil::proven_synced, history_.synced());
-  if (held > commit_ && history_.term_at(held) == term()) commit_ = held;
+  const Index held = agreed(&Pupil::proven_synced, local_.synced());
+  if (held > commit_ && local_.term_at(held) == term()) commit_ = held;
 }
 
 void Raft::commit_alone() {
-  if (alone_ && history_.synced() >= ready_at_) commit_ = std::max(commit_, history_.synced());
+  if (alone_ && local_.synced() >= ready_at_) commit_ = std::max(commit_, local_.synced());
 }
 
 std::optional<Replica> Raft::swifter() const {
@@ -126,9 +126,7 @@ void Raft::hand_over(Peer& successor) {
 
 // Entries leave as their write begins, so the disks work together. Not the term's first: read_index() would
 // then cover it too soon.
-Index Raft::sendable() const {
-  return history_.synced() >= ready_at_ ? history_.syncing() : history_.synced();
-}
+Index Raft::sendable() const { return local_.synced() >= ready_at_ ? local_.syncing() : local_.synced(); }
 
 // Returns whether the follower waits for something that only the leader can know.
 bool Raft::has_news(Peer& to) {
@@ -142,7 +140,7 @@ bool Raft::has_news(Peer& to) {
 
 void Raft::feed(Peer& to) {
   pb::Message message = message_to(to);
-  to.feed.fill(history_, sendable(), message);
+  to.feed.fill(local_, sendable(), message);
   if (message.has_append()) {
     pb::Append& append = *message.mutable_append();
     append.set_commit(commit_);
@@ -150,7 +148,7 @@ void Raft::feed(Peer& to) {
     append.set_paired(pairs_with(to));
     append.set_confirmed(append.paired() ? to.stamp : to.confirmed);
     if (to.vouched && to.unproven) append.set_proven_at(to.witness);
-    append.set_take_over(successor_ == to.id && to.feed.synced() == history_.last());
+    append.set_take_over(successor_ == to.id && to.feed.synced() == local_.last());
   }
   send(to, message);
   to.told_commit = commit_;
@@ -158,7 +156,7 @@ void Raft::feed(Peer& to) {
 }
 
 LocalTime Raft::poll_leader() {
-  const bool stuck = (leading() || successor_) && history_.writing_for(now_) > timing_.stuck_disk;
+  const bool stuck = (leading() || successor_) && local_.writing_for(now_) > timing_.stuck_disk;
   const bool lost_voter =
       founding_ && !seats().all([&](Replica id) { return id == self_ || peer(id).voted; });
   if (!alone_ && (now_ >= deadline_ || stuck || lost_voter)) {
@@ -166,19 +164,19 @@ LocalTime Raft::poll_leader() {
     return deadline_;
   }
   // Followers take read_index() for what this disk holds, so `ready_at_` must not move beyond that.
-  if (successor_ && now_ >= transfer_ends_ && history_.synced() == history_.last()) {
+  if (successor_ && now_ >= transfer_ends_ && local_.synced() == local_.last()) {
     successor_.reset();
-    ready_at_ = history_.last();
+    ready_at_ = local_.last();
   }
   vouch_for_peers();
   reseat();
-  history_.flush(now_);
+  local_.flush(now_);
   LocalTime wake = now_ + timing_.absent;
   const bool reading = std::exchange(reading_, false);
   for (auto& [id, to] : peers_) {
     if (!takes_part(id)) continue;
     if (has_news(to) || reading || now_ >= to.heartbeat_at) feed(to);
-    while (to.feed.has_more(history_, sendable())) feed(to);
+    while (to.feed.has_more(local_, sendable())) feed(to);
     wake = std::min(wake, to.heartbeat_at);
   }
   return reading && alone_ ? now_ : wake;

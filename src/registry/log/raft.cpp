@@ -41,13 +41,13 @@ Raft::Raft(const Options& options, Io& io, Storage& storage, Application& applic
       io_(io),
       application_(application),
       send_(std::move(send)),
-      history_(io, storage, [this](LocalTime now) { on_written(now); }),
+      local_(io, storage, [this](LocalTime now) { on_written(now); }),
       nonce_(io.random() | 1U),
       unproven_(!SABOTAGED("trust-disk")),
-      commit_(history_.base()),
-      applied_epoch_(history_.ballot().epoch) {
+      commit_(local_.base()),
+      applied_epoch_(local_.ballot().epoch) {
   assert(!options.roster.empty() && std::ranges::is_sorted(options.roster));
-  commit_ = std::max(commit_, std::min(seats().committed, history_.seats_index()));
+  commit_ = std::max(commit_, std::min(seats().committed, local_.seats_index()));
 }
 
 Raft::Peer& Raft::peer(Replica id) {
@@ -55,7 +55,7 @@ Raft::Peer& Raft::peer(Replica id) {
   const auto [at, added] = peers_.try_emplace(id);
   if (added) {
     at->second.id = id;
-    at->second.feed = Feed(history_.synced() + 1);
+    at->second.feed = Feed(local_.synced() + 1);
   }
   return at->second;
 }
@@ -75,7 +75,7 @@ void Raft::on_message(LocalTime now, Replica from, std::string_view bytes) {
     return;
   }
   // A replica that cannot write keeps silent, as if it were down.
-  if (!history_.error().empty() || !history_.epoch_synced()) return;
+  if (!local_.error().empty() || !local_.epoch_synced()) return;
   if (admit(peer(from), message)) dispatch(peer(from), message);
   deliver(now);
 }
@@ -87,10 +87,10 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
     from = {};
     from.id = id;
     from.nonce = message.nonce();
-    from.feed = Feed(history_.synced() + 1);
+    from.feed = Feed(local_.synced() + 1);
   }
-  if (message.epoch() > history_.ballot().epoch) join_epoch(message);
-  const bool same_epoch = message.epoch() == history_.ballot().epoch;
+  if (message.epoch() > local_.ballot().epoch) join_epoch(message);
+  const bool same_epoch = message.epoch() == local_.ballot().epoch;
   if (same_epoch && message.term() > term()) enter_term({message.epoch(), message.term()});
   if (from.led && from.heard) pulse_.note_silence(now_, now_ - *from.heard);
   from.heard = now_;
@@ -128,7 +128,7 @@ void Raft::dispatch(Peer& from, const pb::Message& message) {
 // Histories of different epochs cannot be compared, so ours goes.
 void Raft::join_epoch(const pb::Message& message) {
   enter_term({message.epoch(), message.term()});
-  history_.replace_all({});
+  local_.replace_all({});
   commit_ = 0;
   restore_due_ = true;
   unproven_ = true;
@@ -138,15 +138,15 @@ void Raft::join_epoch(const pb::Message& message) {
 Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) {
   tick(now);
   // Each replica has numbers of its own, so two recoveries at once cannot share an epoch.
-  Epoch epoch = std::max(history_.ballot().epoch + 1, at_least);
+  Epoch epoch = std::max(local_.ballot().epoch + 1, at_least);
   const Roster& roster = roster_.voters;
   const Epoch place = std::ranges::find(roster, self_) - roster.begin();
   while (epoch % roster.size() != place % roster.size()) ++epoch;
   enter_term({epoch, term() + 1});
-  if (state) history_.replace_all({history_.last() + 1, term(), std::move(*state)});
+  if (state) local_.replace_all({local_.last() + 1, term(), std::move(*state)});
   // The application starts over from the snapshot, which must not move ahead of it meanwhile.
-  history_.abandon_snapshot();
-  commit_ = history_.snapshot()->index;
+  local_.abandon_snapshot();
+  commit_ = local_.snapshot()->index;
   restore_due_ = true;
   for (auto& [id, other] : peers_) other.unproven = true;
   lead(Mandate::forced);
@@ -156,14 +156,14 @@ Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector
 pb::Message Raft::message_to(Peer& to) {
   to.greet_at = now_ + timing_.greeting;
   pb::Message message;
-  message.set_epoch(history_.ballot().epoch);
+  message.set_epoch(local_.ballot().epoch);
   message.set_term(term());
   message.set_nonce(nonce_);
   message.set_to_nonce(to.nonce);
   message.set_stamp(next_stamp());
   message.set_echo(to.stamp);
   message.set_unproven(unproven_);
-  message.set_damaged(unproven_ && !history_.damage().empty());
+  message.set_damaged(unproven_ && !local_.damage().empty());
   return message;
 }
 
@@ -181,11 +181,11 @@ bool Raft::has_quorum(LocalTime now, Nanos within) const {
 std::optional<Index> Raft::propose(LocalTime now, std::string data, OnFate on_fate) {
   tick(now);
   if (!leading() || is_own(data) || data.size() > kMaxEntryBytes ||
-      history_.last() - commit_ >= kMaxWaitingEntries ||
-      history_.bytes_between(commit_, history_.last()) >= kMaxWaitingBytes) {
+      local_.last() - commit_ >= kMaxWaitingEntries ||
+      local_.bytes_between(commit_, local_.last()) >= kMaxWaitingBytes) {
     return std::nullopt;
   }
-  const Index index = history_.append(term(), std::move(data));
+  const Index index = local_.append(term(), std::move(data));
   if (on_fate) waiters_.add_proposal(term(), index, now_ + timing_.fate, std::move(on_fate));
   return index;
 }
@@ -199,16 +199,16 @@ void Raft::read(LocalTime now, OnRead on_read) {
 
 void Raft::on_written(LocalTime now) {
   tick(now);
-  pulse_.note_delay(now_, history_.writing_for(now_));
-  history_.finish(now_);
-  if (!history_.error().empty()) {
+  pulse_.note_delay(now_, local_.writing_for(now_));
+  local_.finish(now_);
+  if (!local_.error().empty()) {
     if (!alone_) step_down();
   } else if (role_ == Role::leader) {
     commit_alone();
   } else {
     learn_commit();
     // First, so that the leader does not wait while a large entry is applied here.
-    if (history_.epoch_synced()) acknowledge();
+    if (local_.epoch_synced()) acknowledge();
   }
   deliver(now);
 }
@@ -233,7 +233,7 @@ LocalTime Raft::poll(LocalTime now) {
   deliver(now);
   LocalTime wake = now_ + timing_.absent;
   // News of an epoch makes the others drop their history, so the epoch must first be safe here.
-  if (history_.error().empty() && history_.epoch_synced()) {
+  if (local_.error().empty() && local_.epoch_synced()) {
     if (role_ != Role::leader) wake = poll_election();
     if (role_ == Role::leader) wake = poll_leader();
     acknowledge();
@@ -243,7 +243,7 @@ LocalTime Raft::poll(LocalTime now) {
   if (!single) wake = std::min(wake, now_ + timing_.heartbeat * 5 / 4);
   // A change of role just now is told at once, and what the application does about it goes out next.
   if (deliver(now)) wake = now_;
-  wake_by_ = std::min({wake, history_.flush(now_), waiters_.next_deadline()});
+  wake_by_ = std::min({wake, local_.flush(now_), waiters_.next_deadline()});
   return wake_by_ - steps_;
 }
 
@@ -260,15 +260,15 @@ Status Raft::status() const {
                 .serving = serving(),
                 .leading = leading(),
                 .leader = leader_,
-                .epoch = history_.ballot().epoch,
+                .epoch = local_.ballot().epoch,
                 .term = term(),
-                .first = history_.base() + 1,
+                .first = local_.base() + 1,
                 .applied = applied_,
-                .last = history_.last(),
-                .last_term = history_.last_term(),
+                .last = local_.last(),
+                .last_term = local_.last_term(),
                 .alone = alone_ && roster_.voters.size() > 1,
-                .disk_error = history_.error(),
-                .damage = unproven_ ? history_.damage() : ""};
+                .disk_error = local_.error(),
+                .damage = unproven_ ? local_.damage() : ""};
   std::ranges::set_union(seats().voters, seats().before, std::back_inserter(status.voters));
   for (const auto& [id, other] : peers_) {
     const bool silent = !other.heard || now_ - *other.heard > timing_.absent;
@@ -281,7 +281,7 @@ void Raft::report(const CounterSink& sink) const {
   sink("log_elections", elections_);
   sink("log_messages_malformed", malformed_);
   sink("log_snapshots_installed", installed_);
-  history_.report(sink);
+  local_.report(sink);
 }
 
 }  // namespace fabric::log

@@ -27,7 +27,7 @@ class Raft final : public Log {
 
   std::vector<std::shared_ptr<const std::string>> unapplied() const override;
   bool serving() const override { return told_serving_ && may_serve(); }
-  bool leading() const override { return told_leading_ == history_.ballot() && may_lead(); }
+  bool leading() const override { return told_leading_ == local_.ballot() && may_lead(); }
   std::optional<Replica> leader() const override { return leader_; }
   Epoch epoch() const override { return applied_epoch_; }
   Index applied() const override { return applied_; }
@@ -81,7 +81,7 @@ class Raft final : public Log {
 
   // raft.cpp
   void tick(LocalTime now);
-  Term term() const { return history_.ballot().term; }
+  Term term() const { return local_.ballot().term; }
   Peer& peer(Replica id);
   bool takes_part(Replica id) const { return roster_.has(id) || seats().has(id); }
   Nanos age_of(Stamp stamp) const { return now_ - LocalTime{Nanos{stamp}}; }
@@ -129,7 +129,7 @@ class Raft final : public Log {
   LocalTime poll_leader();
   Index sendable() const;
   void feed(Peer& to);
-  Index read_index() const { return std::max(history_.synced(), ready_at_); }
+  Index read_index() const { return std::max(local_.synced(), ready_at_); }
 
   // seating.cpp
   const Seats& seats() const;  // the last in the log, committed or not
@@ -157,7 +157,7 @@ class Raft final : public Log {
   Io& io_;
   Application& application_;
   Send send_;
-  History history_;
+  LocalLog local_;
   Waiters waiters_;
   std::map<Replica, Peer> peers_;
 

@@ -5,7 +5,7 @@
 namespace fabric::log {
 
 const Seats& Raft::seats() const {
-  const Seats* stored = history_.seats_at(history_.last());
+  const Seats* stored = local_.seats_at(local_.last());
   return stored != nullptr && stored->origin == roster_.origin ? *stored : roster_;
 }
 
@@ -15,7 +15,7 @@ void Raft::set_roster(Roster roster, Nanos round_trip) {
 }
 
 bool Raft::has_vote(Replica id) const {
-  const Seats* committed = history_.seats_at(commit_);
+  const Seats* committed = local_.seats_at(commit_);
   return seats().has(id) ||
          (committed != nullptr && committed->origin == roster_.origin && committed->has(id));
 }
@@ -52,7 +52,7 @@ void Raft::seek_company() {
   for (auto& [id, follower] : peers_) {
     if (follower.witness == 0) continue;
     follower.vouched = is_close(id);
-    follower.witness = history_.last();
+    follower.witness = local_.last();
     follower.heartbeat_at = now_;
   }
 }
@@ -62,7 +62,7 @@ void Raft::vouch_for_peers() {
   if (founding_) return found();
   for (auto& [id, follower] : peers_) {
     if (!follower.unproven || follower.stamp == 0 || follower.vouched || !takes_part(id)) continue;
-    if (follower.witness == 0) follower.witness = history_.append(term(), {});
+    if (follower.witness == 0) follower.witness = local_.append(term(), {});
     if (commit_ < follower.witness || alone_) continue;
     follower.vouched = true;
     follower.heartbeat_at = now_;
@@ -74,7 +74,7 @@ void Raft::vouch_for_peers() {
 // Those who leave go at once, so that a dead one is no longer awaited. A newcomer joins when it has caught
 // up.
 void Raft::reseat() {
-  if (!leading() || history_.seats_index() > commit_) return;
+  if (!leading() || local_.seats_index() > commit_) return;
   const Seats& now = seats();
   if (!now.changing() && now.voters == roster_.voters) return;
   const auto votes_on = [&](Replica id) { return std::ranges::count(now.voters, id) != 0; };
@@ -98,7 +98,7 @@ void Raft::reseat() {
     if (next.voters == next.before || next.voters.size() < 2) return;
     if (!next.most([&](Replica id) { return hears(id); })) return;
   }
-  history_.append(term(), encode(next));
+  local_.append(term(), encode(next));
 }
 
 }  // namespace fabric::log

@@ -11,7 +11,7 @@ class Courier {
  public:
   explicit Courier(Context& context);
 
-  void replant() { revisions_.resize(context_.plant.processes.size()); }
+  void take_edition() { revisions_.resize(context_.plant.processes.size()); }
 
   // Sends the edition that this replica runs, to a process that runs an earlier one.
   void offer_edition(ProcessId to);

@@ -32,9 +32,9 @@ SalvoResult blank_result(const SalvoRequest& request, PlantTime asked) {
           .require_all = request.require_all};
 }
 
-Planner::Planner(Context& context) : context_(context), plant_(context.plant) { replant(); }
+Planner::Planner(Context& context) : context_(context), plant_(context.plant) { take_edition(); }
 
-void Planner::replant() {
+void Planner::take_edition() {
   listed_.resize(plant_.destinations.size());
   unapplied_.resize(plant_.destinations.size());
   last_at_once_.resize(plant_.destinations.size());

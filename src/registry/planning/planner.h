@@ -40,7 +40,7 @@ class Planner {
  public:
   explicit Planner(Context& context);
 
-  void replant();
+  void take_edition();
   void expect_moves(Nanos extra_move_time);  // flows are about to change their paths
 
   // Accepts the routes that fit in the network's spare capacity, names no frame and reserves nothing.

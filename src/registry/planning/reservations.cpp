@@ -28,9 +28,9 @@ void Reservations::release_removed(const Plant& next) {
   }
 }
 
-void Reservations::replant() {
-  paths_.replant(plant_);
-  admission_.replant();
+void Reservations::take_edition() {
+  paths_.take_edition(plant_);
+  admission_.take_edition();
   claims_.resize(plant_.destinations.size());
   next_cut_.resize(plant_.destinations.size(), PlantTime::max());
   expected_.resize(plant_.destinations.size());

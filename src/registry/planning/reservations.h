@@ -20,7 +20,7 @@ class Reservations {
 
   // Before the plant becomes `next`, and then after.
   void release_removed(const Plant& next);
-  void replant();
+  void take_edition();
 
   void touch(const std::vector<DestinationId>& destinations);
   void touch_all();

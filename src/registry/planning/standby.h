@@ -17,7 +17,7 @@ struct Context;
 // Every replica works out the same lists. The leader sends them, and each router says which it has flowing.
 class Standby {
  public:
-  void replant() { paths_version_.reset(); }
+  void take_edition() { paths_version_.reset(); }
   void poll(Context& context);
   void on_report(Context& context, ProcessId router, std::uint64_t flowing);
 

@@ -33,12 +33,12 @@ std::string_view flaw_in_edit(const pb::SalvoEntry& entry, const SalvoResult& re
   if (!std::ranges::all_of(result.routes, known, &RouteResult::destination)) return kNotInPlant;
   const Intent intent = decode(entry.intent());
   if (verb_of(intent) != result.verb) return kUneven;
-  const auto* replant = std::get_if<ask::Replant>(&intent);
-  if (replant == nullptr || replant->catalog.empty() || !replant->judged.objection.empty() ||
-      replant->running != state.catalog_digest())
+  const auto* edition = std::get_if<ask::NewEdition>(&intent);
+  if (edition == nullptr || edition->catalog.empty() || !edition->judged.objection.empty() ||
+      edition->running != state.catalog_digest())
     return {};
   pb::Catalog next;
-  const bool grows = next.ParseFromString(replant->catalog) && is_consistent(next) &&
+  const bool grows = next.ParseFromString(edition->catalog) && is_consistent(next) &&
                      next.sources_size() >= state.catalog().sources_size() &&
                      next.destinations_size() >= state.catalog().destinations_size();
   return grows ? "" : kBadCatalog;

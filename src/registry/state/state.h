@@ -94,7 +94,7 @@ class State {
   std::string apply_erase(const ask::Erase& erase);
   std::string apply_drain(const ask::Drain& drain);
   std::string apply_undrain(const ask::Undrain& undrain);
-  std::string apply_replant(const ask::Replant& replant, const pb::SalvoEntry& entry, Changed& changed);
+  std::string apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry, Changed& changed);
 
   void forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations);
   bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,

@@ -2,6 +2,7 @@
 // `closing`, so that a salvo which is about to cut is not split, and one that has just cut is left alone.
 #include "control/codec.h"
 #include "control/digest.h"
+#include "control/timing.h"
 #include "registry/state/as_run.h"
 #include "registry/state/state.h"
 
@@ -75,7 +76,8 @@ State::Waiting State::find_waiting(const pb::SalvoEntry& entry, const SalvoResul
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
 State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
   const PlantTime from = decode_time(entry.binds_from());
-  const PlantTime relays_from = result.asked + 2 * kRelayLead;  // a device may hold a nearer one already
+  const PlantTime relays_from =
+      result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
   Drafts drafts(history_);
   Changed changed;
   for (const auto& [key, locked] : find_waiting(entry, result)) {

@@ -23,7 +23,7 @@ State::Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& resul
                        [&](const ask::Erase& erase) { return apply_erase(erase); },
                        [&](const ask::Drain& drain) { return apply_drain(drain); },
                        [&](const ask::Undrain& undrain) { return apply_undrain(undrain); },
-                       [&](const ask::Replant& replant) { return apply_replant(replant, entry, changed); },
+                       [&](const ask::NewEdition& edition) { return apply_edition(edition, entry, changed); },
                        [&](const ask::Acknowledge&) { return apply_acknowledge(result); },
                        [](const auto&) { return std::string("the entry does not say what it changes"); }},
                  decode(entry.intent()));

@@ -19,7 +19,7 @@ Mirror::Mirror(nmos::Resources resources, ProcessId self) : resources_(std::move
   add_ends(0, 0);
 }
 
-std::vector<std::pair<Kind, std::string>> Mirror::replant(nmos::Resources resources) {
+std::vector<std::pair<Kind, std::string>> Mirror::take_edition(nmos::Resources resources) {
   const nmos::Resources before = std::exchange(resources_, std::move(resources));
   std::vector<std::pair<Kind, std::string>> gone;
   for (End& end : ends_) {

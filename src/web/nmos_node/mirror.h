@@ -48,7 +48,7 @@ class Mirror {
   Mirror(const Mirror&) = delete;
 
   // Returns the resources that are gone, children first.
-  std::vector<std::pair<nmos::Kind, std::string>> replant(nmos::Resources resources);
+  std::vector<std::pair<nmos::Kind, std::string>> take_edition(nmos::Resources resources);
 
   // Returns the ends whose active state has changed.
   std::vector<const End*> apply(const Update& update);

@@ -36,7 +36,7 @@ Panel::Panel(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Age
   agent.watch(*this);
 }
 
-void Panel::replant(const Plant& plant, ProcessId self) {
+void Panel::take_edition(const Plant& plant, ProcessId self) {
   plant_ = &plant;
   node_ = &plant.processes[self];
   const auto removed = [&](const auto& each) { return plant.flows[each.first].removed; };

@@ -55,7 +55,7 @@ class Panel final : private AgentWatcher {
   Panel(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Agent& agent, Edges& edges,
         Capture& capture);
 
-  void replant(const Plant& plant, ProcessId self);  // after the agent, the capture and the edges
+  void take_edition(const Plant& plant, ProcessId self);  // after the agent, the capture and the edges
 
   void poll(LocalTime now);
   void count(const CounterSink& sink) const { sink("edge_binds_failed", binds_failed_); }

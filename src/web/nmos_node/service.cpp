@@ -24,15 +24,15 @@ void Service::when_ready(std::function<void()> task) {
   });
 }
 
-void Service::replant(const Plant& edition) {
+void Service::take_edition(const Plant& edition) {
   with_.resources = with_.resources.of_edition(edition);
   std::vector<std::pair<nmos::Kind, std::string>> gone;
-  if (mirror_) gone = mirror_->replant(with_.resources);
+  if (mirror_) gone = mirror_->take_edition(with_.resources);
   for (const OnEdition& listener : edition_listeners_) listener(gone);
 }
 
 void Service::on_update(const Update& update) {
-  if (update.plant && update.plant.get() != &plant()) replant(*update.plant);
+  if (update.plant && update.plant.get() != &plant()) take_edition(*update.plant);
   if (!mirror_) mirror_ = std::make_unique<Mirror>(with_.resources, with_.self);
   for (const End* end : mirror_->apply(update)) {
     if (listener_) listener_(*end);

@@ -57,7 +57,7 @@ class Service {
   };
 
   void on_update(const Update& update);
-  void replant(const Plant& edition);
+  void take_edition(const Plant& edition);
   SalvoCallback back_here(SalvoCallback done);
 
   Surroundings with_;

@@ -1,5 +1,6 @@
 #include "web/nmos_registry/dispatcher.h"
 
+#include "control/timing.h"
 #include "web/nmos_registry/third_parties.h"
 
 namespace fabric::nmos {
@@ -27,7 +28,7 @@ SteadyTime Dispatcher::poll() {
 void Dispatcher::consider(const stored::Resource& receiver) {
   const stored::Order& order = receiver.routing().waiting(0);
   const PlantTime now = context_.time();
-  if (now + registry::kRelayLead < time_of(order) || now < time_of(receiver.routing().delivered()) + kLook)
+  if (now + timing::kRelayLead < time_of(order) || now < time_of(receiver.routing().delivered()) + kLook)
     return;
   busy_.insert(receiver.id());
   if (now > time_of(order) + kGiveUp)

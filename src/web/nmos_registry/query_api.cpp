@@ -64,40 +64,39 @@ boost::json::value describe(const Entry& entry, const std::string& url) {
 web::Response no_subscription() { return error_response(404, "this replica has no such subscription"); }
 
 // The server keeps `on_message` for as long as the socket is open, and so the token that it holds.
-web::Response open_socket(Library& library, const std::string& id, const http::Holder& holder) {
+web::Response open_socket(QueryDesk& desk, const std::string& id, const http::Holder& holder) {
   const auto token = std::make_shared<bool>();
-  return {
-      .status = web::kWebSocket,
-      .on_stream =
-          [&library, id, holder, open = std::weak_ptr(token)](const std::shared_ptr<web::Stream>& stream) {
-            library.consult([id, holder, open, stream](Library& inside) {
-              inside.subscriptions().connect(id, {stream, open, holder}, inside.index());
-            });
-          },
-      .on_message = [token](const std::string&) {}};
+  return {.status = web::kWebSocket,
+          .on_stream =
+              [&desk, id, holder, open = std::weak_ptr(token)](const std::shared_ptr<web::Stream>& stream) {
+                desk.consult([id, holder, open, stream](QueryDesk& inside) {
+                  inside.subscriptions().connect(id, {stream, open, holder}, inside.index());
+                });
+              },
+          .on_message = [token](const std::string&) {}};
 }
 
-// Each action reads its request on the server's thread, and answers on the library's.
+// Each action reads its request on the server's thread, and answers on the desk's.
 class QueryApi {
  public:
   QueryApi(Registrar& registrar, Minor minor) : registrar_(registrar), minor_(minor) {}
 
   void list(Kind kind, const Call& call, const web::Reply& reply) const {
     answer(reply, [query = read_query(kind, minor_, call.request.target), url = url_for(call)](
-                      Library& library) { return write_page(library.index().page(query), query, url); });
+                      QueryDesk& desk) { return write_page(desk.index().page(query), query, url); });
   }
 
   void show(Kind kind, const Call& call, const web::Reply& reply) const {
     answer(reply, [query = read_query(kind, minor_, call.request.target), id = call.arguments.at("id")](
-                      Library& library) { return write_item(library.index().find(id), query); });
+                      QueryDesk& desk) { return write_item(desk.index().find(id), query); });
   }
 
   void subscribe(const Call& call, const web::Reply& reply) const {
     const std::string url = url_for(call);
     Terms terms = read_terms(call.request.body, minor_, url.starts_with("https"));
     terms.holder = http::holder_of(call.request);
-    answer(reply, [terms = std::move(terms), url](Library& library) {
-      const auto [entry, fresh] = library.subscriptions().add(terms, Ticks::now());
+    answer(reply, [terms = std::move(terms), url](QueryDesk& desk) {
+      const auto [entry, fresh] = desk.subscriptions().add(terms, Ticks::now());
       if (entry == nullptr)
         return error_response(
             503, "this replica has as many subscriptions as it can hold, and you have your share");
@@ -109,9 +108,9 @@ class QueryApi {
   }
 
   void list_subscriptions(const Call& call, const web::Reply& reply) const {
-    answer(reply, [minor = minor_, url = url_for(call)](Library& library) {
+    answer(reply, [minor = minor_, url = url_for(call)](QueryDesk& desk) {
       boost::json::array list;
-      for (const Entry& entry : library.subscriptions().all()) {
+      for (const Entry& entry : desk.subscriptions().all()) {
         if (entry.terms.query.minor == minor) list.push_back(describe(entry, url));
       }
       return json_response(list);
@@ -119,25 +118,25 @@ class QueryApi {
   }
 
   void show_subscription(const Call& call, const web::Reply& reply) const {
-    with_subscription(call, reply, [url = url_for(call)](Library&, const Entry& entry) {
+    with_subscription(call, reply, [url = url_for(call)](QueryDesk&, const Entry& entry) {
       return json_response(describe(entry, url));
     });
   }
 
   void unsubscribe(const Call& call, const web::Reply& reply) const {
-    with_subscription(call, reply, [](Library& library, const Entry& entry) {
+    with_subscription(call, reply, [](QueryDesk& desk, const Entry& entry) {
       if (!entry.terms.persist)
         return error_response(403, "a subscription that does not persist goes by itself");
-      library.subscriptions().remove(std::string(entry.id));
+      desk.subscriptions().remove(std::string(entry.id));
       return web::Response{204};
     });
   }
 
   void connect(const Call& call, const web::Reply& reply) const {
     with_subscription(call, reply,
-                      [holder = http::holder_of(call.request)](Library& library, const Entry& entry) {
-                        return library.subscriptions().has_room_for_socket(holder)
-                                   ? open_socket(library, entry.id, holder)
+                      [holder = http::holder_of(call.request)](QueryDesk& desk, const Entry& entry) {
+                        return desk.subscriptions().has_room_for_socket(holder)
+                                   ? open_socket(desk, entry.id, holder)
                                    : error_response(503, "this replica has as many sockets as it can feed");
                       });
   }
@@ -145,18 +144,17 @@ class QueryApi {
  private:
   template <class Build>
   void answer(const web::Reply& reply, Build build) const {
-    registrar_.consult(
-        [reply, build = std::move(build)](Library& library) { reply(web::Ready{build(library)}); },
-        [reply](const Verdict& verdict) {
-          reply(web::Ready{error_response(verdict.status, verdict.cause)});
-        });
+    registrar_.consult([reply, build = std::move(build)](QueryDesk& desk) { reply(web::Ready{build(desk)}); },
+                       [reply](const Verdict& verdict) {
+                         reply(web::Ready{error_response(verdict.status, verdict.cause)});
+                       });
   }
 
   template <class Build>
   void with_subscription(const Call& call, const web::Reply& reply, Build build) const {
-    answer(reply, [minor = minor_, id = call.arguments.at("id"), build = std::move(build)](Library& library) {
-      const Entry* entry = library.subscriptions().find(id, minor);
-      return entry != nullptr ? build(library, *entry) : no_subscription();
+    answer(reply, [minor = minor_, id = call.arguments.at("id"), build = std::move(build)](QueryDesk& desk) {
+      const Entry* entry = desk.subscriptions().find(id, minor);
+      return entry != nullptr ? build(desk, *entry) : no_subscription();
     });
   }
 

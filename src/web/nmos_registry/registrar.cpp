@@ -25,7 +25,7 @@ Registrar::Registrar(Registry& registry, LocalTime now, UrlOf url_of, http::Acce
 }
 
 // Subscribers must hear of it, so the next description does not wait for a query.
-void Registrar::replant() {
+void Registrar::take_edition() {
   resources_ = resources_.of_edition(*context_.shared_plant);
   described_ = false;
   briefed_ = 0;
@@ -91,14 +91,14 @@ void Registrar::claim(const stored::Resource& node, const std::string& device) {
   outbox_.submit(std::move(change), [](const Verdict&) {});
 }
 
-void Registrar::consult(Library::Work work, OnVerdict refuse) {
+void Registrar::consult(QueryDesk::Work work, OnVerdict refuse) {
   on_machine([this, work = std::move(work), refuse = std::move(refuse)] {
     auto pass_on = [this, work, refuse](const Verdict& verdict) {
       if (verdict.status != 200) return refuse(verdict);
       if (!context_.same_plant() || ledger_.head().described() == 0) return refuse(no_quorum());
-      if (!library_) library_ = std::make_unique<Library>(resources_, context_.io.random());
+      if (!desk_) desk_ = std::make_unique<QueryDesk>(resources_, context_.io.random());
       brief_library();
-      if (briefed_ == 0 || !library_->consult(work))
+      if (briefed_ == 0 || !desk_->consult(work))
         refuse({503, "too many queries are waiting; ask again shortly"});
     };
     registry_.confirm([this, pass_on = std::move(pass_on)](bool current) {
@@ -120,15 +120,15 @@ void Registrar::describe(const OnVerdict& done) {
 
 void Registrar::brief_library() {
   const Stamp described = ledger_.head().described();
-  if (!library_ || !described_ || described == 0 || !context_.same_plant()) return;
-  if (library_->overwhelmed()) {
+  if (!desk_ || !described_ || described == 0 || !context_.same_plant()) return;
+  if (desk_->overwhelmed()) {
     briefed_ = 0;  // it is sent everything, once it has caught up
   } else if (briefed_ != described) {
-    library_->replace(resources_, ledger_.freeze(), context_.state.freeze_timelines(),
-                      context_.state.settings());
+    desk_->replace(resources_, ledger_.freeze(), context_.state.freeze_timelines(),
+                   context_.state.settings());
     briefed_ = described;
   } else if (!news_.empty()) {
-    library_->update(std::move(news_), ledger_.head().clock());
+    desk_->update(std::move(news_), ledger_.head().clock());
   }
   news_.clear();
 }
@@ -173,7 +173,7 @@ void Registrar::apply_batch(const pb::Entry& entry) {
   for (const stored::Change& change : batch.changes()) {
     const OwnSender sender = change.has_sender() ? ledger_.sender(change.sender().flow()) : nullptr;
     if (sender && briefed_ != 0) news_.emplace_back(sender);
-    if (change.has_absence()) briefed_ = 0;  // rare, so the library is given everything again
+    if (change.has_absence()) briefed_ = 0;  // rare, so the desk is given everything again
   }
   outbox_.on_applied(batch, verdicts);
 }
@@ -238,7 +238,7 @@ SteadyTime Registrar::poll() {
   if (context_.steady() >= next_round_) {
     next_round_ = context_.steady() + kRound;
     watch_quorum();
-    if (library_ && !described_ && context_.in_service() && !std::exchange(describing_, true))
+    if (desk_ && !described_ && context_.in_service() && !std::exchange(describing_, true))
       describe([this](const Verdict&) { describing_ = false; });
     tell_others();
     if (context_.log->leading()) collect();
@@ -256,8 +256,8 @@ void Registrar::watch_quorum() {
   if (now - last_quorum_ > kDeaf) leases_.note_deafness(now);
   if (context_.log->has_quorum(context_.now, timing::kQuorumAge)) {
     last_quorum_ = now;
-  } else if (library_ && now - last_quorum_ > kDeaf) {
-    library_->consult([](Library& library) { library.subscriptions().hang_up(); });
+  } else if (desk_ && now - last_quorum_ > kDeaf) {
+    desk_->consult([](QueryDesk& desk) { desk.subscriptions().hang_up(); });
   }
 }
 

@@ -6,6 +6,7 @@
 #include <boost/json.hpp>
 #include <boost/url/parse.hpp>
 
+#include "control/timing.h"
 #include "plant/networks.h"
 
 namespace fabric::nmos {
@@ -87,7 +88,7 @@ PlantTime earliest_for(const stored::Routing& routing, PlantTime now) {
   PlantTime free = std::max(now, PlantTime{Nanos{routing.delivered().time()}});
   for (const stored::Order& order : routing.waiting()) {
     const PlantTime time{Nanos{order.time()}};
-    if (time < free + registry::kRelayLead + kDeliveryTime) free = std::max(free, time);
+    if (time < free + timing::kRelayLead + kDeliveryTime) free = std::max(free, time);
   }
   return free + kDeliveryTime;
 }

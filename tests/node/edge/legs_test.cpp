@@ -142,7 +142,7 @@ TEST(Trouble, AWrongPayloadTypeIsNamedAndCanBeAdopted) {
 
   Plant next = studio.plant;
   next.flows.edit()[0].input = EdgeAddress{.port = 10, .payload_type = 112};
-  studio.edges.replant(next, 1);
+  studio.edges.take_edition(next, 1);
   expect_nothing_wrong(studio.play(2s));
   EXPECT_EQ(marked(studio.play(3s)), 0);
   EXPECT_EQ(studio.trouble(0), InputTrouble{});

@@ -37,7 +37,7 @@ TEST(LipSync, SoundThatTheBufferCannotHoldIsMutedUntilTheBufferIsRaised) {
     const InputTrouble trouble = studio.trouble(1);
     EXPECT_EQ(trouble.fault, picture_late ? InputFault::early : InputFault::late);
 
-    studio.edges.replant(Studio(", input_buffer = '" + std::to_string(trouble.detail) + "ms'").plant, 1);
+    studio.edges.take_edition(Studio(", input_buffer = '" + std::to_string(trouble.detail) + "ms'").plant, 1);
     expect_recovers(studio);
   }
 }

@@ -154,7 +154,7 @@ TEST_F(Unsound, RequestsThatCannotBeRecordedAreRefusedWithTheCause) {
        {SalvoRequest{.id = "take", .routes = {route("mon1", "cam2"), {.refusal = large}}},
         SalvoRequest{.id = "lock", .routes = {{0}}, .intent = ask::Lock{large}},
         SalvoRequest{.id = "save", .intent = ask::Save{.name = "wall", .routes = large}},
-        SalvoRequest{.id = "apply", .intent = ask::Replant{"", "\xff", running, {1'000'000}}}}) {
+        SalvoRequest{.id = "apply", .intent = ask::NewEdition{"", "\xff", running, {1'000'000}}}}) {
     const test::Answer answer = submit(leader(), request);
     EXPECT_EQ(answer->outcome, Outcome::rejected) << request.id;
     EXPECT_THAT(answer->reason, testing::ContainsRegex("too large|not consistent"));

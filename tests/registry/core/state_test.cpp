@@ -191,9 +191,9 @@ TEST_F(Stored, TheRecordKeepsTheNamesOfWhatIsRemovedAndNeverSaysThatItsWaitingTa
     pb::Entry entry;
     entry.set_format(kStoredFormat);
     if (running) {
-      encode({.id = "apply", .outcome = Outcome::accepted, .verb = Verb::replant},
+      encode({.id = "apply", .outcome = Outcome::accepted, .verb = Verb::new_edition},
              *entry.mutable_salvo()->mutable_result());
-      encode(Intent(ask::Replant{.catalog = next.SerializeAsString(), .running = copy.catalog_digest()}),
+      encode(Intent(ask::NewEdition{.catalog = next.SerializeAsString(), .running = copy.catalog_digest()}),
              *entry.mutable_salvo()->mutable_intent());
       entry.mutable_salvo()->set_force(true);
       entry.mutable_salvo()->set_binds_from(epoch_ns(PlantTime{1h}));

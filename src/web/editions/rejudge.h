@@ -3,8 +3,8 @@
 
 #include "registry/core/registry.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 
 void rejudge_changes(Registry& registry, Io& io, LocalTime now);
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

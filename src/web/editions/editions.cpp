@@ -1,10 +1,10 @@
-#include "web/replant/editions.h"
+#include "web/editions/editions.h"
 
 #include <spdlog/spdlog.h>
 
 #include "plant/change.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 
 Editions::Editions(const Plant& first, ProcessId self, Io& io, Hooks hooks)
     : self_(self), io_(io), hooks_(std::move(hooks)), latest_(std::shared_ptr<void>(), &first) {}
@@ -43,7 +43,7 @@ Editions::Built Editions::build(const std::string& record) const try {
 void Editions::take_up(LocalTime now, Built built) {
   const bool removed = built.plant && built.plant->processes[self_].removed;
   try {
-    if (built.plant && !removed) io_.replant(*built.plant);
+    if (built.plant && !removed) io_.take_edition(*built.plant);
   } catch (const std::exception& error) {
     built = {.failure = error.what()};
   }
@@ -87,4 +87,4 @@ void Editions::clear_away(std::shared_ptr<const Plant> before) {
   if (hooks_.tidy) io_.aside(hooks_.tidy, {});
 }
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

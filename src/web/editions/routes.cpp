@@ -1,4 +1,4 @@
-#include "web/replant/routes.h"
+#include "web/editions/routes.h"
 
 #include <fmt/format.h>
 
@@ -9,10 +9,10 @@
 #include "web/api/fields.h"
 #include "web/api/plant_text.h"
 #include "web/api/words.h"
+#include "web/editions/proposal.h"
 #include "web/http/error.h"
-#include "web/replant/proposal.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 namespace {
 
 using api::Call;
@@ -27,7 +27,7 @@ struct Order {
 };
 
 Order read_order(const Call& call, const api::Names& names) {
-  auto [request, body] = api::read_body(call, names, ask::Replant{}, kKeys);
+  auto [request, body] = api::read_body(call, names, ask::NewEdition{}, kKeys);
   const auto* toml = body.if_contains("toml");
   if (toml == nullptr) throw api::BadRequest("\"toml\" is missing");
   const auto content = [](std::string_view key, const boost::json::value& value) {
@@ -70,10 +70,10 @@ void decide(const Front& front, SalvoRequest request, const StatusSnapshot& stat
             const web::Reply& reply) {
   const std::string summary = summarise(proposal.differences);
   const std::string objection = fmt::to_string(fmt::join(proposal.objections, "; "));
-  request.intent = ask::Replant{.summary = summary,
-                                .catalog = std::move(proposal.catalog),
-                                .running = proposal.running_catalog,
-                                .judged = {status.revision(), objection}};
+  request.intent = ask::NewEdition{.summary = summary,
+                                   .catalog = std::move(proposal.catalog),
+                                   .running = proposal.running_catalog,
+                                   .judged = {status.revision(), objection}};
   SalvoCallback done = [names = front.names, proposal = std::move(proposal), reply](const auto& result) {
     reply([names, proposal, result] { return write_outcome(*result, proposal, *names); });
   };
@@ -83,7 +83,7 @@ void decide(const Front& front, SalvoRequest request, const StatusSnapshot& stat
   }
   SalvoResult result{.id = request.id, .outcome = Outcome::accepted, .reason = objection};
   result.dry_run = true;
-  result.verb = Verb::replant;
+  result.verb = Verb::new_edition;
   result.subject = summary;
   if (!objection.empty())
     std::tie(result.outcome, result.refusal) = std::pair(Outcome::rejected, Refusal::invalid);
@@ -163,4 +163,4 @@ void add_routes(api::Router& router, const Front& front, const Hooks& hooks) {
   });
 }
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

@@ -1,4 +1,4 @@
-#include "web/replant/summary.h"
+#include "web/editions/summary.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 
 #include "plant/change.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 namespace {
 
 class Comparison {
@@ -97,4 +97,4 @@ std::string summarise(const std::vector<Difference>& differences) {
   return parts.empty() ? "nothing added or removed" : fmt::to_string(fmt::join(parts, ", "));
 }
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

@@ -1,10 +1,10 @@
-#include "web/replant/rejudge.h"
+#include "web/editions/rejudge.h"
 
 #include "plant/change.h"
 #include "registry/diagnosis/change.h"
 #include "registry/planning/context.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 namespace {
 
 using registry::Verdict;
@@ -25,9 +25,9 @@ Verdict judge(const Intent& change, const std::shared_ptr<const StatusSnapshot>&
   const Plant& running = status->plant();
   diagnosis::Harm harm;
   std::shared_ptr<const Plant> next;
-  if (const auto* replant = std::get_if<ask::Replant>(&change)) {
+  if (const auto* edition = std::get_if<ask::NewEdition>(&change)) {
     pb::Catalog catalog;
-    catalog.ParseFromString(replant->catalog);
+    catalog.ParseFromString(edition->catalog);
     next = read_record(catalog.edition(), running.edition.seed);
     if (may_harm_routes(running, *next)) harm = diagnosis::judge_change(running, *next, *status, links_up);
   } else if (const auto process = running.process_ids.find(std::get<ask::Drain>(change).process);
@@ -66,4 +66,4 @@ void rejudge_changes(Registry& registry, Io& io, LocalTime now) {
   };
 }
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

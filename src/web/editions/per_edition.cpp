@@ -1,9 +1,9 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 
-#include "web/replant/editions.h"
+#include "web/editions/editions.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 namespace {
 
 class Switch : public std::enable_shared_from_this<Switch> {
@@ -61,4 +61,4 @@ web::Handler per_edition(const Editions& editions, boost::asio::io_context* cont
   return std::bind_front(&Switch::serve, std::make_shared<Switch>(editions, context, std::move(make)));
 }
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

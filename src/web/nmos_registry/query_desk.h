@@ -20,12 +20,12 @@ struct Registered {
 using News = std::vector<std::variant<Registered, Switched, OwnSender>>;
 
 // Any thread may call it. Calls take effect in order.
-class Library {
+class QueryDesk {
  public:
-  using Work = std::function<void(Library&)>;
+  using Work = std::function<void(QueryDesk&)>;
 
-  Library(const Resources& resources, std::uint64_t seed);
-  ~Library() { worker_.stop(); }
+  QueryDesk(const Resources& resources, std::uint64_t seed);
+  ~QueryDesk() { worker_.stop(); }
 
   void replace(const Resources& resources, Ledger::Contents ledger, registry::Timelines timelines,
                registry::Settings settings);

@@ -9,10 +9,10 @@
 
 namespace fabric::log {
 
-class History {
+class LocalLog {
  public:
   // `on_written` runs after every write, failed ones too, and must call `finish`.
-  History(Io& io, Storage& storage, std::function<void(LocalTime)> on_written);
+  LocalLog(Io& io, Storage& storage, std::function<void(LocalTime)> on_written);
 
   const Ballot& ballot() const { return ballot_; }
   bool ballot_synced() const { return synced_ballot_ == ballot_; }

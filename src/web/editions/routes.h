@@ -2,10 +2,10 @@
 #pragma once
 
 #include "web/api/front.h"
-#include "web/replant/editions.h"
+#include "web/editions/editions.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 
 void add_routes(api::Router& router, const api::Front& front, const Hooks& hooks);
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

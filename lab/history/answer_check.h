@@ -10,9 +10,9 @@
 
 namespace fabric::lab {
 
-class History {
+class AnswerCheck {
  public:
-  explicit History(const Plant& plant) : plant_(plant) {}
+  explicit AnswerCheck(const Plant& plant) : plant_(plant) {}
 
   // A list of destinations counts only if a quorum `confirmed` it.
   void record(const Exchange& exchange, bool confirmed);

@@ -5,7 +5,7 @@
 
 #include "tests/registry/core/rig.h"
 #include "web/api/plant_text.h"
-#include "web/replant/routes.h"
+#include "web/editions/routes.h"
 
 namespace fabric::test {
 namespace {

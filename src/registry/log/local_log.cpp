@@ -1,4 +1,4 @@
-#include "registry/log/history.h"
+#include "registry/log/local_log.h"
 
 #include <cassert>
 
@@ -9,7 +9,7 @@ constexpr Nanos kRetryFailedWrite = 200ms;
 
 }  // namespace
 
-History::History(Io& io, Storage& storage, std::function<void(LocalTime)> on_written)
+LocalLog::LocalLog(Io& io, Storage& storage, std::function<void(LocalTime)> on_written)
     : io_(io), storage_(storage), on_written_(std::move(on_written)) {
   Stored stored = storage.load();
   ballot_ = synced_ballot_ = stored.ballot;
@@ -19,32 +19,32 @@ History::History(Io& io, Storage& storage, std::function<void(LocalTime)> on_wri
   damage_ = std::move(stored.damage);
 }
 
-std::uint64_t History::offset(Index index) const {
+std::uint64_t LocalLog::offset(Index index) const {
   return index <= base_ ? base_offset_ : entries_.at(index - base_ - 1).end_offset;
 }
 
-void History::hold(Entry entry) {
+void LocalLog::hold(Entry entry) {
   const std::uint64_t end = offset(last()) + entry.data->size();
   note_seats(last() + 1, *entry.data);
   entries_.push_back({std::move(entry), end});
 }
 
-void History::note_seats(Index index, std::string_view data) {
+void LocalLog::note_seats(Index index, std::string_view data) {
   if (auto seats = decode_seats(data)) seats_[index] = std::move(*seats);
 }
 
-const Seats* History::seats_at(Index index) const {
+const Seats* LocalLog::seats_at(Index index) const {
   const auto later = seats_.upper_bound(index);
   return later == seats_.begin() ? nullptr : &std::prev(later)->second;
 }
 
-Index History::append(Term term, std::string data) {
+Index LocalLog::append(Term term, std::string data) {
   hold({term, std::make_shared<const std::string>(std::move(data))});
   if (!dirty_from_) dirty_from_ = last();
   return last();
 }
 
-void History::drop_from(Index index) {
+void LocalLog::drop_from(Index index) {
   assert(index > snapshot_->index && index <= last());
   entries_.resize(index - base_ - 1);
   seats_.erase(seats_.lower_bound(index), seats_.end());
@@ -53,7 +53,7 @@ void History::drop_from(Index index) {
   syncing_ = std::min(syncing_, last());
 }
 
-void History::start_from(Snapshot snapshot) {
+void LocalLog::start_from(Snapshot snapshot) {
   entries_.clear();
   seats_.clear();
   if (!snapshot.pieces.empty()) note_seats(snapshot.index, snapshot.pieces.front());
@@ -62,7 +62,7 @@ void History::start_from(Snapshot snapshot) {
   snapshot_ = std::make_shared<const Snapshot>(std::move(snapshot));
 }
 
-void History::replace_all(Snapshot snapshot) {
+void LocalLog::replace_all(Snapshot snapshot) {
   start_from(std::move(snapshot));
   build_.reset();
   replaced_ = true;
@@ -70,7 +70,7 @@ void History::replace_all(Snapshot snapshot) {
   synced_ = syncing_ = 0;
 }
 
-void History::build_snapshot(Index index, SnapshotPieces pieces) {
+void LocalLog::build_snapshot(Index index, SnapshotPieces pieces) {
   build_ = std::make_shared<Build>(Build{{index, term_at(index), {}}});
   if (const Seats* seats = seats_at(index)) build_->snapshot.pieces.push_back(encode(*seats));
   auto make = [build = build_, next = std::move(pieces)] {
@@ -79,10 +79,10 @@ void History::build_snapshot(Index index, SnapshotPieces pieces) {
   io_.aside(std::move(make), [build = build_](LocalTime) { build->made = true; });
 }
 
-bool History::changed() const { return dirty_from_ || !ballot_synced() || (build_ && build_->complete()); }
+bool LocalLog::changed() const { return dirty_from_ || !ballot_synced() || (build_ && build_->complete()); }
 
 // The entries since the snapshot before stay in memory, so a follower that lags a little needs none.
-void History::seal(Batch& batch) {
+void LocalLog::seal(Batch& batch) {
   const Index keep_after = snapshot_->index;
   base_term_ = term_at(keep_after);
   base_offset_ = offset(keep_after);
@@ -94,7 +94,7 @@ void History::seal(Batch& batch) {
   ++snapshots_;
 }
 
-Batch History::gather() {
+Batch LocalLog::gather() {
   Batch batch;
   if (!ballot_synced()) batch.ballot = ballot_;
   if (std::exchange(replaced_, false)) {
@@ -112,7 +112,7 @@ Batch History::gather() {
   return batch;
 }
 
-LocalTime History::flush(LocalTime now) {
+LocalTime LocalLog::flush(LocalTime now) {
   if (retry_at_) {
     if (now < *retry_at_) return *retry_at_;
     retry_at_.reset();
@@ -134,7 +134,7 @@ LocalTime History::flush(LocalTime now) {
   return LocalTime::max();
 }
 
-void History::run(LocalTime now) {
+void LocalLog::run(LocalTime now) {
   job_started_ = now;
   auto work = [job = job_, &storage = storage_] {
     try {
@@ -150,7 +150,7 @@ void History::run(LocalTime now) {
   });
 }
 
-void History::finish(LocalTime now) {
+void LocalLog::finish(LocalTime now) {
   ++writes_;
   error_ = job_->error;
   if (!error_.empty()) {
@@ -167,7 +167,7 @@ void History::finish(LocalTime now) {
   }
 }
 
-void History::report(const CounterSink& sink) const {
+void LocalLog::report(const CounterSink& sink) const {
   sink("log_writes", writes_);
   sink("log_writes_failed", failed_writes_);
   sink("log_snapshots_built", snapshots_);

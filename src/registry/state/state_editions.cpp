@@ -20,17 +20,18 @@ std::vector<std::uint32_t> newly_removed(const CatalogItems& before, const Catal
 
 }  // namespace
 
-std::string State::apply_replant(const ask::Replant& replant, const pb::SalvoEntry& entry, Changed& changed) {
-  if (!replant.judged.objection.empty()) return replant.judged.objection;
-  if (replant.running != catalog_digest_)
+std::string State::apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry,
+                                 Changed& changed) {
+  if (!edition.judged.objection.empty()) return edition.judged.objection;
+  if (edition.running != catalog_digest_)
     return "the plant was changed by someone else at the same moment; ask again";
-  if (replant.catalog.empty()) return {};
-  if (replant.judged.revision < drains_->revision)
+  if (edition.catalog.empty()) return {};
+  if (edition.judged.revision < drains_->revision)
     return "a process was drained or undrained at the same moment; ask again";
 
   const auto before = catalog_;
   pb::Catalog after;
-  if (!after.ParseFromString(replant.catalog) || after.sources_size() < before->sources_size() ||
+  if (!after.ParseFromString(edition.catalog) || after.sources_size() < before->sources_size() ||
       after.destinations_size() < before->destinations_size())
     throw FormatError();
   if (InUse use = removals_in_use(*before, after, timelines_, entry.force()); !use.cause.empty())
@@ -38,7 +39,7 @@ std::string State::apply_replant(const ask::Replant& replant, const pb::SalvoEnt
 
   const auto removed = newly_removed(before->destinations(), after.destinations());
   abandon_removed(removed, decode_time(entry.binds_from()) + timing::kContact);
-  set_catalog(replant.catalog);
+  set_catalog(edition.catalog);
   forget_removed(*before, removed);
   for (int id = before->destinations_size(); id < after.destinations_size(); ++id) {
     append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});

@@ -3,7 +3,7 @@
 #include "host/runtime/layout.h"
 #include "mesh/streams.h"
 #include "plant/change.h"
-#include "web/replant/summary.h"
+#include "web/editions/summary.h"
 
 namespace fabric {
 namespace {
@@ -33,7 +33,7 @@ std::shared_ptr<const Plant> edited(const Plant& plant, const Edits& edits) {
 }
 
 std::string summary(const Plant& before, const Plant& after) {
-  return replant::summarise(replant::differences(before, after));
+  return editions::summarise(editions::differences(before, after));
 }
 
 const Plant& first() {

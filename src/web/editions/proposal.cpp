@@ -1,4 +1,4 @@
-#include "web/replant/proposal.h"
+#include "web/editions/proposal.h"
 
 #include <fmt/format.h>
 
@@ -11,7 +11,7 @@
 #include "registry/state/removals.h"
 #include "web/nmos_node/keys.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 namespace {
 
 constexpr std::size_t kMaxCatalogBytes = log::kMaxEntryBytes - 65'536;
@@ -72,4 +72,4 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
   return proposal;
 }
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

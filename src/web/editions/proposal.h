@@ -2,10 +2,10 @@
 #pragma once
 
 #include "registry/evidence/status.h"
-#include "web/replant/editions.h"
-#include "web/replant/summary.h"
+#include "web/editions/editions.h"
+#include "web/editions/summary.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 
 // What one replica knew at one moment.
 struct Situation {
@@ -31,4 +31,4 @@ struct Proposal {
 Proposal propose(const Plant& running, const Situation& now, const PlantText& text, bool force,
                  const Hooks& hooks);
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

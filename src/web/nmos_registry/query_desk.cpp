@@ -1,4 +1,4 @@
-#include "web/nmos_registry/library.h"
+#include "web/nmos_registry/query_desk.h"
 
 #include <boost/asio/post.hpp>
 #include <unordered_set>
@@ -13,15 +13,15 @@ constexpr std::size_t kMaxWork = 512;
 
 }  // namespace
 
-Library::Library(const Resources& resources, std::uint64_t seed)
+QueryDesk::QueryDesk(const Resources& resources, std::uint64_t seed)
     : own_(resources),
       subscriptions_(seed),
       index_(std::bind_front(&Subscriptions::on_change, &subscriptions_)) {
   post(runtime::run_in_background);
 }
 
-void Library::replace(const Resources& resources, Ledger::Contents ledger, registry::Timelines timelines,
-                      registry::Settings settings) {
+void QueryDesk::replace(const Resources& resources, Ledger::Contents ledger, registry::Timelines timelines,
+                        registry::Settings settings) {
   post([this, resources, ledger = std::move(ledger), timelines = std::move(timelines),
         settings = std::move(settings)] {
     own_ = OwnResources(resources);
@@ -42,7 +42,7 @@ void Library::replace(const Resources& resources, Ledger::Contents ledger, regis
   });
 }
 
-void Library::update(News news, Stamp clock) {
+void QueryDesk::update(News news, Stamp clock) {
   news_waiting_ += news.size();
   post([this, news = std::move(news), clock] {
     for (const auto& each : news) {
@@ -59,9 +59,9 @@ void Library::update(News news, Stamp clock) {
   });
 }
 
-bool Library::overwhelmed() const { return news_waiting_ > kMaxNews; }
+bool QueryDesk::overwhelmed() const { return news_waiting_ > kMaxNews; }
 
-bool Library::consult(Work work) {
+bool QueryDesk::consult(Work work) {
   if (work_waiting_ >= kMaxWork) return false;
   ++work_waiting_;
   post([this, work = std::move(work)] {
@@ -71,14 +71,14 @@ bool Library::consult(Work work) {
   return true;
 }
 
-void Library::post(std::function<void()> task) {
+void QueryDesk::post(std::function<void()> task) {
   boost::asio::post(worker_.context(), [this, task = std::move(task)] {
     task();
     flush();
   });
 }
 
-void Library::flush() {
+void QueryDesk::flush() {
   const auto next = subscriptions_.flush(Ticks::now(), index_.clock());
   if (!next) return;
   timer_.expires_at(*next);

@@ -3,7 +3,7 @@
 
 #include "plant/plant.h"
 
-namespace fabric::replant {
+namespace fabric::editions {
 
 struct Difference {
   std::string_view change;  // "add", "remove", "replace", "relabel" or "retune"
@@ -16,4 +16,4 @@ std::vector<Difference> differences(const Plant& before, const Plant& after);
 // For the history: "add 2 sources, remove 1 link".
 std::string summarise(const std::vector<Difference>& differences);
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

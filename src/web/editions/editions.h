@@ -10,7 +10,7 @@ namespace boost::asio {
 class io_context;
 }
 
-namespace fabric::replant {
+namespace fabric::editions {
 
 // What a runtime adds to each change. Any may be unset.
 struct Hooks {
@@ -70,4 +70,4 @@ class Editions {
 web::Handler per_edition(const Editions& editions, boost::asio::io_context* context,
                          std::function<web::Handler(const Plant&)> make);
 
-}  // namespace fabric::replant
+}  // namespace fabric::editions

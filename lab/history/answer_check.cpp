@@ -1,4 +1,4 @@
-#include "lab/history/history.h"
+#include "lab/history/answer_check.h"
 
 #include <fmt/format.h>
 
@@ -28,7 +28,7 @@ bool withdrawn(const boost::json::value& state) { return state == "cancelled" ||
 
 }  // namespace
 
-void History::record(const Exchange& exchange, bool confirmed) {
+void AnswerCheck::record(const Exchange& exchange, bool confirmed) {
   const auto answer = [&] { return Answer{exchange.due, exchange.answered, parse_json(exchange.reply)}; };
   if (exchange.target == "/api/v1/destinations" && confirmed) lists_.push_back(answer());
   const bool posted = exchange.method == "POST";
@@ -55,7 +55,7 @@ void History::record(const Exchange& exchange, bool confirmed) {
   }
 }
 
-std::vector<std::string> History::ids() const {
+std::vector<std::string> AnswerCheck::ids() const {
   std::vector<std::string> ids;
   ids.reserve(salvos_.size());
   for (const auto& [id, salvo] : salvos_) ids.push_back(id);
@@ -63,7 +63,7 @@ std::vector<std::string> History::ids() const {
 }
 
 // A salvo only moves forward: from absent to accepted on one frame, and then perhaps to withdrawn.
-std::optional<std::string> History::contradiction(const Salvo& salvo) {
+std::optional<std::string> AnswerCheck::contradiction(const Salvo& salvo) {
   const Answer& first = salvo.accepted.front();
   if (std::ranges::any_of(salvo.absent, [&](const Answer& answer) { return answer.from > first.until; })) {
     return "it was not found after it had been accepted";
@@ -82,7 +82,7 @@ std::optional<std::string> History::contradiction(const Salvo& salvo) {
   return {};
 }
 
-void History::add_takes(const Salvo& salvo, std::size_t route, Levels& levels) const {
+void AnswerCheck::add_takes(const Salvo& salvo, std::size_t route, Levels& levels) const {
   const Answer& first = salvo.accepted.front();
   if (state_of(first.json, route) == "rejected") return;
   const auto& asked = salvo.request.at("routes").at(route);
@@ -113,7 +113,7 @@ void History::add_takes(const Salvo& salvo, std::size_t route, Levels& levels) c
   }
 }
 
-void History::add_reads(const Answer& list, Levels& levels) const {
+void AnswerCheck::add_reads(const Answer& list, Levels& levels) const {
   for (const auto& row : list.json.as_array()) {
     const DestinationId id = plant_.destination_ids.at(text(row.at("name")));
     const auto& destination = plant_.destinations[id];
@@ -124,8 +124,8 @@ void History::add_reads(const Answer& list, Levels& levels) const {
   }
 }
 
-std::vector<Violation> History::check(TrueTime begin,
-                                      const std::map<std::string, boost::json::array>& undo_routes) const {
+std::vector<Violation> AnswerCheck::check(
+    TrueTime begin, const std::map<std::string, boost::json::array>& undo_routes) const {
   std::vector<Violation> violations;
   const auto report = [&](const std::string& where, TrueTime at, std::string what) {
     violations.push_back({"P1", "not_linearizable", where, std::chrono::duration<double>(at - begin).count(),

@@ -1,0 +1,1 @@
+fabric_library(editions fabric_nmos_node)

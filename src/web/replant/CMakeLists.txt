@@ -1,1 +1,0 @@
-fabric_library(replant fabric_nmos_node)
