@@ -5,14 +5,13 @@
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
 #include <map>
-#include <optional>
 
 #include "host/runtime/pin.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/system.h"
 #include "host/runtime/true_clock.h"
+#include "lab/harness/usage.h"
 
 namespace fabric::lab {
 namespace {
@@ -20,31 +19,68 @@ namespace {
 constexpr Nanos kStall = 3ms;  // about the margin that a take has for late wake-ups
 constexpr Nanos kProbePeriod = 1ms;
 constexpr Nanos kQueuePeriod = 5ms;
-constexpr Nanos kCensusPeriod = 100ms;
+constexpr Nanos kCensusPeriod = 200ms;  // the kernel counts idle time in hundredths of a second
+constexpr Nanos kTick = 10ms;
+constexpr int kStrangersPercent = 15;  // of the CPUs: more than interrupts and that rounding come to
 
 // One thread's time in the run queue, which is the second number of its `schedstat`.
 class Queueing {
  public:
-  explicit Queueing(const std::filesystem::path& task)
-      : file_(open((task / "schedstat").c_str(), O_RDONLY | O_CLOEXEC)), thread_(std::stoi(task.filename())) {
+  explicit Queueing(const std::string& task)
+      : file_(open((task + "/schedstat").c_str(), O_RDONLY | O_CLOEXEC)) {
     since_last();
   }
 
-  // Nothing once the thread has ended. One that has made itself nicer moves no media and no takes.
-  std::optional<Nanos> since_last() {
+  // Zero once the thread has ended.
+  Nanos since_last() {
     std::array<char, 80> text{};
-    if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) return std::nullopt;
+    if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) return 0ns;
     const Nanos total{std::strtoll(std::ranges::find(text.begin(), text.end() - 1, ' '), nullptr, 10)};
-    const Nanos waited = total - std::exchange(total_, total);
-    return waited > kStall && getpriority(PRIO_PROCESS, thread_) > getpriority(PRIO_PROCESS, 0) ? 0ns
-                                                                                                : waited;
+    return total - std::exchange(total_, total);
   }
 
  private:
   runtime::Descriptor file_;
-  id_t thread_;
   Nanos total_{0};
 };
+
+// The programs that are neither the plant nor this one.
+class Strangers {
+ public:
+  // Whether they have had a real share of the CPUs since the last call.
+  bool crowded(std::vector<pid_t> ours) {
+    ours.push_back(getpid());
+    const TrueTime now = runtime::true_now();
+    const Nanos all = (now - std::exchange(asked_, now)) * std::ssize(cpus_);
+    const std::int64_t idle = runtime::ticks_of(cpus_).idle;
+    Nanos theirs = all - (idle - std::exchange(idle_, idle)) * kTick;
+    for (const pid_t process : ours) {
+      const Nanos used = cpu_time_of(process);
+      theirs -= std::max(used - std::exchange(used_[process], used), 0ns);
+    }
+    return theirs > all / 100 * kStrangersPercent;
+  }
+
+ private:
+  std::vector<int> cpus_ = runtime::allowed_cpus();
+  TrueTime asked_ = runtime::true_now();
+  std::int64_t idle_ = 0;
+  std::map<pid_t, Nanos> used_;
+};
+
+// A thread in real time waits only for others that are, which are the plant's own. One that has made itself
+// nicer moves no media and no takes.
+std::vector<Queueing> threads_that_strangers_delay(const std::vector<pid_t>& processes) {
+  std::vector<Queueing> threads;
+  for (const pid_t process : processes) {
+    for (const pid_t thread : runtime::threads_of(process)) {
+      if (sched_getscheduler(thread) == SCHED_OTHER &&
+          getpriority(PRIO_PROCESS, static_cast<id_t>(thread)) <= getpriority(PRIO_PROCESS, 0))
+        threads.emplace_back(fmt::format("/proc/{}/task/{}", process, thread));
+    }
+  }
+  return threads;
+}
 
 }  // namespace
 
@@ -69,10 +105,12 @@ void StallWatch::probe(const std::stop_token& stop, int cpu) {
   CPU_SET(cpu, &only);
   pthread_setaffinity_np(pthread_self(), sizeof only, &only);
   runtime::run_in_real_time(runtime::Urgency::witness);
+  // Time in the run queue went to some thread of this machine, so the CPU was there.
+  Queueing own("/proc/thread-self");
   for (TrueTime last = runtime::true_now(); !stop.stop_requested();) {
     std::this_thread::sleep_for(kProbePeriod);
     const TrueTime now = runtime::true_now();
-    if (now - last > kStall) note({last, now});
+    if (now - last - own.since_last() > kStall) note({last, now});
     last = now;
   }
 }
@@ -80,32 +118,27 @@ void StallWatch::probe(const std::stop_token& stop, int cpu) {
 // The kernel counts a wait when it ends.
 void StallWatch::read_queues(const std::stop_token& stop) {
   runtime::run_in_real_time(runtime::Urgency::control);
-  std::map<std::filesystem::path, Queueing> threads;
-  TrueTime last = runtime::true_now();
-  for (TrueTime census = last; !stop.stop_requested(); std::this_thread::sleep_for(kQueuePeriod)) {
-    if (last >= census) {
-      census = last + kCensusPeriod;
-      const auto processes = [this] {
-        const std::lock_guard held(mutex_);
-        return processes_;
-      }();
-      for (const pid_t process : processes) {
-        std::error_code gone;
-        for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", process), gone), end;
-             !gone && task != end; task.increment(gone))
-          threads.try_emplace(task->path(), task->path());
-      }
+  Strangers strangers;
+  strangers.crowded(followed());
+  while (!stop.stop_requested()) {
+    std::vector<Queueing> threads = threads_that_strangers_delay(followed());
+    std::vector<Window> waits;
+    for (TrueTime last = runtime::true_now(), census = last + kCensusPeriod; last < census;) {
+      std::this_thread::sleep_for(threads.empty() ? kCensusPeriod : kQueuePeriod);
+      Nanos longest{0};
+      for (Queueing& thread : threads) longest = std::max(longest, thread.since_last());
+      const TrueTime now = runtime::true_now();
+      if (longest > kStall) waits.push_back({std::min(last, now - longest), now});
+      last = now;
     }
-    Nanos longest{0};
-    for (auto thread = threads.begin(); thread != threads.end();) {
-      const auto waited = thread->second.since_last();
-      longest = std::max(longest, waited.value_or(0ns));
-      thread = waited ? std::next(thread) : threads.erase(thread);
-    }
-    const TrueTime now = runtime::true_now();
-    if (longest > kStall) note({std::min(last, now - longest), now});
-    last = now;
+    if (!strangers.crowded(followed())) continue;
+    for (const Window& wait : waits) note(wait);
   }
+}
+
+std::vector<pid_t> StallWatch::followed() {
+  const std::lock_guard held(mutex_);
+  return processes_;
 }
 
 std::vector<Window> StallWatch::finish() {

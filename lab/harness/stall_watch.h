@@ -12,8 +12,8 @@
 namespace fabric::lab {
 
 // One thread on each CPU notices if that CPU is taken away, as by a hypervisor. Another reads from the kernel
-// how long each of the plant's threads has waited for a CPU. A process that is slow by its own work is no
-// stall.
+// how long the plant's ordinary threads waited for a CPU while other programs had it. A process that is slow
+// by its own work, or waits for the plant's other processes or the judge, is no stall.
 class StallWatch {
  public:
   explicit StallWatch(std::vector<pid_t> processes);
@@ -24,6 +24,7 @@ class StallWatch {
  private:
   void probe(const std::stop_token& stop, int cpu);
   void read_queues(const std::stop_token& stop);
+  std::vector<pid_t> followed();
   void note(Window stall);
 
   std::mutex mutex_;  // for the next two

@@ -5,6 +5,8 @@
 #include <ctime>
 #include <fstream>
 
+#include "host/runtime/system.h"
+
 namespace fabric::lab {
 
 namespace {
@@ -19,14 +21,17 @@ double mebibytes(pid_t pid, std::string_view file, std::string_view key) {
 
 }  // namespace
 
-Usage usage_of(pid_t pid) {
-  Usage usage;
-  // This clock sums every thread's user and kernel time, and unlike /proc's ticks it is not sampled.
+// This clock sums every thread's user and kernel time, and unlike /proc's ticks it is not sampled.
+Nanos cpu_time_of(pid_t pid) {
   clockid_t clock{};
   timespec spent{};
-  if (clock_getcpuclockid(pid, &clock) == 0 && clock_gettime(clock, &spent) == 0) {
-    usage.cpu_seconds = static_cast<double>(spent.tv_sec) + static_cast<double>(spent.tv_nsec) * 1e-9;
-  }
+  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &spent);
+  return runtime::to_nanos(spent);
+}
+
+Usage usage_of(pid_t pid) {
+  Usage usage;
+  usage.cpu_seconds = std::chrono::duration<double>(cpu_time_of(pid)).count();
   usage.peak_rss_mib = mebibytes(pid, "status", "VmHWM:");
   usage.pss_mib = mebibytes(pid, "smaps_rollup", "Pss:");
   return usage;

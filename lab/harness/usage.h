@@ -9,4 +9,7 @@ namespace fabric::lab {
 
 Usage usage_of(pid_t pid);  // zeros if it is gone
 
+// Zero once it has ended.
+Nanos cpu_time_of(pid_t pid);
+
 }  // namespace fabric::lab

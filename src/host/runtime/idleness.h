@@ -7,6 +7,15 @@
 
 namespace fabric::runtime {
 
+// Since the host started, in hundredths of a second.
+struct CpuTicks {
+  std::int64_t idle = 0;
+  std::int64_t all = 0;
+};
+
+// Summed over `cpus`, which are in order.
+CpuTicks ticks_of(const std::vector<int>& cpus);
+
 class Idleness {
  public:
   explicit Idleness(std::vector<int> cpus) : cpus_(std::move(cpus)) {}
@@ -15,15 +24,8 @@ class Idleness {
   bool has_room(TrueTime now);
 
  private:
-  struct Ticks {
-    std::int64_t idle = 0;
-    std::int64_t all = 0;
-  };
-
-  Ticks read() const;
-
   std::vector<int> cpus_;  // in order
-  Ticks ticks_;
+  CpuTicks ticks_;
   TrueTime read_at_;
   bool has_room_ = true;
 };
