@@ -99,6 +99,26 @@ bool hidden(const Hearing& hearing, const Take& take) {
          });
 }
 
+// Whether later takes for its frame set all its levels, and a fault let one of them fire though it was
+// withdrawn. This one then never had that frame, and is wanted only once the other is put back.
+bool displaced(const Hearing& hearing, const Take& take) {
+  const DestinationId id = *take.destination;
+  Route left = take.flows;
+  bool by_withdrawn = false;
+  for (const Take* other : hearing.ledger.takes_for(id)) {
+    if (other->named.empty() || other->planned != take.planned || !take.precedes(*other)) continue;
+    if (other->withdrawn() &&
+        !PutBacks(hearing, id).may_have_missed_withdrawal(*other, hearing.tapes[id].due(take.planned)))
+      continue;
+    for (std::size_t level = 0; level < left.size(); ++level) {
+      if (other->flows[level] == kLeftAlone || take.flows[level] == kLeftAlone) continue;
+      left[level] = kLeftAlone;
+      by_withdrawn |= other->withdrawn();
+    }
+  }
+  return by_withdrawn && std::ranges::count(left, kLeftAlone) == std::ssize(left);
+}
+
 // The takes that cut after the salvo's first cut, or failed though another cut on its frame, and when that
 // was.
 struct Split {
@@ -147,7 +167,8 @@ void check_split(Hearing& hearing, const Salvo& salvo) {
   // With mixed rates and link offsets, a route's own frame may be due well after the first cut.
   const auto unexcused = std::ranges::find_if(split.stragglers, [&](const Take* take) {
     const TrueTime own = hearing.tapes[*take->destination].due(take->planned);
-    return !may_have_missed(hearing, *take, {cut.from, std::max(cut.until, own)});
+    return !may_have_missed(hearing, *take, {cut.from, std::max(cut.until, own)}) &&
+           !displaced(hearing, *take);
   });
   if (unexcused == split.stragglers.end()) return;
   if (hearing.faults.host_stalled(preparing)) {

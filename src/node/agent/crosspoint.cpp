@@ -46,6 +46,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
     if (!has_fired(i) || has_aired(runs_[i].state) || timeline_.takes[i].repair || superseded(i)) continue;
     runs_[i].become(TakeState::accepted);
     runs_[i].starved_since.reset();
+    runs_[i].displaced = true;
   }
   if (active_.empty()) start(next);
   note_misses(next);
@@ -74,7 +75,7 @@ Crosspoint::Run Crosspoint::carry_over(Take& take, PlantTime now) const {
     return run;
   }
   if (has_missed(run.state)) run.become(TakeState::accepted);
-  run.short_of_media = false;
+  run.short_of_media = run.displaced = false;
   run.named_at = now;
   run.heard_too_late = take.frame < media_.next_frame(id_);
   return run;

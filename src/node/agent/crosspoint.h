@@ -51,6 +51,7 @@ class Crosspoint {
     std::optional<FrameNumber> starved_since;
     PlantTime named_at;           // when its present frame was heard of
     bool heard_too_late = false;  // that frame had been written
+    bool displaced = false;       // by a take that has since been withdrawn
     FrameNumber missed_at;        // the next frame, when it missed
 
     // Once it has aired. Both have kKeepFlow on the levels that it did not set, or that a later take had.

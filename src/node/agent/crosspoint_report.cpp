@@ -61,6 +61,8 @@ void Crosspoint::explain_miss(std::size_t take, pb::Miss& miss) const {
   if (run.short_of_media) {
     miss.set_step(pb::Miss::MEDIA);
     miss.set_flow(run.lacking);
+  } else if (run.displaced) {
+    miss.set_step(pb::Miss::DISPLACED);
   } else if (run.heard_too_late && run.named_at >= due) {
     blame(pb::Miss::ENTRY, run.named_at - due);
   } else if (run.heard_too_late) {

@@ -160,10 +160,12 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
       request.routes.size() <= timing::kMostHinted &&
       (!request.frame || (*request.frame > frame_at(context_.time(), house) &&
                           *request.frame <= frame_at(context_.time() + timing::kHintWait, house)));
-  errand.hinted = hints ? std::optional(Hinted{context_.self, context_.time()}) : std::nullopt;
+  const Plan worth = hints ? planner_.worth_hinting(request) : Plan{};
+  errand.hinted.reset();
+  if (hints) errand.hinted = Hinted{context_.self, context_.time(), courier_.not_before(request, worth)};
   // A far leader takes the request as proof that hints with less far to go have arrived.
   const bool hints_first = leads || context_.transit.are_far_apart(context_.self, leader);
-  if (hints && hints_first) courier_.hint(request, planner_.worth_hinting(request));
+  if (hints && hints_first) courier_.hint(request, worth, errand.hinted->not_before);
   if (!leads) {
     pb::Control message;
     pb::Request& out = *message.mutable_request();
@@ -171,10 +173,13 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
     out.set_cancel(errand.cancel);
     out.set_call(errand.call);
     if (errand.asked) out.set_asked(epoch_ns(*errand.asked));
-    if (errand.hinted) out.set_hinted(epoch_ns(errand.hinted->at));
+    if (errand.hinted) {
+      out.set_hinted(epoch_ns(errand.hinted->at));
+      out.set_not_before(epoch_ns(errand.hinted->not_before));
+    }
     context_.channel.send(leader, message);
   }
-  if (hints && !hints_first) courier_.hint(request, planner_.worth_hinting(request));
+  if (hints && !hints_first) courier_.hint(request, worth, errand.hinted->not_before);
   if (leads) leader_.consider(errand);
 }
 

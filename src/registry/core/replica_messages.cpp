@@ -96,7 +96,8 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
     Errand errand{std::make_shared<const SalvoRequest>(std::move(*request)), message.cancel(),
                   message.call()};
     if (message.has_asked()) errand.asked = decode_time(message.asked());
-    if (message.has_hinted()) errand.hinted = Hinted{from, decode_time(message.hinted())};
+    if (message.has_hinted())
+      errand.hinted = Hinted{from, decode_time(message.hinted()), decode_time(message.not_before())};
     leader_.consider(errand);
   }
 }

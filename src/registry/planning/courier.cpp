@@ -28,21 +28,22 @@ void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each 
 
 Courier::Courier(Context& context) : context_(context), revisions_(context.plant.processes.size()) {}
 
-void Courier::hint(const SalvoRequest& request, const Plan& plan) {
+PlantTime Courier::not_before(const SalvoRequest& request, const Plan& plan) {
+  if (request.frame) return frame_start(*request.frame, context_.plant.house_rate);
+  if (plan.result.time != PlantTime{}) return plan.result.time;
+  return context_.time() + time_for_media(context_, context_.self, request, plan) - kDoubt;
+}
+
+void Courier::hint(const SalvoRequest& request, const Plan& plan, PlantTime not_before) {
   std::vector<std::pair<ProcessId, std::uint32_t>> routes;
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     routes.emplace_back(context_.plant.destinations[request.routes[i].destination].node, i);
   }
 
-  // Nodes ask for no backfill older than this, so it must not be later than the frame that will be named.
   pb::Control message;
   pb::Hint& hint = *message.mutable_hint();
   hint.set_key(digest(request.id));
-  PlantTime not_before =
-      request.frame ? frame_start(*request.frame, context_.plant.house_rate) : plan.result.time;
-  if (not_before == PlantTime{})
-    not_before = context_.time() + time_for_media(context_, context_.self, request, plan) - kDoubt;
   hint.set_not_before(epoch_ns(not_before));
   const bool several = routes.size() > 1;
   for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {

@@ -16,7 +16,11 @@ class Courier {
   // Sends the edition that this replica runs, to a process that runs an earlier one.
   void offer_edition(ProcessId to);
 
-  void hint(const SalvoRequest& request, const Plan& plan);
+  // The earliest cut that hints for this plan would fetch the media for.
+  PlantTime not_before(const SalvoRequest& request, const Plan& plan);
+
+  void hint(const SalvoRequest& request, const Plan& plan) { hint(request, plan, not_before(request, plan)); }
+  void hint(const SalvoRequest& request, const Plan& plan, PlantTime not_before);
 
   // The leader has its followers hint too, in case its own hints reach only some nodes.
   void ask_followers_to_hint(const SalvoRequest& request, const Plan& plan);

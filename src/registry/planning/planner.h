@@ -12,6 +12,7 @@ namespace fabric::registry {
 struct Hinted {
   ProcessId by = 0;
   PlantTime at;
+  PlantTime not_before;  // they fetched nothing for a frame that is due sooner
 };
 
 struct Plan {

@@ -175,6 +175,8 @@ FrameNumber Planner::earliest_frame(const SalvoRequest& request, const Plan& pla
   }
 
   const PlantTime entry = steps.entry + steps.entry_margin.safe;
+  // The replica that hinted may have known less of what plays, and expected a later frame.
+  const PlantTime fetched_for = request.frame ? PlantTime{} : steps.hinted.not_before;
   const auto when_all_can = [&](PlantTime ready) {
     const Nanos in_hand = steps.entry_margin.safe - steps.entry_margin.typical;
     PlantTime all = std::max(plan.relayable, context_.time() + 1ns);
@@ -182,7 +184,7 @@ FrameNumber Planner::earliest_frame(const SalvoRequest& request, const Plan& pla
       const Slowness& slow = party.slowness;
       const Nanos extra = std::max(slow.delay, request.frame ? 0ns : party.allowance - in_hand);
       const Nanos ahead = std::max(slow.write_ahead - steps.write_ahead, 0ns);
-      party.ready = std::max(ready + extra + ahead, party.in_order);
+      party.ready = std::max({ready + extra + ahead, party.in_order, fetched_for});
       all = std::max(all, party.in_order);
       if (party.left_behind) continue;
       // A destination waits for its own next frame, so the instant need only follow the one before that.

@@ -29,6 +29,8 @@ std::string describe_miss(const Plant& plant, ProcessId node, const pb::Miss& mi
       return fmt::format("its entry reached \"{}\" {} too late{}", where, by, held_up);
     case pb::Miss::VOUCHING:
       return fmt::format("its entry or its hints were too late to be sure of every node{}", held_up);
+    case pb::Miss::DISPLACED:
+      return "a later take had replaced it, and was then withdrawn";
     case pb::Miss::MEDIA:
       if (miss.flow() >= plant.flows.size()) break;
       return fmt::format("{} from \"{}\" {} \"{}\" {} after the frame was due",
