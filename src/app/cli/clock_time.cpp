@@ -7,7 +7,7 @@
 #include <regex>
 
 #include "app/cli/print.h"
-#include "web/api/fields.h"
+#include "web/api/field.h"
 
 namespace fabric::cli {
 namespace {

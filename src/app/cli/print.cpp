@@ -8,7 +8,7 @@
 #include <boost/json/serialize.hpp>
 #include <iostream>
 
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/sheet/sheet.h"
 
 namespace fabric::cli {

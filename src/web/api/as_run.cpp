@@ -1,5 +1,5 @@
 // The as-run log: a line for each level of each take, in the order of output.
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/api/front.h"
 #include "web/api/level_runs.h"
 #include "web/api/words.h"

@@ -1,6 +1,6 @@
 // Recent salvos, and undoing one.
 #include "control/digest.h"
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/api/front.h"
 #include "web/api/level_runs.h"
 #include "web/api/operations_json.h"
@@ -74,7 +74,7 @@ void show_one(const Front& front, const Call& call, const web::Reply& reply) {
 void undo(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, ask::Undo{}, kUndoKeys);
   if (const auto& salvo = body.members["salvo"]; !salvo.is_null())
-    body.request.intent = ask::Undo{checked_id(read_text("salvo", salvo), "\"salvo\"")};
+    body.request.intent = ask::Undo{checked_id(Field(salvo, "salvo").name(), "\"salvo\"")};
   front.submit(std::move(body.request), reply);
 }
 

@@ -1,5 +1,5 @@
 #include "control/codec.h"
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/api/front.h"
 #include "web/api/operations_json.h"
 #include "web/api/words.h"
@@ -13,7 +13,7 @@ constexpr std::string_view kUnlockKeys[] = {"id", "destinations", "override"};
 constexpr std::string_view kAcknowledgeKeys[] = {"id", "destinations"};
 
 void check_list(std::string_view key, const boost::json::value& value) {
-  if (!value.is_array()) wrong_type(quote(key), "a list of destinations' names", value);
+  Field(value, key).require_kind(value.is_array(), "a list of destinations' names");
   if (value.get_array().empty()) throw BadRequest(quote(key) + " is empty");
 }
 
@@ -23,7 +23,7 @@ std::vector<RouteRequest> read_lockable(const boost::json::value& list, const Na
   std::set<DestinationId> ids;
   std::set<std::string> others;
   for (const boost::json::value& each : list.get_array()) {
-    const std::string_view name = read_text("destinations", each);
+    const std::string_view name = Field(each, "destinations").name();
     if (const auto id = names.destinations().find(name)) {
       ids.insert(*id);
     } else {
@@ -49,7 +49,7 @@ void lock(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, ask::Lock{}, kLockKeys);
   body.request.routes = read_lockable(body.members["destinations"], *front.names);
   const boost::json::value& given = body.members["reason"];
-  const std::string_view reason = given.is_null() ? "" : read_text("reason", given);
+  const std::string_view reason = given.is_null() ? "" : Field(given, "reason").name();
   if (reason.empty()) throw BadRequest("a lock needs a \"reason\", for whoever meets it");
   body.request.intent = ask::Lock{std::string(reason)};
   front.submit(std::move(body.request), reply, write_lock_reply);
@@ -116,7 +116,7 @@ std::vector<DestinationId> read_destinations(std::string_view key, const boost::
   check_list(key, value);
   std::set<DestinationId> ids;
   for (const boost::json::value& each : value.get_array()) {
-    const std::string_view name = read_text(key, each);
+    const std::string_view name = Field(each, key).name();
     const auto id = names.destinations().find(name);
     if (!id) throw NotInPlant(names.destinations().unknown(name, true));
     ids.insert(*id);
@@ -126,10 +126,9 @@ std::vector<DestinationId> read_destinations(std::string_view key, const boost::
 
 void read_locks(const boost::json::value& list, const Names& names, registry::Restored& into,
                 std::vector<std::string>& skipped) {
-  if (!list.is_array()) wrong_type("\"locks\"", "an array", list);
   into.locks.emplace();
-  for (const boost::json::value& each : list.get_array()) {
-    const auto text = [&](std::string_view key) { return std::string(read_text(key, member(each, key))); };
+  for (const boost::json::value& each : Field(list, "locks").array()) {
+    const auto text = [&](std::string_view key) { return std::string(Field(each, "locks[]")[key].name()); };
     pb::Lock lock;
     lock.set_owner(text("owner"));
     lock.set_reason(text("reason"));

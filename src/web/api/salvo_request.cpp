@@ -8,7 +8,7 @@
 #include "control/digest.h"
 #include "plant/describe.h"
 #include "plant/level_names.h"
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
 #include "web/api/salvo_json.h"
@@ -27,7 +27,7 @@ constexpr std::string_view kSalvoKeys[] = {"id",    "frame",   "timecode", "requ
 constexpr std::string_view kRouteKeys[] = {"destination", "source", "video", "audio", "data"};
 
 FrameNumber read_frame(const json::value& value, Rate rate) {
-  if (!value.is_number()) wrong_type("\"frame\"", "a number", value);
+  Field(value, "frame").require_kind(value.is_number(), "a number");
   const std::int64_t last = scale_floor(kLastSecond, rate.num, rate.den);
   json::error_code error;
   const auto frame = value.to_number<std::int64_t>(error);
@@ -40,7 +40,7 @@ FrameNumber read_frame(const json::value& value, Rate rate) {
 std::int64_t read_timecode(const json::value& value, Rate rate) {
   static const std::regex kTimecode("([01]?[0-9]|2[0-3]):([0-5][0-9]):([0-5][0-9])(:([0-9]{1,3}))?");
   const std::int64_t per_second = whole_frames_per_second(rate);
-  const std::string text(read_text("timecode", value));
+  const std::string text(Field(value, "timecode").name());
   std::smatch parts;
   const auto part = [&](int i) { return parts[i].matched ? std::stoll(parts[i]) : 0; };
   if (!std::regex_match(text, parts, kTimecode) || part(5) >= per_second)
@@ -49,18 +49,17 @@ std::int64_t read_timecode(const json::value& value, Rate rate) {
 }
 
 bool read_require_all(const json::value& value) {
-  const std::string_view word = read_text("require", value);
+  const std::string_view word = Field(value, "require").name();
   if (word != "all" && word != "any") throw BadRequest(R"("require" must be "all" or "any")");
   return word == "all";
 }
 
 // Throws unless the route has the right shape. Its names are not looked at.
 const json::object& checked_route(const json::value& value) {
-  if (!value.is_object()) wrong_type("a route", "an object", value);
-  const json::object& route = value.get_object();
+  const json::object& route = Field(value, "a route").object();
   for (const auto& [key, name] : route) {
     if (key != "destination" && key != "source" && !is_level(key)) unknown_key(key, kRouteKeys);
-    if (key == "destination" || !name.is_null()) read_text(key, name);
+    if (key == "destination" || !name.is_null()) Field(name, key).name();
   }
   if (!route.contains("destination")) throw BadRequest("\"destination\" is missing");
   return route;
@@ -151,21 +150,20 @@ class Resolver {
 
 void read_member(std::string_view key, const json::value& value, const Names& names, SalvoRequest& request) {
   if (value.is_null()) return;
-  if (key == "id") request.id = checked_id(read_text(key, value));
+  if (key == "id") request.id = checked_id(Field(value, key).name());
   if (key == "frame") request.frame = read_frame(value, names.plant().house_rate);
   if (key == "require") request.require_all = read_require_all(value);
-  if (key == "force") request.force = read_flag(key, value);
-  if (key == "dry_run") request.dry_run = read_flag(key, value);
+  if (key == "force") request.force = Field(value, key).flag();
+  if (key == "dry_run") request.dry_run = Field(value, key).flag();
   if (key == "routes") request.routes = read_routes(value, names);
-  if (key == "override") request.override_locks = read_flag(key, value);
+  if (key == "override") request.override_locks = Field(value, key).flag();
   if (key == "timecode") request.timecode = read_timecode(value, names.plant().house_rate);
 }
 
 SalvoRequest read_members(const json::value& root, const Names& names,
                           std::span<const std::string_view> keys) {
-  if (!root.is_object()) wrong_type("a salvo", "an object", root);
   SalvoRequest request;
-  for (const auto& [key, value] : root.get_object()) {
+  for (const auto& [key, value] : Field(root, "a salvo").object()) {
     if (std::ranges::count(keys, std::string_view(key)) == 0) unknown_key(key, keys);
     read_member(key, value, names, request);
   }
@@ -178,8 +176,7 @@ SalvoRequest read_members(const json::value& root, const Names& names,
 }  // namespace
 
 std::vector<RouteRequest> read_routes(const json::value& value, const Names& names) {
-  if (!value.is_array()) wrong_type("\"routes\"", "an array", value);
-  const json::array& given = value.get_array();
+  const json::array& given = Field(value, "routes").array();
   if (given.size() > kMaxSalvoRoutes)
     throw BadRequest(fmt::format("a salvo has at most {} routes", kMaxSalvoRoutes));
   Resolver resolver(names);

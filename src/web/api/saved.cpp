@@ -4,7 +4,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "web/api/backup_json.h"
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/api/front.h"
 #include "web/api/operations_json.h"
 #include "web/api/words.h"
@@ -23,7 +23,7 @@ std::string name_in(const Call& call) {
 
 std::optional<std::uint64_t> revision_in(Body& body) {
   const boost::json::value& given = body.members["revision"];
-  return given.is_null() ? std::nullopt : std::optional(read_count("revision", given));
+  return given.is_null() ? std::nullopt : std::optional(Field(given, "revision").count());
 }
 
 // A misspelt name is caught now, and not when the salvo is needed.
@@ -68,7 +68,7 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
   asked.revision = revision_in(body);
   request.require_all = request.require_all || body.members["require"].is_null();
   if (const auto& text = body.members["description"]; !text.is_null())
-    asked.description = read_text("description", text);
+    asked.description = Field(text, "description").name();
   const boost::json::value current = body.members["current"];
   if (current.is_null() == request.routes.empty()) throw BadRequest(R"(give either "routes" or "current")");
   if (!current.is_null())
@@ -143,19 +143,18 @@ JsonText& write_library(JsonText& json, const registry::Library& library, bool w
 }
 
 registry::Library read_library(const boost::json::value& list) {
-  if (!list.is_array()) wrong_type("\"saved\"", "an array", list);
   registry::Library library;
-  for (const boost::json::value& each : list.get_array()) {
-    const auto text = [&](std::string_view key) { return std::string(read_text(key, member(each, key))); };
-    const boost::json::value& routes = member(each, "routes");
-    if (!routes.is_array()) wrong_type("\"routes\"", "an array", routes);
+  for (const boost::json::value& item : Field(list, "saved").array()) {
+    const Field each(item, "saved[]");
+    const auto text = [&](std::string_view key) { return std::string(each[key].name()); };
+    const boost::json::array& routes = each["routes"].array();
     pb::Saved saved;
     saved.set_name(checked_id(text("name"), "a saved salvo's name"));
     saved.set_description(text("description"));
     saved.set_require_all(text("require") != "any");
     saved.set_routes(boost::json::serialize(routes));
-    saved.set_count(routes.get_array().size());
-    saved.set_revision(std::max<std::uint64_t>(read_count("revision", member(each, "revision")), 1));
+    saved.set_count(routes.size());
+    saved.set_revision(std::max<std::uint64_t>(each["revision"].count(), 1));
     saved.set_who(text("who"));
     saved.set_time(read_time_ns("time", text("time")));
     if (const std::string refusal = library.put(std::move(saved)); !refusal.empty())

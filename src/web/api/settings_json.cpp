@@ -6,7 +6,7 @@
 
 #include "control/codec.h"
 #include "control/digest.h"
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/api/words.h"
 
 namespace fabric::api {
@@ -36,19 +36,18 @@ bool stays_at(const pb::Setting& setting, PlantTime now, const std::string& cont
   return false;
 }
 
-std::string read_string(const boost::json::value& setting, std::string_view key) {
-  const boost::json::value& value = member(setting, key);
-  if (!value.is_string()) wrong_type(quote(key), "a string", value);
-  if (value.get_string().size() > 2 * kMaxSettingBytes) throw BadRequest(quote(key) + " is too long");
-  return std::string(value.get_string());
+std::string read_string(const Field& setting, std::string_view key) {
+  const std::string_view text = setting[key].text();
+  if (text.size() > 2 * kMaxSettingBytes) throw BadRequest(quote(key) + " is too long");
+  return std::string(text);
 }
 
-pb::Setting read_setting(const boost::json::value& given) try {
+pb::Setting read_setting(const Field& given) try {
   pb::Setting setting;
   setting.set_node(read_string(given, "node"));
   setting.set_key(read_string(given, "key"));
   pb::Setting::Value& value = *setting.add_values();
-  value.set_time(read_time_ns("since", std::string(read_text("since", member(given, "since")))));
+  value.set_time(read_time_ns("since", std::string(given["since"].name())));
   value.set_content(boost::algorithm::unhex(read_string(given, "value")));
   value.set_salvo(digest(value.SerializeAsString()));  // a node tells values apart by this
   return setting;
@@ -79,10 +78,9 @@ JsonText& write_settings(JsonText& json, const Plant& plant, const StatusSnapsho
 
 std::vector<pb::Setting> read_settings(const boost::json::value& list, const Plant& plant,
                                        std::vector<std::string>& skipped) {
-  if (!list.is_array()) wrong_type("\"settings\"", "an array", list);
   std::vector<pb::Setting> settings;
-  for (const boost::json::value& each : list.get_array()) {
-    pb::Setting setting = read_setting(each);
+  for (const boost::json::value& each : Field(list, "settings").array()) {
+    pb::Setting setting = read_setting(Field(each, "settings[]"));
     if (plant.process_ids.contains(setting.node())) {
       settings.push_back(std::move(setting));
     } else {

@@ -1,6 +1,6 @@
 #include "registry/diagnosis/why.h"
 
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/api/front.h"
 #include "web/api/words.h"
 

@@ -6,7 +6,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "plant/record.h"
-#include "web/api/fields.h"
+#include "web/api/field.h"
 #include "web/api/plant_text.h"
 #include "web/api/words.h"
 #include "web/editions/proposal.h"
@@ -31,14 +31,14 @@ Order read_order(const Call& call, const api::Names& names) {
   const auto* toml = body.if_contains("toml");
   if (toml == nullptr) throw api::BadRequest("\"toml\" is missing");
   const auto content = [](std::string_view key, const boost::json::value& value) {
-    if (!value.is_string()) api::wrong_type(api::quote(key), "a string", value);
-    return std::string(value.get_string());
+    return std::string(api::Field(value, key).text());
   };
   PlantText text{"plant.toml", content("toml", *toml)};
-  if (const auto* name = body.if_contains("file_name")) text.file_name = api::read_text("file_name", *name);
+  if (const auto* name = body.if_contains("file_name"))
+    text.file_name = api::Field(*name, "file_name").name();
   if (const auto* files = body.if_contains("files")) {
-    if (!files->is_object()) api::wrong_type("\"files\"", "an object", *files);
-    for (const auto& [name, value] : files->get_object()) text.files[name] = content(name, value);
+    for (const auto& [name, value] : api::Field(*files, "files").object())
+      text.files[name] = content(name, value);
   }
   return {std::move(request), std::move(text)};
 }

@@ -6,7 +6,7 @@
 
 #include "plant/networks.h"
 #include "plant/units.h"
-#include "web/api/router.h"
+#include "web/api/field.h"
 #include "web/nmos_node/transport_file.h"
 
 namespace fabric::nmos_node {
@@ -14,20 +14,12 @@ namespace {
 
 namespace json = boost::json;
 using api::BadRequest;
+using api::Field;
 
 constexpr Nanos kFurthest = 24h * 365 * 100;  // so that no arithmetic on a time overflows
 
-void require(bool good, std::string_view name, std::string_view what) {
-  if (!good) throw BadRequest(fmt::format("{} must be {}", name, what));
-}
-
 [[noreturn]] void refuse_key(std::string_view key, std::string_view where) {
   throw BadRequest(fmt::format("{} has no \"{}\"", where, key));
-}
-
-const json::object& object_of(const json::value& value, std::string_view name) {
-  require(value.is_object(), name, "an object");
-  return value.get_object();
 }
 
 std::string text_of(const json::value& value) {
@@ -36,23 +28,24 @@ std::string text_of(const json::value& value) {
 
 void check_param(const Mirror& mirror, const End& end, std::size_t leg, std::string_view name,
                  const json::value& value) {
+  const Field field(value, name);
   const bool automatic = value == "auto";
   const std::string text = text_of(value);
   if (name == "rtp_enabled") {
-    require(value.is_bool(), name, "true or false");
+    field.flag();
   } else if (name == "destination_port") {
-    require(automatic || (value.is_int64() && value.get_int64() > 0 && value.get_int64() <= 65'535), name,
-            "1 to 65535, or \"auto\"");
+    field.require(automatic || (value.is_int64() && value.get_int64() > 0 && value.get_int64() <= 65'535),
+                  "1 to 65535, or \"auto\"");
   } else if (name == "source_port") {
-    require(automatic || value == mirror.source_port(), name, "the one in the constraints, or \"auto\"");
+    field.require(automatic || value == mirror.source_port(), "the one in the constraints, or \"auto\"");
   } else if (name == (end.is_sender() ? "source_ip" : "interface_ip")) {
-    require(automatic || text == mirror.leg_address(leg), name, "the one in the constraints, or \"auto\"");
+    field.require(automatic || text == mirror.leg_address(leg), "the one in the constraints, or \"auto\"");
   } else if (name == "destination_ip") {
-    require(automatic || is_ipv4(text), name, "an IPv4 address, or \"auto\"");
+    field.require(automatic || is_ipv4(text), "an IPv4 address, or \"auto\"");
   } else if (name == "multicast_ip") {
-    require(value.is_null() || is_multicast(text), name, "an IPv4 multicast address, or null");
+    field.require(value.is_null() || is_multicast(text), "an IPv4 multicast address, or null");
   } else {
-    require(value.is_null() || is_ipv4(text), name, "an IPv4 address, or null");
+    field.require(value.is_null() || is_ipv4(text), "an IPv4 address, or null");
   }
 }
 
@@ -70,16 +63,17 @@ void merge_legs(const Mirror& mirror, const End& end, const json::value& changes
   if (!changes.is_array() || changes.get_array().size() != end.legs)
     throw BadRequest(fmt::format("transport_params must list {} legs; use {{}} to leave one", end.legs));
   for (std::size_t i = 0; i < end.legs; ++i)
-    merge_leg(mirror, end, i, object_of(changes.get_array()[i], "a leg"), legs[i].get_object());
+    merge_leg(mirror, end, i, Field(changes.get_array()[i], "a leg").object(), legs[i].get_object());
 }
 
 // Legs that the file lacks are turned off, and legs that the receiver lacks are left out.
-void merge_file(const Mirror& mirror, const End& end, const json::object& file, json::object& staged) {
+void merge_file(const Mirror& mirror, const End& end, const Field& given, json::object& staged) {
+  const json::object& file = given.object();
   const json::value* data = file.if_contains("data");
   const json::value* type = file.if_contains("type");
-  require(data != nullptr && type != nullptr && file.size() == 2, "transport_file", "a data and a type");
-  require((data->is_null() && type->is_null()) || (data->is_string() && *type == "application/sdp"),
-          "transport_file", "two nulls, or text of the type application/sdp");
+  given.require(data != nullptr && type != nullptr && file.size() == 2, "a data and a type");
+  given.require((data->is_null() && type->is_null()) || (data->is_string() && *type == "application/sdp"),
+                "two nulls, or text of the type application/sdp");
   staged["transport_file"] = file;
   if (data->is_null()) return;
   const pb::Connection offered = read_transport_file(data->get_string(), end.format);
@@ -96,18 +90,17 @@ void merge_file(const Mirror& mirror, const End& end, const json::object& file, 
   }
 }
 
-Activation read_activation(const json::object& given) {
+Activation read_activation(const Field& asked) {
+  const json::object& given = asked.object();
   Activation activation{.given = true};
   for (const auto& field : given) {
     if (field.key() != "mode" && field.key() != "requested_time") refuse_key(field.key(), "activation");
   }
-  const json::value* mode = given.if_contains("mode");
-  require(mode != nullptr, "activation.mode", "given");
-  activation.mode = text_of(*mode);
-  require(mode->is_null() || activation.mode == kImmediate || activation.mode == kAbsolute ||
-              activation.mode == kRelative,
-          "activation.mode",
-          "null, activate_immediate, activate_scheduled_absolute or activate_scheduled_relative");
+  const Field mode = asked["mode"];
+  activation.mode = text_of(mode.json());
+  mode.require(mode.is_null() || activation.mode == kImmediate || activation.mode == kAbsolute ||
+                   activation.mode == kRelative,
+               "null, activate_immediate, activate_scheduled_absolute or activate_scheduled_relative");
   const json::value* requested = given.if_contains("requested_time");
   const bool timed = requested != nullptr && !requested->is_null();
   if (!timed && !activation.scheduled()) return activation;
@@ -134,21 +127,21 @@ void drop_leftover(Mirror& mirror, const json::object& patch, json::object& stag
 }  // namespace
 
 Patched apply_patch(Mirror& mirror, const End& end, const json::value& patch) {
-  const json::object& changes = object_of(patch, "a patch");
+  const json::object& changes = Field(patch, "a patch").object();
   Patched patched{staged_json(mirror, end)};
   for (const auto& change : changes) {
     const std::string_view key = change.key();
     const json::value& value = change.value();
     if (!patched.staged.contains(key)) refuse_key(key, fmt::format("a {}", nmos::singular(end.kind)));
     if (key == "activation") {
-      patched.activation = read_activation(object_of(value, key));
+      patched.activation = read_activation(Field(value, key));
     } else if (key == "transport_file") {
-      merge_file(mirror, end, object_of(value, key), patched.staged);
+      merge_file(mirror, end, Field(value, key), patched.staged);
     } else if (key == "master_enable") {
-      require(value.is_bool(), key, "true or false");
-      patched.staged[key] = value;
+      patched.staged[key] = Field(value, key).flag();
     } else if (key != "transport_params") {
-      require(value.is_null() || nmos::is_uuid(text_of(value)), key, "a UUID in lower case, or null");
+      Field(value, key)
+          .require(value.is_null() || nmos::is_uuid(text_of(value)), "a UUID in lower case, or null");
       patched.staged[key] = value;
     }
   }

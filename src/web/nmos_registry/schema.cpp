@@ -4,10 +4,12 @@
 #include <algorithm>
 #include <regex>
 
-#include "web/nmos_registry/field.h"
+#include "web/api/field.h"
 
 namespace fabric::nmos {
 namespace {
+
+using api::Field;
 
 constexpr std::string_view kVideo = "urn:x-nmos:format:video";
 constexpr std::string_view kAudio = "urn:x-nmos:format:audio";

@@ -4,13 +4,15 @@
 #include <boost/json.hpp>
 #include <span>
 
+#include "web/api/field.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
-#include "web/nmos_registry/field.h"
 #include "web/nmos_registry/schema.h"
 
 namespace fabric::nmos {
 namespace {
+
+using api::Field;
 
 namespace json = boost::json;
 

@@ -2,12 +2,14 @@
 
 #include <fmt/core.h>
 
+#include "web/api/field.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
-#include "web/nmos_registry/field.h"
 
 namespace fabric::nmos {
 namespace {
+
+using api::Field;
 
 constexpr std::size_t kMaxSubscriptions = 1024;
 constexpr std::size_t kMaxSockets = 128;
