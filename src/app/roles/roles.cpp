@@ -41,7 +41,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   replica.registry().on_edition(std::bind_front(&Editions::adopt, role.editions.get()));
   replica.registry().on_restored(options.hooks.tidy);
   editions::rejudge_changes(replica.registry(), io, now);
-  const auto worker = std::make_shared<api::Worker>();
+  const auto worker = std::make_shared<api::Background>();
   role.worker = worker;
   const auto make = [self, &io, &replica, threads = options.web_context != nullptr, hooks = options.hooks,
                      in_background = worker->poster()](const Plant& edition) {

@@ -3,9 +3,9 @@
 
 #include "base/io/io.h"
 #include "registry/core/registry.h"
+#include "web/api/background.h"
 #include "web/api/salvo_json.h"
 #include "web/api/status_json.h"
-#include "web/api/worker.h"
 
 namespace fabric::api {
 
@@ -13,7 +13,7 @@ struct Front {
   Io& io;
   Registry& registry;
   std::shared_ptr<const Names> names;
-  Worker::Post in_background;
+  Background::Post in_background;
 
   // `use` runs on the machine's thread.
   void with_status(StatusCallback use) const;

@@ -198,12 +198,12 @@ Router replica_routes(const ProcessView& process, Registry& registry,
   add({"GET", "/api/v1/destinations/{name}"}, &Replica::show<destination_view>);
   add({"GET", "/api/v1/sources", {"name", "site", "node", "status"}}, &Replica::show<sources_view>);
   add({"GET", "/api/v1/nodes", {"name", "site", "status"}}, &Replica::show<nodes_view>);
-  const auto worker = std::make_shared<Worker>();
+  const auto worker = std::make_shared<Background>();
   router.keep(worker);
   const Front front{process.io,
                     registry,
                     {replica, &replica->names()},
-                    process.threads ? process.in_background.value_or(worker->poster()) : Worker::Post{}};
+                    process.threads ? process.in_background.value_or(worker->poster()) : Background::Post{}};
   const auto sdp = [](const Front& asked, const Call& call, const web::Reply& reply) {
     reply(web::Ready{destination_sdp(call, *asked.names)});
   };

@@ -3,8 +3,8 @@
 
 #include "base/io/counters.h"
 #include "base/io/io.h"
+#include "web/api/background.h"
 #include "web/api/router.h"
-#include "web/api/worker.h"
 
 namespace fabric {
 class Agent;
@@ -23,7 +23,8 @@ struct ProcessView {
   std::function<void(LocalTime now, const CounterSink&)> count;
   std::function<std::string(LocalTime now)> not_ready;  // the cause, or nothing; may be unset
   bool threads = false;                                 // may be started; a simulation allows none
-  std::optional<Worker::Post> in_background;  // to a worker that outlasts these routes, in place of their own
+  std::optional<Background::Post>
+      in_background;  // to a worker that outlasts these routes, in place of their own
 };
 
 // /metrics, /healthz and /readyz.

@@ -1,35 +1,36 @@
-#include "web/api/worker.h"
+#include "web/api/background.h"
 
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <mutex>
+#include <optional>
 
 #include "host/runtime/priority.h"
+#include "host/runtime/worker.h"
 
 namespace fabric::api {
 
-struct Worker::Thread {
+struct Background::Thread {
   std::mutex mutex;
-  std::unique_ptr<boost::asio::thread_pool> pool;
+  std::optional<runtime::Worker> worker;
   bool ended = false;
 };
 
-Worker::Worker() : thread_(std::make_shared<Thread>()) {}
+Background::Background() : thread_(std::make_shared<Thread>()) {}
 
-Worker::~Worker() {
+Background::~Background() {
   {
     const std::lock_guard lock(thread_->mutex);
     thread_->ended = true;
   }
-  thread_->pool.reset();
+  thread_->worker.reset();
 }
 
-void Worker::Post::operator()(std::function<void()> task, std::chrono::milliseconds delay) const {
+void Background::Post::operator()(std::function<void()> task, std::chrono::milliseconds delay) const {
   if (!thread) return delay.count() == 0 ? task() : void();
   const std::lock_guard lock(thread->mutex);
   if (thread->ended) return;
-  if (!thread->pool) thread->pool = std::make_unique<boost::asio::thread_pool>(1);
-  auto timer = std::make_shared<boost::asio::steady_timer>(*thread->pool, delay);
+  if (!thread->worker) thread->worker.emplace("background");
+  auto timer = std::make_shared<boost::asio::steady_timer>(thread->worker->context(), delay);
   boost::asio::steady_timer& waiting = *timer;
   waiting.async_wait([timer = std::move(timer), task = std::move(task)](boost::system::error_code) {
     runtime::run_in_background();

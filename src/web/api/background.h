@@ -8,7 +8,7 @@
 namespace fabric::api {
 
 // Its thread starts with the first task, and ends with it. No task may own it.
-class Worker {
+class Background {
   struct Thread;
 
  public:
@@ -20,10 +20,10 @@ class Worker {
     std::shared_ptr<Thread> thread;
   };
 
-  Worker();
-  ~Worker();
-  Worker(const Worker&) = delete;
-  Worker& operator=(const Worker&) = delete;
+  Background();
+  ~Background();
+  Background(const Background&) = delete;
+  Background& operator=(const Background&) = delete;
 
   Post poster() const { return {thread_}; }
 
