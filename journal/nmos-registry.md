@@ -172,3 +172,7 @@ IS-05-02 gave 55 passes and failed `test_17`, where 8404864 passes all 56 in the
 the `port_id` of the interface that the leg is bound to. Since ef1cd4fa, `localmac` is one value for the plant, so that a receiver can tell that
 streams from different nodes share a clock, while `port_id` still differs by node and leg. None of our own tests compares the two. Going back
 would lose the shared clock, and giving every interface the plant's value would leave `port_id` naming no port.
+
+The way out was to stop calling the clock local. The plant does run PTP, so SDPs now say `ptp=IEEE1588-2008:ID:127`, and each node's IS-04 clock is `ptp` with
+that `gmid`. The identity is the plant's and not the leader's of the moment: the time runs on through a change of leader, and thousands of SDPs would
+otherwise change with it. IS-05-02 then passed all 56. `locked` is a constant, since the resources follow from the plant alone; a node in holdover still says true.

@@ -82,3 +82,19 @@ ffmpeg 5.1 and GStreamer 1.22 sent for 14 s each, on a machine with a load avera
 | ffmpeg into a locked source | all | the node lives, and `why` says how far from plant time it is |
 | ffmpeg's L24 into L16 | all | the sizes divide evenly, so only the timestamps give it away |
 | ffmpeg playing H.264 and AAC from a file | about 170 of 250 | its sound comes in bursts up to 300 ms late. `why` asks for 450 ms of buffer; with 500 ms none is marked |
+
+## Other inputs of the same kinds
+
+A second author sent 150 scripted senders into a real plant: steps of 7 ms to an hour, both ways, in either stream or both, locked and not; late and slowed
+paths; twelve kinds of report; and wrong formats. None ended a node or called a wrong frame `proven`. These lost lip sync unmarked, as `assumed`:
+
+| Input | Out by | Cause, and what was done |
+|---|---|---|
+| a picture's timestamps step 15 ms forward | 720 samples, for good | The window of arrivals closed between the step and the third frame, so the step was compared with itself and read as a new phase. The test had stepped only at one instant. Arrival is now taken from before the step |
+| a locked stream steps back alone | the step | Locked streams were never bridged. Nothing arrives before its capture, so a step back moves timestamps away from the evidence, and is now bridged. A joint step of over the buffer, which had been black for good, plays too |
+| 24, 29.97 or 50 frames/s into 25 | up to 93 ms | `why` named it, but the pictures played. They are now refused |
+| 44.1 or 96 kHz | wrong pitch, in 19 frames of 24 | Nothing measured it, and `why` advised a longer buffer. It is now timed by arrival, named and refused |
+| reports on the RTP port, or after a receiver report | the paths' difference | They were not read |
+
+Left: a picture over 340 ms late whose timestamps count from a free-running instant, with no reports, is placed by arrival. Widening that window to 2 s would mute
+one in 1,500 senders with random timestamps.

@@ -53,7 +53,11 @@ struct SdpSession {
   std::string information;
 };
 
-// The plant's one clock, as ts-refclk names it.
+inline constexpr std::string_view kPtpVersion = "IEEE1588-2008";
+inline constexpr int kPtpDomain = 127;  // of the plant's links
+
+// The plant's one clock, as IS-04 and as ts-refclk name it.
+std::string grandmaster_id(const Plant& plant);
 std::string reference_clock(const Plant& plant);
 
 std::string write_sdp(const SdpSession& session, std::span<const SdpStream> streams);

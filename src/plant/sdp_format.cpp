@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/crc.hpp>
 #include <cmath>
@@ -120,15 +121,19 @@ Format format_of(const SdpMedia& media, Rate rate) {
   }
 }
 
-// Receivers cannot follow the plant's PTP, which stays on its links, so it stands as a local clock. Streams
-// with one MAC there share a clock, so that is made from what no change to a running plant can alter.
-std::string reference_clock(const Plant& plant) {
+// Streams that name one grandmaster share a clock. Any process may come to lead, and the time runs on when it
+// does, so the identity is the plant's, made from what no change to a running plant can alter.
+std::string grandmaster_id(const Plant& plant) {
   const std::string identity = fmt::format("{} {}", plant.name, fingerprint(plant));
   boost::crc_32_type crc;
   crc.process_bytes(identity.data(), identity.size());
   const std::uint32_t sum = crc.checksum();
-  return fmt::format("localmac=02-FA-{:02X}-{:02X}-{:02X}-{:02X}", sum >> 24, sum >> 16 & 0xFF,
-                     sum >> 8 & 0xFF, sum & 0xFF);
+  return fmt::format("02-fa-{:02x}-ff-fe-{:02x}-{:02x}-{:02x}", sum >> 24, sum >> 16 & 0xFF, sum >> 8 & 0xFF,
+                     sum & 0xFF);
+}
+
+std::string reference_clock(const Plant& plant) {
+  return fmt::format("ptp={}:{}:{}", kPtpVersion, boost::to_upper_copy(grandmaster_id(plant)), kPtpDomain);
 }
 
 std::string write_sdp(const SdpSession& session, std::span<const SdpStream> streams) {

@@ -8,18 +8,19 @@ namespace fabric {
 // Gravest first. Each says what its detail is.
 enum class InputFault : std::uint8_t {
   none,
-  wrong_picture,  // a SentPicture
-  wrong_sound,    // the bytes that it sends for one instant
-  wrong_type,     // the payload type that it sends
-  unreadable,     // its packets are not of the level's essence
-  early,          // by how many milliseconds
-  late,           // how many milliseconds of input buffer it needed
-  wrong_rate,     // the RTP ticks between its pictures
-  lossy,          // every leg loses packets
-  jumped,         // its timestamps stepped
-  slipped,        // it was moved on the timeline
-  weak_leg,       // which, from 1
-  unlocked,       // it is declared to be locked to plant time, and its timestamps belie that
+  wrong_picture,      // a SentPicture
+  wrong_sample_rate,  // in Hz
+  wrong_sound,        // the bytes that it sends for one instant
+  wrong_rate,         // the RTP ticks between its pictures
+  wrong_type,         // the payload type that it sends
+  unreadable,         // its packets are not of the level's essence
+  early,              // by how many milliseconds
+  late,               // how many milliseconds of input buffer it needed
+  lossy,              // every leg loses packets
+  jumped,             // its timestamps stepped
+  slipped,            // it was moved on the timeline
+  weak_leg,           // which, from 1
+  unlocked,           // it is declared to be locked to plant time, and its timestamps belie that
 };
 
 struct InputTrouble {

@@ -8,6 +8,15 @@ namespace {
 // Long enough that a sender's stall and catching up do not look like drift.
 constexpr Nanos kWindow = 500ms;
 
+// A locked picture that is captured off the grid plays on it, and its sound goes with it. Steps that the two
+// took together leave them in step by their timestamps, whatever each made of its own.
+PlantTime locked_place(const ForeignStream& sound, const ForeignStream& leader) {
+  const bool alike = abs(sound.disturbed() - leader.disturbed()) < kWindow && sound.has_stepped() &&
+                     leader.has_stepped() &&
+                     abs(sound.bridged() - leader.bridged()) < frame_period(leader.flow().format.rate);
+  return sound.stamped_origin() - leader.phase() - (alike ? leader : sound).bridged();
+}
+
 }  // namespace
 
 ForeignStream& ForeignSource::add(const Flow& flow) {
@@ -43,10 +52,9 @@ void ForeignSource::align(PlantTime now, const ForeignStream* started) {
     if (stream.get() == leader || !stream->active(now)) continue;
     const Flow& flow = stream->flow();
     if (flow.locked_within && flow.format.essence != Essence::audio) continue;
-    // A locked picture that is captured off the grid plays on it, and its sound goes with it.
     const bool afresh = started == leader || started == stream.get() || stream->unplayed(now);
-    const PlantTime target = flow.locked_within ? stream->stamped_origin() - leader->phase()
-                                                : sync.place(now, *stream, *leader, afresh);
+    const PlantTime target =
+        flow.locked_within ? locked_place(*stream, *leader) : sync.place(now, *stream, *leader, afresh);
     // What the buffers hold from before a step was in step where it lay.
     const bool stepped = now - std::max(leader->disturbed(), stream->disturbed()) < kWindow;
     if (abs(target - stream->origin()) > 2us &&

@@ -26,7 +26,7 @@ bool ForeignStream::is_plausible(const Piece& piece) const {
 bool ForeignStream::is_step(const Piece& piece) const {
   const Nanos earliness = arrival_origin_ - piece.punctual_origin;
   if (!is_plausible(piece)) return true;
-  if (piece.jump == 0 || flow_.locked_within) return false;
+  if (piece.jump == 0 || !may_bridge(piece.jump)) return false;
   const Nanos jump = time_of(piece.jump);
   return abs(jump) > (framed() ? frame() / 2 + kLeastStep : kLeastStep) &&
          (jump < 0ns || earliness > jump / 2);
@@ -60,7 +60,7 @@ ForeignStream::Event ForeignStream::take_stray(Leg& leg, Piece confirming) {
 bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
   const Nanos tolerance = leg.sequence.is_next(piece.place.sequence) ? patience() : kInCadence;
   const Nanos lateness = piece.punctual_origin + time_of(piece.jump) - arrival_origin_;
-  if (flow_.locked_within || piece.jump == 0 || abs(lateness) > tolerance) return false;
+  if (!may_bridge(piece.jump) || piece.jump == 0 || abs(lateness) > tolerance) return false;
   // After a few packets of another's, the stream is just where it was.
   const bool returns =
       !leg.sequence.is_next(piece.place.sequence) && abs(time_of(piece.jump + last_step_)) < frame();
@@ -112,13 +112,16 @@ bool ForeignStream::follow_phase(const Piece& piece) {
   const std::int64_t change = off_grid(ticks - phase_ticks_);
   const bool on_grid = std::abs(change) <= 2 + (flow_.locked_within ? 0 : ticks_in(kRounding));
   if (on_grid || std::abs(off_grid(ticks - drifted_.phase)) > 2)
-    drifted_ = {.phase = off_grid(ticks), .punctual_origin = piece.punctual_origin};
+    drifted_ = {
+        .phase = off_grid(ticks), .punctual_origin = piece.punctual_origin, .usual_origin = arrival_origin_};
   drifted_.ticks = ticks;
   drifted_.punctual_origin = std::min(drifted_.punctual_origin, piece.punctual_origin);
   if (on_grid || ++drifted_.frames < kSureOfPhase) return false;
 
-  const Nanos earliness = arrival_origin_ - drifted_.punctual_origin;
-  const bool stepped = !flow_.locked_within && abs(earliness - time_of(change)) < abs(earliness);
+  const Nanos earliness = drifted_.usual_origin - drifted_.punctual_origin;
+  const bool shown =
+      !flow_.locked_within || abs(time_of(change)) > kLeastStep;  // as a step of the sound would be
+  const bool stepped = may_bridge(change) && shown && abs(earliness - time_of(change)) < abs(earliness);
   if (stepped) {
     for (Leg& leg : legs_) leg.first_timestamp += static_cast<std::uint32_t>(change);
     first_timestamp_ += static_cast<std::uint32_t>(change);

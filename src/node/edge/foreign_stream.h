@@ -17,7 +17,7 @@ namespace fabric::edge {
 // Content is filed by the sender's timestamps and mapped when it is pulled. ForeignSource decides the moves.
 // Each timestamp is checked against the packet's sequence number and its arrival. Where the timestamps step
 // and the other two do not, the step is bridged: it is taken off all that follow, so the content keeps its
-// place. A stream that is locked to plant time is never bridged: its timestamps are its place.
+// place. A locked stream that steps forward is believed instead, as a clock that was behind and is put right.
 class ForeignStream final : public Input {
  public:
   enum class Event : std::uint8_t { none, started, stepped };
@@ -64,7 +64,8 @@ class ForeignStream final : public Input {
   const ReportedClock& reported() const { return reported_; }
 
   PlantTime started() const { return started_; }
-  PlantTime disturbed() const { return disturbed_; }   // when it last started or stepped
+  PlantTime disturbed() const { return disturbed_; }  // when it last started or stepped
+  bool has_stepped() const { return has_stepped_; }
   Nanos bridged() const { return time_of(bridged_); }  // all its steps together
 
  private:
@@ -81,6 +82,7 @@ class ForeignStream final : public Input {
   bool is_plausible(const Piece& piece) const;
   bool confirms_stray(const Leg& leg, const Piece& piece) const;
   Event take_stray(Leg& leg, Piece confirming);
+  bool may_bridge(std::int64_t jump) const { return !flow_.locked_within || jump < 0 || bridged_ < 0; }
   bool bridge(Leg& leg, const Piece& piece);
   bool may_restart(const Leg& leg, const Piece& piece) const;
   bool start(Leg& leg, Piece piece);
@@ -134,6 +136,7 @@ class ForeignStream final : public Input {
     std::int64_t phase = 0;
     int frames = 0;
     PlantTime punctual_origin;
+    PlantTime usual_origin;  // by arrival, before they began
   };
   Drifted drifted_;
   std::int64_t phase_ticks_ = 0;

@@ -167,7 +167,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
   const bool claimed = end - first > 1 && std::any_of(first, end, is_for);
   for (auto each = first; each != end; ++each) {
     const auto [foreign, leg, rtcp] = each->second;
-    if (rtcp) {
+    if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
     } else if (!claimed || is_for(*each)) {
       foreign->source->on_rtp(arrived, *foreign->stream, leg, packet);

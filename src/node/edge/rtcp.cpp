@@ -33,7 +33,9 @@ bool is_rtcp(Bytes packet) {
 }
 
 std::optional<SenderReport> parse_sender_report(Bytes packet) {
-  if (!is_rtcp(packet) || packet[1] != kSenderReport || length_of(packet) < kReportBytes) return std::nullopt;
+  if (!is_rtcp(packet)) return std::nullopt;
+  while (!packet.empty() && packet[1] != kSenderReport) packet = packet.subspan(length_of(packet));
+  if (packet.empty() || length_of(packet) < kReportBytes) return std::nullopt;
   if (get32(&packet[8]) == 0 && get32(&packet[12]) == 0) return std::nullopt;  // the sender has no clock
   const std::chrono::seconds seconds{get32(&packet[8]) - kNtpSecondsIn1970};   // wraps, so good until 2106
   return SenderReport{.ssrc = get32(&packet[4]),

@@ -1,5 +1,7 @@
 #include "node/edge/survey.h"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/wire/video.h"
@@ -11,20 +13,64 @@ namespace {
 constexpr int kSureOfShape = 4;
 constexpr int kSureOfRate = 8;
 
+constexpr int kLongestTiming = 64;                                  // pictures
+constexpr std::int64_t kRoundedTicks = kVideoClockRate / 1000 + 1;  // senders that play a file round to 1 ms
+
+// Only arrival shows the rate of sound. A sender that stalls or catches up hardly keeps to one of these for
+// so long.
+constexpr std::int64_t kOtherSampleRates[] = {8'000,  11'025, 16'000, 22'050,  24'000, 32'000,
+                                              44'100, 88'200, 96'000, 176'400, 192'000};
+constexpr Nanos kSoundTiming = 500ms;
+constexpr int kSureOfSampleRate = 3;
+
 }  // namespace
 
 bool Survey::check(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles) {
   if (expected_.essence == Essence::audio) {
     check_sound(packet);
-    if (instant_bytes_ == 0 || std::cmp_equal(instant_bytes_, expected_.instant_bytes())) return true;
-    troubles.note(now, InputFault::wrong_sound, instant_bytes_);
-    return false;
+    time_sound(now, packet.header.timestamp);
+    const bool wrong_width =
+        instant_bytes_ != 0 && std::cmp_not_equal(instant_bytes_, expected_.instant_bytes());
+    if (wrong_width) troubles.note(now, InputFault::wrong_sound, instant_bytes_);
+    if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_sample_rate, wrong_rate_);
+    return !wrong_width && wrong_rate_ == 0;
   }
   if (expected_.essence != Essence::video || wire::row_headers_end(packet.payload) == 0) return true;
   const bool second_field = wire::RowHeader(&packet.payload[wire::kSequenceBytes]).second_field;
   if (!second_field && packet.header.timestamp != began_) end_picture(now, packet.header.timestamp, troubles);
   measure_rows(packet.payload);
-  return true;
+  return wrong_rate_ == 0;
+}
+
+void Survey::time_sound(PlantTime now, std::uint32_t timestamp) {
+  if (abs(now - timed_since_) < kSoundTiming) return;
+  const std::chrono::duration<double> took = now - std::exchange(timed_since_, now);
+  const double rate = wrapped_lead(timestamp, std::exchange(timed_from_, timestamp)) / took.count();
+  const auto near = [&](std::int64_t usual) {
+    return std::abs(rate / static_cast<double>(usual) - 1) < 0.035;
+  };
+  const auto* other = std::ranges::find_if(kOtherSampleRates, near);
+  const std::int64_t found = other == std::end(kOtherSampleRates) ? 0 : *other;
+  if (rates_.add(found) >= kSureOfSampleRate || near(kSampleRate)) wrong_rate_ = found;
+}
+
+// By the mean of like periods, since each may be rounded.
+void Survey::time_picture(std::uint32_t timestamp) {
+  const std::int64_t period = wrapped_lead(timestamp, began_);
+  if (rates_.length == kLongestTiming) rates_ = {};
+  const int count = rates_.add(period, kRoundedTicks);
+  if (count == 1) {
+    timed_from_ = began_;
+    unevenness_ = 0;
+  }
+  unevenness_ = std::max(unevenness_, std::abs(period - rates_.value));
+  const std::int64_t mean = (wrapped_lead(timestamp, timed_from_) + count / 2) / count;
+  const std::int64_t usual = frame_ticks(FrameNumber{1}, expected_.rate).value;
+  if (std::abs(mean - usual) <= 2 + 2 * unevenness_ / count) {
+    wrong_rate_ = 0;
+  } else if (count >= kSureOfRate && mean > 0 && std::abs(mean - wrong_rate_) > unevenness_) {
+    wrong_rate_ = mean;
+  }
 }
 
 // The next timestamp tells how many instants a packet held.
@@ -68,10 +114,9 @@ void Survey::end_picture(PlantTime now, std::uint32_t timestamp, Troubles& troub
   if (shapes_.add(sent.packed()) >= kSureOfShape && sent != wanted)
     troubles.note(now, InputFault::wrong_picture, sent.packed());
 
-  const std::int64_t period = wrapped_lead(timestamp, std::exchange(began_, timestamp));
-  const std::int64_t usual = frame_ticks(FrameNumber{1}, expected_.rate).value;
-  if (periods_.add(period, 1) >= kSureOfRate && period > 0 && std::abs(periods_.value - usual) > 2)
-    troubles.note(now, InputFault::wrong_rate, periods_.value);
+  time_picture(timestamp);
+  began_ = timestamp;
+  if (wrong_rate_ != 0) troubles.note(now, InputFault::wrong_rate, wrong_rate_);
 }
 
 }  // namespace fabric::edge

@@ -11,7 +11,7 @@ class Survey {
   explicit Survey(const Format& expected) : expected_(expected) {}
 
   // Takes each packet of the right payload type, and notes a format that is not the level's. Returns false
-  // for sound of another width, which would otherwise play as noise.
+  // for what would otherwise play wrongly: sound of another width or rate, and pictures of another rate.
   bool check(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles);
 
  private:
@@ -36,6 +36,8 @@ class Survey {
   };
 
   void check_sound(const wire::RtpPacket& packet);
+  void time_sound(PlantTime now, std::uint32_t timestamp);
+  void time_picture(std::uint32_t timestamp);
   void measure_rows(Bytes payload);
   void end_picture(PlantTime now, std::uint32_t timestamp, Troubles& troubles);
   SentPicture picture() const;
@@ -45,7 +47,11 @@ class Survey {
   std::size_t last_bytes_ = 0;
   std::int64_t instant_bytes_ = 0;  // of sound, once it is sure
   Streak shapes_;
-  Streak periods_;
+  Streak rates_;
+  std::int64_t wrong_rate_ = 0;  // once it is sure: a picture's period in ticks, or sound's rate in Hz
+  PlantTime timed_since_;
+  std::uint32_t timed_from_ = 0;  // the timestamp then
+  std::int64_t unevenness_ = 0;   // of pictures' periods since
   Extent extent_;
   std::uint32_t began_ = 0;  // the timestamp of that picture
 };

@@ -61,6 +61,10 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
     }
     case InputFault::wrong_sound:
       return wrong_format(flow, fmt::format("sound of {} bytes a sample over all its channels", detail));
+    case InputFault::wrong_sample_rate:
+      return {fmt::format("comes at {:g} kHz, but the fabric carries only 48 kHz",
+                          static_cast<double>(detail) / 1000),
+              "set the sender to 48 kHz; it then plays by itself"};
     case InputFault::wrong_rate:
       return wrong_format(
           flow, fmt::format("{:.4g} frames/s", double{kVideoClockRate} / static_cast<double>(detail)));

@@ -6,6 +6,7 @@
 #include <boost/url/parse.hpp>
 
 #include "plant/describe.h"
+#include "plant/sdp.h"
 
 namespace fabric::nmos {
 namespace {
@@ -170,8 +171,13 @@ json::object Resources::node(ProcessId node, PlantTime version) const {
                                               {"port", url.port_number()},
                                               {"protocol", std::string(url.scheme())},
                                               {"authorization", false}});
-  // Other devices cannot follow the plant's PTP, which stays on its links.
-  resource["clocks"].emplace_array().push_back({{"name", "clk0"}, {"ref_type", "internal"}});
+  // The plant's own PTP, which stays on its links. Nothing proves it traceable, even on host clocks.
+  resource["clocks"].emplace_array().push_back({{"name", "clk0"},
+                                                {"ref_type", "ptp"},
+                                                {"traceable", false},
+                                                {"version", kPtpVersion},
+                                                {"gmid", grandmaster_id(*plant_)},
+                                                {"locked", true}});
   json::array& interfaces = resource["interfaces"].emplace_array();
   for (const std::string_view name : legs_of({})) {
     interfaces.push_back({{"name", name}, {"chassis_id", nullptr}, {"port_id", port_id(node, name)}});

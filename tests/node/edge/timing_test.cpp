@@ -92,6 +92,67 @@ TEST(LipSync, SurvivesAStepOfEitherOrBothStreamsTimestamps) {
   }
 }
 
+TEST(LipSync, SurvivesASmallStepOfThePictureWheneverItComes) {
+  for (Nanos at = 2s; at < 2600ms; at += 40ms) {
+    SCOPED_TRACE(at / 1ms);
+    Studio studio;
+    studio.video({.until = at});
+    studio.video({.from = at, .clock = 15ms});
+    studio.audio({});
+    expect_recovers(studio, 3500ms);
+  }
+}
+
+TEST(WrongRate, OfPicturesIsMarkedAndNamedUntilItIsPutRight) {
+  for (const Rate rate : {Rate{24, 1}, Rate{30'000, 1001}, Rate{50, 1}, Rate{25'000, 1001}}) {
+    SCOPED_TRACE(rate.num);
+    Studio studio;
+    studio.sent_format.rate = rate;
+    studio.video({.until = 3s});
+    studio.sent_format.rate = {25, 1};
+    studio.video({.from = 3s, .ssrc = 2});
+    studio.audio({});
+    studio.play(700ms);
+    for (const Played& frame : studio.play(3s)) EXPECT_FALSE(frame.picture);
+    EXPECT_EQ(studio.trouble(0).fault, InputFault::wrong_rate);
+    expect_recovers(studio);
+  }
+}
+
+TEST(WrongRate, OfSoundIsMutedAndNamedUntilItIsPutRight) {
+  for (const std::int64_t rate : {32'000, 44'100, 96'000}) {
+    SCOPED_TRACE(rate);
+    Studio studio;
+    studio.audio({.until = Nanos{3s} * rate / kSampleRate, .offset = kRandom});
+    for (auto& [time, packet] : std::exchange(studio.arrivals, {}))
+      studio.arrivals.insert({kBegin + (time - kBegin) * kSampleRate / rate, std::move(packet)});
+    studio.audio({.from = 3s, .ssrc = 2});
+    studio.video({});
+    studio.play(2200ms);
+    for (const Played& frame : studio.play(3s)) EXPECT_FALSE(frame.sound);
+    EXPECT_EQ(studio.trouble(1), (InputTrouble{InputFault::wrong_sample_rate, rate}));
+    studio.play(3500ms);
+    expect_recovers(studio, 5s);
+  }
+}
+
+TEST(Reports, CountOnTheMediaPortAndAfterAnotherPart) {
+  for (const bool on_media_port : {true, false}) {
+    Studio studio;
+    const Stretch picture{.offset = kRandom, .delay = 130ms};
+    const Stretch sound{.offset = 5 * kRandom};
+    studio.report(Essence::video, picture, 0s);
+    studio.report(Essence::audio, sound, 0s);
+    for (auto& [time, sent] : studio.arrivals) {
+      if (on_media_port) --sent.first;
+      if (!on_media_port) sent.second.insert(sent.second.begin(), {0x80, 201, 0, 1, 0, 0, 0, 1});
+    }
+    studio.video(picture);
+    studio.audio(sound);
+    expect_recovers(studio, 1s);
+  }
+}
+
 TEST(LipSync, ASenderThatLocksToTheEpochIsPutRight) {
   Studio studio;
   studio.video({.until = 2s, .offset = kRandom, .delay = 90ms});
@@ -209,6 +270,25 @@ TEST(Locked, SoundThatStepsBackIsNoLongerProven) {
   for (const Played& frame : studio.play(6s))
     EXPECT_TRUE(!frame.clean() || frame.assumed || frame.sync_error() == 0);
   EXPECT_EQ(studio.trouble(1).fault, InputFault::unlocked);
+}
+
+TEST(Locked, ThatStepsBackAndForthAgainKeepsItsLipSync) {
+  for (const Nanos step : {-5ms, -15ms, -30ms, -40ms, -70ms, -250ms}) {
+    for (int which = 0; which < 3; ++which) {
+      SCOPED_TRACE(testing::Message() << step / 1ms << " ms, variant " << which);
+      Studio studio(kLocked);
+      studio.both({.until = 1s});
+      studio.video({.from = 1s, .until = 3s, .clock = which == 1 ? 0ns : step});
+      studio.audio({.from = 1s, .until = 3s, .clock = which == 2 ? 0ns : step});
+      studio.both({.from = 3s});
+      expect_nothing_wrong(studio.play(2s));
+      const std::vector<Played> between = studio.play(2900ms);
+      expect_nothing_wrong(between);
+      EXPECT_EQ(marked(between), 0);
+      EXPECT_TRUE(between.back().assumed);
+      expect_recovers(studio);
+    }
+  }
 }
 
 // Paths, clocks, steps, losses, repeats and strangers, all drawn together.

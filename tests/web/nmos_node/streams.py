@@ -102,6 +102,18 @@ class Streams(PlantTest):
                 self.patch(self.sender(label), {"master_enable": False, "activation": NOW})
             self.assertEqual(decoded(first[0], "rtp.p_type", "_ws.malformed"), [f"{payload_type}\t"] * 20)
 
+    def test_every_sender_and_node_names_the_one_clock(self) -> None:
+        with listener() as red:
+            legs = [{"destination_ip": "127.0.0.1", "destination_port": port_of(red)}] * 2
+            sender = self.sender("cam1 audio")
+            self.patch(sender, {"master_enable": True, "transport_params": legs, "activation": NOW})
+            lines = self.get(sender + "/transportfile").splitlines()
+            self.patch(sender, {"master_enable": False, "activation": NOW})
+        (named,) = {line for line in lines if line.startswith("a=ts-refclk:")}
+        for node in self.get(self.url("reg1") + "/x-nmos/query/v1.3/nodes"):
+            (clock,) = node["clocks"]
+            self.assertEqual(named, f"a=ts-refclk:ptp={clock['version']}:{clock['gmid'].upper()}:127")
+
     def test_a_foreign_stream_is_taken_in_on_two_legs_and_outlasts_a_restart(self) -> None:
         legs = [("127.0.0.1", free_port()) for _ in range(3)]
         with tone(0x11, *legs[:2]), tone(0x22, legs[2]):
