@@ -17,6 +17,7 @@ from .faults import Faults
 from .follower import Follower
 from .plant import PLANT_FILE, Plant, free_ports
 from .record import Record, load, now
+from .story import story
 from .surge import Surge
 
 
@@ -59,10 +60,19 @@ def main() -> int:
         "--keep", type=Path, help="a new folder for the record and logs; a failed run always keeps them"
     )
     parser.add_argument("--record", type=Path, help="check this record.json.gz, and run no plant")
+    parser.add_argument(
+        "--story", nargs=3, metavar=("DESTINATION", "FROM", "TO"), help="list its events in those seconds"
+    )
     parser.add_argument("--strict", action="store_true", help="fail on timing too")
     parser.add_argument("--doctor", action="store_true", help="also show that forged records fail the check")
     options = parser.parse_args()
 
+    if options.story:
+        if not options.record:
+            parser.error("--story needs --record")
+        name, start, end = options.story
+        print(story(load(options.record), name, float(start), float(end)))
+        return 0
     if options.keep and options.keep.exists():
         parser.error(f"{options.keep} exists already")
     folder = options.keep or Path(tempfile.mkdtemp(prefix="fabric-independent-"))

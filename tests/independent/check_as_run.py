@@ -64,14 +64,28 @@ def check_log(record: Record, name: str, verdict: Verdict) -> None:
                 )
 
 
-def check_undo(record: Record, name: str, undo: Take, undone: Take, verdict: Verdict) -> None:
+def played_unread(runs: list[Run], takes: list[Take], level: int, source: str, undo: Take) -> bool:
+    """Whether a take of this source was named for a frame before the undo that the reader missed."""
+    return any(
+        old.last < take.frame < min(new.first, undo.place)
+        for old, new in zip(runs, runs[1:])
+        if new.unread_before
+        for take in takes
+        if take.levels.get(level) == source and take.state != "rejected"
+    )
+
+
+def check_undo(
+    record: Record, name: str, takes: list[Take], undo: Take, undone: Take, verdict: Verdict
+) -> None:
     runs = record.outputs[name]
     for level, source in undo.levels.items():
         before = shown(runs, level, undone.cuts[0] - 1) if undone.cuts else None
         before = None if is_unknown(record, name, level, before) else before
         earlier = {run.labels[level] for run in runs if run.first < undo.place}
-        if not before and source not in earlier and any(run.unread_before for run in runs):
-            continue  # it may have played in frames that were not read
+        if not before and source not in earlier and played_unread(runs, takes, level, source, undo):
+            verdict.notes["undos went back to what may have played in frames that were not read"] += 1
+            continue
         verdict.expect(
             "undo played",
             source == before if before else source in earlier,
@@ -87,4 +101,4 @@ def check(record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]]
         by_id = {take.salvo: take for take in its_takes}
         for take in its_takes:
             if take.salvo in salvos and (undone := salvos[take.salvo].body.get("undoes")):
-                check_undo(record, name, take, by_id[undone], verdict)
+                check_undo(record, name, its_takes, take, by_id[undone], verdict)

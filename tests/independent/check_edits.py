@@ -22,7 +22,7 @@ def unread(record: Record, start: int, end: int) -> bool:
 
 
 def once_playing(record: Record, verdict: Verdict) -> Record:
-    """The record with each added destination's output from its first clean frame, if that was read."""
+    """The record with each added destination's output from its first clean frame that was read."""
     outputs = dict(record.outputs)
     for name, span in spans_of(record).items():
         if name not in record.destinations:
@@ -30,16 +30,17 @@ def once_playing(record: Record, verdict: Verdict) -> Record:
         runs = outputs.pop(name, [])
         first = next((index for index, run in enumerate(runs) if not any(run.marks)), len(runs))
         source = next(each for each in span.opening.body["adds"] if each in record.sources)
-        plays = first < len(runs) and runs[first].payloads == [source] * 3
-        seen = record.destinations[name].due(runs[first].first) if runs[first:] else span.surely_until
-        if not plays and unread(record, span.opening.sent, seen):
-            verdict.notes["added destinations are not judged, since their first frames were not read"] += 1
-            continue
-        verdict.expect("edit plays", plays, lambda: f"{name} began with {runs[:first + 1]}")
         for run in runs[:first]:
             check_contents(record, name, run, verdict)
         if runs[first:]:
             outputs[name] = runs[first:]
+        plays = first < len(runs) and runs[first].payloads == [source] * 3
+        if not plays and any(run.unread_before for run in runs[:first + 1]):
+            verdict.notes["added destinations began in frames that were not read"] += 1
+        elif runs or not unread(record, span.opening.sent, span.surely_until):
+            verdict.expect("edit plays", plays, lambda: f"{name} began with {runs[:first + 1]}")
+        else:
+            verdict.notes["added destinations came and went while the ring reader was behind"] += 1
     return replace(record, outputs=outputs)
 
 

@@ -1,7 +1,7 @@
 """Checks the answers to hostile requests, and those of a registry whose disks all went back."""
 
 from .check_answers import told
-from .record import Record
+from .record import FRAME, SECOND, TAI_LEAD, Record
 from .verdict import Verdict
 
 
@@ -19,6 +19,13 @@ def check(record: Record, verdict: Verdict) -> None:
         named = any("fabric recover" in call.reply["text"] for call in refusals)
         verdict.expect("old recovers", named, lambda: told(record, refusals[0]))
     last = {call.method: call for call in record.epilogue}
+    if "timecode" in last:
+        cue = last["timecode"]  # its id is the second that it named, in UTC
+        frame = (int(cue.id) * SECOND + TAI_LEAD) // FRAME + 7
+        verdict.expect("wall clock", cue.reply["frame"] == frame, lambda: f"not {frame}: {told(record, cue)}")
+    if "no picture" in last:
+        black = last["no picture"]
+        verdict.expect("warns black", "picture" in black.reply["text"], lambda: told(record, black))
     for kind, statement in (("after hostile", "hostile survived"), ("recovered", "old recovers")):
         if kind in last:
             call = last[kind]

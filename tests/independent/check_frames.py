@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from dataclasses import replace
+from itertools import groupby
 
 from .lives import spans_of
 from .reach import CUTS, LONGEST_BLIP, STEPS, aftermath, harms_media, is_of_one_plane, is_of_registry
@@ -10,6 +11,7 @@ from .record import CLOCK_MARKS, CLOCK_SLACK, FRAME, MS, NEVER, SECOND, STARTING
 from .verdict import Verdict
 
 ONE_SAMPLE = SECOND / 48_000
+LONGEST_MUTE = 2 * SECOND  # by docs/clocks.md
 SETTLING = 1500 * MS  # by then a new link is up, and flows have left an old one
 
 
@@ -62,6 +64,28 @@ def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> Non
         parted = frames <= 2 and just_jumped(record, clocks, run, ["clock_jump"])
         right_mark = run.marks[0] not in CLOCK_MARKS and (len(clocks) > 1 or parted)
         verdict.expect("P3 marks", right_mark, evidence, frames)
+
+
+def check_mutes(record: Record, name: str, verdict: Verdict) -> None:
+    """Clocks are judged by when a frame was captured."""
+    for muted, group in groupby(record.outputs[name], lambda run: run.marks[1] in CLOCK_MARKS):
+        runs = list(group)
+        if muted:
+            start, end = runs[0].first * FRAME, (runs[-1].last + 1) * FRAME
+            nodes = {record.destinations[name].node}.union(*(clocks_of(record, run) for run in runs))
+            causes = [
+                fault.start + LONGEST_BLIP if fault.kind in STEPS else fault.latest
+                for fault in record.during(start - LONGEST_MUTE, end)
+                if any(each in nodes or record.roles.get(each) == "router" for each in fault.targets)
+            ]
+            lasted = end - max([start, *causes])
+            if lasted > LONGEST_MUTE:
+                verdict.notes[f"mutes outlasted their cause by over {lasted // SECOND} s"] += 1
+            verdict.expect(
+                "P3 unmutes",
+                lasted <= LONGEST_MUTE,
+                lambda: f"{name} was muted from {record.at(start)} to {record.at(end)}: {runs[-1].labels}",
+            )
 
 
 def check_routes_kept(record: Record, name: str, old: Run, new: Run, verdict: Verdict) -> None:
@@ -124,6 +148,7 @@ def check(record: Record, verdict: Verdict) -> None:
     for name, runs in record.outputs.items():
         for run in runs:
             check_contents(record, name, run, verdict)
+        check_mutes(record, name, verdict)
         if name in added:  # no frame is owed once its removal is asked for
             end = record.destinations[name].first_due_from(added[name].surely_until - CLOCK_SLACK)
             runs = [run._replace(last=min(run.last, end - 1)) for run in runs if run.first < end]

@@ -11,7 +11,9 @@ FULL = 64  # waiting requests
 
 
 def is_shed(call: Call) -> bool:
-    return call.status == 503 and "quorum" not in call.reply.get("reason", "")
+    """A query that has waited 1 s to be written is turned away too, by the limit in docs/api.md."""
+    waited = call.method == "GET" and call.done - call.sent >= SECOND and "outcome" not in call.reply
+    return call.status == 503 and "quorum" not in call.reply.get("reason", "") and not waited
 
 
 def waiting_at(changes: list[Call], refusal: Call) -> int:

@@ -20,7 +20,8 @@ def was_output(record: Record, name: str, wanted: list[str], listing: Listing) -
     last = destination.first_due_from(listing.done + CLOCK_SLACK)
     for index in range(bisect_left(runs, first, key=lambda run: run.last), len(runs)):
         run = runs[index]
-        if run.unread_before or (run.first <= last and run.payloads == wanted):
+        unread = run.unread_before and first < run.first and (not index or runs[index - 1].last < last)
+        if unread or (run.first <= last and run.payloads == wanted):
             return True
         if run.first > last:
             break

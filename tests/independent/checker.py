@@ -3,7 +3,8 @@
 from collections import Counter
 
 from . import check_answers, check_cancels, check_cuts, check_drains, check_edits, check_frames
-from . import check_as_run, check_epilogue, check_health, check_overload, check_status, check_withdrawals
+from . import check_as_run, check_epilogue, check_health, check_overload, check_refusals, check_status
+from . import check_withdrawals
 from .history import Salvo, salvos_of, takes_of
 from .record import MS, Record
 from .verdict import Verdict
@@ -51,6 +52,7 @@ def check(record: Record) -> Verdict:
     takes = takes_of(serving, salvos)
     check_edits.check(record, salvos, takes, verdict)
     check_answers.check(record, salvos, verdict)
+    check_refusals.check(record, salvos, verdict)
     check_cuts.check(serving, takes, verdict)
     check_cancels.check(record, salvos, takes, verdict)
     check_overload.check(record, salvos, verdict)

@@ -208,17 +208,17 @@ class Clients:
             )
         self.read_is04(self.replicas[0])
         history = "/api/v1/history"
-        for row in self.plant.ask(self.replicas[0], "GET", f"{history}?who=registry&limit=1000").body:
-            for route in self.plant.ask(self.replicas[0], "GET", f"{history}/{row['id']}").body["routes"]:
+        for row in self.plant.read(self.replicas[0], f"{history}?who=registry&limit=1000").body:
+            for route in self.plant.read(self.replicas[0], f"{history}/{row['id']}").body["routes"]:
                 if route["frame"] is not None:
                     self.record.put_backs.setdefault(route["destination"], []).append(route["frame"])
 
     def read_as_run(self, name: str, via: str) -> None:
-        lines = self.plant.ask(via, "GET", f"/api/v1/as-run?destination={name}&limit=100000", timeout=30).body
+        lines = self.plant.read(via, f"/api/v1/as-run?destination={name}&limit=100000").body
         keys = ("salvo", "level", "from", "to", "frame", "result")
         self.record.as_run[name] = [Line(*(line[key] for key in keys)) for line in lines]
 
     def look_up(self, salvo: str, via: str) -> None:
         wait_for(lambda: self.call(via, "GET", salvo).status in VERDICTS, 30)
-        routes = self.plant.ask(via, "GET", f"/api/v1/history/{salvo}").body.get("routes", [])
+        routes = self.plant.read(via, f"/api/v1/history/{salvo}").body.get("routes", [])
         self.record.results[salvo] = {route["destination"]: route["result"] for route in routes}

@@ -10,6 +10,7 @@ from contextlib import suppress
 from .clients import VERDICTS
 from .engineers import Engineers
 from .faults import Faults
+from .plant import UNDECIDED
 from .reach import CUTS
 from .record import FRAME, MS, SECOND, Call, Fault, Json, now
 
@@ -50,13 +51,24 @@ class Cues:
                     self.fail_and_acknowledge(draw, fault)
                 elif fault.kind in CUTS and fault.targets[0] in self.faults.players:
                     self.withdraw_stale(draw, fault)
+                elif fault.kind == "kill" and fault.targets[0] in self.faults.players:
+                    self.withdraw_from_dead(draw, fault)
+
+    def two_at(self, draw: random.Random, node: str) -> list[str]:
+        pool = self.clients.usual + self.clients.quiet
+        return draw.sample([name for name in pool if self.record.destinations[name].node == node], 2)
+
+    def withdraw_from_dead(self, draw: random.Random, fault: Fault) -> None:
+        """A cancel and a lock follow their takes at once, so the node may start again before it is missed."""
+        cancelled, locked = self.two_at(draw, fault.targets[0])
+        calls = [self.take(draw, [self.clients.route(draw, name)]) for name in (cancelled, locked)]
+        self.clients.call(draw.choice(self.clients.replicas), "DELETE", calls[0].id, timeout=0.05)
+        self.engineers.edit(draw, "lock", {"destinations": [locked], "reason": "on air"})
+        self.engineers.edit(draw, "unlock", {"destinations": [locked]})
 
     def withdraw_stale(self, draw: random.Random, fault: Fault) -> None:
         """Takes are accepted just after their node is cut off. Past their frame, a cancel and a lock come."""
-        pool = self.clients.usual + self.clients.quiet
-        cancelled, locked = draw.sample(
-            [name for name in pool if self.record.destinations[name].node == fault.targets[0]], 2
-        )
+        cancelled, locked = self.two_at(draw, fault.targets[0])
         sleep_until(fault.start + 60 * MS)
         calls = [self.take(draw, [self.clients.route(draw, name)]) for name in (cancelled, locked)]
         sleep_until(fault.start + 1200 * MS)
@@ -101,7 +113,7 @@ class Cues:
             while True:
                 via = draw.choice(self.clients.replicas)
                 answer = self.clients.plant.ask(via, method, f"/api/v1/{path}", body, 1)
-                if answer.status not in (0, 503, 504) or now() > sent + 60 * SECOND:
+                if answer.status not in UNDECIDED or now() > sent + 60 * SECOND:
                     return Call(method, name, {}, via, sent, now(), answer.status, answer.body)
                 time.sleep(0.1)
 

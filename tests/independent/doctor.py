@@ -115,6 +115,7 @@ def forged_outputs(record: Record, name: str, index: int, take: Take) -> Iterato
     )
     for statement in ("P3 plays", "P4 live", "P3 clean", "P5 plays_on", "P6 hitless"):
         yield statement, muted
+    yield "P3 unmutes", replace(muted, faults=[])
 
 
 def forged_answers(record: Record, salvo: Salvo) -> Iterator[Forgery]:
@@ -139,6 +140,16 @@ def forged_answers(record: Record, salvo: Salvo) -> Iterator[Forgery]:
     for statement, state in (("P2 withdrawn", "failed"), ("P2 cancel", "cancelled")):
         routes = [route | {"state": state} for route in last.reply["routes"]]
         yield statement, replace(lastly(reply=last.reply | {"routes": routes}), faults=[])
+    for statement, reason in (
+        ("P2 cause", 'unknown source "forged"'),
+        ("P2 cause", 'its node, "forged", is drained'),
+        ("P2 cause", "all routes were required, and another was rejected"),
+        ("P2 cause", "frame 1 is past"),
+        ("P2 accepts", "the registry has no contact with its node"),
+    ):
+        routes = [route | {"state": "rejected", "reason": reason} for route in last.reply["routes"]]
+        refused = with_calls(record, name, lambda call: call._replace(reply=call.reply | {"routes": routes}))
+        yield statement, replace(refused, faults=[])
     split = [*last.reply["routes"], last.reply["routes"][0] | {"frame": 1}]
     yield "P2 one_frame", replace(lastly(reply=last.reply | {"routes": split}), faults=[])
 

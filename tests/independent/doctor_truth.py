@@ -95,6 +95,9 @@ def forged_epilogue(record: Record) -> Iterator[Forgery]:
         ]
         return replace(record, epilogue=calls)
 
+    unwarned = {"outcome": "accepted", "frame": 0, "text": ""}
+    for statement, step in (("wall clock", "timecode"), ("warns black", "no picture")):
+        yield statement, replace(record, epilogue=[Call(step, "0", {}, "", 0, 0, 200, unwarned)])
     yield "hostile refused", said("hostile", 0)
     yield "hostile refused", said("hostile", outcome="accepted")
     yield "hostile survived", said("after hostile", outcome="unknown")

@@ -251,5 +251,5 @@ class Engineers:
         self.record.stopped = {name: self.plant.has_ended(name) for name in self.removed}
         edits = {call.id: call for call in self.record.edits}
         for call, via in zip(edits.values(), itertools.cycle(self.clients.replicas)):
-            answer = self.plant.ask(via, "GET", f"/api/v1/salvos/{call.id}", timeout=10)
+            answer = self.plant.read(via, f"/api/v1/salvos/{call.id}")
             self.record.edits.append(call._replace(done=now(), status=answer.status, reply=answer.body))

@@ -3,6 +3,7 @@
 import itertools
 import json
 import shutil
+import time
 from pathlib import Path
 
 from .faults import Faults
@@ -53,7 +54,8 @@ class Epilogue:
         answer = self.plant.ask(via, "POST" if body else "GET", f"/api/v1/{path}", body, 20)
         reply = {key: value for key, value in answer.body.items() if key != "routes"}
         reply["routes"] = answer.body.get("routes", [])[:1]
-        said = {key: reply.get(key) for key in ("outcome", "status")} | {"text": json.dumps(reply)[:900]}
+        said = {key: reply.get(key) for key in ("outcome", "status", "frame")}
+        said["text"] = json.dumps(reply)[:900]
         self.record.epilogue.append(Call(kind, name, {}, via, sent, now(), answer.status, said))
         return self.record.epilogue[-1]
 
@@ -61,6 +63,19 @@ class Epilogue:
         name = f"epilogue-{len(self.record.epilogue)}"
         body = {"id": name, "routes": [{"destination": self.destination, "source": next(self.sources)}]}
         return bool(self.note(kind, name, via, "salvos", body).reply["outcome"] == "accepted")
+
+    def rehearse(self) -> None:
+        """Dry runs, of a take set by the clock on the wall and of one that removes the picture."""
+        second = int(time.time()) + 600
+        timecode = time.strftime("%H:%M:%S:07", time.gmtime(second))
+        route: Json = {"destination": self.destination}
+        cue = {"timecode": timecode, "routes": [route | {"source": next(self.sources)}]}
+        wait_for(lambda: self.dry_run("timecode", str(second), cue), 10)
+        wait_for(lambda: self.dry_run("no picture", "to black", {"routes": [route | {"video": None}]}), 10)
+
+    def dry_run(self, kind: str, name: str, body: Json) -> bool:
+        call = self.note(kind, name, self.replicas[0], "salvos", body | {"id": name, "dry_run": True})
+        return bool(call.reply["outcome"] == "accepted")
 
     def status(self) -> str | None:
         path = f"/api/v1/destinations/{self.destination}"
@@ -81,6 +96,7 @@ class Epilogue:
         wait_for(lambda: self.faults.all_ready() and self.status() not in (None, "stale"), 30)
 
     def run(self) -> None:
+        self.rehearse()
         node = self.record.destinations[self.destination].node
         requests = hostile_requests(self.destination, next(self.sources))
         for (name, (path, body)), via in zip(requests.items(), itertools.cycle(self.replicas)):

@@ -51,7 +51,7 @@ class Faults:
         self.senders = sorted({node for nodes in record.sources.values() for node in nodes})
         self.sources = list(record.sources)  # those that are added come and go
         self.halted: dict[str, Fault] = {}
-        self.coming: queue.Queue[Fault] = queue.Queue()  # each injected fault, just before it starts
+        self.coming: queue.Queue[Fault] = queue.Queue()  # each fault, about when it starts
         self.slow_disks = range(0)  # when they last were, or are about to be
 
     def leader(self) -> str:
@@ -293,6 +293,7 @@ class Faults:
                 self.plant.has_ended(name, within=30)
                 self.handle_disk(name, kind)
             self.halted[name] = Fault(kind, [name], earliest, now(), 0, 0)
+            self.coming.put(self.halted[name])
 
     def handle_disk(self, name: str, kind: str) -> None:
         """A replica's old disk is the one that it had when first killed, or else an empty one."""

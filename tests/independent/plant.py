@@ -21,6 +21,7 @@ from .record import MS, Destination, Record
 PLANT_FILE = Path(__file__).with_name("plant.toml")
 SUCCESSOR = "-successor"  # and a number, after the seat's name
 PORTS = 250  # with room for the processes that are added
+UNDECIDED = (0, 503, 504)  # statuses that say nothing of the outcome
 
 
 class Answer(NamedTuple):
@@ -111,12 +112,12 @@ class Plant:
         roles = self.roles()
         replica = next(iter(roles))
         sources = {}
-        for row in self.ask(replica, "GET", "/api/v1/sources", timeout=30).body:
+        for row in self.read(replica, "/api/v1/sources").body:
             audio_node = f"{row['site']}-node2" if "split" in row["name"] else row["node"]
             sources[row["name"]] = [row["node"], audio_node, row["node"]]
         destinations = {
             row["name"]: Destination(row["node"], (130 if "wall" in row["name"] else 80) * MS)
-            for row in self.ask(replica, "GET", "/api/v1/destinations", timeout=30).body
+            for row in self.read(replica, "/api/v1/destinations").body
         }
         return Record(roles, sources, destinations)
 
@@ -157,6 +158,15 @@ class Plant:
             return Answer(0, {}, False)
         finally:
             connection.close()
+
+    def read(self, name: str, path: str) -> Answer:
+        """Asks until the replica can say, as a starved one may not at first."""
+        deadline = time.monotonic() + 60
+        while (answer := self.ask(name, "GET", path, timeout=30)).status in UNDECIDED:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"for a minute, {name} answered {path} with {answer}")
+            time.sleep(0.1)
+        return answer
 
     def is_healthy(self, name: str) -> bool:
         return self.ask(name, "GET", "/healthz").status == 200

@@ -19,12 +19,13 @@ CLOCK_MARKS = (5, 6)
 # Plant time follows the leading oscillator, which starts 5 ms out and drifts 20 ppm: enough for half an hour.
 CLOCK_SLACK = 50 * MS
 ADDED_OFFSET = 80 * MS  # the link offset of every destination that is added
+TAI_LEAD = 37 * SECOND  # over UTC
 NEVER = 1 << 80
 
 
 def now() -> int:
     """True time, which is TAI."""
-    return time.time_ns() + 37 * SECOND
+    return time.time_ns() + TAI_LEAD
 
 
 def instant_of(text: str) -> int:

@@ -18,6 +18,7 @@ ALWAYS = {
     "P2 naming": "the salvo's frame is the one asked for, and each route's is the first due from then",
     "P2 intact": "frames go forward, and hold the named source's bytes, or blanks under a mark",
     "P2 require": "a bad route is rejected alone, or with all the others under `require: all`",
+    "P2 cause": "a route rejected as unknown, drained or past, or for another's sake, was so",
     "P2 past": "a frame that is past is rejected",
     "P2 withdrawn": "with its node in reach, a take that failed or was cancelled 1 s ahead never fires",
     "P2 put_back": "a withdrawn take that fired is put back on a frame that the history names",
@@ -75,6 +76,8 @@ ALWAYS = {
     "lock lifts": "a route meets a lock only while there is one",
     "lock cancels": "a lock cancels the destination's takes that are over 1 s ahead",
     "lock withdraws": "and those at a node that is cut off; none that missed cuts long after it",
+    "wall clock": "a timecode names the frame at which a clock on the wall, in UTC, reads so",
+    "warns black": "a take that removes the picture is warned of it",
     "hostile refused": "a hostile request gets an answer, and is not accepted",
     "hostile survived": "after them the replicas start again, and take a salvo",
     "old refuses": "a registry whose disks all went back takes nothing for a node that knows more",
@@ -84,9 +87,11 @@ ALWAYS = {
 # These also need every process to get a core when it wants one.
 TIMELY = {
     "P1 prompt": "a take that missed fires or is replaced within 2 s, or 3 s after a fault",
+    "P2 accepts": "a route is rejected for any other cause only near a fault that may explain it",
     "P2 one_frame": "a salvo cuts at one instant everywhere, with no fault or one replica's",
     "P2 cancel": "a take cancelled at shorter notice never fires, if its node was in reach",
     "P3 clean": "with no fault, every frame is clean: there, unmarked and on time",
+    "P3 unmutes": "a clock's mute ends within 2 s of the last fault of a clock, router or its nodes",
     "P5 plays_on": "every frame is clean while the registry is down or out of reach",
     "P5 held_fire": "a take that a node held before it was cut off fires on its frame",
     "P6 hitless": "every frame is clean while one router or link is lost",
