@@ -16,5 +16,5 @@ add_test(NAME editions.EndToEnd.Nmos COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT
 set_tests_properties(editions.EndToEnd.Nmos PROPERTIES TIMEOUT 300 ENVIRONMENT
   "FABRIC=$<TARGET_FILE:fabric>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/app/cli:${PROJECT_SOURCE_DIR}/tests/web/nmos_node")
 
-add_test(NAME editions.real COMMAND fabric-lab drill editions --timing ignore)
+add_test(NAME editions.real COMMAND fabric-lab drill replant --timing ignore)
 set_tests_properties(editions.real PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 3 LABELS long)
