@@ -22,6 +22,8 @@ constexpr Nanos kLongestStart = 60s;
 constexpr Nanos kLongestLookups = 60s;
 constexpr Nanos kStep = 20ms;
 constexpr Nanos kLivePoll = 200ms;
+constexpr double kFullShare =
+    2.0 / 3;  // of its CPUs: what a plant still uses while it keeps shedding a plane
 constexpr std::size_t kViolationsShown = 10;
 
 // 90 kHz and 48 kHz timestamps wrap together every 2^32 / 6,000 seconds. This is one such time, in 2027.
@@ -135,6 +137,8 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   harness.run_until(begin + script.length());
   judge.end(harness.now());
   const Usage spent = harness.usage().since(before);
+  if (drill.cpus && spent.cpu_seconds > kFullShare * *drill.cpus * to_seconds(script.length()))
+    judge.note_full_cpus();
 
   harness.run_until(harness.now() + drill.settle);
   const std::size_t unasked = ask_last_questions(plant, harness, clients);
@@ -171,7 +175,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   // Weather is no fault, so it excuses nothing. It only makes times figures, as they are on a real host.
   const bool weather = script.has_weather() || drill.cpus;
   options.strict &= !weather;
-  options.squeezed = drill.cpus.has_value();
+  options.slow_nodes = script.slow_nodes();
   options.hitless =
       real && !weather && real->timing != Timing::ignore && drill.judge.strict && !drill.events.empty();
   options.host_unwatched = real && real->timing == Timing::ignore;
@@ -251,6 +255,11 @@ std::string summarise(const boost::json::object& report) {
     text += fmt::format("  {}: {} takes, {} failed, p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n",
                         std::string{entry.key()}, serialize(takes.at("count")), serialize(takes.at("failed")),
                         time("p50"), time("p99"), time("max"));
+  }
+  if (!report.at("by_node").as_object().empty()) {
+    text +=
+        fmt::format("  {} nodes lost frames or takes; away from slow nodes: {}\n",
+                    report.at("by_node").as_object().size(), serialize(report.at("away_from_slow_nodes")));
   }
   text += summarise_floors(report.at("frames_over_floor"));
   std::set<std::string> kinds;  // so that a flood of one kind hides no other

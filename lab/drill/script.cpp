@@ -37,7 +37,11 @@ Script::Script(const Plant& plant, const Drill& drill)
   for (const EventLine& line : drill.events) {
     Event& event = cues.emplace_back(Cue{&line, parse_event(plant_, line, plant.replicas.at(0))}).event;
     event.at += dice_.between(0ns, event.spread);
-    has_weather_ |= std::holds_alternative<Weather>(event.action);
+    if (const auto* weather = std::get_if<Weather>(&event.action)) {
+      has_weather_ = true;
+      std::ranges::copy_if(weather->targets, std::inserter(slow_nodes_, slow_nodes_.end()),
+                           [&](ProcessId id) { return plant_.processes[id].role == Role::node; });
+    }
     if (auto* call = std::get_if<Call>(&event.action); call != nullptr && call->kind == Call::Kind::salvo) {
       if (call->drawn_routes > 0) placed(line.where, [&] { draw_routes(*call); });
       salvo_times[call->id] =

@@ -61,7 +61,7 @@ class FrameCheck {
   void never_played() {
     const auto frames = (hearing_.measured.until - hearing_.measured.from) / tape_.grid().period();
     verdict_.unclean["skipped"] += frames;
-    add_totals(frames, 0, 0);
+    add_totals(frames, 0, 0, 0);
     if (hearing_.faults.any({hearing_.measured.from, hearing_.finished}, FaultNote::Kind::down,
                             destination_.node))
       return;
@@ -104,6 +104,7 @@ class FrameCheck {
     std::int64_t total = end_ - first_;
     std::int64_t clean = 0;
     std::int64_t spoiled = 0;
+    std::int64_t from_slow_nodes = 0;
     std::int64_t absent = total;
     for (const Run& run : tape_.from(first_)) {
       const std::int64_t from = std::max(first_, run.frame);
@@ -119,6 +120,8 @@ class FrameCheck {
       spoiled += by_host;
       if (flaw != Flaw::none) verdict_.unclean[cause_of(flaw, run.mark)] += frames;
       if (flaw == Flaw::none) clean += frames;
+      if (flaw != Flaw::none && !hearing_.is_away_from_slow_nodes(destination_, tape_.route(run)))
+        from_slow_nodes += frames;
       if (flaw == Flaw::misaligned) verdict_.misaligned += frames;
       if (run.marked_levels != 0) {
         verdict_.marked += frames;
@@ -128,15 +131,20 @@ class FrameCheck {
     }
     if (absent > 0) verdict_.unclean["skipped"] += absent;
     if (wrong_frames_ > 0) verdict_.unclean["wrong_source"] += wrong_frames_;
-    add_totals(total, std::max<std::int64_t>(0, clean - wrong_frames_), spoiled);
+    add_totals(total, std::max<std::int64_t>(0, clean - wrong_frames_), spoiled, from_slow_nodes);
   }
 
-  void add_totals(std::int64_t total, std::int64_t clean, std::int64_t spoiled) {
+  void add_totals(std::int64_t total, std::int64_t clean, std::int64_t spoiled,
+                  std::int64_t from_slow_nodes) {
     const auto share = [&](std::int64_t frames) {
       return total > 0 ? static_cast<double>(frames) / static_cast<double>(total) : 1;
     };
     verdict_.frames += total;
     verdict_.clean += clean;
+    if (clean < total)
+      verdict_.by_node[hearing_.plant.processes[destination_.node].name].frames += total - clean;
+    if (hearing_.is_away_from_slow_nodes(destination_, {}))
+      verdict_.away.frames += total - clean - from_slow_nodes;
     Spared& spared = verdict_.spared;
     spared.clean += clean + spoiled;
     spared.worst_destination_clean = std::min(spared.worst_destination_clean, share(clean + spoiled));

@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 
 #include "lab/judge/inspector.h"
+#include "lab/judge/needs.h"
 #include "lab/judge/stays.h"
 #include "plant/describe.h"
-#include "plant/readiness.h"
 #include "plant/timing.h"
 
 namespace fabric::lab {
@@ -223,7 +223,7 @@ class Grounds {
     const Route flows = whole();
     const auto too_late_with = [&](FlowId one) {
       return std::ranges::any_of(flows, [&](FlowId other) {
-        return readiness(plant_, intact_paths(), destination(), std::array{one, other}).unmet.has_value();
+        return no_plane_is_in_time(plant_, intact_paths(), destination(), std::array{one, other});
       });
     };
     return paths_may_differ() || std::ranges::any_of(flows, too_late_with);

@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "lab/judge/hearing.h"
+#include "lab/judge/needs.h"
 #include "lab/judge/stays.h"
-#include "plant/readiness.h"
 
 namespace fabric::lab {
 namespace {
@@ -106,7 +106,7 @@ class RowCheck {
     const bool calm = std::ranges::all_of(hearing_.faults.all(), [&](const FaultNote& fault) {
       return !overlaps(fault, window) || (covers(fault, window) && FaultLog::breaks_links(fault));
     });
-    const bool may_shed = hearing_.options.squeezed || hearing_.faults.host_spoiled(window);
+    const bool may_shed = hearing_.faults.cpus_were_full || hearing_.faults.host_spoiled(window);
     if (calm && !may_shed && !far_flows_may_move(window) && reaches(tape_.route(*run), window, true)) {
       accuse("P6", "protection_not_restored", "both planes had had a path for 5 s, and it did not show both");
     }
@@ -136,7 +136,13 @@ class RowCheck {
     return std::ranges::any_of(hearing_.ledger.takes_for(id_), [&](const Take* take) {
       const bool unheard = !take->fired && !take->rejected() && take->salvo->out_of_sight(answer_.asked);
       return take->salvo->due < answer_.answered && (take->state == Take::State::failed || unheard) &&
-             !was_taken_over(*take);
+             !was_taken_over(*take) && !was_acknowledged(*take);
+    });
+  }
+
+  bool was_acknowledged(const Take& take) const {
+    return std::ranges::any_of(hearing_.ledger.acknowledgements_of(id_), [&](Window acknowledging) {
+      return acknowledging.from > take.failed_by && acknowledging.until < answer_.asked;
     });
   }
 
@@ -181,7 +187,7 @@ class RowCheck {
 
   bool reaches(std::span<const FlowId> flows, Window window, bool in_time) const {
     const Paths& paths = hearing_.faults.paths(window, in_time ? fewest_links(window) : most_links(window));
-    const PlaneSet late = in_time ? readiness(hearing_.plant, paths, destination_, flows).late : PlaneSet{};
+    const PlaneSet late = in_time ? late_planes(hearing_.plant, paths, destination_, flows) : PlaneSet{};
     for (const FlowId flow : flows) {
       if (flow >= hearing_.plant.flows.size()) continue;
       if (hearing_.plant.flows[flow].node == destination_.node) return !in_time;

@@ -29,13 +29,15 @@ const Take* failed_last(const Hearing& hearing, DestinationId id, std::span<cons
                         const StatusAnswer& answer) {
   for (const Take* failed : failures) {
     const TrueTime sent = failed->salvo->due;
-    const auto acknowledges = [&](TrueTime time) { return time > sent - 3s && time < answer.answered; };
+    const auto acknowledges = [&](Window asked) {
+      return asked.from > sent - 3s && asked.from < answer.answered;
+    };
     const auto follows = [&](const Take* other) {
       const bool over = other->fired && hearing.tapes[id].due(*other->fired) < sent;
       return other != failed && !other->rejected() && !over && other->salvo->due < answer.answered;
     };
     if (failed->failed_by < answer.asked &&
-        std::ranges::none_of(hearing.ledger.acknowledgements, acknowledges) &&
+        std::ranges::none_of(hearing.ledger.acknowledgements_of(id), acknowledges) &&
         std::ranges::none_of(hearing.ledger.takes_for(id), follows))
       return failed;
   }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,8 +30,8 @@ struct JudgeOptions {
   // Whether nothing tells when a real host stalled, so that it may have done so at any time.
   bool host_unwatched = false;
 
-  // Whether the plant has only some of the host's CPUs throughout, and so may rightly give up a plane.
-  bool squeezed = false;
+  // The nodes that weather is aimed at. That excuses nothing, but the report counts the rest apart.
+  std::set<ProcessId> slow_nodes;
 
   // A salvo of at least this many routes is reported under `salvo`.
   std::size_t big_salvo = 500;

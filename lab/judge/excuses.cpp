@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "lab/judge/inspector.h"
+#include "lab/judge/needs.h"
 #include "lab/judge/stays.h"
-#include "plant/readiness.h"
 #include "plant/timing.h"
 
 namespace fabric::lab {
@@ -315,8 +315,8 @@ bool Excuses::cover_flow(FlowId flow, TrueTime due) const {
 }
 
 Nanos Excuses::slack(FlowId flow, std::span<const Port> path) const {
-  const Nanos confirming = on_one_clock(hearing_.plant, route_) ? 0ns : kTwoClockAllowance;
-  return destination_.link_offset - live_transit(hearing_.plant, flow, path) - confirming;
+  return destination_.link_offset - live_transit(hearing_.plant, flow, path) -
+         wait_for_confirmation(hearing_.plant, route_, flow);
 }
 
 bool Excuses::is_too_late(FlowId flow, std::span<const Port> path, Nanos delay) const {
@@ -329,9 +329,9 @@ bool Excuses::plane_fails(FlowId flow, Plane plane, TrueTime due) const {
   return std::ranges::any_of(stages_at(due), [&](Changes stage) {
     const Paths& paths = faults_.intact_paths(stage);
     const std::vector<Port> path = paths.path(destination_.node, flow, plane);
-    const Readiness ready = readiness(hearing_.plant, paths, destination_, route_);
-    return (ready.late.has(plane) && !ready.unmet) || path_fails(flow, plane, path, due) ||
-           is_too_late(flow, path, guessed);
+    const bool left_to_the_other = late_planes(hearing_.plant, paths, destination_, route_).has(plane) &&
+                                   !no_plane_is_in_time(hearing_.plant, paths, destination_, route_);
+    return left_to_the_other || path_fails(flow, plane, path, due) || is_too_late(flow, path, guessed);
   });
 }
 

@@ -31,6 +31,8 @@ class FaultLog {
   void add(const FaultNote& fault);
   const std::vector<FaultNote>& all() const { return faults_; }
 
+  bool cpus_were_full = false;  // so that the plant may rightly have given up a plane
+
   // In order, and apart.
   void set_host_stalls(std::vector<Window> stalls);
   const std::vector<Window>& host_stalls() const { return host_stalls_; }

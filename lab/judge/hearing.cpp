@@ -25,6 +25,12 @@ void Hearing::accuse_on_record(const Take& take, TrueTime by, std::string_view p
   accuse(promise, kind, where, when, std::move(what));
 }
 
+bool Hearing::is_away_from_slow_nodes(const Destination& destination, std::span<const FlowId> flows) const {
+  return !options.slow_nodes.contains(destination.node) && std::ranges::none_of(flows, [&](FlowId flow) {
+    return flow < plant.flows.size() && options.slow_nodes.contains(plant.flows[flow].node);
+  });
+}
+
 std::string Hearing::describe(FlowId flow) const {
   return flow < plant.flows.size() ? describe_flow(plant, flow) : "nothing";
 }

@@ -30,6 +30,9 @@ struct Hearing {
   void accuse_on_record(const Take& take, TrueTime by, std::string_view promise, const std::string& kind,
                         TrueTime when, std::string what);
 
+  // Whether neither the destination nor any of these flows is on a node that weather is aimed at.
+  bool is_away_from_slow_nodes(const Destination& destination, std::span<const FlowId> flows) const;
+
   std::string describe(FlowId flow) const;
 };
 

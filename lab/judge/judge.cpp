@@ -249,6 +249,11 @@ void Judge::note_host_stalls(std::vector<Window> stalls) {
   state_->faults.set_host_stalls(std::move(stalls));
 }
 
+void Judge::note_full_cpus() {
+  const std::lock_guard held(state_->mutex);
+  state_->faults.cpus_were_full = true;
+}
+
 std::vector<std::string> Judge::lookups(TrueTime now, bool last) {
   const std::lock_guard held(state_->mutex);
   std::vector<std::string> ids;

@@ -124,7 +124,7 @@ void Ledger::record(const Exchange& exchange, const json::value& reply) {
 void Ledger::record_other_change(const Exchange& exchange, const json::value& reply) {
   if (exchange.target.starts_with("/api/v1/admin/plant") && field(reply, "outcome") != "rejected")
     editions_asked.push_back(exchange.due);
-  if (exchange.target == "/api/v1/acknowledge") acknowledgements.push_back(exchange.due);
+  if (exchange.target == "/api/v1/acknowledge") record_acknowledgement(exchange, reply);
   for (const DestinationId locked : holds.record(exchange, reply)) {
     for (const Take* take : timelines_[locked]) {
       Salvo& salvo = salvo_named(take->salvo->id);
@@ -132,6 +132,16 @@ void Ledger::record_other_change(const Exchange& exchange, const json::value& re
       salvo.cancel_unanswered = exchange.answered;
       salvo.settled = false;
     }
+  }
+}
+
+void Ledger::record_acknowledgement(const Exchange& exchange, const json::value& reply) {
+  if (is_refusal(exchange, reply)) return;
+  const TrueTime done = field(reply, "outcome") == "accepted" ? exchange.answered : TrueTime::max();
+  const json::value request = parse_or_null(exchange.body);
+  for (const json::value& name : items(field(request, "destinations"))) {
+    if (const auto id = id_of(plant_.destination_ids, name))
+      acknowledgements_[*id].push_back({exchange.due, done});
   }
 }
 

@@ -134,6 +134,7 @@ class Ledger {
         plant_(plant),
         timelines_(plant.destinations.size()),
         put_backs_(plant.destinations.size()),
+        acknowledgements_(plant.destinations.size()),
         last_wanted_(plant.destinations.size()) {}
 
   void record(const Exchange& exchange, const boost::json::value& reply);
@@ -144,12 +145,16 @@ class Ledger {
   std::vector<Refused> refusals;
   std::vector<AsRun> as_run;
   Holds holds;
-  std::vector<Window> changes;             // when each request that was no read was under way
-  std::vector<TrueTime> acknowledgements;  // of failed takes, by an operator: when each was sent
-  std::vector<TrueTime> editions_asked;    // when each change to the plant was asked for
+  std::vector<Window> changes;           // when each request that was no read was under way
+  std::vector<TrueTime> editions_asked;  // when each change to the plant was asked for
 
   const Salvo* find(const std::string& id) const { return by_id_.contains(id) ? by_id_.at(id) : nullptr; }
   std::span<Take* const> takes_for(DestinationId destination) const { return timelines_[destination]; }
+
+  // Of its failed takes, by an operator: from when each was sent until it was surely done.
+  std::span<const Window> acknowledgements_of(DestinationId destination) const {
+    return acknowledgements_[destination];
+  }
 
   // Of a row that says `live`, `degraded` or `failed`.
   std::span<const FlowId> wanted(const StatusAnswer::Row& row, std::size_t levels) const {
@@ -173,6 +178,7 @@ class Ledger {
   void record_attempt(const Exchange& exchange, const boost::json::value& reply);
   void record_question(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
   void record_other_change(const Exchange& exchange, const boost::json::value& reply);
+  void record_acknowledgement(const Exchange& exchange, const boost::json::value& reply);
   void record_as_run(const boost::json::value& reply);
   void keep_refusals(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
   void add_takes(Salvo& salvo, const boost::json::value& routes);
@@ -184,6 +190,7 @@ class Ledger {
   std::unordered_map<std::string, Salvo*> by_id_;
   std::vector<std::vector<Take*>> timelines_;
   std::vector<std::vector<std::int64_t>> put_backs_;
+  std::vector<std::vector<Window>> acknowledgements_;
   std::vector<FlowId> wanted_;
   std::vector<std::optional<std::uint32_t>> last_wanted_;
   std::set<std::string, std::less<>> unread_put_backs_;

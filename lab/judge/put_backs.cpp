@@ -16,17 +16,22 @@ bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) cons
     return asked > until && hearing_.faults.may_hold_up(node, {*asked - kRecovery - kReporting, *asked});
   };
   // So may one whose cancel came too near the cut to stop it, or to know of it. A cancel takes as long as its
-  // salvo did, and a node writes ahead. Where times do not bind, it needs no fault to be held up by that
-  // little.
+  // salvo did, and a node writes ahead. One that was answered before the frame could be written was in time.
   constexpr Nanos kWritingAhead = 50ms;
   const Salvo& salvo = *take.salvo;
   const Nanos way = std::min(salvo.acknowledged, salvo.due + kReporting) - salvo.due + kWritingAhead;
-  const bool too_near = salvo.cancel_sent > until - way && salvo.cancel_sent < until + way;
+  const TrueTime answered = salvo.cancel_decided.value_or(TrueTime::max());
+  const bool too_near =
+      salvo.cancel_sent > until - way && salvo.cancel_sent < until + way && answered > until - kWritingAhead;
+  // Where times do not bind, it needs no fault to be held up by that little. But one that was sent after the
+  // cut must wait for the node's word.
+  constexpr Nanos kWaitForNode = 1s;
+  const bool held_up = too_near && !hearing_.options.strict &&
+                       (salvo.cancel_sent < until || answered > *salvo.cancel_sent + kWaitForNode);
   const bool afterwards =
       too_near || unreported_at(salvo.cancel_sent) || unreported_at(salvo.cancel_unanswered);
   const Window window{std::min(withdrawn, until) - kRecovery, until + (afterwards ? kReporting : 0ns)};
-  return !take.stopped &&
-         ((too_near && !hearing_.options.strict) || hearing_.faults.may_hold_up(node, window));
+  return !take.stopped && (held_up || hearing_.faults.may_hold_up(node, window));
 }
 
 bool PutBacks::may_be_astray(std::size_t level, FlowId flow, std::int64_t frame) const {

@@ -47,6 +47,27 @@ Timing time_salvo(const Hearing& hearing, const Salvo& salvo) {
   return timing;
 }
 
+bool has_failed(const Hearing& hearing, const Take& take) {
+  if (take.state != Take::State::accepted || take.renamed()) return true;
+  const Tape& tape = hearing.tapes[*take.destination];
+  const Standing standing = standing_of(take, tape, hearing.ledger.takes_for(*take.destination));
+  return standing != Standing::superseded &&
+         (standing != Standing::applied || !first_clean_frame(take, tape));
+}
+
+void count_failure(Hearing& hearing, const Salvo& salvo) {
+  std::set<ProcessId> nodes;
+  bool away = false;
+  for (const Take& take : salvo.takes) {
+    if (!take.destination || !has_failed(hearing, take)) continue;
+    const Destination& destination = hearing.plant.destinations[*take.destination];
+    nodes.insert(destination.node);
+    away |= hearing.is_away_from_slow_nodes(destination, take.flows);
+  }
+  for (const ProcessId node : nodes) ++hearing.verdict.by_node[hearing.plant.processes[node].name].takes;
+  hearing.verdict.away.takes += away ? 1 : 0;
+}
+
 std::string describe_slowest(const Hearing& hearing, const Timing& timing) {
   const Take* take = timing.slowest;
   if (take == nullptr || !take->destination) return {};
@@ -117,6 +138,7 @@ void time_takes(Hearing& hearing) {
       continue;
     }
     const TakeOnFloor& take = verdict.floors.emplace_back(put_on_floor(hearing, floors, salvo, timing));
+    if (take.take_ms == kNever) count_failure(hearing, salvo);
     verdict.spared.floors.push_back(
         {.take_ms = spoiled ? 0 : take.take_ms - take.floor_ms, .frame_ms = take.frame_ms});
     for (const char* name : classes_of(hearing, audience, salvo)) add(name, take.take_ms);

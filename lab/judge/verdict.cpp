@@ -71,6 +71,10 @@ double share(std::uint64_t frames, const Verdict& verdict) {
   return static_cast<double>(frames) / static_cast<double>(std::max(verdict.frames, 1UL));
 }
 
+json::object describe_losses(const Losses& losses) {
+  return {{"frames_lost", losses.frames}, {"takes_failed", losses.takes}};
+}
+
 json::object but_for_stalls(const Verdict& verdict) {
   const Spared& spared = verdict.spared;
   json::object takes = summarise(spared.take_ms);
@@ -99,6 +103,8 @@ json::object to_json(const Violation& violation) {
 json::object to_json(const Verdict& verdict) {
   json::array violations;
   for (const Violation& found : verdict.violations) violations.push_back(to_json(found));
+  json::object by_node;
+  for (const auto& [name, losses] : verdict.by_node) by_node[name] = describe_losses(losses);
   return {
       {"seconds", verdict.seconds},
       {"route_changes_per_s",
@@ -114,6 +120,8 @@ json::object to_json(const Verdict& verdict) {
       {"clean_share", share(verdict.clean, verdict)},
       {"unexcused_share", share(verdict.unexcused, verdict)},
       {"unexcused_by_second", json::value_from(verdict.unexcused_by_second)},
+      {"by_node", std::move(by_node)},
+      {"away_from_slow_nodes", describe_losses(verdict.away)},
       {"worst_destination_clean", verdict.worst_destination_clean},
       {"worst_destination", verdict.worst_destination},
       {"worst_skew_us", to_ms(verdict.worst_skew) * 1e3},

@@ -48,6 +48,11 @@ struct Spared {
   std::vector<TakeOnFloor> floors;
 };
 
+struct Losses {
+  std::uint64_t frames = 0;  // not clean
+  std::uint64_t takes = 0;   // with a route that failed there
+};
+
 struct Verdict {
   std::vector<Violation> violations;                      // the first few of each kind
   std::map<std::string, std::uint64_t> violation_counts;  // all, by kind
@@ -61,6 +66,8 @@ struct Verdict {
   std::map<std::string, std::uint64_t> unclean;  // by cause; each frame has one
   std::uint64_t unexcused = 0;                   // marked, late or skipped with no fault to account for it
   std::map<std::int64_t, std::uint64_t> unexcused_by_second;  // in which each run of them began
+  std::map<std::string, Losses> by_node;                      // of the destinations, and only those with any
+  Losses away;  // on routes that neither start nor end at a slow node
   double worst_destination_clean = 1;
   std::string worst_destination;
   Nanos worst_skew{0};  // between unmarked essences of one frame

@@ -109,7 +109,10 @@ void write_absences(Pen& pen) {
     pen.add(
         R"(id = "s{}", routes = [{{ destination = "mon1", source = "{}" }}, {{ destination = "mon2", source = "cam2" }}])",
         ++pen.salvos, essence.substr(0, 4));
-    return pen.end();
+    pen.end();
+    if (pen.dice.chance(0.5))
+      post(pen, at_ms(from + pen.roll(500, 2500)), "acknowledge", R"(id = "seen", destinations = ["mon1"])");
+    return;
   }
   const int period = pen.roll(100, 900);
   for (int at = 0; at < 6000; at += period) lose(at_ms(at), pen.roll(20, period / 3));

@@ -7,9 +7,6 @@
 
 namespace fabric {
 
-// Media from two clocks waits this long for the exchanges that confirm them.
-inline constexpr Nanos kTwoClockAllowance = 8ms;
-
 // Backfill may get this far ahead of what a link can carry. The rest goes in its spare capacity.
 inline constexpr Nanos kBackfillQueue = 1ms;
 

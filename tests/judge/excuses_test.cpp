@@ -10,8 +10,8 @@ using Kind = FaultNote::Kind;
 
 // A take for frame 130 is cancelled, fires all the same, and is put back.
 std::vector<std::string> cancelled_take_fires(const std::function<void(Stage&)>& injure,
-                                              std::int64_t cancelled = 110) {
-  Stage stage;
+                                              std::int64_t cancelled = 110, bool strict = true) {
+  Stage stage({.strict = strict});
   injure(stage);
   stage.post("a", 10, "accepted", 130, {{"mon1", "cam2"}});
   stage.ask("DELETE", "a", cancelled, "accepted", 130, {{"mon1", "cam2", "cancelled"}});
@@ -60,6 +60,13 @@ TEST(Excuses, ANodeThatDiesJustAfterItsCutExcusesOnlyACancelThatCameTooNear) {
   EXPECT_THAT(cancelled_take_fires(dies, 128), ElementsAre("withdrawn_fired"));
   EXPECT_THAT(cancelled_take_fires(denied, 130), ElementsAre("withdrawn_fired"));
   EXPECT_THAT(cancelled_take_fires([](Stage&) {}, 130), ElementsAre("withdrawn_fired"));
+}
+
+TEST(Excuses, WhereTimesDoNotBindOnlyACancelThatWasUnderWayAtTheCutMayBeTooLate) {
+  const auto no_fault = [](Stage&) {};
+  EXPECT_THAT(cancelled_take_fires(no_fault, 130, false), IsEmpty());
+  EXPECT_THAT(cancelled_take_fires(no_fault, 129, false), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(no_fault, 134, false), ElementsAre("withdrawn_fired"));
 }
 
 TEST(Excuses, NoFaultExcusesATakeThatAnAnswerSaidWasStopped) {

@@ -81,5 +81,15 @@ TEST(Status, NeverSayingLiveDoesNotPass) {
   EXPECT_THAT(kinds(stage.finish()), ElementsAre("not_live"));
 }
 
+TEST(Status, OnlyAPlantThatFilledItsCpusMayHaveShedAPlane) {
+  for (const bool full : {false, true}) {
+    Stage stage({.strict = false});
+    if (full) stage.judge().note_full_cpus();
+    stage.play(300);
+    stage.status(290, "live", "cam1", "single");
+    EXPECT_EQ(kinds(stage.finish()).empty(), full);
+  }
+}
+
 }  // namespace
 }  // namespace fabric::lab

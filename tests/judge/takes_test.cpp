@@ -409,5 +409,22 @@ TEST(Takes, ARouteToANodeCutOffForASecondMustBeRejected) {
   }
 }
 
+TEST(Takes, LossesAreCountedByNodeAndApartFromSlowNodes) {
+  const auto judged = [](const std::string& slow) {
+    Stage stage({.slow_nodes = {Stage().plant().process_ids.at(slow)}});
+    stage.post("a", 10, "accepted", 10, {{"mon2", "cam2"}});
+    stage.ask("GET", "a", 70, "accepted", 10, {{"mon2", "cam2", "failed"}});
+    stage.play(100, [](Shot& shot) {
+      if (shot.destination != "mon2" && shot.number == 50) lose(shot);
+    });
+    const Verdict verdict = stage.finish();
+    EXPECT_EQ(verdict.by_node.at("out").frames, 2);
+    EXPECT_EQ(verdict.by_node.at("out").takes, 1);
+    return std::pair<int, int>(verdict.away.frames, verdict.away.takes);
+  };
+  EXPECT_EQ(judged("out"), std::pair(0, 0));
+  EXPECT_EQ(judged("in2"), std::pair(1, 1));  // only mon3's audio comes from it
+}
+
 }  // namespace
 }  // namespace fabric::lab

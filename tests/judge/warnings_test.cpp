@@ -30,7 +30,7 @@ TEST(Warnings, AFailedTakeShowsUntilItIsAcknowledged) {
       stage.post("a", 10, "accepted", 10, {{"mon1", "cam2"}});
       stage.ask("GET", "a", 70, "accepted", 10, {{"mon1", "cam2", "failed"}});
     }
-    if (acknowledged) stage.change_lock("acknowledge", "mon1", 100);
+    stage.change_lock("acknowledge", acknowledged ? "mon1" : "mon2", 100);
     stage.play(400);
     stage.status(390, word, "cam1");
     return kinds(stage.finish());
@@ -38,6 +38,7 @@ TEST(Warnings, AFailedTakeShowsUntilItIsAcknowledged) {
   EXPECT_THAT(judged("live", true, false), ElementsAre("live_after_failure"));
   EXPECT_THAT(judged("failed", true, false), IsEmpty());
   EXPECT_THAT(judged("live", true, true), IsEmpty());
+  EXPECT_THAT(judged("failed", true, true), ElementsAre("not_live"));
   EXPECT_THAT(judged("failed", false, false), ElementsAre("not_live"));
 }
 
