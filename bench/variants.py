@@ -116,6 +116,19 @@ def full_pictures(flows: int, senders: int, receivers: int, lines: int = 1080, o
     """
 
 
+def half() -> str:
+    """Half the sources and destinations on about half the processes, each of which does as much."""
+    return changed(
+        ('{ name = "venue2", delay = "2ms" }, ', ""),
+        ('{ name = "venue4", delay = "5ms" }, { name = "venue5", delay = "7ms" }, ', ""),
+        ("venue{1..6}", "venue{1,3,6}"),
+        (', { name = "2", nodes = "{07..12}" }', ""),
+        ("{border,access1,access2}", "{border,access1}"),
+        ("node{01..12}", "node{01..06}"),
+        ("mon{0001..3000}", "mon{0001..1500}"),
+    )
+
+
 def quarter() -> str:
     """A quarter of the sources and destinations, on as many routers. Each output node does as much."""
     return changed(

@@ -21,12 +21,13 @@ import variants
 from plants import BUILD, ROOT
 
 CASES = ["match-day", "noisy", "stormy", "slow-machine", "every-route", "24", "20", "16", "12", "8"]
+PLANTS = {1: variants.LARKSPUR, 2: variants.half(), 4: variants.quarter()}
 
 
 def event_of(case: str, options: argparse.Namespace) -> str:
     fifth = options.seconds / 5
     if case == "every-route":
-        routes = 2025 if options.quarter else 8100
+        routes = 8100 // options.divide
         return f'{{ kind = "salvo", id = "all", routes = {routes}, at_s = {fifth} }}'
     if case.startswith("burst:"):
         return f'{{ kind = "squeeze", cpus = {case[6:]}, at_s = {fifth}, duration_s = {fifth} }}'
@@ -37,9 +38,8 @@ def drill_text(case: str, plant: Path, options: argparse.Namespace) -> str:
     event = event_of(case, options)
     text = (ROOT / "drills" / f"{'match-day' if event or case.isdigit() else case}.toml").read_text()
     text = re.sub(r"^plant = .*", f'plant = "{plant}"', text, flags=re.MULTILINE)
-    if options.quarter:
-        text = text.replace("changes_per_s = 600", "changes_per_s = 150")
-        text = text.replace("salvo_routes = 500", "salvo_routes = 125")
+    text = text.replace("changes_per_s = 600", f"changes_per_s = {600 // options.divide}")
+    text = text.replace("salvo_routes = 500", f"salvo_routes = {500 // options.divide}")
     if event:
         return f"event = [{event}]\n{text}"
     return f"cpus = {case}\n{text}" if case.isdigit() else text
@@ -52,7 +52,7 @@ def withheld_seconds() -> float:
 def run(case: str, options: argparse.Namespace) -> Any:
     with tempfile.TemporaryDirectory() as name:
         plant, drill, report = (Path(name) / file for file in ("plant.toml", "drill.toml", "report.json"))
-        plant.write_text(variants.quarter() if options.quarter else variants.LARKSPUR)
+        plant.write_text(PLANTS[options.divide])
         drill.write_text(drill_text(case, plant, options))
         command = [BUILD / "fabric-lab", "drill", drill, "--seconds", options.seconds, "--seed", options.seed]
         command += ["--report", report]
@@ -78,7 +78,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", default=CASES)
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
-    parser.add_argument("--quarter", action="store_true", help="a quarter of the media and traffic")
+    parser.add_argument("--divide", type=int, choices=PLANTS, default=1, help="the media and traffic by this")
     parser.add_argument("--simulate", action="store_true")
     options = parser.parse_args()
     print(f"seed {options.seed}")

@@ -43,7 +43,7 @@ void conclude(const Drill& drill, Leeway leeway, boost::json::object& report) {
   };
   doubt(figures.at("frames").at("unchecked"), "frames went unchecked, because the judge was held up");
   doubt(figures.at("unproven").at("frames"), "frames were lost during a fault, while the host stalled");
-  doubt(figures.at("unproven").at("salvos"), "salvos were split or refused, perhaps for a stall of the host");
+  doubt(figures.at("unproven").at("salvos"), "salvos were split or refused, perhaps for want of a CPU");
 
   for (const Limit& limit : limits_of(drill, figures.at("simulated") == true)) {
     if (holds(figures, limit)) continue;

@@ -120,7 +120,7 @@ boost::json::object report_findings(const Verdict& verdict, const Usage& spent, 
 namespace {
 
 boost::json::object conduct(const Plant& plant, const Drill& drill, Script& script, Harness& harness,
-                            Judge& judge, bool watch_host) {
+                            Judge& judge, bool watch_host, std::optional<double> cpus) {
   AnswerCheck history(plant);
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience);
   Injuries injuries(plant, harness, clients, judge);
@@ -137,8 +137,7 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   harness.run_until(begin + script.length());
   judge.end(harness.now());
   const Usage spent = harness.usage().since(before);
-  if (drill.cpus && spent.cpu_seconds > kFullShare * *drill.cpus * to_seconds(script.length()))
-    judge.note_full_cpus();
+  if (cpus && spent.cpu_seconds > kFullShare * *cpus * to_seconds(script.length())) judge.note_full_cpus();
 
   harness.run_until(harness.now() + drill.settle);
   const std::size_t unasked = ask_last_questions(plant, harness, clients);
@@ -183,6 +182,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
                         : real && !weather && real->timing == Timing::judge ? Leeway::stalls
                                                                             : Leeway::none;
   if (real && drill.cpus) runtime::keep_to(first_cpus(*drill.cpus));
+  const auto cpus = real ? static_cast<double>(runtime::allowed_cpus().size()) : drill.cpus;
   Judge judge(whole, options);
   const auto harness = real ? launch_plant(whole, drill.seed, *real, judge)
                             : simulate_plant(plant, drill.seed, simulated_start(drill), judge);
@@ -191,7 +191,7 @@ boost::json::object run_drill(const Plant& plant, const Drill& drill,
   boost::json::object report = report_head(plant, drill, !real);
   report["weather"] = weather;
   try {
-    const auto findings = conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls);
+    const auto findings = conduct(whole, drill, script, *harness, judge, leeway == Leeway::stalls, cpus);
     report.insert(findings.begin(), findings.end());
   } catch (...) {
     harness->flush();

@@ -339,9 +339,10 @@ void check_refusals(Hearing& hearing) {
     if (cause != nullptr && (grounds.*cause->holds)()) continue;
     if (refused.status == 429 && crowd.during({refused.window.from - 1s, refused.window.until}) >= 10'000)
       continue;
+    const Window before{refused.window.from - 1s, refused.window.until};
     if (cause != nullptr && cause->by_host &&
-        (hearing.options.host_unwatched ||
-         hearing.faults.host_spoiled({refused.window.from - 1s, refused.window.until}))) {
+        (hearing.options.host_unwatched || hearing.faults.host_spoiled(before) ||
+         meets(hearing.overruns, before))) {
       hearing.verdict.unproven_salvos += std::exchange(unproven, refused.salvo) != refused.salvo ? 1 : 0;
       continue;
     }

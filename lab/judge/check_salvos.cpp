@@ -61,6 +61,12 @@ void check_applied(Hearing& hearing, const Take& take, DestinationId id) {
   if (hearing.faults.any({settled, hearing.finished}) &&
       may_have_missed(hearing, take, {hearing.finished - 1s, hearing.finished}))
     return;
+  // A starved plant may yet give it a frame. The drill fails either way.
+  if (!take.replaced && meets(hearing.overruns, {settled, hearing.finished})) {
+    return hearing.accuse(
+        "drill", "still_waiting", where, due,
+        fmt::format("salvo {} had not cut, and the plant was still overloaded", take.salvo->id));
+  }
   hearing.accuse_on_record(
       take, std::max(take.salvo->sought, due + kRenameWithin), "P1", "lost_change", due,
       fmt::format("salvo {} was acknowledged for frames [{}] and never cut{}", take.salvo->id,

@@ -6,6 +6,17 @@
 
 namespace fabric::lab {
 
+std::vector<Window> times_of_loss(std::span<const Tape> tapes) {
+  std::vector<Window> times;
+  for (const Tape& tape : tapes) {
+    for (const Run& run : tape.runs()) {
+      if (run.flaw == Flaw::marked || run.flaw == Flaw::late || run.flaw == Flaw::skipped)
+        times.push_back({run.due, run.last_due});
+    }
+  }
+  return merged(std::move(times));
+}
+
 void Hearing::accuse(std::string_view promise, const std::string& kind, const std::string& where,
                      TrueTime when, std::string what) {
   constexpr std::uint64_t kListedOfEachKind = 10;

@@ -9,6 +9,9 @@
 
 namespace fabric::lab {
 
+// When frames that were marked, late or skipped were due. In order, and apart.
+std::vector<Window> times_of_loss(std::span<const Tape> tapes);
+
 struct Hearing {
   const Plant& plant;
   const JudgeOptions& options;
@@ -21,6 +24,9 @@ struct Hearing {
   std::map<DestinationId, std::int64_t> wrong_frames;  // flawless, but from a source with no right to play
   Nanos reach = longest_round_trip(plant);
   ClockWays clock_ways{plant};
+
+  // When the plant had filled its CPUs and was losing frames, so that any process may have been starved.
+  std::vector<Window> overruns = faults.cpus_were_full ? times_of_loss(tapes) : std::vector<Window>{};
 
   void accuse(std::string_view promise, const std::string& kind, const std::string& where, TrueTime when,
               std::string what);

@@ -36,9 +36,11 @@ foreach(seed 1 2115)
   add_test(NAME drills.drawn-faults-${seed} COMMAND fabric-lab drill drawn-faults --seed ${seed} --simulate)
 endforeach()
 
-# The search must find each of these planted bugs.
-foreach(bug fire-late rename-goes-last trust-disk unconfirmed-status lone-push clock-skips-confirmation)
-  add_test(NAME drills.search.${bug} COMMAND ${here}/finds_bug.sh ${PROJECT_BINARY_DIR}/fabric-lab-sabotaged ${bug})
+# The search must find each of these planted bugs, by the violation that it is known to cause.
+set(bugs fire-late rename-goes-last trust-disk unconfirmed-status lone-push clock-skips-confirmation)
+set(kinds unnamed_cut undid_later outcome_changed live_without_quorum split_salvo misaligned)
+foreach(bug kind IN ZIP_LISTS bugs kinds)
+  add_test(NAME drills.search.${bug} COMMAND ${here}/finds_bug.sh ${PROJECT_BINARY_DIR}/fabric-lab-sabotaged ${bug} ${kind})
   set_tests_properties(drills.search.${bug} PROPERTIES ENVIRONMENT FABRIC_SABOTAGED=1)
 endforeach()
 

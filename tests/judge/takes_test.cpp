@@ -426,5 +426,18 @@ TEST(Takes, LossesAreCountedByNodeAndApartFromSlowNodes) {
   EXPECT_EQ(judged("in2"), std::pair(1, 1));  // only mon3's audio comes from it
 }
 
+TEST(Takes, OneThatAnOverloadedPlantHasYetToCutFailsTheDrillButIsNotCalledLost) {
+  const auto judged = [](bool full, std::int64_t lost_frame) {
+    Stage stage({.strict = false});
+    if (full) stage.judge().note_full_cpus();
+    stage.post("a", 10, "accepted", 10, {{"mon1", "cam2"}});
+    stage.play(400, on("mon2", lost_frame, lost_frame + 1, lose));
+    return kinds(stage.finish());
+  };
+  EXPECT_THAT(judged(true, 390), ElementsAre("still_waiting"));
+  EXPECT_THAT(judged(true, 200), ElementsAre("lost_change"));
+  EXPECT_THAT(judged(false, 390), ElementsAre("lost_change"));
+}
+
 }  // namespace
 }  // namespace fabric::lab
