@@ -59,7 +59,7 @@ which that media can wait for. A step then lets through at most 10 ms of early m
 ## A lost grandmaster
 
 phc2sys keeps the kernel synchronised to an interface that nothing steers. The process now asks ptp4l, ten times a second and without waiting. Against two real ptp4l 3.1.1 on a veth pair, free running,
-it said `lost` 0.8 s after the grandmaster was killed and `following` 1.5 s after its return. chrony is not asked: it stops updating the kernel, which was already seen.
+it said `lost` 0.8 s after the grandmaster was killed and `following` 1.5 s after its return. chrony was [asked later](host-clocks.md#asking-chronyd).
 
 ## What 18,000 more seeds and real processes found
 

@@ -34,3 +34,13 @@ The runtime and the messages were read against the kernel's timestamping documen
 | The largest `correctionField` means "too big", and was read as 39 hours. | The message is dropped. |
 | Announce always gave the default class and an arbitrary timescale. | Class 6 and the PTP timescale, under a host clock. |
 | Stamps are on the realtime clock, so setting the date spoils those in flight. | None: they disagree, and are discarded. |
+
+## Asking chronyd
+
+We had relied on chronyd ceasing to update the kernel when its sources go. That is only seen once the kernel's `maxerror` has grown past the stated bound, at 500 ppm:
+10 s at 2 us, but 50 s at 20 ms and 210 s at 100 ms. The kernel also knows nothing of a correction that chronyd has still to slew.
+
+The process now sends the request behind `chronyc tracking` to 127.0.0.1. chronyd's Unix socket was no use, since only its own user may open it.
+The leap status alone would not do either: it stays `Normal` long after the last source has gone, and with `local` the reference time stays fresh too. So the reference's identity and its age are both read.
+
+Against chronyd 4.3 with `-x`, polling a second chronyd 16 times a second, with `host_updated_every` at 2 s: the test of losing the server and finding it again passes with and without `local`.

@@ -29,6 +29,9 @@ struct HostClockSpec {
   std::string ptp4l = "/var/run/ptp4lro";
   std::uint8_t ptp_domain = 127;
 
+  // Where chronyd answers on this host's loopback. Zero: it is not asked.
+  std::uint16_t chrony_port = 323;
+
   bool operator==(const HostClockSpec&) const = default;
 };
 

@@ -19,17 +19,20 @@ Nanos draw_within(SeededDraws& draws, Nanos limit) {
 
 ClockSpec read_clock(const Fields& clock, SeededDraws draws) {
   clock.allow_only({"offset", "drift_ppm", "wander_ppb_per_s", "priority", "max_offset", "max_drift_ppm",
-                    "max_wander_ppb_per_s", "host_within", "host_updated_every", "ptp4l", "ptp_domain"});
+                    "max_wander_ppb_per_s", "host_within", "host_updated_every", "ptp4l", "ptp_domain",
+                    "chrony_port"});
   const auto priority = static_cast<std::uint8_t>(clock.integer("priority", 0, 255, 128));
   if (clock.has("host_within")) {
-    return {.priority = priority,
-            .host = HostClockSpec{
-                clock.duration("host_within", 1ns, 100ms, 0s),
-                clock.duration("host_updated_every", 2s, 3600s, HostClockSpec{}.updated_every),
-                clock.text("ptp4l", HostClockSpec{}.ptp4l),
-                static_cast<std::uint8_t>(clock.integer("ptp_domain", 0, 255, HostClockSpec{}.ptp_domain))}};
+    return {
+        .priority = priority,
+        .host = HostClockSpec{
+            clock.duration("host_within", 1ns, 100ms, 0s),
+            clock.duration("host_updated_every", 2s, 3600s, HostClockSpec{}.updated_every),
+            clock.text("ptp4l", HostClockSpec{}.ptp4l),
+            static_cast<std::uint8_t>(clock.integer("ptp_domain", 0, 255, HostClockSpec{}.ptp_domain)),
+            static_cast<std::uint16_t>(clock.integer("chrony_port", 0, 65535, HostClockSpec{}.chrony_port))}};
   }
-  for (const char* key : {"host_updated_every", "ptp4l", "ptp_domain"}) {
+  for (const char* key : {"host_updated_every", "ptp4l", "ptp_domain", "chrony_port"}) {
     if (clock.has(key)) clock.fail(key, "it needs clock.host_within");
   }
   const Nanos offset = draw_within(draws, clock.duration("max_offset", 0s, 3600s, 0s));

@@ -23,10 +23,11 @@ bool is_disciplined(int state, const timex& status, const HostClockSpec& spec) {
          (estimated <= spec.within || estimated >= kNoEstimate);
 }
 
-// chrony stops updating the kernel when its sources go, and gives an estimate. phc2sys does neither, and
-// copies the interface's clock for ever.
-bool has_source(const timex& status, Ptp4l::Word word) {
-  return word == Ptp4l::Word::absent ? status.esterror * 1us < kNoEstimate : word == Ptp4l::Word::following;
+// chronyd gives the kernel an estimate. phc2sys gives none, and copies the interface's clock for ever. A
+// chronyd that runs beside it, only to watch, has no say.
+bool has_source(const timex& status, std::optional<DaemonWord> ptp4l, std::optional<DaemonWord> chrony) {
+  if (status.esterror * 1us >= kNoEstimate) return !ptp4l || ptp4l == DaemonWord::following;
+  return ptp4l != DaemonWord::lost && chrony != DaemonWord::lost;
 }
 
 // Where no daemon has set the offset, the kernel's figure counts only the leap seconds since it booted.
@@ -41,10 +42,13 @@ HostTime HostClock::read(const HostClockSpec& spec) {
   realtime_to_true_ = to_true;
   timex status{};
   const int state = adjtimex(&status);
-  known_ = {.disciplined = is_disciplined(state, status, spec), .offset = tai_minus_utc(status) - to_true};
-  if (!spec.ptp4l.empty() &&
-      !has_source(status, ptp4l_.ask(spec, now, now.time_since_epoch() + known_.offset)))
-    known_.disciplined = false;
+  const Nanos offset = tai_minus_utc(status) - to_true;
+  std::optional<DaemonWord> ptp4l;
+  std::optional<DaemonWord> chrony;
+  if (!spec.ptp4l.empty()) ptp4l = ptp4l_.ask(spec, now, now.time_since_epoch() + offset);
+  if (spec.chrony_port != 0) chrony = chrony_.ask(spec, now, now.time_since_epoch() - to_true);
+  known_ = {.disciplined = is_disciplined(state, status, spec) && has_source(status, ptp4l, chrony),
+            .offset = offset};
   return known_;
 }
 

@@ -1,9 +1,10 @@
-// What the kernel and ptp4l say of the host's clock. It is only ever read.
+// What the kernel, ptp4l and chronyd say of the host's clock. It is only ever read.
 #pragma once
 
 #include <sys/timex.h>
 
 #include "base/io/io.h"
+#include "host/runtime/chrony.h"
 #include "host/runtime/ptp4l.h"
 
 namespace fabric::runtime {
@@ -12,7 +13,8 @@ namespace fabric::runtime {
 bool is_disciplined(int state, const timex& status, const HostClockSpec& spec);
 
 // Whether whatever sets the kernel's status has the time itself.
-bool has_source(const timex& status, Ptp4l::Word word);
+// A daemon that is not to be asked has no word.
+bool has_source(const timex& status, std::optional<DaemonWord> ptp4l, std::optional<DaemonWord> chrony);
 
 Nanos tai_minus_utc(const timex& status);
 
@@ -25,6 +27,7 @@ class HostClock {
   Nanos realtime_to_true_{0};
   HostTime known_;
   Ptp4l ptp4l_;
+  Chrony chrony_;
 };
 
 }  // namespace fabric::runtime

@@ -19,9 +19,6 @@ constexpr std::size_t kQuestionBytes = 54, kAnswerBytes = 104;
 constexpr std::uint8_t kManagementType = 0x0D, kResponseAction = 2;
 constexpr std::uint16_t kManagementTlv = 1, kTimeStatus = 0xC000;
 
-// A daemon that is only held up for a moment has not lost the time.
-constexpr Nanos kLongestSilence = 1s;
-
 std::array<std::uint8_t, kQuestionBytes> time_status_question(std::uint8_t domain) {
   std::array<std::uint8_t, kQuestionBytes> bytes{kManagementType, 2};
   boost::endian::store_big_u16(&bytes[kLengthAt], kQuestionBytes);
@@ -44,7 +41,7 @@ Descriptor answerable_socket() {
 
 }  // namespace
 
-Ptp4l::Word Ptp4l::ask(const HostClockSpec& spec, TrueTime now, Nanos tai) {
+DaemonWord Ptp4l::ask(const HostClockSpec& spec, TrueTime now, Nanos tai) {
   if (socket_.get() < 0) socket_ = answerable_socket();
   read_answers(spec, now, tai);
 
@@ -52,12 +49,10 @@ Ptp4l::Word Ptp4l::ask(const HostClockSpec& spec, TrueTime now, Nanos tai) {
   sockaddr_un daemon{.sun_family = AF_UNIX};
   spec.ptp4l.copy(daemon.sun_path, sizeof daemon.sun_path - 1);
   const bool connected = connect(socket_.get(), reinterpret_cast<sockaddr*>(&daemon), sizeof daemon) == 0;
-  seen_ = seen_ || connected || errno != ENOENT;
+  if (connected || errno != ENOENT) answers_.note_presence();
   const auto question = time_status_question(spec.ptp_domain);
   if (connected) send(socket_.get(), question.data(), question.size(), MSG_NOSIGNAL);
-
-  if (!seen_) return Word::absent;
-  return vouched_ && now - *vouched_ < kLongestSilence ? Word::following : Word::lost;
+  return answers_.word(now);
 }
 
 void Ptp4l::read_answers(const HostClockSpec& spec, TrueTime now, Nanos tai) {
@@ -78,7 +73,7 @@ void Ptp4l::read_answers(const HostClockSpec& spec, TrueTime now, Nanos tai) {
     const Nanos utc = now.time_since_epoch() - realtime_to_true();
     const bool following = load_big_u32(&answer[kGrandmasterPresentAt]) != 0 && offset >= -spec.within &&
                            offset <= spec.within && (lately(tai) || lately(utc));
-    vouched_ = following ? std::optional(now) : std::nullopt;
+    answers_.note_answer(now, following);
   }
 }
 

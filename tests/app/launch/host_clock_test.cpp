@@ -9,8 +9,8 @@ class HostClocks : public SmallPlant {
   HostClocks() {
     std::string text = contents(plant_file);
     const std::string nodes = R"(name = "{in,out}")";
-    std::ofstream(plant_file) << text.insert(text.find(nodes) + nodes.size(),
-                                             R"(, clock.host_within = "1us")");
+    std::ofstream(plant_file) << text.insert(
+        text.find(nodes) + nodes.size(), R"(, clock = { host_within = "1us", ptp4l = "", chrony_port = 0 })");
     setenv("FABRIC_MOCK_KERNEL", kernel_.c_str(), 1);
     setenv("LD_PRELOAD", FABRIC_MOCK_KERNEL_LIBRARY, 1);
     setenv("ASAN_OPTIONS", "verify_asan_link_order=0", 0);

@@ -45,12 +45,26 @@ TEST(HostClock, Phc2sysIsBelievedOnlyOnTheWordOfPtp4l) {
   timex phc2sys{};
   phc2sys.esterror = kUnknownUs;
   const timex chrony{};
-  EXPECT_FALSE(has_source(phc2sys, Ptp4l::Word::absent));
-  EXPECT_TRUE(has_source(chrony, Ptp4l::Word::absent));
+  using enum DaemonWord;
+  EXPECT_FALSE(has_source(phc2sys, absent, absent));
+  EXPECT_FALSE(has_source(phc2sys, absent, following));
+  EXPECT_TRUE(has_source(phc2sys, std::nullopt, absent));
+  EXPECT_TRUE(has_source(chrony, absent, absent));
   for (const timex& status : {phc2sys, chrony}) {
-    EXPECT_TRUE(has_source(status, Ptp4l::Word::following));
-    EXPECT_FALSE(has_source(status, Ptp4l::Word::lost));
+    EXPECT_TRUE(has_source(status, following, absent));
+    EXPECT_FALSE(has_source(status, lost, following));
   }
+}
+
+TEST(HostClock, ChronyIsNotBelievedWithoutASourceUnlessItOnlyWatches) {
+  using enum DaemonWord;
+  timex status{};
+  EXPECT_TRUE(has_source(status, absent, following));
+  EXPECT_FALSE(has_source(status, absent, lost));
+  EXPECT_FALSE(has_source(status, std::nullopt, lost));
+  EXPECT_FALSE(has_source(status, following, lost));
+  status.esterror = kUnknownUs;
+  EXPECT_TRUE(has_source(status, following, lost));
 }
 
 class MockPtp4l : public testing::Test {
@@ -67,9 +81,9 @@ class MockPtp4l : public testing::Test {
     ASSERT_EQ(bind(daemon.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
   }
 
-  Ptp4l::Word ask() { return client.ask(spec, now += 100ms, kTai); }
+  DaemonWord ask() { return client.ask(spec, now += 100ms, kTai); }
 
-  Ptp4l::Word answer(bool grandmaster, Nanos offset, Nanos age, std::size_t size = 104) {
+  DaemonWord answer(bool grandmaster, Nanos offset, Nanos age, std::size_t size = 104) {
     ask();
     std::array<std::uint8_t, 104> bytes{};
     sockaddr_un from{};
@@ -94,7 +108,7 @@ class MockPtp4l : public testing::Test {
 };
 
 TEST_F(MockPtp4l, VouchesOnlyWhileItMeasuresAGrandmaster) {
-  using enum Ptp4l::Word;
+  using enum DaemonWord;
   EXPECT_EQ(ask(), absent);
   start();
   EXPECT_EQ(answer(true, 0ns, 1s, 100), lost) << "an answer that is cut short";
@@ -107,13 +121,13 @@ TEST_F(MockPtp4l, VouchesOnlyWhileItMeasuresAGrandmaster) {
 
 TEST_F(MockPtp4l, IsLostWhenItGoesAndFoundWhenItReturns) {
   start();
-  EXPECT_EQ(answer(true, 0ns, 1s), Ptp4l::Word::following);
+  EXPECT_EQ(answer(true, 0ns, 1s), DaemonWord::following);
   daemon = Descriptor();
   std::filesystem::remove(spec.ptp4l);
   now += 1s;
-  EXPECT_EQ(ask(), Ptp4l::Word::lost);
+  EXPECT_EQ(ask(), DaemonWord::lost);
   start();
-  EXPECT_EQ(answer(true, 0ns, 1s), Ptp4l::Word::following);
+  EXPECT_EQ(answer(true, 0ns, 1s), DaemonWord::following);
 }
 
 TEST(HostClock, KnowsTaiWhetherOrNotTheKernelWasTold) {

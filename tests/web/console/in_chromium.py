@@ -364,7 +364,8 @@ class HostClocks(WithConsole):
         cls.kernel.write_text("500 37")
         hosted = Path(folder.name) / "plant.toml"
         node = 'name = "in",'
-        hosted.write_text(PLANT_FILE.read_text().replace(node, node + ' clock.host_within = "1us",'))
+        clock = ' clock = { host_within = "1us", ptp4l = "", chrony_port = 0 },'
+        hosted.write_text(PLANT_FILE.read_text().replace(node, node + clock))
         mocked = {
             "LD_PRELOAD": os.environ["MOCK_KERNEL"],
             "FABRIC_MOCK_KERNEL": str(cls.kernel),
