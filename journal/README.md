@@ -22,6 +22,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The clock bound](clock-bound.md)
 - [Jumps, queues and steps](clock-jumps.md)
 - [Clocks that step together](clock-testimony.md)
+- [Needless mutes](needless-mutes.md)
 - [Using a host's disciplined clock](host-clocks.md)
 
 ## Salvos and the registry

@@ -32,8 +32,12 @@ struct Era {
 // A clock's knowledge of an era.
 struct Timescale {
   Era era;
-  BaseTime beat;             // the root vouched for all this then
-  double bridge = kUnknown;  // the most that this era differs from the previous, while the beat is fresh
+  BaseTime beat;  // the root vouched for all this then
+
+  // The most that this era differs from the previous: at the beat, and when that is no longer fresh.
+  double bridge = kUnknown;
+  double last_bridge = kUnknown;
+
   Slew slew;
   Estimate<BaseTime> base;
   double doubt = 0;           // more error, because two parents disagree here or on the way

@@ -338,14 +338,13 @@ Nanos Clock::stamped_bound(LocalTime now) const {
 
 ClockStamp Clock::stamp(LocalTime now) const {
   const Timescale& timescale = follower_.timescale();
-  const double bridge = follower_.fresh(now) ? std::min(timescale.bridge, kUnknown) : kUnknown;
   return ClockStamp::of({.clock = self_,
                          .pass = pass_,
                          .run = custody_.run(),
                          .era = timescale.era.id,
                          .previous_era = timescale.era.previous,
                          .bound = stamped_bound(now),
-                         .bridge = to_nanos(bridge),
+                         .bridge = to_nanos(std::min(follower_.bridge(now), kUnknown)),
                          .confirmed = confirmed_through(now)});
 }
 

@@ -193,11 +193,11 @@ void Follower::check_continuity(LocalTime now, const Timescale& next) {
   if (era.same(next.era)) {
     bridge = 0;
   } else if (next.era.previous == era.id) {
-    bridge = next.bridge;
+    bridge = next.last_bridge;
   } else if (era.previous == next.era.id) {
-    bridge = timescale_.bridge;
+    bridge = timescale_.last_bridge;
   } else if (era.previous == next.era.previous) {
-    bridge = timescale_.bridge + next.bridge;
+    bridge = timescale_.last_bridge + next.last_bridge;
   }
   const double apart = to_double(abs(next.base.value_at(now) - timescale_.base.value_at(now)));
   if (apart <= base_error(timescale_, now) + base_error(next, now) + bridge + to_double(kUndetectableStep))
@@ -298,11 +298,20 @@ void Follower::beat(LocalTime now, LocalTime confirmed) {
   timescale_.base = {now, timescale_.base.value_at(now), timescale_.base.rate};
   if (const auto slew = election_.next_slew(timescale_, timescale_.base.value)) timescale_.slew = *slew;
 
-  timescale_.bridge = kUnknown;
-  if (!previous_) return;
-  const LocalTime until = now + assumed_.root_timeout();
-  timescale_.bridge =
-      base_error(*previous_, until) + 2 * missed_slews(timescale_.base.value_at(until) - previous_->beat);
+  const auto bridge_at = [&](LocalTime local) {
+    if (!previous_) return kUnknown;
+    return base_error(*previous_, local) +
+           2 * missed_slews(timescale_.base.value_at(local) - previous_->beat);
+  };
+  timescale_.bridge = bridge_at(now);
+  timescale_.last_bridge = bridge_at(now + assumed_.root_timeout());
+}
+
+// It grows ever faster, so it stays under the line between its two ends.
+double Follower::bridge(LocalTime now) const {
+  if (!fresh(now)) return kUnknown;
+  const double aged = to_double(abs(timescale_.base.value_at(now) - timescale_.beat));
+  return std::lerp(timescale_.bridge, timescale_.last_bridge, aged / to_double(assumed_.root_timeout()));
 }
 
 Estimate<PlantTime> Follower::target(LocalTime now) const {

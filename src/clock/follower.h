@@ -47,6 +47,9 @@ class Follower {
   // Plant time as best known. Its error counts the slews that may have been missed.
   Estimate<PlantTime> target(LocalTime now) const;
 
+  // The most that this era differs from the previous.
+  double bridge(LocalTime now) const;
+
   // More error, for comparing this clock with another.
   double lurch() const { return lurch_; }
 

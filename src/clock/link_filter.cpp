@@ -22,7 +22,11 @@ constexpr double kLeastDecay = 1e-6;
 constexpr double kLongRoundTrip = 100e6;
 
 // Warm-ups that are thrown away in a row, before what they show is taken for the nature of the path.
-constexpr int kMostStrays = 3;
+constexpr int kMostStrays = 4;
+constexpr std::size_t kFewestToJudge = 3;  // blocks
+
+// Exchanges that have one message on each side of a step: an outward one is used up to three times.
+constexpr std::size_t kMostSpoiled = 3;
 
 constexpr Nanos kTogether = 200us;
 
@@ -37,6 +41,12 @@ constexpr Nanos kPlainQueue = 4ms;
 
 // Likewise, where the file gives the whole delay. This much is left for the way between two kernel stamps.
 constexpr Nanos kStampTransit = 10us;
+
+// The shortest round trip that no step can have made, and the median.
+std::pair<double, double> low_and_usual(std::vector<double> trips) {
+  std::ranges::sort(trips);
+  return {trips[kMostSpoiled], trips[trips.size() / 2]};
+}
 
 bool on_one_host(const Plant& plant, const Link& link) {
   const Process& a = plant.processes[link.a];
@@ -70,6 +80,7 @@ LinkFilter::LinkFilter(const Plant& plant, const Link& link, const Assumptions& 
 void LinkFilter::restart() {
   pairs_seen_ = 0;
   inward_.clear();
+  warm_trips_.clear();
   blocks_seen_ = 0;
   block_size_ = 0;
   disagreement_ = 0;
@@ -128,6 +139,7 @@ std::optional<LinkFilter::Pair> LinkFilter::contemporary(const Pair& pair) {
 LinkFilter::Verdict LinkFilter::measure(LocalTime now, const Pair& pair) {
   if (pairs_seen_ == 0) best_ = pair;
   round_trips_[pairs_seen_++ % round_trips_.size()] = round_trip(pair);
+  if (!ready()) warm_trips_.push_back(round_trip(pair));
   keep_better(best_, pair, std::max(rate_error_, kLeastDecay));
   if (!ready() && spans_a_step()) {
     restart();
@@ -138,8 +150,18 @@ LinkFilter::Verdict LinkFilter::measure(LocalTime now, const Pair& pair) {
     block_began_ = pair.in.at;
   }
   keep_better(block_, pair, 0);
-  if (block_size_ >= kBlockSize && pair.in.at - block_began_ >= kBlockSpan) close_block(now);
-  return Verdict::agreed;
+  if (block_size_ < kBlockSize || pair.in.at - block_began_ < kBlockSpan) return Verdict::agreed;
+  close_block(now);
+  return ready() && is_blunted_by_its_past() ? Verdict::rerouted : Verdict::agreed;
+}
+
+// A change that came while the link was noisy or warming up has disagreed with nothing. It leaves the floor
+// far under every round trip, and that passes for noise until the old blocks have gone.
+bool LinkFilter::is_blunted_by_its_past() const {
+  if (sharp()) return false;
+  const auto [low, usual] = low_and_usual({round_trips_.begin(), round_trips_.end()});
+  const double above = low - floor_;
+  return above > 2 * to_double(kAgreement) && usual - low < std::max(kDelayDeadband, above / 32);
 }
 
 LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out, double excess_in,
@@ -221,33 +243,30 @@ bool LinkFilter::spans_a_step() const {
   return round_trip(best_) < -to_double(kAgreement) - rate_error_ * std::abs(best_.in.at - best_.out.at);
 }
 
-// A block with a step inside has a round trip that is too short by the step, and would stand as the best. On
-// a path that is not yet known, it may be the one block from before a queue.
-bool LinkFilter::has_stray_block() const {
+// No two messages of a warm-up can make a shorter round trip than this, unless a step came between them. It
+// is judged by single exchanges, of which a step spoils only the few that it falls in.
+double LinkFilter::least_credible_round_trip() const {
+  const auto [low, usual] = low_and_usual(warm_trips_);
+  const double scatter = 2 * (usual - low);
   const std::optional<RoundTrip>& known = first_delay_ ? first_delay_ : told_;
-  const double lowest = std::min(floor_, round_trip(best_));
-  if (!known || lowest > known->value - known->doubt - to_double(kAgreement)) return false;
-  // If the path were shorter, no block would have the old round trip. The rate is spoiled, so it is left out.
-  return std::ranges::any_of(std::span(blocks_).first(warm_blocks_), [&](const Pair& block) {
-    return std::abs(block.in.transit + block.out.transit - known->value) <
-           known->doubt + to_double(kAgreement);
-  });
+  if (!known) return low - scatter - to_double(kAgreement);
+  const double shortest_known = std::min(known->value - known->doubt, low) - to_double(kAgreement);
+  return std::max(low - scatter - kDelayDeadband, shortest_known);
 }
 
-// A step between two blocks leaves each round trip whole, but then no one rate leads through them all. It
-// would spoil the rate for as long as those blocks are kept.
+// A step within a block makes its round trip too short, and one between two blocks bends the line through
+// them. Either would spoil the link for as long as those blocks are kept.
 bool LinkFilter::fits_no_rate() const {
-  const std::optional<RoundTrip>& known = first_delay_ ? first_delay_ : told_;
-  if (!known) return false;
-  const auto blocks = std::span(blocks_).first(warm_blocks_);
-  std::vector<double> trips;
-  for (const Pair& block : blocks) trips.push_back(block.in.transit + block.out.transit);
-  std::ranges::sort(trips);
-  const double lowest =
-      std::min(known->value - known->doubt, trips[trips.size() / 2]) - to_double(kAgreement);
+  const double lowest = least_credible_round_trip();
+  const auto blocks = std::span(blocks_).first(blocks_seen_);
   RateLimits limits;
-  for (const Pair& old : blocks) {
-    for (const Pair& recent : blocks) limit_rate(limits, old, recent, lowest, block_.in.at);
+  for (const Pair& one : blocks) {
+    for (const Pair& other : blocks) {
+      const double span = other.out.at - one.in.at;
+      const double room = one.in.transit + other.out.transit - lowest + wander_ * span * span;
+      if (span > 0) limits.high = std::min(limits.high, room / span);
+      if (span < 0) limits.low = std::max(limits.low, room / span);
+    }
   }
   return limits.low > limits.high;
 }
@@ -262,9 +281,14 @@ void LinkFilter::close_block(LocalTime now) {
   block_size_ = 0;
   measure_noise();
   if (blocks_seen_ > 1) measure_rate(since_origin(now));
+  if (blocks_seen_ >= kFewestToJudge && blocks_seen_ <= warm_blocks_ && strays_ < kMostStrays &&
+      fits_no_rate()) {
+    ++strays_;
+    return restart();
+  }
   if (blocks_seen_ == warm_blocks_) {
-    strays_ = strays_ < kMostStrays && (has_stray_block() || fits_no_rate()) ? strays_ + 1 : 0;
-    if (strays_ > 0) return restart();
+    strays_ = 0;
+    warm_trips_ = std::vector<double>();
     ready_since_ = now;
   }
   if (ready()) compare_delay();

@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/time/rate.h"
 #include "clock/estimate.h"
@@ -114,8 +115,9 @@ class LinkFilter {
   std::optional<double> change_from(const RoundTrip& first, const RoundTrip& delay) const;
   std::optional<Pair> contemporary(const Pair& pair);
   Verdict measure(LocalTime now, const Pair& pair);
+  bool is_blunted_by_its_past() const;
   bool spans_a_step() const;
-  bool has_stray_block() const;
+  double least_credible_round_trip() const;
   bool fits_no_rate() const;
   void limit_rate(RateLimits& limits, const Pair& old, const Pair& recent, double lowest, double now) const;
   void keep_better(Pair& kept, const Pair& pair, double decay) const;
@@ -144,6 +146,7 @@ class LinkFilter {
   std::array<Pair, kBlocks> blocks_;  // the best of each recent block
   std::size_t blocks_seen_ = 0;
   std::array<double, 32> round_trips_{};
+  std::vector<double> warm_trips_;  // all of them, until the link is ready
   std::size_t pairs_seen_ = 0;
 
   double rate_ = 0;

@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 226, 5, -4}, {0xC, 250, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 230, 5, -4}, {0xC, 250, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -203,6 +203,7 @@ void timescale_layout(Codec& codec, Is<Timescale> auto& timescale) {
   codec.time(timescale.era.began);
   codec.time(timescale.beat);
   codec.error(timescale.bridge);
+  codec.error(timescale.last_bridge);
   codec.time(timescale.slew.from);
   codec.offset(timescale.slew.offset);
   codec.rate(timescale.slew.rate_before);

@@ -44,7 +44,24 @@ struct Claim {
     if (some_era == era) return bound;
     return some_era == previous_era ? bound + bridge : kNoBound;
   }
+
+  // A claim that is true of both, counted from an era that both know.
+  Claim with(const Claim& added) const {
+    Claim both = *this;
+    if (added.bound_from(era) >= kNoBound) both.era = previous_era;
+    const auto worst_from = [&](unsigned some) { return std::max(bound_from(some), added.bound_from(some)); };
+    both.bound = run == added.run ? worst_from(both.era) : kNoBound;
+    both.bridge = std::max(worst_from(both.previous_era), both.bound) - both.bound;
+    return both;
+  }
 };
+
+bool narrow_together(std::uint64_t a, std::uint64_t b) {
+  const Claim first = Claim::of(a);
+  const Claim second = Claim::of(b);
+  const auto sum_from = [&](unsigned era) { return first.bound_from(era) + second.bound_from(era); };
+  return std::min(sum_from(first.era), sum_from(first.previous_era)) <= kBudget;
+}
 
 unsigned in_units(Nanos bound) {
   return static_cast<unsigned>(std::min<std::int64_t>(bound / ClockStamp::kBoundUnit + 1, kNoBound));
@@ -89,19 +106,19 @@ ClockStamp ClockStamp::as_assumed() const {
   return stamp;
 }
 
+// Where the era changes within the frame, each era's packets keep a claim of their own. One claim for both
+// would count the bridge against packets that have no need of it.
 void StampSpan::merge(std::uint64_t claim) {
-  const Claim held = Claim::of(claim_);
+  Claim held = Claim::of(claim_);
   const Claim added = Claim::of(claim);
   if (held.clock != added.clock) sources_ = Sources::several;
-
-  // Where the era changes within the frame, the bounds count from the one that both stamps know.
-  Claim both = held;
-  if (added.bound_from(held.era) >= kNoBound) both.era = held.previous_era;
-  const auto worst_from = [&](unsigned era) { return std::max(held.bound_from(era), added.bound_from(era)); };
-  both.assumed = held.assumed || added.assumed;
-  both.bound = held.run == added.run ? worst_from(both.era) : kNoBound;
-  both.bridge = std::max(worst_from(both.previous_era), both.bound) - both.bound;
-  claim_ = both.bits();
+  if (added.era == held.era || added.run != held.run) {
+    held = held.with(added);
+  } else {
+    other_era_ = other_era_ ? Claim::of(*other_era_).with(added).bits() : claim;
+  }
+  held.assumed = held.assumed || added.assumed;
+  claim_ = held.bits();
 }
 
 ClockLedger::ClockLedger(const Plant& plant) : confirmed_(plant.processes.size() * ClockStamp::kRuns) {}
@@ -113,8 +130,10 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
   const Claim second = Claim::of(b.claim_);
   if (SABOTAGED("clock-ignores-bounds") || SABOTAGED("clock-handover-jumps")) return Agreement::proven;
 
-  const auto sum_from = [&](unsigned era) { return first.bound_from(era) + second.bound_from(era); };
-  const bool narrow = std::min(sum_from(first.era), sum_from(first.previous_era)) <= kBudget;
+  const auto fits_b = [&](std::uint64_t claim) {
+    return narrow_together(claim, b.claim_) && (!b.other_era_ || narrow_together(claim, *b.other_era_));
+  };
+  const bool narrow = fits_b(a.claim_) && (!a.other_era_ || fits_b(*a.other_era_));
   if (a.sources_ == several || b.sources_ == several || !narrow) return Agreement::too_wide;
   if (!confirmed(a, end) || !confirmed(b, end)) return Agreement::unconfirmed;
   return first.assumed || second.assumed ? Agreement::assumed : Agreement::proven;

@@ -5,6 +5,7 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "plant/plant.h"
@@ -91,7 +92,8 @@ class StampSpan {
 
   void merge(std::uint64_t claim);
 
-  std::uint64_t claim_ = 0;  // as in a stamp, and true of every packet
+  std::uint64_t claim_ = 0;                 // as in a stamp, and true of every packet in the first one's era
+  std::optional<std::uint64_t> other_era_;  // and of the rest
   PlantTime captured_by_ = PlantTime::max();
   Sources sources_ = Sources::none;
 };

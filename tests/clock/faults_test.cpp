@@ -34,6 +34,34 @@ TEST_P(StepIn, NeverLeaksAtAnySizeOrPhase) {
   EXPECT_EQ(network.total("clock_time_steps"), 0U);
 }
 
+TEST_P(StepIn, WhileItsLinksAreMeasuredAfreshCostsNoMoreThanAnother) {
+  Network network(two_planes(4), 4);
+  network.allowance = kRoomyAllowance;
+  settle(network);
+  Dice dice(8);
+  for (const Nanos second : std::initializer_list<Nanos>{2us, -3us, 4us, -5us, 5us, -7us, 40us}) {
+    SCOPED_TRACE(second.count());
+    network[GetParam()].step(network.now(), 30us);
+    EXPECT_EQ(network.run(dice.between(150ms, 500ms)).leaked, 0U);
+    network[GetParam()].step(network.now(), second);
+    expect_recovery(network);
+  }
+}
+
+// It would make the first round trip too short, and all later ones would count as a change of path.
+TEST_P(StepIn, BeforeAnyRoundTripIsKnownLeavesNoTrace) {
+  for (const Nanos at : {90ms, 170ms, 260ms, 370ms}) {
+    SCOPED_TRACE(at.count());
+    Network network(two_planes(5), 5);
+    network.allowance = kRoomyAllowance;
+    network[GetParam()].step(network.now() + at, 30us);
+    settle(network);
+    const Tally tally = network.run(2s);
+    expect_clean(tally);
+    EXPECT_LT(tally.worst_bounds, 8us);
+  }
+}
+
 TEST_P(StepIn, IsUndoneWhenItIsHuge) {
   for (const Nanos size : std::initializer_list<Nanos>{50ms, -50ms, 700ms, -700ms, 1h, -1h}) {
     SCOPED_TRACE(size.count());

@@ -109,6 +109,16 @@ TEST_F(Ledger, ErasMeetOnlyByABridge) {
   EXPECT_EQ(judge(span({good(0)}), span({next_era(bridged, 9, 0us)})), too_wide);
 }
 
+TEST_F(Ledger, AFrameThatSpansTwoErasCountsTheBridgeOnce) {
+  const auto both_eras = [&](ProcessId clock, Nanos bridge) {
+    return span({good(clock), next_era(good(clock), 8, bridge)});
+  };
+  EXPECT_EQ(judge(both_eras(0, 6us), both_eras(1, 6us)), proven);
+  EXPECT_EQ(judge(span({next_era(good(0), 8, 6us)}), both_eras(1, 6us)), proven);
+  EXPECT_EQ(judge(both_eras(0, 7us), both_eras(1, 6us)), too_wide);
+  EXPECT_EQ(judge(span({next_era(good(0), 8, 7us)}), both_eras(1, 1us)), too_wide);
+}
+
 TEST_F(Ledger, ConfirmationWorksAcrossTheWrap) {
   const PlantTime wrap = kEnd - kEnd.time_since_epoch() % kWrap + kWrap;
   for (PlantTime end = wrap - 50ms; end < wrap + 50ms; end += 1ms) {
