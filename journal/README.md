@@ -38,6 +38,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The link offset that a route needs](readiness.md)
 - [Status that cannot look fresher than it is](status.md)
 - [Status that showed green and should not have](degraded-and-protection.md)
+- [`both` on evidence](proving-planes.md)
 - [The replicated log](log.md), with [`etcd-log`](../experiments/etcd-log), [`log-store`](../experiments/log-store)
 - [Failing over within a few frames](failover.md)
 - [Changing which replicas vote](voters.md)

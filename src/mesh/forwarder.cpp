@@ -19,10 +19,8 @@ std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
 
 }  // namespace
 
-Forwarder::Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
-                     LocalTime now)
+Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now)
     : backlog_(0ns),
-      paths_(paths),
       trunks_(trunks),
       joins_(joins),
       plant_(&plant),
@@ -216,8 +214,7 @@ void Forwarder::leave_if_unwanted(StreamId stream) {
   joins_.leave(stream);
   asked_[stream] = {};  // or a later request would wait for an answer that has been and gone
   set_quota(stream, 0);
-  asked_[stream].range.reset();  // its answer is gone too, so a later request must not wait for it
-  fanouts_[stream].chain = {};   // so that a later join's backlog is not taken to have arrived
+  fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
 }
 
 void Forwarder::set_quota(StreamId stream, std::uint32_t packets) {
@@ -336,11 +333,10 @@ void Forwarder::await(LocalTime now, StreamId stream, PortMask ports) {
   asked = {.ports = (others_wait ? asked.ports : 0) | ports, .at = now};
 }
 
-// A request may go all the way to the source, and wait its turn on a busy link for the backlog time.
+// A request may go all the way to the source, and wait its turn on a busy link for the backlog time. Its path
+// cannot be timed by the plant, which forgets the delay of a removed link while that still carries flows.
 bool Forwarder::may_yet_come(LocalTime now, StreamId stream) const {
-  const Nanos on_the_way = now - asked_[stream].at - retention_;
-  return on_the_way < 0ns ||
-         on_the_way < round_trip(*plant_, paths_.path(self_, streams_.flow(stream), streams_.plane(stream)));
+  return now - asked_[stream].at < retention_ + longest_round_trip();
 }
 
 void Forwarder::count(const CounterSink& sink) const {

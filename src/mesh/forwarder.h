@@ -12,8 +12,7 @@ namespace fabric {
 
 class Forwarder {
  public:
-  Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
-            LocalTime now);
+  Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now);
 
   void take_edition(LocalTime now, const Plant& plant);
 
@@ -114,12 +113,11 @@ class Forwarder {
   void await(LocalTime now, StreamId stream, PortMask ports);
   bool may_yet_come(LocalTime now, StreamId stream) const;  // an answer to what was last asked
 
-  // For a path that is not known here. No route is admitted that takes the backlog time one way.
+  // No route is admitted that takes the backlog time one way.
   Nanos longest_round_trip() const { return 2 * retention_; }
 
   StreamTable<Fanout> fanouts_;
   Backlog backlog_;
-  const Paths& paths_;
   Trunks& trunks_;
   Joins& joins_;
   const Plant* plant_;

@@ -1,21 +1,22 @@
 #include "mesh/joins.h"
 
+#include "plant/timing.h"
+
 namespace fabric {
 
 Joins::Joins(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks)
-    : self_(self),
-      streams_(plant),
-      paths_(paths),
-      trunks_(trunks),
-      paths_version_(paths.version()),
-      port_of_(streams_.count(), kNotJoined),
-      upstreams_(trunks.port_count(), Upstream{StreamSet(streams_)}) {}
+    : self_(self), streams_(plant), paths_(paths), trunks_(trunks), paths_version_(paths.version()) {
+  take_edition(plant);
+}
 
 void Joins::take_edition(const Plant& plant) {
   streams_ = Streams(plant);
   port_of_.resize(streams_.count(), kNotJoined);
   for (Upstream& upstream : upstreams_) upstream.joined.grow(streams_);
-  upstreams_.resize(trunks_.port_count(), Upstream{StreamSet(streams_)});
+  for (const Port& port : std::span(plant.processes[self_].ports).subspan(upstreams_.size())) {
+    upstreams_.push_back(
+        {StreamSet(streams_), inbound(plant, port).steady_delay() + outbound(plant, port).steady_delay()});
+  }
 }
 
 std::uint8_t Joins::port_toward(StreamId stream) const {
@@ -23,6 +24,26 @@ std::uint8_t Joins::port_toward(StreamId stream) const {
 }
 
 void Joins::join(StreamId stream, std::optional<std::uint32_t> from) {
+  add_join(stream, from);
+  if (!from || port_of_[stream] == kNoPath) return;
+  Upstream& upstream = upstreams_[port_of_[stream]];
+  if (auto tail = upstream.left.extract(stream)) upstream.rejoined[stream] = tail.mapped();
+}
+
+Run* Joins::drop_tails(LocalTime now, PortId port, std::span<Run> runs, bool live) {
+  Tails& tails = upstreams_[port].rejoined;
+  Run* const end = runs.data() + runs.size();
+  if (tails.empty()) return end;
+  return std::remove_if(runs.data(), end, [&](const Run& run) {
+    const auto tail = tails.find(run.stream);
+    if (tail == tails.end()) return false;
+    if (live && now < tail->second) return true;
+    tails.erase(tail);
+    return false;
+  });
+}
+
+void Joins::add_join(StreamId stream, std::optional<std::uint32_t> from) {
   const std::uint8_t port = port_of_[stream] = port_toward(stream);
   if (port == kNoPath) return;
   upstreams_[port].joined.add(stream);
@@ -56,7 +77,7 @@ void Joins::follow_paths(const std::function<std::optional<std::uint32_t>(Stream
     if (joined(stream) && port_of_[stream] != port_toward(stream)) moved.push_back(stream);
   }
   for (const StreamId stream : moved) leave(stream);
-  for (const StreamId stream : moved) join(stream, resume(stream));
+  for (const StreamId stream : moved) add_join(stream, resume(stream));  // it is playing, so a tail helps
 }
 
 wire::TrunkMessage& Joins::message_with_room(PortId port) {
@@ -70,15 +91,28 @@ wire::TrunkMessage& Joins::message_with_room(PortId port) {
 }
 
 void Joins::send(PortId port) {
-  wire::TrunkMessage& message = upstreams_[port].unsent;
+  Upstream& upstream = upstreams_[port];
+  wire::TrunkMessage& message = upstream.unsent;
+  for (const StreamId stream : message.leaves()) {
+    if (upstream.round_trip > 0ns && !upstream.joined.has(stream)) upstream.just_left.push_back(stream);
+  }
   trunks_.send(port, message.wants_size() > 0 ? Lane::urgent : Lane::live, message);
 }
 
-void Joins::flush() {
+void Joins::flush(LocalTime now) {
   for (PortId port = 0; port < upstreams_.size(); ++port) {
     // Leaves wait for the next hello, unless they may be what relieves an overload.
     const wire::TrunkMessage& unsent = upstreams_[port].unsent;
     if (unsent.wants_size() > 0 || (unsent.leaves_size() > 0 && !paths_.overloaded().empty())) send(port);
+    Upstream& upstream = upstreams_[port];
+    const auto is_over = [&](const auto& tail) {
+      return tail.second <= now || tail.second > now + upstream.round_trip;
+    };
+    std::erase_if(upstream.left, is_over);
+    std::erase_if(upstream.rejoined, is_over);
+    for (const StreamId stream : upstream.just_left)
+      (upstream.joined.has(stream) ? upstream.rejoined : upstream.left)[stream] = now + upstream.round_trip;
+    upstream.just_left.clear();
   }
 }
 

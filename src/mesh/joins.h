@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <unordered_map>
 
 #include "mesh/trunks.h"
 #include "plant/paths.h"
@@ -29,7 +30,11 @@ class Joins {
   void follow_paths(const std::function<std::optional<std::uint32_t>(StreamId)>& resume);
 
   // Sends the joins and requests made since the last call. Leaves wait for one of those, or for a hello.
-  void flush();
+  void flush(LocalTime now);
+
+  // A stream that was left keeps coming for a round trip, and then has a hole until a new join takes effect.
+  // A take must not cut to that tail, so it is removed here. Returns the end of the runs that remain.
+  Run* drop_tails(LocalTime now, PortId port, std::span<Run> runs, bool live);
 
   // Whether the joins on a port have changed since they were last restated in full.
   bool has_news(PortId port) const { return upstreams_[port].unrestated > 0; }
@@ -45,14 +50,21 @@ class Joins {
   static constexpr std::uint8_t kNotJoined = 0xFF;
   static constexpr std::uint8_t kNoPath = 0xFE;
 
+  using Tails = std::unordered_map<StreamId, LocalTime>;  // until when each may come
+
   struct Upstream {
     StreamSet joined;
+    Nanos round_trip{0};
+    std::vector<StreamId> just_left;
+    Tails left;
+    Tails rejoined;
     wire::TrunkMessage unsent;
     std::size_t restated_to = 0;
     std::size_t unrestated = 0;  // bytes of `joined`
   };
 
   std::uint8_t port_toward(StreamId stream) const;
+  void add_join(StreamId stream, std::optional<std::uint32_t> from);
   wire::TrunkMessage& message_with_room(PortId port);
   void send(PortId port);
 

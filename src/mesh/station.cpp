@@ -26,10 +26,11 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       trunks_(plant, self, io, now),
       link_states_(plant, self, paths_, trunks_, now),
       joins_(plant, self, paths_, trunks_),
-      forwarder_(plant, self, paths_, trunks_, joins_, now),
+      forwarder_(plant, self, trunks_, joins_, now),
       slots_(plant, self, io, trunks_),
       hurries_(plant, self, paths_, trunks_),
       gauge_(now),
+      ticked_(now),
       next_hello_(now) {
   set_pace(plant);
 }
@@ -112,14 +113,14 @@ LocalTime Station::poll(LocalTime now) {
   const bool tick = sends_ ? slots_.due(now, time, clock_) : now - ticked_ >= busy_rest_ / 3;
   if (tick) ticked_ = now;
   LocalTime wake = work(now, tick);
-  joins_.flush();
+  joins_.flush(now);
   hurries_.poll(now);
   slots_.send(now, tick && sends_);
   if (forwarder_.serve(now)) wake = std::min(wake, now + kBackfillPause);
   trunks_.flush_backlog();
   trunks_.big().send();
   if (tick) watch_links(now);
-  joins_.flush();
+  joins_.flush(now);
 
   wake = std::min(wake, next_wake(now, time));
   io_.listen_for_live(slots_.waits() || hurries_.any());

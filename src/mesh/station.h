@@ -48,6 +48,7 @@ class Station : public Machine {
     Run* end = runs_.data();
     bool live = true;
     const auto hand_over = [&] {
+      end = joins_.drop_tails(now, port, {runs_.data(), end}, live);
       if (end != runs_.data()) media(std::span<const Run>(runs_.data(), end), live);
       end = runs_.data();
     };

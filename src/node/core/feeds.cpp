@@ -43,7 +43,7 @@ void Feeds::receive(std::span<const Run> runs, bool live) {
 
     const Run& run = runs[ahead - 3 * kLead];
     if (const std::uint32_t index = index_at(ahead - 3 * kLead); index != kNotHeld) {
-      note_delivery(lines_[index], run, live);
+      note_delivery(index, run, live);
       accept(index, run);
     } else {
       packets_unwanted_ += run.count;
@@ -55,7 +55,7 @@ void Feeds::receive_big(std::span<const Run> runs, bool live) {
   Copies copies(runs.size());
   for (const Run& run : runs) {
     if (const std::uint32_t index = index_[streams_.flow(run.stream)]; index != kNotHeld) {
-      note_delivery(lines_[index], run, live);
+      note_delivery(index, run, live);
       accept(index, run, &copies);
     } else {
       packets_unwanted_ += run.count;
@@ -64,19 +64,15 @@ void Feeds::receive_big(std::span<const Run> runs, bool live) {
   if (!copies.empty()) io_.hand_off([copies = std::move(copies)] { copies.make(); });
 }
 
-inline void Feeds::note_delivery(Line& line, const Run& run, bool live) {
-  const FlowId flow = streams_.flow(run.stream);
+inline void Feeds::note_delivery(std::size_t index, const Run& run, bool live) {
   const Plane plane = streams_.plane(run.stream);
-  PacketNumber& delivered = line.delivered[static_cast<int>(plane)];
-  PacketNumber packet = line.feed.number_of(run.first);
-  const PacketNumber end = packet + run.count;
-  if (!live) {
-    for (; packet < end; ++packet) plane_loss_.note_backfill(flow, plane, delivered, packet);
-    return;
+  PacketNumber& delivered = lines_[index].delivered[static_cast<int>(plane)];
+  const PacketNumber first = lines_[index].feed.number_of(run.first);
+  if (live && first == delivered + 1) [[likely]] {
+    delivered = delivered + run.count;
+  } else {
+    note_disorder(index, plane, {first, first + run.count}, live);
   }
-  for (; packet < end && packet != delivered + 1; ++packet)
-    delivered = plane_loss_.note_jump(flow, plane, delivered, packet);
-  if (packet < end) delivered = end - 1;
 }
 
 void Feeds::loop_back(FlowId flow, const Run& run) {
@@ -107,7 +103,6 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
   if (fresh) open(flow, cadence, retention, first);
   const std::size_t index = index_[flow];
   Held& held = held_[index];
-  if (fresh) held.opened_at = time;
   if (useful_for > held.useful_for) {
     held.useful_for = useful_for;
     held.wanted_from = std::max(held.wanted_from, lines_[index].feed.oldest());
@@ -151,7 +146,7 @@ void Feeds::release(const Destination& destination, FlowId flow) {
   for (const Plane plane : kPlanes) {
     if (destination.planes.has(plane) && --held.holds[static_cast<int>(plane)] == 0) {
       joins_.leave(streams_.of(flow, plane));
-      lines_[index_[flow]].delivered[static_cast<int>(plane)] = {};
+      stop_watching(index_[flow], plane);
     }
   }
   if (held.holds[0] + held.holds[1] == 0) close(index_[flow]);
@@ -181,16 +176,6 @@ void Feeds::close(std::size_t index) {
   remove(check_at_);
 }
 
-Protection Feeds::protection(LocalTime now, const Destination& destination, FlowId flow) const {
-  if (index_[flow] == kNotHeld) return Protection::none;
-  const PlantTime time = clock_.plant_time(now);
-  const auto protects = [&](Plane plane) {
-    return destination.planes.has(plane) && would_carry(index_[flow], plane, destination, time);
-  };
-  const auto planes = static_cast<Protection>(std::ranges::count_if(kPlanes, protects));
-  return lines_[index_[flow]].planes_meet ? std::min(planes, Protection::single) : planes;
-}
-
 void Feeds::count(const CounterSink& sink) const {
   sink("packets_stored", arrivals_[static_cast<int>(Arrival::stored)]);
   sink("packets_repeated", arrivals_[static_cast<int>(Arrival::repeated)]);
@@ -199,7 +184,7 @@ void Feeds::count(const CounterSink& sink) const {
   sink("packets_unwanted", packets_unwanted_);
   sink("packets_asked_again", repairs_asked_);
   sink("second_planes_shed", planes_shed_);
-  plane_loss_.count(sink);
+  trust_.count(sink);
 }
 
 }  // namespace fabric

@@ -1,11 +1,13 @@
 // The flows that a node's destinations hold: their joins on both planes, and the repair of what both lose.
 #pragma once
 
+#include <set>
+
 #include "clock/clock.h"
 #include "mesh/forwarder.h"
 #include "node/core/feed.h"
 #include "node/core/lasting_lag.h"
-#include "node/core/plane_loss.h"
+#include "node/core/plane_trust.h"
 #include "plant/timetable.h"
 
 namespace fabric {
@@ -42,6 +44,9 @@ class Feeds {
 
   // Asks for the packets that should have come by now.
   void repair(LocalTime now);
+
+  // A frame that is due `link_offset` after `end` lacks some of its packets, which end at `needed_to`.
+  void miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime end, Nanos link_offset);
   bool mending(LocalTime now) const { return abs(clock_.plant_time(now) - asked_at_) < kMendingTime; }
   void count(const CounterSink& sink) const;
 
@@ -66,9 +71,8 @@ class Feeds {
     PacketNumber wanted_from;
     PacketNumber whole_to;                 // unless gapless: every packet up to here has come, or is past use
     std::array<std::uint32_t, 2> holds{};  // by plane
-    PlantTime opened_at;
-    std::uint32_t on_one_plane = 0;  // of those holds
-    std::optional<Plane> shed;       // it is held, but not joined
+    std::uint32_t on_one_plane = 0;        // of those holds
+    std::optional<Plane> shed;             // it is held, but not joined
     PlantTime restore_at = PlantTime::max();
     PlantTime joined_at;
     PlantTime quiet_until;  // a join's answer may be on its way
@@ -76,13 +80,21 @@ class Feeds {
     PacketNumber asked_to;                     // in repairs
     Nanos useful_for{0};                       // a packet older than this is past every holder's due time
     Nanos transit{0};                          // from the source's slot, on the slower plane
+    Nanos hurried_transit{0};                  // from capture, likewise, if it waits for no slot
+    PacketNumber needed_to;                    // by a frame that cannot wait for the slots to show a loss
     Nanos round_trip{0};                       // to the source, on the faster plane
     mutable std::array<LastingLag, 2> lags{};  // by plane
-    mutable std::array<PlantTime, 2> silent_at{};
+    mutable std::array<PlaneTrust::Watch, 2> watches{};
   };
 
+  enum class Carriage : std::uint8_t { fails, unproven, proven };
+
   void receive_big(std::span<const Run> runs, bool live);
-  void note_delivery(Line& line, const Run& run, bool live);
+  void note_delivery(std::size_t index, const Run& run, bool live);
+  void note_disorder(std::size_t index, Plane plane, Leg::Range run, bool live);
+  void note_path(std::size_t index, Plane plane, std::span<const Port> path);
+  void stop_watching(std::size_t index, Plane plane);
+  void settle_gaps(PlantTime now);
   void accept(std::size_t index, const Run& run, Copies* later = nullptr);
   void loop_back(FlowId flow, const Run& run);
   void open(FlowId flow, const Cadence& cadence, Nanos retention, PacketNumber first);
@@ -95,7 +107,7 @@ class Feeds {
   void restore_due(PlantTime now);
   bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;
-  bool would_carry(std::size_t index, Plane plane, const Destination& destination, PlantTime now) const;
+  Carriage carriage(std::size_t index, Plane plane, const Destination& destination, PlantTime now) const;
   void start_on_clock(PlantTime now);
   PlantTime check(std::size_t index, PlantTime now);
   PlantTime check_gaps(std::size_t index, PlantTime now);
@@ -109,7 +121,8 @@ class Feeds {
   Grid sends_;  // of every source node
   Streams streams_;
   ClockLedger ledger_;
-  PlaneLoss plane_loss_;
+  mutable PlaneTrust trust_;
+  std::set<FlowId> unsettled_;  // one of their legs is
   std::array<std::uint64_t, 4> arrivals_{};
   std::uint64_t packets_unwanted_ = 0;
   std::uint64_t repairs_asked_ = 0;

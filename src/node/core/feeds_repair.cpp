@@ -9,8 +9,7 @@ namespace {
 
 constexpr Nanos kHopAllowance = 250us;  // for a join or its answer to pass one process
 constexpr Nanos kJoinRetryTime = 1s;    // past a round trip; then hellos keep a silent flow's join alive
-constexpr Nanos kPlaneSilence = 100ms;
-constexpr Nanos kGrace = 1500us;  // for late wake-ups, before a slot counts as lost
+constexpr Nanos kGrace = 1500us;        // for late wake-ups, before a slot counts as lost
 constexpr int kMaxGapsAsked = 8;
 
 // When packets are late because the plant is overloaded, asking for them again adds to the load. So a node
@@ -36,10 +35,7 @@ void Feeds::repair(LocalTime now) {
     }
   }
   restore_due(time);
-  plane_loss_.settle(time, [this](FlowId flow) -> PlaneLoss::Subject {
-    if (index_[flow] == kNotHeld) return {};
-    return {&lines_[index_[flow]].feed, held_[index_[flow]].useful_for, plant_->flows[flow].node};
-  });
+  settle_gaps(time);
   const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];
   const double earned =
       kRepairShare * (stored - std::exchange(stored_when_paid_, stored)) +
@@ -60,17 +56,19 @@ void Feeds::start_on_clock(PlantTime now) {
     lines_[index].feed.keep_near(held.whole_to);
     held.joined_at = check_at_[index] = now;
     held.quiet_until = held.ask_again_at = {};
+    held.asked_to = held.needed_to = {};
   }
 }
 
 void Feeds::measure_paths(std::size_t index) {
   Held& held = held_[index];
-  held.transit = 0ns;
+  held.transit = held.hurried_transit = 0ns;
   std::optional<Nanos> fastest;
   lines_[index].planes_meet = false;
   std::vector<ProcessId> passed;
   for (const Plane plane : kPlanes) {
     const std::vector<Port> path = paths_.path(self_, held.flow, plane);
+    note_path(index, plane, path);
     if (path.empty() || held.holds[static_cast<int>(plane)] == 0 || held.shed == plane) continue;
     for (const Port& port : path) {
       const bool shared = std::ranges::count(passed, port.peer) != 0;
@@ -80,29 +78,20 @@ void Feeds::measure_paths(std::size_t index) {
     const Nanos trip = round_trip(*plant_, path) + kHopAllowance * std::ssize(path);
     fastest = std::min(fastest.value_or(trip), trip);
     held.transit = std::max(held.transit, slot_journey(*plant_, path));
+    held.hurried_transit = std::max(held.hurried_transit, live_transit(*plant_, held.flow, path));
   }
   held.round_trip = fastest.value_or(retention_);
   lines_[index].overdue_after = held.cadence.delay() + plant_->tick + held.transit;
 }
 
-bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
-  const Line& line = lines_[index];
-  const PacketNumber next = line.delivered[static_cast<int>(plane)] + 1;
-  return line.feed.packing().packet_start(next) + line.overdue_after + kPlaneSilence > now;
-}
-
-// Alone, a plane must bring every packet, and a frame's last one within the link offset of the frame's end.
-bool Feeds::would_carry(std::size_t index, Plane plane, const Destination& destination, PlantTime now) const {
-  const Line& line = lines_[index];
-  const PacketNumber awaited = line.delivered[static_cast<int>(plane)] + 1;
-  const FrameNumber frame = frame_at(line.feed.packing().packet_start(awaited), destination.rate);
-  const Nanos lag =
-      held_[index].lags[static_cast<int>(plane)].look(now, now - frame_start(frame + 1, destination.rate));
-  const Held& held = held_[index];
-  PlantTime& silent_at = held.silent_at[static_cast<int>(plane)];
-  if (!delivers(index, plane, now)) silent_at = now;
-  return lag <= destination.link_offset && silent_at != now &&
-         !plane_loss_.is_losing(plant_->flows[held.flow].node, plane, {held.opened_at, silent_at}, now);
+// Whether hurried or not, a route is planned to leave half of its slack unspent.
+void Feeds::miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime end, Nanos link_offset) {
+  const std::size_t index = index_[flow];
+  Held& held = held_[index];
+  const PlantTime time = clock_.plant_time(now);
+  if (needed_to <= held.needed_to || time < end + (link_offset + held.hurried_transit) / 2) return;
+  held.needed_to = needed_to;
+  check_at_[index] = check(index, time);
 }
 
 // Returns when to look again.
@@ -111,7 +100,8 @@ PlantTime Feeds::check(std::size_t index, PlantTime now) {
   if (line.gapless) {
     const PlantTime overdue_at =
         line.feed.packing().packet_start(line.feed.newest() + 1) + line.overdue_after;
-    if (overdue_at > now && overdue_at < now + 1s) return overdue_at;
+    if (overdue_at > now && overdue_at < now + 1s && held_[index].needed_to <= line.feed.newest() + 1)
+      return overdue_at;
     line.gapless = false;
     held_[index].whole_to = line.feed.newest() + 1;
   }
@@ -132,7 +122,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   held.whole_to = line.feed.next_missing(held.whole_to);
   const PlantTime overdue_at =
       sends_.next_after(cadence.send_time(held.whole_to) - 1ns) + held.transit + grace_;
-  if (overdue_at > now && held.whole_to == line.feed.newest() + 1) {
+  if (overdue_at > now && held.whole_to == line.feed.newest() + 1 && held.whole_to >= held.needed_to) {
     line.gapless = true;
     return overdue_at;
   }
@@ -148,7 +138,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
     if (delivers(index, plane, now)) passed = std::min(passed, line.delivered[static_cast<int>(plane)]);
   }
   const PacketNumber lost_to =
-      std::max(passed, cadence.next_after(sends_.latest_by(now - held.transit - grace_)));
+      std::max({passed, held.needed_to, cadence.next_after(sends_.latest_by(now - held.transit - grace_))});
   if (held.whole_to >= lost_to) return now;
   if (repair_budget_ <= 0) return now + kShortestRetry;
 

@@ -25,9 +25,8 @@ void Feeds::review_shedding(std::size_t index, PlantTime now) {
     const std::vector<Port> path = paths_.path(self_, held.flow, plane);
     if (path.empty()) return restore(held);
     both_overloaded &= paths_.passes_overload(self_, path);
-    drawbacks[static_cast<int>(plane)] = {
-        plane_loss_.is_losing(plant_->flows[held.flow].node, plane, {held.opened_at}, now),
-        live_transit(*plant_, held.flow, path)};
+    drawbacks[static_cast<int>(plane)] = {trust_.is_losing(now, plant_->flows[held.flow].node, plane),
+                                          live_transit(*plant_, held.flow, path)};
   }
   if (both_overloaded) {
     held.restore_at = PlantTime::max();
@@ -41,7 +40,7 @@ void Feeds::review_shedding(std::size_t index, PlantTime now) {
 void Feeds::shed(std::size_t index, Plane plane) {
   held_[index].shed = plane;
   joins_.leave(streams_.of(held_[index].flow, plane));
-  lines_[index].delivered[static_cast<int>(plane)] = {};
+  stop_watching(index, plane);
   ++planes_shed_;
 }
 

@@ -76,7 +76,7 @@ class Playout {
   static bool take_drawn(Output& output, const OutputLevel& level, FrameNumber frame);
   void expect(Group& group, const Settled& settled) const;
   bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
-  bool gather(Group& group, const Settled& settled, bool last_chance);
+  bool gather(LocalTime now, Group& group, const Settled& settled, bool last_chance);
   Alignment align(const Group& group, bool last_chance);
   Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const;
   void write(std::size_t index, const Group& group, const OutputFrame& frame);

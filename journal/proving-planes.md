@@ -1,0 +1,38 @@
+# `both` on evidence
+
+**Problem.** `protection` began at `both`, and fell when loss was seen. Every fault that was left in it was a time in which nothing had been seen.
+
+| Found by | What had not been seen |
+|---|---|
+| the independent check, 7 reads in a run | A node that was new to a plane said `both` until two gaps were past use. If it then stalled, that report stood for 2 s. |
+| seed 70062477 | The source was dead for 3 s, which the doubt did not outlast. |
+| seed 9406377 | While blue was dead, red's losses were repaired. A repair comes as backfill, which closed the gap. |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| one more rule of doubt for each case | There had been three such rounds. Not built. |
+| every flow proves itself after each take | Not built. Larkspur would always have 150 outputs at `single`, and an operator would learn to ignore it. |
+| routers count each link's loss, and flood it | Not built. An idle link would still need proving, and loss inside a router is on no link. |
+| a leg proves itself, and vouches for its links | Chosen. |
+
+A leg is one plane's copy of one flow. Its evidence is the media that it has brought with nothing missing, counted in packet numbers, so silence adds none.
+It needs 200 ms over unknown links, none over links that another leg has just vouched for, and 1 s after trouble or over links where a loss was last seen.
+Twenty sends all survive a loss of one in five once in 87 tries, and the next gap then ends the claim within 20 ms. A leg that is merely unproven gives `single`, never `none`.
+Two special rules went, and gaps are now kept by runs and not by packets.
+
+## Faults found on the way
+
+| Seed | Cause | Now |
+|---|---|---|
+| 70042946: `both` never came back | We blamed the 10 s of doubt. In fact a router's clock stepped back between its start and its first turn, and it sent no hello for the 5 s of the step. | The first turn checks for a step too. |
+| 70009314, 70057428: frames lost on a long link | The faults were incidental. A flow was left and joined again within a round trip. What was still on its way made a frame complete, the take cut, and then came the hole. | Each hop drops that tail, so the take sees a cold flow. |
+| `replant-removes-distant-core`, once tails were dropped | A router timed its wait for an answer by the path's links, and a removed link has no delay. It forgot the first joiner. | It waits for the longest round trip that any route can have. |
+
+Staying joined for a round trip was the other way to mend the tail. It only moves the moment at which a second join is unlucky, and loads the link.
+
+## A hurried frame's last packet
+
+Only a later packet or the slot's timetable showed a loss, and a hurried frame is due before either. Playout now tells the feed when a frame is incomplete with half of its
+route's slack gone, which no planned route reaches. With 2% loss on the one plane of a 10 ms monitor (`hurried-repair`, seeds 1 to 6), 4 to 11 of 480 frames had been marked. Now none is.

@@ -1,0 +1,93 @@
+// How a node knows which planes would carry a flow alone.
+#include <algorithm>
+
+#include "node/core/feeds.h"
+
+namespace fabric {
+
+// A repair that this node asked for shows that the plane did lose those packets.
+void Feeds::note_disorder(std::size_t index, Plane plane, Leg::Range run, bool live) {
+  Held& held = held_[index];
+  Leg& leg = held.watches[static_cast<int>(plane)].leg;
+  PacketNumber& latest = lines_[index].delivered[static_cast<int>(plane)];
+  if (live) {
+    latest = leg.note_live(held.cadence.packing(), latest, run);
+  } else if (run.end > held.asked_to) {
+    leg.note_backfill(latest, {std::max(run.first, held.asked_to), run.end});
+  }
+  if (leg.unsettled()) unsettled_.insert(held.flow);
+}
+
+void Feeds::settle_gaps(PlantTime now) {
+  std::erase_if(unsettled_, [&](FlowId flow) {
+    if (index_[flow] == kNotHeld) return true;
+    Held& held = held_[index_[flow]];
+    const Feed& feed = lines_[index_[flow]].feed;
+    const PacketNumber useful_from{frame_at(now - held.useful_for, feed.packing().packet_rate()).value};
+    bool settled = true;
+    for (const Plane plane : kPlanes) {
+      PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
+      trust_.charge(now, plant_->flows[flow].node, plane, watch, watch.leg.settle(feed, useful_from));
+      settled &= !watch.leg.unsettled();
+    }
+    return settled;
+  });
+}
+
+// What came by another path is no evidence for this one.
+void Feeds::note_path(std::size_t index, Plane plane, std::span<const Port> path) {
+  PlaneTrust::Watch& watch = held_[index].watches[static_cast<int>(plane)];
+  if (std::ranges::equal(watch.links, path, {}, {}, &Port::link)) return;
+  if (!watch.links.empty()) watch.leg.start_again(lines_[index].delivered[static_cast<int>(plane)]);
+  watch.links.clear();
+  for (const Port& port : path) watch.links.push_back(port.link);
+}
+
+void Feeds::stop_watching(std::size_t index, Plane plane) {
+  lines_[index].delivered[static_cast<int>(plane)] = {};
+  held_[index].watches[static_cast<int>(plane)].leg = {};
+}
+
+bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
+  const Line& line = lines_[index];
+  const PacketNumber next = line.delivered[static_cast<int>(plane)] + 1;
+  return line.feed.packing().packet_start(next) + line.overdue_after + Leg::kSilence > now;
+}
+
+// Alone, a plane must bring every packet, and a frame's last one within the link offset of the frame's end.
+Feeds::Carriage Feeds::carriage(std::size_t index, Plane plane, const Destination& destination,
+                                PlantTime now) const {
+  const Held& held = held_[index];
+  const Packing& packing = held.cadence.packing();
+  const PacketNumber latest = lines_[index].delivered[static_cast<int>(plane)];
+  const PlantTime awaited = packing.packet_start(latest + 1);
+  const PlantTime frame_end = frame_start(frame_at(awaited, destination.rate) + 1, destination.rate);
+  const Nanos lag = held.lags[static_cast<int>(plane)].look(now, now - frame_end);
+  PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
+  if (!delivers(index, plane, now)) {
+    watch.leg.note_silence(latest);
+    return Carriage::fails;
+  }
+  // Numbers from the future were given or read by a clock that was wrong.
+  if (lag > destination.link_offset || awaited > now + held.useful_for) return Carriage::fails;
+  if (is_local(held.flow)) return Carriage::proven;
+  if (trust_.is_losing(now, plant_->flows[held.flow].node, plane)) return Carriage::fails;
+  if (watch.links.empty()) return Carriage::unproven;
+  return trust_.is_proven(now, watch, packing, latest) ? Carriage::proven : Carriage::unproven;
+}
+
+// `none` is an alarm, so it takes evidence too.
+Protection Feeds::protection(LocalTime now, const Destination& destination, FlowId flow) const {
+  if (index_[flow] == kNotHeld) return Protection::none;
+  std::array<Carriage, std::size(kPlanes)> found{};
+  for (const Plane plane : kPlanes) {
+    if (destination.planes.has(plane))
+      found[static_cast<int>(plane)] = carriage(index_[flow], plane, destination, clock_.plant_time(now));
+  }
+  const auto [worse, better] = std::ranges::minmax(found);
+  if (better == Carriage::fails) return Protection::none;
+  return worse == Carriage::proven && !lines_[index_[flow]].planes_meet ? Protection::both
+                                                                        : Protection::single;
+}
+
+}  // namespace fabric

@@ -1,0 +1,47 @@
+#include "node/core/plane_trust.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fabric {
+namespace {
+
+// The clock may have gone back since.
+bool is_within(Nanos span, PlantTime then, PlantTime now) { return abs(now - then) < span; }
+
+}  // namespace
+
+void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, Leg::Losses losses) {
+  if (losses.gaps == 0) return;
+  lost_[static_cast<int>(plane)] += losses.packets;
+  if (is_within(kMemory, std::exchange(watch.lost_at, now), now) || losses.gaps > 1)
+    lossy_at_[{origin, plane}] = now;
+  for (const LinkId link : watch.links) links_[link] = {.suspect = true};
+}
+
+bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) const {
+  const auto found = lossy_at_.find({origin, plane});
+  return found != lossy_at_.end() && is_within(kDoubt, found->second, now);
+}
+
+bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest) {
+  const Nanos whole_for = watch.leg.whole_for(packing, latest);
+  if (whole_for >= kProof) {
+    if (is_within(kProof / 2, watch.vouched_at, now) || watch.leg.unsettled()) return true;
+    watch.vouched_at = now;
+    for (const LinkId link : watch.links) links_[link] = {now};
+    return true;
+  }
+  if (watch.leg.blemished(packing, latest)) return false;
+  return std::ranges::all_of(watch.links, [&](LinkId link) {
+    const Standing& standing = links_[link];
+    return !standing.suspect && (whole_for >= kFirstProof || is_within(kProof, standing.vouched_at, now));
+  });
+}
+
+void PlaneTrust::count(const CounterSink& sink) const {
+  sink("packets_lost_red", lost_[static_cast<int>(Plane::red)]);
+  sink("packets_lost_blue", lost_[static_cast<int>(Plane::blue)]);
+}
+
+}  // namespace fabric

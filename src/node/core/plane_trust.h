@@ -1,0 +1,50 @@
+// Whether there is evidence that a plane brings every packet of a flow.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+#include <unordered_map>
+
+#include "base/io/counters.h"
+#include "node/core/leg.h"
+
+namespace fabric {
+
+// A leg that has come whole for long enough is proven, and vouches for the links that it crosses, so that a
+// take over the same links is protected from its first frame. Any other leg must first show itself.
+class PlaneTrust {
+ public:
+  static constexpr Nanos kFirstProof = 200ms;  // twenty slots, which a loss of one in five seldom spares
+  static constexpr Nanos kProof = 1s;          // after trouble, and before it vouches
+  static constexpr Nanos kMemory = 10s;        // two losses this close make a plane lossy
+  static constexpr Nanos kDoubt = 3s;          // until it has lost nothing for the span that `live` speaks of
+
+  struct Watch {
+    Leg leg;
+    boost::container::small_vector<LinkId, 8> links;  // of its path
+    PlantTime lost_at;
+    PlantTime vouched_at;
+  };
+
+  // One loss is an outage that is over, as when a router comes back. A second makes the plane lossy for every
+  // flow from that node, since one flow has too few datagrams to show light loss soon.
+  void charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, Leg::Losses losses);
+  bool is_losing(PlantTime now, ProcessId origin, Plane plane) const;
+
+  // Only of a leg that is delivering.
+  bool is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest);
+
+  void count(const CounterSink& sink) const;
+
+ private:
+  struct Standing {
+    PlantTime vouched_at;
+    bool suspect = false;  // a leg that crossed it lost packets, and none has vouched for it since
+  };
+
+  std::unordered_map<LinkId, Standing> links_;
+  std::map<std::pair<ProcessId, Plane>, PlantTime> lossy_at_;  // by source node
+  std::array<std::uint64_t, std::size(kPlanes)> lost_{};
+};
+
+}  // namespace fabric

@@ -1,0 +1,143 @@
+#include "node/core/plane_trust.h"
+
+#include <gtest/gtest.h>
+
+namespace fabric {
+namespace {
+
+// One packet a millisecond. The other plane brings whatever the source sends.
+class PlaneTrustTest : public testing::Test {
+ protected:
+  struct Stream {
+    PlaneTrust::Watch watch;
+    PacketNumber latest;
+    ProcessId origin = 0;
+  };
+  enum class Fate : std::uint8_t { comes, lost, unsent };
+
+  static Stream over(std::initializer_list<LinkId> links, ProcessId origin = 0) {
+    return {.watch = {.links = links}, .origin = origin};
+  }
+
+  void pass(Stream& stream, Nanos time, Fate fate = Fate::comes) {
+    const std::vector<std::uint8_t> samples(packing_.packet_bytes());
+    for (; time > 0ns; time -= 1ms, ++next_) {
+      const auto number = static_cast<std::uint32_t>(next_.value);
+      feed_.keep_near(next_);
+      if (fate != Fate::unsent)
+        feed_.store({.data = samples.data(), .first = number, .packet_bytes = 96, .count = 1}, ledger_);
+      if (fate == Fate::comes) deliver(stream, next_, next_ + 1);
+      trust_.charge(now(), stream.origin, Plane::red, stream.watch,
+                    stream.watch.leg.settle(feed_, next_ - 60));
+    }
+  }
+
+  void deliver(Stream& stream, PacketNumber first, PacketNumber end) const {
+    stream.latest = first == stream.latest + 1
+                        ? end - 1
+                        : stream.watch.leg.note_live(packing_, stream.latest, {first, end});
+  }
+
+  PlantTime now() const { return packing_.packet_start(next_); }
+  bool trusted(Stream& stream) {
+    return !trust_.is_losing(now(), stream.origin, Plane::red) &&
+           trust_.is_proven(now(), stream.watch, packing_, stream.latest);
+  }
+
+  const Packing packing_{{.essence = Essence::audio, .channels = 1}};
+  PacketNumber next_{1'000'000};
+  Feed feed_{packing_, 100ms, next_};
+  ClockLedger ledger_{Plant{}};
+  PlaneTrust trust_;
+  Stream old_ = over({1, 2, 3});
+};
+
+TEST_F(PlaneTrustTest, ALegOverUnknownLinksMustShowItself) {
+  pass(old_, 150ms);
+  EXPECT_FALSE(trusted(old_));
+  pass(old_, 50ms);
+  EXPECT_TRUE(trusted(old_));
+}
+
+TEST_F(PlaneTrustTest, AProvenLegVouchesForItsLinksAndNoOthers) {
+  pass(old_, 1s);
+  ASSERT_TRUE(trusted(old_));
+  Stream same = over({1, 2}, 1);
+  Stream other = over({1, 4}, 1);
+  pass(same, 10ms);
+  pass(other, 10ms);
+  EXPECT_TRUE(trusted(same));
+  EXPECT_FALSE(trusted(other));
+}
+
+TEST_F(PlaneTrustTest, AYoungLegIsDoubtedBeforeItsGapIsPastUse) {
+  pass(old_, 300ms);
+  pass(old_, 10ms, Fate::lost);
+  pass(old_, 20ms);
+  EXPECT_FALSE(trusted(old_));
+}
+
+TEST_F(PlaneTrustTest, OneLossIsAnOutageAndTwoMakeEveryFlowOfTheNodeLossy) {
+  pass(old_, 1s);
+  pass(old_, 10ms, Fate::lost);
+  pass(old_, 900ms);
+  EXPECT_FALSE(trusted(old_));
+  pass(old_, 100ms);
+  EXPECT_TRUE(trusted(old_));
+
+  pass(old_, 10ms, Fate::lost);
+  pass(old_, 3s);
+  EXPECT_TRUE(trust_.is_losing(now(), 0, Plane::red));
+  EXPECT_FALSE(trust_.is_losing(now(), 0, Plane::blue));
+  EXPECT_FALSE(trust_.is_losing(now(), 1, Plane::red));
+  pass(old_, 100ms);
+  EXPECT_TRUE(trusted(old_));
+}
+
+TEST_F(PlaneTrustTest, DoubtOfALinkOutlastsItsWitness) {
+  pass(old_, 1s);
+  pass(old_, 10ms, Fate::lost);
+  pass(old_, 100ms);
+  next_ = next_ + 60'000;
+  Stream later = over({1, 4}, 1);
+  pass(later, 900ms);
+  EXPECT_FALSE(trusted(later));
+  pass(later, 100ms);
+  EXPECT_TRUE(trusted(later));
+}
+
+TEST_F(PlaneTrustTest, SilenceProvesNothingButAShortOneIsNotThePlanesFault) {
+  pass(old_, 1s);
+  pass(old_, 30ms, Fate::unsent);
+  pass(old_, 100ms);
+  EXPECT_TRUE(trusted(old_));
+  pass(old_, 5s, Fate::unsent);
+  pass(old_, 900ms);
+  EXPECT_FALSE(trusted(old_));
+  pass(old_, 100ms);
+  EXPECT_TRUE(trusted(old_));
+}
+
+TEST_F(PlaneTrustTest, RunsOutOfOrderAndBackfillAreNoLoss) {
+  pass(old_, 1s);
+  const PacketNumber first = next_;
+  pass(old_, 30ms, Fate::lost);
+  old_.watch.leg.note_backfill(old_.latest, {first + 5, first + 10});
+  deliver(old_, first + 25, first + 30);
+  deliver(old_, first + 15, first + 20);
+  old_.watch.leg.note_backfill(old_.latest, {first + 10, first + 26});
+  deliver(old_, first, first + 5);
+  pass(old_, 100ms);
+  EXPECT_TRUE(trusted(old_));
+}
+
+TEST_F(PlaneTrustTest, ASenderThatWasFarAheadLeavesNoGapForGood) {
+  pass(old_, 1s);
+  deliver(old_, next_ + 3'600'000, next_ + 3'600'010);
+  pass(old_, 1s);
+  EXPECT_FALSE(old_.watch.leg.unsettled());
+  EXPECT_TRUE(trusted(old_));
+}
+
+}  // namespace
+}  // namespace fabric
