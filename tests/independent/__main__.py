@@ -7,7 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import doctor, drawn, rings
+from . import blind, doctor, drawn, rings
 from .checker import check
 from .clients import Clients
 from .cues import Cues
@@ -86,7 +86,9 @@ def main() -> int:
             f"Forgeries: {tried - len(missed)} of {tried} caught.",
             *(f"NOT CAUGHT: {name}." for name in missed),
         )
-        failed |= bool(missed)
+        wrongly = blind.false_accusations(record, range(1, 3))
+        print(f"With frames hidden from it, {len(wrongly)} more statements were broken.", *wrongly, sep="\n")
+        failed |= bool(missed or wrongly)
     if not options.record and (failed or options.keep):
         print(f"The record and logs are in {folder}")
     elif not options.keep:

@@ -140,7 +140,9 @@ class Cuts:
             lambda: f"{self.where(new.first)}: level {level} went from "
             f"{owner} to {source}, last asked for by {asked[-1] if asked else 'nobody'}",
         )
-        return max(named, key=lambda take: take.place) if named else (asked or [owner])[-1]
+        # Where several takes of this source fit, the ring cannot tell them apart, so the answers do.
+        fitting = [take for take in named if take.state == "accepted" and not take.replaced] or named
+        return max(fitting, key=lambda take: take.place) if named else (asked or [owner])[-1]
 
     def index_at(self, frame: int) -> int:
         """The run that holds the frame, or else the next."""
@@ -155,6 +157,7 @@ class Cuts:
             if shown[level] != source
             and (owners[level].before(take) or owners[level].state != "accepted")
             and not self.plays_by_put_back(take, level, index)
+            and not self.is_covered_unread(take, level, index)
         ]
         replaced = self.replaced_at(take, missing)
 
@@ -167,6 +170,11 @@ class Cuts:
         self.verdict.expect("P1 prompt", prompt, evidence)
         if missing and not take.replaced and self.runs[index].first <= take.frame:
             self.verdict.notes["takes were replaced after a miss, yet no look-up says so"] += 1
+
+    def is_covered_unread(self, take: Take, level: int, index: int) -> bool:
+        """Its frame was not read, and a later take that was cancelled had fired by the next that was."""
+        run, owner = self.runs[index], self.owners[index][level]
+        return run.unread_before and take.frame < run.first and owner.fired and not owner.before(take)
 
     def plays_by_put_back(self, take: Take, level: int, index: int) -> bool:
         """A cancelled take that fired may have won this one's frame. What follows must then be this one."""

@@ -7,7 +7,7 @@ from .check_answers import told
 from .check_frames import check_contents
 from .history import Salvo, Take
 from .lives import Span, edits_of, locks_of, spans_of
-from .record import NEVER, SECOND, Record
+from .record import NEVER, SECOND, Record, Run
 from .verdict import Verdict
 
 
@@ -37,6 +37,10 @@ def once_playing(record: Record, verdict: Verdict) -> Record:
         plays = first < len(runs) and runs[first].payloads == [source] * 3
         if not plays and any(run.unread_before for run in runs[:first + 1]):
             verdict.notes["added destinations began in frames that were not read"] += 1
+            if runs[first:]:  # its first route stands in for those, so what follows must still be explained
+                frame = record.destinations[name].first_due_from(span.opening.sent - SECOND)
+                begun = Run(frame, frame, [source] * 3, [0] * 3, [source] * 3, 0, False, False, 0)
+                outputs[name] = [begun, runs[first]._replace(unread_before=True), *runs[first + 1:]]
         elif runs or not unread(record, span.opening.sent, span.surely_until):
             verdict.expect("edit plays", plays, lambda: f"{name} began with {runs[:first + 1]}")
         else:

@@ -99,7 +99,8 @@ class Cues:
         while not self.clients.stopping.wait(0.4):
             name, frame = draw.choice(self.undone), now() // FRAME + 12
             first = {"destination": name, "source": next(self.clients.turns[name])}
-            calls = [self.take(draw, [each], frame=frame) for each in (first, self.clients.route(draw, name))]
+            second = first if draw.random() < 0.15 else self.clients.route(draw, name)
+            calls = [self.take(draw, [each], frame=frame) for each in (first, second)]
             sleep_until(frame * FRAME + draw.choice([-100, 50, 400, 400]) * MS)
             chosen = calls[draw.random() < 0.8]
             if chosen.reply.get("outcome") == "accepted":
