@@ -11,7 +11,7 @@ namespace {
 std::string who_is_cut_off(const Plant& next, std::size_t known, const Remainder& before,
                            const Remainder& meanwhile) {
   if (!meanwhile.has_quorum()) return "the registry would lose its quorum";
-  const Remainder whole(next, {}, {});
+  const Remainder whole(next, {});
   for (const ProcessId id : present(next.processes)) {
     const std::string& name = next.processes[id].name;
     if (id >= known && !whole.is_in_touch(id))
@@ -74,8 +74,7 @@ Harm judge_change(const Plant& running, const Plant& next, const StatusSnapshot&
     const std::string sooner = cause.empty() && adds_links ? meanwhile->admit(id, route) : "";
     return std::optional(sooner.empty() ? cause : sooner + ", until the added links are up; add those first");
   };
-  const auto mended =
-      std::make_shared<Remainder>(next, drained(running, status), std::span<const std::int64_t>());
+  const auto mended = std::make_shared<Remainder>(next, drained(running, status));
   const auto admit_mended = [&next, mended](DestinationId id, const Route& route) {
     return is_removed(next, id, route) ? std::nullopt : std::optional(mended->admit(id, route));
   };

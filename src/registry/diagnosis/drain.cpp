@@ -12,7 +12,7 @@ Harm judge_drain(const Plant& plant, const StatusSnapshot& status, std::span<con
   if (!after->has_quorum()) return {"the registry would lose its quorum"};
   off = drained(plant, status);
   off[process] = true;
-  const auto mended = std::make_shared<Remainder>(plant, off, std::span<const std::int64_t>());
+  const auto mended = std::make_shared<Remainder>(plant, off);
   return judge_routes(plant, status, links_up, *after, std::bind_front(&Remainder::admit, after),
                       std::bind_front(&Remainder::admit, mended));
 }

@@ -103,8 +103,7 @@ std::vector<bool> Remainder::reach(ProcessId from) const {
 
 Harm judge_routes(const Plant& plant, const StatusSnapshot& status, std::span<const std::int64_t> links_up,
                   const Remainder& after, const Admit& admit, const Admit& admit_mended) {
-  const auto mended =
-      std::make_shared<Remainder>(plant, drained(plant, status), std::span<const std::int64_t>());
+  const auto mended = std::make_shared<Remainder>(plant, drained(plant, status));
   const auto if_mended = [mended, admit_mended](DestinationId id, const Route& route) {
     return mended->admit(id, route).empty() ? admit_mended(id, route) : std::nullopt;
   };

@@ -12,6 +12,9 @@ std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& statu
 
 class Remainder {
  public:
+  // With every link up.
+  Remainder(const Plant& plant, std::vector<bool> off) : Remainder(plant, std::move(off), {}) {}
+
   // Whatever lies past the end of `off` or `links_up` works.
   Remainder(const Plant& plant, std::vector<bool> off, std::span<const std::int64_t> links_up,
             std::size_t first_newcomer = kMaxProcesses);  // replicas from there on have no vote yet

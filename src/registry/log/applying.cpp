@@ -1,4 +1,6 @@
 // Telling the application, one event at a time, since it may call the log from inside each.
+#include <cassert>
+
 #include "registry/log/raft.h"
 
 namespace fabric::log {
@@ -38,6 +40,7 @@ bool Raft::deliver_one(LocalTime now) {
     application_.restore(now, applied_, std::span(snapshot->pieces).subspan(seated ? 1 : 0));
     waiters_.forget_proposals(now);
   } else if (applied_ < commit_) {
+    assert(commit_ <= local_.last());
     const Entry entry = local_.at(++applied_);
     if (!is_own(*entry.data)) application_.apply(now, {applied_, *entry.data});
     waiters_.on_applied(now, entry.term, applied_);

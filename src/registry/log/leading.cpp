@@ -1,5 +1,6 @@
 // The leader: replication, commitment, and handing over.
 #include <algorithm>
+#include <cassert>
 
 #include "registry/log/raft.h"
 
@@ -73,6 +74,7 @@ void Raft::on_ack(Peer& from, const pb::Message& message) {
 
 // Draws the conclusions from what the followers have said.
 void Raft::advance() {
+  assert(role_ == Role::leader);
   const Seats& voting = seats();
   const auto agreed = [&](auto Pupil::*said, auto own) {
     return voting.agreed([&](Replica id) { return id == self_ ? own : peer(id).*said; });
@@ -87,6 +89,8 @@ void Raft::advance() {
   deadline_ = std::max(deadline_, agreed(&Pupil::answered, now_) + timing_.resign);
   confirm(agreed(&Pupil::proven_echo, stamp_), read_index());
   const Index held = agreed(&Pupil::proven_synced, local_.synced());
+  // An earlier term's entry that a majority holds can still be overwritten, until one of this term follows
+  // it.
   if (held > commit_ && local_.term_at(held) == term()) commit_ = held;
 }
 

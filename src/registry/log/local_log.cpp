@@ -71,6 +71,7 @@ void LocalLog::replace_all(Snapshot snapshot) {
 }
 
 void LocalLog::build_snapshot(Index index, SnapshotPieces pieces) {
+  assert(!build_ && index >= snapshot_->index && index <= last());
   build_ = std::make_shared<Build>(Build{{index, term_at(index), {}}});
   if (const Seats* seats = seats_at(index)) build_->snapshot.pieces.push_back(encode(*seats));
   auto make = [build = build_, next = std::move(pieces)] {
@@ -151,6 +152,7 @@ void LocalLog::run(LocalTime now) {
 }
 
 void LocalLog::finish(LocalTime now) {
+  assert(job_);
   ++writes_;
   error_ = job_->error;
   if (!error_.empty()) {
