@@ -19,3 +19,7 @@ second such container from a `file://` clone, which also checked the list of bui
 group `fabric`, kept its routes through a restart, and stopped with nothing left in `/dev/shm`. With thirteen units of one process, a node, a router and
 a replica were killed together, and every output was live again when we looked 5 s later. A purge stopped and disabled them all, and kept the routes.
 **`LimitRTPRIO` is still untested:** the processes got no real-time priority there, and the host lacked the capability to raise that limit.
+
+**Again at 0.4.0,** with no service manager at hand. The package was built and unpacked in a scratch root. `systemd-analyze verify` passed both kinds of unit, and `systemd-sysusers --root`
+made the user. On a host set to Debian's 208 KiB, the unpacked program, run as `nobody`, played 1080p25 twice and 1080p50 once on two planes, for 4 s each, with no frame marked. Sockets
+overflowed 80 to 480 times in each run, and the other plane or a repair made up for it. `OOMPolicy=continue` has only been parsed, not seen to act.

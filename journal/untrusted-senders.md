@@ -98,3 +98,8 @@ paths; twelve kinds of report; and wrong formats. None ended a node or called a 
 
 Left: a picture over 340 ms late whose timestamps count from a free-running instant, with no reports, is placed by arrival. Widening that window to 2 s would mute
 one in 1,500 senders with random timestamps.
+
+ffmpeg's RGB and 4:2:0 pictures were marked, but `why` read them as 4:2:2 of a strange width (322 and 318 for 320). The offset of a continued row now gives the sampling away.
+
+Thirteen other ways to spoil one network or receiver, each with large and with Debian's socket buffers, cost the healthy outputs no frame: short and huge queues, a trickle,
+a slow way back, big pictures, 200 hosts switched off, closed ports and no route.

@@ -8,6 +8,7 @@ namespace fabric {
 // Gravest first. Each says what its detail is.
 enum class InputFault : std::uint8_t {
   none,
+  wrong_sampling,     // its pictures are not 4:2:2 of 8 or 10 bits
   wrong_picture,      // a SentPicture
   wrong_sample_rate,  // in Hz
   wrong_sound,        // the bytes that it sends for one instant

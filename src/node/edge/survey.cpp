@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/wire/video.h"
-
 namespace fabric::edge {
 namespace {
 
@@ -38,6 +36,8 @@ bool Survey::check(PlantTime now, const wire::RtpPacket& packet, Troubles& troub
   if (expected_.essence != Essence::video || wire::row_headers_end(packet.payload) == 0) return true;
   const bool second_field = wire::RowHeader(&packet.payload[wire::kSequenceBytes]).second_field;
   if (!second_field && packet.header.timestamp != began_) end_picture(now, packet.header.timestamp, troubles);
+  if (wrapped_lead(packet.header.sequence, std::exchange(last_, packet.header).sequence) != 1)
+    extent_.previous.reset();
   measure_rows(packet.payload);
   return wrong_rate_ == 0;
 }
@@ -85,6 +85,12 @@ void Survey::check_sound(const wire::RtpPacket& packet) {
 
 void Survey::measure_rows(Bytes payload) {
   wire::each_row_header(payload, [&](const wire::RowHeader& header) {
+    // Where a row goes on in the next segment, its offset tells how many pixels the last one held.
+    const std::optional<wire::RowHeader> before = std::exchange(extent_.previous, header);
+    if (before && before->row == header.row && before->pixel < header.pixel) {
+      const int pairs = (header.pixel - before->pixel) / 2;
+      extent_.other_sampling |= before->length != 4 * pairs && before->length != 5 * pairs;
+    }
     extent_.rows = std::max(extent_.rows, header.row + 1U);
     extent_.second_field |= header.second_field;
     if ((header.length % 4 == 0) != (header.length % 5 == 0))
@@ -110,9 +116,10 @@ SentPicture Survey::picture() const {
 void Survey::end_picture(PlantTime now, std::uint32_t timestamp, Troubles& troubles) {
   const SentPicture sent = picture();
   const SentPicture wanted{expected_.width, expected_.height, expected_.depth, expected_.interlaced};
-  extent_ = {};
-  if (shapes_.add(sent.packed()) >= kSureOfShape && sent != wanted)
-    troubles.note(now, InputFault::wrong_picture, sent.packed());
+  const bool other_sampling = std::exchange(extent_, {}).other_sampling;
+  if (shapes_.add(other_sampling ? -1 : sent.packed()) >= kSureOfShape && (other_sampling || sent != wanted))
+    troubles.note(now, other_sampling ? InputFault::wrong_sampling : InputFault::wrong_picture,
+                  shapes_.value);
 
   time_picture(timestamp);
   began_ = timestamp;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/wire/rtp.h"
+#include "base/wire/video.h"
 #include "node/edge/troubles.h"
 
 namespace fabric::edge {
@@ -33,6 +34,8 @@ class Survey {
     std::uint16_t last_pixel = 0;  // of the segment that begins furthest along a row
     std::uint16_t last_length = 0;
     std::uint32_t group_bytes = 0;  // once a segment has shown it
+    bool other_sampling = false;
+    std::optional<wire::RowHeader> previous;  // if nothing has been lost since
   };
 
   void check_sound(const wire::RtpPacket& packet);

@@ -59,6 +59,10 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
       return wrong_format(flow, fmt::format("{}x{}{} {}-bit", sent.width, sent.height,
                                             sent.interlaced ? 'i' : 'p', sent.depth));
     }
+    case InputFault::wrong_sampling:
+      return {
+          "comes with another sampling or depth, such as RGB or 4:2:0, but the fabric carries only 4:2:2",
+          fmt::format("set the sender to YCbCr 4:2:2, {}; it then plays by itself", describe(flow.format))};
     case InputFault::wrong_sound:
       return wrong_format(flow, fmt::format("sound of {} bytes a sample over all its channels", detail));
     case InputFault::wrong_sample_rate:

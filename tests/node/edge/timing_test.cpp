@@ -119,6 +119,24 @@ TEST(WrongRate, OfPicturesIsMarkedAndNamedUntilItIsPutRight) {
   }
 }
 
+TEST(WrongSampling, IsNamedAndNotTakenForAnotherSize) {
+  Studio studio;
+  const Format& format = studio.sent_format;
+  std::uint16_t sequence = 0;
+  for (std::uint32_t frame = 0; frame < 25; ++frame) {
+    for (std::uint32_t half_row = 0; half_row < 2 * format.height; ++half_row) {
+      Packet rgb(8 + format.width / 2 * 3);
+      wire::put16(&rgb[2], rgb.size() - 8);
+      wire::put16(&rgb[4], half_row / 2);
+      wire::put16(&rgb[6], half_row % 2 * format.width / 2);
+      const wire::RtpHeader header{.payload_type = 96, .sequence = sequence++, .timestamp = 3600 * frame};
+      studio.arrivals.insert({kBegin + frame * 40ms, {Studio::kVideo, rtp_packet(header, rgb)}});
+    }
+  }
+  for (const Played& frame : studio.play(1s)) EXPECT_FALSE(frame.picture);
+  EXPECT_EQ(studio.trouble(0).fault, InputFault::wrong_sampling);
+}
+
 TEST(WrongRate, OfSoundIsMutedAndNamedUntilItIsPutRight) {
   for (const std::int64_t rate : {32'000, 44'100, 96'000}) {
     SCOPED_TRACE(rate);
