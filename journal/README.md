@@ -32,6 +32,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Takes across long links](far-takes.md)
 - [Standby sources](standby.md)
 - [One state machine for a take](take-states.md)
+- [Stopping an all-or-nothing salvo, and what else a lock met](stopping-whole.md)
 - [Takes that are replaced, withdrawn or forced](withdrawn-takes.md)
 - [Takes beside other takes](takes-beside-takes.md)
 - [Counting capacity fast enough for a salvo](admission.md)

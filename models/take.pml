@@ -15,7 +15,7 @@ mtype = { accepted, cancelled, failed, relayed, closing, withdrawn, reverted, lo
 
 #define log_accepted(s) (s == cancelled || s == failed || s == closing || s == withdrawn || s == cut || s == resumed || s == replaced || s == unknown)
 #define log_relayed(s) (s == cancelled || s == failed)
-#define log_closing(s) (s == cancelled || s == failed || s == withdrawn || s == cut || s == resumed || s == replaced || s == unknown)
+#define log_closing(s) (s == accepted || s == cancelled || s == failed || s == withdrawn || s == cut || s == resumed || s == replaced || s == unknown)
 #define log_withdrawn(s) (s == cancelled || s == reverted || s == lost)
 #define node_accepted(s) (s == cancelled || s == lost || s == cut || s == resumed || s == replaced || s == unknown || s == missed)
 #define node_cut(s) (s == reverted)
@@ -114,7 +114,7 @@ active proctype take() {
   :: d_step { !running && !pending -> running = true; inherited = past > 0 }
   :: d_step { !running && pending -> running = true; inherited = past > 0; node = accepted; held = named;
        if
-       :: past == named -> start_on_it()
+       :: past == named && record != closing -> start_on_it()
        :: else
        fi }
 
@@ -123,6 +123,7 @@ active proctype take() {
   :: d_step { !amending && may_rename && word == missed && named < NAMINGS -> amending = true; proposed ! RENAME }
   :: d_step { !amending && record == accepted && word == missed -> amending = true; proposed ! failed }
   :: d_step { !amending && record == closing && !over(word) -> amending = true; proposed ! given_up }
+  :: d_step { !amending && record == closing && word == cut -> amending = true; proposed ! accepted }
   :: d_step { !amending && pending && !stop_proposed && over(word) -> amending = true; proposed ! said }
   :: d_step { !amending && record == withdrawn && (said == cancelled || said == lost || said == reverted) ->
        amending = true; proposed ! said }

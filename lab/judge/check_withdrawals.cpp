@@ -32,14 +32,47 @@ void check_lock(Hearing& hearing, const Take& take, const std::string& where) {
   }
 }
 
+// When the first cancel or lock that may have met the take was sent.
+TrueTime first_stop(const Hearing& hearing, const Take& take) {
+  TrueTime first = take.salvo->cancel_sent.value_or(TrueTime::max());
+  for (const Hold::Change& change : hearing.ledger.holds.lock(*take.destination).changes()) {
+    if (change.on && !change.refused && change.done > take.salvo->due) first = std::min(first, change.sent);
+  }
+  return first;
+}
+
+// A cancel or lock that is in the log before its frame leaves all of an all-or-nothing salvo, or none.
+void check_whole(Hearing& hearing, const Salvo& salvo) {
+  const auto stands = [](const Take& take) { return take.state == Take::State::accepted && take.fired; };
+  const auto played = std::ranges::find_if(salvo.takes, stands);
+  if (!salvo.requires_all || played == salvo.takes.end() || salvo.may_be_cancelled()) return;
+  const TrueTime due = hearing.tapes[*played->destination].due(*played->fired);
+  TrueTime sent = TrueTime::max();
+  for (const Take& take : salvo.takes) {
+    if (take.state == Take::State::cancelled && take.destination)
+      sent = std::min(sent, first_stop(hearing, take));
+  }
+  if (sent > due - hearing.reach || std::ranges::any_of(hearing.plant.replicas, [&](ProcessId replica) {
+        return hearing.faults.may_hold_up(replica, {sent - 1s, due + 1s});
+      }))
+    return;
+  hearing.accuse("P2", "stopped_in_part", salvo.id, sent,
+                 "it required all its routes, and a cancel or lock before its frame stopped only some");
+}
+
 }  // namespace
 
 void check_withdrawals(Hearing& hearing) {
   for (const Salvo& salvo : hearing.ledger.salvos) {
+    check_whole(hearing, salvo);
     for (const Take& take : salvo.takes) {
       if (!take.destination || take.named.empty()) continue;
       const std::string& where = hearing.plant.destinations[*take.destination].name;
       check_lock(hearing, take, where);
+      if (take.stopped && take.fired && !take.withdrawn()) {
+        hearing.accuse("P2", "false_stop", where, salvo.due,
+                       fmt::format("a lock said that it had stopped salvo {}, which cut", salvo.id));
+      }
       if (salvo.cancel_decided && outlived(hearing, take, *salvo.cancel_decided)) {
         hearing.accuse("P2", "cut_after_cancel", where, *salvo.cancel_decided,
                        fmt::format("salvo {} cut on frame {}, long after its cancel was answered", salvo.id,

@@ -125,6 +125,7 @@ void Ledger::record_other_change(const Exchange& exchange, const json::value& re
   if (exchange.target.starts_with("/api/v1/admin/plant") && field(reply, "outcome") != "rejected")
     editions_asked.push_back(exchange.due);
   if (exchange.target == "/api/v1/acknowledge") record_acknowledgement(exchange, reply);
+  for (const json::value& route : items(field(reply, "routes"))) record_stoppages(route);
   for (const DestinationId locked : holds.record(exchange, reply)) {
     for (const Take* take : timelines_[locked]) {
       Salvo& salvo = salvo_named(take->salvo->id);
@@ -142,6 +143,18 @@ void Ledger::record_acknowledgement(const Exchange& exchange, const json::value&
   for (const json::value& name : items(field(request, "destinations"))) {
     if (const auto id = id_of(plant_.destination_ids, name))
       acknowledgements_[*id].push_back({exchange.due, done});
+  }
+}
+
+// What one route of a lock's answer says, with no doubt, that it stopped.
+void Ledger::record_stoppages(const json::value& route) {
+  if (field(route, "unconfirmed") == true || field(route, "fired") == true) return;
+  const auto locked = id_of(plant_.destination_ids, field(route, "destination"));
+  for (const json::value& each : items(field(route, "withdrew"))) {
+    Salvo* salvo = find(std::string(text(field(each, "salvo"))));
+    if (salvo == nullptr || field(each, "state") != "cancelled") continue;
+    for (Take& take : salvo->takes)
+      take.stopped |= field(each, "whole") == true || take.destination == locked;
   }
 }
 

@@ -148,7 +148,7 @@ class Ledger {
   std::vector<Window> changes;           // when each request that was no read was under way
   std::vector<TrueTime> editions_asked;  // when each change to the plant was asked for
 
-  const Salvo* find(const std::string& id) const { return by_id_.contains(id) ? by_id_.at(id) : nullptr; }
+  Salvo* find(const std::string& id) const { return by_id_.contains(id) ? by_id_.at(id) : nullptr; }
   std::span<Take* const> takes_for(DestinationId destination) const { return timelines_[destination]; }
 
   // Of its failed takes, by an operator: from when each was sent until it was surely done.
@@ -179,6 +179,7 @@ class Ledger {
   void record_question(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
   void record_other_change(const Exchange& exchange, const boost::json::value& reply);
   void record_acknowledgement(const Exchange& exchange, const boost::json::value& reply);
+  void record_stoppages(const boost::json::value& route);
   void record_as_run(const boost::json::value& reply);
   void keep_refusals(Salvo& salvo, const Exchange& exchange, const boost::json::value& reply);
   void add_takes(Salvo& salvo, const boost::json::value& routes);

@@ -2,7 +2,24 @@
 
 #include <algorithm>
 
+#include "lab/judge/misses.h"
+
 namespace fabric::lab {
+namespace {
+
+// A cancel or lock met its all-or-nothing salvo, and a fault may have made another of its takes miss.
+bool goes_with_another(const Hearing& hearing, const Take& take, TrueTime until) {
+  const Salvo& salvo = *take.salvo;
+  if (!salvo.requires_all || !(salvo.cancel_sent || salvo.cancel_unanswered)) return false;
+  return std::ranges::any_of(salvo.takes, [&](const Take& other) {
+    return &other != &take && other.state == Take::State::cancelled && other.destination &&
+           !other.named.empty() &&
+           may_have_missed(hearing, other,
+                           {hearing.tapes[*other.destination].due(other.planned), until + 1s});
+  });
+}
+
+}  // namespace
 
 bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) const {
   constexpr Nanos kRecovery = 1s;  // to connect again, catch up or elect a leader
@@ -31,7 +48,7 @@ bool PutBacks::may_have_missed_withdrawal(const Take& take, TrueTime until) cons
   const bool afterwards =
       too_near || unreported_at(salvo.cancel_sent) || unreported_at(salvo.cancel_unanswered);
   const Window window{std::min(withdrawn, until) - kRecovery, until + (afterwards ? kReporting : 0ns)};
-  return !take.stopped && (held_up || hearing_.faults.may_hold_up(node, window));
+  return !take.stopped && (held_up || hearing_.faults.may_hold_up(node, window) || goes_with_another(hearing_, take, until));
 }
 
 bool PutBacks::may_be_astray(std::size_t level, FlowId flow, std::int64_t frame) const {

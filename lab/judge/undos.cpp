@@ -12,6 +12,13 @@ bool may_have_strayed(const Hearing& hearing, DestinationId id, std::size_t leve
   });
 }
 
+// Of an undo that never played, only the record says which of the two it was to cut to.
+bool is_recorded(const Hearing& hearing, const Take& undo, std::size_t level, FlowId flow) {
+  return std::ranges::any_of(hearing.ledger.as_run, [&](const AsRun& row) {
+    return row.take == &undo && !row.cut && row.levels[level].to == flow;
+  });
+}
+
 FlowId played_before(const Hearing& hearing, const Take& undone, const Take& undo, std::size_t level) {
   const Tape& tape = hearing.tapes[*undo.destination];
   const Run* after = tape.known_from(undo.named.back());
@@ -19,8 +26,12 @@ FlowId played_before(const Hearing& hearing, const Take& undone, const Take& und
   for (auto run = tape.runs().rbegin(); run != tape.runs().rend(); ++run) {
     if (!run->route_known || run->frame >= undone.named.back()) continue;
     const FlowId flow = tape.route(*run)[level];
-    const bool chosen = after != nullptr && tape.route(*after)[level] == flow;
-    if (chosen || !may_have_strayed(hearing, *undo.destination, level, flow, run->frame)) return flow;
+    const bool chosen =
+        (after != nullptr && tape.route(*after)[level] == flow) || is_recorded(hearing, undo, level, flow);
+    // A take that never played has no one frame before which to look.
+    const bool meanwhile = undone.replaced && run->frame >= undone.planned;
+    if (chosen || (!meanwhile && !may_have_strayed(hearing, *undo.destination, level, flow, run->frame)))
+      return flow;
   }
   return level < first.size() ? first[level] : kNoFlow;
 }
@@ -47,21 +58,27 @@ boost::json::object as_request(const Plant& plant, const Take& take) {
   return route;
 }
 
+// The undo of an undo may be answered first, but its flows follow from the other's.
+void resolve_undo(Hearing& hearing, const std::string& id, std::set<std::string>& resolved) {
+  Salvo* salvo = hearing.ledger.find(id);
+  if (salvo == nullptr || !salvo->undoes || !resolved.insert(id).second) return;
+  resolve_undo(hearing, *salvo->undoes, resolved);
+  const Salvo* subject = hearing.ledger.find(*salvo->undoes);
+  for (Take& undo : salvo->takes) {
+    for (std::size_t i = 0; subject != nullptr && i < subject->takes.size(); ++i) {
+      const Take& undone = subject->takes[i];
+      if (undone.destination == undo.destination && !undone.named.empty() && !undo.named.empty())
+        resolve(hearing, undone, undo);
+    }
+    hearing.verdict.undo_routes[id].push_back(as_request(hearing.plant, undo));
+  }
+}
+
 }  // namespace
 
 void resolve_undos(Hearing& hearing) {
-  for (Salvo& salvo : hearing.ledger.salvos) {
-    if (!salvo.undoes) continue;
-    const Salvo* subject = hearing.ledger.find(*salvo.undoes);
-    for (Take& undo : salvo.takes) {
-      for (std::size_t i = 0; subject != nullptr && i < subject->takes.size(); ++i) {
-        const Take& undone = subject->takes[i];
-        if (undone.destination == undo.destination && !undone.named.empty() && !undo.named.empty())
-          resolve(hearing, undone, undo);
-      }
-      hearing.verdict.undo_routes[salvo.id].push_back(as_request(hearing.plant, undo));
-    }
-  }
+  std::set<std::string> resolved;
+  for (const Salvo& salvo : hearing.ledger.salvos) resolve_undo(hearing, salvo.id, resolved);
 }
 
 }  // namespace fabric::lab

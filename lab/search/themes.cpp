@@ -78,6 +78,62 @@ void write_cut_off(Pen& pen) {
   }
 }
 
+// A lock or cancel meets an all-or-nothing salvo around its frame, while a fault makes some of its takes
+// miss.
+void write_all_or_nothing(Pen& pen) {
+  const int sent = pen.roll(300, 2000);
+  const int wait = pen.dice.chance(0.7) ? pen.roll(100, 600) : 0;
+  pen.begin("salvo", at_ms(sent));
+  pen.add(R"(id = "s{}", require = "all", {})", ++pen.salvos, pen.routes());
+  if (wait > 0) pen.add("scheduled_in_ms = {}", wait);
+  pen.end();
+  const int frame = sent + wait + 20;
+  const std::string when =
+      at_ms(std::max(sent, frame + (pen.dice.chance(0.7) ? pen.roll(-50, 10) : pen.roll(-300, 400))));
+  if (pen.dice.chance(0.3)) {
+    pen.begin("cancel", when);
+    pen.add("id = \"s{}\"", pen.salvos);
+    pen.end();
+  } else {
+    const int monitor = pen.roll(1, 4);
+    for (int count = pen.roll(1, 2); count > 0; --count) add_lock(pen, when, "lock", monitor);
+  }
+  const auto kind = pen.one_of({"essence_loss", "essence_loss", "pause", "kill", "partition"});
+  pen.begin(kind, at_ms(frame - pen.roll(0, 180)));
+  pen.aim_at(kind == "essence_loss" ? Words{"cam1", "cam2/audio", "cam3/video", "cam4"}
+                                    : Words{"out1", "out2"});
+  if (kind == "partition") pen.add(R"(peer = "role:registry", control_only = true)");
+  pen.end_after(pen.roll(100, 1800) * 1ms, 2s);
+}
+
+// Takes of single levels crowd one destination, with locks and undos, while its node or the registry stalls.
+void write_crowd(Pen& pen) {
+  const int monitor = pen.roll(1, 4);
+  const int from = pen.roll(300, 1500);
+  const auto soon = [&] { return at_ms(from + pen.roll(0, 500)); };
+  for (int count = pen.roll(4, 12); count > 0; --count) {
+    const auto level = pen.one_of({"source", "video", "audio", "data"});
+    pen.begin("salvo", soon());
+    pen.add(R"(id = "s{}", routes = [{{ destination = "mon{}", {} = "cam{}" }}])", ++pen.salvos, monitor,
+            level, pen.roll(1, 4));
+    if (pen.dice.chance(0.3)) pen.add("scheduled_in_ms = {}", pen.roll(50, 400));
+    pen.end();
+    if (!pen.dice.chance(0.25)) continue;
+    pen.begin("cancel", pen.during(pen.salvos, 300'000));
+    pen.add("id = \"s{}\"", pen.salvos);
+    pen.end();
+  }
+  if (pen.dice.chance(0.4)) add_lock(pen, soon(), "lock", monitor);
+  for (int count = pen.roll(0, 2); count > 0; --count)
+    post(pen, at_ms(from + pen.roll(0, 1200)), "undo", fmt::format(R"(id = "undo{}")", count));
+  const std::string node = node_of(monitor);
+  for (int count = pen.roll(1, 5); count > 0; --count) {
+    pen.begin("pause", soon());
+    pen.aim_at({node, node, node, "in1", "registry:leader"});
+    pen.end_after(pen.roll(10, 300) * 1ms, 2s);
+  }
+}
+
 void write_dead_node(Pen& pen) {
   const int monitor = pen.roll(1, 4);
   const int killed = pen.roll(200, 1500);
@@ -89,6 +145,11 @@ void write_dead_node(Pen& pen) {
   pen.begin(pen.one_of({"kill", "kill", "pause"}), at_ms(killed));
   pen.add("target = \"{}\"", node_of(monitor));
   pen.end_after(pen.roll(100, 3000) * 1ms, 2s);
+  if (pen.dice.chance(0.3)) {
+    begin_take(pen, at_ms(killed + pen.roll(0, 200)), monitor);
+    pen.end();
+    add_lock(pen, pen.during(pen.salvos, 200'000), "lock", monitor);
+  }
   if (pen.dice.chance(0.5)) post(pen, at_ms(6000), "undo", R"(id = "undo")");
   pen.longest = std::max<Nanos>(pen.longest, 3500ms);
 }
@@ -205,6 +266,8 @@ constexpr Theme kThemes[] = {
     {"locks", write_locks},
     {"undo", write_undos},
     {"cut-off", write_cut_off},
+    {"all-or-nothing", write_all_or_nothing},
+    {"crowd", write_crowd},
     {"dead-node", write_dead_node},
     {"absences", write_absences},
     {"lossy-plane", write_lossy_plane},

@@ -17,6 +17,7 @@ void encode(const Take& take, pb::Take& out) {
   out.set_repair(take.repair);
   out.set_immediate(take.immediate);
   out.set_renames(take.renames);
+  out.set_closing(take.closing);
   out.set_awaited(take.awaited);
 }
 
@@ -32,6 +33,7 @@ Take decode(const pb::Take& take) {
           .repair = take.repair(),
           .immediate = take.immediate(),
           .renames = static_cast<std::uint8_t>(take.renames()),
+          .closing = take.closing(),
           .late = take.late(),
           .awaited = take.awaited() & kAllLevels};
 }

@@ -43,7 +43,7 @@ constexpr bool may_become(Holder holder, TakeState from, TakeState to) {
       case accepted:
         return is_one_of(to, {closing, withdrawn, cancelled, failed, cut, resumed, replaced, unknown});
       case closing:
-        return is_one_of(to, {withdrawn, cancelled, failed, cut, resumed, replaced, unknown});
+        return is_one_of(to, {accepted, withdrawn, cancelled, failed, cut, resumed, replaced, unknown});
       case withdrawn:
         return is_one_of(to, {cancelled, reverted, lost});
       case relayed:

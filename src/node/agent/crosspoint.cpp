@@ -57,7 +57,7 @@ void Crosspoint::start(FrameNumber next) {
   // When a whole plant starts, backfill for every destination at once would double its load.
   starts_ = next + (spec_.link_offset / frame_period(spec_.rate) + 1);
   for (std::size_t i = runs_.size(); i-- > 0;) {
-    if (timeline_.takes[i].frame >= next) continue;
+    if (timeline_.takes[i].frame >= next || timeline_.takes[i].closing) continue;
     Flows own = own_levels(i);
     runs_[i].become(keeps_all(own) ? TakeState::unknown : TakeState::resumed);
     runs_[i].to = std::move(own);

@@ -21,7 +21,9 @@ void Crosspoint::report(pb::Report& report) const {
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
     const Run& run = runs_[i];
-    const bool plain = run.state == TakeState::cut && as_foretold(take, before, run.from, run.to);
+    // One that was wanted again may have cut while a leader, by an older report, gave it another frame.
+    const bool plain =
+        run.state == TakeState::cut && run.frame == take.frame && as_foretold(take, before, run.from, run.to);
     for (std::size_t level = 0; has_fired(i) && level < before.size(); ++level) {
       // After a take that set a level without airing it, nothing is foretold there.
       if (take.flows[level] != kKeepFlow) before[level] = has_aired(run.state) ? run.to[level] : kKeepFlow;

@@ -72,8 +72,16 @@ void Desk::submit(SalvoRequest request, SalvoCallback done) {
 // The entry may be older than the resend, and so may a cancel that this replica has yet to apply.
 void Desk::confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience,
                           SalvoCallback done) {
-  confirm(patience, [this, request, done = std::move(done)](bool confirmed) {
-    done(confirmed ? answer_resend(*request) : no_answer(request->id));
+  const SteadyTime deadline = context_.steady() + patience;
+  confirm(patience, [this, request, deadline, done = std::move(done)](bool confirmed) {
+    if (!confirmed) return done(no_answer(request->id));
+    const auto answer = answer_resend(*request);
+    if (!answer->resent || answer->stopped.empty() || is_full()) return done(answer);
+    // A lock's answer waits for the nodes, whichever sending it is to.
+    stopping_.push_back({.waiting = {.errand = {request}, .done = done, .deadline = deadline},
+                         .key = digest(request->id),
+                         .resent = true});
+    answer_stopped();
   });
 }
 
@@ -268,6 +276,8 @@ void Desk::answer_stopped() {
     const Waiting& waiting = each.waiting;
     if (context_.steady() < waiting.deadline && awaits_nodes(each)) {
       stopping_.push_back(std::move(each));
+    } else if (each.resent) {
+      waiting.done(answer_resend(*waiting.errand.request));
     } else {
       waiting.done(waiting.errand.cancel ? answer_cancel(each) : on_record(waiting.errand.request->id));
     }

@@ -43,6 +43,7 @@ class Desk {
     SalvoKey key = 0;
     bool near = false;
     bool unsure = false;  // it was applied too late for something that no node confirms
+    bool resent = false;
   };
   struct Confirmation {
     SteadyTime deadline;

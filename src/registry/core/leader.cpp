@@ -119,8 +119,7 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
     if (is_pending(route.state) && route.destination != kNoDestination)
       destinations.push_back(route.destination);
   }
-  const bool handed_over = salvo != nullptr && context_.time() + 2 * timing::kRelayLead > salvo->time &&
-                           std::ranges::count(salvo->routes, TakeState::relayed, &RouteResult::state) > 0;
+  const bool handed_over = salvo != nullptr && is_handed_over(*salvo, context_.time());
   const Nanos behind =
       context_.clock.rough_bound(context_.now);  // as when this replica started behind a queue
   pb::Entry entry;

@@ -13,6 +13,8 @@ SteadyTime Mender::poll() {
   if (!leader_.active()) {
     gatherings_.clear();
     closings_.clear();
+    undecided_.clear();
+    news_ = true;
     return SteadyTime::max();
   }
   if (std::exchange(news_, false) || !gatherings_.empty() || !closings_.empty()) {
@@ -57,7 +59,7 @@ NodeWord Mender::word_on(DestinationId destination, const Take& take) const {
 
 // A new frame that followed a cancel or a lock into the log would put on air what that was meant to stop.
 bool Mender::is_stopping(const Record& salvo) const {
-  return leader_.is_cancelling(salvo.key) ||
+  return leader_.is_cancelling(salvo.key) || undecided_.contains(salvo.key) ||
          (planner_.is_locking_any() &&
           std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {
             return planner_.is_locking(route.destination);

@@ -38,6 +38,7 @@ class Mender {
   void propose_amend(pb::Entry& entry);
   void close_takes();
   void close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited);
+  bool may_be_recalled(SalvoKey key) const;
   void confirm_cancels();
   void repair();
   void settle();
@@ -50,6 +51,7 @@ class Mender {
   bool news_ = false;
   std::map<SalvoKey, Gathering> gatherings_;
   std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes
+  std::set<SalvoKey> undecided_;             // those of them that may yet be withdrawn whole
   SteadyTime next_probe_;
   SteadyTime next_look_;  // at misses
   std::set<SalvoKey> amending_;

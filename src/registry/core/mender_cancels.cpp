@@ -8,6 +8,7 @@ void Mender::close_takes() {
   const SteadyTime now = context_.steady();
   auto before = std::exchange(closings_, {});
   std::set<ProcessId> awaited;
+  undecided_.clear();
   for (const SalvoKey key : context_.state.closing()) {
     SteadyTime& since = closings_[key] = before.try_emplace(key, now).first->second;
     const auto salvo = context_.state.history().record(key);
@@ -21,7 +22,10 @@ void Mender::close_takes() {
 void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited) {
   std::vector<DestinationId> closing;
   for (const auto& [id, cause] : salvo.closed_by) closing.push_back(id);
-  const PlantTime reachable = planner_.earliest(closing);
+  // However slow the plant, a lock does not leave a take to cut this long after it.
+  const PlantTime reachable = std::min(planner_.earliest(closing), context_.time() + timing::kLease);
+  const bool whole =
+      salvo.closes_whole && !has_partly_aired(salvo.result) && !is_handed_over(salvo.result, context_.time());
   const bool overdue = context_.steady() - awaited_since > timing::kContact;
   pb::Entry entry;
   for (const DestinationId id : closing) {
@@ -31,6 +35,7 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
     const TakeState said = word_on(id, *take).state;
     const PlantTime due = due_at(destination, take->frame);
     const bool still_ahead = take->frame != take->place && due >= reachable;  // it has missed before
+    if (whole && !is_over(said)) undecided_.insert(salvo.key);
     if (is_over(said)) {
       next_settle_ = {};
     } else if (has_missed(said) || still_ahead || overdue ||
@@ -42,9 +47,27 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
       awaited.insert(destination.node);
     }
   }
+  // The answer to the cancel or lock must not wait for an earlier take that keeps missing.
+  for (const DestinationId id : closing) {
+    const Take* take = context_.state.timeline(id).find(salvo.entry);
+    if (!may_be_recalled(salvo.key) && word_on(id, *take).state == TakeState::cut &&
+        due_at(context_.plant.destinations[id], take->frame) <= context_.time() &&
+        take >= std::to_address(finished_takes(id).end()))
+      entry.mutable_amend()->add_stood(id);
+  }
   if (!entry.has_amend()) return;
   entry.mutable_amend()->set_key(salvo.key);
+  entry.mutable_amend()->set_whole(whole);
   propose_amend(entry);
+}
+
+// Until the takes that a lock or cancel has met are decided, the rest of an all-or-nothing salvo may yet have
+// to be put back.
+bool Mender::may_be_recalled(SalvoKey key) const {
+  if (leader_.is_cancelling(key) || undecided_.contains(key)) return true;
+  if (!planner_.is_locking_any()) return false;
+  const auto salvo = context_.state.history().record(key);
+  return salvo && salvo->result.require_all;
 }
 
 void Mender::confirm_cancels() {

@@ -49,17 +49,17 @@ void Mender::settle() {
 // The first takes of a timeline that their node is done with. It may not yet know of a withdrawal, so none
 // may be on its way, and a take that never played is finished only together with those that replaced it.
 std::span<const Take> Mender::finished_takes(DestinationId id) const {
-  if (planner_.is_locking(id)) return {};
   const Destination& destination = context_.plant.destinations[id];
   const Timeline& timeline = context_.state.timeline(id);
   const auto& takes = timeline.takes;
+  if (planner_.is_locking(id)) return {takes.data(), 0};
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
     const auto came_before = [&](const Withdrawal& each) {
       return each.due <= due_at(destination, take.frame);
     };
     // A node whose clock is ahead fires early, while a take may still be placed before that one.
     return due_at(destination, take.place) > context_.time() || !is_over(word_on(id, take).state) ||
-           leader_.is_cancelling(take.key) || amending_.contains(take.key) ||
+           may_be_recalled(take.key) || amending_.contains(take.key) ||
            std::ranges::any_of(timeline.withdrawn, came_before);
   });
   for (auto take = end; take != takes.begin();) {

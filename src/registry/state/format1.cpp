@@ -71,6 +71,7 @@ void link_lock(pb::Record& lock, pb::Record& salvo, DestinationId destination,
 
 pb::Entry from_format1(pb::Entry entry) {
   entry.set_format(2);
+  if (entry.salvo().has_intent()) entry.mutable_salvo()->set_format1_lock(true);
   for (int i = 0; i < entry.settle().reported_size(); ++i)
     entry.mutable_settle()->add_reports()->set_state(number_of(TakeState::replaced));
   const int words = std::min(entry.amend().format1_confirmed_size(), entry.amend().format1_doubts_size());

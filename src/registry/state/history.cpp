@@ -1,6 +1,19 @@
 #include "registry/state/history.h"
 
+#include "control/timing.h"
+
 namespace fabric::registry {
+
+bool has_partly_aired(const SalvoResult& salvo) {
+  return std::ranges::any_of(salvo.routes, [](const RouteResult& route) {
+    return is_over(route.state) && route.state != TakeState::replaced;
+  });
+}
+
+bool is_handed_over(const SalvoResult& salvo, PlantTime now) {
+  return now + 2 * timing::kRelayLead > salvo.time &&
+         std::ranges::count(salvo.routes, TakeState::relayed, &RouteResult::state) > 0;
+}
 namespace {
 
 constexpr int kMaxSparedAtOnce = 8;

@@ -16,7 +16,14 @@ struct Record {
   SalvoResult result;
   std::vector<SalvoKey> locks;                     // that stopped it, and say how that went
   std::map<DestinationId, std::string> closed_by;  // for each take that is closing, the cancel or lock
+  bool closes_whole = false;                       // if one of those is withdrawn, so is every other take
 };
+
+// Whether the log says that some take of it played, or may have.
+bool has_partly_aired(const SalvoResult& salvo);
+
+// Whether a third party's device may already hold one of its takes.
+bool is_handed_over(const SalvoResult& salvo, PlantTime now);
 
 struct Stub {
   SalvoKey key = 0;

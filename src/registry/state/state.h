@@ -107,6 +107,9 @@ class State {
   Waiting find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;
   void stop(Record& record, RouteResult& route, const std::string& cause, bool near, Changed& changed);
   void withdraw(const Record& record, RouteResult& route, const std::string& cause, Changed& changed);
+  void set_closing(const Record& record, RouteResult& route, bool closing);
+  void withdraw_closing(const pb::AmendEntry& entry, Record& record, Drafts& drafts, Changed& changed);
+  std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
   void confirm(SalvoKey key, const pb::TakeReport& report, Drafts& drafts, Changed& changed);
   void drop_settings_if_void(const Record& record);
   void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause,

@@ -1,5 +1,6 @@
 // Taking takes back, by a cancel or a lock. One that is far enough off is withdrawn at once. Any other is
 // `closing`, so that a salvo which is about to cut is not split, and one that has just cut is left alone.
+// An all-or-nothing salvo whose closing take then misses is withdrawn whole, and what had cut is put back.
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
@@ -21,19 +22,19 @@ std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
 // Brings what a lock says of one salvo up to date. A take that ended by itself is no news.
 void follow_salvo(SalvoResult& lock, const SalvoResult& salvo) {
   const auto doubt = worst_doubt(salvo);
-  // Some of its routes may have been due before the lock could stop them.
-  const bool partly_aired = std::ranges::any_of(salvo.routes, [](const RouteResult& route) {
-    return is_one_of(route.state, {TakeState::cut, TakeState::resumed, TakeState::unknown});
-  });
+  const bool partly_aired = has_partly_aired(salvo);
+  const bool goes_on = std::ranges::any_of(salvo.routes, stands, &RouteResult::state);
   for (Stoppage& each : lock.stopped) {
     if (each.salvo != salvo.id || each.place >= salvo.routes.size()) continue;
     each.state = salvo.routes[each.place].state;
-    each.whole = each.whole && !partly_aired;
+    each.whole = each.whole && !partly_aired && each.state != TakeState::accepted &&
+                 !(goes_on && is_called_off(each.state));
     if (each.whole && doubt && each.state == TakeState::cancelled) each.state = *doubt;
   }
   std::erase_if(lock.stopped, [&](const Stoppage& each) {
     if (each.salvo != salvo.id || each.place >= salvo.routes.size()) return false;
-    if (each.state == TakeState::cut) return salvo.time < lock.asked && !salvo.routes[each.place].renamed;
+    if (is_one_of(each.state, {TakeState::cut, TakeState::accepted}))
+      return salvo.time < lock.asked && !salvo.routes[each.place].renamed;
     return is_one_of(each.state, {TakeState::replaced, TakeState::unknown, TakeState::failed});
   });
 }
@@ -47,6 +48,7 @@ State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
   Changed changed;
   for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near(), changed);
+  record->closes_whole = record->result.require_all;
   if (!entry.near()) drop_settings_if_void(*record);
   commit(drafts);
   return changed;
@@ -89,22 +91,30 @@ State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& ent
       const Take* take = timeline(route.destination).find(record->entry);
       return salvo.time < from || (take != nullptr && take->immediate);
     };
-    const bool whole = salvo.require_all && std::ranges::count(entry.spared(), key) == 0;
-    std::string cause = describe(lock);
-    std::vector<RouteResult*> stopped;
+    const bool whole =
+        salvo.require_all && std::ranges::count(entry.spared(), key) == 0 && !has_partly_aired(salvo);
+    // If any route is past stopping, the others go on with it, and all hangs on those that are locked.
+    const bool under_way =
+        whole && !entry.format1_lock() && std::ranges::any_of(salvo.routes, [&](const auto& route) {
+          return stands(route.state) && is_near(route);
+        });
+    const RouteResult* first_stopped = nullptr;
     for (std::uint32_t place = 0; place < salvo.routes.size(); ++place) {
       RouteResult& route = salvo.routes[place];
       const auto by = locked.find({route.destination, route.name});
       if (by == locked.end() || !stands(route.state)) continue;
       result.stopped.push_back({by->second, salvo.id, salvo.who, place, whole});
-      if (route.state != TakeState::relayed || !is_near(route)) stopped.push_back(&route);
+      if (!whole || under_way) {
+        stop(*record, route, describe(lock), under_way || is_near(route), changed);
+      } else if (first_stopped == nullptr && (route.state != TakeState::relayed || !is_near(route))) {
+        first_stopped = &route;
+      }
     }
-    if (whole && !stopped.empty()) {
-      cause = fmt::format("all routes were required, and \"{}\" was {}", name_of(*stopped.front()), cause);
-      stopped.clear();
-      for (RouteResult& route : salvo.routes) stopped.push_back(&route);
+    if (first_stopped != nullptr) {
+      const std::string cause = cause_for_all(*first_stopped, describe(lock));
+      for (RouteResult& route : salvo.routes) stop(*record, route, cause, is_near(route), changed);
     }
-    for (RouteResult* route : stopped) stop(*record, *route, cause, is_near(*route), changed);
+    record->closes_whole = record->closes_whole || under_way;
     record->locks.push_back(digest(result.id));
     follow_salvo(result, salvo);
     drop_settings_if_void(*record);
@@ -116,6 +126,29 @@ State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& ent
   return changed;
 }
 
+std::string State::cause_for_all(const RouteResult& stopped, const std::string& cause) const {
+  return fmt::format("all routes were required, and \"{}\" was {}", name_of(stopped), cause);
+}
+
+void State::withdraw_closing(const pb::AmendEntry& entry, Record& record, Drafts& drafts, Changed& changed) {
+  const RouteResult* first = nullptr;
+  for (const DestinationId destination : entry.withdrawn()) {
+    RouteResult* route = drafts.take(record.key, destination);
+    if (route == nullptr || route->state != TakeState::closing) continue;
+    withdraw(record, *route, record.closed_by[destination], changed);
+    if (first == nullptr) first = route;
+  }
+  if (first == nullptr) return;
+  if (entry.whole()) {
+    const std::string cause = cause_for_all(*first, first->reason);
+    for (RouteResult& route : record.result.routes) {
+      const auto own = record.closed_by.find(route.destination);
+      stop(record, route, own == record.closed_by.end() ? cause : own->second, false, changed);
+    }
+  }
+  drop_settings_if_void(record);
+}
+
 void State::stop(Record& record, RouteResult& route, const std::string& cause, bool near, Changed& changed) {
   if (route.state == TakeState::relayed && !near) {
     advance(Holder::log, route.state, TakeState::cancelled);
@@ -123,9 +156,15 @@ void State::stop(Record& record, RouteResult& route, const std::string& cause, b
   } else if (is_pending(route.state) && !near) {
     withdraw(record, route, cause, changed);
   } else if (route.state == TakeState::accepted && holds(route.destination, record.entry)) {
-    advance(Holder::log, route.state, TakeState::closing);
+    set_closing(record, route, true);
     record.closed_by[route.destination] = cause;
   }
+}
+
+void State::set_closing(const Record& record, RouteResult& route, bool closing) {
+  assert(holds(route.destination, record.entry));
+  advance(Holder::log, route.state, closing ? TakeState::closing : TakeState::accepted);
+  std::ranges::find(timelines_.edit(route.destination).takes, record.entry, &Take::entry)->closing = closing;
 }
 
 void State::withdraw(const Record& record, RouteResult& route, const std::string& cause, Changed& changed) {

@@ -80,6 +80,7 @@ struct Writer {
       out.set_entry(record->entry);
       encode(record->result, *out.mutable_result());
       out.mutable_locks()->Add(record->locks.begin(), record->locks.end());
+      out.set_closes_whole(record->closes_whole);
       for (const auto& [destination, cause] : record->closed_by) {
         out.add_closing(destination);
         out.add_closed_by(cause);
@@ -122,6 +123,7 @@ void read_history(const pb::Piece& piece, History& history, std::set<SalvoKey>& 
     Record record{digest(stored.result().id()), stored.content(), stored.entry(), decode(stored.result())};
     record.locks.assign(stored.locks().begin(), stored.locks().end());
     for (int i = 0; i < stored.closing_size(); ++i) record.closed_by[stored.closing(i)] = stored.closed_by(i);
+    record.closes_whole = stored.closes_whole();
     if (!record.closed_by.empty()) closing.insert(record.key);
     history.put(std::move(record));
   }

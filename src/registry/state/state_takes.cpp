@@ -60,12 +60,11 @@ State::Changed State::apply_amend(const pb::AmendEntry& entry) {
       timeline.failed = true;
     });
   }
-  for (const DestinationId destination : entry.withdrawn()) {
+  for (const DestinationId destination : entry.stood()) {
     RouteResult* route = drafts.take(record->key, destination);
-    if (route != nullptr && route->state == TakeState::closing)
-      withdraw(*record, *route, record->closed_by[destination], changed);
+    if (route != nullptr && route->state == TakeState::closing) set_closing(*record, *route, false);
   }
-  if (!entry.withdrawn().empty()) drop_settings_if_void(*record);
+  withdraw_closing(entry, *record, drafts, changed);
   commit(drafts);
   return changed;
 }

@@ -84,6 +84,18 @@ TEST_F(Life, ANodeThatComesBackAtAnyMomentGivesAStoppedTakeNoNewFrame) {
   }
 }
 
+TEST_F(Life, ANodeThatRestartsJustAfterALockDoesNotStartOnTheTakeThatItStopped) {
+  const ProcessId node = process("out1");
+  sim.kill(node, true);
+  const std::string id = take("cam3");
+  sim.at(sim.now() + 50ms, [&] { sim.start(node); });
+  const Answer answer = submit(lock("bob", "mon1"));
+  EXPECT_TRUE(is_called_off(answer->stopped.at(0).state));
+  for (int look = 0; look < 100; ++look, run(20ms)) ASSERT_NE(playing("mon1"), "cam3 cam3");
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
+  EXPECT_EQ(state(id), lost);
+}
+
 TEST_F(Life, AStoppedTakeOutlastsTheLeader) {
   cut_off("out1");
   const std::string id = take("cam3");
@@ -124,6 +136,24 @@ TEST_F(Life, ALockJustAfterATakeKeepsIt) {
   }
 }
 
+TEST_F(Life, ACancelIsRefusedAtOnceIfItsTakeHasCutBehindOneThatKeepsMissing) {
+  lose("cam2");
+  const std::string missing = take("cam2");
+  RouteRequest sound = route("mon1", "cam3");
+  sound.flows[0] = kKeepFlow;
+  run(30ms);
+  const SalvoRequest breakaway = by("ada", {sound});
+  submit(breakaway);
+  run(100ms);
+  ASSERT_EQ(playing("mon1"), "cam1 cam3");
+  const TrueTime asked = sim.now();
+  EXPECT_EQ(cancel(breakaway.id)->refusal, Refusal::too_late);
+  EXPECT_LT(sim.now() - asked, 70ms);
+  run(2s);
+  EXPECT_EQ(playing("mon1"), "cam2 cam3");
+  EXPECT_EQ(state(breakaway.id), cut);
+}
+
 TEST_F(Life, ACancelOfASalvoThatHasPartlyCutStopsTheRestAndSaysSo) {
   cut_off("out2");
   const SalvoRequest salvo = by("ada", {route("mon1", "cam2"), route("far1", "cam2")});
@@ -136,6 +166,63 @@ TEST_F(Life, ACancelOfASalvoThatHasPartlyCutStopsTheRestAndSaysSo) {
   heal();
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
   EXPECT_EQ(playing("far1"), "cam1 cam1");
+}
+
+// One route's source is absent on the frame. Whichever route is locked, and whenever, all cut or none stays.
+TEST_F(Life, ALockOrCancelNeverSplitsAnAllOrNothingSalvo) {
+  std::set<std::string> endings;
+  for (const std::string stopped : {"mon1", "far1", "cancel"}) {
+    for (const Nanos before : {100ms, 12ms, 4ms, -10ms}) {
+      SCOPED_TRACE(testing::Message() << stopped << " " << before.count());
+      SalvoRequest salvo = by("ada", {route("mon1", "cam2"), route("far1", "cam3")});
+      salvo.require_all = true;
+      salvo.frame = frame_in(300ms);
+      const TrueTime cut{submit(salvo)->time.time_since_epoch()};
+      lose("cam2");
+      sim.run_until(cut - before);
+      const Answer answer = stopped == "cancel" ? cancel(salvo.id) : submit(lock("bob", stopped));
+      run(2s);
+      const bool stands = playing("mon1") == "cam2 cam2";
+      EXPECT_EQ(playing("far1"), stands ? "cam3 cam3" : "cam1 cam1");
+      endings.insert(stands ? "cut" : state(salvo.id, 1) == reverted ? "put back" : "cancelled");
+      if (stopped != "cancel") {
+        for (const Stoppage& each : answer->stopped) {
+          EXPECT_EQ(is_called_off(each.state), !stands);
+          EXPECT_EQ(each.state == reverted, state(salvo.id, 1) == reverted);
+        }
+        submit(lock("bob", stopped, Verb::unlock));
+      }
+      submit(by("ada", {route("mon1", "cam1"), route("far1", "cam1")}));
+      run(1s);
+    }
+  }
+  EXPECT_THAT(endings, ElementsAre("cancelled", "cut", "put back"));
+}
+
+TEST_F(Life, ALockStopsOnlyItsOwnTakeOfAnAllOrNothingSalvoThatIsOnAir) {
+  cut_off("out2");
+  SalvoRequest salvo = by("ada", {route("mon1", "cam2"), route("far1", "cam2"), route("far2", "cam2")});
+  salvo.require_all = true;
+  submit(salvo);
+  run(2s);
+  const Answer answer = submit(lock("bob", "far1"));
+  EXPECT_FALSE(answer->stopped.at(0).whole);
+  heal();
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(playing("far1"), "cam1 cam1");
+  EXPECT_EQ(playing("far2"), "cam2 cam2");
+}
+
+TEST_F(Life, ALockThatIsSentAgainWaitsForTheNodesToo) {
+  cut_off("out1");
+  const std::string id = take("cam3");
+  const SalvoRequest request = lock("bob", "mon1");
+  on(leader(), [&, via = leader()](LocalTime now) { registry(via).submit(now, request, [](auto) {}); });
+  run(50ms);
+  ASSERT_EQ(state(id), closing);
+  const Answer again = submit(request);
+  EXPECT_TRUE(again->resent);
+  EXPECT_EQ(again->stopped.at(0).state, withdrawn);
 }
 
 TEST_F(Life, ATakeThatACutOffNodeFiredIsPutBackAndBothAreOnRecord) {
