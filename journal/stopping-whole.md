@@ -45,7 +45,11 @@ The known fault said that after several undos the history could disagree with wh
 | 70118674 | An undo never played, so no output showed its source. The judge took that source for a cancelled take's, since one had asked for it too. |
 | 81004944 | An undone take never played, and the judge looked for what played before the last frame named for it, by when a later take had cut. |
 
-## What reading did not find
+## A cut that was logged as `replaced`
 
-The independent check once logged a take that cut as `replaced`. The theme `crowd` puts up to twelve takes, with cancels, a lock and undos, on one destination within half
-a second, while its node and the leader are paused. Its 3,000 seeds found only the judge's mistake above.
+Reading did not find this one. The independent check's record did. Take A missed, B cut on one of its levels, and C was cancelled too late and fired. A then cut on its new frame, before C's
+repair. It put B's level right as well, though only its own levels were recorded, and the repair had nothing left to do and was logged as `replaced`. A take now leaves alone
+the levels that a later one has had.
+
+The theme `crowd` puts up to twelve takes, with cancels, a lock and undos, on one destination within half
+a second, while its node and the leader are paused. It found only more of the judge's mistakes over undos that never played.

@@ -46,7 +46,7 @@ void check_whole(Hearing& hearing, const Salvo& salvo) {
   const auto stands = [](const Take& take) { return take.state == Take::State::accepted && take.fired; };
   const auto played = std::ranges::find_if(salvo.takes, stands);
   if (!salvo.requires_all || played == salvo.takes.end() || salvo.may_be_cancelled()) return;
-  const TrueTime due = hearing.tapes[*played->destination].due(*played->fired);
+  const TrueTime due = hearing.tapes[*played->destination].due(played->planned);
   TrueTime sent = TrueTime::max();
   for (const Take& take : salvo.takes) {
     if (take.state == Take::State::cancelled && take.destination)

@@ -26,8 +26,8 @@ FlowId played_before(const Hearing& hearing, const Take& undone, const Take& und
   for (auto run = tape.runs().rbegin(); run != tape.runs().rend(); ++run) {
     if (!run->route_known || run->frame >= undone.named.back()) continue;
     const FlowId flow = tape.route(*run)[level];
-    const bool chosen =
-        (after != nullptr && tape.route(*after)[level] == flow) || is_recorded(hearing, undo, level, flow);
+    const bool chosen = undo.replaced ? is_recorded(hearing, undo, level, flow)
+                                      : after != nullptr && tape.route(*after)[level] == flow;
     // A take that never played has no one frame before which to look.
     const bool meanwhile = undone.replaced && run->frame >= undone.planned;
     if (chosen || (!meanwhile && !may_have_strayed(hearing, *undo.destination, level, flow, run->frame)))

@@ -144,12 +144,16 @@ bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
   for (std::size_t level = 0; level < cut_.size(); ++level) {
     FlowId flow = timeline_.base[level];
     std::optional<std::size_t> setter;  // the last take of this frame that touches the level
+    std::optional<std::size_t> repair;
     for (std::size_t i = 0; i < runs_.size(); ++i) {
       const Take& take = timeline_.takes[i];
       const bool fires = fires_on(i, frame);
       const bool sets = take.flows[level] != kKeepFlow;
       if (sets && (fires || has_fired(i))) flow = take.flows[level];
       if (fires && (sets || take.repair)) setter = i;
+      if (fires && take.repair) repair = i;
+      // A later take has had this level. If it is astray, only a repair is credited with mending that.
+      if (sets && has_fired(i)) setter = repair;
     }
     if (!setter || flow == cut_[level]) continue;
     cut_[level] = flow;

@@ -195,6 +195,21 @@ TEST_F(Takes, ACancelledTakeThatHasFiredPlaysOnUntilItIsPutBack) {
   EXPECT_EQ(held, (Held{{0, 1}, {1, 1}}));
 }
 
+TEST_F(Takes, ARenamedTakeLeavesALevelThatALaterOneHadToTheRepair) {
+  const Take missing = take(1, 105, {2, 3});
+  const Take breakaway = take(2, 106, {kKeep, 5});
+  absent = {2};
+  push({missing, breakaway, take(3, 107, {6, 7})});
+  EXPECT_EQ(play_through(108), (Route{6, 7}));
+  absent = {};
+  Take repair = take(4, 115, {kKeep, kKeep});
+  repair.repair = true;
+  push({renamed(missing, 112), breakaway, repair});
+  EXPECT_EQ(play_through(112), (Route{2, 7}));
+  EXPECT_EQ(play_through(115), (Route{2, 5}));
+  EXPECT_TRUE(said(TakeState::replaced).empty());
+}
+
 TEST_F(Takes, AReplacedTakeIsWantedAgainIfWhatReplacedItIsCancelled) {
   play_through(101);
   const Take missed = take(1, 101, {2, 3});
