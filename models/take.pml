@@ -3,7 +3,7 @@
  * restart. A cancel or a lock may come at any time, a later take may cut, and reports and pushes may be any age.
  *
  * Checked: every step is in the tables. The record says that the take played only if it did, and that it did not
- * only if it never does. Once a cancel or a lock is in the log, the take is given no new frame.
+ * only if it never does. Once a cancel or a lock is in the log, the take is given no new frame, unless the log says that it had cut.
  * Each of these switches takes out a rule, and the check must then fail:
  *   RENAME_BEHIND_STOP  a cancel or lock that is proposed but not yet applied does not hold a new frame back
  *   NEAR_DOES_NOTHING   one that is too near the frame leaves the take as it was
@@ -34,7 +34,7 @@ mtype = { accepted, cancelled, failed, relayed, closing, withdrawn, reverted, lo
 chan proposed = [2] of { mtype };
 mtype record = accepted, node = none, said = none;
 byte named = 1, past, held, said_of; /* namings: the log's latest, the latest that is past, and the node's */
-bool stop_proposed, stopped, amending;
+bool stop_proposed, stopped, stood, amending;
 bool running = true, inherited, later_cut, aired;
 
 inline log_becomes(s) {
@@ -141,8 +141,9 @@ active proctype take() {
        fi }
   :: d_step { nempty(proposed) && !(proposed ? [STOP]) -> proposed ? entry; amending = false;
        if
-       :: entry == RENAME && pending -> assert(!stopped); named++
-       :: entry != RENAME && (pending || record == withdrawn && log_withdrawn(entry)) -> log_becomes(entry)
+       :: entry == RENAME && pending -> assert(!stopped || stood); named++
+       :: entry == accepted && record == closing -> assert(aired); stood = true; log_becomes(accepted)
+       :: entry != RENAME && entry != accepted && (pending || record == withdrawn && log_withdrawn(entry)) -> log_becomes(entry)
        :: else
        fi; entry = 0 }
 
