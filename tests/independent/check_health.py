@@ -2,7 +2,6 @@
 
 from itertools import pairwise
 
-from .check_as_run import shown
 from .check_status import read
 from .history import Take
 from .lives import edits_of
@@ -70,14 +69,8 @@ def check_lossy(record: Record, listing: Listing, verdict: Verdict) -> None:
     """Every route passes the core, so none escapes a lossy core router."""
     if any(fault.kind == "lossy" for fault in record.throughout(listing.sent - EVIDENCE, listing.done)):
         for name, row in listing.rows.items():
-            if row[0] != "live" or name not in record.outputs:
-                continue
-            # Loss is counted for each flow, so one that has just been joined has had no time to show it.
-            frame = record.destinations[name].first_due_from(listing.sent - 500 * MS)
-            if [shown(record.outputs[name], level, frame) for level in range(3)] == row[2:]:
+            if row[0] == "live":
                 verdict.expect("P6 lossy", row[1] != "both", lambda: read(record, listing, name))
-            elif row[1] == "both":
-                verdict.notes["reads said `both` just after a cut, though a plane was lossy"] += 1
 
 
 def check_is04(record: Record, verdict: Verdict) -> None:

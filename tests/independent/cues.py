@@ -63,7 +63,9 @@ class Cues:
         cancelled, locked = self.two_at(draw, fault.targets[0])
         calls = [self.take(draw, [self.clients.route(draw, name)]) for name in (cancelled, locked)]
         self.clients.call(draw.choice(self.clients.replicas), "DELETE", calls[0].id, timeout=0.05)
-        self.engineers.edit(draw, "lock", {"destinations": [locked], "reason": "on air"})
+        # Only a resend is answered before the node is back, and so shows that the lock was in force by then.
+        self.engineers.edit(draw, "lock", {"destinations": [locked], "reason": "on air"}, patience=0.02)
+        self.clients.stopping.wait(0.5)
         self.engineers.edit(draw, "unlock", {"destinations": [locked]})
 
     def withdraw_stale(self, draw: random.Random, fault: Fault) -> None:

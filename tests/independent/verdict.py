@@ -47,7 +47,7 @@ ALWAYS = {
     "P5 never_fires": "a rejected take or a dry run never fires",
     "P5 keeps_routes": "a node drops its routes only when it restarts",
     "P6 shown": "protection is not `both` once a plane has had no path for 3 s",
-    "P6 lossy": "nor once a plane has lost packets for 2 s, and the route has played for 0.5 s",
+    "P6 lossy": "nor once a plane has lost packets for 2 s, however new the route",
     "as-run true": "a line that says a take played has the ring's from, to and frame",
     "as-run whole": "every cut in a ring has its line",
     "undo played": "an undo goes back to what the ring had before that salvo",
