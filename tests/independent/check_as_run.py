@@ -2,7 +2,8 @@
 
 from bisect import bisect_left
 
-from .history import Salvo, Take
+from .check_answers import told
+from .history import Salvo, Take, levels_of
 from .reach import died_about
 from .record import LEVELS, STARTING, Record, Run
 from .verdict import Verdict
@@ -64,6 +65,16 @@ def check_log(record: Record, name: str, verdict: Verdict) -> None:
                 )
 
 
+def check_levels(record: Record, salvo: Salvo, verdict: Verdict) -> None:
+    """A look-up names the sources of a take that is still waiting, too."""
+    asked = {route["destination"]: levels_of(route) for route in salvo.body["routes"]}
+    for call in (call for call in salvo.verdicts if call.method == "GET"):
+        for route in (route for route in call.reply["routes"] if route["state"] == "accepted"):
+            named = {LEVELS.index(each["level"]): each["to"] for each in route.get("levels", [])}
+            right = named == asked[route["destination"]]
+            verdict.expect("as-run asked", right, lambda: f"{route}: {told(record, call)}")
+
+
 def played_unread(runs: list[Run], takes: list[Take], level: int, source: str, undo: Take) -> bool:
     """Whether a take of this source was named for a frame before the undo that the reader missed."""
     return any(
@@ -95,6 +106,8 @@ def check_undo(
 
 def check(record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]], verdict: Verdict) -> None:
     """Call it once the cuts have been explained."""
+    for salvo in salvos.values():
+        check_levels(record, salvo, verdict)
     for name, its_takes in takes.items():
         if name in record.as_run:
             check_log(record, name, verdict)

@@ -60,6 +60,8 @@ def forged_as_run(record: Record, salvo: str, name: str) -> Iterator[Forgery]:
         yield "as-run true", logged(lambda line: line._replace(frame=line.frame + slip))
     yield "as-run whole", logged(lambda line: line._replace(result="replaced"))
 
+    yield "as-run asked", with_routes(record, lambda _, route: route | {"levels": []})
+
     def unplayed(call: Call) -> Call:
         routes = [{"destination": route["destination"], "source": "nothing"} for route in call.body["routes"]]
         return call._replace(body=call.body | {"routes": routes})

@@ -50,6 +50,7 @@ ALWAYS = {
     "P6 lossy": "nor once a plane has lost packets for 2 s, however new the route",
     "as-run true": "a line that says a take played has the ring's from, to and frame",
     "as-run whole": "every cut in a ring has its line",
+    "as-run asked": "a look-up names the source of each level that a take sets, even while it waits",
     "undo played": "an undo goes back to what the ring had before that salvo",
     "cancel no_frame": "a take is given no new frame after its cancel",
     "cancel cut_off": "at a node that is cut off it is `cancelled`, even past its frame, and `unconfirmed`",
