@@ -1,10 +1,12 @@
 """Checks that a cancel or lock reaches every take not known to have cut, even at a node that is cut off."""
 
+from collections import defaultdict
+
 from .check_answers import told
 from .history import Salvo, Take
-from .lives import locks_of
-from .reach import CUTS, HALTS
-from .record import CLOCK_SLACK, SECOND, Record
+from .lives import Span, locks_of
+from .reach import CUTS, HALTS, aftermath
+from .record import CLOCK_SLACK, NEVER, SECOND, Call, Record
 from .verdict import Verdict
 
 
@@ -45,18 +47,53 @@ def check_cancel(record: Record, salvo: Salvo, name: str, take: Take, verdict: V
         )
 
 
+def in_force_by(lock: Span, locks: list[Span], met: list[Call]) -> int:
+    """When the lock was answered, or sooner if a take met a lock that can have been no other."""
+    sure = (call for call in met if [each for each in locks if each.perhaps(call.sent, call.done)] == [lock])
+    return min([lock.opening.done, *(call.done for call in sure)])
+
+
+def check_locks(
+    record: Record, name: str, take: Take, locks: list[tuple[Call, int]], verdict: Verdict
+) -> None:
+    destination = record.destinations[name]
+    due = destination.due(take.frame)
+    for lock, in_force in (pair for pair in locks if take.acknowledged < pair[0].sent):
+        if is_unheard(record, destination.node, take.sent, in_force):
+            right = take.state == "cancelled"
+        elif take.frame != take.place and lock.sent < due + CLOCK_SLACK:
+            right = take.state != "accepted" or take.replaced or due < in_force + SECOND
+        else:
+            continue
+        verdict.expect("lock withdraws", right, lambda: f"{name}: {take}, {told(record, lock)}")
+
+
+def check_whole(record: Record, salvo: Salvo, locks: dict[str, list[Span]], verdict: Verdict) -> None:
+    """Of a salvo that requires all its routes. A cut that is on record before the stop comes must stand."""
+    last = salvo.verdicts[-1].reply
+    stopped = [route["destination"] for route in last["routes"] if route["state"] == "cancelled"]
+    if not stopped:
+        return
+    stops = [call for call in salvo.calls if call.method == "DELETE" and call.status in (200, 409)]
+    stops += [span.opening for name in stopped for span in locks[name]]
+    sent = min((call.sent for call in stops if call.sent > salvo.acknowledged), default=NEVER)
+    struck = {each for fault in aftermath(record, sent, last["time_ns"] + SECOND) for each in fault.targets}
+    if sent < last["time_ns"] and struck.isdisjoint(record.named("registry")):
+        stood = [each for each in last["routes"] if each["state"] == "accepted" and not each.get("replaced")]
+        verdict.expect("lock whole", not stood, lambda: f"{last['id']} stopped at {stopped}, not {stood}")
+
+
 def check(record: Record, salvos: dict[str, Salvo], takes: dict[str, list[Take]], verdict: Verdict) -> None:
     locks = locks_of(record)
+    met = defaultdict(list)
+    for salvo in salvos.values():
+        for call in salvo.verdicts[:1]:
+            for route in (route for route in call.reply["routes"] if route.get("locked")):
+                met[route["destination"]].append(call._replace(sent=salvo.calls[0].sent))
+            if salvo.body.get("require") == "all":
+                check_whole(record, salvo, locks, verdict)
     for name, its_takes in takes.items():
-        destination = record.destinations[name]
+        its_locks = [(span.opening, in_force_by(span, locks[name], met[name])) for span in locks[name]]
         for take in (take for take in its_takes if take.salvo in salvos and take.state != "rejected"):
             check_cancel(record, salvos[take.salvo], name, take, verdict)
-            for lock in (span.opening for span in locks[name] if take.acknowledged < span.opening.sent):
-                due = destination.due(take.frame)
-                if is_unheard(record, destination.node, take.sent, lock.done):
-                    right = take.state == "cancelled"
-                elif take.frame != take.place and lock.sent < due + CLOCK_SLACK:
-                    right = take.state != "accepted" or take.replaced or due < lock.done + SECOND
-                else:
-                    continue
-                verdict.expect("lock withdraws", right, lambda: f"{name}: {take}, {told(record, lock)}")
+            check_locks(record, name, take, its_locks, verdict)

@@ -131,7 +131,7 @@ class Clients:
         for name in (f"late{number}-{count}" for count in itertools.count()):
             frame = now() // FRAME + 15
             routes = [self.route(draw, each) for each in draw.sample(self.doubted, 4)]
-            body = {"id": name, "frame": frame, "routes": routes}
+            body = {"id": name, "frame": frame, "routes": routes, "require": draw.choice(["any", "all"])}
             self.call(draw.choice(self.replicas), "POST", name, body)
             if self.stopping.wait((frame * FRAME - now()) / SECOND - draw.uniform(0, 0.15)):
                 return

@@ -3,6 +3,7 @@
 import itertools
 import queue
 import random
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -63,9 +64,11 @@ class Cues:
         cancelled, locked = self.two_at(draw, fault.targets[0])
         calls = [self.take(draw, [self.clients.route(draw, name)]) for name in (cancelled, locked)]
         self.clients.call(draw.choice(self.clients.replicas), "DELETE", calls[0].id, timeout=0.05)
-        # Only a resend is answered before the node is back, and so shows that the lock was in force by then.
-        self.engineers.edit(draw, "lock", {"destinations": [locked], "reason": "on air"}, patience=0.02)
-        self.clients.stopping.wait(0.5)
+        # The lock's answer waits for the node, so a take that meets it shows when it was in force.
+        probe = threading.Timer(0.03, self.take, (random.Random(0), [self.clients.route(draw, locked)]))
+        probe.start()
+        self.engineers.edit(draw, "lock", {"destinations": [locked], "reason": "on air"})
+        probe.join()
         self.engineers.edit(draw, "unlock", {"destinations": [locked]})
 
     def withdraw_stale(self, draw: random.Random, fault: Fault) -> None:

@@ -42,6 +42,12 @@ def forged_withdrawals(record: Record, salvo: Salvo, name: str) -> Iterator[Forg
     locked = replace(record, edits=[*record.edits, lock])
     yield "lock withdraws", replace(locked, faults=[deaf])
 
+    whole = [call._replace(body=call.body and call.body | {"require": "all"}) for call in salvo.calls]
+    stopped = last.reply["routes"][0] | {"state": "cancelled"}
+    in_part = last._replace(reply=last.reply | {"routes": [*last.reply["routes"], stopped]})
+    cancel = in_part._replace(method="DELETE", sent=sent)
+    yield "lock whole", replace(record, faults=[], calls=[*whole, cancel, in_part])
+
     def later(call: Call, route: Json) -> Json:
         return route | {"frame": route["frame"] + 1} if call is last and route["frame"] else route
 

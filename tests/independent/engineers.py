@@ -38,16 +38,14 @@ class Engineers:
         benches = [] if self.record.drawn else self.clients.benches  # parts fit only plant.toml
         return [*(partial(self.rebuild, name) for name in benches), self.keep_locks]
 
-    def edit(
-        self, draw: random.Random, action: str, body: Json, noted: Json | None = None, patience: float = 0
-    ) -> bool:
+    def edit(self, draw: random.Random, action: str, body: Json, noted: Json | None = None) -> bool:
         """Sends until there is a verdict, and sometimes once more. `noted` is recorded for the body."""
         name, sent = f"{action}-{next(self.numbers)}", now()
         process = (noted or {}).get("processes", [""])[0]
         path = "/api/v1/" + PATHS[action].format(process=self.plant.holder(process))
         for _ in range(draw.choice([1, 2])):
             while True:
-                via, timeout = draw.choice(self.clients.replicas), patience or draw.choice([0.015, 0.5, 1])
+                via, timeout = draw.choice(self.clients.replicas), draw.choice([0.015, 0.5, 1])
                 answer = self.plant.ask(via, "POST", path, body | {"id": name}, timeout)
                 if answer.status == 404:  # it names only what the plant has, so this is no verdict
                     self.record.denials.append(f"{via} answered {name} with {answer.body}")
@@ -56,7 +54,6 @@ class Engineers:
                 if answer.status not in (0, 404, 503, 504) or now() > sent + 60 * SECOND:
                     raise RuntimeError(f"{name} got {answer}")
                 time.sleep(0.05)
-                patience *= 2
             call = Call(action, name, noted or body, via, sent, now(), answer.status, answer.body)
             self.record.edits.append(call)
         return bool(answer.body["outcome"] == "accepted")

@@ -91,6 +91,7 @@ TIMELY = {
     "P2 accepts": "a route is rejected for any other cause only near a fault that may explain it",
     "P2 one_frame": "a salvo cuts at one instant everywhere, with no fault or one replica's",
     "P2 cancel": "a take cancelled at shorter notice never fires, if its node was in reach",
+    "lock whole": "a lock or cancel before its frame stops all of a salvo that requires all, or none",
     "P3 clean": "with no fault, every frame is clean: there, unmarked and on time",
     "P3 unmutes": "a clock's mute ends within 2 s of the last fault of a clock, router or its nodes",
     "P5 plays_on": "every frame is clean while the registry is down or out of reach",
