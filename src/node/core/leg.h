@@ -35,12 +35,13 @@ class Leg {
   // How much media it has brought with nothing missing. Time in which it brought nothing proves nothing.
   Nanos whole_for(const Packing& packing, PacketNumber latest) const;
 
-  // Whether it has lost packets or been silent since it was joined, or seems about to prove so.
+  // Whether it has lost packets or been silent and not been forgiven, or seems about to prove so.
   bool blemished(const Packing& packing, PacketNumber latest) const;
 
   // What it has brought so far says nothing of what is to come.
   void start_again(PacketNumber latest) { whole_from_ = std::max(whole_from_, latest); }
   void note_silence(PacketNumber latest);
+  void forgive() { interrupted_ = false; }
 
  private:
   void close(Range range);

@@ -27,6 +27,7 @@ bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) const {
 bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest) {
   const Nanos whole_for = watch.leg.whole_for(packing, latest);
   if (whole_for >= kProof) {
+    watch.leg.forgive();
     if (is_within(kProof / 2, watch.vouched_at, now) || watch.leg.unsettled()) return true;
     watch.vouched_at = now;
     for (const LinkId link : watch.links) links_[link] = {now};

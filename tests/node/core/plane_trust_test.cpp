@@ -94,6 +94,18 @@ TEST_F(PlaneTrustTest, OneLossIsAnOutageAndTwoMakeEveryFlowOfTheNodeLossy) {
   EXPECT_TRUE(trusted(old_));
 }
 
+TEST_F(PlaneTrustTest, AnOldOutageIsNotHeldAgainstANewPath) {
+  pass(old_, 10ms);
+  pass(old_, 10ms, Fate::lost);
+  pass(old_, 1100ms);
+  ASSERT_TRUE(trusted(old_));
+  old_.watch.links = {1, 4};
+  old_.watch.leg.start_again(old_.latest);
+  EXPECT_FALSE(trusted(old_));
+  pass(old_, 200ms);
+  EXPECT_TRUE(trusted(old_));
+}
+
 TEST_F(PlaneTrustTest, DoubtOfALinkOutlastsItsWitness) {
   pass(old_, 1s);
   pass(old_, 10ms, Fate::lost);
