@@ -69,7 +69,7 @@ class Epilogue:
         second = int(time.time()) + 600
         timecode = time.strftime("%H:%M:%S:07", time.gmtime(second))
         route: Json = {"destination": self.destination}
-        cue = {"timecode": timecode, "routes": [route | {"source": next(self.sources)}]}
+        cue = {"timecode": timecode, "routes": [route | {"audio": None}]}
         wait_for(lambda: self.dry_run("timecode", str(second), cue), 10)
         wait_for(lambda: self.dry_run("no picture", "to black", {"routes": [route | {"video": None}]}), 10)
 
