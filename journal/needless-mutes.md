@@ -19,6 +19,9 @@ That one spoils the first round trip, against which every later one counts as a 
 | Leave outlying blocks out of the floor | A step between two blocks has no outlier, and bends the rate. |
 | **Ask whether any one rate fits all the blocks**, with the least round trip taken from single exchanges | A step spoils at most three of those. One test replaces two, needs no past, and runs at every block, so a warm-up starts again at once. |
 
+A harsher search (up to four faults, and steps from 1 us) then found seed 83007149, where a step spoiled more than three. On a 10 ms link an exchange's two messages are 20 ms apart, and every exchange in that time straddles the step.
+Links of over 4 ms there and back now pair their messages as long links did, each outward one with the inward one that came as it left.
+
 ## A change that passed for noise
 
 Seed 70030067: a path grew by 2 ms during a warm-up. The link called itself ready with a tolerance of 2 ms, and then took a step of 435 us for agreement. It was blunt until both had aged out.

@@ -18,8 +18,8 @@ constexpr std::size_t kNoiseBlocks = 16;
 // A best sample gives way at least this fast, so that a step too small to detect is soon measured.
 constexpr double kLeastDecay = 1e-6;
 
-// Beyond this round trip, the two directions of one exchange are blocks apart.
-constexpr double kLongRoundTrip = 100e6;
+// Beyond this round trip, other exchanges come between the two directions of one.
+constexpr double kLongRoundTrip = 4e6;
 
 // Warm-ups that are thrown away in a row, before what they show is taken for the nature of the path.
 constexpr int kMostStrays = 4;
