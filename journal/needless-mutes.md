@@ -34,3 +34,6 @@ against a budget of 168. No two packets are that far apart. Each term's packets 
 
 The bridge was also stated for the moment at which the root's beat would go stale, 2 s ahead on a plant with 270 ms links. That made it 11 us. The root now gives it for both ends of that time, and each clock takes what applies.
 We first meant to make far candidates for root wait longer, so that two would not step forward at once. But the bridge grows with the square of the wait, and would have muted more.
+
+The harsher search also found a misaligned frame there (seed 83027417, three faults). The root stepped with part of a far venue, so the old term had two readings 23 us apart, and each side elected a root that bridged to its own.
+The sources between them had doubted the old term, but dropped that doubt with it. A clock now keeps it, as the least that its bridge can be.

@@ -177,7 +177,11 @@ void Follower::follow(LocalTime now, const Era& era) {
   if (!member) joined_ = now;
   if (!trusted_) trusted_since_ = now;
   if (trusted_) check_continuity(now, best->timescale);
+  // The new root's bridge is from the old era as it knew it, which may be one side of a dispute.
+  if (!member) old_doubt_ = trusted_ ? std::max(timescale_.doubt, lurch_) : 0;
   timescale_ = best->timescale;
+  timescale_.bridge = std::max(timescale_.bridge, old_doubt_);
+  timescale_.last_bridge = std::max(timescale_.last_bridge, old_doubt_);
   has_time_ = trusted_ = true;
   rooted_ = false;
   parent_ = best->port;

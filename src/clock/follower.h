@@ -111,6 +111,7 @@ class Follower {
   Flywheel flywheel_;
   double lurch_ = 0;  // how far the time that it follows has lately moved under this clock
   LocalTime lurched_;
+  double old_doubt_ = 0;               // of the era that it left for this one
   std::optional<Timescale> previous_;  // at the root: the era before, held over
   std::optional<PortId> parent_;
   std::optional<PortId> checker_;
