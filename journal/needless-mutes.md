@@ -37,3 +37,8 @@ We first meant to make far candidates for root wait longer, so that two would no
 
 The harsher search also found a misaligned frame there (seed 83027417, three faults). The root stepped with part of a far venue, so the old term had two readings 23 us apart, and each side elected a root that bridged to its own.
 The sources between them had doubted the old term, but dropped that doubt with it. A clock now keeps it, as the least that its bridge can be.
+
+## On real processes
+
+Eleven processes on a quiet 8-core machine took 48 drawn steps of 5 us to 4 ms, five seconds apart, in four runs side by side. None misaligned a frame. The median mute was 1.2 s, the longest 2.3 s and the next 1.8.
+The mutes of 8 s that had been seen on real processes did not come back. These runs killed no router, so they do not try the case in which a dead link holds a testimony open.
