@@ -158,7 +158,7 @@ LinkFilter::Verdict LinkFilter::measure(LocalTime now, const Pair& pair) {
 // A change that came while the link was noisy or warming up has disagreed with nothing. It leaves the floor
 // far under every round trip, and that passes for noise until the old blocks have gone.
 bool LinkFilter::is_blunted_by_its_past() const {
-  if (sharp()) return false;
+  if (sharp() || SABOTAGED("clock-follows-steps")) return false;
   const auto [low, usual] = low_and_usual({round_trips_.begin(), round_trips_.end()});
   const double above = low - floor_;
   return above > 2 * to_double(kAgreement) && usual - low < std::max(kDelayDeadband, above / 32);
