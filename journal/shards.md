@@ -82,11 +82,13 @@ there. `hd-router` now prints the bare loop's figure for that reason. These runs
   The same plant then recovers by itself. Plants of 24 flows on the Zen 3 host never went live, before this was mended.
 - **Slots counted big pictures**, which do not wait for them, and so divided themselves in 16. Sources then sent each flow every 0.6 ms, in short turns. With that, 32 flows were clean in only two runs of five,
   and 24 out of a node lost 1.7% in its one run. Slots now count only what waits for them. The latest packet then came after 10 to 34 ms, against 3 to 10 earlier in the day, so the host was probably busier too.
+- **A plant lost packets for a second as it started.** We blamed first touches of memory, which did stall the sources. The larger part was that a router opened its 122 sockets and its
+  threads on hearing the first big batch, with only the old socket to hold the rest: 1,750 to 2,060 overflows with six flows. The first take of a big picture through a router would have
+  met the same. Both are now done before the process runs, and three launches had no overflow and skipped nothing.
 - The kind byte was to carry the mark, but cues took its top bit.
 
 ## Left
 
-- A plant loses packets for about a second as it starts, probably while its memory is first touched.
 - An output node still copies each picture twice. Writing packets straight into the ring would save a sixth of its time, but a slot would then be written before its route is settled.
 - Plain RTP inputs are read by the machine's thread.
 - On a real interface, GRO may join the end of one stream's batch to the start of another's, which then arrives by the wrong socket and may be overtaken. That costs at most a needless repair. It was not tested.

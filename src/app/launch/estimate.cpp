@@ -31,6 +31,11 @@ constexpr double kMostForBigSalvo = 512 << 20;  // if it may call big pictures: 
 
 double cost_share(const Format& format) { return format.big() ? kBigShare : 1; }
 
+// Pictures are kept whole, so the oldest and the newest both reach beyond the backlog time.
+double whole_pictures(const Format& format) {
+  return format.big() ? 2.5 * static_cast<double>(format.max_frame_bytes()) : 0;
+}
+
 double plain_rtp_load(const Format& format) {
   return kPerPlainPacket * static_cast<double>(packets_per_frame(format)) /
          std::chrono::duration<double>(frame_period(format.rate)).count();
@@ -54,15 +59,15 @@ class Tally {
     sum.load[flow.node] +=
         kPerBitCaptured * cost_share(flow.format) * bits + (flow.input ? plain_rtp_load(flow.format) : 0);
     sum.memory[flow.node] += kKeptByForwarder * kept_per_bit_ * bits;
-    // Pictures are kept whole, so the oldest and the newest both reach beyond the backlog time.
-    if (flow.format.big()) sum.memory[flow.node] += 2 * static_cast<double>(flow.format.max_frame_bytes());
+    sum.memory[flow.node] += whole_pictures(flow.format);
   }
 
   void play(const Destination& destination, FlowId flow) {
     const auto bits = static_cast<double>(trunk_bit_rate(plant_.flows[flow].format));
     sum.load[destination.node] += kPerBitPlayed * cost_share(plant_.flows[flow].format) * bits;
     if (feeds_.emplace(destination.node, flow).second)
-      sum.memory[destination.node] += kKeptByFeed * kept_per_bit_ * bits;
+      sum.memory[destination.node] +=
+          kKeptByFeed * kept_per_bit_ * bits + whole_pictures(plant_.flows[flow].format) / 2;
     for (const Plane plane : kPlanes) {
       if (destination.planes.has(plane)) join(destination.node, flow, plane, bits);
     }
@@ -107,6 +112,16 @@ std::vector<double> memory_for_salvo(const Plant& plant, const std::vector<Sourc
 }
 
 }  // namespace
+
+bool may_carry_big_pictures(const Plant& plant, ProcessId self) {
+  const Process& process = plant.processes[self];
+  const auto big = [](const auto& each) { return each.format.big(); };
+  if (process.role == Role::router) return std::ranges::any_of(plant.flows, big);
+  return std::ranges::any_of(process.flows, [&](FlowId id) { return big(plant.flows[id]); }) ||
+         std::ranges::any_of(process.destinations, [&](DestinationId id) {
+           return std::ranges::any_of(plant.destinations[id].levels, big);
+         });
+}
 
 Estimate estimate(const Plant& plant) {
   Tally tally(plant);

@@ -13,4 +13,6 @@ struct Estimate {
 
 Estimate estimate(const Plant& plant);
 
+bool may_carry_big_pictures(const Plant& plant, ProcessId self);
+
 }  // namespace fabric::launch

@@ -1,5 +1,6 @@
 #include "app/launch/process.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -10,6 +11,7 @@
 
 #include "app/launch/access.h"
 #include "app/launch/edition.h"
+#include "app/launch/estimate.h"
 #include "app/launch/fault_endpoint.h"
 #include "app/launch/logging.h"
 #include "app/launch/signals.h"
@@ -62,6 +64,9 @@ void raise_file_limit() {
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
+  // Once there are threads, each doubling of the table of files holds up its caller for tens of milliseconds.
+  constexpr int kRoomForShards = 1023;
+  const runtime::Descriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kRoomForShards));
 }
 
 ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
@@ -200,7 +205,11 @@ int run_process(const ProcessOptions& options) {
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
   if (!replica) runtime::keep_heap_tight();  // a replica's large replies would fault their pages in each time
   give_back_heap(options);
-  media_memory.make_ready();  // only now, so as not to add to the peak of starting
+  media_memory.make_ready();                  // only now, so as not to add to the peak of starting
+  if (may_carry_big_pictures(plant, self)) {  // which would overrun its sockets before it had caught up
+    media_memory.await_ready();
+    loop.expect_big_pictures(*role.machine);
+  }
   loop.run(*role.machine, take_place(options));
   worker.stop();
   spdlog::info("stopped");

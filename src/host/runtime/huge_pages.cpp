@@ -48,6 +48,9 @@ void HugePages::make_ready() {
   changed_.notify_one();
 }
 
+// The caller shares the work, since it has nothing else to do.
+void HugePages::await_ready() { madvise(bytes_.data(), expected_, MADV_POPULATE_WRITE); }
+
 void* HugePages::do_allocate(std::size_t size, std::size_t alignment) {
   const std::scoped_lock lock(mutex_);
   if (alignment > kCacheLine || extents_.top() + taken_for(size) > kArenaBytes)

@@ -23,6 +23,7 @@ class HugePages final : private std::pmr::memory_resource {
 
   // Until this is called, only what is in use is made ready.
   void make_ready();
+  void await_ready();
 
  private:
   void* do_allocate(std::size_t size, std::size_t alignment) override;

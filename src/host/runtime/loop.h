@@ -58,6 +58,10 @@ class Loop final : public Io {
   void spread(std::size_t count, const std::function<void(std::size_t)>& job) override {
     shards_.spread(count, job);
   }
+  void expect_big_pictures(Machine& machine) {  // before run(), so that the first of them finds all in place
+    const std::lock_guard stage(shards_.stage());
+    shards_.receive_for(machine);
+  }
   void hand_off(std::function<void()> job) override { shards_.hand_off(std::move(job)); }
   void send_clock(PortId port, Bytes message, std::uint32_t token) override;
   void send_control(ProcessId to, std::string message) override;

@@ -1,4 +1,4 @@
-// The sockets and threads that move big pictures. A process that carries none has none.
+// The sockets and threads that move big pictures. A process that none can reach has none.
 //
 // The machine stays one, and decides everything, on one thread at a time. What is sharded is the copying. The
 // kernel deals each big stream to one of many sockets on the trunk's port. A thread empties such a socket,
