@@ -18,7 +18,7 @@
 | a leg proves itself, and vouches for its links | Chosen. |
 
 A leg is one plane's copy of one flow. Its evidence is the media that it has brought with nothing missing, counted in packet numbers, so silence adds none.
-It needs 200 ms over unknown links, none over links that another leg has just vouched for, and 1 s after trouble or over links where a loss was last seen.
+It needs 200 ms over unknown links, none over links that another leg has just vouched for, and 1 s after an outage of its own or over links where a loss was last seen.
 Twenty sends all survive a loss of one in five once in 87 tries, and the next gap then ends the claim within 20 ms. A leg that is merely unproven gives `single`, never `none`.
 Two special rules went, and gaps are now kept by runs and not by packets.
 
@@ -29,7 +29,7 @@ Two special rules went, and gaps are now kept by runs and not by packets.
 | 70042946: `both` never came back | We blamed the 10 s of doubt. In fact a router's clock stepped back between its start and its first turn, and it sent no hello for the 5 s of the step. | The first turn checks for a step too. |
 | 70009314, 70057428: frames lost on a long link | The faults were incidental. A flow was left and joined again within a round trip. What was still on its way made a frame complete, the take cut, and then came the hole. | Each hop drops that tail, so the take sees a cold flow. |
 | `replant-removes-distant-core`, once tails were dropped | A router timed its wait for an answer by the path's links, and a removed link has no delay. It forgot the first joiner. | It waits for the longest round trip that any route can have. |
-| `slow-machine`: 15 routes without protection | Flows move back to a router 3 s after its stalls end, and the drill asks 1 s later. Any leg that had once been silent then waited out the longer doubt. | A leg that has proved itself is forgiven, and a move costs 200 ms. |
+| `slow-machine`: 15 routes without protection | Flows move back to a router 3 s after its stalls end, and the drill asks 1 s later. A far flow's move is too slow for that plane alone, and the move there and the move back made two losses, so a lossy plane. | Losses pair up only on one path, and a leg that has proved itself is forgiven. |
 
 Staying joined for a round trip was the other way to mend the tail. It only moves the moment at which a second join is unlucky, and loads the link.
 

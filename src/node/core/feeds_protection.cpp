@@ -39,6 +39,7 @@ void Feeds::note_path(std::size_t index, Plane plane, std::span<const Port> path
   PlaneTrust::Watch& watch = held_[index].watches[static_cast<int>(plane)];
   if (std::ranges::equal(watch.links, path, {}, {}, &Port::link)) return;
   if (!watch.links.empty()) watch.leg.start_again(lines_[index].delivered[static_cast<int>(plane)]);
+  watch.lost_at = {};
   watch.links.clear();
   for (const Port& port : path) watch.links.push_back(port.link);
 }
@@ -65,7 +66,8 @@ Feeds::Carriage Feeds::carriage(std::size_t index, Plane plane, const Destinatio
   const Nanos lag = held.lags[static_cast<int>(plane)].look(now, now - frame_end);
   PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
   if (!delivers(index, plane, now)) {
-    watch.leg.note_silence(latest);
+    // If no plane has brought more, it is the source that is silent.
+    lines_[index].feed.newest() > latest ? watch.leg.note_outage(latest) : watch.leg.start_again(latest);
     return Carriage::fails;
   }
   // Numbers from the future were given or read by a clock that was wrong.

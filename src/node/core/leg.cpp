@@ -59,23 +59,23 @@ void Leg::close(Range range) {
   if (before.first < before.end) gaps_.insert(at, before);
 }
 
-Leg::Losses Leg::settle(const Feed& feed, PacketNumber useful_from) {
-  Losses losses;
+std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from) {
+  std::uint64_t lost = 0;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->end <= useful_from; ++gap) {
-    const bool lost = feed.next_present(gap->first, gap->end) != gap->end;
-    if (lost) {
-      losses.packets += gap->end - gap->first;
-      ++losses.gaps;
+    if (feed.next_present(gap->first, gap->end) != gap->end) {
+      lost += gap->end - gap->first;
+      note_outage(gap->end);
+    } else if (length_of(feed.packing(), gap->first, gap->end) > kSilence) {
+      start_again(gap->end);
     }
-    if (lost || length_of(feed.packing(), gap->first, gap->end) > kSilence) note_silence(gap->end);
   }
   gaps_.erase(gaps_.begin(), gap);
   std::erase_if(backfilled_, [&](const Range& range) { return range.end <= useful_from; });
-  return losses;
+  return lost;
 }
 
-void Leg::note_silence(PacketNumber latest) {
+void Leg::note_outage(PacketNumber latest) {
   interrupted_ = true;
   start_again(latest);
 }

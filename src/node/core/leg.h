@@ -24,23 +24,19 @@ class Leg {
   PacketNumber note_live(const Packing& packing, PacketNumber latest, Range run);
   void note_backfill(PacketNumber latest, Range run);
 
-  // Judges the gaps that are past use. Returns how many packets were lost, and in how many gaps.
-  struct Losses {
-    std::uint64_t packets = 0;
-    int gaps = 0;
-  };
-  Losses settle(const Feed& feed, PacketNumber useful_from);
+  // Judges the gaps that are past use. Returns how many packets were lost.
+  std::uint64_t settle(const Feed& feed, PacketNumber useful_from);
   bool unsettled() const { return !gaps_.empty() || !backfilled_.empty(); }
 
   // How much media it has brought with nothing missing. Time in which it brought nothing proves nothing.
   Nanos whole_for(const Packing& packing, PacketNumber latest) const;
 
-  // Whether it has lost packets or been silent and not been forgiven, or seems about to prove so.
+  // Whether it has had an outage that is not forgiven, or seems about to prove so.
   bool blemished(const Packing& packing, PacketNumber latest) const;
 
   // What it has brought so far says nothing of what is to come.
   void start_again(PacketNumber latest) { whole_from_ = std::max(whole_from_, latest); }
-  void note_silence(PacketNumber latest);
+  void note_outage(PacketNumber latest);
   void forgive() { interrupted_ = false; }
 
  private:

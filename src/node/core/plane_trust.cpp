@@ -6,17 +6,19 @@
 namespace fabric {
 namespace {
 
+constexpr Nanos kOneOutage = 100ms;  // which may leave several gaps
+
 // The clock may have gone back since.
 bool is_within(Nanos span, PlantTime then, PlantTime now) { return abs(now - then) < span; }
 
 }  // namespace
 
-void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, Leg::Losses losses) {
-  if (losses.gaps == 0) return;
-  lost_[static_cast<int>(plane)] += losses.packets;
-  if (is_within(kMemory, std::exchange(watch.lost_at, now), now) || losses.gaps > 1)
-    lossy_at_[{origin, plane}] = now;
+void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, std::uint64_t packets) {
+  if (packets == 0) return;
+  lost_[static_cast<int>(plane)] += packets;
   for (const LinkId link : watch.links) links_[link] = {.suspect = true};
+  if (is_within(kOneOutage, watch.lost_at, now)) return;
+  if (is_within(kMemory, std::exchange(watch.lost_at, now), now)) lossy_at_[{origin, plane}] = now;
 }
 
 bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) const {

@@ -22,13 +22,13 @@ class PlaneTrust {
   struct Watch {
     Leg leg;
     boost::container::small_vector<LinkId, 8> links;  // of its path
-    PlantTime lost_at;
+    PlantTime lost_at;                                // on that path
     PlantTime vouched_at;
   };
 
   // One loss is an outage that is over, as when a router comes back. A second makes the plane lossy for every
   // flow from that node, since one flow has too few datagrams to show light loss soon.
-  void charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, Leg::Losses losses);
+  void charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, std::uint64_t packets);
   bool is_losing(PlantTime now, ProcessId origin, Plane plane) const;
 
   // Only of a leg that is delivering.

@@ -124,7 +124,7 @@ TEST_F(PlaneTrustTest, SilenceProvesNothingButAShortOneIsNotThePlanesFault) {
   pass(old_, 100ms);
   EXPECT_TRUE(trusted(old_));
   pass(old_, 5s, Fate::unsent);
-  pass(old_, 900ms);
+  pass(old_, 100ms);
   EXPECT_FALSE(trusted(old_));
   pass(old_, 100ms);
   EXPECT_TRUE(trusted(old_));
