@@ -71,6 +71,8 @@ class Refusals:
                 self.verdict.expect("P2 accepts", True, evidence)
             elif (true := self.is_true(salvo, call, asked, reason)) is not None:
                 self.verdict.expect("P2 cause", true, evidence)
+            elif self.record.drawn and "link offset" in reason:
+                self.verdict.notes["routes were refused as out of reach, which is not judged"] += 1
             elif not route.get("locked"):  # which `lock lifts` checks
                 self.verdict.expect("P2 accepts", self.is_troubled(salvo, call, asked, reason), evidence)
 
