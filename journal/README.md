@@ -91,6 +91,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Simulation, drills and the seeded search](simulation.md)
 - [Plants drawn from a seed](drawn-plants.md)
 - [The independent check](independent-check.md)
+- [Tracing what the independent check found](independent-findings.md)
 - [Tests that were changed after they failed](changed-tests.md)
 - [Reading the code against what it relies on](rereading.md)
 - [What the code relies on, with the documents open](dependencies.md)

@@ -296,3 +296,34 @@ changed no code, so the seeds and failures that prompted the changes are taken f
 | `nmos_registry.EndToEnd.Receivers` resends its 45,000-route salvo | Allowed by P1: a 504 is no verdict, and the id is the same. The assertions are unchanged, and one override must still be all there is. It no longer shows that the first try is answered, and it resends after any 5xx, not only 504. |
 | `rings.py` reads an added ring from its start | Stricter: frames that were passed over are now judged, and overwritten slots are marked unread. That mark on a first run also opens the undo excuse above for that destination. |
 | `plane_loss_test.cpp` asks by source node, not by flow | The four assertions and their times are the same, but 1 and 2 now name other nodes. "It has come whole all the while" thus holds only for another node's flow. That is more cautious about `both`, as P6 allows. **The new behaviour has no unit test:** nothing asks about the lossy node itself, or sets `silent_at`. |
+
+## The ninth reading
+
+What changed in `lab/judge` and `tests` after 47a01bc2, by a model that had written none of it. It read the diffs, and ran none of these tests.
+
+The points in bold above are dealt with. The judge's window for a late cancel is narrower (47ad0404), both excuses for unread frames are narrower (below), and `plane_trust_test.cpp` tests a lossy node and silence.
+
+| Change | Verdict |
+|---|---|
+| 647bece3, judge: a take that a withdrawn one displaced on its frame does not split its salvo | Looser, and required: P2 lets a held-up withdrawal fire, and the later entry wins the frame. All its levels must be covered, on the same frame. **It asks only that the other may have fired, and not that it did.** |
+| 47ad0404, judge: needs, late cancels, acknowledgements, full CPUs | Stricter in each. A plane is excused only if the judge's own bound agrees with the product's. |
+| adebc157, judge: on full CPUs, while frames are lost, a refusal is `unproven` and an uncut take is `still_waiting` | Neither passes: one makes the run inconclusive, and the other fails it. **Full CPUs are now noted in any real run**, so one that uses over two thirds of them need never show that a shed plane returns. |
+| adebc157: a planted bug must be found by its own kind of violation | Stricter. |
+| 39c55dbc, judge: a take of an all-or-nothing salvo may fire and be put back because another of its takes missed | Looser, and it follows the new design. It needs a cancel or lock, and a fault that bears on the other take. An answer that says it was stopped is still accused. `stopped_in_part` and `false_stop` are new. |
+| 39c55dbc and 9d85ce23, judge: the source of an undo that never played is taken from the record | Looser, and required, since no output shows it. It must still be a source that the ring had. |
+| 334417c7: `plane_trust_test.cpp` replaces `plane_loss_test.cpp` | Stricter. Each old assertion has its like. |
+| 1f5ed9d8: tests with a mock kernel name no time daemon; an announce is 4 bytes longer | They follow the design, and are as exact. The test with a real chronyd is skipped where there is none. |
+
+### Made by this reader, in the independent check
+
+[The findings](independent-findings.md) give the evidence. The forgeries are all still caught.
+
+| Change | Why |
+|---|---|
+| looser: a take whose frame was not read is not missing if a later take that was cancelled and `fired` is on air when reading resumes | Nobody saw it. What follows must still be in order, and settle. |
+| looser: where takes of one source fit one cut, it is credited to one that stands | The ring cannot tell them apart. If none stands, the cut is still accused. |
+| looser: a look-up that waited 1 s and got the web server's 503 is not counted as shed | It is a documented limit. One that is refused sooner is still accused. |
+| the last look-ups are asked again after 503, 504 or no answer, for a minute | P1 says to. The answer is held to the same statement, and a history that went unanswered used to pass unseen. |
+| stricter: only an added destination's own unread frames excuse its first picture, and the rest of its run is judged | The eighth reading asked for it. |
+| stricter: an undo is excused only if a take of that source was named for an unread frame before it | The same. |
+| stricter: unread frames excuse `live` only within its 3 s; a new route on a lossy plane is not spared; a lock binds from when a take met it | |

@@ -254,4 +254,4 @@ Second runs on the same machines mostly failed to start, because the check's por
 A slip on a removed link also stopped holding the clock's other slips open for 8 s, which is our guess at the long mutes; we did not confirm it.
 
 In the one `live` case that we opened, the reader had found the added ring late and begun at its newest frame, without noting that it had skipped any. It now reads such a ring from its start.
-The other four findings are not traced.
+The other four findings [were traced later](independent-findings.md).

@@ -1,0 +1,50 @@
+# Tracing what the independent check found
+
+**Problem.** [The independent check](independent-check.md) failed one run in 10 to 50 on busy machines, and four findings were untraced. Their records were gone, and only the reports were left.
+This reader was a model that had written none of the product, but it did read the source to find causes.
+
+## How
+
+Waiting for a failure of one run in fifty was too slow: a run needs about 2.5 cores for 90 s. Three things worked better.
+
+- **Guess the sequence from the report, and provoke it.** An operator now acts on cue, and `--only` repeats that fault.
+- **Spoil a good record.** `--doctor` hides frames from it, as a starved reader would. Whatever then breaks is the check's own mistake. It takes seconds, and needs no plant.
+- **`--story`** lists one destination's requests, frames, as-run lines and statuses in order. Each product fault below was plain from one page of it.
+
+Six plants at once on eight cores did not work. They have real-time priority, so they starved the check and everything else, and a run took five minutes. Three at once did.
+
+## The four findings
+
+| Finding | Whose fault | Sequence | How sure |
+|---|---|---|---|
+| a lock did not withdraw a take | the product's | A node died, a take was accepted, and a lock made it `closing`. The node was back within the second that the leader waits, and started on the take 0.9 s after its frame. [Mended](stopping-whole.md). | Provoked twice (seeds 3809 and 4909), with the same report. |
+| `both` on a lossy plane | the product's | A node with no history of a plane said `both` until it had seen loss, and the check spared a route's first 0.5 s for that. An added node that then stalled or died left that report standing. A plane now counts only on evidence, and nothing is spared. | The first half was counted in that run, 7 times. The stall is inferred. |
+| a take of one level did not play | the check's | That run's reader left 13,418 gaps. The take cut in one, and a later take that was cancelled too late was on air when reading resumed. | Hiding frames from a good record gave the same report, of the same kind of operator. |
+| a take that cut was logged `replaced` | the check's | By its number, that salvo was first sent about 20 s before its frame, so it was a resend after a refusal. The check gives out sources in turn to tell takes apart, and a resend breaks that. Of two takes of one source on one frame, it credited the first. | The resend is inferred. An operator now sends such pairs on purpose, and the old rule gave the same report on each of three records. |
+
+A product fault with nearly the last one's look was found too: see the first below. There the line that says `replaced` is the put-back's.
+
+## New faults in the product
+
+| Seen in | Fault |
+|---|---|
+| seed 2808, on one CPU | A rescheduled take also put right a level that a later take owned and a cancelled one had spoiled. The as-run log had no line for that cut. |
+| seed 4903, with every process overloaded | An output that lost most of its frames read `live`. Skipped and late frames made one long run, which counted as an outage and so not as `degraded`, and its last frame was late but not marked. |
+| the tests, once | A router that restarted during a change of plant said that its edition was damaged, and ended. It had taken the size of one file and then opened the next. |
+| seeds 4809 and 4912 | When both routers of one venue stepped, two-clock routes within the other venue were muted for up to 0.9 s. |
+
+## New mistakes in the check
+
+- At the end it took a 504 for a verdict on an edit, and stopped with an error on one for the as-run log. It now asks again.
+- It took the web server's 503, for a query that had waited 1 s, for the registry's shedding.
+- Narrowing the excuse for unread frames exposed another: an added destination's first route was taken from the first frame read. Two runs failed on that within minutes, and so did the hidden frames.
+- The new dry run by timecode asked for a source that a drawn plant could not reach (4905).
+
+## The 8 s mutes
+
+We saw none. `P3 unmutes` now holds each mute to the manual's 2 s. It fails on the old records of seeds 805 and 806. On 47a01bc2 and 334417c7 it met 11,871 mutes in 60 runs, and none lasted longer.
+
+## What was not covered
+
+A registry that refused every take would have passed, since a statement with no cases fails nothing. `P2 cause` and `P2 accepts` now hold each refusal to its reason.
+Also new are the timecode by the wall clock, the warning of a take that removes the picture, the sources of a waiting take, and a lock or cancel that stops only part of an all-or-nothing salvo.
