@@ -22,6 +22,9 @@ That one spoils the first round trip, against which every later one counts as a 
 A harsher search (up to four faults, and steps from 1 us) then found seed 83007149, where a step spoiled more than three. On a 10 ms link an exchange's two messages are 20 ms apart, and every exchange in that time straddles the step.
 Links of over 4 ms there and back now pair their messages as long links did, each outward one with the inward one that came as it left.
 
+It also drew steps of 2 and 3 us, which are meant to pass unnoticed. They spoiled the floor of a link that was ready, in the same way, and a few of them on one path muted for 3 s (seeds 84010241 and 84010325).
+Such a block is now left out.
+
 ## A change that passed for noise
 
 Seed 70030067: a path grew by 2 ms during a warm-up. The link called itself ready with a tolerance of 2 ms, and then took a step of 435 us for agreement. It was blunt until both had aged out.

@@ -271,14 +271,25 @@ bool LinkFilter::fits_no_rate() const {
   return limits.low > limits.high;
 }
 
+// A step that is too small to disagree still shortens the round trip of the block that it falls in. As the
+// floor, that would make all the others look noisy.
+bool LinkFilter::holds_small_step(const Pair& block) const {
+  constexpr double kHarmless = 800;
+  const double trip = round_trip(block) + kHarmless;
+  if (trip >= floor_) return false;
+  const auto [low, usual] = low_and_usual({round_trips_.begin(), round_trips_.end()});
+  return trip < low - 2 * (usual - low);
+}
+
 void LinkFilter::keep_better(Pair& kept, const Pair& pair, double decay) const {
   if (level_in(pair.in) <= level_in(kept.in) + decay * (pair.in.at - kept.in.at)) kept.in = pair.in;
   if (level_out(pair.out) <= level_out(kept.out) + decay * (pair.out.at - kept.out.at)) kept.out = pair.out;
 }
 
 void LinkFilter::close_block(LocalTime now) {
-  blocks_[blocks_seen_++ % kBlocks] = block_;
   block_size_ = 0;
+  if (ready() && holds_small_step(block_)) return;
+  blocks_[blocks_seen_++ % kBlocks] = block_;
   measure_noise();
   if (blocks_seen_ > 1) measure_rate(since_origin(now));
   if (blocks_seen_ >= kFewestToJudge && blocks_seen_ <= warm_blocks_ && strays_ < kMostStrays &&

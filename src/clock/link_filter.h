@@ -119,6 +119,7 @@ class LinkFilter {
   bool spans_a_step() const;
   double least_credible_round_trip() const;
   bool fits_no_rate() const;
+  bool holds_small_step(const Pair& block) const;
   void limit_rate(RateLimits& limits, const Pair& old, const Pair& recent, double lowest, double now) const;
   void keep_better(Pair& kept, const Pair& pair, double decay) const;
   void close_block(LocalTime now);

@@ -48,6 +48,20 @@ TEST_P(StepIn, WhileItsLinksAreMeasuredAfreshCostsNoMoreThanAnother) {
   }
 }
 
+TEST_P(StepIn, ThatIsTooSmallToNoticeHardlyWidensABound) {
+  Network network(two_planes(6), 6);
+  network.allowance = kRoomyAllowance;
+  settle(network);
+  Dice dice(9);
+  for (const Nanos size : {1500ns, -2000ns, 2400ns, -2400ns}) {
+    SCOPED_TRACE(size.count());
+    network[GetParam()].step(network.now() + dice.between(0ms, 50ms), size);
+    const Tally tally = network.run(4s);
+    EXPECT_EQ(tally.leaked, 0U);
+    EXPECT_LT(tally.worst_bounds, 10us);
+  }
+}
+
 // It would make the first round trip too short, and all later ones would count as a change of path.
 TEST_P(StepIn, BeforeAnyRoundTripIsKnownLeavesNoTrace) {
   for (const Nanos at : {90ms, 170ms, 260ms, 370ms}) {
