@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""Prints when each step of the big salvos ended, in ms from when they were due. Give it the probes' folder."""
+
+import bisect
+import re
+import statistics
+import struct
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+WINDOW_MS = 45
+WEIGHED = {"joins", "backfill", "head start"}  # other takes' are among them, so a share counts as the last
+Note = tuple[float, str, int, int]
+
+
+def read(path: Path) -> list[Note]:
+    notes = struct.iter_unpack("q16sii", path.read_bytes())
+    return sorted((time / 1e6, what.rstrip(b"\0").decode(), a, b) for time, what, a, b in notes if time)
+
+
+def kind_of(name: str) -> str | None:
+    """Only the far venue and the faster plane can be the last."""
+    if "blue" in name or re.match("venue[1-5]", name):
+        return None
+    return name if name.startswith("core") else re.sub(r"\d+", "", name)
+
+
+def share(times: list[tuple[float, int]], part: float) -> float:
+    left = part * sum(weight for _, weight in times)
+    return next(time for time, weight in times if (left := left - weight) <= 0)
+
+
+def main() -> None:
+    files = {path.name: read(path) for path in Path(sys.argv[1]).iterdir() if kind_of(path.name)}
+    dues = [time - late / 1e3 for time, _, late, _ in files["lab"]]
+    rows: dict[tuple[str, str], list[tuple[float, float, float]]] = defaultdict(list)
+    for due in dues:
+        if sum(abs(due - other) < WINDOW_MS for other in dues) > 1:
+            continue
+        seen: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
+        for name, notes in files.items():
+            window = notes[bisect.bisect(notes, (due,)) : bisect.bisect(notes, (due + WINDOW_MS,))]
+            steps = {what for _, what, _, _ in window}
+            kind = kind_of(name) or ""
+            if kind.endswith("registry"):
+                kind = ("leader" if "planning" in steps else "follower") + (", asked" if "read" in steps else "")
+            firsts = set()
+            for time, what, a, b in window:
+                if what in ("hint", "push") and what in firsts:
+                    continue
+                firsts.add(what)
+                forecast = what.endswith("forecast")
+                seen[kind, what].append((time - due + (a / 1e3 if forecast else 0), b if forecast else max(a, 1)))
+        for key, times in seen.items():
+            times.sort()
+            weighed = key[1] in WEIGHED
+            first, last = (share(times, 0.05), share(times, 0.95)) if weighed else (times[0][0], times[-1][0])
+            rows[key].append((first, last, sum(a for _, a in times) if weighed else max(a for _, a in times)))
+    print(f"{'where':20} {'step':16} salvos  first   last  worst   size")
+    for (kind, what), samples in sorted(rows.items(), key=lambda row: statistics.median(s[1] for s in row[1])):
+        firsts_, lasts, sizes = zip(*samples)
+        print(f"{kind:20} {what:16} {len(samples):6} {statistics.median(firsts_):6.2f} "
+              f"{statistics.median(lasts):6.2f} {max(lasts):6.2f} {statistics.median(sizes):6.0f}")
+
+
+if __name__ == "__main__":
+    main()
