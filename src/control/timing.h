@@ -68,6 +68,7 @@ inline constexpr std::int64_t kLossFrames = 3;
 inline constexpr std::size_t kLossRuns = 2;
 inline constexpr Nanos kLossWindow = 10s;
 inline constexpr Nanos kLossRecovery = 4s;
-inline constexpr Nanos kLateFrame = 20ms;  // a frame that is written later than this counts as lost
+inline constexpr Nanos kLateFrame = 20ms;        // a frame that is written later than this counts as lost
+inline constexpr Nanos kLongestCatchUp = 200ms;  // one stall leaves fewer late frames than fill this
 
 }  // namespace fabric::timing

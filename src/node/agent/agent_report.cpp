@@ -51,7 +51,7 @@ void Agent::note_losses(const Line& line, const OutputFrame& frame, bool late) {
   if (line.mark != Mark::none) {
     lost_frames_.note(frame.destination, frame.frame, frame.frame + 1, line.mark, line.marked_level);
   } else if (late) {
-    lost_frames_.note(frame.destination, frame.frame, frame.frame + 1, Mark::none, 0);
+    lost_frames_.note_late(frame.destination, frame.frame);
   }
 }
 

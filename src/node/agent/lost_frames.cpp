@@ -13,6 +13,11 @@ void LostFrames::note(DestinationId destination, FrameNumber first, FrameNumber 
   record.level = level;
 }
 
+void LostFrames::note_late(DestinationId destination, FrameNumber frame) {
+  note(destination, frame, frame + 1, Mark::none, 0);
+  ++records_[destination].runs.back().late;
+}
+
 Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber latest) {
   const auto found = records_.find(destination);
   if (found == records_.end()) return {};
@@ -29,13 +34,14 @@ Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber late
   std::int64_t frames = 0;
   for (const Run& run : runs) frames += run.end - std::max(run.first, since);
   const Run& last = runs.back();
-  if (runs.size() < timing::kLossRuns || frames < timing::kLossFrames ||
-      next - last.end > frames_in(timing::kLossRecovery))
+  const bool recurs = runs.size() >= timing::kLossRuns || last.late > frames_in(timing::kLongestCatchUp);
+  if (!recurs || frames < timing::kLossFrames || next - last.end > frames_in(timing::kLossRecovery))
     return {};
   return {.frames = static_cast<std::uint32_t>(frames),
           .mark = found->second.mark,
           .level = found->second.level,
-          .unbroken = last.end == next && last.end - last.first > frames_in(timing::kFrameAge)};
+          .unbroken = found->second.mark != Mark::none && last.end == next &&
+                      last.end - last.first > frames_in(timing::kFrameAge)};
 }
 
 }  // namespace fabric

@@ -11,8 +11,9 @@ namespace fabric {
 
 class LostFrames {
  public:
-  // The frames from `first` up to `end`. Mark::none stands for frames that were skipped or written late.
+  // The frames from `first` up to `end`. Mark::none stands for frames that were skipped.
   void note(DestinationId destination, FrameNumber first, FrameNumber end, Mark mark, std::uint8_t level);
+  void note_late(DestinationId destination, FrameNumber frame);  // but otherwise whole
 
   // As of the frame that the destination output last. Empty unless it keeps losing frames.
   Losses review(DestinationId destination, Rate rate, FrameNumber latest);
@@ -21,6 +22,7 @@ class LostFrames {
   struct Run {
     FrameNumber first;
     FrameNumber end;
+    std::int64_t late = 0;  // frames
   };
   struct Record {
     std::deque<Run> runs;
