@@ -18,6 +18,7 @@ struct Arrival {
   std::uint32_t segment = 0;
   Bytes bytes;
   BufferHold hold;
+  std::uint64_t number = 0;  // of a control message, among all that its sender has sent
   std::uint64_t order = 0;
 };
 
@@ -39,10 +40,9 @@ class Inbox {
     return arrival;
   }
 
-  void drop_control(ProcessId sender, TrueTime arriving_after) {
+  void drop(const auto& is_lost) {
     std::erase_if(heap_, [&](const Arrival& arrival) {
-      const bool lost =
-          arrival.kind == Arrival::Kind::control && arrival.from == sender && arrival.at > arriving_after;
+      const bool lost = is_lost(arrival);
       if (lost) bytes_ -= arrival.bytes.size();
       return lost;
     });

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "control/control.pb.h"
 #include "lab/sim/costs.h"
 #include "lab/sim/simulation.h"
 
@@ -75,7 +76,26 @@ void SimulatedProcess::finish_write() {
   if (!jobs_.empty()) run_job();
 }
 
-void SimulatedProcess::lose_messages_from(ProcessId sender) { waking_.drop_control(sender, world_.now()); }
+std::uint64_t SimulatedProcess::last_to_reach_a_replica(const std::vector<bool>& loses) const {
+  std::uint64_t last = 0;
+  for (const Sent& sent : to_replicas_) {
+    if (sent.arrives <= world_.now() || !loses[sent.to]) last = sent.number;
+  }
+  return last;
+}
+
+// The runtime writes nothing to a replica until what came before it for nodes and routers is in their
+// sockets. Only hints and head starts are given the benefit of that.
+void SimulatedProcess::lose_messages_from(ProcessId sender, std::uint64_t surely_left) {
+  waking_.drop([&](const Arrival& arrival) {
+    if (arrival.kind != Arrival::Kind::control || arrival.from != sender || arrival.at <= world_.now())
+      return false;
+    pb::Control message;
+    return arrival.number > surely_left || world_.is_replica(self_) ||
+           !message.ParseFromArray(arrival.bytes.data(), static_cast<int>(arrival.bytes.size())) ||
+           !(message.has_hint() || message.has_head_start());
+  });
+}
 
 void SimulatedProcess::hear_hang_up(ProcessId peer) {
   const auto passage = faults_.pass_control(peer, world_.now() + kTimeToDie);
@@ -212,7 +232,11 @@ void SimulatedProcess::send_control(ProcessId to, std::string message) {
   if (!passage) return;
   const auto text = std::make_shared<const std::string>(std::move(message));
   const Bytes bytes{reinterpret_cast<const std::uint8_t*>(text->data()), text->size()};
-  peer->receive({passage->at, Arrival::Kind::control, self_, 0, bytes, text}, true);
+  peer->receive({passage->at, Arrival::Kind::control, self_, 0, bytes, text, ++controls_sent_}, true);
+  if (world_.is_replica(self_) && world_.is_replica(to)) {
+    while (to_replicas_.size() > 1 && to_replicas_[1].arrives <= world_.now()) to_replicas_.pop_front();
+    to_replicas_.push_back({controls_sent_, to, passage->at});
+  }
   if (passage->again_at)
     peer->receive({*passage->again_at, Arrival::Kind::control, self_, 0, bytes, text}, true);
 }

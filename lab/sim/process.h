@@ -21,7 +21,9 @@ class SimulatedProcess final : public Io {
   void set_paused(bool paused);
   void stall_until(TrueTime time);
   void finish_write();  // a killed process's write still reaches the disk
-  void lose_messages_from(ProcessId sender);
+  // The number of its last message that a replica gets, if the processes in `loses` get no more.
+  std::uint64_t last_to_reach_a_replica(const std::vector<bool>& loses) const;
+  void lose_messages_from(ProcessId sender, std::uint64_t surely_left);
   void hear_hang_up(ProcessId peer);
   void wake();
   void schedule();
@@ -58,6 +60,12 @@ class SimulatedProcess final : public Io {
     TrueTime at;
   };
 
+  struct Sent {
+    std::uint64_t number = 0;
+    ProcessId to = 0;
+    TrueTime arrives;
+  };
+
   void receive(Arrival arrival, bool wakes);
   void deliver(const Arrival& arrival, LocalTime now);
   void run_job();
@@ -83,6 +91,8 @@ class SimulatedProcess final : public Io {
   EdgeSocket edges_ = 0;
   std::array<TrueTime, kMaxPorts> last_clock_arrival_{};
   std::vector<Departure> departures_;  // clock messages of this wake-up
+  std::uint64_t controls_sent_ = 0;
+  std::deque<Sent> to_replicas_;  // from the last that has arrived
   Inbox quiet_;
   Inbox live_;
   Inbox waking_;

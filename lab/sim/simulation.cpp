@@ -151,12 +151,15 @@ void Simulation::kill(ProcessId process, bool power_loss) {
   Host& host = hosts_[process];
   if (!host.process) return;
   if (!power_loss) host.process->finish_write();
+  // A wake-up takes no time here, so this stands for dying halfway through its sends.
+  std::vector<bool> loses(hosts_.size());
+  for (ProcessId id = 0; id < hosts_.size(); ++id)
+    loses[id] = id != process && hosts_[id].process && dice_.chance(0.5);
+  const std::uint64_t surely_left = host.process->last_to_reach_a_replica(loses);
   host.process.reset();
   wake_at(process, TrueTime::max());
-  const auto is_replica = [&](ProcessId id) { return plant_of(id).processes[id].role == Role::registry; };
-  // A wake-up takes no time here, so this stands for dying halfway through its sends.
-  for (Host& peer : hosts_) {
-    if (peer.process && dice_.chance(0.5)) peer.process->lose_messages_from(process);
+  for (ProcessId id = 0; id < hosts_.size(); ++id) {
+    if (loses[id]) hosts_[id].process->lose_messages_from(process, surely_left);
   }
   for (ProcessId id = 0; id < hosts_.size() && !power_loss && is_replica(process); ++id) {
     if (hosts_[id].process && is_replica(id)) hosts_[id].process->hear_hang_up(process);

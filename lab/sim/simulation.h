@@ -49,6 +49,7 @@ class Simulation {
   // For the processes.
   const Plant& plant() const { return plant_; }
   const Plant& plant_of(ProcessId process) const { return *hosts_[process].plant; }
+  bool is_replica(ProcessId id) const { return plant_of(id).processes[id].role == Role::registry; }
   std::uint64_t seed() const { return seed_; }
   TrueTime started() const { return started_; }
   const StartRole& start_role() const { return start_role_; }

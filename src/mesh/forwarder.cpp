@@ -281,7 +281,13 @@ bool Forwarder::serve(LocalTime now) {
 }
 
 void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
-  const Backlog::Found found = backlog_.find(fanouts_[request.stream].chain, request.range);
+  const Backlog::Chain chain = fanouts_[request.stream].chain;
+  Backlog::Found found = backlog_.find(chain, request.range);
+  // Until some backfill comes, a neighbour that has lately left the stream takes it for the old tail.
+  if (const auto next = found.runs.empty() && !found.missing && offered_.contains({port, request.stream})
+                            ? backlog_.next_sequence(chain)
+                            : std::nullopt)
+    found.runs = backlog_.find(chain, {*next - 1, 1}).runs;
   send_first_part(port, request, found.runs);
   // An earlier join's answer may have come only in part, and nothing shows that its end is missing.
   if (relays_ && request.range.count == 0) asked_[request.stream].ports |= port_bit(port);

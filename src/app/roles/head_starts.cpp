@@ -6,6 +6,11 @@
 #include "plant/timing.h"
 
 namespace fabric {
+namespace {
+
+constexpr Nanos kLongestPacket = 50ms;  // data has one a frame
+
+}  // namespace
 
 template <class Each>
 void HeadStarts::for_each_stream(const auto& flows, PlantTime captured, Each each) const {
@@ -19,10 +24,12 @@ void HeadStarts::for_each_stream(const auto& flows, PlantTime captured, Each eac
 }
 
 void HeadStarts::on_word(LocalTime now, const pb::HeadStart& start) {
-  const PlantTime captured = decode_time(start.captured_from());
+  PlantTime captured = decode_time(start.captured_from());
   const Process& process = plant_->processes[self_];
   if (!clock_.locked() || abs(captured - clock_.plant_time(now)) > timing::kHintLife + forwarder_.retention())
     return;
+  // An offer begins with backfill, so it must reach into the past.
+  if (!start.offers().empty()) captured = std::min(captured, clock_.plant_time(now) - kLongestPacket);
   for_each_stream(start, captured, [&](StreamId stream, std::uint32_t first) {
     if (process.role == Role::router) forwarder_.join_early(now, stream, first);
   });

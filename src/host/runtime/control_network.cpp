@@ -217,7 +217,7 @@ class ControlNetwork::Exchange {
   }
 
   // Messages for one peer that have gathered meanwhile leave in one write. But none for a replica passes an
-  // earlier one for a node or router, since it may tell the replica that those have left.
+  // earlier one for a node or router, since the replica takes it as proof that the hints have left.
   void send_outbox() {
     std::vector<Outgoing> batch;
     {

@@ -109,8 +109,8 @@ void Arrivals::explain(PlantTime now, pb::TakeReport& take) {
   miss.set_behind(watch->behind.count());
   if (miss.step() == pb::Miss::HINT && watch->forecast)
     miss.set_by(miss.by() - (watch->pushed - watch->began).count());
-  if (miss.step() != pb::Miss::MEDIA) return;
   miss.set_fetching(std::ranges::count(watch->awaited, take.destination(), &Awaited::destination) > 0);
+  if (miss.step() != pb::Miss::MEDIA) return;
   miss.set_came(!miss.fetching() && watch->fetched > due);
   if (miss.came()) miss.set_by((*watch->fetched - due).count());
 }

@@ -168,12 +168,7 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
       request.routes.size() <= timing::kMostHinted &&
       (!request.frame || (*request.frame > frame_at(context_.time(), house) &&
                           *request.frame <= frame_at(context_.time() + timing::kHintWait, house)));
-  const Plan worth = hints ? planner_.worth_hinting(request) : Plan{};
-  errand.hinted.reset();
-  if (hints) errand.hinted = Hinted{context_.self, context_.time(), courier_.not_before(request, worth)};
-  // A far leader takes the request as proof that hints with less far to go have arrived.
-  const bool hints_first = leads || context_.transit.are_far_apart(context_.self, leader);
-  if (hints && hints_first) courier_.hint(request, worth, errand.hinted->not_before);
+  errand.hinted = hints ? courier_.hint(request, planner_.worth_hinting(request)) : std::nullopt;
   if (!leads) {
     pb::Control message;
     pb::Request& out = *message.mutable_request();
@@ -187,7 +182,6 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
     }
     context_.channel.send(leader, message);
   }
-  if (hints && !hints_first) courier_.hint(request, worth, errand.hinted->not_before);
   if (leads) leader_.consider(errand);
 }
 

@@ -46,7 +46,6 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
   if (plan.undecided) return planner_.release(*errand.request, plan);
   if (errand.asked) plan.result.asked = *errand.asked;
   if (plan.needs_hint) courier_.hint(*errand.request, plan);
-  if (plan.followers_hint) courier_.ask_followers_to_hint(*errand.request, plan);
   planner_.note_proposed(*errand.request, plan);
   propose_salvo(errand, std::move(plan), false);
 }

@@ -85,7 +85,9 @@ void Mender::mend_misses() {
     // A frame that is named before the media has come would be another guess.
     const bool fetching =
         std::ranges::any_of(misses, [](const auto& each) { return each.second->miss().fetching(); });
-    if (((awaited.empty() && !fetching) || now - gathering.began >= timing::kMissGather) &&
+    const Nanos patience =
+        timing::kMissGather + (fetching ? 2 * context_.transit.to_farthest_node(context_.self) : 0ns);
+    if (((awaited.empty() && !fetching) || now - gathering.began >= patience) &&
         amending_.size() < kMostAmending &&
         (now - gathering.began >= timing::kContact || !awaits_withdrawal(*salvo))) {
       amend(*salvo, misses);

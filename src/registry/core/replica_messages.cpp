@@ -89,15 +89,11 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
     ++context.counts.malformed;
   } else if (context.plant.processes[from].role == Role::node) {
     on_activation(from, message, std::move(*request));
-  } else if (message.only_hint()) {
-    if (in_service_ && request->routes.size() <= timing::kMostHinted)
-      courier_.hint(*request, planner_.worth_hinting(*request));
   } else if (!request->dry_run && check_request(*request, message.cancel()).empty()) {
     Errand errand{std::make_shared<const SalvoRequest>(std::move(*request)), message.cancel(),
                   message.call()};
     if (message.has_asked()) errand.asked = decode_time(message.asked());
-    if (message.has_hinted())
-      errand.hinted = Hinted{from, decode_time(message.hinted()), decode_time(message.not_before())};
+    errand.hinted = planner_.as_heard(from, message);
     leader_.consider(errand);
   }
 }

@@ -9,8 +9,6 @@
 namespace fabric::registry {
 namespace {
 
-constexpr Nanos kNoPath = Nanos::max();
-
 // A quarter of a frame: less than this is given up for simplicity or safety.
 constexpr Nanos kWorthwhile = 5ms;
 
@@ -65,28 +63,8 @@ Nanos Transit::entry(ProcessId leader, std::span<const ProcessId> nodes) {
   return nodes.size() > 1 ? pushes[1] : std::min(pushes[1], pushes[0] + kWorthwhile);
 }
 
-std::vector<ProcessId> Transit::nearest_followers(ProcessId leader) {
-  Nanos nearest = kNoPath;
-  std::vector<ProcessId> followers;
-  for (const ProcessId replica : plant_.replicas) {
-    if (replica == leader || !between(leader, replica)) continue;
-    followers.push_back(replica);
-    nearest = std::min(nearest, *between(leader, replica));
-  }
-  std::erase_if(followers, [&](ProcessId each) { return at_least(leader, each) > nearest; });
-  return followers;
-}
-
 bool Transit::are_far_apart(ProcessId replica, ProcessId other) {
   return at_least(replica, other) > kWorthwhile;
-}
-
-std::optional<ProcessId> Transit::deputy(ProcessId follower, ProcessId leader) {
-  const auto found = std::ranges::find_if(plant_.replicas, [&](ProcessId other) {
-    const auto there = between(follower, other);
-    return other != follower && there && *there + kWorthwhile < at_least(follower, leader);
-  });
-  return found == plant_.replicas.end() ? std::nullopt : std::optional(*found);
 }
 
 Nanos Transit::commit(ProcessId leader) {

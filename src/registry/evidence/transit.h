@@ -23,13 +23,7 @@ class Transit {
   // From a leader's append until the entry is at all of `nodes`, though any one replica fails meanwhile.
   Nanos entry(ProcessId leader, std::span<const ProcessId> nodes);
 
-  // Those that an entry may reach first.
-  std::vector<ProcessId> nearest_followers(ProcessId leader);
-
   bool are_far_apart(ProcessId replica, ProcessId other);
-
-  // A replica that is so much nearer to `follower` than its leader that it should be the second to hint.
-  std::optional<ProcessId> deputy(ProcessId follower, ProcessId leader);
 
   // From a leader's append until it hears from the nearest follower.
   Nanos commit(ProcessId leader);

@@ -28,13 +28,21 @@ void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each 
 
 Courier::Courier(Context& context) : context_(context), revisions_(context.plant.processes.size()) {}
 
-PlantTime Courier::not_before(const SalvoRequest& request, const Plan& plan) {
+PlantTime Courier::earliest_cut(const SalvoRequest& request, const Plan& plan) {
   if (request.frame) return frame_start(*request.frame, context_.plant.house_rate);
   if (plan.result.time != PlantTime{}) return plan.result.time;
   return context_.time() + time_for_media(context_, context_.self, request, plan) - kDoubt;
 }
 
-void Courier::hint(const SalvoRequest& request, const Plan& plan, PlantTime not_before) {
+// A connection that has lately failed may still be holding messages back.
+bool Courier::is_in_touch(ProcessId node) const {
+  return context_.log->leading() ||
+         context_.evidence.age(node) <=
+             3 * timing::kReportPeriod + 2 * context_.transit.between(context_.self, node).value_or(0ns);
+}
+
+std::optional<Hinted> Courier::hint(const SalvoRequest& request, const Plan& plan) {
+  const Hinted hinted{context_.self, context_.time(), earliest_cut(request, plan)};
   std::vector<std::pair<ProcessId, std::uint32_t>> routes;
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
@@ -44,8 +52,9 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan, PlantTime not_
   pb::Control message;
   pb::Hint& hint = *message.mutable_hint();
   hint.set_key(digest(request.id));
-  hint.set_not_before(epoch_ns(not_before));
+  hint.set_not_before(epoch_ns(hinted.not_before));
   const bool several = routes.size() > 1;
+  bool sure = routes.size() == request.routes.size();
   for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
     hint.clear_destinations();
     hint.clear_flows();
@@ -54,14 +63,10 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan, PlantTime not_
       append_flows(*hint.mutable_flows(), request.routes[i].flows);
     }
     context_.channel.send(node, message);
+    sure = sure && is_in_touch(node);
   });
 
-  send_head_starts(context_, request, plan, not_before);
-
-  if (const auto leader = context_.log->leader(); several && !request.frame && leader) {
-    if (const auto deputy = context_.transit.deputy(context_.self, *leader))
-      ask_to_hint(*deputy, request, plan, frame_at(not_before, context_.plant.house_rate));
-  }
+  send_head_starts(context_, request, plan, hinted.not_before);
 
   // A leader cannot tell how long it was held up before they left, so its followers time this.
   hint.clear_destinations();
@@ -70,23 +75,7 @@ void Courier::hint(const SalvoRequest& request, const Plan& plan, PlantTime not_
     if (several && context_.log->leading() && replica != context_.self)
       context_.channel.send(replica, message);
   }
-}
-
-void Courier::ask_followers_to_hint(const SalvoRequest& request, const Plan& plan) {
-  for (const ProcessId follower : context_.transit.nearest_followers(context_.self))
-    ask_to_hint(follower, request, plan, plan.result.frame);
-}
-
-void Courier::ask_to_hint(ProcessId replica, const SalvoRequest& request, const Plan& plan,
-                          FrameNumber frame) {
-  SalvoRequest accepted{.id = request.id, .frame = frame, .override_locks = true};
-  for (std::size_t i = 0; i < request.routes.size(); ++i) {
-    if (plan.result.routes[i].state == TakeState::accepted) accepted.routes.push_back(request.routes[i]);
-  }
-  pb::Control message;
-  encode(accepted, *message.mutable_request());
-  message.mutable_request()->set_only_hint(true);
-  context_.channel.send(replica, message);
+  return sure ? std::optional(hinted) : std::nullopt;
 }
 
 void Courier::on_hinted(ProcessId leader, SalvoKey key) {

@@ -16,14 +16,8 @@ class Courier {
   // Sends the edition that this replica runs, to a process that runs an earlier one.
   void offer_edition(ProcessId to);
 
-  // The earliest cut that hints for this plan would fetch the media for.
-  PlantTime not_before(const SalvoRequest& request, const Plan& plan);
-
-  void hint(const SalvoRequest& request, const Plan& plan) { hint(request, plan, not_before(request, plan)); }
-  void hint(const SalvoRequest& request, const Plan& plan, PlantTime not_before);
-
-  // The leader has its followers hint too, in case its own hints reach only some nodes.
-  void ask_followers_to_hint(const SalvoRequest& request, const Plan& plan);
+  // Returns nothing unless the leader can count on them for every route.
+  std::optional<Hinted> hint(const SalvoRequest& request, const Plan& plan);
 
   // The leader's word that its hints for this salvo have left.
   void on_hinted(ProcessId leader, SalvoKey key);
@@ -39,7 +33,8 @@ class Courier {
   void resume();
 
  private:
-  void ask_to_hint(ProcessId replica, const SalvoRequest& request, const Plan& plan, FrameNumber frame);
+  PlantTime earliest_cut(const SalvoRequest& request, const Plan& plan);
+  bool is_in_touch(ProcessId node) const;
   void send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
             const pb::Push& heading = {});
   const Settings::OfNode& settings_of(ProcessId node) const;

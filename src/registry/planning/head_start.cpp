@@ -100,18 +100,6 @@ Nanos time_saved(Context& context, ProcessId sender, const RouteRequest& route) 
   return std::max(without - with, 0ns);
 }
 
-bool needs_no_word(Context& context, const RouteRequest& route, const SurelyTold& surely_told) {
-  const ProcessId node = context.plant.destinations[route.destination].node;
-  return surely_told(node) && std::ranges::all_of(route.flows, [&](FlowId flow) {
-           if (!is_flow(flow)) return true;
-           const auto fetch = fetch_of(context, route, flow);
-           if (!fetch) return true;
-           std::vector<Port> path = context.transit.paths().path(node, flow, fetch->plane);
-           path.resize(std::min<std::size_t>(path.size(), fetch->hops));
-           return std::ranges::all_of(path, surely_told, &Port::peer);
-         });
-}
-
 void add_flow(auto& message, const Join& join) {
   join.plane == Plane::red ? message.add_red(join.flow) : message.add_blue(join.flow);
 }
@@ -170,15 +158,14 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
   }
 }
 
-Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& request, const Plan& plan,
-                     Nanos at_least, const SurelyTold& surely_told) {
+Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& request, const Plan& plan) {
   std::vector<std::pair<Nanos, std::size_t>> unaided;  // the time with no head start, and the route
-  Nanos latest = at_least;
+  Nanos latest{0};
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     const ProcessId node = context.plant.destinations[request.routes[i].destination].node;
     const Nanos time = context.transit.between(sender, node).value_or(0ns) + plan.fetch[i];
-    if (time <= latest || (surely_told && needs_no_word(context, request.routes[i], surely_told))) continue;
+    if (time <= latest) continue;
     if (gets_head_start(plan, i) && plan.fetch[i] > 0ns && !plan.moving) {
       unaided.emplace_back(time, i);
     } else {

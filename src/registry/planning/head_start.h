@@ -13,13 +13,8 @@ namespace fabric::registry {
 // For the accepted routes of `plan` that need one, which will cut no sooner than `not_before`.
 void send_head_starts(Context& context, const SalvoRequest& request, const Plan& plan, PlantTime not_before);
 
-// Whether a process has had an earlier word in time, whatever became of the replica that sent it.
-using SurelyTold = std::function<bool(ProcessId)>;
-
 // From when `sender`'s hints and head starts leave until every accepted route's media is at its node, by the
-// plant file. It is never less than `at_least`, which spares the work of following joins that are sooner. It
-// leaves out the routes whose processes are all `surely_told`.
-Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& request, const Plan& plan,
-                     Nanos at_least = 0ns, const SurelyTold& surely_told = {});
+// plant file.
+Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& request, const Plan& plan);
 
 }  // namespace fabric::registry

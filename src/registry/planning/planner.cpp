@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "control/codec.h"
 #include "control/timing.h"
 #include "registry/planning/loans.h"
 #include "registry/planning/warnings.h"
@@ -99,6 +100,14 @@ Plan Planner::skim(const SalvoRequest& request) {
     }
   }
   return plan;
+}
+
+// A follower cannot tell how long it was held up before they left, but its request left after them.
+std::optional<Hinted> Planner::as_heard(ProcessId follower, const pb::Request& request) {
+  const PlantTime claimed = decode_time(request.hinted());
+  const PlantTime left = context_.time() - context_.transit.between(follower, context_.self).value_or(0ns);
+  if (!request.has_hinted() || left - claimed > timing::kHintWait / 4) return std::nullopt;
+  return Hinted{follower, std::max(claimed, left - timing::kLastChance), decode_time(request.not_before())};
 }
 
 Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {

@@ -9,6 +9,8 @@
 
 namespace fabric::registry {
 
+// Hints for all of a salvo's routes. They leave before its request or entry does, so whatever becomes of
+// their replica, no salvo is committed without them.
 struct Hinted {
   ProcessId by = 0;
   PlantTime at;
@@ -17,13 +19,12 @@ struct Hinted {
 
 struct Plan {
   SalvoResult result;
-  std::vector<Nanos> fetch;     // by route: from a node's joining until it has the media
-  PlantTime reach_by;           // for the entry
-  PlantTime hints_by;           // for this replica's hints to leave, if the frame rests on them alone
-  pb::Forecast forecast;        // if the leader chose the frame
-  bool needs_hint = false;      // from this replica, now
-  bool followers_hint = false;  // this replica's hints must not be the only ones
-  bool moving = false;     // head starts may go astray, as while flows change their paths, or not be sent
+  std::vector<Nanos> fetch;  // by route: from a node's joining until it has the media
+  PlantTime reach_by;        // for the entry
+  PlantTime hints_by;        // for this replica's hints to leave, if the frame rests on them alone
+  pb::Forecast forecast;     // if the leader chose the frame
+  bool needs_hint = false;   // from this replica, now
+  bool moving = false;       // head starts may go astray, as while flows change their paths, or not be sent
   bool roomy = false;      // it is big, and every link has room for all of it, so its joins get a head start
   bool rushed = false;     // it is small, and too many such are coming for each to get a head start
   bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent
@@ -46,6 +47,9 @@ class Planner {
 
   // Accepts the routes that fit in the network's spare capacity, names no frame and reserves nothing.
   Plan worth_hinting(const SalvoRequest& request);
+
+  // The hints that a follower says it has sent, if they can be counted on. Call it as its request arrives.
+  std::optional<Hinted> as_heard(ProcessId follower, const pb::Request& request);
 
   // Accepted routes hold their capacity until release().
   Plan plan(const SalvoRequest& request, std::optional<Hinted> hinted);
@@ -101,7 +105,6 @@ class Planner {
     Nanos notice{0};     // that a node needs, if the entry is its first word of the salvo
     PlantTime unhinted;  // the earliest instant then, with the margins
     bool hintable = false;
-    bool may_split = false;  // if the hints reach only some nodes
   };
 
   // Each includes those before it. The first reserves nothing, so it judges each route's capacity alone.
@@ -132,8 +135,6 @@ class Planner {
   void set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties, Steps& steps);
   FrameNumber earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
                              const Steps& steps);
-  PlantTime without_first_hints(const SalvoRequest& request, const Plan& plan, const Parties& parties,
-                                const Steps& steps, PlantTime cut);
   std::pair<PlantTime, PlantTime> first_and_last_cut(const Parties& parties, FrameNumber frame) const;
   void name_routes(Plan& plan, const Parties& parties) const;
   PlantTime after_earlier_takes(DestinationId destination) const;

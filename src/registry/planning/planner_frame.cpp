@@ -1,7 +1,6 @@
 // Naming the frame: the plant file says when each step should end, and the margins how late it may be.
 #include <fmt/format.h>
 
-#include "base/io/sabotage.h"
 #include "control/timing.h"
 #include "plant/describe.h"
 #include "registry/planning/head_start.h"
@@ -11,18 +10,6 @@ namespace fabric::registry {
 namespace {
 
 constexpr int kFramesForASlowNode = 2;
-
-// No entry is committed unless `witness` hears from `first`, and by then the hints with less far to go have
-// arrived. Those that would pass `second` anyway come as soon from there.
-SurelyTold surely_told(Transit& transit, ProcessId first, ProcessId witness, ProcessId second) {
-  if (!transit.are_far_apart(first, witness)) return {};
-  return [=, &transit](ProcessId process) {
-    const auto direct = transit.between(first, process);
-    const Nanos by_second = transit.at_least(first, second) + transit.at_least(second, process);
-    return direct && (*direct <= transit.at_least(first, witness) ||
-                      by_second <= transit.at_least(first, process) + timing::kLastChance);
-  };
-}
 
 }  // namespace
 
@@ -46,12 +33,9 @@ void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earl
   const auto [cut, last_cut] = first_and_last_cut(parties, frame);
   const bool held_back = steps.hintable && last_cut <= hinted.at + timing::kHintWait;
   const bool hints = steps.hintable && (held_back || cut < steps.unhinted);
-  const bool own = hinted.by == context_.self;
-  const bool twice = hints && steps.may_split && cut < steps.entry + steps.notice;
-  plan.needs_hint = (hints && !earlier) || (twice && !own);
-  plan.followers_hint = twice && own;
+  plan.needs_hint = hints && !earlier;
   plan.reach_by = cut - (held_back ? timing::kLastChance : hints ? steps.write_ahead : steps.notice);
-  if (hints && own && steps.routes > 1 && plant_.replicas.size() > 1)
+  if (hints && hinted.by == context_.self && steps.routes > 1 && plant_.replicas.size() > 1)
     plan.hints_by = cut - (std::max(steps.media, steps.held_back) - hinted.at);
   if (request.frame) return;
   plan.forecast.set_routes(steps.routes);
@@ -115,10 +99,6 @@ Planner::Steps Planner::time_steps(const SalvoRequest& request, const Plan& plan
                    steps.entry + steps.entry_margin.safe < hinted.at + timing::kHintLife;
   steps.media = steps.hintable ? hinted.at + time_for_media(context_, hinted.by, request, plan)
                                : steps.entry + steps.notice;
-  // A replica that fails may get its hints to only some nodes. A follower's may also come late, and then a
-  // node has only its warm routes in time.
-  const bool may_lag = steps.routes > 1 && hinted.by != context_.self && steps.notice > steps.write_ahead;
-  steps.may_split = (parties.size() > 1 || may_lag) && plant_.replicas.size() > 1 && !SABOTAGED("lone-push");
   return steps;
 }
 
@@ -199,47 +179,11 @@ FrameNumber Planner::earliest_frame(const SalvoRequest& request, const Plan& pla
 
   const PlantTime hinted = std::max({entry + timing::kLastChance, steps.media + steps.media_margin.safe,
                                      steps.held_back + steps.entry_margin.safe});
-  FrameNumber frame = when_all_can(hinted);
-  PlantTime ready = hinted;
-  const PlantTime cut = first_and_last_cut(parties, frame).first;
-  if (steps.may_split && cut < steps.entry + steps.notice) {
-    ready = std::max(ready, without_first_hints(request, plan, parties, steps, cut));
-    frame = when_all_can(ready);
-  }
-  if (first_and_last_cut(parties, request.frame.value_or(frame)).second > steps.hinted.at + timing::kHintWait)
-    frame = when_all_can(std::max(ready, entry + steps.write_ahead));
-  return frame;
-}
-
-// A second replica hints too, or else the entry is the first that some nodes hear. This needs a replica to
-// fail, so it has only the typical margin. It may answer with any time up to `cut`.
-PlantTime Planner::without_first_hints(const SalvoRequest& request, const Plan& plan, const Parties& parties,
-                                       const Steps& steps, PlantTime cut) {
-  const Hinted now{context_.self, context_.time()};
-  const Nanos margin = steps.media_margin.typical + timing::kLastChance;
-  const auto by = [&](ProcessId sender, Hinted asked, ProcessId witness) {
-    const SurelyTold told = surely_told(context_.transit, steps.hinted.by, witness, sender);
-    const PlantTime sent = asked.at + context_.transit.between(asked.by, sender).value_or(0ns);
-    const Nanos enough = cut - sent - margin;
-    const Nanos media = time_for_media(context_, sender, request, plan, enough, told);
-    PlantTime ready = media > enough ? sent + media + margin : PlantTime{};
-    for (const auto& [node, party] : parties) {
-      if (told && told(node)) continue;
-      ready =
-          std::max(ready, sent + context_.transit.between(sender, node).value_or(0ns) + steps.write_ahead);
-    }
-    return ready;
-  };
-  PlantTime ready;
-  if (steps.hinted.by != context_.self) {
-    ready = by(context_.self, now, context_.self);
-    if (const auto deputy = context_.transit.deputy(steps.hinted.by, context_.self); deputy && !request.frame)
-      ready = std::min(ready, by(*deputy, steps.hinted, context_.self));
-  } else {
-    for (const ProcessId follower : context_.transit.nearest_followers(context_.self))
-      ready = std::max(ready, by(follower, now, follower));
-  }
-  return std::min(ready, steps.entry + steps.notice);
+  const FrameNumber frame = when_all_can(hinted);
+  if (first_and_last_cut(parties, request.frame.value_or(frame)).second <=
+      steps.hinted.at + timing::kHintWait)
+    return frame;
+  return when_all_can(std::max(hinted, entry + steps.write_ahead));
 }
 
 std::pair<PlantTime, PlantTime> Planner::first_and_last_cut(const Parties& parties, FrameNumber frame) const {

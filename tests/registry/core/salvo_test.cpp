@@ -320,8 +320,7 @@ TEST(ColdSalvo, IsNotSplitByAReplicaThatIsHeldUpBeforeItsHintsLeave) {
     const std::string warm = round % 4 < 2 ? "mon2" : "far1";
     const Nanos stall = 3ms * (round / 4);
     rig.tap = [&, until = rig.sim.now() + stall](ProcessId from, ProcessId to, std::string_view message) {
-      // A follower passes the request on first.
-      if (from != via || rig.sim.now() > until || (via != rig.leader() && to == rig.leader())) return true;
+      if (from != via || rig.sim.now() > until) return true;
       rig.sim.at(until + 2ms, [&rig, from, to, held = std::string(message)] { rig.deliver(from, to, held); });
       return false;
     };
