@@ -103,3 +103,6 @@ ffmpeg's RGB and 4:2:0 pictures were marked, but `why` read them as 4:2:2 of a s
 
 Thirteen other ways to spoil one network or receiver, each with large and with Debian's socket buffers, cost the healthy outputs no frame: short and huge queues, a trickle,
 a slow way back, big pictures, 200 hosts switched off, closed ports and no route.
+
+Seventeen kinds of second leg found one fault. A leg with other content, or with timestamps 10 ms off, showed `both`, and went on air unmarked when the first leg died. A sample of each leg
+is now compared with the other's. Comparing with the buffer would have been simpler, but a leg that is shut out and arrives first could then never have been cleared.

@@ -21,6 +21,7 @@ enum class InputFault : std::uint8_t {
   jumped,             // its timestamps stepped
   slipped,            // it was moved on the timeline
   weak_leg,           // which, from 1
+  unlike_legs,        // they carry different content
   unlocked,           // it is declared to be locked to plant time, and its timestamps belie that
 };
 

@@ -130,7 +130,7 @@ bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
 }
 
 void ForeignStream::join(Leg& leg, std::uint32_t ssrc) {
-  leg.ssrc = ssrc;
+  if (std::exchange(leg.ssrc, ssrc) != ssrc) likeness_ = {};
   leg.first_timestamp = first_timestamp_;
   leg.sequence = Sequence(framed() ? ticks_in(frame()) : 0, flow_.format.essence == Essence::data);
 }
@@ -183,7 +183,22 @@ bool ForeignStream::start(Leg& leg, Piece piece) {
   return true;
 }
 
+// Of two legs that differ, the first is believed. What the second has lately put in the buffer must not play.
+bool ForeignStream::is_shut_out(const Leg& leg, const Piece& piece) {
+  if (legs_.size() == 1) return false;
+  const std::size_t index = &leg - legs_.data();
+  likeness_.compare(piece.arrived, patience(), index, flow_.format, piece.place.ticks, piece.packet.payload);
+  if (!likeness_.differ()) return false;
+  if (abs(piece.arrived - std::exchange(legs_[1].used, {})) < patience()) buffer_->clear();
+  return index == 1;
+}
+
 bool ForeignStream::take(Leg& leg, const Piece& piece) {
+  if (is_shut_out(leg, piece)) {
+    ++counts_.stray;
+    account(leg, piece);
+    return false;
+  }
   const Place& place = piece.place;
   const Nanos lateness = piece.punctual_origin - origin();
   const bool withheld = withheld_ && (framed() ? *withheld_ == place.ticks
@@ -213,7 +228,7 @@ bool ForeignStream::take(Leg& leg, const Piece& piece) {
     return false;
   }
   last_ticks_ = place.ticks;
-  last_arrival_ = piece.arrived;
+  leg.used = last_arrival_ = piece.arrived;
   window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
   if (piece.packet.header.marker && framed())
     window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);

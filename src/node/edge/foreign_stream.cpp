@@ -32,6 +32,7 @@ void ForeignStream::reset(const Flow& flow, const Binding& binding) {
   legs_.clear();
   for (const LegAddress& address : binding) legs_.push_back({address});
   surveys_.assign(binding.size(), Survey(flow.format));
+  likeness_ = {};
   troubles_ = {};
   last_heard_.reset();
 }
@@ -46,12 +47,14 @@ bool ForeignStream::assumed() const {
 }
 
 bool ForeignStream::unprotected(PlantTime now) const {
-  return legs_.size() > 1 && (legs_[0].weak(now) || legs_[1].weak(now));
+  return legs_.size() > 1 && (likeness_.differ() || legs_[0].weak(now) || legs_[1].weak(now));
 }
 
 InputTrouble ForeignStream::trouble(PlantTime now) const {
   const InputTrouble noted = troubles_.gravest(now);
-  if (noted.fault != InputFault::none || !active(now)) return noted;
+  if (noted.fault != InputFault::none) return noted;
+  if (likeness_.differ()) return {InputFault::unlike_legs};
+  if (!active(now)) return noted;
   if (unprotected(now)) return {InputFault::weak_leg, legs_[0].weak(now) ? 1 : 2};
   return {flow_.locked_within && assumed() ? InputFault::unlocked : InputFault::none};
 }

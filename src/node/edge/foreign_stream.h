@@ -7,6 +7,7 @@
 #include "node/edge/buffers.h"
 #include "node/edge/counts.h"
 #include "node/edge/leg.h"
+#include "node/edge/likeness.h"
 #include "node/edge/placement.h"
 #include "node/edge/reported_clock.h"
 #include "node/edge/rtcp.h"
@@ -87,6 +88,7 @@ class ForeignStream final : public Input {
   bool may_restart(const Leg& leg, const Piece& piece) const;
   bool start(Leg& leg, Piece piece);
   Event follow(Leg& leg, Piece piece);
+  bool is_shut_out(const Leg& leg, const Piece& piece);
   bool take(Leg& leg, const Piece& piece);
   void account(Leg& leg, const Piece& piece);
   bool follow_phase(const Piece& piece);
@@ -147,6 +149,7 @@ class ForeignStream final : public Input {
   bool has_stepped_ = false;
 
   boost::container::static_vector<Leg, kMaxLegs> legs_;
+  Likeness likeness_;
   std::vector<Survey> surveys_;  // by leg
   Troubles troubles_;
   ReportedClock reported_;

@@ -30,6 +30,7 @@ struct Leg {
   PlantTime strayed;
 
   PlantTime heard;
+  PlantTime used;                  // when it last brought the first copy of something
   std::optional<PlantTime> owing;  // since when only the other leg has delivered
   bool dead = false;               // that has gone on for longer than the input buffer
   PlantTime failed;                // when it last lost a packet, or brought one late

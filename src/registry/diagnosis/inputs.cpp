@@ -90,6 +90,9 @@ Words words_for(const Flow& flow, InputTrouble trouble) {
     case InputFault::slipped:
       return {"slipped, to stay in its input buffer or in step with its picture",
               "it plays on by itself; to stop that, lock its sender to the plant's time"};
+    case InputFault::unlike_legs:
+      return {"comes on two legs that carry different content, so leg 2 is not used",
+              "check that both legs are from one sender, with the same timestamps"};
     case InputFault::weak_leg:
       return {fmt::format("comes on two legs, and leg {} is dead, late or losing packets", detail),
               "mend that leg's network, or its output at the sender"};

@@ -143,7 +143,8 @@ class Inquiry {
     for (std::size_t level = 0; level < route.size(); ++level) {
       if (!snapshot.lacks_a_leg(route[level])) continue;
       unprotected_ = true;
-      if (scene_.input_trouble(route[level]).fault == InputFault::weak_leg) continue;
+      const InputFault fault = scene_.input_trouble(route[level]).fault;
+      if (fault == InputFault::weak_leg || fault == InputFault::unlike_legs) continue;
       add({.hop = plant_.processes[plant_.flows[route[level]].node].name,
            .cause = fmt::format("the input of \"{}\" is not known to be whole on both its legs",
                                 plant_.source_of(route[level]).name),

@@ -22,6 +22,27 @@ void send_second(Studio& studio, Stretch stretch, EdgeSocket second = kSecond) {
   studio.audio(stretch);
 }
 
+TEST(Legs, ThatCarryDifferentContentProtectNothingAndAreNeverMixed) {
+  for (int variant = 0; variant < 6; ++variant) {
+    SCOPED_TRACE(variant);
+    Studio studio(variant % 2 == 0 ? "" : ", locked_within = '2us'");
+    bind_two_legs(studio);
+    const Nanos first_delay = variant / 2 * 5ms;
+    studio.both({.until = 3s, .delay = first_delay});
+    send_second(studio, {.from = 500ms, .clock = -40ms, .delay = 5ms, .ssrc = 9});
+    studio.play(1s);
+    const std::vector<Played> frames = studio.play(2900ms);
+    expect_nothing_wrong(frames);
+    EXPECT_EQ(marked(frames), 0);
+    for (const FlowId flow : {0, 1}) {
+      EXPECT_TRUE(studio.edges.input(flow)->unprotected(studio.now));
+      EXPECT_EQ(studio.trouble(flow).fault, InputFault::unlike_legs);
+    }
+    studio.play(3300ms);
+    for (const Played& frame : studio.play(5s)) EXPECT_FALSE(frame.picture || frame.sound);
+  }
+}
+
 TEST(Legs, ProtectEachOtherWhateverTheirTypesSsrcsAndNumbers) {
   for (int variant = 0; variant < 16; ++variant) {
     SCOPED_TRACE(variant);

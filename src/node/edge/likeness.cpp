@@ -1,0 +1,62 @@
+#include "node/edge/likeness.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/wire/video.h"
+
+namespace fabric::edge {
+namespace {
+
+// Two pictures may well be alike in most places, so a difference weighs more. One alone may be a sender's
+// rounding.
+constexpr int kDifference = 8;
+constexpr int kSureToDiffer = 3 * kDifference;
+constexpr int kMostDoubt = 8 * kDifference;
+
+constexpr Nanos kBetweenLooks = 900us;
+
+}  // namespace
+
+void Likeness::compare(PlantTime now, Nanos patience, std::size_t leg, const Format& format,
+                       std::int64_t ticks, Bytes payload) {
+  if (format.essence == Essence::data) return;  // whose packets may rightly be cut in other ways
+  std::int64_t picture = 0;
+  auto first = static_cast<std::int64_t>(ticks * format.instant_bytes());
+  if (format.essence == Essence::video) {
+    const std::size_t headers = wire::row_headers_end(payload);
+    if (headers == 0) return;
+    const wire::RowHeader row(&payload[wire::kSequenceBytes]);
+    picture = 2 * ticks + (row.second_field ? 1 : 0);
+    first = static_cast<std::int64_t>(row.row * format.row_bytes() + row.pixel / 2 * format.group_bytes());
+    payload = payload.subspan(headers, std::min<std::size_t>(row.length, payload.size() - headers));
+  }
+
+  Kept& other = kept_[1 - leg];
+  const std::int64_t from = std::max(first, other.first);
+  const std::int64_t size =
+      std::min(first + std::ssize(payload), other.first + std::ssize(other.bytes)) - from;
+  if (size > 0 && picture == other.picture && abs(now - other.at) <= patience) {
+    weigh(payload.subspan(from - first, size), Bytes(other.bytes).subspan(from - other.first, size));
+    other.bytes.clear();
+  }
+
+  Kept& own = kept_[leg];
+  if (abs(now - own.at) < (own.bytes.empty() ? kBetweenLooks : patience)) return;
+  own.at = now;
+  own.picture = picture;
+  own.first = first;
+  own.bytes.assign(payload.begin(), payload.end());
+}
+
+// Silence is alike from any two senders, and so clears nothing.
+void Likeness::weigh(Bytes one, Bytes other) {
+  if (!std::ranges::equal(one, other)) {
+    doubt_ = std::min(doubt_ + kDifference, kMostDoubt);
+  } else if (doubt_ > 0 && !std::ranges::all_of(one, std::logical_not())) {
+    --doubt_;
+  }
+  differ_ = doubt_ >= (differ_ ? 1 : kSureToDiffer);
+}
+
+}  // namespace fabric::edge

@@ -1,0 +1,38 @@
+// Whether a stream's two legs carry the same content, as they may not if one is patched to another sender.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "base/io/format.h"
+#include "base/time/instant.h"
+#include "base/wire/rtp.h"
+
+namespace fabric::edge {
+
+// A little of each leg is kept until the other brings the same place, so their packets need not be cut alike.
+class Likeness {
+ public:
+  // `ticks` is the packet's place in the stream. What the other leg has not brought in `patience` is given
+  // up.
+  void compare(PlantTime now, Nanos patience, std::size_t leg, const Format& format, std::int64_t ticks,
+               Bytes payload);
+
+  bool differ() const { return differ_; }
+
+ private:
+  struct Kept {
+    PlantTime at;
+    std::int64_t picture = 0;
+    std::int64_t first = 0;  // byte
+    std::vector<std::uint8_t> bytes;
+  };
+
+  void weigh(Bytes one, Bytes other);
+
+  std::array<Kept, 2> kept_;
+  int doubt_ = 0;
+  bool differ_ = false;
+};
+
+}  // namespace fabric::edge
