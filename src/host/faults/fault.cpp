@@ -16,6 +16,7 @@ constexpr std::string_view kKindNames[] = {
     "link_cut",   "link_impair", "partition", "control_delay", "control_replay", "down",      "clock_step",
     "clock_rate", "clock_rank",  "host_step", "host_unsync",   "disk_slow",      "disk_full", "essence_loss"};
 constexpr std::int64_t kLargest = std::numeric_limits<std::int64_t>::max();
+constexpr double kLeastShare = 0.0001;
 constexpr double kLargestPpm = 1000;
 
 bool on_traffic(FaultKind kind) { return kind < FaultKind::down; }
@@ -119,7 +120,9 @@ Fault fault_from_json(const Plant& plant, const boost::json::value& json, TrueTi
     fault.amount = required(fields.time("amount", is_step(fault.kind)), "amount_ms");
   } else if (fault.kind == FaultKind::link_impair) {
     fault.impairment = read_impairment(fields);
-    fault.queue = fields.flag("queue");
+    const auto share = fields.number("capacity_share", kLeastShare, 1);
+    fault.queue = fields.flag("queue") || share;
+    fault.capacity_share = share.value_or(1);
   } else if (fault.kind == FaultKind::partition) {
     fault.control_only = fields.flag("control_only");
   } else if (fault.kind == FaultKind::clock_rate) {
@@ -160,7 +163,7 @@ boost::json::value to_json(const Plant& plant, const Fault& fault) {
                  {"loss", impairment.loss},
                  {"reorder", impairment.reorder},
                  {"clump_ns", impairment.clump.count()}});
-    if (fault.queue) json["queue"] = true;
+    if (fault.queue) json.insert({{"queue", true}, {"capacity_share", fault.capacity_share}});
   }
   return json;
 }

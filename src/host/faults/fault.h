@@ -42,6 +42,7 @@ struct Fault {
 
   Impairment impairment;
   bool queue = false;
+  double capacity_share = 1;  // of a link that queues: how much of its capacity it really has
   std::vector<FlowId> flows;
   Nanos amount{0};
   double ppm = 0;

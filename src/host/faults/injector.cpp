@@ -80,16 +80,16 @@ void FaultInjector::refresh(TrueTime now) {
       const Link& link = plant_->links[way / 2];
       if (!(way % 2 == 0 ? fault.covers(link.a, link.b) : fault.covers(link.b, link.a))) continue;
       ways_[way].cut |= fault.kind != FaultKind::link_impair;
-      ways_[way].queue |= fault.queue;
+      if (fault.queue) ways_[way].queue = std::min(ways_[way].queue.value_or(1), fault.capacity_share);
       worsen(ways_[way].impairment, fault.impairment);
     }
   }
 }
 
 // Both lanes share one queue.
-TrueTime FaultInjector::queue_for(PortId port, TrueTime sent, std::size_t bytes) {
+TrueTime FaultInjector::queue_for(PortId port, TrueTime sent, double bytes) {
   const Link& link = plant_->links[plant_->processes[self_].ports[port].link];
-  const Nanos sending{scale_ceil(bytes * 8, kNanosPerSecond, link.capacity)};
+  const Nanos sending{scale_ceil(std::llround(bytes * 8), kNanosPerSecond, link.capacity)};
   return busy_until_[port] = std::max(busy_until_[port], sent) + sending;
 }
 
@@ -107,7 +107,7 @@ Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::si
   if (cut) return {.at = std::max(last, sent)};
 
   const bool waits = queue && traffic != Traffic::clock;
-  last = std::max(last, cross(impairment, waits ? queue_for(port, sent, bytes) : sent));
+  last = std::max(last, cross(impairment, waits ? queue_for(port, sent, bytes / *queue) : sent));
   Passage passage{.at = last, .delivered = datagrams < 64 ? (1ULL << datagrams) - 1 : ~0ULL};
   if (plant_->links[end.link].ptp_aware) passage.correction = last - sent - impairment.delay;
   if (impairment.loss == 0 && impairment.reorder == 0) return passage;

@@ -60,7 +60,7 @@ class FaultInjector {
   struct Way {  // one direction of a link, as it is now
     Impairment impairment;
     bool cut = false;
-    bool queue = false;
+    std::optional<double> queue;  // the share of its capacity to which it is held
   };
   struct Hop {  // of a control path toward this process
     std::size_t way = 0;
@@ -70,7 +70,7 @@ class FaultInjector {
   std::size_t way_from(ProcessId from, LinkId link) const;
   void refresh(TrueTime now);
   void find_control_paths(TrueTime now);
-  TrueTime queue_for(PortId port, TrueTime sent, std::size_t bytes);
+  TrueTime queue_for(PortId port, TrueTime sent, double bytes);
   TrueTime cross(const Impairment& impairment, TrueTime sent);
   void act(const Fault& fault, bool on, TrueTime now, Oscillator& oscillator, Machine& machine) const;
 
