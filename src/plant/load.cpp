@@ -130,15 +130,17 @@ Plant load_plant(const std::filesystem::path& file, std::uint64_t seed) {
   return parse_plant(*text, file.string(), seed);
 }
 
+// It is opened once and read to its end, since another process may be putting a new file in its place.
 std::string read_text_file(const std::filesystem::path& file) {
-  std::error_code error;
-  const std::uintmax_t size = std::filesystem::file_size(file, error);
-  if (error) throw PlantError(fmt::format("{}: {}", file.string(), error.message()));
-  if (size > kMaxFileBytes) throw PlantError(fmt::format("{}: larger than 64 MiB", file.string()));
-  std::string text(size, '\0');
-  if (!std::ifstream(file, std::ios::binary).read(text.data(), std::ssize(text))) {
-    throw PlantError(fmt::format("{}: {}", file.string(), std::generic_category().message(errno)));
+  std::ifstream stream(file, std::ios::binary);
+  std::string text;
+  for (std::array<char, 1 << 14> block; stream && text.size() <= kMaxFileBytes;) {
+    stream.read(block.data(), block.size());
+    text.append(block.data(), stream.gcount());
   }
+  if (text.size() > kMaxFileBytes) throw PlantError(fmt::format("{}: larger than 64 MiB", file.string()));
+  if (!stream.eof())
+    throw PlantError(fmt::format("{}: {}", file.string(), std::generic_category().message(errno)));
   return text;
 }
 
