@@ -35,3 +35,31 @@ The final code has a quarter fewer datagrams than 0.3.0, and the same task switc
 
 Splitting slots was built for the wrong guess, and lost twice: where the network costs CPU for each datagram, more datagrams are worse. It is in `experiments/slots`.
 One more run of 0.3.0 was deleted before it was gathered. Two gave no verdict, because the witnesses began before `up` had stopped waiting for every destination. The script now allows for that wait.
+
+## The black room, traced
+
+On a new set of 44 machines, with the same shape and no breakaways, 0.4.0 played 91.7% and 90.8% of its frames in two runs of 30 s, and failed every salvo.
+This time a probe on each machine, above the fabric's priority, timed round trips to two core machines and its own stalls.
+
+| Room machine, second run | CPU time withheld | Round trip: median, p90, p99, ms | Its nodes' `strain` | Planes shed | Frames marked, each node |
+|---|---|---|---|---|---|
+| a usual one | 1% | 3.3, 6.1, 11 | 0 | 0 | 4,000 to 5,000, launch included |
+| the second worst | 20% | 13, 87, 238 | 1 | 0 | 270,000 |
+| the third worst | 6% | 9, 36, 145 | 0 | 0 | 73,000 |
+| the worst | 57% | 137, 575, 940 | 1 | 6,992 | 724,000 |
+
+We had guessed that a starved machine's processes run late, and shed by that. The third row shows otherwise: its node was late for 0.4 s in a minute, and 687,000 of its packets came too late to keep.
+The queue was in the tunnel, which needs a core of its own and is the first thing that a busy host starves. Real-time priority keeps our processes on time, and so hides it.
+
+So a node now sheds by the lateness of the media, whatever its cause. In the simulated `narrow-uplink`, where a shared link has about three quarters of what two planes need,
+clean frames went from 52.9% to 98.9%, and all of the loss is in the first half second of each fault. Only media that comes is counted, since a silence may be a dead source.
+
+We also tried giving up real-time priority, so that the tunnel is not pushed aside. The runs are in the order made, on the same machines.
+
+| Priority | Clean frames | Cores |
+|---|---|---|
+| real time | 91.7%, 90.8%, 97.0%, 98.0% | 35.5, 34.1, 29.2, 30.9 |
+| ordinary (third and fifth runs) | 98.5%, 99.3% | 25.3, 24.5 |
+| nice -10 (last run) | 96.8% | 25.8 |
+
+Two to four machines were starved in each run, and not the same ones, so that proves little. Ordinary priority wrote 3 to 20 times as many frames late. We kept real time.

@@ -43,6 +43,8 @@ std::vector<FaultNote> notes_on_impairment(const Plant& plant, const Fault& faul
     notes.back().senders = fault.targets;
   }
   if (later > 0ns) note(Kind::delay, later);
+  if (fault.capacity_share < 1)
+    note(Kind::delay, 1s);                        // its queue has no bound, so the drill must set limits
   if (added.delay > 0ns) note(Kind::clock, 0ns);  // a clock cannot tell it from asymmetry
   return notes;
 }

@@ -102,7 +102,7 @@ bites(cut-off 108 trust-arrival-time "P4 false_live")
 add_test(NAME drills.old-disk COMMAND fabric-lab drill old-disk --simulate)
 bites(old-disk 44 trust-disk "P1 forgotten")
 
-foreach(name microburst microburst-backfill router-loss maintenance replant replace-replicas replace-replicas-worse)
+foreach(name microburst microburst-backfill router-loss narrow-uplink maintenance replant replace-replicas replace-replicas-worse)
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate)
 endforeach()
 bites(microburst 6 playout-waits "P6 lost_frames")

@@ -105,6 +105,7 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
   Held& held = held_[index];
   if (useful_for > held.useful_for) {
     held.useful_for = useful_for;
+    held.link_offset = destination.link_offset;
     held.wanted_from = std::max(held.wanted_from, lines_[index].feed.oldest());
     lines_[index].feed.lengthen(retention);
   }

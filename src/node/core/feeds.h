@@ -5,6 +5,7 @@
 
 #include "clock/clock.h"
 #include "mesh/forwarder.h"
+#include "node/core/congestion.h"
 #include "node/core/feed.h"
 #include "node/core/lasting_lag.h"
 #include "node/core/plane_trust.h"
@@ -74,6 +75,10 @@ class Feeds {
     std::uint32_t on_one_plane = 0;        // of those holds
     std::optional<Plane> shed;             // it is held, but not joined
     PlantTime restore_at = PlantTime::max();
+    PacketNumber looked_at;  // the latest live packet, when it was last overdue
+    PlantTime lost_since;    // it has been coming too late to play, on its one plane
+    PlantTime lost_at;
+    Nanos link_offset{0};  // its holders' longest
     PlantTime joined_at;
     PlantTime quiet_until;  // a join's answer may be on its way
     PlantTime ask_again_at;
@@ -101,6 +106,7 @@ class Feeds {
   void close(std::size_t index);
   const Packing& packing_for(const Flow& flow);
   void measure_paths(std::size_t index);
+  void note_lateness(std::size_t index, PlantTime now);
   void review_shedding(std::size_t index, PlantTime now);
   void shed(std::size_t index, Plane plane);
   void restore(Held& held);
@@ -136,6 +142,7 @@ class Feeds {
   Nanos retention_;
   std::uint64_t paths_version_ = 0;
   std::vector<ProcessId> overloaded_;  // as shedding was last reviewed
+  Congestion congestion_;
   std::uint64_t planes_shed_ = 0;
   double repair_budget_ = 0;  // in packets
   std::uint64_t stored_when_paid_ = 0;

@@ -26,7 +26,8 @@ void Feeds::repair(LocalTime now) {
   ledger_.advance(time);
   grace_ = kGrace + std::min(clock_.bound(now), clock::kGuess);
   if (!std::exchange(clock_known_, true) || time < paid_at_ - retention_) start_on_clock(time);
-  if (std::exchange(paths_version_, paths_.version()) != paths_.version() ||
+  const bool queues_changed = congestion_.review(time);
+  if (std::exchange(paths_version_, paths_.version()) != paths_.version() || queues_changed ||
       overloaded_ != paths_.overloaded()) {
     overloaded_ = paths_.overloaded();
     for (std::size_t index = 0; index < held_.size(); ++index) {
@@ -127,6 +128,7 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
     return overdue_at;
   }
 
+  note_lateness(index, now);
   const bool flowing = cadence.send_time(line.feed.newest() + 1) + held.transit + retention_ > now;
   const bool joining = now - held.joined_at < held.round_trip + kJoinRetryTime;
   if (is_local(held.flow) || !(flowing || joining)) return now + kShortestRetry;
@@ -137,8 +139,11 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   for (const Plane plane : kPlanes) {
     if (delivers(index, plane, now)) passed = std::min(passed, line.delivered[static_cast<int>(plane)]);
   }
+  const PacketNumber overdue_to =
+      std::max(held.needed_to, cadence.next_after(sends_.latest_by(now - held.transit - grace_)));
+  // What waits in a queue is not lost, and a second copy would wait behind it.
   const PacketNumber lost_to =
-      std::max({passed, held.needed_to, cadence.next_after(sends_.latest_by(now - held.transit - grace_))});
+      congestion_.has(plant_->flows[held.flow].node) ? passed : std::max(passed, overdue_to);
   if (held.whole_to >= lost_to) return now;
   if (repair_budget_ <= 0) return now + kShortestRetry;
 

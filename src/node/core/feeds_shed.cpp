@@ -11,13 +11,37 @@ namespace {
 // before it costs frames.
 constexpr Nanos kTimeToRestore = 1500ms;
 
+// A flow that comes too late for this long on the plane that it kept tries the other.
+constexpr Nanos kTrial = 1s;
+constexpr Nanos kLull = 100ms;
+
+Plane other_than(Plane plane) { return plane == Plane::red ? Plane::blue : Plane::red; }
+
 }  // namespace
+
+// Only media that comes says how late it is. A silence may be anything.
+void Feeds::note_lateness(std::size_t index, PlantTime now) {
+  Held& held = held_[index];
+  const PacketNumber latest = std::ranges::max(lines_[index].delivered);
+  if (std::exchange(held.looked_at, latest) >= latest || is_local(held.flow)) return;
+  const Nanos age = now - held.cadence.send_time(latest + 1);
+  const Nanos planned = std::min(held.transit, held.link_offset);
+  congestion_.note(now, plant_->flows[held.flow].node, age - planned, held.link_offset - planned);
+  if (!held.shed || age <= held.link_offset) return;
+  if (abs(now - std::exchange(held.lost_at, now)) > kLull) held.lost_since = now;
+  if (now - held.lost_since < kTrial) return;
+  held.lost_since = now;
+  const Plane kept = other_than(*held.shed);
+  restore(held);
+  shed(index, kept);
+}
 
 // One plane that is clear of overload covers for the other. If neither is, it keeps the quicker, as every
 // other node does, so that the routers on the way are spared the other too.
 void Feeds::review_shedding(std::size_t index, PlantTime now) {
   Held& held = held_[index];
-  if (is_local(held.flow) || (paths_.overloaded().empty() && !held.shed)) return;
+  const bool congested = congestion_.has(plant_->flows[held.flow].node);
+  if (is_local(held.flow) || (paths_.overloaded().empty() && !congested && !held.shed)) return;
   if (held.on_one_plane > 0) return restore(held);
   bool both_overloaded = true;
   std::array<std::pair<bool, Nanos>, 2> drawbacks;
@@ -28,7 +52,7 @@ void Feeds::review_shedding(std::size_t index, PlantTime now) {
     drawbacks[static_cast<int>(plane)] = {trust_.is_losing(now, plant_->flows[held.flow].node, plane),
                                           live_transit(*plant_, held.flow, path)};
   }
-  if (both_overloaded) {
+  if (both_overloaded || congested) {
     held.restore_at = PlantTime::max();
     if (!held.shed) shed(index, drawbacks[0] <= drawbacks[1] ? Plane::blue : Plane::red);
   } else if (held.shed && held.restore_at == PlantTime::max()) {

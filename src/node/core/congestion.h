@@ -1,0 +1,35 @@
+// Which source nodes' media is held up on both planes at once. That is a queue which the planes share, as at
+// a machine's one interface, and every process on the way may be on time.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/io/ids.h"
+#include "base/time/instant.h"
+
+namespace fabric {
+
+class Congestion {
+ public:
+  // Media from `origin` has just come, `late` after it should have by the slower plane. Past `slack` it is of
+  // no use.
+  void note(PlantTime now, ProcessId origin, Nanos late, Nanos slack);
+
+  // Returns whether has() has changed for any.
+  bool review(PlantTime now);
+  bool has(ProcessId origin) const;
+
+ private:
+  struct Origin {
+    PlantTime late_at;
+    Nanos debt{0};
+    bool congested = false;
+    std::optional<PlantTime> congested_at;  // last, if lately
+  };
+
+  std::map<ProcessId, Origin> origins_;  // that have been late lately
+  PlantTime reviewed_at_;
+};
+
+}  // namespace fabric

@@ -1,0 +1,56 @@
+#include "node/core/congestion.h"
+
+#include <gtest/gtest.h>
+
+namespace fabric {
+namespace {
+
+class CongestionTest : public testing::Test {
+ protected:
+  // Media from process 1 comes every 10 ms, this late, on routes with 16 ms of slack.
+  void arrive(Nanos late, Nanos length) {
+    for (const PlantTime end = now + length; now < end; now += 10ms) {
+      congestion.note(now, 1, late, 16ms);
+      congestion.review(now);
+    }
+  }
+
+  Congestion congestion;
+  PlantTime now{1000s};
+};
+
+TEST_F(CongestionTest, MediaThatIsLateButPlaysIsNoQueue) {
+  arrive(15ms, 5s);
+  EXPECT_FALSE(congestion.has(1));
+}
+
+TEST_F(CongestionTest, NorIsAStallNowAndThen) {
+  for (int i = 0; i < 20; ++i) {
+    arrive(200ms, 10ms);
+    ASSERT_FALSE(congestion.has(1));
+    arrive(0ms, 500ms);
+  }
+}
+
+TEST_F(CongestionTest, AQueueConcernsOneOriginUntilASecondAfterItEnds) {
+  arrive(17ms, 80ms);
+  EXPECT_TRUE(congestion.has(1));
+  EXPECT_FALSE(congestion.has(2));
+  arrive(0ms, 900ms);
+  EXPECT_TRUE(congestion.has(1));
+  arrive(0ms, 200ms);
+  EXPECT_FALSE(congestion.has(1));
+}
+
+TEST_F(CongestionTest, ItsReturnIsCaughtWhileMediaStillPlaysButNotForEver) {
+  arrive(17ms, 80ms);
+  arrive(0ms, 2s);
+  arrive(9ms, 40ms);
+  EXPECT_TRUE(congestion.has(1));
+  arrive(0ms, 12s);
+  arrive(9ms, 1s);
+  EXPECT_FALSE(congestion.has(1));
+}
+
+}  // namespace
+}  // namespace fabric
