@@ -280,7 +280,11 @@ bool Forwarder::serve(LocalTime now) {
   return waiting;
 }
 
-void Forwarder::answer(LocalTime now, PortId port, const Request& request) {
+// A join for the future gets the newest packet, so that the neighbour knows that it has taken effect.
+void Forwarder::answer(LocalTime now, PortId port, Request request) {
+  const auto next =
+      request.range.count == 0 ? backlog_.next_sequence(fanouts_[request.stream].chain) : std::nullopt;
+  if (next && wrapped_lead(request.range.first, *next) >= 0) request.range.first = *next - 1;
   const Backlog::Chain chain = fanouts_[request.stream].chain;
   Backlog::Found found = backlog_.find(chain, request.range);
   // Until some backfill comes, a neighbour that has lately left the stream takes it for the old tail.

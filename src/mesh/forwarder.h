@@ -105,7 +105,7 @@ class Forwarder {
   void leave_if_unwanted(StreamId stream);
   void lengthen_backlog();
   void set_quota(StreamId stream, std::uint32_t packets);
-  void answer(LocalTime now, PortId port, const Request& request);
+  void answer(LocalTime now, PortId port, Request request);
   void send_first_part(PortId port, const Request& request, std::span<const Run> runs);
   void defer(Downstream& downstream, const Run& run);
   bool has_room(PortId port) const;

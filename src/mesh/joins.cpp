@@ -25,7 +25,7 @@ std::uint8_t Joins::port_toward(StreamId stream) const {
 
 void Joins::join(StreamId stream, std::optional<std::uint32_t> from) {
   add_join(stream, from);
-  if (!from || port_of_[stream] == kNoPath) return;
+  if (port_of_[stream] == kNoPath) return;
   Upstream& upstream = upstreams_[port_of_[stream]];
   if (auto tail = upstream.left.extract(stream)) upstream.rejoined[stream] = tail.mapped();
 }
@@ -33,6 +33,9 @@ void Joins::join(StreamId stream, std::optional<std::uint32_t> from) {
 Run* Joins::drop_tails(LocalTime now, PortId port, std::span<Run> runs, bool live) {
   Tails& tails = upstreams_[port].rejoined;
   Run* const end = runs.data() + runs.size();
+  if (Tails& left = upstreams_[port].left; !live && !left.empty()) {
+    for (const Run& run : runs) left.erase(run.stream);
+  }
   if (tails.empty()) return end;
   return std::remove_if(runs.data(), end, [&](const Run& run) {
     const auto tail = tails.find(run.stream);

@@ -33,7 +33,8 @@ class Joins {
   void flush(LocalTime now);
 
   // A stream that was left keeps coming for a round trip, and then has a hole until a new join takes effect.
-  // A take must not cut to that tail, so it is removed here. Returns the end of the runs that remain.
+  // A take must not cut to that tail, so it is removed here, until backfill shows that the stream is joined.
+  // Returns the end of the runs that remain.
   Run* drop_tails(LocalTime now, PortId port, std::span<Run> runs, bool live);
 
   // Whether the joins on a port have changed since they were last restated in full.
