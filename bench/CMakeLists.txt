@@ -40,6 +40,7 @@ endforeach()
 add_executable(trunk_load trunk_load.cpp)
 target_link_libraries(trunk_load PRIVATE fabric_runtime fabric_node CLI11::CLI11)
 
-add_executable(surge_bench surge/main.cpp surge/replica.cpp surge/crowd.cpp surge/operators.cpp)
+add_executable(surge_bench surge/main.cpp surge/replica.cpp surge/crowd.cpp surge/operators.cpp
+  surge/stand_in.cpp surge/model.cpp)
 target_link_libraries(surge_bench PRIVATE fabric_launch fabric_workload CLI11::CLI11)
 target_compile_definitions(surge_bench PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")

@@ -71,17 +71,34 @@ void print_rows(std::span<const lab::TimedSalvo> salvos, std::span<const Answere
   print_row("all", salvos, answers);
 }
 
-void print_counters(const Setting& setting, ProcessId replica) {
+void print(const std::vector<lab::TimedSalvo>& salvos, const Results& results) {
+  print_rows(salvos, results.answers);
+  std::size_t routes = 0;
+  std::size_t unaccepted = 0;
+  for (std::size_t i = 0; i < salvos.size(); ++i) {
+    routes += salvos[i].routes;
+    const int status = results.answers[i].status;
+    unaccepted += status == 0 || status >= 300 ? salvos[i].routes : 0;
+  }
+  fmt::print("{} of {} takes missed a frame\n", results.missed, routes);
+  fmt::print("{:.3f}% of takes failed, by missing or by not being accepted\n",
+             100.0 * static_cast<double>(results.missed + unaccepted) / static_cast<double>(routes));
+  for (const std::string& line : results.costs) fmt::print("{}\n", line);
+}
+
+std::string counters_of(const Setting& setting, ProcessId replica) {
   http::BlockingClient client(
       runtime::PortLayout(setting.plant, setting.base_port).url(setting.plant, replica, true),
       launch::access_as(security::Rank::viewer, setting.credentials));
   std::istringstream lines(client.send({"GET", "/metrics"}).response.value_or(web::Response{}).body);
+  std::string text;
   for (std::string line; std::getline(lines, line);) {
     for (const std::string name : {"entries_late", "takes_renamed", "requests_shed", "log_elections"}) {
-      if (line.starts_with("fabric_" + name)) fmt::print(" {}{}", name, line.substr(line.rfind(' ')));
+      if (line.starts_with("fabric_" + name))
+        text += fmt::format(" {}{}", name, line.substr(line.rfind(' ')));
     }
   }
-  fmt::print("\n");
+  return text;
 }
 
 pid_t fork_replica(const Setting& setting, ProcessId self, const std::vector<int>& cpus) {
@@ -94,7 +111,7 @@ pid_t fork_replica(const Setting& setting, ProcessId self, const std::vector<int
   run_replica(setting, self);
 }
 
-void run(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos, int cpus_each) {
+Results run(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos, int cpus_each) {
   std::vector<pid_t> pids;
   int next_cpu = 0;
   for (const ProcessId replica : setting.plant.replicas) {
@@ -109,28 +126,20 @@ void run(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos, int
   std::this_thread::sleep_for(1s);  // for every node's first full report
 
   std::vector<Seconds> before;
-  const auto answers = operate(setting, salvos, [&] {
-    fmt::print(stderr, "traffic starts; the replicas are {}\n", fmt::join(pids, ","));
-    for (const pid_t pid : pids) before.push_back(cpu_of(pid));
-  });
-  print_rows(salvos, answers);
-  std::size_t routes = 0;
-  for (const lab::TimedSalvo& salvo : salvos) routes += salvo.routes;
-  fmt::print("{} of {} takes missed a frame\n", crowd.missed(), routes);
-  std::size_t unaccepted = 0;
-  for (std::size_t i = 0; i < salvos.size(); ++i)
-    unaccepted += answers[i].status == 0 || answers[i].status >= 300 ? salvos[i].routes : 0;
-  fmt::print("{:.3f}% of takes failed, by missing or by not being accepted\n",
-             100.0 * static_cast<double>(crowd.missed() + unaccepted) / static_cast<double>(routes));
+  Results results{.answers = operate(setting, salvos, [&] {
+                    fmt::print(stderr, "traffic starts; the replicas are {}\n", fmt::join(pids, ","));
+                    for (const pid_t pid : pids) before.push_back(cpu_of(pid));
+                  })};
+  results.missed = crowd.missed();
   for (std::size_t i = 0; i < pids.size(); ++i) {
-    fmt::print("CPU seconds:");
+    std::string& line = results.costs.emplace_back("CPU seconds:");
     for (const auto& [thread, seconds] : cpu_of(pids[i]))
-      fmt::print(" {} {:.2f}", thread, seconds - before[i][thread]);
-    fmt::print(";");
-    print_counters(setting, setting.plant.replicas[i]);
+      line += fmt::format(" {} {:.2f}", thread, seconds - before[i][thread]);
+    line += ";" + counters_of(setting, setting.plant.replicas[i]);
   }
   for (const pid_t pid : pids) kill(pid, SIGKILL);
   for (const pid_t pid : pids) waitpid(pid, nullptr, 0);
+  return results;
 }
 
 }  // namespace
@@ -142,6 +151,7 @@ int main(int argc, char** argv) {
   lab::WorkloadSpec traffic{.changes_per_s = 6000, .salvo_interval = 200ms};
   int seconds = 15;
   int cpus = 0;
+  bool model = false;
   std::size_t watchers = 0;
   std::uint64_t seed = 1;
   std::uint16_t base_port = 20'000;
@@ -155,6 +165,8 @@ int main(int argc, char** argv) {
   app.add_option("--watchers", watchers,
                  "Status clients that each list one node's destinations every second");
   app.add_option("--cpus", cpus, "Keep each replica to this many CPUs");
+  app.add_flag("--model", model,
+               "On one thread in virtual time, where only the replicas' main threads take time");
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::err);
@@ -167,10 +179,15 @@ int main(int argc, char** argv) {
   plant.edition.first_catalog = first_catalog_digest(plant);  // once, for all the stand-ins
   plant.edition.first_fingerprint = fingerprint(plant);
   const auto salvos = lab::make_workload(plant, traffic, 1s * seconds, seed);
+  if (model) {
+    surge::print(salvos, surge::run_model(plant, salvos));
+    return 0;
+  }
   const auto dir = std::filesystem::temp_directory_path() / fmt::format("fabric-surge-{}", getpid());
   std::filesystem::create_directory(dir);
   security::create_credentials(plant, dir / "credentials");
-  surge::run({std::move(plant), dir, base_port, security::Credentials(dir / "credentials"), watchers}, salvos,
-             cpus);
+  const surge::Setting setting{std::move(plant), dir, base_port, security::Credentials(dir / "credentials"),
+                               watchers};
+  surge::print(salvos, surge::run(setting, salvos, cpus));
   std::filesystem::remove_all(dir);
 }

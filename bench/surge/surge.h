@@ -31,8 +31,8 @@ class Crowd {
   std::uint64_t missed() const;  // takes, each time
 
  private:
-  class StandIn;
-  std::vector<std::unique_ptr<StandIn>> stand_ins_;
+  class Member;
+  std::vector<std::unique_ptr<Member>> members_;
   std::vector<std::jthread> threads_;
 };
 
@@ -46,5 +46,14 @@ struct Answered {
 // Sends on schedule as a drill's operators do, and lists all destinations once a second meanwhile.
 std::vector<Answered> operate(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos,
                               const std::function<void()>& on_start);
+
+struct Results {
+  std::vector<Answered> answers;
+  std::uint64_t missed = 0;
+  std::vector<std::string> costs;  // a line for each replica
+};
+
+// See model.cpp.
+Results run_model(const Plant& plant, const std::vector<lab::TimedSalvo>& salvos);
 
 }  // namespace fabric::surge
