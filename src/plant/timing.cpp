@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wire/trunk.h"
 #include "plant/timetable.h"
 
 namespace fabric {
@@ -64,10 +65,19 @@ std::size_t largest_packet(const Format& format) {
 
 std::size_t packet_room(const Link& link) { return std::min(link.mtu - kTrunkOverhead, kMaxRtpBytes); }
 
+// A busy link's slots are sent in parts, so each packet may be a run by itself.
 std::int64_t trunk_bit_rate(const Format& format) {
-  const auto bits = static_cast<std::int64_t>(8 * (kLabelBytes + largest_packet(format)));
-  if (format.essence == Essence::audio) return scale_ceil(bits, kSampleRate, format.samples_per_packet);
-  return scale_ceil(bits * packets_per_frame(format), format.rate.num, format.rate.den);
+  constexpr std::int64_t kDatagram = 1500;
+  constexpr std::int64_t kRuns = kDatagram - wire::kIpAndUdpBytes - wire::kKindBytes;
+  const auto a_second = [](std::size_t bytes, std::int64_t times, std::int64_t seconds) {
+    return scale_ceil(8 * static_cast<std::int64_t>(bytes), times * kDatagram, seconds * kRuns);
+  };
+  if (format.essence == Essence::audio) {
+    return a_second(wire::kRunLabelBytes + format.samples_per_packet * format.instant_bytes(), kSampleRate,
+                    format.samples_per_packet);
+  }
+  const std::size_t content = format.essence == Essence::data ? format.data_bytes : format.max_frame_bytes();
+  return a_second(wire::kRunLabelBytes * packets_per_frame(format) + content, format.rate.num, format.rate.den);
 }
 
 const Impairment& inbound(const Plant& plant, const Port& port) {

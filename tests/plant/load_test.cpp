@@ -111,10 +111,10 @@ TEST(PlantFile, TheTickIsPartOfAHouseFrameWhateverTheLinkOffsets) {
   EXPECT_EQ(small_plant("tick = '250us'").tick, 250us);
 }
 
-TEST(Timing, BitRatesCountEveryHeader) {
+TEST(Timing, BitRatesCountALabelForEachPacketAndTheDatagramsHeaders) {
   const Plant plant = small_plant("source = [{ name = 'a' }]");
-  EXPECT_EQ(trunk_bit_rate(plant.flows[0].format), 8 * 300 * (4 + 32 + 2 + 3 * 6 + 192));
-  EXPECT_EQ(trunk_bit_rate(plant.flows[1].format), 8 * 1000 * (4 + 32 + 96));
+  EXPECT_EQ(trunk_bit_rate(plant.flows[0].format), scale_ceil(8 * 300 * (20 + 192), 1500, 1500 - 29));
+  EXPECT_EQ(trunk_bit_rate(plant.flows[1].format), scale_ceil(8 * 1000 * (20 + 96), 1500, 1500 - 29));
 }
 
 TEST(Load, ReadsAFileThatNotepadSavedAsAnsi) {

@@ -112,12 +112,12 @@ source = [{ name = "s", video = false, audio = false, data = )" +
 }
 
 TEST(Admission, CountsAFlowOnceALinkAndOldAndNewTogether) {
-  Bench bench{two_planes("3Mbit/s", "40ms")};
+  Bench bench{two_planes("2.7Mbit/s", "40ms")};
   bench.reserve(0, {0, 1}, Use::playing);
   EXPECT_EQ(bench.refusal(1, {0, 1}), "");
   EXPECT_THAT(
       bench.refusal(0, {2, 3}),
-      HasSubstr(R"(from "r3" to "r4" lacks capacity: "d0" needs 1.65 Mbit/s more, and 1.35 of 3.00)"));
+      HasSubstr(R"(from "r3" to "r4" lacks capacity: "d0" needs 1.47 Mbit/s more, and 1.23 of 2.70)"));
   EXPECT_EQ(bench.refusal(2, {2, 3}), "");
   EXPECT_EQ(bench.refusal(0, {0, 3}), "");
   bench.reserve(0, {3}, Use::planned);
