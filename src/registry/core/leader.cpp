@@ -148,20 +148,18 @@ void Leader::store_catalog() {
   pb::Entry entry;
   entry.mutable_catalog()->set_catalog(make_catalog(context_.plant).SerializeAsString());
   entry.mutable_catalog()->set_lineage(context_.io.random() | 1U);
-  if (entry.ByteSizeLong() + sizeof(std::uint64_t) > log::kMaxEntryBytes) {
-    throw std::runtime_error("the plant has too many names for the registry to store");
-  }
   catalog_proposed_ = propose(entry, [this] { catalog_proposed_ = false; });
 }
 
 bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
   entry.set_format(kStoredFormat);
   if (context_.clock.locked()) entry.set_made(epoch_ns(context_.time()));
+  const bool holds_catalog = entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::new_edition);
   if (const std::string_view flaw = flaw_in(entry, context_.state); !flaw.empty()) {
     if (context_.counts.unsound_entries++ == 0) spdlog::error("an entry was kept out of the log: {}", flaw);
     if (!entry.has_salvo()) return false;
     make_void(entry, flaw);
-  } else if (entry.has_salvo() && entry.ByteSizeLong() > log::kMaxEntryBytes) {
+  } else if (entry.has_salvo() && !holds_catalog && entry.ByteSizeLong() > log::kMaxEntryBytes) {
     make_void(entry, "the salvo, with the reasons for its rejected routes, is too large to record");
   }
   auto on_fate = [this, start = context_.steady(), settled = std::move(settled)](LocalTime, log::Fate fate) {

@@ -35,6 +35,7 @@ bool Raft::deliver_one(LocalTime now) {
     const auto snapshot = local_.snapshot();
     applied_ = snapshot->index;
     applied_epoch_ = local_.ballot().epoch;
+    parts_ = {};
     waiters_.unconfirm_reads();
     const bool seated = !snapshot->pieces.empty() && decode_seats(snapshot->pieces.front());
     application_.restore(now, applied_, std::span(snapshot->pieces).subspan(seated ? 1 : 0));
@@ -42,7 +43,7 @@ bool Raft::deliver_one(LocalTime now) {
   } else if (applied_ < commit_) {
     assert(commit_ <= local_.last());
     const Entry entry = local_.at(++applied_);
-    if (!is_own(*entry.data)) application_.apply(now, {applied_, *entry.data});
+    if (const auto data = parts_.add(*entry.data)) application_.apply(now, {applied_, *data});
     waiters_.on_applied(now, entry.term, applied_);
   } else if (!told_serving_ && may_serve()) {
     told_serving_ = true;
@@ -58,14 +59,16 @@ bool Raft::deliver_one(LocalTime now) {
 
 std::vector<std::shared_ptr<const std::string>> Raft::unapplied() const {
   std::vector<std::shared_ptr<const std::string>> entries;
+  Parts parts = parts_;
   for (Index index = applied_ + 1; !restore_due_ && index <= local_.last(); ++index) {
-    if (!is_own(*local_.at(index).data)) entries.push_back(local_.at(index).data);
+    if (const auto data = parts.add(*local_.at(index).data))
+      entries.push_back(std::make_shared<const std::string>(*data));
   }
   return entries;
 }
 
 void Raft::snapshot_if_due() {
-  if (restore_due_ || local_.building_snapshot()) return;
+  if (restore_due_ || local_.building_snapshot() || parts_.is_midway()) return;
   const Index since = local_.snapshot()->index;
   if (applied_ - since >= options_.snapshot_entries ||
       local_.bytes_between(since, applied_) >= options_.snapshot_bytes) {

@@ -97,8 +97,8 @@ class Log {
   virtual LocalTime poll(LocalTime now) = 0;
 
   // Returns the index that the entry will have if it commits. Nothing means that it was refused and
-  // `on_fate` is not called: this replica is not leading, the entry is empty, begins with a zero or is too
-  // large, or too many wait.
+  // `on_fate` is not called: this replica is not leading, the entry is empty or begins with a zero, or
+  // too many wait. One over kMaxEntryBytes is stored in parts, and has the index of the last.
   virtual std::optional<Index> propose(LocalTime now, std::string data, OnFate on_fate = {}) = 0;
 
   // On any replica: calls back with true once everything committed before this call is applied here,

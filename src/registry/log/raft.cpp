@@ -180,12 +180,16 @@ bool Raft::has_quorum(LocalTime now, Nanos within) const {
 
 std::optional<Index> Raft::propose(LocalTime now, std::string data, OnFate on_fate) {
   tick(now);
-  if (!leading() || is_own(data) || data.size() > kMaxEntryBytes ||
-      local_.last() - commit_ >= kMaxWaitingEntries ||
+  if (!leading() || is_own(data) || local_.last() - commit_ >= kMaxWaitingEntries ||
       local_.bytes_between(commit_, local_.last()) >= kMaxWaitingBytes) {
     return std::nullopt;
   }
-  const Index index = local_.append(term(), std::move(data));
+  if (data.size() <= kMaxEntryBytes) {
+    local_.append(term(), std::move(data));
+  } else {
+    for (std::string& part : cut_into_parts(data)) local_.append(term(), std::move(part));
+  }
+  const Index index = local_.last();
   if (on_fate) waiters_.add_proposal(term(), index, now_ + timing_.fate, std::move(on_fate));
   return index;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "registry/log/feed.h"
+#include "registry/log/parts.h"
 #include "registry/log/pulse.h"
 #include "registry/log/waiters.h"
 
@@ -210,6 +211,7 @@ class Raft final : public Log {
   bool reading_ = false;
   Index commit_ = 0;
   Index applied_ = 0;
+  Parts parts_;  // applied so far
   Epoch applied_epoch_ = 0;
   bool restore_due_ = true;
   bool delivering_ = false;

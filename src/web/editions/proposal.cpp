@@ -14,7 +14,7 @@
 namespace fabric::editions {
 namespace {
 
-constexpr std::size_t kMaxCatalogBytes = log::kMaxEntryBytes - 65'536;
+constexpr std::size_t kMaxCatalogBytes = 60 << 20;  // it goes to the leader in one message
 
 std::vector<std::string> restart_causes(const Plant& running, const Plant& next) {
   std::vector<std::string> causes = needs_restart(running, next);

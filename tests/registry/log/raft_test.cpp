@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "registry/log/parts.h"
 #include "registry/log/peer.pb.h"
 #include "tests/registry/log/cluster.h"
 
@@ -307,11 +308,40 @@ TEST(Raft, AnEntryWaitsForAtMostOnePieceOfASnapshot) {
   EXPECT_LT(cluster.disk(leader).entry_count(), 100);
 }
 
+TEST(Raft, AProposalLargerThanAnEntryIsAppliedWholeOrNotAtAll) {
+  std::set<bool> endings;
+  for (const Nanos wait : {1ms, 5ms, 7ms, 9ms, 12ms, 100ms}) {
+    Cluster cluster(1);
+    const Replica leader = cluster.await_leader();
+    ASSERT_TRUE(cluster.propose(leader, 2 * kMaxEntryBytes));
+    cluster.run(wait);
+    cluster.stop(leader);
+    const Replica successor = cluster.await_leader();
+    cluster.commit(successor, 1);
+    cluster.start(leader);
+    cluster.run(1s);
+    endings.insert(cluster.state(successor).size() == 2);
+    EXPECT_TRUE(cluster.state(leader) == cluster.state(successor));
+    EXPECT_TRUE(cluster.violations(leader).empty());
+  }
+  EXPECT_EQ(endings.size(), 2);
+}
+
+TEST(Parts, ThatALeaderDidNotFinishAreDropped) {
+  const std::string large(2'500'000, 'x');
+  const std::vector<std::string> cut = cut_into_parts(large);
+  ASSERT_EQ(cut.size(), 3);
+  Parts parts;
+  EXPECT_FALSE(parts.add(cut[0]) || parts.add(cut[1]) || parts.add("") || parts.add(cut[2]));
+  EXPECT_EQ(parts.add("small"), "small");
+  EXPECT_FALSE(parts.add(cut[0]) || parts.add(cut[0]) || parts.add(cut[1]));
+  EXPECT_TRUE(parts.add(cut[2]) == large);
+}
+
 TEST(Raft, RefusesEntriesPastItsLimits) {
   Cluster cluster(1);
   const Replica leader = cluster.await_leader();
   EXPECT_FALSE(cluster.log(leader).propose(cluster.now(), ""));
-  EXPECT_FALSE(cluster.propose(leader, kMaxEntryBytes));
   int accepted = 0;
   while (accepted < 100'000 && cluster.propose(leader)) ++accepted;
   EXPECT_EQ(accepted, 20'000);
