@@ -13,7 +13,7 @@ inline constexpr Nanos kDiskSync = 500us;  // paid twice: by the leader, then by
 inline constexpr Nanos kLastChance = 1ms;  // an entry or its media must reach a node this early
 inline constexpr Nanos kPerHop = 300us;    // each way, for a join and its backfill
 inline constexpr Nanos kMoving = 1800ms;   // after links are added or removed, until flows have moved
-inline constexpr Nanos kPutBackLead = 100ms;
+inline constexpr Nanos kRepairLead = 100ms;
 
 // A take for a third-party destination is handed to its device this long ahead, and is then past cancelling.
 inline constexpr Nanos kRelayLead = 1s;

@@ -211,7 +211,7 @@ void Mender::repair() {
   SalvoRequest request{
       .id = fmt::format("put-back-{:016x}", context_.io.random()), .force = true, .who = "registry"};
   const Rate house = context_.plant.house_rate;
-  const FrameNumber frame = frame_at(planner_.earliest(destinations) + timing::kPutBackLead, house) + 1;
+  const FrameNumber frame = frame_at(planner_.earliest(destinations) + timing::kRepairLead, house) + 1;
   const PlantTime time = frame_start(frame, house);
   request.frame = frame;
   Plan plan{.result = {.id = request.id,
