@@ -165,7 +165,10 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   for (std::size_t level = 0; level < playing.size(); ++level) {
     if ((expected_[destination] >> level & 1U) != 0) playing[level] = kNoFlow;
   }
-  const bool heard = !silent_[plant_.destinations[destination].node];
+  // A node that has just started reports its route while the joins are still on their way.
+  const Mark mark = evidence_.observation(destination)->mark;
+  const bool heard =
+      !silent_[plant_.destinations[destination].node] && mark != Mark::no_routes_yet && mark != Mark::missing;
   const auto plays = [&](FlowId flow) {
     return heard && std::ranges::count(playing, flow) != 0 && is_reported(flow);
   };
