@@ -1,7 +1,7 @@
 // Salvos, and the other changes that the registry answers in the same way: locks, saving and undo.
 import { levelLetter } from "./plant";
 import type { Route } from "./preset";
-import type { Replicas } from "./replicas";
+import type { Answer, Replicas } from "./replicas";
 import { frameStart, sleep, steady, type Rate } from "./time";
 import { listed } from "./words";
 
@@ -91,12 +91,30 @@ export interface Change {
 }
 
 const RESEND_FOR_MS = 5000; // a take that comes much later than its button would surprise the operator
+const SLOW_MS = 60; // by then the other replicas are replacing a leader that has frozen
 
 export const apiPath = (...segments: string[]): string =>
   `/api/v1/${segments.map(encodeURIComponent).join("/")}`;
 
 // crypto.randomUUID needs a secure context, which plain HTTP through a proxy is not.
 export const newId = (): string => `console-${crypto.getRandomValues(new BigUint64Array(1)).join()}`;
+
+type Reply = Answer<Partial<Verdict>> | undefined;
+
+const isVerdict = (reply: Reply): boolean => reply !== undefined && reply.status < 500;
+const isAcceptance = (reply: Reply): boolean => isVerdict(reply) && reply?.body.outcome === "accepted";
+
+/** Asks the next replica as well if the first is slow. An acceptance is the whole truth; other replies need both. */
+async function askOneOrTwo([url, next]: string[], ask: (url?: string) => Promise<Reply>): Promise<Reply[]> {
+  const first = ask(url);
+  if (next === undefined || (await Promise.race([first.then(() => true), sleep(SLOW_MS)])))
+    return [await first];
+  const both = [first, ask(next)];
+  const sooner = await Promise.race(both);
+  if (isAcceptance(sooner)) return [sooner];
+  const replies = await Promise.all(both);
+  return replies.some(isAcceptance) ? replies.filter(isAcceptance) : replies;
+}
 
 /** The same id never acts twice, so it is safe to go from replica to replica until one gives a verdict. */
 export async function deliver(
@@ -110,9 +128,12 @@ export async function deliver(
   for (const began = steady(); steady() - began < RESEND_FOR_MS;) {
     const url = replicas.current;
     sent.sendings += 1;
-    const answer = await (method === "DELETE"
-      ? replicas.ask<Partial<Verdict>>(`${path}?id=${id}`, { method, url })
-      : replicas.ask<Partial<Verdict>>(path, { method, url, body: { ...body, id } }));
+    const [answer, ...others] = await askOneOrTwo(replicas.all, (url) =>
+      method === "DELETE"
+        ? replicas.ask<Partial<Verdict>>(`${path}?id=${id}`, { method, url })
+        : replicas.ask<Partial<Verdict>>(path, { method, url, body: { ...body, id } }),
+    );
+    mayAct ||= others.some((other) => !isVerdict(other) && other?.status !== 503);
     reason = answer?.body.error ?? answer?.body.reason ?? reason;
     if (answer && answer.status < 500) {
       if (mayAct && !answer.body.outcome) break;

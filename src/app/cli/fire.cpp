@@ -111,6 +111,7 @@ Exit fire(json::object salvo, const FireOptions& options, const std::vector<std:
 Exit send_change(const std::string& method, std::string target, json::object salvo,
                  const FireOptions& options, const std::vector<std::size_t>& rows) try {
   Replicas replicas(options.client);
+  replicas.hurry();
   return report_salvo(ask_change(replicas, method, std::move(target), std::move(salvo), options),
                       options.client.json, rows);
 } catch (const Failure& failure) {
@@ -120,7 +121,7 @@ Exit send_change(const std::string& method, std::string target, json::object sal
 Answer ask_change(Replicas& replicas, const std::string& method, std::string target, json::object salvo,
                   const FireOptions& options) {
   if (!options.id.empty()) salvo["id"] = options.id;
-  salvo.emplace("id", new_id());
+  const bool fresh = salvo.emplace("id", new_id()).second;
   if (options.frame || options.delay_s) salvo.erase("timecode");
   if (!options.timecode.empty()) salvo.erase("frame");
   if (options.frame) salvo["frame"] = *options.frame;
@@ -134,7 +135,10 @@ Answer ask_change(Replicas& replicas, const std::string& method, std::string tar
   if (in_query) target += "?id=" + percent_encoded(text_of(salvo, "id"));
 
   try {
-    return replicas.ask(method, target, in_query ? "" : json::serialize(salvo));
+    Answer answer = replicas.ask(method, target, in_query ? "" : json::serialize(salvo));
+    // Only this command can have put a new id on record.
+    if (fresh && text_of(answer.body, "outcome") == "accepted") answer.body.as_object().erase("resent");
+    return answer;
   } catch (const Failure& failure) {
     if (failure.exit != Exit::unknown) throw;
     const json::value silence{{"id", salvo["id"]},      {"outcome", "unknown"}, {"reason", failure.what()},

@@ -14,7 +14,9 @@ struct ById {
   }
 
   Answer ask(const std::string& method) const {
-    return Replicas(client).ask(method, "/api/v1/salvos/" + percent_encoded(id));
+    Replicas replicas(client);
+    replicas.hurry();
+    return replicas.ask(method, "/api/v1/salvos/" + percent_encoded(id));
   }
 
   std::string id;

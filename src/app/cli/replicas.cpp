@@ -25,6 +25,28 @@ constexpr milliseconds kFirstPatience{1'000};
 constexpr milliseconds kLastPatience{4'000};
 constexpr milliseconds kPause{50};
 
+// By then the other replicas are replacing a leader that has frozen. Asking too soon costs only a request.
+constexpr milliseconds kHurriedPatience{60};
+
+bool is_turned_away(const http::Result& result) {
+  return result.response && (result.response->status == 429 || result.response->status == 503);
+}
+
+bool is_verdict(const http::Result& result) {
+  return result.response && result.response->status < 500 && !is_turned_away(result);
+}
+
+bool may_act(const http::Result& result) {
+  return result.sent && !is_verdict(result) && !is_turned_away(result);
+}
+
+bool is_acceptance(const std::optional<http::Result>& result) {
+  if (!result || !result->response || result->response->status >= 300) return false;
+  boost::json::error_code not_json;
+  const boost::json::value body = boost::json::parse(result->response->body, not_json);
+  return body.is_object() && text_of(body, "outcome") == "accepted";
+}
+
 std::string environment(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
@@ -81,18 +103,50 @@ Replicas::Replicas(const ClientOptions& options)
   const http::Access access = find_access(options);
   for (const std::string& given : find_urls(options)) {
     const std::string url = given.find("://") == std::string::npos ? "http://" + given : given;
-    replicas_.push_back({url, std::make_unique<http::BlockingClient>(url, access), "not tried in time"});
+    replicas_.push_back({url, http::Client(context_, url, access), "not tried in time"});
   }
   if (replicas_.empty()) throw Failure(Exit::unreachable, "plant.json lists no replica; name one with --url");
 }
 
-http::Result Replicas::attempt(web::Request request, milliseconds timeout) {
+Replicas::Awaited Replicas::begin(std::size_t replica, web::Request request, milliseconds timeout,
+                                  http::OnBody on_body) {
   if (const std::string user = environment("USER"); !user.empty()) request.headers["from"] = user;
-  Replica& replica = replicas_[current_];
-  http::Result result = replica.client->send(std::move(request), timeout);
-  if (result.response) learn_time_zone(result.response->headers["fabric-time-zone"]);
-  replica.problem = result.response ? fmt::format("status {}", result.response->status) : result.error;
-  return result;
+  auto awaited = std::make_shared<Awaited::element_type>();
+  const auto done = [awaited, &problem = replicas_[replica].problem](http::Result result) {
+    if (result.response) learn_time_zone(result.response->headers["fabric-time-zone"]);
+    problem = result.response ? fmt::format("status {}", result.response->status) : result.error;
+    *awaited = std::move(result);
+  };
+  context_.restart();
+  replicas_[replica].client.send(std::move(request), done, timeout, std::move(on_body));
+  return awaited;
+}
+
+http::Result Replicas::finish(const Awaited& awaited) {
+  while (!*awaited) context_.run_one();
+  return std::move(**awaited);
+}
+
+http::Result Replicas::attempt(web::Request request, milliseconds timeout) {
+  return finish(begin(current_, std::move(request), timeout));
+}
+
+// An id acts once, so an acceptance from either replica is the whole truth. Any other answer needs both.
+http::Result Replicas::attempt_two(const web::Request& request, milliseconds timeout, bool& in_doubt) {
+  const Awaited first = begin(current_, request, timeout);
+  const auto slow_at = Steady::now() + kHurriedPatience;
+  while (!*first && Steady::now() < slow_at) context_.run_one_until(slow_at);
+  if (*first || timeout <= kHurriedPatience) return finish(first);
+
+  const Awaited second = begin((current_ + 1) % replicas_.size(), request, timeout - kHurriedPatience);
+  while (!is_acceptance(*first) && !is_acceptance(*second) && !(*first && *second)) context_.run_one();
+  if (is_acceptance(*first)) return finish(first);
+  if (is_acceptance(*second)) {
+    pass_on();
+    return finish(second);
+  }
+  in_doubt |= may_act(**second);
+  return finish(first);
 }
 
 boost::json::value Replicas::body_of(const web::Response& response) const {
@@ -121,18 +175,19 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
   for (int round = 1; reached && left().count() > 0; ++round) {
     reached = false;
     for (std::size_t tried = 0; tried < replicas_.size() && left().count() > 0; ++tried, pass_on()) {
-      const http::Result result =
-          attempt({method, target, body}, std::min({left(), round * kFirstPatience, kLastPatience}));
-      const int status = result.response ? result.response->status : 0;
-      const bool turned_away = status == 429 || status == 503;
-      if (result.response && status < 500 && !turned_away) return verdict_in(*result.response, in_doubt);
+      const web::Request request{method, target, body};
+      const milliseconds patience = std::min({left(), round * kFirstPatience, kLastPatience});
+      const http::Result result = hurried_ && replicas_.size() > 1 && method != "GET"
+                                      ? attempt_two(request, patience, in_doubt)
+                                      : attempt(request, patience);
+      if (is_verdict(result)) return verdict_in(*result.response, in_doubt);
       reached |= result.sent;
-      in_doubt |= result.sent && !turned_away && method != "GET";
+      in_doubt |= may_act(result) && method != "GET";
       if (!result.response) continue;
       boost::json::error_code not_json;  // as from a proxy
       boost::json::value answer = boost::json::parse(result.response->body, not_json);
       if (answer.is_object() && answer.get_object().contains("outcome"))
-        last = Answer{status, std::move(answer)};
+        last = Answer{result.response->status, std::move(answer)};
     }
     if (reached) std::this_thread::sleep_for(kPause);
   }
@@ -179,10 +234,10 @@ std::string Replicas::follow(const std::string& target, const http::OnBody& on_b
   Replica& replica = replicas_[current_];
   bool listening = true;
   bool heard = false;
-  const http::Result result = replica.client->send({"GET", target}, timeout_, [&](std::string_view bytes) {
+  const http::Result result = finish(begin(current_, {"GET", target}, timeout_, [&](std::string_view bytes) {
     heard = true;
     return listening = on_body(bytes);
-  });
+  }));
   if (!heard || !listening || replica.broke_off) pass_on();
   replica.broke_off = heard && listening && !replica.broke_off;
   if (!listening) return {};

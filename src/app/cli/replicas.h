@@ -1,6 +1,7 @@
 // Finds a plant's replicas, and asks whichever answers.
 #pragma once
 
+#include <boost/asio/io_context.hpp>
 #include <boost/json/value.hpp>
 #include <chrono>
 #include <string>
@@ -37,6 +38,9 @@ class Replicas {
   // returns the last answer. Throws Failure if there was none, or if it is {"error"}.
   Answer ask(const std::string& method, const std::string& target, const std::string& body = "");
 
+  // From now on, a change that one replica is slow to answer is sent to the next as well.
+  void hurry() { hurried_ = true; }
+
   // For what must not be repeated: asks the first replica, once.
   boost::json::value ask_once(const std::string& method, const std::string& target, const std::string& body);
 
@@ -60,20 +64,28 @@ class Replicas {
  private:
   struct Replica {
     std::string url;
-    std::unique_ptr<http::BlockingClient> client;
+    http::Client client;
     std::string problem;  // the last
     bool broke_off = false;
   };
 
+  using Awaited = std::shared_ptr<std::optional<http::Result>>;
+
+  Awaited begin(std::size_t replica, web::Request request, std::chrono::milliseconds timeout,
+                http::OnBody on_body = {});
+  http::Result finish(const Awaited& awaited);
   http::Result attempt(web::Request request, std::chrono::milliseconds timeout);
+  http::Result attempt_two(const web::Request& request, std::chrono::milliseconds timeout, bool& in_doubt);
   boost::json::value body_of(const web::Response& response) const;
   Answer verdict_in(const web::Response& response, bool in_doubt) const;
   void pass_on() { current_ = (current_ + 1) % replicas_.size(); }
   std::string problems() const;
 
+  boost::asio::io_context context_;
   std::vector<Replica> replicas_;
   std::size_t current_ = 0;
   std::chrono::milliseconds timeout_;
+  bool hurried_ = false;
 };
 
 // For one segment of a path, or one value in a query.

@@ -63,6 +63,19 @@ TEST_F(Failover, ResendsTheSameIdUntilAReplicaGivesAVerdict) {
   EXPECT_NE(text_of(api::parse_json(bodies[0]), "id"), "");
 }
 
+TEST_F(Failover, DoesNotWaitOutAFrozenReplica) {
+  add_replica(kSilence);
+  add_replica(salvo(201, "accepted", kGood));
+  options.client.timeout_s = 0.9;  // less than one replica is given by itself
+  EXPECT_EQ(take(), Exit::ok);
+}
+
+TEST_F(Failover, NeverCallsATakeRejectedWhileAFrozenReplicaHoldsIt) {
+  add_replica(kSilence);
+  add_replica(salvo(200, "rejected", kBad));
+  EXPECT_EQ(take(), Exit::unknown);
+}
+
 TEST_F(Failover, ChoosesANewIdForEachTake) {
   add_replica(salvo(201, "accepted", kGood + ',' + kBad));
   EXPECT_EQ(take(), Exit::partly_rejected);
