@@ -111,17 +111,20 @@ def run(options: argparse.Namespace) -> None:
 def verdict(options: argparse.Namespace) -> None:
     machines: list[Any] = [json.loads(path.read_text()) for path in options.out.rglob("machine-*.json")]
     print("address cores_busy withheld_share datagrams/s task_switches/s")
+    starved: list[str] = []
     for each in sorted(machines, key=lambda each: str(each["address"])):
         lost = each["withheld_s"] / (each["cpu_s"] + each["idle_s"] + each["withheld_s"])
         rates = [each[key] / each["seconds"] for key in ("cpu_s", "datagrams", "task_switches")]
         figures = f"{rates[0]:.2f} {lost:.3f} {rates[1]:.0f} {rates[2]:.0f}"
         print(each["address"], figures, "starved" if lost > STARVED else "")
+        starved += [each["address"]] if lost > STARVED else []
     within = 1000 * max(each["date_off_s"] for each in machines)
     with tempfile.TemporaryDirectory() as name:
         for path in options.out.rglob("record-*.json.gz"):
             (Path(name) / path.stem).write_bytes(gzip.decompress(path.read_bytes()))
         command = [options.build / "fabric-lab", "verdict", options.folder / "drill.toml"]
         command += ["--records", *Path(name).iterdir(), "--clocks-within-ms", f"{within:.2f}"]
+        command += ["--starved", *starved] if starved else []
         sys.stdout.flush()
         sys.exit(subprocess.run([*command, "--report", options.out / "report.json"]).returncode)
 

@@ -191,6 +191,7 @@ void add_verdict_command(CLI::App& app, int& exit_code) {
       ->required()
       ->check(CLI::NonNegativeNumber);
   command->add_option("--faults", options->faults, "An events file of the faults that were caused meanwhile");
+  command->add_option("--starved", options->starved, "Hosts whose routes the report also counts apart");
   command->add_option("--from-s", options->from_s, "Count frames and takes from this second")
       ->check(CLI::Range(0.0, 1e6));
   command->add_option("--until-s", options->until_s, "And until this one")->check(CLI::Range(0.0, 1e6));

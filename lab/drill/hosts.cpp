@@ -133,6 +133,9 @@ boost::json::object hear_witnesses(const Plant& plant, const Drill& drill, const
     throw std::invalid_argument("--from-s and --until-s must give a part of the measured time");
   JudgeOptions judging = judge_options(plant, drill, true);
   judging.host_unwatched = true;
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) {
+    if (std::ranges::count(options.starved, plant.processes[id].host) != 0) judging.slow_nodes.insert(id);
+  }
   Judge judge(plant, judging);
   std::optional<std::int64_t> began;
   std::size_t operators = 0;

@@ -17,9 +17,10 @@ boost::json::object witness(const Plant& plant, const Drill& drill, const Witnes
 
 struct HearingOptions {
   std::vector<std::filesystem::path> records;
-  double clocks_within_ms = 0;   // each host's true time is its own date, so the report repeats this
-  std::filesystem::path faults;  // an events file of those that were caused by other means
-  double from_s = 0;             // frames and takes are counted in this part of the measured time
+  double clocks_within_ms = 0;       // each host's true time is its own date, so the report repeats this
+  std::filesystem::path faults;      // an events file of those that were caused by other means
+  std::vector<std::string> starved;  // hosts, whose routes the report counts apart
+  double from_s = 0;                 // frames and takes are counted in this part of the measured time
   std::optional<double> until_s;
 };
 

@@ -66,6 +66,7 @@ void count_failure(Hearing& hearing, const Salvo& salvo) {
   }
   for (const ProcessId node : nodes) ++hearing.verdict.by_node[hearing.plant.processes[node].name].takes;
   hearing.verdict.away.takes += away ? 1 : 0;
+  hearing.verdict.big_salvos_away += away && salvo.takes.size() >= hearing.options.big_salvo ? 1 : 0;
 }
 
 std::string describe_slowest(const Hearing& hearing, const Timing& timing) {

@@ -103,6 +103,8 @@ json::object to_json(const Violation& violation) {
 json::object to_json(const Verdict& verdict) {
   json::array violations;
   for (const Violation& found : verdict.violations) violations.push_back(to_json(found));
+  json::object away = describe_losses(verdict.away);
+  away["salvos_failed"] = verdict.big_salvos_away;
   json::object by_node;
   for (const auto& [name, losses] : verdict.by_node) by_node[name] = describe_losses(losses);
   return {
@@ -121,7 +123,7 @@ json::object to_json(const Verdict& verdict) {
       {"unexcused_share", share(verdict.unexcused, verdict)},
       {"unexcused_by_second", json::value_from(verdict.unexcused_by_second)},
       {"by_node", std::move(by_node)},
-      {"away_from_slow_nodes", describe_losses(verdict.away)},
+      {"away_from_slow_nodes", std::move(away)},
       {"worst_destination_clean", verdict.worst_destination_clean},
       {"worst_destination", verdict.worst_destination},
       {"worst_skew_us", to_ms(verdict.worst_skew) * 1e3},

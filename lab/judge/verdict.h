@@ -67,7 +67,8 @@ struct Verdict {
   std::uint64_t unexcused = 0;                   // marked, late or skipped with no fault to account for it
   std::map<std::int64_t, std::uint64_t> unexcused_by_second;  // in which each run of them began
   std::map<std::string, Losses> by_node;                      // of the destinations, and only those with any
-  Losses away;  // on routes that neither start nor end at a slow node
+  Losses away;                        // on routes that neither start nor end at a slow node
+  std::uint64_t big_salvos_away = 0;  // of those takes
   double worst_destination_clean = 1;
   std::string worst_destination;
   Nanos worst_skew{0};  // between unmarked essences of one frame
