@@ -111,6 +111,8 @@ class Faults:
         if self.draw.random() < 0.1:
             slowed = [player, sender, router, leader, self.site(player[0]), list(self.record.roles)]
             return self.draw.choice([1.5, 4.5]), [("overload", self.draw.choice(slowed))]
+        if self.draw.random() < 0.05:
+            return 0.3, [("interrupt", self.draw.choice([leader, replica]))]
         halt = self.draw.choice(["kill", "pause"])
         cut = self.draw.choice(["isolate", "cut_control", "cut_sending"])
         silent = [f"{name}/{self.draw.choice(LEVELS)}" for name in self.draw.sample(self.sources, 8)]
@@ -181,7 +183,12 @@ class Faults:
         self.note_crashes()
 
     def play(self, seconds: float, steps: list[Step]) -> None:
-        alone = {"drain": self.engineers.drain_together, "replace": self.replace, "overload": self.overload}
+        alone = {
+            "drain": self.engineers.drain_together,
+            "replace": self.replace,
+            "overload": self.overload,
+            "interrupt": self.interrupt,
+        }
         if steps[0][0] in alone:
             alone[steps[0][0]](steps[0][1], seconds)
             steps = []
@@ -229,6 +236,19 @@ class Faults:
         if dead := self.halted.pop(seat, None):
             self.record.faults.append(dead._replace(end=start, latest=now()))
         self.record.faults.append(Fault("replace", names, start, start, now(), now()))
+
+    def interrupt(self, names: list[str], seconds: float) -> None:
+        """Kills or pauses a replica within a few milliseconds of asking it for a big salvo."""
+        clients, name = self.engineers.clients, f"interrupted-{len(self.record.faults)}"
+        chosen = self.draw.sample(clients.usual, min(60, len(clients.usual)))
+        body = {"id": name, "routes": [clients.route(self.draw, each) for each in chosen]}
+        asking = threading.Thread(target=clients.call, args=(names[0], "POST", name, body, 1))
+        asking.start()
+        time.sleep(self.draw.uniform(0, 0.008))
+        self.halt(self.draw.choice(["kill", "pause"]), names)
+        time.sleep(seconds)
+        self.revive(names)
+        asking.join()
 
     def overload(self, names: list[str], seconds: float) -> None:
         """Leaves them a small share of the time, in short turns, as a host that is far too busy would."""
