@@ -3,7 +3,7 @@
 from bisect import bisect_left
 
 from .history import Take
-from .reach import aftermath, harms_media, without_quorum
+from .reach import aftermath, died_about, harms_media, without_quorum
 from .record import ABSENT, CLOCK_SLACK, NEVER, SECOND, STARTING, Record, Run
 from .verdict import Verdict
 
@@ -148,8 +148,18 @@ class Cuts:
         """The run that holds the frame, or else the next."""
         return min(bisect_left(self.runs, frame, key=lambda run: run.last), len(self.runs) - 1)
 
+    def index_of_start(self, take: Take) -> int:
+        """The run in which it must play: the first after a restart, if its node died with it unmended."""
+        index, due = self.index_at(take.frame), self.destination.due(take.frame)
+        result = self.record.results.get(take.salvo, {}).get(self.name)
+        if (take.cuts and take.cuts[0] <= take.frame) or result not in ("resumed", "unconfirmed"):
+            return index
+        later = range(max(index, 1), len(self.runs))
+        restarts = (each for each in later if self.restarted(self.runs[each - 1], self.runs[each]))
+        return next(restarts, index) if died_about(self.record, self.name, due, due) else index
+
     def check_applied(self, take: Take) -> None:
-        index = self.index_at(take.frame)
+        index = self.index_of_start(take)
         shown, owners = self.runs[index].labels, self.owners[index]
         missing = [
             level
