@@ -313,6 +313,10 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | 39c55dbc and 9d85ce23, judge: the source of an undo that never played is taken from the record | Looser, and required, since no output shows it. It must still be a source that the ring had. |
 | 334417c7: `plane_trust_test.cpp` replaces `plane_loss_test.cpp` | Stricter. Each old assertion has its like. |
 | 1f5ed9d8: tests with a mock kernel name no time daemon; an announce is 4 bytes longer | They follow the design, and are as exact. The test with a real chronyd is skipped where there is none. |
+| 0cb29d0a, simulator: a killed replica loses no hint that it sent before a message that another replica gets | **Looser.** It is right for a killed process, since the runtime writes in that order. It also spares a power loss, where bytes in a socket need not have left. The manual now says that a salvo may split then, and no test shows it. On real processes, three runs of `--only interrupt` split nothing. |
+| 0cb29d0a: `ColdSalvo` holds up a follower's request with its hints | It follows the new order. The assertions are the same. |
+| 0c41720f: bit rates, and the capacity in admission's test | They follow the design, and are as exact. |
+| 4e6a04c8: a proposal larger than an entry is no longer refused | It goes with the limit. Two new tests show that it applies whole or not at all. |
 
 ### Made by this reader, in the independent check
 
@@ -323,6 +327,7 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | looser: a take whose frame was not read is not missing if a later take that was cancelled and `fired` is on air when reading resumes | Nobody saw it. What follows must still be in order, and settle. |
 | looser: where takes of one source fit one cut, it is credited to one that stands | The ring cannot tell them apart. If none stands, the cut is still accused. |
 | looser: a look-up that waited 1 s and got the web server's 503 is not counted as shed | It is a documented limit. One that is refused sooner is still accused. |
+| looser: a take that its node missed just before it died must play when the node starts again, and not on its frame | Only if the history says `resumed` or `unconfirmed`, and the node did die then. The as-run line is still held to the ring. |
 | the last look-ups are asked again after 503, 504 or no answer, for a minute | P1 says to. The answer is held to the same statement, and a history that went unanswered used to pass unseen. |
 | stricter: only an added destination's own unread frames excuse its first picture, and the rest of its run is judged | The eighth reading asked for it. |
 | stricter: an undo is excused only if a take of that source was named for an unread frame before it | The same. |

@@ -31,6 +31,7 @@ A product fault with nearly the last one's look was found too: see the first bel
 | seed 2808, on one CPU | A rescheduled take also put right a level that a later take owned and a cancelled one had spoiled. The as-run log had no line for that cut. |
 | seed 4903, with every process overloaded | An output that lost most of its frames read `live`. Skipped and late frames made one long run, which counted as an outage and so not as `degraded`, and its last frame was late but not marked. |
 | the tests, once | A router that restarted during a change of plant said that its edition was damaged, and ended. It had taken the size of one file and then opened the next. |
+| seed 5818, on one CPU, while a replica was replaced | IS-04 listed a node 12.7 s after its death, though status on the same replica had said `stale` for 8 s. Dropping it needs one leader to hear 4 s of silence and commit that, and the quorum kept coming and going. |
 | seeds 4809 and 4912 | When both routers of one venue stepped, two-clock routes within the other venue were muted for up to 0.9 s. |
 
 ## New mistakes in the check
@@ -38,6 +39,7 @@ A product fault with nearly the last one's look was found too: see the first bel
 - At the end it took a 504 for a verdict on an edit, and stopped with an error on one for the as-run log. It now asks again.
 - It took the web server's 503, for a query that had waited 1 s, for the registry's shedding.
 - Narrowing the excuse for unread frames exposed another: an added destination's first route was taken from the first frame read. Two runs failed on that within minutes, and so did the hidden frames.
+- A take missed its frame on a slow disk, its node was killed 50 ms later, and it played when the node started again (5920). The record said just that. The check wanted it on the frame named.
 - The new dry run by timecode asked for a source that a drawn plant could not reach (4905).
 
 ## The 8 s mutes
