@@ -31,6 +31,22 @@ def share(times: list[tuple[float, int]], part: float) -> float:
     return next(time for time, weight in times if (left := left - weight) <= 0)
 
 
+def print_lateness(notes: list[Note]) -> None:
+    """How late each step was at its last node, and the margins that it was given, in ms."""
+    series: dict[str, dict[float, int]] = defaultdict(dict)
+    for time, what, a, b in notes:
+        if what.endswith(" m"):
+            series[what + "argin"][time], series[what + "argin for stalls"][time] = a, b
+        elif what.startswith("#") and len(what) > 1:
+            series[what][b] = max(series[what].get(b, a), a)
+    for what, values in sorted(series.items()):
+        ordered = sorted(values.values())
+        shares = [f"p{part} {ordered[len(ordered) * part // 100] / 1e3:.1f}" for part in (10, 50, 90, 99)]
+        print(what[1:], len(ordered), *shares)
+        if "big" in what:
+            print("   ", *(f"{value / 1e3:.1f}" for value in values.values()))
+
+
 def main() -> None:
     files = {path.name: read(path) for path in Path(sys.argv[1]).iterdir() if kind_of(path.name)}
     dues = [time - late / 1e3 for time, _, late, _ in files["lab"]]
@@ -47,7 +63,7 @@ def main() -> None:
                 kind = ("leader" if "planning" in steps else "follower") + (", asked" if "read" in steps else "")
             firsts = set()
             for time, what, a, b in window:
-                if what in ("hint", "push") and what in firsts:
+                if what[0] == "#" or what in ("hint", "push") and what in firsts:
                     continue
                 firsts.add(what)
                 forecast = what.endswith("forecast")
@@ -57,6 +73,7 @@ def main() -> None:
             weighed = key[1] in WEIGHED
             first, last = (share(times, 0.05), share(times, 0.95)) if weighed else (times[0][0], times[-1][0])
             rows[key].append((first, last, sum(a for _, a in times) if weighed else max(a for _, a in times)))
+    print_lateness(max(files.values(), key=lambda notes: sum(what == "planning" for _, what, _, _ in notes)))
     print(f"{'where':20} {'step':16} salvos  first   last  worst   size")
     for (kind, what), samples in sorted(rows.items(), key=lambda row: statistics.median(s[1] for s in row[1])):
         firsts_, lasts, sizes = zip(*samples)
