@@ -1,6 +1,6 @@
 /*
  * A cancel that the leader found to be in time, and that may then take any time to commit and to reach the node
- * (src/registry/state/state_cancels.cpp). The node may restart, and its reports may be any age.
+ * (src/registry/state/take_stops.cpp). The node may restart, and its reports may be any age.
  *
  * Checked: the take is put on record as stopped only if it never cuts, and as fired only if it did.
  * Each of these switches takes out a rule, and the check must then fail:

@@ -5,7 +5,6 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
-#include "registry/planning/intents.h"
 
 namespace fabric::registry {
 namespace {
@@ -103,10 +102,7 @@ void Desk::lookup(std::string id, SalvoCallback done) {
 void Desk::dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done) {
   confirm(timing::kRequestLife, [this, request, done = std::move(done)](bool confirmed) {
     if (!confirmed) return done(unavailable(request->id, "this replica has no quorum"));
-    const auto resolved = resolve(context_, planner_, request);
-    Plan plan = planner_.plan(*resolved, std::nullopt);
-    planner_.release(*resolved, plan);
-    done(std::make_shared<const SalvoResult>(std::move(plan.result)));
+    done(std::make_shared<const SalvoResult>(planner_.dry_run(request)));
   });
 }
 

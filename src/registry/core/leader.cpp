@@ -40,13 +40,13 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
   }
   if (is_edit(verb_of(intent))) return propose_edit(errand, key);
   if (awaits_earlier(*errand.request)) return;
-  errand.request = resolve(context_, planner_, errand.request);
+  errand.request = resolve(context_, under_way_, errand.request);
   if (awaits_reports(errand)) return;
   Plan plan = planner_.plan(*errand.request, errand.hinted);
-  if (plan.undecided) return planner_.release(*errand.request, plan);
+  if (plan.undecided) return under_way_.release(*errand.request, plan);
   if (errand.asked) plan.result.asked = *errand.asked;
   if (plan.needs_hint) courier_.hint(*errand.request, plan);
-  planner_.note_proposed(*errand.request, plan);
+  frames_.note_proposed(*errand.request, plan);
   propose_salvo(errand, std::move(plan), false);
 }
 
@@ -81,7 +81,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     append_flows(*salvo.mutable_flows(), request.routes[i].flows);
-    if (request.force) salvo.add_awaited(repair ? kAllLevels : planner_.expected_levels(request.routes[i]));
+    if (request.force) salvo.add_awaited(repair ? kAllLevels : checker_.expected_levels(request.routes[i]));
   }
   for (const SettingChange& change : request.settings) {
     if (plan.result.outcome != Outcome::accepted) break;
@@ -93,7 +93,7 @@ bool Leader::propose_salvo(const Errand& errand, Plan plan, bool repair, std::fu
   const auto held = std::make_shared<const Plan>(std::move(plan));
   const auto finish = [this, key, held, repair, request = errand.request, settled = std::move(settled)] {
     proposed_.erase(key);
-    if (!repair) planner_.release(*request, *held);
+    if (!repair) under_way_.release(*request, *held);
     if (settled) settled();
     advance_change();
   };
@@ -126,9 +126,9 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   entry.mutable_cancel()->set_call(errand.call);
   entry.mutable_cancel()->set_who(errand.request->who);
   entry.mutable_cancel()->set_near(
-      handed_over || (salvo != nullptr && planner_.earliest(destinations) + behind > salvo->time));
+      handed_over || (salvo != nullptr && frames_.earliest(destinations) + behind > salvo->time));
   if (salvo != nullptr && salvo->routes.empty())
-    entry.mutable_cancel()->set_near(planner_.earliest_setting() + behind > salvo->time);
+    entry.mutable_cancel()->set_near(frames_.earliest_setting() + behind > salvo->time);
   if (propose(entry, [this, call = errand.call] { proposed_cancels_.erase(call); })) {
     proposed_cancels_.emplace(errand.call, key);
   }
@@ -163,7 +163,7 @@ bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
     make_void(entry, "the salvo, with the reasons for its rejected routes, is too large to record");
   }
   auto on_fate = [this, start = context_.steady(), settled = std::move(settled)](LocalTime, log::Fate fate) {
-    if (fate == log::Fate::committed) planner_.note_commit(start);
+    if (fate == log::Fate::committed) frames_.note_commit(start);
     settled();
   };
   return context_.log->propose(context_.now, entry.SerializeAsString(), std::move(on_fate)).has_value();

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "registry/planning/courier.h"
+#include "registry/planning/planner.h"
 #include "registry/state/content.h"
 
 namespace fabric::registry {
@@ -20,8 +21,14 @@ struct Errand {
 
 class Leader {
  public:
-  Leader(Context& context, Planner& planner, Courier& courier)
-      : context_(context), planner_(planner), courier_(courier) {}
+  Leader(Context& context, UnderWay& under_way, Checker& checker, FrameNamer& frames, Planner& planner,
+         Courier& courier)
+      : context_(context),
+        under_way_(under_way),
+        checker_(checker),
+        frames_(frames),
+        planner_(planner),
+        courier_(courier) {}
 
   bool active() const {
     return context_.log->leading() && context_.in_service() && !holding_ && in_sitting();
@@ -62,6 +69,9 @@ class Leader {
   void consider_cancel(const Errand& errand, SalvoKey key);
 
   Context& context_;
+  UnderWay& under_way_;
+  Checker& checker_;
+  FrameNamer& frames_;
   Planner& planner_;
   Courier& courier_;
   std::map<SalvoKey, std::shared_ptr<const Plan>> proposed_;

@@ -81,15 +81,15 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   salvo.set_force(request.force);
   // A lock may cancel a whole salvo, which can concern any node.
   salvo.set_binds_from(
-      epoch_ns(planner_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));
+      epoch_ns(frames_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));
   entry.set_reach_by(salvo.binds_from());
   if (verb_of(request.intent) == Verb::lock) spare_saved_salvos(context_, destinations, salvo);
 
-  planner_.note_locking(destinations, 1);
+  under_way_.note_locking(destinations, 1);
   proposed_[key] = std::make_shared<const Plan>(std::move(plan));
   const auto finish = [this, key, destinations, holds = holding_] {
     proposed_.erase(key);
-    planner_.note_locking(destinations, -1);
+    under_way_.note_locking(destinations, -1);
     hold_is_over_ = hold_is_over_ || holds;
     if (!holds) advance_change();
   };

@@ -60,9 +60,9 @@ NodeWord Mender::word_on(DestinationId destination, const Take& take) const {
 // A new frame that followed a cancel or a lock into the log would put on air what that was meant to stop.
 bool Mender::is_stopping(const Record& salvo) const {
   return leader_.is_cancelling(salvo.key) || undecided_.contains(salvo.key) ||
-         (planner_.is_locking_any() &&
+         (under_way_.is_locking_any() &&
           std::ranges::any_of(salvo.result.routes, [&](const RouteResult& route) {
-            return planner_.is_locking(route.destination);
+            return under_way_.is_locking(route.destination);
           }));
 }
 
@@ -174,7 +174,7 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
   // Those that a later take has overtaken get the frame too. If that one is withdrawn, they cut with the
   // rest.
   if (!renamed.empty()) std::ranges::copy(overtaken(salvo), std::back_inserter(renamed));
-  PlantTime time = planner_.earliest(renamed) + timing::kRenameLead * (1 << growths);
+  PlantTime time = frames_.earliest(renamed) + timing::kRenameLead * (1 << growths);
   for (DestinationId destination : renamed) {
     const FrameNumber missed = context_.state.timeline(destination).find(salvo.entry)->frame;
     time = std::max(time, due_at(context_.plant.destinations[destination], missed) + 1ns);
@@ -211,7 +211,7 @@ void Mender::repair() {
   SalvoRequest request{
       .id = fmt::format("put-back-{:016x}", context_.io.random()), .force = true, .who = "registry"};
   const Rate house = context_.plant.house_rate;
-  const FrameNumber frame = frame_at(planner_.earliest(destinations) + timing::kRepairLead, house) + 1;
+  const FrameNumber frame = frame_at(frames_.earliest(destinations) + timing::kRepairLead, house) + 1;
   const PlantTime time = frame_start(frame, house);
   request.frame = frame;
   Plan plan{.result = {.id = request.id,

@@ -8,8 +8,8 @@ namespace fabric::registry {
 
 class Mender {
  public:
-  Mender(Context& context, Planner& planner, Courier& courier, Leader& leader)
-      : context_(context), planner_(planner), courier_(courier), leader_(leader) {}
+  Mender(Context& context, const UnderWay& under_way, FrameNamer& frames, Courier& courier, Leader& leader)
+      : context_(context), under_way_(under_way), frames_(frames), courier_(courier), leader_(leader) {}
 
   void on_news() { news_ = true; }
   SteadyTime poll();
@@ -45,7 +45,8 @@ class Mender {
   std::span<const Take> finished_takes(DestinationId destination) const;
 
   Context& context_;
-  Planner& planner_;
+  const UnderWay& under_way_;
+  FrameNamer& frames_;
   Courier& courier_;
   Leader& leader_;
   bool news_ = false;

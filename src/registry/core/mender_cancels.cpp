@@ -23,7 +23,7 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
   std::vector<DestinationId> closing;
   for (const auto& [id, cause] : salvo.closed_by) closing.push_back(id);
   // However slow the plant, a lock does not leave a take to cut this long after it.
-  const PlantTime reachable = std::min(planner_.earliest(closing), context_.time() + timing::kLease);
+  const PlantTime reachable = std::min(frames_.earliest(closing), context_.time() + timing::kLease);
   const bool whole =
       salvo.closes_whole && !has_partly_aired(salvo.result) && !is_handed_over(salvo.result, context_.time());
   const bool overdue = context_.steady() - awaited_since > timing::kContact;
@@ -65,7 +65,7 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
 // to be put back.
 bool Mender::may_be_recalled(SalvoKey key) const {
   if (leader_.is_cancelling(key) || undecided_.contains(key)) return true;
-  if (!planner_.is_locking_any()) return false;
+  if (!under_way_.is_locking_any()) return false;
   const auto salvo = context_.state.history().record(key);
   return salvo && salvo->result.require_all;
 }

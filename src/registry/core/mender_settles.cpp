@@ -52,7 +52,7 @@ std::span<const Take> Mender::finished_takes(DestinationId id) const {
   const Destination& destination = context_.plant.destinations[id];
   const Timeline& timeline = context_.state.timeline(id);
   const auto& takes = timeline.takes;
-  if (planner_.is_locking(id)) return {takes.data(), 0};
+  if (under_way_.is_locking(id)) return {takes.data(), 0};
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
     const auto came_before = [&](const Withdrawal& each) {
       return each.due <= due_at(destination, take.frame);
@@ -66,7 +66,8 @@ std::span<const Take> Mender::finished_takes(DestinationId id) const {
     if (has_aired(word_on(id, *--take).state)) continue;
     Flows left = take->flows;
     for (auto later = take + 1; later != end; ++later) strike_out(left, later->flows);
-    if (!keeps_all(left) || planner_.is_locking_any()) end = take;  // a lock elsewhere may stop a whole salvo
+    if (!keeps_all(left) || under_way_.is_locking_any())
+      end = take;  // a lock elsewhere may stop a whole salvo
   }
   return {takes.data(), static_cast<std::size_t>(end - takes.begin())};
 }

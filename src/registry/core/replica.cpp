@@ -53,7 +53,7 @@ Nanos Replica::round_trip() const {
 
 void Replica::take_edition(const Plant& plant) {
   context.reservations.release_removed(plant);
-  if (moves_flows(own_plant, plant)) planner_.expect_moves(extra_move_time(own_plant, plant));
+  if (moves_flows(own_plant, plant)) checker_.expect_moves(extra_move_time(own_plant, plant));
   own_plant = plant;
   context.shared_plant = &plant;
   context.catalog = catalog_digest(make_catalog(plant));
@@ -63,7 +63,9 @@ void Replica::take_edition(const Plant& plant) {
   chronicle.take_edition();
   heartbeat_.take_edition(plant);
   context.standby.take_edition();
-  planner_.take_edition();
+  under_way_.take_edition();
+  checker_.take_edition();
+  frames_.take_edition();
   courier_.take_edition();
   status_.reset();
   context.log->set_roster(plant.replicas, round_trip());

@@ -68,10 +68,13 @@ class Replica final : public log::Application {
 
   const Paths& paths_;
   Heartbeat heartbeat_;
-  Planner planner_{context};
+  UnderWay under_way_{own_plant, context.reservations};
+  Checker checker_{context, under_way_};
+  FrameNamer frames_{context};
+  Planner planner_{context, under_way_, checker_, frames_};
   Courier courier_{context};
-  Leader leader_{context, planner_, courier_};
-  Mender mender_{context, planner_, courier_, leader_};
+  Leader leader_{context, under_way_, checker_, frames_, planner_, courier_};
+  Mender mender_{context, under_way_, frames_, courier_, leader_};
   Loans loans_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;

@@ -3,7 +3,8 @@
 
 #include <deque>
 
-#include "registry/planning/planner.h"
+#include "registry/planning/context.h"
+#include "registry/planning/plan.h"
 
 namespace fabric::registry {
 

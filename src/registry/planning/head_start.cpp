@@ -91,7 +91,7 @@ Nanos time_saved(Context& context, ProcessId sender, const RouteRequest& route) 
     if (!is_flow(flow)) continue;
     const auto fetch = fetch_of(context, route, flow);
     if (!fetch) continue;
-    without = std::max(without, hint + Planner::time_for(*fetch));
+    without = std::max(without, hint + time_for(*fetch));
     with =
         std::max(with, follow(
                            context, sender, {node, flow, fetch->plane, fetch->hops, fetch->hurried},

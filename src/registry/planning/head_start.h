@@ -6,7 +6,8 @@
 // own joins come regardless, so a head start that is lost costs time and nothing else.
 #pragma once
 
-#include "registry/planning/planner.h"
+#include "registry/planning/context.h"
+#include "registry/planning/plan.h"
 
 namespace fabric::registry {
 

@@ -17,14 +17,14 @@ std::shared_ptr<const SalvoRequest> refused(SalvoRequest request, std::string ca
 
 }  // namespace
 
-std::shared_ptr<const SalvoRequest> resolve(const Context& context, const Planner& planner,
+std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderWay& under_way,
                                             std::shared_ptr<const SalvoRequest> request) {
   if (std::ranges::any_of(request->settings, std::bind_front(would_be_ignored, std::cref(context))))
     return refused(*request, std::string(kEstranged));
   if (verb_of(request->intent) == Verb::undo) {
     SalvoRequest undo = *request;
     undo.routes.clear();
-    undo.refusal = add_undo_routes(context, planner, undo);
+    undo.refusal = add_undo_routes(context, under_way, undo);
     return std::make_shared<const SalvoRequest>(std::move(undo));
   }
   const auto* fire = std::get_if<ask::Fire>(&request->intent);

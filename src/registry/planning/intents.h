@@ -1,13 +1,14 @@
 // Turns what a request is for into the routes and frame that the planner checks.
 #pragma once
 
-#include "registry/planning/planner.h"
+#include "registry/planning/context.h"
+#include "registry/planning/under_way.h"
 
 namespace fabric::registry {
 
 // For an undo, the routes that put its salvo's destinations back. For a saved salvo that has been edited
 // since its routes were read, a refusal. Any other request is returned as it is.
-std::shared_ptr<const SalvoRequest> resolve(const Context& context, const Planner& planner,
+std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderWay& under_way,
                                             std::shared_ptr<const SalvoRequest> request);
 
 }  // namespace fabric::registry

@@ -56,16 +56,16 @@ std::set<FlowId> lent_spares(const Plant& plant, const State& state) {
   return lent;
 }
 
-void Loans::tell(const Context& context, ProcessId node, pb::Grant& grant) {
-  const auto& flows = context.plant.flows;
+void Loans::tell(const Plant& plant, const State& state, Era era, ProcessId node, pb::Grant& grant) {
+  const auto& flows = plant.flows;
   for (; looked_at_ < flows.size(); ++looked_at_) {
     if (flows[looked_at_].spare) spares_.emplace(flows[looked_at_].node, looked_at_);
   }
   for (auto [spare, end] = spares_.equal_range(node); spare != end; ++spare) {
     const FlowId flow = spare->second;
-    if (flows[flow].removed || !context.same_plant()) continue;
-    const std::pair now(context.era(), context.state.revision());
-    if (std::exchange(as_of_, now) != now) lent_ = lent_spares(context.plant, context.state);
+    if (flows[flow].removed) continue;
+    const std::pair now(era, state.revision());
+    if (std::exchange(as_of_, now) != now) lent_ = lent_spares(plant, state);
     if (lent_.contains(flow)) grant.add_lent(flow);
   }
 }

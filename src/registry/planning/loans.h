@@ -1,7 +1,7 @@
 // A spare input is lent while a destination on another node is routed to it. Its own node cannot see that.
 #pragma once
 
-#include "registry/planning/context.h"
+#include "registry/state/state.h"
 
 namespace fabric::registry {
 
@@ -18,7 +18,8 @@ std::string check_adoptions(const Plant& plant, const State& state, const SalvoR
 
 class Loans {
  public:
-  void tell(const Context& context, ProcessId node, pb::Grant& grant);
+  // The state's ids must be the plant's.
+  void tell(const Plant& plant, const State& state, Era era, ProcessId node, pb::Grant& grant);
 
  private:
   std::multimap<ProcessId, FlowId> spares_;  // by node

@@ -102,7 +102,7 @@ std::shared_ptr<const Record> last_change(const History& history, std::string_vi
 
 }  // namespace
 
-std::string add_undo_routes(const Context& context, const Planner& planner, SalvoRequest& request) {
+std::string add_undo_routes(const Context& context, const UnderWay& under_way, SalvoRequest& request) {
   const History& history = context.state.history();
   const std::string_view user = user_of(request.who);
   std::string& subject = std::get<ask::Undo>(request.intent).salvo;
@@ -117,8 +117,8 @@ std::string add_undo_routes(const Context& context, const Planner& planner, Salv
     RouteRequest& route = request.routes.emplace_back();
     route.destination = cut.destination;
     route.flows.assign(context.plant.destinations[cut.destination].levels.size(), kKeepFlow);
-    route.refusal = planner.is_changing(cut.destination) ? "skipped: another salvo is changing it"
-                                                         : undo_route(context, *record, cut, route);
+    route.refusal = under_way.is_changing(cut.destination) ? "skipped: another salvo is changing it"
+                                                           : undo_route(context, *record, cut, route);
   }
   return request.routes.empty() ? fmt::format("\"{}\" changed no route, so there is nothing to undo", subject)
                                 : "";

@@ -1,12 +1,13 @@
 // An undo is a salvo that takes each destination back to what played there before another salvo.
 #pragma once
 
-#include "registry/planning/planner.h"
+#include "registry/planning/context.h"
+#include "registry/planning/under_way.h"
 
 namespace fabric::registry {
 
 // Returns why there is nothing to undo, if so.
-std::string add_undo_routes(const Context& context, const Planner& planner, SalvoRequest& request);
+std::string add_undo_routes(const Context& context, const UnderWay& under_way, SalvoRequest& request);
 
 // Whether an undo skips this route only because its node has yet to say what played.
 bool awaits_report(const RouteRequest& route);

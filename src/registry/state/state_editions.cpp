@@ -23,26 +23,26 @@ std::vector<std::uint32_t> newly_removed(const CatalogItems& before, const Catal
 std::string State::apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry,
                                  Changed& changed) {
   if (!edition.judged.objection.empty()) return edition.judged.objection;
-  if (edition.running != catalog_digest_)
+  if (edition.running != catalog_digest())
     return "the plant was changed by someone else at the same moment; ask again";
   if (edition.catalog.empty()) return {};
   if (edition.judged.revision < drains_->revision)
     return "a process was drained or undrained at the same moment; ask again";
 
-  const auto before = catalog_;
+  const auto before = schedule_.catalog();
   pb::Catalog after;
   if (!after.ParseFromString(edition.catalog) || after.sources_size() < before->sources_size() ||
       after.destinations_size() < before->destinations_size())
     throw FormatError();
-  if (InUse use = removals_in_use(*before, after, timelines_, entry.force()); !use.cause.empty())
+  if (InUse use = removals_in_use(*before, after, schedule_.timelines(), entry.force()); !use.cause.empty())
     return use.cause;
 
   const auto removed = newly_removed(before->destinations(), after.destinations());
-  abandon_removed(removed, decode_time(entry.binds_from()) + timing::kContact);
-  set_catalog(edition.catalog);
+  takes().abandon_removed(removed, decode_time(entry.binds_from()) + timing::kContact);
+  schedule_.set_catalog(edition.catalog);
   forget_removed(*before, removed);
   for (int id = before->destinations_size(); id < after.destinations_size(); ++id) {
-    append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});
+    schedule_.append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});
     changed.push_back(id);
   }
   // A drain that was judged on the plant before is void.
@@ -56,9 +56,9 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
 // The history keeps their names.
 void State::forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations) {
   const auto removed = [&](DestinationId id) { return std::ranges::binary_search(destinations, id); };
-  for (const DestinationId id : destinations) store(id, {});
-  if (destinations.empty() && newly_removed(before.sources(), catalog_->sources()).empty()) return;
-  const Translation translation(before, *catalog_);
+  for (const DestinationId id : destinations) schedule_.edit(id, [](Timeline& timeline) { timeline = {}; });
+  if (destinations.empty() && newly_removed(before.sources(), catalog().sources()).empty()) return;
+  const Translation translation(before, catalog());
   const auto altered = [&](const RouteResult& route) {
     return removed(route.destination) || translation.alters_levels(route);
   };

@@ -14,7 +14,7 @@ void reject(SalvoResult& result, std::string reason) {
 
 }  // namespace
 
-State::Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
+Changed State::apply_edit(const pb::SalvoEntry& entry, SalvoResult& result) {
   if (result.outcome != Outcome::accepted) return {};
   if (result.verb == Verb::lock || result.verb == Verb::unlock) return apply_locks(entry, result);
   Changed changed;
@@ -60,10 +60,8 @@ std::string State::apply_erase(const ask::Erase& erase) {
 // It changes nothing that plays, so no lock stands in its way and no node need be told.
 std::string State::apply_acknowledge(const SalvoResult& result) {
   for (const RouteResult& route : result.routes) {
-    if (route.destination >= timelines_.size() || !timeline(route.destination).failed) continue;
-    Timeline acknowledged = timeline(route.destination);
-    acknowledged.failed = false;
-    store(route.destination, std::move(acknowledged));
+    if (route.destination >= schedule_.size() || !timeline(route.destination).failed) continue;
+    schedule_.edit(route.destination, [](Timeline& timeline) { timeline.failed = false; });
   }
   return {};
 }
@@ -101,7 +99,7 @@ bool State::pass_lock(const pb::Lock* held, const pb::Intent& intent, const Salv
   return true;
 }
 
-State::Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
+Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& result) {
   const auto lock = std::make_shared<pb::Lock>();
   lock->set_owner(std::string(user_of(result.who)));
   lock->set_reason(entry.intent().note());
@@ -109,7 +107,7 @@ State::Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& resu
 
   for (RouteResult& route : result.routes) {
     if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
-    if (route.destination >= timelines_.size()) throw FormatError();
+    if (route.destination >= schedule_.size()) throw FormatError();
     if (pass_lock(timeline(route.destination).lock.get(), entry.intent(), result, route))
       set_lock(route.destination, result.verb == Verb::lock ? lock : nullptr);
   }
@@ -125,17 +123,11 @@ State::Changed State::apply_locks(const pb::SalvoEntry& entry, SalvoResult& resu
   set_locks(std::move(locks));
   if (std::ranges::count(result.routes, TakeState::accepted, &RouteResult::state) == 0)
     reject(result, "every destination was rejected");
-  return result.verb == Verb::lock ? stop_takes(*lock, entry, result) : Changed{};
-}
-
-const std::string& State::name_of(const RouteResult& route) const {
-  return route.destination == kNoDestination ? route.name : catalog_->destinations(route.destination).name();
+  return result.verb == Verb::lock ? takes().stop_for(*lock, entry, result) : Changed{};
 }
 
 void State::set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock) {
-  Timeline locked = timeline(destination);
-  locked.lock = std::move(lock);
-  store(destination, std::move(locked));
+  schedule_.edit(destination, [&](Timeline& timeline) { timeline.lock = std::move(lock); });
 }
 
 void State::note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock) {
@@ -144,7 +136,7 @@ void State::note_override(const SalvoResult& by, const RouteResult& route, const
   override.set_who(by.who);
   override.set_salvo(by.id);
   override.set_verb(static_cast<std::uint32_t>(by.verb));
-  override.set_destination(name_of(route));
+  override.set_destination(schedule_.name_of(route));
   *override.mutable_lock() = lock;
   overrides_.push_back(std::make_shared<const pb::Override>(std::move(override)));
   if (overrides_.size() > kMaxOverrides) overrides_.pop_front();

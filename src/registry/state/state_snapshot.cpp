@@ -151,8 +151,8 @@ bool fits(const Timeline& timeline, std::size_t levels, std::size_t flow_count) 
 }  // namespace
 
 log::SnapshotPieces State::snapshot() {
-  Writer writer{.catalog = catalog_,
-                .timelines = timelines_.freeze(),
+  Writer writer{.catalog = schedule_.catalog(),
+                .timelines = schedule_.freeze(),
                 .settings = settings_.all(),
                 .saved = library_->salvos(),
                 .overrides = overrides_.freeze(),
@@ -183,7 +183,7 @@ void State::restore(std::span<const std::string> pieces) {
           Drains{piece.drains_revision(), {piece.drained().begin(), piece.drained().end()}});
     }
     catalog += piece.catalog();
-    for (Timeline& timeline : read_timelines(piece)) state.append(std::move(timeline));
+    for (Timeline& timeline : read_timelines(piece)) state.schedule_.append(std::move(timeline));
     for (const pb::Saved& saved : piece.saved()) library.put(saved);
     for (const pb::Override& each : piece.overrides())
       state.overrides_.push_back(std::make_shared<const pb::Override>(each));
@@ -192,11 +192,11 @@ void State::restore(std::span<const std::string> pieces) {
     read_history(piece, state.history_, state.closing_);
     for (const pb::Setting& setting : piece.settings()) state.settings_.put(setting);
   }
-  state.set_catalog(catalog);
+  state.schedule_.set_catalog(catalog);
   state.set_library(std::move(library));
   state.set_locks(std::move(locks));
 
-  if (std::cmp_not_equal(state.timelines_.size(), state.catalog().destinations_size())) throw FormatError();
+  if (std::cmp_not_equal(state.destinations(), state.catalog().destinations_size())) throw FormatError();
   for (int id = 0; id < state.catalog().destinations_size(); ++id) {
     if (!fits(state.timeline(id), state.catalog().destinations(id).flows_size(), state.flows()))
       throw FormatError();

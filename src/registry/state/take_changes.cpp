@@ -1,11 +1,14 @@
 // The entries that move takes on, by what their nodes have said.
+#include "registry/state/take_changes.h"
+
+#include <fmt/format.h>
+
 #include <bitset>
 
 #include "base/io/sabotage.h"
 #include "control/codec.h"
 #include "registry/state/as_run.h"
 #include "registry/state/miss_cause.h"
-#include "registry/state/state.h"
 
 namespace fabric::registry {
 namespace {
@@ -24,20 +27,17 @@ NodeWord word_in(const pb::TakeReport& report) {
 
 }  // namespace
 
-State::Changed State::apply_amend(const pb::AmendEntry& entry) {
+Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   if (entry.renamed_size() != entry.frames_size()) throw FormatError();
-  Drafts drafts(history_);
-  Changed changed;
-  for (const pb::TakeReport& report : entry.confirmed()) confirm(entry.key(), report, drafts, changed);
-  Record* record = drafts.record(entry.key());
-  if (record == nullptr) return changed;
+  for (const pb::TakeReport& report : entry.confirmed()) confirm(entry.key(), report);
+  Record* record = drafts_.record(entry.key());
+  if (record == nullptr) return commit();
   for (RouteResult& route : record->result.routes) fail_if_undelivered(entry, route);
 
   const auto amend = [&](DestinationId destination, auto change) {
-    RouteResult* route = drafts.take(record->key, destination);
+    RouteResult* route = drafts_.take(record->key, destination);
     const auto apply = [&](Timeline& timeline, auto take) { change(*route, timeline, take); };
-    if (route != nullptr && is_pending(route->state) && change_take(destination, record->entry, apply))
-      changed.push_back(destination);
+    if (route != nullptr && is_pending(route->state)) change_take(destination, record->entry, apply);
   };
   for (int i = 0; i < entry.renamed_size(); ++i) {
     amend(entry.renamed(i), [&](RouteResult& route, Timeline& timeline, auto take) {
@@ -61,52 +61,52 @@ State::Changed State::apply_amend(const pb::AmendEntry& entry) {
     });
   }
   for (const DestinationId destination : entry.stood()) {
-    RouteResult* route = drafts.take(record->key, destination);
+    RouteResult* route = drafts_.take(record->key, destination);
     if (route != nullptr && route->state == TakeState::closing) set_closing(*record, *route, false);
   }
-  withdraw_closing(entry, *record, drafts, changed);
-  commit(drafts);
-  return changed;
+  withdraw_closing(entry, *record);
+  return commit();
 }
 
-void State::confirm(SalvoKey key, const pb::TakeReport& report, Drafts& drafts, Changed& changed) {
+void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
   const DestinationId destination = report.destination();
   const NodeWord word = word_in(report);
-  if (!in_doubt_.contains(destination) || !may_become(Holder::log, TakeState::withdrawn, word.state)) return;
-  Timeline timeline = this->timeline(destination);
-  if (std::erase_if(timeline.withdrawn, [&](const Withdrawal& each) { return each.key == key; }) == 0) return;
-  timeline.revision = revision_;
-  store(destination, std::move(timeline));
-  changed.push_back(destination);
-  RouteResult* route = drafts.take(key, destination);
+  if (!schedule_.in_doubt().contains(destination) ||
+      !may_become(Holder::log, TakeState::withdrawn, word.state))
+    return;
+  if (schedule_[destination].find_withdrawn(key) == nullptr) return;
+  schedule_.edit(destination, [&](Timeline& timeline) {
+    std::erase_if(timeline.withdrawn, [&](const Withdrawal& each) { return each.key == key; });
+    timeline.revision = revision_;
+  });
+  changed_.push_back(destination);
+  RouteResult* route = drafts_.take(key, destination);
   if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, word);
 }
 
 // What plays does not change, so a node is told only of a take that it would otherwise go on reporting.
-State::Changed State::apply_settle(const pb::SettleEntry& entry) {
+Changed TakeChanges::settle(const pb::SettleEntry& entry) {
   if (entry.destinations_size() != entry.entries_size() || entry.reported_size() != entry.reports_size())
     throw FormatError();
-  Drafts drafts(history_);
-  Changed changed;
   Flows played;                    // the base, without what this entry has folded into it that never aired
   std::bitset<kMaxLevels> unsure;  // levels that a take may have changed since
-  for (const DestinationId destination : entry.destinations()) expect(destination);
+  for (const DestinationId destination : entry.destinations()) schedule_.expect(destination);
   for (int i = 0, odd = 0; i < entry.destinations_size(); ++i) {
     const bool reported = odd < entry.reported_size() && std::cmp_equal(entry.reported(odd), i);
     const NodeWord word = reported ? word_in(entry.reports(odd++)) : NodeWord{TakeState::cut};
     const DestinationId destination = entry.destinations(i);
-    if (!holds(destination, entry.entries(i)) || !is_over(word.state)) continue;
-    Timeline& timeline = timelines_.edit(destination);
+    if (!schedule_.holds(destination, entry.entries(i)) || !is_over(word.state)) continue;
+    const Timeline& timeline = schedule_[destination];
     const Take& take = timeline.takes.front();
     if (take.entry != entry.entries(i)) continue;
-    if (changed.empty() || changed.back() != destination) {
-      changed.push_back(destination);
+    if (changed_.empty() || changed_.back() != destination) {
+      changed_.push_back(destination);
       played = timeline.base;
       unsure.reset();
     }
 
     RouteResult unrecorded;
-    RouteResult* route = drafts.take(take.key, destination);
+    RouteResult* route = drafts_.take(take.key, destination);
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
     route->levels = level_changes(played, take.flows);
     conclude(*route, word);
@@ -121,71 +121,70 @@ State::Changed State::apply_settle(const pb::SettleEntry& entry) {
       unsure[change.level] = false;
       played[change.level] = change.to;
     }
-    if (has_aired(word.state) && !take.repair) {
-      timeline.last_salvo = take.key;
-      timeline.before_last = std::move(before);
-    }
-    overlay(timeline.base, take.flows);
-    timeline.cut = std::max(timeline.cut, due(destination, take.frame));
-    timeline.takes.erase(timeline.takes.begin());
-    if (reported) timeline.revision = revision_;
-    busy_.set(destination, !timeline.takes.empty());
+    schedule_.edit(destination, [&](Timeline& folded) {
+      const Take& first = folded.takes.front();
+      if (has_aired(word.state) && !first.repair) {
+        folded.last_salvo = first.key;
+        folded.before_last = std::move(before);
+      }
+      overlay(folded.base, first.flows);
+      folded.cut = std::max(folded.cut, schedule_.due(destination, first.frame));
+      folded.takes.erase(folded.takes.begin());
+      if (reported) folded.revision = revision_;
+    });
   }
-  commit(drafts);
-  return changed;
+  return commit();
 }
 
 // No node will ever speak of these takes. One for later than `gone_by` cannot have cut.
-void State::abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause,
-                    Drafts& drafts) {
-  RouteResult* route = drafts.take(take.key, destination);
+void TakeChanges::abandon(DestinationId destination, const Take& take, PlantTime gone_by,
+                          std::string_view cause) {
+  RouteResult* route = drafts_.take(take.key, destination);
   if (route == nullptr || !is_pending(route->state)) return;
-  const bool never = due(destination, take.frame) > gone_by;
+  const bool never = schedule_.due(destination, take.frame) > gone_by;
   advance(Holder::log, route->state, never ? TakeState::cancelled : TakeState::unknown);
-  route->levels = foresee(timeline(destination), take);
+  route->levels = foresee(schedule_[destination], take);
   route->reason = fmt::format("{} before its {}", cause, never ? "frame" : "cut was confirmed");
 }
 
-void State::abandon_withdrawals(DestinationId destination, Drafts& drafts) {
-  for (const Withdrawal& withdrawal : timeline(destination).withdrawn) {
-    RouteResult* route = drafts.take(withdrawal.key, destination);
+void TakeChanges::abandon_withdrawals(DestinationId destination) {
+  for (const Withdrawal& withdrawal : schedule_[destination].withdrawn) {
+    RouteResult* route = drafts_.take(withdrawal.key, destination);
     if (route != nullptr && route->state == TakeState::withdrawn) conclude(*route, {TakeState::lost});
   }
 }
 
-void State::abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by) {
-  Drafts drafts(history_);
+void TakeChanges::abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by) {
   for (const DestinationId destination : destinations) {
-    for (const Take& take : timeline(destination).takes)
-      abandon(destination, take, gone_by, "its destination was removed from the plant", drafts);
-    abandon_withdrawals(destination, drafts);
+    for (const Take& take : schedule_[destination].takes)
+      abandon(destination, take, gone_by, "its destination was removed from the plant");
+    abandon_withdrawals(destination);
   }
-  commit(drafts);
+  commit();
 }
 
-void State::rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) {
-  Drafts drafts(history_);
+void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) {
   for (const auto& [destination, flows] : routes) {
-    const Timeline& old = timeline(destination);
+    const Timeline& old = schedule_[destination];
     Timeline rebased{.revision = old.revision, .base = flows, .cut = now, .lock = old.lock};
     for (const Take& take : old.takes) {
-      if (!take.immediate && !take.repair && due(destination, take.place) >= now) {
+      if (!take.immediate && !take.repair && schedule_.due(destination, take.place) >= now) {
         rebased.takes.push_back(take);
       } else {
-        abandon(destination, take, PlantTime::max(), "the registry was recovered or restored", drafts);
+        abandon(destination, take, PlantTime::max(), "the registry was recovered or restored");
       }
     }
-    abandon_withdrawals(destination, drafts);
-    store(destination, std::move(rebased));
+    abandon_withdrawals(destination);
+    schedule_.edit(destination, [&](Timeline& timeline) { timeline = std::move(rebased); });
   }
-  commit(drafts);
+  commit();
 }
 
-void State::commit(Drafts& drafts) {
-  for (auto& [key, draft] : drafts.all()) {
+Changed TakeChanges::commit() {
+  for (auto& [key, draft] : drafts_.all()) {
     Record& record = *draft.record;
     std::erase_if(record.closed_by, [&, salvo = key](const auto& each) {
-      const RouteResult* route = drafts.take(salvo, each.first);
+      const RouteResult* route = drafts_.take(salvo, each.first);
       return route == nullptr || route->state != TakeState::closing;
     });
     if (record.closed_by.empty()) {
@@ -195,6 +194,8 @@ void State::commit(Drafts& drafts) {
     }
     update_locks(record);
   }
+  drafts_.all().clear();
+  return std::exchange(changed_, {});
 }
 
 }  // namespace fabric::registry

@@ -5,7 +5,8 @@
 #include "control/digest.h"
 #include "control/timing.h"
 #include "registry/state/as_run.h"
-#include "registry/state/state.h"
+#include "registry/state/locks.h"
+#include "registry/state/take_changes.h"
 
 namespace fabric::registry {
 namespace {
@@ -41,26 +42,23 @@ void follow_salvo(SalvoResult& lock, const SalvoResult& salvo) {
 
 }  // namespace
 
-State::Changed State::apply_cancel(const pb::CancelEntry& entry) {
-  Drafts drafts(history_);
-  Record* record = drafts.record(entry.key());
+Changed TakeChanges::cancel(const pb::CancelEntry& entry) {
+  Record* record = drafts_.record(entry.key());
   if (record == nullptr) return {};
   const std::string cause = entry.who().empty() ? "cancelled" : "cancelled by " + entry.who();
-  Changed changed;
-  for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near(), changed);
+  for (RouteResult& route : record->result.routes) stop(*record, route, cause, entry.near());
   record->closes_whole = record->result.require_all;
   if (!entry.near()) drop_settings_if_void(*record);
-  commit(drafts);
-  return changed;
+  return commit();
 }
 
 // For each salvo that has a take waiting for one of a lock's destinations, the lock's routes to those.
-State::Waiting State::find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const {
+TakeChanges::Waiting TakeChanges::find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const {
   Waiting waiting;
   for (std::uint32_t i = 0; i < lock.routes.size(); ++i) {
     const RouteResult& route = lock.routes[i];
     if (route.state != TakeState::accepted || route.destination == kNoDestination) continue;
-    for (const Take& take : timeline(route.destination).takes) {
+    for (const Take& take : schedule_[route.destination].takes) {
       if (!take.repair) waiting[take.key][{route.destination, ""}] = i;
     }
   }
@@ -76,19 +74,17 @@ State::Waiting State::find_waiting(const pb::SalvoEntry& entry, const SalvoResul
 }
 
 // Nodes fire what they hold without asking, so a lock has to take scheduled takes away from them.
-State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
+Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result) {
   const PlantTime from = decode_time(entry.binds_from());
   const PlantTime relays_from =
       result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
-  Drafts drafts(history_);
-  Changed changed;
   for (const auto& [key, locked] : find_waiting(entry, result)) {
-    Record* record = drafts.record(key);
+    Record* record = drafts_.record(key);
     if (record == nullptr) continue;
     SalvoResult& salvo = record->result;
     const auto is_near = [&](const RouteResult& route) {
       if (route.destination == kNoDestination) return salvo.time < relays_from;
-      const Take* take = timeline(route.destination).find(record->entry);
+      const Take* take = schedule_[route.destination].find(record->entry);
       return salvo.time < from || (take != nullptr && take->immediate);
     };
     const bool whole =
@@ -105,37 +101,36 @@ State::Changed State::stop_takes(const pb::Lock& lock, const pb::SalvoEntry& ent
       if (by == locked.end() || !stands(route.state)) continue;
       result.stopped.push_back({by->second, salvo.id, salvo.who, place, whole});
       if (!whole || under_way) {
-        stop(*record, route, describe(lock), under_way || is_near(route), changed);
+        stop(*record, route, describe(lock), under_way || is_near(route));
       } else if (first_stopped == nullptr && (route.state != TakeState::relayed || !is_near(route))) {
         first_stopped = &route;
       }
     }
     if (first_stopped != nullptr) {
       const std::string cause = cause_for_all(*first_stopped, describe(lock));
-      for (RouteResult& route : salvo.routes) stop(*record, route, cause, is_near(route), changed);
+      for (RouteResult& route : salvo.routes) stop(*record, route, cause, is_near(route));
     }
     record->closes_whole = record->closes_whole || under_way;
     record->locks.push_back(digest(result.id));
     follow_salvo(result, salvo);
     drop_settings_if_void(*record);
   }
-  commit(drafts);
   std::ranges::stable_sort(result.stopped, {}, &Stoppage::route);
-  std::ranges::sort(changed);
-  changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
-  return changed;
+  std::ranges::sort(changed_);
+  changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
+  return commit();
 }
 
-std::string State::cause_for_all(const RouteResult& stopped, const std::string& cause) const {
-  return fmt::format("all routes were required, and \"{}\" was {}", name_of(stopped), cause);
+std::string TakeChanges::cause_for_all(const RouteResult& stopped, const std::string& cause) const {
+  return fmt::format("all routes were required, and \"{}\" was {}", schedule_.name_of(stopped), cause);
 }
 
-void State::withdraw_closing(const pb::AmendEntry& entry, Record& record, Drafts& drafts, Changed& changed) {
+void TakeChanges::withdraw_closing(const pb::AmendEntry& entry, Record& record) {
   const RouteResult* first = nullptr;
   for (const DestinationId destination : entry.withdrawn()) {
-    RouteResult* route = drafts.take(record.key, destination);
+    RouteResult* route = drafts_.take(record.key, destination);
     if (route == nullptr || route->state != TakeState::closing) continue;
-    withdraw(record, *route, record.closed_by[destination], changed);
+    withdraw(record, *route, record.closed_by[destination]);
     if (first == nullptr) first = route;
   }
   if (first == nullptr) return;
@@ -143,47 +138,49 @@ void State::withdraw_closing(const pb::AmendEntry& entry, Record& record, Drafts
     const std::string cause = cause_for_all(*first, first->reason);
     for (RouteResult& route : record.result.routes) {
       const auto own = record.closed_by.find(route.destination);
-      stop(record, route, own == record.closed_by.end() ? cause : own->second, false, changed);
+      stop(record, route, own == record.closed_by.end() ? cause : own->second, false);
     }
   }
   drop_settings_if_void(record);
 }
 
-void State::stop(Record& record, RouteResult& route, const std::string& cause, bool near, Changed& changed) {
+void TakeChanges::stop(Record& record, RouteResult& route, const std::string& cause, bool near) {
   if (route.state == TakeState::relayed && !near) {
     advance(Holder::log, route.state, TakeState::cancelled);
     route.reason = cause;
   } else if (is_pending(route.state) && !near) {
-    withdraw(record, route, cause, changed);
-  } else if (route.state == TakeState::accepted && holds(route.destination, record.entry)) {
+    withdraw(record, route, cause);
+  } else if (route.state == TakeState::accepted && schedule_.holds(route.destination, record.entry)) {
     set_closing(record, route, true);
     record.closed_by[route.destination] = cause;
   }
 }
 
-void State::set_closing(const Record& record, RouteResult& route, bool closing) {
-  assert(holds(route.destination, record.entry));
+void TakeChanges::set_closing(const Record& record, RouteResult& route, bool closing) {
+  assert(schedule_.holds(route.destination, record.entry));
   advance(Holder::log, route.state, closing ? TakeState::closing : TakeState::accepted);
-  std::ranges::find(timelines_.edit(route.destination).takes, record.entry, &Take::entry)->closing = closing;
+  schedule_.edit(route.destination, [&](Timeline& timeline) {
+    std::ranges::find(timeline.takes, record.entry, &Take::entry)->closing = closing;
+  });
 }
 
-void State::withdraw(const Record& record, RouteResult& route, const std::string& cause, Changed& changed) {
+void TakeChanges::withdraw(const Record& record, RouteResult& route, const std::string& cause) {
   const auto remove = [&](Timeline& timeline, auto take) {
     advance(Holder::log, route.state, TakeState::withdrawn);
     route.reason = cause;
     route.levels = foresee(timeline, *take);
-    timeline.withdrawn.push_back({record.key, due(route.destination, take->place), revision_});
+    timeline.withdrawn.push_back({record.key, schedule_.due(route.destination, take->place), revision_});
     timeline.takes.erase(take);
   };
-  if (change_take(route.destination, record.entry, remove)) changed.push_back(route.destination);
+  change_take(route.destination, record.entry, remove);
 }
 
-void State::drop_settings_if_void(const Record& record) {
+void TakeChanges::drop_settings_if_void(const Record& record) {
   if (std::ranges::none_of(record.result.routes, stands, &RouteResult::state))
     settings_.cancel(record.key, revision_);
 }
 
-void State::update_locks(const Record& salvo) {
+void TakeChanges::update_locks(const Record& salvo) {
   for (const SalvoKey key : salvo.locks) {
     const auto found = history_.record(key);
     if (!found) continue;

@@ -1,10 +1,10 @@
-// Naming the frame: the plant file says when each step should end, and the margins how late it may be.
+#include "registry/planning/frame_namer.h"
+
 #include <fmt/format.h>
 
 #include "control/timing.h"
 #include "plant/describe.h"
 #include "registry/planning/head_start.h"
-#include "registry/planning/planner.h"
 
 namespace fabric::registry {
 namespace {
@@ -13,22 +13,21 @@ constexpr int kFramesForASlowNode = 2;
 
 }  // namespace
 
-void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan) {
+std::string FrameNamer::name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan) {
   const Hinted hinted = earlier.value_or(Hinted{context_.self, context_.time()});
   Parties parties = parties_to(request, plan);
   const Steps steps = time_steps(request, plan, parties, hinted);
   const FrameNumber earliest = earliest_frame(request, plan, parties, steps);
   const FrameNumber frame = request.frame.value_or(earliest);
   if (frame < earliest) {
-    return reject_all(request, plan, Refusal::too_late,
-                      fmt::format("frame {} is too soon: the earliest that every destination can make is {}",
-                                  frame.value, earliest.value));
+    return fmt::format("frame {} is too soon: the earliest that every destination can make is {}",
+                       frame.value, earliest.value);
   }
   const PlantTime time = frame_start(frame, plant_.house_rate);
   plan.result.frame = frame;
   plan.result.time = time;
   name_routes(plan, parties);
-  if (parties.empty()) return;
+  if (parties.empty()) return {};
 
   const auto [cut, last_cut] = first_and_last_cut(parties, frame);
   const bool held_back = steps.hintable && last_cut <= hinted.at + timing::kHintWait;
@@ -37,14 +36,15 @@ void Planner::name_frame(const SalvoRequest& request, std::optional<Hinted> earl
   plan.reach_by = cut - (held_back ? timing::kLastChance : hints ? steps.write_ahead : steps.notice);
   if (hints && hinted.by == context_.self && steps.routes > 1 && plant_.replicas.size() > 1)
     plan.hints_by = cut - (std::max(steps.media, steps.held_back) - hinted.at);
-  if (request.frame) return;
+  if (request.frame) return {};
   plan.forecast.set_routes(steps.routes);
   plan.forecast.set_entry_at(epoch_ns(steps.entry));
   // Media with time to spare would only blur the measure of that which has none.
   if (steps.media + steps.media_margin.safe > steps.entry) plan.forecast.set_media_at(epoch_ns(steps.media));
+  return {};
 }
 
-Planner::Parties Planner::parties_to(const SalvoRequest& request, const Plan& plan) const {
+FrameNamer::Parties FrameNamer::parties_to(const SalvoRequest& request, const Plan& plan) const {
   Parties parties;
   for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
     const RouteResult& route = plan.result.routes[i];
@@ -76,8 +76,8 @@ Planner::Parties Planner::parties_to(const SalvoRequest& request, const Plan& pl
   return parties;
 }
 
-Planner::Steps Planner::time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties,
-                                   Hinted hinted) {
+FrameNamer::Steps FrameNamer::time_steps(const SalvoRequest& request, const Plan& plan,
+                                         const Parties& parties, Hinted hinted) {
   Steps steps{.hinted = hinted};
   if (parties.empty()) return steps;
   std::vector<ProcessId> nodes;
@@ -103,8 +103,8 @@ Planner::Steps Planner::time_steps(const SalvoRequest& request, const Plan& plan
 }
 
 // Media that has a second plane goes round a router that stalls.
-void Planner::set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties,
-                          Steps& steps) {
+void FrameNamer::set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties,
+                             Steps& steps) {
   const Nanos frame = frame_period(plant_.house_rate);
   std::vector<Nanos> stalls;
   ++weighings_;
@@ -145,8 +145,8 @@ void Planner::set_margins(const SalvoRequest& request, const Plan& plan, const P
   steps.media_margin.safe += timing::kLastChance;
 }
 
-FrameNumber Planner::earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
-                                    const Steps& steps) {
+FrameNumber FrameNamer::earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
+                                       const Steps& steps) {
   const Rate house = plant_.house_rate;
   const auto frame_from = [&](PlantTime time) { return frame_at(time - 1ns, house) + 1; };
   if (parties.empty()) {
@@ -186,7 +186,8 @@ FrameNumber Planner::earliest_frame(const SalvoRequest& request, const Plan& pla
   return when_all_can(std::max(hinted, entry + steps.write_ahead));
 }
 
-std::pair<PlantTime, PlantTime> Planner::first_and_last_cut(const Parties& parties, FrameNumber frame) const {
+std::pair<PlantTime, PlantTime> FrameNamer::first_and_last_cut(const Parties& parties,
+                                                               FrameNumber frame) const {
   std::pair cuts{PlantTime::max(), PlantTime{}};
   for (const auto& [node, party] : parties) {
     for (const Destination* grid : party.grids) {
@@ -197,7 +198,7 @@ std::pair<PlantTime, PlantTime> Planner::first_and_last_cut(const Parties& parti
   return cuts;
 }
 
-void Planner::name_routes(Plan& plan, const Parties& parties) const {
+void FrameNamer::name_routes(Plan& plan, const Parties& parties) const {
   for (RouteResult& route : plan.result.routes) {
     if (route.state == TakeState::relayed) route.frame = plan.result.frame;
     if (route.state != TakeState::accepted && route.state != TakeState::kept) continue;
@@ -216,11 +217,11 @@ void Planner::name_routes(Plan& plan, const Parties& parties) const {
   }
 }
 
-PlantTime Planner::entry_arrival(std::span<const ProcessId> nodes) {
+PlantTime FrameNamer::entry_arrival(std::span<const ProcessId> nodes) {
   return context_.time() + context_.transit.entry(context_.self, nodes) + overrun_;
 }
 
-PlantTime Planner::earliest(std::span<const DestinationId> destinations) {
+PlantTime FrameNamer::earliest(std::span<const DestinationId> destinations) {
   std::vector<ProcessId> nodes;
   for (DestinationId destination : destinations) nodes.push_back(plant_.destinations[destination].node);
   std::ranges::sort(nodes);
@@ -234,7 +235,7 @@ PlantTime Planner::earliest(std::span<const DestinationId> destinations) {
   return entry_arrival(nodes) + slowest + std::max(margin.safe, timing::noise(destinations.size()));
 }
 
-PlantTime Planner::earliest_setting() {
+PlantTime FrameNamer::earliest_setting() {
   std::vector<ProcessId> nodes;
   for (ProcessId id = 0; id < plant_.processes.size(); ++id) {
     if (plant_.processes[id].role == Role::node) nodes.push_back(id);
@@ -243,7 +244,7 @@ PlantTime Planner::earliest_setting() {
          std::max(context_.lateness.of_salvos(context_.steady(), Step::entry, 1).safe, timing::kNoise);
 }
 
-PlantTime Planner::after_earlier_takes(DestinationId destination) const {
+PlantTime FrameNamer::after_earlier_takes(DestinationId destination) const {
   PlantTime after = last_at_once_[destination];
   for (const Take& take : context_.state.timeline(destination).takes) {
     if (take.immediate)
@@ -252,7 +253,7 @@ PlantTime Planner::after_earlier_takes(DestinationId destination) const {
   return after;
 }
 
-void Planner::note_proposed(const SalvoRequest& request, const Plan& plan) {
+void FrameNamer::note_proposed(const SalvoRequest& request, const Plan& plan) {
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     const RouteResult& route = plan.result.routes[i];
     if (route.state != TakeState::accepted) continue;
@@ -262,7 +263,7 @@ void Planner::note_proposed(const SalvoRequest& request, const Plan& plan) {
 }
 
 // One stall delays every entry that is under way, so commits that overlap count as one.
-void Planner::note_commit(SteadyTime proposed) {
+void FrameNamer::note_commit(SteadyTime proposed) {
   if (proposed < last_commit_ || !context_.log->leading()) return;
   last_commit_ = context_.steady();
   const Nanos time = last_commit_ - proposed;

@@ -1,24 +1,112 @@
-// Why one route must be refused.
+#include "registry/planning/checker.h"
+
 #include <fmt/format.h>
 
 #include "control/timing.h"
 #include "plant/describe.h"
 #include "plant/timing.h"
 #include "registry/planning/loans.h"
-#include "registry/planning/planner.h"
+#include "registry/planning/warnings.h"
 
 namespace fabric::registry {
 namespace {
 
 constexpr const char* kListedTwice = "the salvo has an earlier route to this destination";
+constexpr std::size_t kFetchedTogether = 8;  // routes
 constexpr Nanos kOneSample{kNanosPerSecond / kSampleRate};
 
 }  // namespace
 
-Nanos Planner::time_for(Fetch fetch) { return fetch.round_trip + 2 * timing::kPerHop * fetch.hops; }
+void Checker::expect_moves(Nanos extra_move_time) {
+  moving_until_ = context_.steady() + timing::kMoving + 3 * extra_move_time;
+}
+
+// In two passes, since the second needs what the first fetches.
+void Checker::expect(std::span<const RouteRequest> routes, const Admission& admission) const {
+  const auto for_each_flow = [&](auto act) {
+    for (const RouteRequest& route : routes) {
+      for (const FlowId flow : route.flows) {
+        if (route.destination < plant_.destinations.size() && flow < plant_.flows.size())
+          act(route.destination, flow);
+      }
+    }
+  };
+  for_each_flow([&](DestinationId destination, FlowId flow) {
+    prefetch(plant_.destinations[destination]);
+    prefetch(plant_.flows[flow]);
+    admission.trees().expect_tree(flow);
+  });
+  for (const RouteRequest& route : routes) context_.state.expect(route.destination);
+  for_each_flow([&](DestinationId, FlowId flow) { admission.trees().expect_branches(flow); });
+}
+
+Plan Checker::skim(const SalvoRequest& request, std::size_t sampled) {
+  Admission& admission = context_.reservations.admission();
+  ++checks_;
+  Plan plan{.fetch = std::vector<Nanos>(request.routes.size()), .roomy = true};
+  plan.result.routes.resize(request.routes.size());
+  for (std::size_t i = 0; i < request.routes.size(); ++i) {
+    const RouteRequest& route = request.routes[i];
+    if (!check_shape(route).empty()) {
+      plan.result.routes[i].state = TakeState::rejected;
+    } else if (i % (request.routes.size() / sampled) == 0 && is_flow(route.flows.front())) {
+      plan.fetch[i] =
+          time_for(admission.fetch_time(route.destination, route.flows.front()).value_or(Fetch{}));
+    }
+  }
+  return plan;
+}
+
+Plan Checker::check_routes(const SalvoRequest& request, Check check) {
+  const bool with_evidence = check == Check::everything;
+  Admission& admission = context_.reservations.admission();
+  admission.begin_salvo();
+  ++checks_;
+  Plan plan{.result = blank_result(request, context_.time()),
+            .fetch = std::vector<Nanos>(request.routes.size())};
+  plan.result.routes.reserve(request.routes.size());
+  std::vector<Backfill> backfills(request.routes.size());
+  for (const RouteRequest& route : request.routes) {
+    const std::size_t place = plan.result.routes.size();
+    if (place % kFetchedTogether == 0)
+      expect(
+          std::span(request.routes).subspan(place, std::min(kFetchedTogether, request.routes.size() - place)),
+          admission);
+    RouteResult& result = plan.result.routes.emplace_back();
+    if (route.destination < plant_.destinations.size()) {
+      result.destination = route.destination;
+    } else {
+      result.name = route.name;
+    }
+    if (with_evidence && !route.asked.empty() && check_relay(request, route, plan, result)) continue;
+    std::string refusal = check_shape(route);
+    if (refusal.empty() && is_kept(request, route)) {
+      result.state = TakeState::kept;
+      result.reason = "unchanged: it has these sources already, and is " +
+                      describe(*context_.state.timeline(route.destination).lock);
+      continue;
+    }
+    if (refusal.empty())
+      refusal = check_lock(request, context_.state.timeline(route.destination).lock.get(), plan, result);
+    if (refusal.empty() && with_evidence) refusal = check_spares(request, place);
+    if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
+    if (refusal.empty())
+      refusal = check_network(request, route, plan.fetch[place], backfills[place], result.reason);
+    if (!refusal.empty()) {
+      result.state = TakeState::rejected;
+      result.reason = std::move(refusal);
+      continue;
+    }
+    if (check == Check::shapes_and_paths) continue;
+    warn_of_black(plant_, context_.state, route, result.reason);
+    under_way_.hold(route);
+  }
+  for (std::size_t i = 0; i < backfills.size(); ++i) plan.fetch[i] += admission.time_for(backfills[i]);
+  return plan;
+}
 
 // A fetch starts again, from as far off as the source, if its flow moves to another path meanwhile.
-Nanos Planner::time_to_move(const Destination& destination, const Route& route) const {
+Nanos Checker::time_to_move(const Destination& destination, const Route& route) const {
   Nanos longest{0};
   for (const FlowId flow : route) {
     std::optional<Nanos> fastest;
@@ -36,7 +124,7 @@ Nanos Planner::time_to_move(const Destination& destination, const Route& route) 
   return longest;
 }
 
-bool Planner::check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
+bool Checker::check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                           RouteResult& result) const {
   auto relay = context_.annex != nullptr ? context_.annex->check(route) : std::nullopt;
   if (!relay) return false;
@@ -62,7 +150,7 @@ bool Planner::check_relay(const SalvoRequest& request, const RouteRequest& route
   return true;
 }
 
-std::string Planner::check_shape(const RouteRequest& route) {
+std::string Checker::check_shape(const RouteRequest& route) {
   if (!route.refusal.empty()) return route.refusal;
   if (route.destination >= plant_.destinations.size()) return "there is no such destination";
   if (plant_.destinations[route.destination].removed)
@@ -84,9 +172,9 @@ std::string Planner::check_shape(const RouteRequest& route) {
   return {};
 }
 
-std::string Planner::check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
+std::string Checker::check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
                                 RouteResult& route) const {
-  if (is_locking(route.destination)) {
+  if (under_way_.is_locking(route.destination)) {
     plan.undecided = true;
     return "its lock is being changed";
   }
@@ -99,32 +187,32 @@ std::string Planner::check_lock(const SalvoRequest& request, const pb::Lock* loc
 
 // A saved salvo's route that would leave a locked destination as it is. It makes no take, which could cut
 // through the lock if an override changed the destination meanwhile.
-bool Planner::is_kept(const SalvoRequest& request, const RouteRequest& route) const {
+bool Checker::is_kept(const SalvoRequest& request, const RouteRequest& route) const {
   const Timeline& timeline = context_.state.timeline(route.destination);
   if (!timeline.lock || verb_of(request.intent) != Verb::fire || request.override_locks ||
-      is_locking(route.destination) || is_changing(route.destination))
+      under_way_.is_locking(route.destination) || under_way_.is_changing(route.destination))
     return false;
   const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
   return changes_nothing(wanted_at(timeline, now), route.flows);
 }
 
 // A node avoids the spares that it knows to be lent, but it learns of a loan only from its next grant.
-std::string Planner::check_spares(const SalvoRequest& request, std::size_t route) const {
+std::string Checker::check_spares(const SalvoRequest& request, std::size_t route) const {
   if (request.settings.empty()) return {};
   for (FlowId flow : request.routes[route].flows) {
     if (!is_flow(flow) || !plant_.flows[flow].spare) continue;
     if (std::ranges::count(request.settings, input_key(plant_, flow), &SettingChange::key) == 0) continue;
-    if (unapplied_loans_.contains(flow) || lent_spares(plant_, context_.state).contains(flow))
+    if (under_way_.borrows(flow) || lent_spares(plant_, context_.state).contains(flow))
       return fmt::format("a destination on another node has just taken {}; ask again",
                          describe_flow(plant_, flow));
   }
   return {};
 }
 
-std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan& plan,
+std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan& plan,
                                     std::string& warning) const {
   const Timeline& timeline = context_.state.timeline(route.destination);
-  if (timeline.takes.size() + timeline.withdrawn.size() + unapplied_[route.destination] >= kMaxTakes) {
+  if (timeline.takes.size() + timeline.withdrawn.size() + under_way_.takes(route.destination) >= kMaxTakes) {
     return fmt::format("the destination already has {} takes waiting", kMaxTakes);
   }
   const Evidence& evidence = context_.evidence;
@@ -150,7 +238,7 @@ std::string Planner::check_evidence(const RouteRequest& route, bool force, Plan&
   return {};
 }
 
-std::string Planner::absence(FlowId flow) const {
+std::string Checker::absence(FlowId flow) const {
   const Evidence& evidence = context_.evidence;
   const ProcessId sender = plant_.flows[flow].node;
   const bool gone = evidence.silent_for(sender, timing::kProcessAge);
@@ -161,7 +249,7 @@ std::string Planner::absence(FlowId flow) const {
 }
 
 // A spare input may be given its stream by the same salvo, so what it carries now says nothing.
-std::uint32_t Planner::expected_levels(const RouteRequest& route) {
+std::uint32_t Checker::expected_levels(const RouteRequest& route) {
   std::uint32_t levels = 0;
   for (std::size_t level = 0; level < route.flows.size(); ++level) {
     const FlowId flow = route.flows[level];
@@ -172,7 +260,7 @@ std::uint32_t Planner::expected_levels(const RouteRequest& route) {
   return levels;
 }
 
-std::string Planner::check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
+std::string Checker::check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                                    Backfill& backfill, std::string& warning) {
   const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
   const Flows before = wanted_at(context_.state.timeline(route.destination), now);
@@ -187,8 +275,7 @@ std::string Planner::check_network(const SalvoRequest& request, const RouteReque
   if (admitted.two_clocks && warning.empty()) warning = warn_of_mute(route_);
   if (admitted.unreachable) admitted = check(false);  // a breakaway need not answer for what it leaves
   fetch = time_for(admitted.fetch);
-  if (context_.steady() < moving_until_)
-    fetch += time_to_move(plant_.destinations[route.destination], route_);
+  if (is_moving()) fetch += time_to_move(plant_.destinations[route.destination], route_);
   if (admitted.unreachable && request.force) warning = std::exchange(admitted.refusal, {});
   if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
   if (admitted.refusal.empty())
@@ -196,7 +283,7 @@ std::string Planner::check_network(const SalvoRequest& request, const RouteReque
   return std::move(admitted.refusal);
 }
 
-std::string Planner::warn_of_mute(const Route& route) const {
+std::string Checker::warn_of_mute(const Route& route) const {
   std::optional<ProcessId> first;
   for (FlowId flow : route) {
     if (flow == kNoFlow) continue;

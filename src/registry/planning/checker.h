@@ -1,0 +1,58 @@
+// Why a route must be refused, and how long its media takes to fetch.
+#pragma once
+
+#include "registry/admission/added_links.h"
+#include "registry/planning/context.h"
+#include "registry/planning/under_way.h"
+
+namespace fabric::registry {
+
+class Checker {
+ public:
+  // Each includes those before it. The first holds nothing, so it judges each route's capacity alone.
+  enum class Check : std::uint8_t { shapes_and_paths, capacity, everything };
+
+  Checker(Context& context, UnderWay& under_way)
+      : context_(context), plant_(context.plant), under_way_(under_way) {
+    take_edition();
+  }
+
+  void take_edition() { listed_.resize(plant_.destinations.size()); }
+  void expect_moves(Nanos extra_move_time);  // flows are about to change their paths
+  bool is_moving() const { return context_.steady() < moving_until_; }
+
+  Plan check_routes(const SalvoRequest& request, Check check);
+
+  // Where every link could carry the whole salvo, no route's path need be walked. So many are, for `fetch`.
+  Plan skim(const SalvoRequest& request, std::size_t sampled);
+
+  // One bit for each level whose media should come: its source is not known to be absent or out of reach.
+  std::uint32_t expected_levels(const RouteRequest& route);
+
+ private:
+  void expect(std::span<const RouteRequest> routes, const Admission& admission) const;
+  bool check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
+                   RouteResult& result) const;  // false: not the annex's
+  std::string check_shape(const RouteRequest& route);
+  std::string check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
+                         RouteResult& route) const;
+  bool is_kept(const SalvoRequest& request, const RouteRequest& route) const;
+  std::string check_spares(const SalvoRequest& request, std::size_t route) const;
+  std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
+  std::string absence(FlowId flow) const;
+  std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
+                            Backfill& backfill, std::string& warning);
+  std::string warn_of_mute(const Route& route) const;
+  Nanos time_to_move(const Destination& destination, const Route& route) const;
+
+  Context& context_;
+  const Plant& plant_;
+  UnderWay& under_way_;
+  AddedLinks added_links_{plant_, context_.transit.paths()};
+  Route route_;                        // being checked
+  std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
+  std::uint64_t checks_ = 0;
+  SteadyTime moving_until_;
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,80 @@
+// Names frames: the plant file says when each step should end, and the margins how late it may be.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "registry/planning/context.h"
+#include "registry/planning/plan.h"
+
+namespace fabric::registry {
+
+class FrameNamer {
+ public:
+  explicit FrameNamer(Context& context) : context_(context), plant_(context.plant) { take_edition(); }
+
+  void take_edition() { last_at_once_.resize(plant_.destinations.size()); }
+
+  // For the plan's accepted routes. Returns why not, if the frame that was asked for is too soon.
+  std::string name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan);
+
+  // A take asked for at once never goes before another that was.
+  void note_proposed(const SalvoRequest& request, const Plan& plan);
+
+  // The earliest instant for an entry that is proposed now, with no hint and no media to wait for.
+  PlantTime earliest(std::span<const DestinationId> destinations);
+  PlantTime earliest_setting();  // the same for a salvo with no routes, which may concern any node
+
+  // So that the leader allows for a disk or a network that stays slower than the plant file says.
+  void note_commit(SteadyTime proposed);
+
+ private:
+  // One node of a salvo.
+  struct Party {
+    std::size_t routes = 0;
+    Nanos fetch{0};      // the longest
+    PlantTime in_order;  // after its destinations' earlier takes
+    Slowness slowness;
+    Nanos allowance{0};        // for that
+    bool left_behind = false;  // the others do not wait for it
+    PlantTime ready;
+    boost::container::small_vector<const Destination*, 2> grids;  // one of each rate and link offset
+  };
+  using Parties = boost::container::flat_map<ProcessId, Party>;
+
+  // When each step of a salvo should end at its last node, by the plant file.
+  struct Steps {
+    Hinted hinted;
+    std::size_t routes = 0;
+    PlantTime entry;
+    PlantTime media;
+    PlantTime held_back;  // no frame from here on is written before the hint comes
+    Margin entry_margin;
+    Margin media_margin;
+    Nanos write_ahead{0};
+    Nanos notice{0};     // that a node needs, if the entry is its first word of the salvo
+    PlantTime unhinted;  // the earliest instant then, with the margins
+    bool hintable = false;
+  };
+
+  Parties parties_to(const SalvoRequest& request, const Plan& plan) const;
+  Steps time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties, Hinted hinted);
+  void set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties, Steps& steps);
+  FrameNumber earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
+                             const Steps& steps);
+  std::pair<PlantTime, PlantTime> first_and_last_cut(const Parties& parties, FrameNumber frame) const;
+  void name_routes(Plan& plan, const Parties& parties) const;
+  PlantTime after_earlier_takes(DestinationId destination) const;
+  PlantTime entry_arrival(std::span<const ProcessId> nodes);
+
+  Context& context_;
+  const Plant& plant_;
+  std::vector<std::uint64_t> weighed_;  // by process: the last salvo whose margins allowed for its stalls
+  std::uint64_t weighings_ = 0;
+  std::vector<PlantTime> last_at_once_;  // by destination
+  std::array<Nanos, 5> overruns_{};      // of the last commits
+  std::size_t commits_ = 0;
+  SteadyTime last_commit_;
+  Nanos overrun_{0};  // their median
+};
+
+}  // namespace fabric::registry

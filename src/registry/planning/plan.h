@@ -1,0 +1,44 @@
+// What the planner makes of a salvo.
+#pragma once
+
+#include <set>
+
+#include "control/salvo.h"
+#include "control/timing.h"
+#include "registry/admission/admission.h"
+#include "registry/state/stored.pb.h"
+
+namespace fabric::registry {
+
+// Hints for all of a salvo's routes. They leave before its request or entry does, so whatever becomes of
+// their replica, no salvo is committed without them.
+struct Hinted {
+  ProcessId by = 0;
+  PlantTime at;
+  PlantTime not_before;  // they fetched nothing for a frame that is due sooner
+};
+
+struct Plan {
+  SalvoResult result;
+  std::vector<Nanos> fetch;  // by route: from a node's joining until it has the media
+  PlantTime reach_by;        // for the entry
+  PlantTime hints_by;        // for this replica's hints to leave, if the frame rests on them alone
+  pb::Forecast forecast;     // if the leader chose the frame
+  bool needs_hint = false;   // from this replica, now
+  bool moving = false;       // head starts may go astray, as while flows change their paths, or not be sent
+  bool roomy = false;      // it is big, and every link has room for all of it, so its joins get a head start
+  bool rushed = false;     // it is small, and too many such are coming for each to get a head start
+  bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent
+
+  std::vector<std::string> orders;               // one for each relayed route
+  std::set<std::string> receivers;               // that its routes have named so far
+  PlantTime relayable;                           // the earliest that their devices can be told
+  std::vector<pb::ThirdPartyTarget> overridden;  // the receivers of those that override a lock
+};
+
+// Accepted, with no routes yet.
+SalvoResult blank_result(const SalvoRequest& request, PlantTime asked);
+
+constexpr Nanos time_for(Fetch fetch) { return fetch.round_trip + 2 * timing::kPerHop * fetch.hops; }
+
+}  // namespace fabric::registry

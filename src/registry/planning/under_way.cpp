@@ -1,0 +1,35 @@
+#include "registry/planning/under_way.h"
+
+#include "registry/planning/loans.h"
+
+namespace fabric::registry {
+
+void UnderWay::hold(const RouteRequest& route) {
+  ++takes_[route.destination];
+  Admission& admission = reservations_.admission();
+  for (const FlowId flow : route.flows) {
+    if (is_flow(flow)) admission.reserve(route.destination, flow, Use::planned);
+    if (is_loan(plant_, route.destination, flow)) loans_.insert(flow);
+  }
+}
+
+void UnderWay::release(const SalvoRequest& request, const Plan& plan) {
+  for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
+    if (plan.result.routes[i].state != TakeState::accepted) continue;
+    assert(is_changing(request.routes[i].destination));
+    if (--takes_[request.routes[i].destination] == 0)
+      reservations_.expect_no_take(request.routes[i].destination);
+    for (FlowId flow : request.routes[i].flows) {
+      if (is_flow(flow)) reservations_.adopt(request.routes[i].destination, flow);
+      if (is_loan(plant_, request.routes[i].destination, flow)) loans_.erase(loans_.find(flow));
+    }
+  }
+}
+
+void UnderWay::note_locking(std::span<const DestinationId> destinations, int entries) {
+  for (DestinationId destination : destinations) {
+    if ((locking_[destination] += entries) == 0) locking_.erase(destination);
+  }
+}
+
+}  // namespace fabric::registry

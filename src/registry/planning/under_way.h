@@ -1,0 +1,37 @@
+// What this replica has planned, and the log has yet to apply.
+#pragma once
+
+#include "registry/planning/plan.h"
+#include "registry/planning/reservations.h"
+
+namespace fabric::registry {
+
+class UnderWay {
+ public:
+  UnderWay(const Plant& plant, Reservations& reservations) : plant_(plant), reservations_(reservations) {
+    take_edition();
+  }
+
+  void take_edition() { takes_.resize(plant_.destinations.size()); }
+
+  // An accepted route holds its capacity, and any spare input, until its plan is released.
+  void hold(const RouteRequest& route);
+  void release(const SalvoRequest& request, const Plan& plan);
+  std::uint32_t takes(DestinationId destination) const { return takes_[destination]; }
+  bool is_changing(DestinationId destination) const { return takes(destination) > 0; }
+  bool borrows(FlowId spare) const { return loans_.contains(spare); }
+
+  // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
+  void note_locking(std::span<const DestinationId> destinations, int entries);
+  bool is_locking(DestinationId destination) const { return locking_.contains(destination); }
+  bool is_locking_any() const { return !locking_.empty(); }
+
+ private:
+  const Plant& plant_;
+  Reservations& reservations_;
+  std::vector<std::uint32_t> takes_;  // by destination
+  std::multiset<FlowId> loans_;
+  std::map<DestinationId, int> locking_;  // kNoDestination stands for all third parties
+};
+
+}  // namespace fabric::registry

@@ -1,0 +1,66 @@
+// What one entry does to takes that are on timelines already, and to their records.
+#pragma once
+
+#include "registry/state/drafts.h"
+#include "registry/state/schedule.h"
+#include "registry/state/settings.h"
+#include "registry/state/stored.pb.h"
+
+namespace fabric::registry {
+
+using Changed = std::vector<DestinationId>;  // those whose timelines did
+
+// Each public call is one whole change, and keeps the record and the timelines in step.
+class TakeChanges {
+ public:
+  TakeChanges(Schedule& schedule, History& history, Settings& settings, std::set<SalvoKey>& closing,
+              Revision revision)
+      : schedule_(schedule), history_(history), settings_(settings), closing_(closing), revision_(revision) {}
+
+  Changed amend(const pb::AmendEntry& entry);
+  Changed settle(const pb::SettleEntry& entry);
+  void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
+  void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now);  // see State
+
+  // In take_stops.cpp.
+  Changed cancel(const pb::CancelEntry& entry);
+  Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);
+
+ private:
+  using Waiting = std::map<SalvoKey, std::map<std::pair<DestinationId, std::string>, std::uint32_t>>;
+
+  void confirm(SalvoKey key, const pb::TakeReport& report);
+  void abandon(DestinationId destination, const Take& take, PlantTime gone_by, std::string_view cause);
+  void abandon_withdrawals(DestinationId destination);
+  Changed commit();
+
+  Waiting find_waiting(const pb::SalvoEntry& entry, const SalvoResult& lock) const;
+  void stop(Record& record, RouteResult& route, const std::string& cause, bool near);
+  void withdraw(const Record& record, RouteResult& route, const std::string& cause);
+  void set_closing(const Record& record, RouteResult& route, bool closing);
+  void withdraw_closing(const pb::AmendEntry& entry, Record& record);
+  std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
+  void drop_settings_if_void(const Record& record);
+  void update_locks(const Record& salvo);
+
+  // Calls `change(timeline, take)` if the timeline has a take from `entry`. Its node is then to be told.
+  template <class Change>
+  void change_take(DestinationId destination, Revision entry, Change change) {
+    if (!schedule_.holds(destination, entry)) return;
+    schedule_.edit(destination, [&](Timeline& timeline) {
+      change(timeline, std::ranges::find(timeline.takes, entry, &Take::entry));
+      timeline.revision = revision_;
+    });
+    changed_.push_back(destination);
+  }
+
+  Schedule& schedule_;
+  History& history_;
+  Settings& settings_;
+  std::set<SalvoKey>& closing_;  // salvos with a take in that state
+  Revision revision_;
+  Drafts drafts_{history_};
+  Changed changed_;
+};
+
+}  // namespace fabric::registry
