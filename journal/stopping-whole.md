@@ -28,12 +28,15 @@ A take was accepted for a node that had just died, and a lock made it `closing`.
 `closing`, and started on the take as on any whose frame has passed. The take now carries the flag in any timeline that is sent, and a node that starts leaves it out.
 No push is sent for the flag, because a running node never fires without a frame from the log.
 
-Three smaller faults came out of reading the same code, and of the new themes:
+More came out of reading the same code, and of the new themes:
 
 - A lock that was sent again was answered without waiting for the nodes.
 - A closing take that had cut could not be settled behind an earlier one that kept missing (81016695). The answer waited 2 s, and a restart then withdrew a take that had been
   on air all that time. It now goes back to `accepted`.
 - A take that is wanted again can cut just as the leader, going by an older report, gives it another frame. Its node kept silent, so the record had the wrong frame. It now speaks.
+- An undo of a take that had not yet cut passed over a scheduled one that was placed before it but not yet due, and so went back to the wrong source (83009108).
+- A restarted node reports its route while it is still fetching it. The leader took those flows to be near at hand, and split a salvo (72073929). A flow now counts only once it has come.
+  If the node dies just before the request, no replica can know (73003946). The judge now excuses that miss.
 
 ## Three seeds in which the judge was wrong
 

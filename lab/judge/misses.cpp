@@ -62,6 +62,23 @@ class Miss {
     return any_fault([&](const FaultNote& fault) { return hearing_.faults.touches(fault, link); });
   }
 
+  // Whether a node that played the flow died too lately for any replica to be sure of that.
+  bool had_just_left(FlowId flow) const {
+    const TrueTime asked = take_.salvo->due;
+    const auto plays_it = [&](DestinationId id) {
+      const Tape& tape = hearing_.tapes[id];
+      return std::ranges::any_of(tape.runs(), [&](const Run& run) {
+        return run.route_known && run.due < asked && run.last_due > asked - kMending &&
+               std::ranges::count(tape.route(run), flow) > 0;
+      });
+    };
+    return any_fault([&](const FaultNote& fault) {
+      return fault.kind == FaultNote::Kind::down && std::ranges::any_of(fault.processes, [&](ProcessId id) {
+               return std::ranges::any_of(plant_.processes[id].destinations, plays_it);
+             });
+    });
+  }
+
   bool is_held_up(FlowId flow) const {
     if (flow >= plant_.flows.size()) return false;
     const auto at_its_source = [&](const FaultNote& fault) {
@@ -74,7 +91,7 @@ class Miss {
              std::ranges::any_of(paths.path(node_, flow, plane),
                                  [&](const Port& port) { return is_spoiled(port.link); });
     };
-    return any_fault(at_its_source) || std::ranges::any_of(kPlanes, on_its_path);
+    return any_fault(at_its_source) || had_just_left(flow) || std::ranges::any_of(kPlanes, on_its_path);
   }
 
   // It does not fire without the takes that were first named for the same destination and frame.

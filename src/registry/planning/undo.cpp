@@ -23,8 +23,14 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
   Flows played = timeline.base;
   bool certain = true;
   bool restarted = false;  // then only the log works out which levels are in doubt
-  for (const Take& take : timeline.takes) {
-    if (take.repair || (!take.immediate && take.place > last_due)) continue;
+  // A scheduled take that is not yet due still plays before any that was asked for at once and follows it.
+  const auto is_ahead = [&](const Take& take) {
+    return take.repair || (!take.immediate && take.place > last_due);
+  };
+  const auto end = std::find_if_not(timeline.takes.rbegin(), timeline.takes.rend(), is_ahead).base();
+  for (auto next = timeline.takes.begin(); next != end; ++next) {
+    const Take& take = *next;
+    if (take.repair) continue;
     const NodeWord word = context.evidence.takes().of(context.plant, context.era(), id, take);
     restarted = restarted || word.state == TakeState::unknown;
     if (word.state == TakeState::overtaken || (is_over(word.state) && !has_aired(word.state))) continue;
