@@ -74,6 +74,7 @@ def run(options: argparse.Namespace) -> None:
 
     with tempfile.TemporaryDirectory() as name:
         work = Path(name)
+        kept: Path = options.dir or work / "run"
         common: list[Any] = ["--credentials", folder / "secrets"]
         witness = [options.build / "fabric-lab", "witness", folder / "drill.toml", *common]
         witness += ["--begin", str(options.begin), "--record", work / "record.json"]
@@ -82,10 +83,10 @@ def run(options: argparse.Namespace) -> None:
             witness += ["--operate", "--look-up-last"]
         else:
             launch: list[Any] = [options.build / "fabric", "up", folder / "plant.toml"]
-            launch += ["--host", options.address, "--dir", work / "run"]
+            launch += ["--host", options.address, "--dir", kept]
             launch += ["--test-signal", "--seed", (folder / "seed").read_text()]
             up = subprocess.Popen([*launch, *common])
-            witness += ["--dir", work / "run"]
+            witness += ["--dir", kept]
         try:
             sleep_until(options.begin - 4)
             watching = subprocess.Popen(witness)
@@ -146,6 +147,7 @@ def main() -> None:
     step[run].add_argument("--address", required=True, help="of this machine")
     step[run].add_argument("--begin", type=int, required=True, help="a Unix time, 40 s or more ahead")
     step[run].add_argument("--set-date", action="store_true", help="from the operators' machine, as root")
+    step[run].add_argument("--dir", type=Path, help="a new folder for the plant, if it is to be restarted")
     step[run].add_argument("--linger", type=float, default=12, help="seconds to play on after the end")
     for function in (run, verdict):
         step[function].add_argument("--out", type=Path, required=True, help="the folder of records")
