@@ -19,7 +19,7 @@ void note_and_add(benchmark::State& state) {
   StampSpan span;
   for ([[maybe_unused]] auto round : state) {
     benchmark::DoNotOptimize(stamp);
-    ledger.note(stamp);
+    ledger.note(stamp, Plane::red);
     span.add(stamp);
     benchmark::DoNotOptimize(span);
   }
@@ -32,7 +32,7 @@ void judge(benchmark::State& state) {
   std::array<StampSpan, 2> spans;
   for (ProcessId side = 0; side < 2; ++side) {
     const ClockStamp stamp = stamp_of(side % state.range(0));
-    ledger.note(stamp);
+    ledger.note(stamp, Plane::red);
     spans[side].add(stamp);
   }
   for ([[maybe_unused]] auto round : state) {

@@ -4,11 +4,12 @@
 #include <cmath>
 
 #include "plant/timetable.h"
+#include "plant/timing.h"
 
 namespace fabric::clock {
 
 // Only the worst of each figure is read, as from a data sheet. No clock knows its own errors.
-Assumptions::Assumptions(const Plant& plant) : tick(beat_period(plant)) {
+Assumptions::Assumptions(const Plant& plant) : tick(beat_period(plant)), frame_life(backlog_time(plant)) {
   for (const Process& process : plant.processes) {
     drift = std::max(drift, std::abs(process.clock.drift_ppm) * 1e-6);
     wander = std::max(wander, 2 * process.clock.wander_ppb_per_s * 1e-18);

@@ -21,6 +21,9 @@ inline constexpr Nanos kSlewNotice = 2s;
 // A clock that may be further out than this has only guessed the time.
 inline constexpr Nanos kGuess = 4ms;
 
+// A step that lasts this long is always seen, since a link that a proof rests on is crossed more often.
+inline constexpr Nanos kShortestBlip = 8ms;
+
 // The root vouches for its timescale this often.
 inline constexpr Nanos kBeatPeriod = 62500us;
 
@@ -33,16 +36,15 @@ struct Assumptions {
   Nanos tick;              // between the wake-ups of sources, and of the routers that join them
   Nanos longest_link{0};
   Nanos longest_lag{0};   // of any flow, from capture to sending
+  Nanos frame_life{0};    // from a frame's start until the last destination has played it
   Nanos loosest_host{0};  // the widest bound that is stated for a host's clock
 
   // A root whose latest beat is older than this is lost.
   Nanos root_timeout() const { return 400ms + 6 * longest_link; }
 
-  // Between the exchanges of routers that join sources.
-  Nanos inner_period() const { return std::min<Nanos>(8ms, 4 * tick); }
-
-  // Every such link has shown a step within this: an exchange, the next for its stamp, and a wake-up.
-  Nanos showing() const { return 2 * inner_period() + tick; }
+  // Every link that joins sources has shown a step within this: an exchange, the next for its stamp, and a
+  // wake-up.
+  Nanos showing() const { return 2 * kShortestBlip + tick; }
 
   // The same, from a frame's end, for a step before it: a wake-up to send, and one to read.
   Nanos showing_after_frame() const { return 2 * tick + 1ms; }

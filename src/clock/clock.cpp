@@ -27,6 +27,11 @@ constexpr Nanos kLongStall = 250ms;
 // which is what it would cost to take a step for a stall.
 constexpr Nanos kLeap = 3s;
 
+bool has_only_hosted_sources(const Plant& plant) {
+  return std::ranges::all_of(plant.processes,
+                             [](const Process& each) { return each.flows.empty() || each.clock.host; });
+}
+
 }  // namespace
 
 Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
@@ -34,6 +39,7 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       io_(io),
       tick_(beat_period(plant)),
       outputs_(!plant.processes[self].destinations.empty()),
+      hosted_sources_(has_only_hosted_sources(plant)),
       assumed_(plant),
       follower_(plant, self, assumed_, io),
       asker_(plant, self, follower_.ranking(), assumed_),
@@ -53,12 +59,14 @@ void Clock::take_edition(const Plant& plant) {
   const Assumptions next(plant);
   assumed_.longest_link = std::max(assumed_.longest_link, next.longest_link);
   assumed_.longest_lag = std::max(assumed_.longest_lag, next.longest_lag);
+  assumed_.frame_life = std::max(assumed_.frame_life, next.frame_life);
+  hosted_sources_ = has_only_hosted_sources(plant);
   assumed_.loosest_host = next.loosest_host;
   outputs_ = !plant.processes[self_].destinations.empty();
   recent_bounds_.set_span(assumed_.longest_lag + 2 * kUpdatePeriod);
   follower_.take_edition(plant);
   asker_ = Asker(plant, self_, follower_.ranking(), assumed_);
-  rifts_.take_edition(plant, plant_time(latest_));
+  rifts_.take_edition(plant);
   while (neighbours_.size() < plant.processes[self_].ports.size())
     neighbours_.emplace_back(plant, assumed_, self_, neighbours_.size(), io_);
   for (Neighbour& neighbour : neighbours_) neighbour.take_edition(plant);
@@ -90,7 +98,6 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   const LinkFilter& link = neighbour.link();
   ++exchanges_;
   leaps_.on_exchange();
-  if (neighbour.take_return()) note_slip(now, port, 0ns);
   if (verdict == agreed) {
     // Media that was captured while the oscillator was out may still be unsent.
     if (!custody_.extend(link, neighbours_)) recent_bounds_.add(now, kUnknown);
@@ -109,19 +116,16 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
   if (verdict == shifted || (verdict == rerouted && on_hosts()))
     witness_.excuse(port, link, verdict == rerouted);
-  if (verdict == rerouted) note_slip(now, port, 0ns);
   if (verdict != stepped && verdict != rerouted) return;
   ++jumps_;
   // A line that was drawn through noise can itself be out by a little more than the link's blind spot.
   const bool plain = verdict == stepped && link.slipping() &&
                      to_double(link.slip()) > 2 * link.blind_spot() + link.estimate(now).error;
   if (!Custody::cleared(link, neighbours_)) on_own_step(plain);
-  neighbour.restart();
+  neighbour.restart_after_jump(now);
 }
 
-// With no `size`, the link has only been blind for a while. Host clocks need it for no more than gross steps.
 void Clock::note_slip(LocalTime now, PortId port, Nanos size) {
-  if (size == 0ns && on_hosts()) return;
   const Neighbour& neighbour = neighbours_[port];
   if (!locked() || neighbour.only_listens() || asker_.duty() == Duty::listener) return;
   // No proof rests on such a link, and its noise would fill the plant with testimony.
@@ -165,6 +169,9 @@ void Clock::poll(LocalTime now) {
   follower_.update(now, neighbours_, neighbours_.empty() ? now : custody_.through(), grade(now));
   unchecked_ = follower_.awaits_check(now, neighbours_);
   if (due) turn_dial(now);
+  if (due) compare_times(now);
+  adrift_until_ = std::min(hears_one_root(now) ? adrift_until_ : LocalTime::max(),
+                           now + assumed_.frame_life + 2 * kUpdatePeriod);
   announce(now);
 }
 
@@ -193,7 +200,7 @@ void Clock::on_own_step(bool certain) {
   leapt_short_ = may_be_far_ahead();
   stepped_ = true;
   end_run();
-  for (Neighbour& neighbour : neighbours_) neighbour.restart();
+  for (Neighbour& neighbour : neighbours_) neighbour.restart_after_jump(latest_);
 }
 
 void Clock::end_run() {
@@ -210,11 +217,35 @@ void Clock::check_links(LocalTime now) {
   const Nanos timeout = kLinkTimeout + 2 * assumed_.longest_link + (gap <= kLeap ? gap : 0ns);
   for (Neighbour& neighbour : neighbours_) {
     if (neighbour.link().measuring() && abs(now - neighbour.link().confirmed()) > timeout)
-      neighbour.time_out();
+      neighbour.restart();
   }
   rifts_.expire(now, plant_time(now));
   custody_.survey(neighbours_);
   if (custody_.running() && !custody_.continues(neighbours_)) end_run();
+}
+
+// Each of two clocks can have a narrow bound, and be far from the other, if the root has stepped between
+// them.
+void Clock::compare_times(LocalTime now) {
+  for (Neighbour& neighbour : neighbours_) {
+    if (const auto accord = follower_.accords(now, neighbour)) neighbour.on_comparison(now, *accord);
+  }
+}
+
+// If it and its neighbours all do, then links that are measured join them.
+bool Clock::hears_one_root(LocalTime now) const {
+  std::optional<Era> era;
+  const auto is_joined = [&](const Timescale& timescale, BaseTime time) {
+    era = era.value_or(timescale.era);
+    const bool bridged = era->previous == timescale.era.id || era->id == timescale.era.previous;
+    return (era->same(timescale.era) || bridged) && time - timescale.beat < assumed_.root_timeout() / 2;
+  };
+  const Timescale& own = follower_.timescale();
+  if (follower_.has_time() && !is_joined(own, own.base.value_at(now))) return false;
+  return std::ranges::all_of(neighbours_, [&](const Neighbour& neighbour) {
+    const Timescale* theirs = neighbour.only_listens() ? nullptr : neighbour.timescale(now);
+    return theirs == nullptr || is_joined(*theirs, theirs->base.value);
+  });
 }
 
 void Clock::turn_dial(LocalTime now) {
@@ -297,13 +328,60 @@ PlantTime Clock::told_by(ProcessId a, ProcessId b, PlantTime end) const {
   return end + assumed_.showing_after_frame() + way + std::min(way, assumed_.longest_link);
 }
 
-bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const {
-  // Silence is consent only once word of a step at the frame's end could have come.
-  if (!last_chance && plant_time(latest_) < told_by(a, b, end)) return true;
-  if (rifts_.empty()) return false;
-  const LocalTime since = latest_ - assumed_.showing();
-  if (!last_chance) return rifts_.heard_lately(since - assumed_.longest_link, end);
-  return rifts_.heard_lately(since, end, a) || rifts_.heard_lately(since, end, b);
+bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const {
+  return plant_time(latest_) < told_by(a, b, end) ||
+         rifts_.heard_lately(latest_ - assumed_.showing() - assumed_.longest_link, end);
+}
+
+// Hosts' bounds hold however the links between them behave.
+bool Clock::gates_nothing() const {
+  return (hosted_sources_ && on_hosts()) || SABOTAGED("clock-skips-confirmation") ||
+         SABOTAGED("clock-ignores-rifts") || SABOTAGED("clock-follows-steps");
+}
+
+// Media moves to a link that is new, or back from a silence, before it is measured. It may lean on the
+// others.
+unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
+  const Vigil& vigil = neighbour.vigil();
+  if (vigil.blunt()) return ClockStamp::thin;
+  if (vigil.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
+  if (vigil.broken(now, neighbour.link())) return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::thin;
+  return vigil.thin(now) ? ClockStamp::thin : 0;
+}
+
+// A source has limited its word by its own link already.
+ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
+  if ((asker_.watched() >> port & 1) == 0 || gates_nothing()) return {};
+  const Neighbour& neighbour = neighbours_[port];
+  const Vigil& vigil = neighbour.vigil();
+  const unsigned flaws = flaws_of(now, neighbour);
+  if (!neighbour.is_router() || !neighbour.peer_watches() || vigil.blunt() ||
+      vigil.broken(now, neighbour.link()))
+    return ClockStamp::Gate(flaws);
+  if (!locked() || stepped_) return ClockStamp::Gate(flaws | ClockStamp::void_);
+  const Nanos bound = held_bound(now);
+  const PlantTime through = plant_time(vigil.through()) - bound;
+  if (!vigil.late()) return ClockStamp::Gate(flaws, through);
+  const PlantTime further = plant_time(vigil.through_either_way()) - bound;
+  if (!asker_.is_awaited(through, further)) return ClockStamp::Gate(flaws | ClockStamp::objected, through);
+  return ClockStamp::Gate(flaws | ClockStamp::objected | ClockStamp::thin, further);
+}
+
+// By the best of its links in that plane, since the router at the end of a worse one has a gate too. Parents
+// take turns, and one that is behind the stamp costs nothing unless a frame waits for the difference.
+ClockStamp::Gate Clock::gate_out(LocalTime now, Plane plane) const {
+  if (gates_nothing()) return {};
+  std::optional<std::pair<unsigned, PlantTime>> best;
+  const PlantTime confirmed = confirmed_through(now);
+  for (const Neighbour& neighbour : neighbours_) {
+    if (!neighbour.carries(plane)) continue;
+    const PlantTime checked = plant_time(neighbour.link().confirmed());
+    const bool behind = checked < confirmed && asker_.is_awaited(checked, confirmed);
+    const std::pair own(flaws_of(now, neighbour) | (behind ? ClockStamp::thin : 0),
+                        behind ? confirmed : checked);
+    if (!best || own.first < best->first) best = own;
+  }
+  return best ? ClockStamp::Gate(best->first, best->second) : ClockStamp::Gate(ClockStamp::void_);
 }
 
 bool Clock::has_lost_time(LocalTime now) const {
@@ -351,6 +429,16 @@ ClockStamp Clock::stamp(LocalTime now) const {
 PlantTime Clock::confirmed_through(LocalTime now) const {
   if (!confirmed(now) || !follower_.trusted()) return plant_time(now);
   return plant_time(SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.vouched(now, neighbours_));
+}
+
+PlantTime Clock::confirmed_in_all_planes(LocalTime now) const {
+  constexpr Nanos kLately = 15ms;  // since it last agreed
+  PlantTime through = confirmed_through(now);
+  for (const Neighbour& neighbour : neighbours_) {
+    const LocalTime agreed = neighbour.link().confirmed();
+    if (abs(now - agreed) < kLately && !gates_nothing()) through = std::min(through, plant_time(agreed));
+  }
+  return through;
 }
 
 ClockState Clock::state(LocalTime now) const {

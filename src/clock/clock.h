@@ -62,6 +62,17 @@ class Clock {
   // What a stamp would say now.
   PlantTime confirmed_through(LocalTime now) const;
 
+  // Likewise in every plane whose link is sound.
+  PlantTime confirmed_in_all_planes(LocalTime now) const;
+
+  // A router's stamps pass the gate of the link that they came in by, and a source's that of its own in each
+  // plane.
+  ClockStamp::Gate gate_in(LocalTime now, PortId port) const;
+  ClockStamp::Gate gate_out(LocalTime now, Plane plane) const;
+
+  // The ports by which a router hurries two-clock routes.
+  void set_tight(std::uint64_t ports) { asker_.set_tight(ports); }
+
   // Whether plant time is known. Once true it stays true, and the bound tells how good the time is.
   bool locked() const { return dial_.set(); }
 
@@ -75,12 +86,17 @@ class Clock {
 
   // Whether some link's testimony shows that two source nodes' clocks may have been out of step in that time.
   bool parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
-    return rifts_.parted(a, b, start, end);
+    return rifts_.astray(a, start, end) || rifts_.astray(b, start, end);
+  }
+
+  // Whether word has come, since that frame began, that some link in the plant had slipped by its end.
+  bool suspects(PlantTime start, PlantTime end) const {
+    return !rifts_.empty() && rifts_.heard_lately(local_time(start), end);
   }
 
   // Whether testimony about that frame may still be on its way: it is too soon for any, or a link has just
-  // slipped. At the `last_chance` only a slip between one of the two and a parent counts.
-  bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end, bool last_chance) const;
+  // slipped.
+  bool awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const;
   PlantTime told_by(ProcessId a, ProcessId b, PlantTime end) const;  // until when it is too soon
 
   // A node that has only guessed the time must neither capture early nor output late. If it has sources it
@@ -115,6 +131,10 @@ class Clock {
   void note_slip(LocalTime now, PortId port, Nanos size);
   void testify(LocalTime now);
   bool on_hosts() const { return follower_.timescale().era.of_hosts(); }
+  bool gates_nothing() const;
+  void compare_times(LocalTime now);
+  bool hears_one_root(LocalTime now) const;
+  unsigned flaws_of(LocalTime now, const clock::Neighbour& neighbour) const;
   void watch(LocalTime now);
   clock::Grade grade(LocalTime now) const;
   bool is_set_back(LocalTime now) const;
@@ -131,7 +151,8 @@ class Clock {
   ProcessId self_;
   Io& io_;
   Nanos tick_;
-  bool outputs_;  // it has destinations
+  bool outputs_;         // it has destinations
+  bool hosted_sources_;  // all of the plant's
   clock::Assumptions assumed_;
   std::vector<clock::Neighbour> neighbours_;  // by port
   clock::Follower follower_;
@@ -146,6 +167,7 @@ class Clock {
 
   LocalTime latest_;
   LocalTime updated_;
+  LocalTime adrift_until_;  // other links may not have joined the clocks around this one
   Nanos output_lead_{0};
   std::optional<std::pair<LocalTime, Nanos>> leapt_;  // when, and how far
   unsigned pass_ = 0;         // changes whenever plant time is seen to go back, or is made to jump

@@ -347,6 +347,19 @@ Follower::Guesswork Follower::guesswork(LocalTime now) const {
   return {.ahead = beyond_a_guess(error + off_middle), .behind = beyond_a_guess(error - off_middle)};
 }
 
+std::optional<bool> Follower::accords(LocalTime now, const Neighbour& neighbour) const {
+  const Advert* advert = neighbour.advert(now);
+  if (!trusted_ || advert == nullptr) return std::nullopt;
+  const Estimate<BaseTime> theirs =
+      through(neighbour.link().estimate(now), advert->timescale.base, assumed_.wander);
+  const Nanos apart =
+      advert->timescale.slew.apply(theirs.value) - timescale_.slew.apply(timescale_.base.value_at(now));
+  const BaseTime oldest_beat = std::min(timescale_.beat, advert->timescale.beat);
+  return to_double(abs(apart) - 2 * kUndetectableStep) <= theirs.error +
+                                                              timescale_.base.error_at(now, assumed_.wander) +
+                                                              missed_slews(theirs.value - oldest_beat);
+}
+
 // A neighbour that is being measured, and has not yet been compared, may show that the parent is wrong.
 bool Follower::awaits_check(LocalTime now, std::span<const Neighbour> neighbours) const {
   if (!parent_ || checker_ || abs(now - trusted_since_) > kCheckWait) return false;

@@ -64,6 +64,10 @@ class Follower {
   };
   Guesswork guesswork(LocalTime now) const;
 
+  // Whether that neighbour's plant time and this clock's can both be right, doubts apart. None if either has
+  // none.
+  std::optional<bool> accords(LocalTime now, const Neighbour& neighbour) const;
+
   bool awaits_check(LocalTime now, std::span<const Neighbour> neighbours) const;
   Advert advert(LocalTime now) const;
 

@@ -28,8 +28,6 @@ constexpr std::size_t kFewestToJudge = 3;  // blocks
 // Exchanges that have one message on each side of a step: an outward one is used up to three times.
 constexpr std::size_t kMostSpoiled = 3;
 
-constexpr Nanos kTogether = 200us;
-
 constexpr int kJumpCount = 8;
 constexpr Nanos kJumpSpan = 100ms;
 
@@ -93,26 +91,21 @@ void LinkFilter::restart() {
 LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
   const bool first = !measuring();
   if (first) origin_ = in;
-  const auto offset = [this](const Crossing& crossing) {
-    return to_double((crossing.there - origin_.there) - (crossing.here - origin_.here));
-  };
-  const Pair pair{{since_origin(in.here), -offset(in)}, {since_origin(out.here), offset(out)}};
+  const Pair pair{inward(in), outward(out)};
   const LocalTime when = std::min(in.here, out.here);
   checked_ = when;
 
   // A step delays one direction and advances the other. Noise can hide the advance, but never the delay.
   if (ready() && !SABOTAGED("clock-follows-steps")) {
-    const double excess_in = level_in(pair.in) - level_in(best_.in);
-    const double excess_out = level_out(pair.out) - level_out(best_.out);
-    if (std::abs(excess_in) > tolerance_ || std::abs(excess_out) > tolerance_) {
-      return disagree(in, out, excess_in, excess_out);
-    }
+    const double late_in = excess_in(in);
+    const double late_out = excess_out(out);
+    if (std::abs(late_in) > tolerance_ || std::abs(late_out) > tolerance_)
+      return disagree(in, out, late_in, late_out);
     disagreement_ = std::max(disagreement_ - 1, 0);
   }
 
   confirmed_ = first ? when : std::max(confirmed_, when);
   agreed_at_ = in.here;
-  in_doubt_ = false;
   last_excess_in_ = 0;
   recovered_ = std::exchange(slipping_, false);
   if (first) {
@@ -179,11 +172,7 @@ LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out
     least_out = settled_ == 0 ? excess_out : std::min(least_out, excess_out);
     ++settled_;
   }
-  const double change_in = excess_in - std::exchange(last_excess_in_, excess_in);
-  // Messages that come together have met the same hold-up.
-  const bool apart = abs(in.here - std::exchange(last_in_, in.here)) > kTogether;
-  in_doubt_ =
-      in_doubt_ || (apart && std::abs(excess_in) > 2 * tolerance_ && std::abs(change_in) < tolerance_ / 2);
+  last_excess_in_ = excess_in;
   const bool alike = std::abs(excess_in - excess_out) < tolerance_;
   // On a path that has just grown, a step makes neither way early.
   const double skew = (excess_in - excess_out) / 2;

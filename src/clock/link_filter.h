@@ -65,14 +65,17 @@ class LinkFilter {
   // by `time`.
   bool was_out_after(LocalTime time) const { return recovered_ && time <= slipped_at_; }
 
-  // Two messages running have come in out by the same amount, which noise does not cause.
-  bool in_doubt() const { return in_doubt_; }
-
   // When the latest message that agreed came in.
   LocalTime agreed_at() const { return agreed_at_; }
 
   // The most that the offset can be from the estimate, asymmetry apart, while exchanges still agree.
   double blind_spot() const { return tolerance_ + noise_; }
+
+  // How much later than the best a crossing was. Within the tolerance either way, it agrees.
+  double excess_in(const Crossing& in) const { return level_in(inward(in)) - level_in(best_.in); }
+  double excess_out(const Crossing& out) const { return level_out(outward(out)) - level_out(best_.out); }
+  double tolerance() const { return tolerance_; }
+  double one_way() const { return floor_ / 2; }
 
   // It would show a step of one audio sample.
   bool sharp() const { return blind_spot() * kSampleRate < kNanosPerSecond; }
@@ -100,6 +103,11 @@ class LinkFilter {
   };
 
   double since_origin(LocalTime time) const { return to_double(time - origin_.here); }
+  double offset(const Crossing& crossing) const {
+    return to_double((crossing.there - origin_.there) - (crossing.here - origin_.here));
+  }
+  Sample inward(const Crossing& in) const { return {since_origin(in.here), -offset(in)}; }
+  Sample outward(const Crossing& out) const { return {since_origin(out.here), offset(out)}; }
   double level_in(const Sample& sample) const { return sample.transit + rate_ * sample.at; }
   double level_out(const Sample& sample) const { return sample.transit - rate_ * sample.at; }
   double round_trip(const Pair& pair) const { return level_in(pair.in) + level_out(pair.out); }
@@ -169,10 +177,8 @@ class LinkFilter {
   bool slipping_ = false;
   bool recovered_ = false;
   double last_excess_in_ = 0;
-  LocalTime last_in_;
   double last_skew_ = 0;
   int skewed_ = 0;  // exchanges running in which both ways were late, and by amounts that differ alike
-  bool in_doubt_ = false;
   int strays_ = 0;  // warm-ups thrown away in a row
   int disagreement_ = 0;
   int opposed_ = 0;  // of those, with one way longer by what the other lost

@@ -22,6 +22,13 @@ Nanos answer_time(const Plant& plant, const Link& link) {
   return kLateAnswer + beat_period(plant) + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
 }
 
+// A source's parents take turns.
+Nanos dense_spacing(const Process& one, const Process& other) {
+  const Process& leaf = duty_of(one) == Duty::router ? other : one;
+  if (duty_of(leaf) != Duty::source) return kShortestBlip + 500us;
+  return kLongestBeat * std::ssize(leaf.ports) + kLongestBeat + 1ms;
+}
+
 }  // namespace
 
 Duty duty_of(const Process& process) {
@@ -49,6 +56,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       drift_(assumed.drift),
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
+      vigil_(assumed, dense_spacing(plant.processes[self], plant.processes[peer_])),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
       prompt_answer_(answer_time_ - kLateAnswer + beat_period(plant)),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),
@@ -59,6 +67,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
 void Neighbour::take_edition(const Plant& plant) {
   const Link& link = plant.links[plant.processes[self_].ports[port_].link];
   removed_ = link.removed;
+  planes_ = link.media && !removed_ ? link.planes : PlaneSet{false, false};
   near_ = worst_delay(link.a_to_b) + worst_delay(link.b_to_a) < kSlotMargin;
   needs_testimony_ = plant.processes[peer_].role != Role::registry;
   if (removed_) return restart();
@@ -71,7 +80,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_message(LocalTime now, const pt
   heard_ = now;
   if (message.first_delay) link_.hear_first_delay(*message.first_delay);
   if (const auto* follow_up = std::get_if<ptp::FollowUp>(&message.body)) {
-    return on_departure({message.sequence, follow_up->sent});
+    return measure(take_inward(now, {message.sequence, follow_up->sent}));
   }
   if (const auto* advert = std::get_if<Advert>(&message.body)) {
     advert_ = *advert;
@@ -86,32 +95,46 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
                                                       LocalTime arrived) {
   // The correction is in true time. Taking off the least that it can be in ours leaves the rest as delay.
   const Nanos correction = message.correction - to_nanos(drift_ * to_double(message.correction));
-  next_sync_.received = {message.sequence, arrived - correction};
+  next_sync_.received_before = std::exchange(next_sync_.received, {{message.sequence, arrived - correction}});
   arrivals_.put(*next_sync_.received);
   if (answers_) send_sync(now);
 
   const auto& sync = std::get<ptp::Sync>(message.body);
+  peer_watches_ = sync.watches;
   // A source checks every crossing. One that has waited for this stamp goes with it, before the next replaces
   // it.
   const bool waited = out_uses_left_ == kOutUses && captures_;
-  std::optional<LinkFilter::Verdict> verdict = waited && sync.sent ? on_departure(*sync.sent) : std::nullopt;
-  if (sync.received) {
-    if (const auto left = departures_.take(sync.received->sequence)) {
-      out_ = {*left, sync.received->time};
-      out_uses_left_ = kOutUses;
-    }
+  const std::optional<Crossing> in = sync.sent ? take_inward(now, *sync.sent) : std::nullopt;
+  std::optional<LinkFilter::Verdict> verdict = waited ? measure(in) : std::nullopt;
+  for (const auto& received : {sync.received_before, sync.received}) {
+    if (received) on_receipt(now, *received);
   }
-  if (!waited && sync.sent) verdict = on_departure(*sync.sent);
+  if (!waited) verdict = measure(in);
   promptly_ = promptly_ || !near_ || !link_.ready() || verdict != LinkFilter::Verdict::agreed;
   return verdict;
 }
 
-std::optional<LinkFilter::Verdict> Neighbour::on_departure(const ptp::Stamped& sent) {
+void Neighbour::on_receipt(LocalTime now, const ptp::Stamped& received) {
+  const auto left = departures_.take(received.sequence);
+  if (!left) return;
+  out_ = {*left, received.time};
+  out_uses_left_ = kOutUses;
+  vigil_.on_outward(now, link_, out_);
+}
+
+std::optional<Crossing> Neighbour::take_inward(LocalTime now, const ptp::Stamped& sent) {
   const auto arrived = arrivals_.take(sent.sequence);
-  if (!arrived || out_uses_left_ == 0) return std::nullopt;
+  if (!arrived) return std::nullopt;
+  const Crossing in{*arrived, sent.time};
+  vigil_.on_inward(now, link_, in);
+  return in;
+}
+
+std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossing>& in) {
+  if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
   unanswered_.reset();
-  return link_.add({*arrived, sent.time}, out_);
+  return link_.add(*in, out_);
 }
 
 void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
@@ -124,6 +147,7 @@ void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
 
 void Neighbour::send_sync(LocalTime now, bool follow_up) {
   asked_ = now;
+  followed_up_ = follow_up;
   unanswered_ = unanswered_.value_or(now);
   ++sync_sequence_;
   send(sync_sequence_, next_sync_, kSyncToken | (follow_up ? kFollowUpToken : 0) | sync_sequence_);
@@ -158,14 +182,7 @@ void Neighbour::restart() {
   out_uses_left_ = 0;
 }
 
-void Neighbour::time_out() {
-  timed_out_ = true;
-  restart();
-}
-
-bool Neighbour::agrees(LocalTime now) const {
-  return !link_.in_doubt() && abs(now - link_.agreed_at()) < kSilence;
-}
+bool Neighbour::agrees(LocalTime now) const { return abs(now - link_.agreed_at()) < kSilence; }
 
 bool Neighbour::kept_step(LocalTime since, LocalTime now, Nanos margin) const {
   return former_ && former_->at <= since && link_.ready() &&

@@ -7,6 +7,7 @@
 #include "clock/link_filter.h"
 #include "clock/ptp.h"
 #include "clock/ranking.h"
+#include "clock/vigil.h"
 
 namespace fabric::clock {
 
@@ -47,12 +48,19 @@ class Neighbour {
     return unanswered_ && abs(now - *unanswered_) <= prompt_answer_;
   }
   LocalTime asked() const { return asked_; }
+  void set_watched(bool on) { next_sync_.watches = on; }
+  bool peer_watches() const { return peer_watches_; }  // it may not have this edition yet
+  bool followed_up() const { return followed_up_; }    // its latest Sync
   void send_sync(LocalTime now, bool follow_up = false);
   void announce(Advert advert, double doubt);
   void testify(const Testimonies& testimonies);
 
   // Starts measuring afresh.
   void restart();
+  void restart_after_jump(LocalTime now) {
+    vigil_.on_jump(now);
+    restart();
+  }
 
   // Whether the two oscillators stand within `margin` of where the measurement before that left them, and
   // that ended by `since`.
@@ -64,18 +72,20 @@ class Neighbour {
   // The two clocks were in step until this reading, whatever has happened since.
   LocalTime in_step_until() const { return link_.agreed_at() - answer_time_ / 2; }
 
-  // The link has been silent for so long that a step at either end would not show. The next exchange tells.
-  void time_out();
-  bool take_return() { return link_.measuring() && std::exchange(timed_out_, false); }
-
   bool only_listens() const { return peer_duty_ == Duty::listener; }
   bool is_source() const { return peer_duty_ == Duty::source; }
   ProcessId peer() const { return peer_; }
   bool is_router() const { return peer_duty_ == Duty::router; }
   const LinkFilter& link() const { return link_; }
+  const Vigil& vigil() const { return vigil_; }
+  void on_comparison(LocalTime now, bool accord) { vigil_.on_comparison(now, accord); }
+  bool carries(Plane plane) const { return planes_.has(plane); }
   double returned_doubt() const { return advert_.returned_doubt; }
   LocalTime heard() const { return heard_; }
   bool has_time(LocalTime now) const;
+
+  // As it was when the neighbour last announced it. The link need not be measured.
+  const Timescale* timescale(LocalTime now) const { return has_time(now) ? &advert_.timescale : nullptr; }
 
   // The best clock that this neighbour knows of, and the hops to it from here.
   std::pair<Grade, unsigned> best_known(LocalTime now) const;
@@ -85,7 +95,9 @@ class Neighbour {
 
  private:
   std::optional<LinkFilter::Verdict> on_sync(LocalTime now, const ptp::Message& message, LocalTime arrived);
-  std::optional<LinkFilter::Verdict> on_departure(const ptp::Stamped& sent);
+  std::optional<LinkFilter::Verdict> measure(const std::optional<Crossing>& in);
+  std::optional<Crossing> take_inward(LocalTime now, const ptp::Stamped& sent);
+  void on_receipt(LocalTime now, const ptp::Stamped& received);
   void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);
 
   // The stamps of recent Syncs, by sequence number.
@@ -119,6 +131,8 @@ class Neighbour {
   double drift_;
   Nanos patience_;
   LinkFilter link_;
+  Vigil vigil_;
+  PlaneSet planes_;  // of its media
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
   Nanos prompt_answer_;
@@ -126,7 +140,8 @@ class Neighbour {
   bool promptly_ = true;
   bool removed_ = false;
   bool needs_testimony_ = false;
-  bool timed_out_ = false;
+  bool followed_up_ = false;
+  bool peer_watches_ = false;
 
   std::uint16_t sync_sequence_;
   std::uint16_t announce_sequence_ = 0;

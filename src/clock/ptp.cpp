@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 80, 0, -6}, {0x8, 44, 2, -6}, {0xB, 230, 5, -4}, {0xC, 250, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 94, 0, -6}, {0x8, 44, 2, -6}, {0xB, 230, 5, -4}, {0xC, 270, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -186,6 +186,8 @@ void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
   tlv_header(codec, kind);
   codec.stamped(sync.sent);
   codec.stamped(sync.received);
+  codec.stamped(sync.received_before);
+  codec.template number<1>(sync.watches);
 }
 
 template <class Codec>
@@ -252,6 +254,7 @@ void layout(Codec& codec, const Kind& kind, Is<Testimonies> auto& testimonies) {
     codec.template number<2>(testimony.serial);
     codec.template number<1>(testimony.open);
     codec.time(testimony.from);
+    codec.span(testimony.age);
     codec.span(testimony.size);
     codec.template number<8>(testimony.slipped);
     codec.template number<8>(testimony.blind);

@@ -19,8 +19,10 @@ struct Stamped {
 
 // Both ends of a link send two-step Syncs, and each is the other's delay request. A TLV carries the stamps.
 struct Sync {
-  std::optional<Stamped> sent;      // the sender's latest Sync before this
-  std::optional<Stamped> received;  // the latest that it had from the other end
+  std::optional<Stamped> sent;             // the sender's latest Sync before this
+  std::optional<Stamped> received;         // the latest that it had from the other end
+  std::optional<Stamped> received_before;  // in case two came between its own
+  bool watches = false;                    // the sender asks as often as a link that joins sources needs
 };
 
 // Saves waiting for the next Sync, on the links of source nodes.
@@ -37,7 +39,7 @@ struct Message {
   std::variant<Sync, FollowUp, Advert, Testimonies> body;  // the last two travel as Announce and Signaling
 };
 
-using Buffer = std::array<std::uint8_t, 256>;
+using Buffer = std::array<std::uint8_t, 272>;
 
 Bytes write(const Message& message, Buffer& buffer);
 

@@ -1,6 +1,5 @@
 #include "clock/rifts.h"
 
-#include <bit>
 #include <boost/pending/disjoint_sets.hpp>
 #include <utility>
 
@@ -16,24 +15,10 @@ constexpr Nanos kLease = 4 * kTestimonyPeriod;
 // A step that comes back may be over before a link that died with it is missed.
 constexpr Nanos kAftermath = 100ms;
 
-// By now both ends of an added link have its edition, and say so themselves if it is blind.
-constexpr Nanos kAdoption = 2s;
-
-constexpr ProcessId kAstray = kMaxProcesses;  // in place of a part
-
 }  // namespace
 
-void Rifts::take_edition(const Plant& plant, PlantTime time) {
-  if (plant.links.size() > known_links_) {
-    if (time > added_until_ + memory_) settled_links_ = known_links_;
-    added_until_ = time + kAdoption;
-  }
-  take_plant(plant);
-}
-
-void Rifts::take_plant(const Plant& plant) {
+void Rifts::take_edition(const Plant& plant) {
   plant_ = &plant;
-  known_links_ = plant.links.size();
   memory_ = kLease + kLargestSlip + backlog_time(plant);
   asked_.reset();
   ways_.assign(plant.processes[self_].destinations.empty() ? 0 : plant.processes.size(), 0ns);
@@ -59,14 +44,12 @@ void Rifts::hear(LocalTime now, PlantTime time, const Testimony& testimony, std:
   } else if (static_cast<std::int16_t>(testimony.serial - known->testimony.serial) <= 0) {
     return;
   }
-  const LocalTime slip_heard = known->testimony.shows_step() ? known->slip_heard : now;
   // A link that can see again says nothing of the frames from while it could not.
   const std::uint64_t cleared = known->testimony.blind & ~testimony.blind;
   *known = {testimony,
             now,
             testimony.open ? PlantTime::max() : time + testimony.size,
             port,
-            slip_heard,
             known->once_blind | cleared,
             cleared != 0 ? time : known->cleared};
   asked_.reset();
@@ -92,8 +75,6 @@ void Rifts::expire(LocalTime now, PlantTime time) {
     return record.until != PlantTime::max() && abs(now - record.heard) > memory_;
   });
   for (Record& record : records_) {
-    // This clock may itself have been ahead when it heard.
-    record.slip_heard = std::min(record.slip_heard, now);
     if (record.until != PlantTime::max() || abs(now - record.heard) > kLease)
       record.until = std::min(record.until, time + record.testimony.size);
   }
@@ -107,85 +88,60 @@ bool Rifts::any_open(LocalTime now) const {
   });
 }
 
-bool Rifts::parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
+bool Rifts::astray(ProcessId clock, PlantTime start, PlantTime end) const {
   if (records_.empty() || SABOTAGED("clock-skips-confirmation") || SABOTAGED("clock-ignores-rifts"))
     return false;
-  if (asked_ != std::pair(start, end)) find_parts(start, end);
-  return std::max(a, b) < parts_.size() && (parts_[a] != parts_[b] || parts_[a] == kAstray);
+  if (asked_ != std::pair(start, end)) find_strays(start, end);
+  return clock < strays_.size() && strays_[clock];
 }
 
-bool Rifts::heard_lately(LocalTime since, PlantTime end, std::optional<ProcessId> clock) const {
-  if (SABOTAGED("clock-skips-confirmation") || (clock && *clock >= plant_->processes.size())) return false;
-  return std::ranges::any_of(records_, [&](const Record& record) {
-    const Testimony& testimony = record.testimony;
-    if (!testimony.shows_step() || record.slip_heard <= since || testimony.from > end) return false;
-    if (!clock || testimony.witness == *clock) return true;
-    return std::ranges::any_of(plant_->processes[*clock].ports, [&](const Port& port) {
-      return port.peer == testimony.witness && (testimony.slipped >> port.peer_port & 1) != 0;
-    });
+bool Rifts::heard_lately(LocalTime since, PlantTime end) const {
+  return !SABOTAGED("clock-skips-confirmation") && std::ranges::any_of(records_, [&](const Record& record) {
+    return record.testimony.slipped != 0 && record.heard - record.testimony.age > since &&
+           record.testimony.from <= end;
   });
 }
 
-void Rifts::find_parts(PlantTime start, PlantTime end) const {
+// Links that would have shown a step, and did not, join the clocks into parts. The step is taken to be in
+// those that have a slipped link and do not have most of the clocks.
+void Rifts::find_strays(PlantTime start, PlantTime end) const {
   asked_ = {start, end};
-  parts_.clear();
+  strays_.clear();
   const auto slipped = [&](const Record& record) {
-    return record.testimony.slipped != 0 && record.covers(start, end);
+    return record.covers(start, end) ? record.testimony.slipped : 0;
   };
   if (std::ranges::none_of(records_, slipped)) return;
 
   std::vector<bool> broken(plant_->links.size());
-  if (start <= added_until_) std::fill(broken.begin() + settled_links_, broken.end(), true);
-  std::vector<std::pair<ProcessId, ProcessId>> unheard;  // a witness, and the neighbour that it lacks
+  std::vector<ProcessId> suspects;
   for (const Record& record : records_) {
     const Testimony& testimony = record.testimony;
     // A link was blind before anyone asked about it, and so perhaps before its testimony begins.
     const std::uint64_t blind =
         (start <= record.until ? testimony.blind : 0) | (start <= record.cleared ? record.once_blind : 0);
-    std::uint64_t mask = (slipped(record) ? testimony.slipped : 0) | (blind & ~testimony.slipped);
     const std::vector<Port>& ports = plant_->processes[testimony.witness].ports;
-    for (; mask != 0; mask &= mask - 1) {
-      const std::size_t port = std::countr_zero(mask);
-      if (port >= ports.size()) break;
-      broken[ports[port].link] = true;
-      if ((testimony.slipped >> port & 1) == 0) unheard.emplace_back(testimony.witness, ports[port].peer);
+    for (PortId port = 0; port < ports.size(); ++port) {
+      const bool slip = (slipped(record) >> port & 1) != 0;
+      if (slip) suspects.insert(suspects.end(), {testimony.witness, ports[port].peer});
+      if (slip || ((blind & ~testimony.slipped) >> port & 1) != 0) broken[ports[port].link] = true;
     }
   }
-  std::vector<bool> missing(plant_->processes.size());
-  join_parts(broken, missing);
-
-  // A clock that may be dead joins nothing, though its other neighbours have yet to say so. But one that has
-  // just started lacks all its neighbours, and is not believed.
-  for (const auto& [witness, neighbour] : unheard) {
-    if (std::ranges::count(parts_, parts_[witness]) > 1) missing[neighbour] = true;
-  }
-  // The two ends of a link stop doubting it at different times, so one that has just spoken is alive.
-  for (const Record& record : records_) {
-    if (start - kAftermath <= record.until) missing[record.testimony.witness] = false;
-  }
-  join_parts(broken, missing);
-
-  // Two clocks that step together put the rest of a frame's sound out against its picture. The step is taken
-  // to be outside the part that has most of the clocks, if any has.
-  std::vector<std::size_t> sizes(parts_.size());
-  std::size_t all = 0;
-  for (ProcessId id = 0; id < parts_.size(); ++id) {
-    if (!may_join_sources(*plant_, ranking_, id)) continue;
-    ++sizes[parts_[id]];
-    ++all;
-  }
-  for (ProcessId& part : parts_) part = 2 * sizes[part] > all ? part : kAstray;
-}
-
-void Rifts::join_parts(const std::vector<bool>& broken, const std::vector<bool>& missing) const {
-  boost::disjoint_sets_with_storage<> sets(missing.size());
+  const auto count = static_cast<ProcessId>(plant_->processes.size());
+  boost::disjoint_sets_with_storage<> parts(count);
   for (LinkId id = 0; id < broken.size(); ++id) {
     const Link& link = plant_->links[id];
-    if (!broken[id] && !missing[link.a] && !missing[link.b] && joins_sources(*plant_, ranking_, link))
-      sets.union_set(link.a, link.b);
+    if (!broken[id] && joins_sources(*plant_, ranking_, link)) parts.union_set(link.a, link.b);
   }
-  parts_.resize(missing.size());
-  for (ProcessId id = 0; id < parts_.size(); ++id) parts_[id] = static_cast<ProcessId>(sets.find_set(id));
+  std::vector<std::size_t> sizes(count);
+  std::size_t all = 0;
+  for (ProcessId id = 0; id < count; ++id) {
+    if (!may_join_sources(*plant_, ranking_, id)) continue;
+    ++sizes[parts.find_set(id)];
+    ++all;
+  }
+  strays_.resize(count);
+  for (const ProcessId id : suspects) strays_[parts.find_set(id)] = 2 * sizes[parts.find_set(id)] <= all;
+  for (ProcessId id = 0; id < count; ++id) strays_[id] = strays_[parts.find_set(id)];
 }
 
 }  // namespace fabric::clock

@@ -9,15 +9,15 @@
 
 namespace fabric::clock {
 
-// Clocks that step together still agree with each other, so only the links around them can tell. Two clocks
-// are in step if some path between them has no link that slipped, and none that could not have shown it.
+// Word in a stamp reaches from its source to the last router between sources on its way. A step that takes
+// that router along shows only on the links around them all, and it is those that testify.
 class Rifts {
  public:
   Rifts(const Plant& plant, ProcessId self, const Ranking& ranking) : ranking_(ranking), self_(self) {
-    take_plant(plant);
+    take_edition(plant);
   }
 
-  void take_edition(const Plant& plant, PlantTime time);
+  void take_edition(const Plant& plant);
 
   // `port` is the one that it came by, if any.
   void hear(LocalTime now, PlantTime time, const Testimony& testimony, std::optional<PortId> port);
@@ -34,12 +34,11 @@ class Rifts {
   bool empty() const { return records_.empty(); }
   bool any_open(LocalTime now) const;  // or only just closed
 
-  // Whether the two may have been out of step at any time from `start` to `end`.
-  bool parted(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const;
+  // Whether slips cut that clock off from most of the plant's at any time from `start` to `end`.
+  bool astray(ProcessId clock, PlantTime start, PlantTime end) const;
 
-  // Whether a slip from before `end` was first heard of after `since`: on any link, or on one of that
-  // clock's.
-  bool heard_lately(LocalTime since, PlantTime end, std::optional<ProcessId> clock = {}) const;
+  // Whether a slip from before `end` was first heard of after `since`.
+  bool heard_lately(LocalTime since, PlantTime end) const;
 
  private:
   struct Record {
@@ -47,7 +46,6 @@ class Rifts {
     LocalTime heard;
     PlantTime until = PlantTime::max();
     std::optional<PortId> port;
-    LocalTime slip_heard;
     std::uint64_t once_blind = 0;  // ports, until `cleared` at the latest
     PlantTime cleared;
     bool unsent = true;
@@ -55,9 +53,7 @@ class Rifts {
     bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }
   };
 
-  void take_plant(const Plant& plant);
-  void find_parts(PlantTime start, PlantTime end) const;
-  void join_parts(const std::vector<bool>& broken, const std::vector<bool>& missing) const;
+  void find_strays(PlantTime start, PlantTime end) const;
 
   const Ranking& ranking_;
   ProcessId self_;
@@ -66,14 +62,9 @@ class Rifts {
   Nanos memory_{0};
   std::vector<Record> records_;
 
-  // A link that has just been added has measured nothing, and so joins no parts.
-  std::size_t known_links_ = 0;
-  std::size_t settled_links_ = 0;
-  PlantTime added_until_ = PlantTime::min();
-
-  // The frame last asked about, and for each process the part of the plant that it was then in step with.
+  // The frame last asked about, and by process whether it was then astray.
   mutable std::optional<std::pair<PlantTime, PlantTime>> asked_;
-  mutable std::vector<ProcessId> parts_;
+  mutable std::vector<bool> strays_;
 };
 
 }  // namespace fabric::clock

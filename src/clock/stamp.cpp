@@ -69,6 +69,16 @@ unsigned in_units(Nanos bound) {
 
 std::int64_t in_units(PlantTime time) { return epoch_ns(time) >> ClockStamp::kTimeShift; }
 
+std::uint32_t wrapped(PlantTime time) { return in_units(time) & ((1U << ClockStamp::kTimeBits) - 1); }
+
+// A time further ahead than any link offset is left from a fault of this node's own clock.
+bool shortly_after(std::int64_t later, std::int64_t earlier) {
+  return later > earlier && later - earlier < Nanos{60s}.count() >> ClockStamp::kTimeShift;
+}
+
+// The ledger's time may be this far behind.
+constexpr Nanos kLedgerLag = 50ms;
+
 }  // namespace
 
 ClockStamp ClockStamp::of(const Fields& fields) {
@@ -81,9 +91,12 @@ ClockStamp ClockStamp::of(const Fields& fields) {
                     in_units(fields.bridge)};
   ClockStamp stamp;
   boost::endian::store_big_u64(stamp.bytes.data(), claim.bits());
-  boost::endian::store_big_u24(&stamp.bytes[8], static_cast<std::uint32_t>(in_units(fields.confirmed)));
+  boost::endian::store_big_u24(&stamp.bytes[8], wrapped(fields.confirmed));
   return stamp;
 }
+
+ClockStamp::Gate::Gate(unsigned flaws, std::optional<PlantTime> limit)
+    : flaws_(flaws << kTimeBits), limit_(wrapped(limit.value_or(PlantTime{}))), limits_(limit.has_value()) {}
 
 Nanos ClockStamp::budget() { return kBudget * kBoundUnit; }
 
@@ -121,9 +134,24 @@ void StampSpan::merge(std::uint64_t claim) {
   claim_ = held.bits();
 }
 
-ClockLedger::ClockLedger(const Plant& plant) : confirmed_(plant.processes.size() * ClockStamp::kRuns) {}
+ClockLedger::ClockLedger(const Plant& plant) : clocks_(plant.processes.size()) {}
 
-Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime end) const {
+// Stamps come late and out of order. One with no bound may be from a clock that is far out.
+void ClockLedger::note_news(const ClockStamp& stamp, Plane plane) {
+  if (stamp.clock() >= clocks_.size() || !stamp.bounded()) return;
+  Record& record = clocks_[stamp.clock()];
+  const auto by = static_cast<std::size_t>(plane);
+  record.objected[by] = stamp.has(ClockStamp::objected) ? now_ : 0;
+  if (stamp.has(ClockStamp::void_)) return;
+  Words& words = record.runs[stamp.run() % record.runs.size()];
+  if (words.run != stamp.run()) words = {stamp.run()};
+  const std::int64_t through = stamp.confirmed(now_);
+  if (!shortly_after(words.any[by], through)) words.any[by] = through;
+  if (!stamp.has(ClockStamp::thin) && !shortly_after(words.firm[by], through)) words.firm[by] = through;
+}
+
+Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime start,
+                                        PlantTime end, bool suspect) const {
   using enum StampSpan::Sources;
   if (a.sources_ == none || b.sources_ == none) return Agreement::unconfirmed;
   const Claim first = Claim::of(a.claim_);
@@ -135,16 +163,29 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
   };
   const bool narrow = fits_b(a.claim_) && (!a.other_era_ || fits_b(*a.other_era_));
   if (a.sources_ == several || b.sources_ == several || !narrow) return Agreement::too_wide;
-  if (!confirmed(a, end) || !confirmed(b, end)) return Agreement::unconfirmed;
+  const Standing of_a = standing(a, start, end);
+  const Standing of_b = standing(b, start, end);
+  const bool unopposed = of_a.any != 0 && of_b.any != 0 && !of_a.objected && !of_b.objected && !suspect;
+  if ((of_a.firm & of_b.firm) == 0 && !unopposed) return Agreement::unconfirmed;
   return first.assumed || second.assumed ? Agreement::assumed : Agreement::proven;
 }
 
-bool ClockLedger::confirmed(const StampSpan& span, PlantTime end) const {
-  const Claim claim = Claim::of(span.claim_);
-  const std::size_t index = std::size_t{claim.clock & ClockStamp::kClockMask} * ClockStamp::kRuns + claim.run;
+ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime start, PlantTime end) const {
+  if (span.clock() >= clocks_.size()) return {};
+  const Record& record = clocks_[span.clock()];
+  const unsigned run = Claim::of(span.claim_).run;
+  const Words& words = record.runs[run % record.runs.size()];
+  if (words.run != run) return {};
   // Both times were rounded down, so only a later unit is sure to be later.
-  return index < confirmed_.size() &&
-         shortly_after(confirmed_[index], in_units(std::min(end, span.captured_by_)));
+  const std::int64_t captured = in_units(std::min(end, span.captured_by_));
+  Standing standing;
+  for (std::size_t by = 0; by < words.any.size(); ++by) {
+    const bool any = shortly_after(words.any[by], captured);
+    standing.any |= unsigned{any} << by;
+    standing.firm |= unsigned{shortly_after(words.firm[by], captured)} << by;
+    standing.objected |= !any && shortly_after(record.objected[by], in_units(start - kLedgerLag));
+  }
+  return standing;
 }
 
 }  // namespace fabric

@@ -14,15 +14,45 @@ namespace fabric {
 
 // Part of each label on a trunk: the clock's identity, timescale, bound and confirmed-through time.
 //
-//   bits:  1        3     12     4    14   14            8      8       24
-//          assumed  pass  clock  run  era  previous era  bound  bridge  confirmed through
+//   bits:  1        3     12     4    14   14            8      8       3      21
+//          assumed  pass  clock  run  era  previous era  bound  bridge  flaws  confirmed through
+//
+// The last two fields are the word: how far the clock is confirmed against every link that the stamp has
+// crossed.
 struct ClockStamp {
   static constexpr std::size_t kBytes = 11;
   static constexpr Nanos kBoundUnit = 100ns;
   static constexpr unsigned kNoBound = 255;
   static constexpr unsigned kClockMask = 0xFFF;
-  static constexpr unsigned kRuns = 16;
   static constexpr int kTimeShift = 16;  // confirmed-through counts units of 65.5 us, and wraps
+
+  static constexpr int kTimeBits = 21;
+
+  enum Flaw : std::uint8_t {
+    thin = 1,      // some link could have missed a step that came back
+    objected = 2,  // some link disagrees
+    void_ = 4,     // it confirms nothing
+  };
+
+  // What one link lets a word say.
+  class Gate {
+   public:
+    Gate() = default;
+    explicit Gate(unsigned flaws, std::optional<PlantTime> limit = {});
+
+    bool open() const { return flaws_ == 0 && !limits_; }
+
+    void pass(std::array<std::uint8_t, kBytes>& stamp) const {
+      std::uint32_t word = boost::endian::load_big_u24(&stamp[8]);
+      if (limits_ && lead(word, limit_) > 0) word = word >> kTimeBits << kTimeBits | limit_;
+      boost::endian::store_big_u24(&stamp[8], word | flaws_);
+    }
+
+   private:
+    std::uint32_t flaws_ = 0;  // in their place
+    std::uint32_t limit_ = 0;
+    bool limits_ = false;
+  };
 
   struct Fields {
     ProcessId clock = 0;
@@ -55,16 +85,20 @@ struct ClockStamp {
   // All but the confirmed-through time, which is what changes from one tick to the next.
   std::uint64_t claim() const { return boost::endian::load_big_u64(bytes.data()); }
 
-  // In units, unwrapped to lie within nine minutes of `near`.
+  // In units, unwrapped to lie within a minute of `near`.
   std::int64_t confirmed(std::int64_t near) const {
-    const std::uint32_t scaled = boost::endian::load_big_u32(&bytes[7]) << 8;
-    return near + (static_cast<std::int32_t>(scaled - (static_cast<std::uint32_t>(near) << 8)) >> 8);
+    return near + lead(boost::endian::load_big_u24(&bytes[8]), static_cast<std::uint32_t>(near));
   }
 
+  bool has(Flaw flaw) const { return (bytes[8] >> (kTimeBits - 16) & flaw) != 0; }
   bool bounded() const { return bytes[6] != kNoBound; }
   bool assumed() const { return (bytes[0] & 0x80) != 0; }
   std::uint16_t clock() const { return (claim() >> 48) & kClockMask; }
   std::uint8_t run() const { return bytes[2] >> 4; }
+
+  static std::int32_t lead(std::uint32_t time, std::uint32_t other) {
+    return static_cast<std::int32_t>((time - other) << (32 - kTimeBits)) >> (32 - kTimeBits);
+  }
 };
 
 // The stamps on the packets of one frame of one essence, summed up. Small and trivially copyable.
@@ -107,42 +141,62 @@ enum class Agreement : std::uint8_t {
 };
 
 // What the stamps that reach one node have said about every sender's clock.
+//
+// Firm word of two clocks by one plane shows that both kept step with a router that they share. Any other
+// word will do only while nothing speaks against it.
 class ClockLedger {
  public:
   explicit ClockLedger(const Plant& plant);
 
-  void take_edition(const Plant& plant) { confirmed_.resize(plant.processes.size() * ClockStamp::kRuns); }
+  void take_edition(const Plant& plant) { clocks_.resize(plant.processes.size()); }
 
   // Call at every wake-up. A stamp's time wraps, and is taken to be near this.
   void advance(PlantTime now) { now_ = epoch_ns(now) >> ClockStamp::kTimeShift; }
 
-  // Stamps come late, repeated and out of order. One with no bound may be from a clock that is far out.
-  void note(const ClockStamp& stamp) {
-    const std::size_t index = std::size_t{stamp.clock()} * ClockStamp::kRuns + stamp.run();
-    if (index >= confirmed_.size() || !stamp.bounded()) return;
-    const std::int64_t through = stamp.confirmed(now_);
-    if (!shortly_after(confirmed_[index], through)) confirmed_[index] = through;
+  // Call for every run, repeats too. Those of one clock come together, and mostly say the same.
+  void note(const ClockStamp& stamp, Plane plane) {
+    if (ClockStamp& last = last_[static_cast<int>(plane)]; stamp != last) note_news(last = stamp, plane);
   }
 
   // `a` and `b` cover media captured by `end`. With `a` for both, it tells proven from assumed.
-  Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime /*start*/, PlantTime end) const {
+  // With `suspect`, some link in the plant slipped at about that time.
+  Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
+                  bool suspect = false) const {
     const bool one_clock = a.sources_ == StampSpan::Sources::one && b.sources_ == StampSpan::Sources::one &&
                            (a.claim_ ^ b.claim_) << 1 >> 49 == 0;
-    if (!one_clock) return judge_two_clocks(a, b, end);
+    if (!one_clock) return judge_two_clocks(a, b, start, end, suspect);
     return (a.claim_ | b.claim_) >> 63 != 0 ? Agreement::assumed : Agreement::proven;
   }
 
  private:
-  // A time further ahead than any link offset is left from a fault of this node's own clock.
-  static bool shortly_after(std::int64_t later, std::int64_t earlier) {
-    return later > earlier && later - earlier < Nanos{60s}.count() >> ClockStamp::kTimeShift;
-  }
+  using ByPlane = std::array<std::int64_t, 2>;
 
-  Agreement judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime end) const;
-  bool confirmed(const StampSpan& span, PlantTime end) const;
+  struct Words {
+    unsigned run = 0;
+    ByPlane any{};
+    ByPlane firm{};
+  };
+
+  struct Record {
+    std::array<Words, 4> runs;  // by the low bits of the run
+    ByPlane objected{};         // when, unless a later word has had no objection
+  };
+
+  // Of one essence's frame, as masks of planes.
+  struct Standing {
+    unsigned any = 0;
+    unsigned firm = 0;
+    bool objected = false;
+  };
+
+  void note_news(const ClockStamp& stamp, Plane plane);
+  Agreement judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
+                             bool suspect) const;
+  Standing standing(const StampSpan& span, PlantTime start, PlantTime end) const;
 
   std::int64_t now_ = 0;
-  std::vector<std::int64_t> confirmed_;  // by clock and run
+  std::vector<Record> clocks_;
+  std::array<ClockStamp, 2> last_;
 };
 
 }  // namespace fabric

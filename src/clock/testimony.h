@@ -13,14 +13,13 @@ struct Testimony {
   std::uint16_t serial = 0;   // within that
   bool open = true;           // false: all is well again from now on
   PlantTime from;             // nothing had slipped before this
+  Nanos age{0};               // of the newest slip
   Nanos size{0};              // the largest slip, by which media may be dated too late
 
-  // By the witness's ports. The two clocks of a slipped link have moved apart, or may have done so unseen.
+  // By the witness's ports. The two clocks of a slipped link have moved apart.
   // The others have not been seen to slip, but would not show it if they had.
   std::uint64_t slipped = 0;
   std::uint64_t blind = 0;
-
-  bool shows_step() const { return slipped != 0 && size > 0ns; }
 };
 
 // As many as one message holds.
@@ -29,6 +28,7 @@ struct Testimonies {
   std::uint8_t count = 0;
 };
 
+inline constexpr Nanos kOldestSlip = 4s;      // that a message can tell from an older
 inline constexpr Nanos kLargestSlip = 250ms;  // after a longer leap a node holds its media anyway
 
 // An open testimony is repeated at least this often.

@@ -40,16 +40,17 @@ bool Witness::sees(LocalTime now, const Neighbour& neighbour) const {
 
 std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours,
                                          const Charge& charge) {
-  Testimony next{.witness = self_, .from = testimony_ ? testimony_->from : time};
-  bool slipping = false;
+  Testimony next{.witness = self_, .from = testimony_ ? testimony_->from : time, .age = kOldestSlip};
+  bool any_over = false;
   for (Slip& slip : slips_) {
     const Neighbour& neighbour = neighbours[slip.port];
-    // A removed link joins nothing, and would keep the others' slips open until it was lost for good.
+    // A removed link joins nothing.
     slip.over = slip.over || neighbour.removed() || (sees(now, neighbour) && !neighbour.link().slipping()) ||
                 abs(now - slip.seen) > kLostForGood;
-    slipping = slipping || !slip.over;
+    any_over = any_over || slip.over;
     next.slipped |= std::uint64_t{1} << slip.port;
     next.from = std::min(next.from, slip.from);
+    next.age = std::min(next.age, abs(now - slip.first_seen));
     next.size = std::max(next.size, slip.size);
   }
   const Nanos silence = std::max(assumed_.showing(), kShortestSilence);
@@ -60,8 +61,9 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
         !(sharp && sees(now, neighbour) && abs(now - neighbour.heard()) < silence))
       next.blind |= std::uint64_t{1} << port;
   }
-  // Slips that are over close the episode, or they would be held against the media that follows.
-  next.open = slipping || (next.slipped == 0 && charge.asked && next.blind != 0);
+  // A slip that is over closes the episode, or it would be held against the media that follows. Any others
+  // open the next.
+  next.open = !any_over && (next.slipped != 0 || (charge.asked && next.blind != 0));
   if (!testimony_ && !next.open && next.slipped == 0) return std::nullopt;
   if (!next.open && testimony_) next.blind = testimony_->blind;
 
@@ -74,7 +76,7 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   next.episode = testimony_ ? testimony_->episode : static_cast<std::uint32_t>(io_.random());
   next.serial = testimony_ ? testimony_->serial + 1 : 0;
   testimony_ = next.open ? std::optional(next) : std::nullopt;
-  if (!next.open) slips_.clear();
+  std::erase_if(slips_, [](const Slip& slip) { return slip.over; });
   return next;
 }
 

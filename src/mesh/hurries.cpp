@@ -44,7 +44,7 @@ void Hurries::on_hurry(LocalTime now, PortId port, const wire::Hurry& hurry) {
   passed.set_patience_us(hurry.patience_us() / kPatienceDivisor);
   const std::optional<PortId> upstream = ask(passed);
   if (!upstream) return;
-  known_[0].two_clocks = known_[0].two_clocks || hurry.confirm();
+  known_[0].two_clocks |= hurry.confirm() ? port_bit(port) : 0;
   known_[0].onward[*upstream] |= port_bit(port);
   known_[0].patience[port] =
       std::min<Nanos>({known_[0].patience[port], hurry.patience_us() * 1us, plant_->tick});

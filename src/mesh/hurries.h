@@ -36,7 +36,7 @@ class Hurries {
   // How long what is hurried may gather before it leaves by that port.
   Nanos patience(PortId port) const { return std::min(known_[0].patience[port], known_[1].patience[port]); }
 
-  bool any_on_two_clocks() const { return known_[0].two_clocks || known_[1].two_clocks; }
+  PortMask on_two_clocks() const { return known_[0].two_clocks | known_[1].two_clocks; }  // onward ports
   bool any() const { return known_[0].any || known_[1].any; }
 
   // At a node, for its own flows.
@@ -47,7 +47,7 @@ class Hurries {
     std::array<PortMask, kMaxPorts> onward{};
     std::array<Nanos, kMaxPorts> patience;
     bool any = false;
-    bool two_clocks = false;
+    PortMask two_clocks = 0;
 
     Generation() { patience.fill(Nanos::max()); }
   };

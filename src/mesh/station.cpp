@@ -105,6 +105,7 @@ LocalTime Station::poll(LocalTime now) {
   link_states_.set_strain(gauge_.begin_turn(now));
   // An oscillator that has stepped back must not silence the process for the length of the step.
   if (now < ticked_) ticked_ = next_hello_ = look_again_at_ = now;
+  clock_.set_tight(hurries_.on_two_clocks());
   clock_.poll(now);
   if (clock_.take_alarm()) pass_alarm(now);
 
@@ -135,7 +136,7 @@ LocalTime Station::next_wake(LocalTime now, PlantTime time) const {
   LocalTime next =
       sends_ ? slots_.next(now, time) : ticked_ + (slots_.receiving(now) ? busy_rest_ : idle_rest_);
   if (clock_.keeps_beat(now)) next = std::min(next, now + (beats_.next_after(time) - time));
-  if (hurries_.any_on_two_clocks())
+  if (hurries_.on_two_clocks() != 0)
     next = std::min(next, now + std::min(clock_.until_frame_end(time), idle_rest_));
   return (look_again_at_ > now ? std::min(next, look_again_at_) : next) + kSurely;
 }

@@ -49,7 +49,7 @@ class Station : public Machine {
     bool live = true;
     const auto hand_over = [&] {
       end = joins_.drop_tails(now, port, {runs_.data(), end}, live);
-      if (end != runs_.data()) media(std::span<const Run>(runs_.data(), end), live);
+      if (end != runs_.data()) media(std::span(runs_.data(), end), live);
       end = runs_.data();
     };
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {

@@ -126,7 +126,7 @@ void Network::send_media(ProcessId node) {
   const Clock& clock = *host.clock;
   const ClockStamp stamp = clock.stamp(host.local());
   ledger_.advance(PlantTime{now_.time_since_epoch()});
-  ledger_.note(stamp);
+  for (const Plane plane : kPlanes) send_word(node, stamp, plane);
   const FrameNumber frame = frame_at(clock.plant_time(host.local()), kRate);
   if (frame <= judged_) return;
   const auto add = [&](Capture& capture) {
@@ -149,6 +149,18 @@ void Network::send_media(ProcessId node) {
   if (done == 2) deadlines_[frame - 1] = captured(frame) + allowance;
 }
 
+// It passes every gate on its way to the observer, in no time.
+void Network::send_word(ProcessId node, ClockStamp stamp, Plane plane) {
+  hosts_[node].clock->gate_out(hosts_[node].local(), plane).pass(stamp.bytes);
+  for (const Port& port : paths_.path(observer.value_or(node), plant_.processes[node].flows.front(), plane)) {
+    const Port& back = plant_.processes[port.peer].ports[port.peer_port];
+    const Host& host = hosts_[back.peer];
+    if (!host.clock) return;
+    if (back.peer != observer) host.clock->gate_in(host.local(), back.peer_port).pass(stamp.bytes);
+  }
+  ledger_.note(stamp, plane);
+}
+
 void Network::judge(FrameNumber frame, const std::map<ProcessId, Capture>& captures, Tally& tally) const {
   const std::uint64_t muted_before = tally.muted;
   for (auto a = captures.begin(); a != captures.end(); ++a) {
@@ -163,7 +175,8 @@ void Network::judge(FrameNumber frame, const std::map<ProcessId, Capture>& captu
       const PlantTime start = frame_start(frame, kRate);
       const PlantTime end = frame_start(frame + 1, kRate);
       const std::optional<Clock>& beside = hosts_[observer.value_or(a->first)].clock;
-      if (ledger_.judge(one.span, two.span, start, end) != Agreement::proven ||
+      if (ledger_.judge(one.span, two.span, start, end, beside && beside->suspects(start, end)) !=
+              Agreement::proven ||
           (beside && beside->parted(a->first, b->first, start, end))) {
         ++tally.muted;
         continue;

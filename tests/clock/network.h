@@ -7,6 +7,7 @@
 #include "clock/clock.h"
 #include "host/faults/dice.h"
 #include "host/oscillator/oscillator.h"
+#include "plant/paths.h"
 #include "tests/base/io/silent_io.h"
 
 namespace fabric::test {
@@ -107,7 +108,7 @@ class Network {
   std::uint64_t total(std::string_view counter) const;
 
   Nanos allowance = kAllowance;
-  std::optional<ProcessId> observer;  // where testimony is heard; by default, at the first of each pair
+  std::optional<ProcessId> observer;  // where testimony and word are heard; by default, beside the sources
 
  private:
   struct Capture {
@@ -118,9 +119,11 @@ class Network {
 
   void keep_to_beats();
   void send_media(ProcessId node);
+  void send_word(ProcessId node, ClockStamp stamp, Plane plane);
   void judge(FrameNumber frame, const std::map<ProcessId, Capture>& captures, Tally& tally) const;
 
   Plant plant_;
+  Paths paths_{plant_};
   std::deque<Host> hosts_;
   std::vector<std::pair<Nanos, ProcessId>> phases_;
   TrueTime now_ = kStart;

@@ -8,7 +8,7 @@ namespace {
 using Fields = ClockStamp::Fields;
 using enum Agreement;
 
-constexpr Nanos kWrap{std::int64_t{1} << 40};
+constexpr Nanos kWrap{std::int64_t{1} << (ClockStamp::kTimeBits + ClockStamp::kTimeShift)};
 constexpr PlantTime kEnd{1'800'000'000s};
 
 Fields good(ProcessId clock, Nanos bound = 5us) {
@@ -30,7 +30,7 @@ class Ledger : public testing::Test {
     StampSpan all;
     for (const Fields& fields : packets) {
       all.add(ClockStamp::of(fields));
-      ledger.note(ClockStamp::of(fields));
+      ledger.note(ClockStamp::of(fields), Plane::red);
     }
     return all;
   }
@@ -142,6 +142,53 @@ TEST_F(Ledger, AConfirmationOneWrapOldConfirmsNothing) {
   video.confirmed = end + 1ms;
   audio.confirmed = end - 1ms;
   EXPECT_EQ(judge(span({video}), span({audio}), end), unconfirmed);
+}
+
+class Words : public Ledger {
+ protected:
+  using Gate = ClockStamp::Gate;
+
+  void hear(ProcessId clock, Plane plane, std::initializer_list<Gate> gates = {}) {
+    ClockStamp stamp = ClockStamp::of(good(clock));
+    spans.at(clock).add(stamp);
+    for (const Gate& gate : gates) gate.pass(stamp.bytes);
+    ledger.note(stamp, plane);
+  }
+  bool plays(bool suspect = false) const {
+    return ledger.judge(spans[0], spans[1], kEnd - 20ms, kEnd, suspect) == proven;
+  }
+
+  std::array<StampSpan, 2> spans;
+};
+
+TEST_F(Words, GoNoFurtherThanTheLeastCheckedLink) {
+  hear(0, Plane::red);
+  hear(1, Plane::red, {Gate(0, kEnd - 1ms), Gate(0, kEnd + 5ms)});
+  EXPECT_FALSE(plays());
+  hear(1, Plane::red, {Gate(ClockStamp::void_), Gate(0, kEnd + 5ms)});
+  EXPECT_FALSE(plays());
+  hear(1, Plane::red, {Gate(0, kEnd + 200us), Gate(0, kEnd + 5ms)});
+  EXPECT_TRUE(plays(true));
+}
+
+TEST_F(Words, ByDifferentPlanesWillDoUntilALinkObjects) {
+  hear(0, Plane::red);
+  hear(1, Plane::blue);
+  EXPECT_TRUE(plays());
+  EXPECT_FALSE(plays(true));
+  hear(1, Plane::red, {Gate(ClockStamp::objected, kEnd - 1ms)});
+  EXPECT_FALSE(plays());
+  hear(0, Plane::blue);
+  EXPECT_TRUE(plays(true));
+}
+
+TEST_F(Words, ThatAreThinWillDoUntilALinkObjects) {
+  hear(0, Plane::red);
+  hear(1, Plane::red, {Gate(ClockStamp::thin)});
+  EXPECT_TRUE(plays());
+  EXPECT_FALSE(plays(true));
+  hear(1, Plane::blue, {Gate(ClockStamp::objected | ClockStamp::void_)});
+  EXPECT_FALSE(plays());
 }
 
 TEST_F(Ledger, AForeignStreamIsNeverProven) {

@@ -45,7 +45,7 @@ void try_stamps(const Plant& plant, Bytes input, PlantTime now) {
   for (; input.size() >= ClockStamp::kBytes; input = input.subspan(ClockStamp::kBytes)) {
     ClockStamp stamp;
     std::copy_n(input.begin(), ClockStamp::kBytes, stamp.bytes.begin());
-    ledger.note(stamp);
+    ledger.note(stamp, kPlanes[stamp.bytes.back() % 2]);
     spans[stamp.clock() % 2].add(stamp);
     assert(ledger.judge(spans[0], spans[1], now, now) == ledger.judge(spans[1], spans[0], now, now));
   }

@@ -31,8 +31,13 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
     joins().expect(stream);
     forwarder().expect(stream);
   };
-  receive(now, port, datagrams, expect, [&](std::span<const Run> runs, bool live) {
-    for (const Run& run : runs) {
+  const ClockStamp::Gate gate = clock().gate_in(now, port);
+  receive(now, port, datagrams, expect, [&](std::span<Run> runs, bool live) {
+    for (Run& run : runs) {
+      if (!gate.open()) {
+        gate.pass(run.stamp);
+        wire::restamp_in_place(run);
+      }
       packets_received_ += run.count;
       if (!joins().comes_from(run.stream, port)) {
         packets_unwanted_ += run.count;

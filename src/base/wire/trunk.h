@@ -90,6 +90,12 @@ inline void write_label(std::uint8_t* out, const Run& run) {
   std::memcpy(out + 9, run.stamp.data(), sizeof run.stamp);
 }
 
+// A run that has a received datagram to itself may be sent on from there, so its label must keep up with it.
+inline void restamp_in_place(const Run& run) {
+  if (run.datagram_bytes != 0)
+    std::memcpy(const_cast<std::uint8_t*>(run.data) - sizeof run.stamp, run.stamp.data(), sizeof run.stamp);
+}
+
 // Calls visit(kind, body) for each datagram.
 template <class Visit>
 void for_each_datagram(Datagrams datagrams, Visit&& visit) {

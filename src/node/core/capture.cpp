@@ -77,7 +77,13 @@ void Capture::watch(LocalTime now) {
 
 ClockStamp Capture::read_clock(LocalTime now) {
   polled_ = clock_.plant_time(clock_.surely_passed(now));
-  return polled_ > doubted_until_ ? clock_.stamp(now) : clock_.stamp(now).unbounded();
+  const ClockStamp stamp = polled_ > doubted_until_ ? clock_.stamp(now) : clock_.stamp(now).unbounded();
+  for (const Plane plane : kPlanes) {
+    ClockStamp passed = stamp;
+    (gates_[static_cast<int>(plane)] = clock_.gate_out(now, plane)).pass(passed.bytes);
+    feeds_.ledger().note(passed, plane);  // for this node's own destinations
+  }
+  return stamp;
 }
 
 LocalTime Capture::poll_big(LocalTime now) {
@@ -102,7 +108,7 @@ void Capture::poll(LocalTime now) {
     __builtin_prefetch(sender.input);
     for (const Plane plane : kPlanes) forwarder_.expect(streams_.of(sender.flow, plane));
   }
-  const PlantTime confirmed = clock_.confirmed_through(now);
+  const PlantTime confirmed = clock_.confirmed_in_all_planes(now);
   for (Sender& sender : senders_) {
     if (sender.due > polled_) continue;
     send_due(now, sender, stamp);
@@ -214,10 +220,12 @@ void Capture::take_big_pictures(LocalTime now, const ClockStamp& stamp) {
   }
 }
 
-void Capture::send(Sender& sender, Run& run) {
+void Capture::send(Sender& sender, const Run& run) {
   for (const Plane plane : kPlanes) {
-    run.stream = streams_.of(sender.flow, plane);
-    forwarder_.forward_live(run);
+    Run copy = run;
+    copy.stream = streams_.of(sender.flow, plane);
+    gates_[static_cast<int>(plane)].pass(copy.stamp);
+    forwarder_.forward_live(copy);
   }
   feeds_.receive_local(sender.flow, run);
   sender.last_sent = polled_;

@@ -82,7 +82,7 @@ class Capture {
   static void take(const Shot& shot);
   static void show_to_tap(const Sender& sender);
   bool write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out);
-  void send(Sender& sender, Run& run);
+  void send(Sender& sender, const Run& run);
   std::size_t index_of(FlowId flow) const;
 
   Io& io_;
@@ -98,6 +98,7 @@ class Capture {
   std::vector<Shot> big_shots_;  // their senders wait for them
   bool any_big_ = false;
   PlantTime polled_;
+  std::array<ClockStamp::Gate, 2> gates_;  // by plane, as of then
   PlantTime doubted_until_;  // media that was captured before the clock went back may still be unsent
   std::uint64_t packets_sent_ = 0;
   std::uint64_t packets_skipped_ = 0;

@@ -93,7 +93,7 @@ bool Feed::is_sound(const wire::Run& run) const {
   return true;
 }
 
-Arrival Feed::store(const wire::Run& run, ClockLedger& ledger, Copies* later) {
+Arrival Feed::store(const wire::Run& run, Copies* later) {
   const PacketNumber first = number_of(run.first);
   const PacketNumber end = first + run.count;
   if (end <= oldest()) return Arrival::late;
@@ -102,7 +102,6 @@ Arrival Feed::store(const wire::Run& run, ClockLedger& ledger, Copies* later) {
   if (!is_sound(run) || first - latest_.end > kFurthestLead * reach_) return Arrival::malformed;
 
   const ClockStamp stamp{run.stamp};
-  ledger.note(stamp);
   while (from < end) {
     const PacketNumber to = next_present(from, end);
     from = std::max(from, to - reach_);

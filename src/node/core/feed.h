@@ -37,7 +37,7 @@ class Feed {
 
   // Takes the packets that it lacks. A second copy's bytes are not touched. With `later`, their bytes are
   // left to be copied from there, before anything but another store() is asked of the feed.
-  Arrival store(const wire::Run& run, ClockLedger& ledger, Copies* later = nullptr);
+  Arrival store(const wire::Run& run, Copies* later = nullptr);
 
   // Packet numbers are unwrapped against the newest, so a silent flow must be moved along.
   void keep_near(PacketNumber expected);

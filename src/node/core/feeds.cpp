@@ -66,6 +66,7 @@ void Feeds::receive_big(std::span<const Run> runs, bool live) {
 
 inline void Feeds::note_delivery(std::size_t index, const Run& run, bool live) {
   const Plane plane = streams_.plane(run.stream);
+  ledger_.note({run.stamp}, plane);
   PacketNumber& delivered = lines_[index].delivered[static_cast<int>(plane)];
   const PacketNumber first = lines_[index].feed.number_of(run.first);
   if (live && first == delivered + 1) [[likely]] {
@@ -88,7 +89,7 @@ inline void Feeds::accept(std::size_t index, const Run& run, Copies* later) {
     held_[index].whole_to = line.feed.newest() + 1;
     check_at_[index] = {};
   }
-  arrivals_[static_cast<int>(line.feed.store(run, ledger_, later))] += run.count;
+  arrivals_[static_cast<int>(line.feed.store(run, later))] += run.count;
 }
 
 void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, FrameNumber from) {

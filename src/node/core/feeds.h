@@ -33,7 +33,7 @@ class Feeds {
     return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed;
   }
   Protection protection(LocalTime now, const Destination& destination, FlowId flow) const;
-  const ClockLedger& ledger() const { return ledger_; }
+  ClockLedger& ledger() { return ledger_; }
 
   void expect(StreamId stream) const { __builtin_prefetch(&index_[streams_.flow(stream)]); }
   void receive(std::span<const Run> runs, bool live);

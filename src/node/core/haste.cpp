@@ -5,7 +5,9 @@
 namespace fabric {
 namespace {
 
-constexpr Nanos kExchange = 700us;      // for a parent that the frame itself has woken to answer
+constexpr Nanos kExchange = 700us;  // for a parent that the frame itself has woken to answer
+constexpr Nanos kLinksChecked =
+    1900us;  // after a frame's end, twice over: word that goes sooner may be held back
 constexpr Nanos kWordOfClock = 2500us;  // after the frame's end, or the last packet's
 constexpr Nanos kLongestGathering = 2ms;
 constexpr Nanos kFirstRepeat = 10ms;  // in case the first was lost
@@ -56,12 +58,13 @@ void FrameEnds::advance(Order& order, LocalTime now, PlantTime time) const {
   const bool confirms = order.confirm_asked_at && abs(now - *order.confirm_asked_at) < kHurryLife;
   if (std::exchange(order.frame, ended) != ended && confirms)
     order.to_confirm = frame_start(ended + 1, order.rate) - (audio ? 0ns : frame_period(order.rate) / 2);
-  if (order.to_confirm && capture_.vouched(order.flow) >= *order.to_confirm + kStampUnit)
+  const PlantTime checked = order.to_confirm.value_or(time) + kLinksChecked;
+  if (order.to_confirm && time >= checked && capture_.vouched(order.flow) >= *order.to_confirm + kStampUnit)
     order.to_confirm.reset();
   order.due = last_packet(order, ended + 1);
   if (!order.to_confirm) return;
   // The middle was confirmed long ago, and data has only the one packet to say so with.
-  const PlantTime known = audio ? time + kExchange : time;
+  const PlantTime known = audio ? std::max(time + kExchange, checked) : time;
   order.due = std::min(order.due, cadence.send_time(cadence.next_after(known)) + kSlotMargin);
 }
 

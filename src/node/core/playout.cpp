@@ -267,17 +267,19 @@ Alignment Playout::align(const Group& group, bool last_chance) {
   return alignment;
 }
 
-// A stamp speaks for a clock against its parents. Steps that they share are heard of beside the media.
+// A stamp speaks for a clock against the routers that it has passed. Steps that they all share are heard of
+// beside the media.
 Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const {
-  const Agreement agreement = feeds_.ledger().judge(a, b, group.start, group.end);
+  const Agreement agreement =
+      feeds_.ledger().judge(a, b, group.start, group.end, clock_.suspects(group.start, group.end));
   if (a.clock() == b.clock() || agreement == Agreement::too_wide) return agreement;
   told_by_ = std::max(told_by_, clock_.told_by(a.clock(), b.clock(), group.end));
   if (clock_.parted(a.clock(), b.clock(), group.start, group.end)) {
     // Until the frame is due, the slip may still turn out to be a change of path.
     return last_chance ? Agreement::too_wide : Agreement::unconfirmed;
   }
-  return clock_.awaits_testimony(a.clock(), b.clock(), group.end, last_chance) ? Agreement::unconfirmed
-                                                                               : agreement;
+  return !last_chance && clock_.awaits_testimony(a.clock(), b.clock(), group.end) ? Agreement::unconfirmed
+                                                                                  : agreement;
 }
 
 // Whether the slot already holds what the first level is to show.

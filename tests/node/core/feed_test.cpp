@@ -28,8 +28,7 @@ class AudioFeed {
                        .first = static_cast<std::uint32_t>(number.value),
                        .packet_bytes = static_cast<std::uint16_t>(packing.packet_bytes() - short_by),
                        .count = count,
-                       .stamp = stamp.bytes},
-                      ledger);
+                       .stamp = stamp.bytes});
   }
 
   bool plays(FrameNumber frame) const {

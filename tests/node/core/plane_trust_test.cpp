@@ -25,7 +25,7 @@ class PlaneTrustTest : public testing::Test {
       const auto number = static_cast<std::uint32_t>(next_.value);
       feed_.keep_near(next_);
       if (fate != Fate::unsent)
-        feed_.store({.data = samples.data(), .first = number, .packet_bytes = 96, .count = 1}, ledger_);
+        feed_.store({.data = samples.data(), .first = number, .packet_bytes = 96, .count = 1});
       if (fate == Fate::comes) deliver(stream, next_, next_ + 1);
       trust_.charge(now(), stream.origin, Plane::red, stream.watch,
                     stream.watch.leg.settle(feed_, next_ - 60));
@@ -47,7 +47,6 @@ class PlaneTrustTest : public testing::Test {
   const Packing packing_{{.essence = Essence::audio, .channels = 1}};
   PacketNumber next_{1'000'000};
   Feed feed_{packing_, 100ms, next_};
-  ClockLedger ledger_{Plant{}};
   PlaneTrust trust_;
   Stream old_ = over({1, 2, 3});
 };

@@ -1,0 +1,91 @@
+#include "clock/vigil.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fabric::clock {
+namespace {
+
+// Noise delays one message in two hundred, so it does not explain this many in a row.
+constexpr int kTooManyForNoise = 4;
+
+// A step while a link warms up can blunt it for a moment.
+constexpr Nanos kLastingNoise = 1s;
+
+}  // namespace
+
+void Vigil::on_inward(LocalTime now, const LinkFilter& link, const Crossing& crossing) {
+  if (!can_judge(now, link)) return;
+  const double excess = link.excess_in(crossing);
+  on_crossing(now, link, inward, crossing.here - to_nanos(link.one_way() + excess), excess);
+}
+
+void Vigil::on_outward(LocalTime now, const LinkFilter& link, const Crossing& crossing) {
+  if (!can_judge(now, link)) return;
+  on_crossing(now, link, outward, crossing.here + to_nanos(link.one_way()), link.excess_out(crossing));
+}
+
+void Vigil::on_comparison(LocalTime now, bool accord) {
+  if (!std::exchange(compared_, true)) {
+    broken_until_ = now + assumed_.frame_life;
+    objects_until_ = std::min(objects_until_, broken_until_);
+  }
+  if (!accord) break_off(now, 0);
+}
+
+bool Vigil::can_judge(LocalTime now, const LinkFilter& link) {
+  if (!link.ready() || link.sharp()) sharp_at_ = now;
+  if (link.ready()) blunt_ = !link.sharp() && (blunt_ || abs(now - sharp_at_) > kLastingNoise);
+  if (link.ready() && link.sharp()) return true;
+  compared_ = false;
+  broken_until_ = now + assumed_.frame_life;
+  if (objects(now)) objects_until_ = LocalTime::max();
+  early_by_ = {};
+  ways_ = {Way{now}, Way{now}};
+  late_ = false;
+  unexplained_ = 0;
+  return false;
+}
+
+void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction direction, LocalTime at,
+                        double excess) {
+  const double tolerance = link.tolerance();
+  Way& way = ways_[direction];
+  const Way before = std::exchange(way, {at, excess, way.level});
+  const auto& [in, out] = ways_;
+  const bool on_time = std::abs(excess) <= tolerance;
+  const bool alike = std::abs(in.excess - out.excess) < tolerance;
+
+  // A path that has grown shorter both ways explains messages that were early by as much, and no others.
+  const auto [least, most] = early_by_;
+  if (alike && excess < -tolerance &&
+      std::max(std::abs(least + excess), std::abs(most + excess)) < 2 * tolerance)
+    broken_until_ = objects_until_ = {};
+  if (!alike && excess < -link.blind_spot()) break_off(now, -excess);
+  unexplained_ = on_time || alike ? 0 : unexplained_ + 1;
+  if (unexplained_ >= kTooManyForNoise || shows_opposite_changes(link)) break_off(now, 0);
+  if (std::abs(excess - before.excess) < tolerance) way.level = excess;
+
+  const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
+  if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > dense_)
+    thin_until_ = now + assumed_.frame_life;
+  steady_ = std::max(std::min(steady_, now), steady);
+  if (direction == inward) late_ = !on_time;
+  if (direction == inward && on_time) through_ = at;
+  thin_until_ = std::min(thin_until_, now + assumed_.frame_life);  // if this oscillator has gone back
+}
+
+// On a path that has just grown, a step makes neither way early. But one loses what the other gains.
+bool Vigil::shows_opposite_changes(const LinkFilter& link) const {
+  const double in = ways_[inward].excess - ways_[inward].level;
+  const double out = ways_[outward].excess - ways_[outward].level;
+  return std::min(std::abs(in), std::abs(out)) > link.blind_spot() && std::abs(in + out) < link.tolerance();
+}
+
+void Vigil::break_off(LocalTime now, double early_by) {
+  if (now >= broken_until_) early_by_ = {early_by, early_by};
+  early_by_ = {std::min(early_by_.first, early_by), std::max(early_by_.second, early_by)};
+  objects_until_ = broken_until_ = std::max(broken_until_, now + assumed_.frame_life);
+}
+
+}  // namespace fabric::clock

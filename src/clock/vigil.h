@@ -1,0 +1,81 @@
+// Follows every message across one link, to say how far its two clocks are known to have kept step.
+#pragma once
+
+#include <array>
+
+#include "clock/link_filter.h"
+
+namespace fabric::clock {
+
+// A step makes one direction early and the other late, and noise only delays. So a message that is on time
+// vouches for the far clock at the instant that it passed there, and one that does not come vouches for
+// nothing. All times are this oscillator's.
+class Vigil {
+ public:
+  // `dense` is the longest between two messages of one direction that no blip could hide in.
+  Vigil(const Assumptions& assumed, Nanos dense) : assumed_(assumed), dense_(dense) {}
+
+  // Call before the filter has the crossing. Each direction's come in order.
+  void on_inward(LocalTime now, const LinkFilter& link, const Crossing& crossing);
+  void on_outward(LocalTime now, const LinkFilter& link, const Crossing& crossing);
+
+  // Whether the plant times that the two ends hold can both be right. A link that is measured afresh knows
+  // nothing of what went before, until this has been asked.
+  void on_comparison(LocalTime now, bool accord);
+
+  // The link is about to be measured afresh, for no innocent reason such as a silence.
+  void on_jump(LocalTime now) { break_off(now, 0); }
+
+  // The link has long been too noisy to show one sample. No proof rests on it: a bound that counts it is too
+  // wide.
+  bool blunt() const { return blunt_; }
+
+  // The clocks may have parted, so lately that a frame from then may still be waiting to play.
+  bool broken(LocalTime now, const LinkFilter& link) const {
+    return !link.ready() || !compared_ || now < broken_until_;
+  }
+
+  // It is broken because messages or times disagreed.
+  bool objects(LocalTime now) const { return now < objects_until_; }
+
+  // As lately, a blip could have passed between two messages.
+  bool thin(LocalTime now) const { return now < thin_until_; }
+
+  // The latest inward message was late, by noise or by a step.
+  bool late() const { return late_; }
+
+  // By inward messages. The outward ones are a round trip old, and miss a step of this clock for as long.
+  LocalTime through() const { return through_; }
+  LocalTime through_either_way() const { return steady_; }
+
+ private:
+  enum Direction : std::uint8_t { inward, outward };
+
+  struct Way {
+    LocalTime at;  // when the latest passed the far end
+    double excess = 0;
+    double level = 0;  // the latest excess that two in a row have had
+  };
+
+  void on_crossing(LocalTime now, const LinkFilter& link, Direction direction, LocalTime at, double excess);
+  bool can_judge(LocalTime now, const LinkFilter& link);
+  bool shows_opposite_changes(const LinkFilter& link) const;
+  void break_off(LocalTime now, double early_by);
+
+  const Assumptions& assumed_;
+  Nanos dense_;
+  std::array<Way, 2> ways_;
+  LocalTime through_;
+  LocalTime steady_;
+  bool compared_ = false;
+  bool blunt_ = false;
+  LocalTime sharp_at_;  // or not ready
+  bool late_ = false;
+  int unexplained_ = 0;  // crossings in a row
+  LocalTime broken_until_;
+  LocalTime objects_until_;
+  LocalTime thin_until_;
+  std::pair<double, double> early_by_;  // the least and the most, since it broke
+};
+
+}  // namespace fabric::clock
