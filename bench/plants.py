@@ -54,6 +54,7 @@ class Plant:
         if not listing.exists():
             raise ChildProcessError("the plant did not start")
         self.folder = folder
+        self.launcher = launcher.pid
         self.processes: list[Any] = json.loads(listing.read_text())["processes"]
 
     def each(self, key: str, role: str = "") -> list[Any]:

@@ -293,7 +293,7 @@ def through_node(node: str, flows: int, seconds: float) -> tuple[Any, float]:
 
     def beside(plant: Plant) -> None:
         own = [process["pid"] for process in plant.processes if process["name"] == node]
-        pictures.keep_to(set(plant.each("pid")) - set(own), pictures.CPUS[4:])
+        pictures.keep_to({*plant.each("pid"), plant.launcher} - set(own), pictures.CPUS[4:])
         pictures.keep_to(own, pictures.CPUS[:4])
         before = cpu_seconds(own)
         time.sleep(seconds)
