@@ -20,6 +20,28 @@ void NodeWatch::poll() {
   }
 }
 
+void NodeWatch::watch_leader() {
+  const SteadyTime now = context_.steady();
+  const bool stalled = now - std::exchange(watched_, now) > timing::kQuorumAge;
+  const std::optional<std::size_t> leader = context_.log->leader();
+  if (std::exchange(leader_, leader) != leader || stalled ||
+      !context_.log->has_quorum(context_.now, timing::kQuorumAge))
+    unsettled_ = now;
+}
+
+// Under a lasting leader, a node that only this replica cannot hear is alive.
+bool NodeWatch::is_behind() const {
+  constexpr Nanos kOverdue = 5 * timing::kProcessAge / 2;
+  const SteadyTime now = context_.steady();
+  if (now - unsettled_ > kOverdue || now - started_ < kOverdue) return false;
+  return std::ranges::any_of(present(context_.plant.processes), [&](ProcessId id) {
+    const Process& process = context_.plant.processes[id];
+    if (process.role != Role::node || context_.evidence.age(id) < kOverdue) return false;
+    const stored::Absence* absence = find_absence(ledger_.head(), process.name);
+    return absence == nullptr || !absence->gone();
+  });
+}
+
 void NodeWatch::record(const std::string& node, bool gone) {
   if (!under_way_.insert(node).second) return;
   stored::Change change;

@@ -14,6 +14,13 @@ class NodeWatch {
 
   void poll();
 
+  // For every replica, several times a second.
+  void watch_leader();
+
+  // Whether a node that is still listed may be long dead, because no leader has lasted long enough to record
+  // it.
+  bool is_behind() const;
+
  private:
   void record(const std::string& node, bool gone);
 
@@ -21,6 +28,10 @@ class NodeWatch {
   const Ledger& ledger_;
   Outbox& outbox_;
   std::set<std::string> under_way_;
+  const SteadyTime started_ = context_.steady();
+  SteadyTime watched_ = started_;
+  SteadyTime unsettled_ = started_;  // when there was last no leader, or another
+  std::optional<std::size_t> leader_;
 };
 
 }  // namespace fabric::nmos

@@ -96,6 +96,7 @@ void Registrar::consult(QueryDesk::Work work, OnVerdict refuse) {
     auto pass_on = [this, work, refuse](const Verdict& verdict) {
       if (verdict.status != 200) return refuse(verdict);
       if (!context_.same_plant() || ledger_.head().described() == 0) return refuse(no_quorum());
+      if (nodes_.is_behind()) return refuse({503, "a silent node has yet to be dropped; ask again shortly"});
       if (!desk_) desk_ = std::make_unique<QueryDesk>(resources_, context_.io.random());
       brief_library();
       if (briefed_ == 0 || !desk_->consult(work))
@@ -238,6 +239,7 @@ SteadyTime Registrar::poll() {
   if (context_.steady() >= next_round_) {
     next_round_ = context_.steady() + kRound;
     watch_quorum();
+    nodes_.watch_leader();
     if (desk_ && !described_ && context_.in_service() && !std::exchange(describing_, true))
       describe([this](const Verdict&) { describing_ = false; });
     tell_others();

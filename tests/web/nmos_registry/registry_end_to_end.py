@@ -169,6 +169,24 @@ class Failover(WithRegistry):
             wait_until(lambda: listed(1) == whole, f"{name} is back")
             self.assertEqual(self.labels(f"/nodes?paging.since={until}"), [name])
 
+    def test_a_killed_node_is_not_listed_late_however_often_the_registry_stalls(self) -> None:
+        self.assertIn("out", self.labels("/nodes"))
+        replicas = [each["pid"] for each in self.plant.processes.values() if each["role"] == "registry"]
+        os.kill(self.plant.processes["out"]["pid"], signal.SIGKILL)
+        killed = time.monotonic()
+        while time.monotonic() < killed + 12:
+            for stop_or_go, rest in ((signal.SIGSTOP, 1.5), (signal.SIGCONT, 1.5)):
+                for pid in replicas:
+                    os.kill(pid, stop_or_go)
+                time.sleep(rest)
+
+        def dropped() -> bool:
+            status, nodes, _ = self.ask("GET", f"{QUERY}/nodes")
+            self.assertTrue(status == 503 or "out" not in [node["label"] for node in nodes])
+            return bool(status == 200)
+
+        wait_until(dropped, "the query is answered")
+
     def test_registrations_outlive_the_leader_and_a_restart(self) -> None:
         node = self.add("node", devices.node("kept"))
         revisions = iter(range(1, 100_000))
