@@ -933,4 +933,4 @@ components:
         leader: {type: boolean}
         version: {type: string, description: "Of the program, as the process last reported it"}
         drain: {enum: [draining, drained]}
-        strain: {enum: [slow, overloaded], description: Only while the process falls behind}
+        strain: {enum: [slow, full, overloaded, swamped], description: Only while the process is short of CPU time}

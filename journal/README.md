@@ -75,6 +75,8 @@ Each page records a design decision: the problem, the options with their figures
 - [Memory](memory.md), with [`unmap-code`](../experiments/unmap-code)
 - [Three trade-offs, built both ways](tradeoffs.md), with [`tradeoffs`](../experiments/tradeoffs)
 - [A plant that is too heavy for its host](overload.md)
+- [A full host](full-host.md), with [`full-host`](../experiments/full-host)
+- [What the judge excused](judge-excuses.md)
 - [Busy hosts, slow machines and overload](weather.md), with [`weather`](../experiments/weather)
 - [Going wide](wide.md)
 - [Beside the peers](peers.md), with [`bare-router`](../experiments/bare-router), [`receive-calls`](../experiments/receive-calls), [`send-calls`](../experiments/send-calls)

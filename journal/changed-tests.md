@@ -332,3 +332,6 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | stricter: only an added destination's own unread frames excuse its first picture, and the rest of its run is judged | The eighth reading asked for it. |
 | stricter: an undo is excused only if a take of that source was named for an unread frame before it | The same. |
 | stricter: unread frames excuse `live` only within its 3 s; a new route on a lossy plane is not spared; a lock binds from when a take met it | |
+
+A second model read `index_of_start` and `is_covered_unread`, and the other rows by their notes. All are kept. `index_of_start` is required, since a take that missed has no frame
+until its node returns. It takes the first restart after the frame, however late, so it rests on `died_about` to tie that restart to the take.

@@ -106,7 +106,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.process }} is short of CPU time, so flows avoid it or give up their second plane."
-          description: "`fabric status --nodes` says whether it is slow or overloaded. Move other work away."
+          description: "`fabric status --nodes` says how short. Move other work away."
       - alert: FabricSocketLimitTooLow
         expr: increase(fabric_overflows_under_low_limit[5m]) > 0
         labels: {severity: warning}

@@ -8,6 +8,7 @@
 
 #include "host/runtime/layout.h"
 #include "host/runtime/priority.h"
+#include "host/runtime/shared_memory.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::lab {
@@ -44,7 +45,7 @@ void RealTime::request(ProcessId to, web::Request request, OnResponse done) {
 Bytes RealTime::map_ring(const std::filesystem::path& path) {
   const runtime::Descriptor file{
       runtime::checked(open(path.c_str(), O_RDWR), "cannot open " + path.string())};
-  return rings_.emplace_back(std::filesystem::file_size(path), MAP_SHARED, file.get()).bytes();
+  return rings_.emplace_back(runtime::map_shared(file.get(), std::filesystem::file_size(path)))->bytes();
 }
 
 bool RealTime::watch_added(const Plant& plant, const std::filesystem::path& dir, DestinationId id,

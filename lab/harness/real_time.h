@@ -4,7 +4,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <list>
 
 #include "host/runtime/mapping.h"
 #include "lab/harness/harness.h"
@@ -43,7 +42,7 @@ class RealTime : public Harness {
   boost::asio::signal_set signals_{context_, SIGINT, SIGTERM};
   TrueTime launched_;
   std::vector<http::Client> clients_;
-  std::list<runtime::Mapping> rings_;
+  std::vector<std::unique_ptr<runtime::Mapping>> rings_;
   boost::asio::thread_pool worker_{1};
 };
 

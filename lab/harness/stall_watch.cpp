@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 #include <map>
 
 #include "host/runtime/pin.h"
@@ -44,6 +45,19 @@ class Queueing {
   Nanos total_{0};
 };
 
+// Since the host started. `cpus` are in order.
+Nanos idle_time(const std::vector<int>& cpus) {
+  Nanos idle{0};
+  std::ifstream file("/proc/stat");
+  std::array<std::int64_t, 10> ticks{};  // the fourth and fifth are idle
+  for (std::string name; file >> name && name.starts_with("cpu");) {
+    for (std::int64_t& count : ticks) file >> count;
+    if (name != "cpu" && std::ranges::binary_search(cpus, std::stoi(name.substr(3))))
+      idle += (ticks[3] + ticks[4]) * kTick;
+  }
+  return idle;
+}
+
 // The programs that are neither the plant nor this one.
 class Strangers {
  public:
@@ -52,8 +66,8 @@ class Strangers {
     ours.push_back(getpid());
     const TrueTime now = runtime::true_now();
     const Nanos all = (now - std::exchange(asked_, now)) * std::ssize(cpus_);
-    const std::int64_t idle = runtime::ticks_of(cpus_).idle;
-    Nanos theirs = all - (idle - std::exchange(idle_, idle)) * kTick;
+    const Nanos idle = idle_time(cpus_);
+    Nanos theirs = all - (idle - std::exchange(idle_, idle));
     for (const pid_t process : ours) {
       const Nanos used = cpu_time_of(process);
       theirs -= std::max(used - std::exchange(used_[process], used), 0ns);
@@ -64,7 +78,7 @@ class Strangers {
  private:
   std::vector<int> cpus_ = runtime::allowed_cpus();
   TrueTime asked_ = runtime::true_now();
-  std::int64_t idle_ = 0;
+  Nanos idle_{0};
   std::map<pid_t, Nanos> used_;
 };
 

@@ -60,6 +60,7 @@ class Grounds {
         {"no contact with a replica", &Grounds::registry_is_out_of_reach, true},
         {"not know the time", &Grounds::registry_is_out_of_reach, true},
         {"no contact with its node", &Grounds::node_is_out_of_reach, true},
+        {"cannot keep up", &Grounds::is_losing_frames},
         {"overloaded", &Grounds::is_overloaded},
         {"too many", &Grounds::is_overloaded},
         {"takes waiting", &Grounds::has_many_takes},
@@ -171,6 +172,16 @@ class Grounds {
     return faults_.may_hold_up(node, lately()) || is_joining(node);
   }
   bool node_is_out_of_reach() const { return refused_.destination && is_out_of_reach(destination().node); }
+
+  // Status tells of a loss for 4 s, and may be 2 s old. What the judge did not read may have been one.
+  bool is_losing_frames() const {
+    if (!refused_.destination || salvo_.forced) return false;
+    for (const Run& run : hearing_.tapes[*refused_.destination].from(window_.from - 6s)) {
+      if (run.due > window_.until) break;
+      if (run.flaw >= Flaw::marked) return true;
+    }
+    return false;
+  }
 
   bool has_many_takes() const {
     return refused_.destination && ledger_.takes_for(*refused_.destination).size() > kMostWaiting;

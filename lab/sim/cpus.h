@@ -26,6 +26,8 @@ class Cpus {
   // After `take`: the process that is first in line has this much to do. Returns when it is done.
   TrueTime work(TrueTime now, Nanos cost) {
     line_.pop_front();
+    recent_ = faded(now) + stretched(cost);
+    worked_at_ = now;
     return *std::ranges::min_element(free_at_) = now + stretched(cost);
   }
 
@@ -36,7 +38,17 @@ class Cpus {
   TrueTime next_free() const { return std::ranges::min(free_at_); }
   Nanos stretched(Nanos cost) const { return std::chrono::duration_cast<Nanos>(cost * slowness_); }
 
+  // How much of them has lately been used.
+  double share(TrueTime now) const { return faded(now) / kMemory / static_cast<double>(free_at_.size()); }
+
  private:
+  using Seconds = std::chrono::duration<double>;
+  static constexpr Seconds kMemory = 60ms;
+
+  Seconds faded(TrueTime now) const { return recent_ * std::exp(-((now - worked_at_) / kMemory)); }
+
+  Seconds recent_{0};
+  TrueTime worked_at_;
   std::vector<TrueTime> free_at_;
   double slowness_;
   std::deque<ProcessId> line_;

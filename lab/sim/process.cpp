@@ -241,6 +241,8 @@ void SimulatedProcess::send_control(ProcessId to, std::string message) {
     peer->receive({*passage->again_at, Arrival::Kind::control, self_, 0, bytes, text}, true);
 }
 
+double SimulatedProcess::cpu_share() const { return world_.cpu_share(self_); }
+
 HostTime SimulatedProcess::host_time() { return faults_.host_time(world_.now(), {.disciplined = true}); }
 
 MutableBytes SimulatedProcess::map_ring(std::size_t size) { return world_.map_ring(self_, size); }

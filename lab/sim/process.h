@@ -44,6 +44,7 @@ class SimulatedProcess final : public Io {
   void post(std::function<void(LocalTime)> task) override;
   std::uint64_t random() override { return dice_.next(); }
   void listen_for_live(bool on) override { listening_ = on; }
+  double cpu_share() const override;
   HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override { return oscillator_.when(reading); }
 

@@ -90,6 +90,10 @@ Nanos Simulation::stretched(ProcessId process, Nanos cost) const {
   return hosts_[process].cpus ? hosts_[process].cpus->stretched(cost) : cost;
 }
 
+double Simulation::cpu_share(ProcessId process) const {
+  return hosts_[process].cpus ? hosts_[process].cpus->share(now_) : 0;
+}
+
 TrueTime Simulation::work(ProcessId process, Nanos cost) {
   work_done_ += cost;
   Cpus* cpus = hosts_[process].cpus.get();

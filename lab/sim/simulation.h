@@ -58,6 +58,7 @@ class Simulation {
   }
   void wake_at(ProcessId process, TrueTime time);
   Nanos stretched(ProcessId process, Nanos cost) const;
+  double cpu_share(ProcessId process) const;
   TrueTime work(ProcessId process, Nanos cost);  // returns when it is done
   MutableBytes map_ring(ProcessId node, std::size_t size);
   MutableBytes map_added_ring(ProcessId node, DestinationId destination, std::size_t size);

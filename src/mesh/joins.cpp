@@ -106,7 +106,7 @@ void Joins::flush(LocalTime now) {
   for (PortId port = 0; port < upstreams_.size(); ++port) {
     // Leaves wait for the next hello, unless they may be what relieves an overload.
     const wire::TrunkMessage& unsent = upstreams_[port].unsent;
-    if (unsent.wants_size() > 0 || (unsent.leaves_size() > 0 && !paths_.overloaded().empty())) send(port);
+    if (unsent.wants_size() > 0 || (unsent.leaves_size() > 0 && !paths_.crowded().empty())) send(port);
     Upstream& upstream = upstreams_[port];
     const auto is_over = [&](const auto& tail) {
       return tail.second <= now || tail.second > now + upstream.round_trip;

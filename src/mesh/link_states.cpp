@@ -153,8 +153,9 @@ void LinkStates::on_hello(LocalTime now, PortId port, const wire::Hello& hello) 
 
 // News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
 void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
-  const State news{state.version(), state.down(), state.drained(),
-                   static_cast<Strain>(std::min(state.strain(), 2U))};
+  const State news{
+      state.version(), state.down(), state.drained(),
+      static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped)))};
   if (state.origin() >= kMaxProcesses) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
   if (news > states_[state.origin()]) adopt(state.origin(), news, ~port_bit(port));

@@ -30,6 +30,8 @@ class Station : public Machine {
   const Stalls& stalls() const { return stalls_; }
   std::uint64_t bytes_sent(PortId port) const { return trunks_.bytes_sent(port); }
 
+  Strain strain() const { return gauge_.strain(); }  // for any thread
+
  protected:
   Station(const Plant& plant, ProcessId self, Io& io, LocalTime now);
 

@@ -18,6 +18,15 @@ constexpr Nanos kStallPeriod = 5s;
 
 constexpr int kSlowPercent = 4;  // of the time, in long stalls
 
+constexpr std::chrono::duration<double> kShareMemory = 150ms;  // longer than a salvo's work
+constexpr double kBrim = 0.07;
+constexpr double kMarkStep = 0.06;
+constexpr double kLowestMark = 0.5;
+constexpr std::chrono::duration<double> kMarkMemory = 15s;  // for each step back up
+constexpr Nanos kProbation = 5s;
+constexpr Nanos kLately = 200ms;
+constexpr int kSheddingTakes = 5;  // times as long to help as an overload takes to be seen
+
 constexpr Nanos kShortestHold = 1s;
 constexpr Nanos kLongestHold = 2s;
 constexpr Nanos kRelapse = 3s;
@@ -38,26 +47,59 @@ void StrainGauge::Alarm::note(Nanos age, Nanos change) {
   if (on) hold = std::clamp(relapse ? 2 * hold : 0ns, kShortestHold, kLongestHold);
 }
 
-Strain StrainGauge::begin_turn(LocalTime now) {
+Strain StrainGauge::begin_turn(LocalTime now, double cpu_share) {
   const Nanos late = now - std::min(due_, now);
   const Nanos elapsed = std::clamp(now - std::exchange(last_, now), 0ns, late > kLateTurn ? kOneTurn : 1s);
   age_ += elapsed;
-  const Strain before = strain();
-  if (age_ >= kStartingUp) note(late, elapsed);
-  if (strain() == before) return before;
-  if (strain() == Strain::none) {
-    spdlog::info("keeping up again");
-  } else {
-    spdlog::warn("falling behind ({}), by up to {} ms: give this process more CPU time", name_of(strain()),
-                 longest_.front() / 1ms);
-  }
-  return strain();
+  if (age_ < kStartingUp) return Strain::none;
+  note(late, elapsed);
+  note_share(cpu_share, elapsed);
+  const Strain found = overloaded_.on ? (swamped_.on ? Strain::swamped : Strain::overloaded)
+                       : full_        ? Strain::full
+                       : slow_.on     ? Strain::slow
+                                      : Strain::none;
+  if (found != strain()) announce(found);
+  return found;
 }
 
-// A process that only stalls is on time between stalls. One that is overloaded hardly ever is.
+void StrainGauge::announce(Strain strain) {
+  strain_ = strain;
+  if (strain == Strain::none) {
+    spdlog::info("keeping up again");
+  } else if (strain == Strain::full) {
+    spdlog::warn("its CPUs are full ({:.0f}%): give this host fewer processes", 100 * usual_share_);
+  } else {
+    spdlog::warn("falling behind ({}), by up to {} ms: give this process more CPU time", name_of(strain),
+                 longest_.front() / 1ms);
+  }
+}
+
+// CPUs that are busy and make nothing late are not full. But what was shed comes back only while there is
+// room, and the mark for that is lower each time that there proves to be none.
+void StrainGauge::note_share(double cpu_share, Nanos elapsed) {
+  usual_share_ += (cpu_share - usual_share_) * std::min(1.0, elapsed / kShareMemory);
+  if (overloaded_.on && strain() < Strain::overloaded) {
+    if (age_ < relieved_at_ + kProbation) full_at_ = std::max(full_at_ - kMarkStep, kLowestMark);
+    share_explains_ = usual_share_ > full_at_;
+  }
+  // A second plane costs less than the first, so there is no need to wait and then try it.
+  if (share_explains_ && usual_share_ < full_at_ / 2) overloaded_.hold = swamped_.hold = 0ns;
+  full_at_ = std::min(full_at_ + kMarkStep * (elapsed / kMarkMemory), kFullAt);
+  if (overloaded_.on || (full_ && age_ < relieved_at_ + kRelapse)) relieved_at_ = age_;
+  const bool suspect = age_ < late_at_ + kLately || age_ < relieved_at_ + kRelapse;
+  if (usual_share_ > full_at_ && (suspect || full_)) full_until_ = age_ + kShortestHold / 2;
+  full_ = age_ < full_until_ || (full_ && usual_share_ > full_at_ - kMarkStep);
+}
+
+// A process that only stalls is on time between stalls. One that is overloaded hardly ever is, or soon will
+// not be.
 void StrainGauge::note(Nanos late, Nanos elapsed) {
   const Nanos lost = std::min(late, elapsed);
-  overloaded_.note(age_, late > kLateTurn ? elapsed : -2 * elapsed);
+  if (late > kLateTurn) late_at_ = age_;
+  const bool brimming = usual_share_ > full_at_ + kBrim && age_ < late_at_ + kLately;
+  overloaded_.note(age_, late > kLateTurn || brimming ? elapsed : -2 * elapsed);
+  const Nanos behind = std::max(elapsed, std::min(late, kFullDebt));  // its turns grow longer and longer
+  swamped_.note(age_, late > kLateTurn && overloaded_.on ? behind / kSheddingTakes : -elapsed);
   slow_.note(age_, (late > kLongStall ? lost : 0ns) - elapsed * kSlowPercent / 100);
 
   if (age_ >= period_began_ + kStallPeriod) {

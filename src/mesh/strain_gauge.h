@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 
 #include "base/io/counters.h"
 #include "base/time/instant.h"
@@ -14,12 +15,10 @@ class StrainGauge {
   explicit StrainGauge(LocalTime now) : last_(now) {}
 
   // For every turn. The second is given when the next is due, and returns that.
-  Strain begin_turn(LocalTime now);
+  Strain begin_turn(LocalTime now, double cpu_share = 0);
   LocalTime expect_turn(LocalTime due) { return due_ = std::max(due, last_); }
 
-  Strain strain() const {
-    return overloaded_.on ? Strain::overloaded : slow_.on ? Strain::slow : Strain::none;
-  }
+  Strain strain() const { return strain_; }  // for any thread
 
   // The third longest stall of the last 5 to 10 s, since one or two say little of the next.
   Nanos recurring_stall() const { return longest_.back(); }
@@ -37,15 +36,29 @@ class StrainGauge {
     Nanos changed_at{0};
     bool on = false;
   };
+  // Of its CPUs. Above this, queues for them grow faster than the load.
+  static constexpr double kFullAt = 0.75;
+
   using Longest = std::array<Nanos, 3>;  // the longest first
 
   void note(Nanos late, Nanos elapsed);
+  void note_share(double cpu_share, Nanos elapsed);
+  void announce(Strain strain);
 
   LocalTime last_;
   LocalTime due_ = last_;
   Nanos age_{0};  // which no step of the oscillator moves far
   Alarm slow_;
   Alarm overloaded_;
+  Alarm swamped_;
+  bool full_ = false;
+  bool share_explains_ = false;  // the last overload
+  double usual_share_ = 0;
+  Nanos late_at_ = -1h;      // by `age_`, as is the next
+  Nanos relieved_at_ = -1h;  // when it was last overloaded, or still full after that
+  Nanos full_until_{0};
+  double full_at_ = kFullAt;
+  std::atomic<Strain> strain_ = Strain::none;
   Longest longest_{};
   Longest this_period_{};
   Nanos period_began_{0};

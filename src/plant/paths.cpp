@@ -62,27 +62,34 @@ void Paths::set_drained(ProcessId process, bool drained) {
   via_hops_.clear();
 }
 
-// When many routers fall behind, the trouble is not theirs, and moving flows would only add to it.
+// When many routers fall behind, the trouble is not theirs, and moving flows would only add to it. Nor is it
+// a router's own while its host is full. The last few to recover must not be taken for slow ones.
 void Paths::set_strains(std::vector<Strain> strains) {
   constexpr std::size_t kOneIn = 8;
-  strains_ = std::move(strains);
-  strains_.resize(plant_->processes.size());
-  overloaded_.clear();
+  strains.resize(plant_->processes.size());
+  strains_.resize(strains.size());
+  crowded_.clear();
   std::vector<ProcessId> shunned;
-  for (ProcessId id = 0; id < strains_.size(); ++id) {
-    if (strains_[id] == Strain::overloaded) overloaded_.push_back(id);
-    if (strains_[id] != Strain::none && forwards_[id] != 0) shunned.push_back(id);
+  std::size_t behind = 0;
+  for (ProcessId id = 0; id < strains.size(); ++id) {
+    if (strains[id] >= Strain::full) crowded_.push_back(id);
+    if (strains[id] == Strain::none || forwards_[id] == 0) continue;
+    ++behind;
+    const bool anew = strains_[id] == Strain::none && strains[id] != Strain::full;
+    if (anew || std::ranges::count(shunned_, id) > 0) shunned.push_back(id);
   }
-  if (shunned.size() > std::max<std::size_t>(1, std::ranges::count(forwards_, 1) / kOneIn)) shunned.clear();
+  strains_ = std::move(strains);
+  if (behind > std::max<std::size_t>(1, std::ranges::count(forwards_, 1) / kOneIn)) shunned.clear();
   if (shunned == shunned_) return;
   shunned_ = std::move(shunned);
   ++version_;
   via_hops_.clear();
 }
 
-bool Paths::passes_overload(ProcessId at, const std::vector<Port>& path) const {
-  const auto overloaded = [&](ProcessId id) { return strain(id) == Strain::overloaded; };
-  return overloaded(at) || std::ranges::any_of(path, overloaded, &Port::peer);
+Strain Paths::worst_strain(ProcessId at, const std::vector<Port>& path) const {
+  Strain worst = strain(at);
+  for (const Port& port : path) worst = std::max(worst, strain(port.peer));
+  return worst;
 }
 
 bool Paths::carries_media(LinkId link) const {

@@ -39,8 +39,8 @@ class Paths {
     return process < strains_.size() ? strains_[process] : Strain::none;
   }
   const std::vector<Strain>& strains() const { return strains_; }
-  const std::vector<ProcessId>& overloaded() const { return overloaded_; }
-  bool passes_overload(ProcessId at, const std::vector<Port>& path) const;  // either end counts
+  const std::vector<ProcessId>& crowded() const { return crowded_; }       // those that are full, or worse
+  Strain worst_strain(ProcessId at, const std::vector<Port>& path) const;  // either end counts
 
   std::uint64_t version() const { return version_; }  // grows whenever a link changes
 
@@ -85,7 +85,7 @@ class Paths {
   std::vector<PlaneSet> usable_;        // by link
   std::vector<std::uint8_t> forwards_;  // by process
   std::vector<Strain> strains_;
-  std::vector<ProcessId> overloaded_;
+  std::vector<ProcessId> crowded_;
   std::vector<ProcessId> shunned_;
   std::uint64_t version_ = 0;
   std::vector<Origin> origins_;                               // by flow

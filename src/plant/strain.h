@@ -7,14 +7,18 @@
 
 namespace fabric {
 
+// From `full` on, each sheds one more kind of work.
 enum class Strain : std::uint8_t {
   none,
   slow,        // it is often held up for long, and catches up in between
+  full,        // it keeps up, but its CPUs have no room for more
   overloaded,  // it has more to do than time to do it in
+  swamped,     // and still has, with one plane
 };
 
 constexpr std::string_view name_of(Strain strain) {
-  return strain == Strain::none ? "none" : strain == Strain::slow ? "slow" : "overloaded";
+  constexpr std::string_view kNames[] = {"none", "slow", "full", "overloaded", "swamped"};
+  return kNames[static_cast<std::size_t>(strain)];
 }
 
 }  // namespace fabric

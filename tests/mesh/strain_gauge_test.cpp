@@ -12,7 +12,7 @@ class Gauge : public testing::Test {
   void turn(Nanos late) {
     gauge.expect_turn(now + 4ms);
     now += 4ms + late;
-    worst = std::max(worst, gauge.begin_turn(now));
+    worst = std::max(worst, gauge.begin_turn(now, share));
   }
 
   void run(Nanos length, Nanos late) {
@@ -28,6 +28,7 @@ class Gauge : public testing::Test {
 
   LocalTime now{1h};
   StrainGauge gauge{now};
+  double share = 0;
   Strain worst = Strain::none;
 };
 
@@ -72,6 +73,61 @@ TEST_F(Gauge, AnOscillatorThatStepsBackProlongsNothing) {
   run_until(Strain::overloaded, 5ms);
   now -= 10min;
   EXPECT_LT(run_until(Strain::none, 0ms), 1100ms);
+}
+
+TEST_F(Gauge, BusyCpusAreFullOnlyIfTheyMakeSomethingLate) {
+  share = 0.78;
+  run(10s, 0ms);
+  EXPECT_EQ(worst, Strain::none);
+  turn(5ms);
+  run(10s, 0ms);
+  EXPECT_EQ(worst, Strain::full);
+  EXPECT_EQ(gauge.strain(), Strain::full);
+  share = 0.5;
+  EXPECT_LT(run_until(Strain::none, 0ms), 700ms);
+}
+
+TEST_F(Gauge, BrimmingCpusAreAnOverloadBeforeMostTurnsAreLate) {
+  share = 0.9;
+  run(1s, 0ms);
+  turn(5ms);
+  EXPECT_LT(run_until(Strain::overloaded, 0ms), 150ms);
+}
+
+TEST_F(Gauge, WhatWasShedStopsComingBackBeforeItOverloadsAgain) {
+  run_until(Strain::overloaded, 5ms);
+  share = 0.5;
+  run_until(Strain::none, 0ms);
+  share = 0.78;
+  EXPECT_LT(run_until(Strain::full, 0ms), 500ms);
+}
+
+TEST_F(Gauge, ARelapseLowersTheMarkForAWhile) {
+  share = 0.72;
+  run_until(Strain::overloaded, 5ms);
+  EXPECT_LT(run_until(Strain::none, 0ms), 1100ms);
+  run_until(Strain::overloaded, 5ms);
+  EXPECT_LT(run_until(Strain::full, 0ms), 2100ms);
+  share = 0.66;
+  const Nanos held = run_until(Strain::none, 0ms);
+  EXPECT_GT(held, 3s);
+  EXPECT_LT(held, 15s);
+}
+
+TEST_F(Gauge, OnlyAnOverloadThatSheddingDoesNotEndSwampsIt) {
+  run(400ms, 5ms);
+  run(10s, 0ms);
+  EXPECT_EQ(worst, Strain::overloaded);
+  EXPECT_LT(run_until(Strain::swamped, 5ms), 700ms);
+  EXPECT_LT(run_until(Strain::none, 0ms), 2s);
+}
+
+TEST_F(Gauge, AnOverloadEndsAtOnceWhenItsCpusHaveRoomForBothPlanes) {
+  share = 0.9;
+  run(1s, 0ms);
+  run_until(Strain::overloaded, 5ms);
+  share = 0.2;
+  EXPECT_LT(run_until(Strain::none, 0ms), 600ms);
 }
 
 }  // namespace

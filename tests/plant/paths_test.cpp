@@ -51,6 +51,7 @@ link = [{ a = "in", b = "r{1..2}" }, { a = "r{1..2}", b = "r3" }, { a = "r3", b 
   EXPECT_EQ(ways_when_slow({"r1"}).at("r3 r2 in "), plant.flows.size());
   EXPECT_EQ(ways_when_slow({"r3"}), usual);
   EXPECT_EQ(ways_when_slow({"r1", "r3"}), usual);
+  EXPECT_EQ(ways_when_slow({"r1"}), usual) << "it is only the last to recover";
   EXPECT_EQ(ways_when_slow({}), usual);
 }
 

@@ -34,6 +34,8 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
   command.add_flag("!--no-real-time", options->real_time, "Take no real-time priority");
   command.add_option("--cpu", options->cpu, "Move media on this CPU while it has time to spare")
       ->check(CLI::Range(0, 1023));
+  command.add_option("--free-cpu", options->free_cpu, "Write to disk from this CPU, and move no media on it")
+      ->check(CLI::Range(0, 1023));
   command.add_option("--spare-cpus", options->spare_cpus, "Do all other work on these CPUs, such as 6,7")
       ->delimiter(',')
       ->check(CLI::Range(0, 1023));

@@ -83,6 +83,14 @@ std::map<ProcessId, int> place(const Plant& plant, const Estimate& estimate, std
   return {};
 }
 
+std::optional<int> cpu_to_leave_free(const Plant& plant, std::span<const ProcessId> here,
+                                     std::span<const int> cpus) {
+  constexpr std::size_t kFewestToSpareOne = 6;
+  const auto is_replica = [&](ProcessId id) { return plant.processes[id].role == Role::registry; };
+  if (cpus.size() < kFewestToSpareOne || std::ranges::none_of(here, is_replica)) return std::nullopt;
+  return cpus.back();
+}
+
 std::vector<int> left_over(const std::map<ProcessId, int>& placed, std::vector<int> cpus) {
   if (placed.empty()) return {};
   for (const auto& [process, cpu] : placed) std::erase(cpus, cpu);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "app/launch/estimate.h"
@@ -21,6 +22,11 @@ double media_load(const Plant& plant, const Estimate& estimate, std::span<const 
 
 // Whether that load may fill the CPUs.
 bool may_fill(double load, std::size_t cpus);
+
+// One that media never uses, if a replica is here and the host can spare it. Threads in real time would
+// otherwise starve the kernel's own, on which every write to the log waits.
+std::optional<int> cpu_to_leave_free(const Plant& plant, std::span<const ProcessId> here,
+                                     std::span<const int> cpus);
 
 // The CPUs for everything else, which would hold up media if it ran beside it. None if nothing is placed.
 std::vector<int> left_over(const std::map<ProcessId, int>& placed, std::vector<int> cpus);

@@ -92,16 +92,18 @@ void give_back_heap(const ProcessOptions& options) {
   runtime::trim_heap();
 }
 
-runtime::LoopOptions loop_options(const PlantOptions& options, const Credentials& credentials) {
+runtime::LoopOptions loop_options(const ProcessOptions& process, const Credentials& credentials) {
+  const PlantOptions& options = process.plant;
   const TrueTime start = options.started_ns != 0 ? TrueTime{Nanos{options.started_ns}} : runtime::true_now();
-  return {options.dir, options.base_port, options.seed, start, credentials};
+  return {options.dir, options.base_port, options.seed, start, credentials, process.free_cpu};
 }
 
 // Gives the calling thread, which is about to move media, its CPU and priority. Others keep out of its way.
 std::optional<runtime::Pin> take_place(const ProcessOptions& options) {
   std::optional<runtime::Pin> pin;
-  if (options.cpu) pin.emplace(*options.cpu);
+  if (options.cpu) pin.emplace(*options.cpu, options.free_cpu);
   runtime::keep_to(options.spare_cpus);
+  if (options.free_cpu) runtime::keep_off(*options.free_cpu);
   if (options.real_time) runtime::run_in_real_time(runtime::Urgency::media);
   return pin;
 }
@@ -129,8 +131,9 @@ int run_process(const ProcessOptions& options) {
   if (options.real_time && !runtime::run_in_real_time(runtime::Urgency::control)) {
     spdlog::warn("real-time scheduling is not allowed, so other work on this host can delay media");
   }
+  if (options.role == Role::registry) runtime::run_promptly();
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
-  runtime::Loop loop(plant, self, loop_options(options.plant, credentials));
+  runtime::Loop loop(plant, self, loop_options(options, credentials));
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
   if (plant.edition.number() > 0) keep_edition(options.plant.dir, plant);

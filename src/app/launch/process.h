@@ -31,6 +31,7 @@ struct ProcessOptions {
   std::size_t reserve_mib = 0;
   bool real_time = true;
   std::optional<int> cpu;       // for the thread that moves media
+  std::optional<int> free_cpu;  // which that thread leaves to the disk
   std::vector<int> spare_cpus;  // for all the others
 };
 

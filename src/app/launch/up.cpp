@@ -109,6 +109,7 @@ class Supervisor {
     check_buffers();
     cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());
     spare_cpus_ = left_over(cpus_, runtime::allowed_cpus());
+    free_cpu_ = cpu_to_leave_free(*plant_, here_, runtime::allowed_cpus());
     check_room();
     for (const ProcessId id : here_) start(id);
     if (plant_->edition.number() > 0) tell_edition();
@@ -235,7 +236,8 @@ class Supervisor {
   void check_room() {
     const double load = media_load(*plant_, estimate_, here_);
     const std::size_t cpus = runtime::allowed_cpus().size();
-    overfull_ = load > static_cast<double>(cpus);  // real-time threads would starve the rest of the host
+    overfull_ = load > static_cast<double>(cpus) &&
+                !free_cpu_;  // real-time threads would starve the rest of the host
     if (!cpus_.empty() || !may_fill(load, cpus)) return;
     herald_.trouble(
         "crowded",
@@ -254,6 +256,7 @@ class Supervisor {
       argv.insert(argv.end(), {"--reserve-mib", std::to_string(mib)});
     }
     if (overfull_ && process.role != Role::registry) argv.emplace_back("--no-real-time");
+    if (free_cpu_) argv.insert(argv.end(), {"--free-cpu", std::to_string(*free_cpu_)});
     if (cpus_.contains(id)) argv.insert(argv.end(), {"--cpu", std::to_string(cpus_[id])});
     if (!spare_cpus_.empty())
       argv.insert(argv.end(), {"--spare-cpus", fmt::to_string(fmt::join(spare_cpus_, ","))});
@@ -282,6 +285,7 @@ class Supervisor {
       added.push_back(ring.path().filename());
     for (const std::string& name : added) runtime::remove_ring(options_.dir, name);
     runtime::remove_shared(runtime::cue_board_path(options_.dir));
+    runtime::remove_shared(runtime::load_board_path(options_.dir));
     fs::remove(listing_path(options_), already_gone);
   }
 
@@ -303,6 +307,7 @@ class Supervisor {
   Estimate estimate_;
   std::map<ProcessId, int> cpus_;
   std::vector<int> spare_cpus_;
+  std::optional<int> free_cpu_;
   bool overfull_ = false;
   json::array listing_;
 };

@@ -64,19 +64,20 @@ void HeadStarts::on_standby(LocalTime now, const pb::Standby& list) {
 
 // Spare work is the first to go in an overload.
 void HeadStarts::stand_by(LocalTime now) {
-  overloaded_ = paths_.overloaded();
+  crowded_ = paths_.crowded();
   const Streams table(*plant_);
   std::vector<StreamId> streams = standby_streams_;
   const auto burdens = [&](StreamId stream) {
-    return paths_.passes_overload(self_, paths_.path(self_, table.flow(stream), table.plane(stream)));
+    return paths_.worst_strain(self_, paths_.path(self_, table.flow(stream), table.plane(stream))) >=
+           Strain::full;
   };
-  const bool all = overloaded_.empty() || std::erase_if(streams, burdens) == 0;
+  const bool all = crowded_.empty() || std::erase_if(streams, burdens) == 0;
   if (std::exchange(all_stand_by_, all) != all) standby_since_ = now;
   forwarder_.stand_by(std::move(streams));
 }
 
 LocalTime HeadStarts::poll(LocalTime now) {
-  if (!standby_streams_.empty() && overloaded_ != paths_.overloaded()) stand_by(now);
+  if (!standby_streams_.empty() && crowded_ != paths_.crowded()) stand_by(now);
   for (; !offers_.empty() && offers_.begin()->first <= now; offers_.erase(offers_.begin())) {
     const pb::HeadStart::Offer& offer = offers_.begin()->second.second;
     for_each_stream(offer, offers_.begin()->second.first, [&](StreamId stream, std::uint32_t first) {

@@ -42,7 +42,7 @@ class HeadStarts {
   std::uint64_t standby_ = 0;
   LocalTime standby_since_;
   std::vector<StreamId> standby_streams_;
-  std::vector<ProcessId> overloaded_;  // as those were last reviewed
+  std::vector<ProcessId> crowded_;  // as those were last reviewed
   bool all_stand_by_ = true;
   std::multimap<LocalTime, std::pair<PlantTime, pb::HeadStart::Offer>> offers_;  // and their first capture
 };

@@ -158,6 +158,9 @@ class Io {
   // The most that one neighbour should be sent at once, if its sockets hold as much as this host's.
   virtual std::size_t burst_room() const { return 2 << 20; }
 
+  // How much of this process's CPUs it has lately used, with the plant's others that share them. 0 to 1.
+  virtual double cpu_share() const { return 0; }
+
   virtual HostTime host_time() { return {}; }
 
   // For the test signal generator alone: the true time of a recent reading of the oscillator.

@@ -60,6 +60,7 @@ class ControlNetwork::Exchange {
       // It hears only from replicas, so nobody can keep it busy.
       if (plant_->processes[self_].role != Role::registry && sched_getscheduler(0) == SCHED_RR)
         run_in_real_time(Urgency::takes);
+      run_promptly();
       dial_replicas(0);
       if (tls_) watch_trust(0);
     });

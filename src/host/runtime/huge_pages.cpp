@@ -7,7 +7,6 @@
 namespace fabric::runtime {
 namespace {
 
-constexpr std::size_t kHugePage = 2 << 20;
 constexpr std::size_t kTouchedAtOnce = 128 << 10;           // on a huge page, the first touch brings it all
 constexpr std::size_t kArenaBytes = std::size_t{16} << 30;  // of address space; more comes from the heap
 

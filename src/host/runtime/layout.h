@@ -54,6 +54,7 @@ inline std::string added_ring_name(const std::string& node, DestinationId destin
   return node + ':' + std::to_string(destination);
 }
 inline std::filesystem::path cue_board_path(const std::filesystem::path& dir) { return dir / "cues"; }
+inline std::filesystem::path load_board_path(const std::filesystem::path& dir) { return dir / "loads"; }
 inline std::filesystem::path data_path(const std::filesystem::path& dir, const std::string& process) {
   return dir / "data" / process;
 }

@@ -35,6 +35,7 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
       process_count_(plant.processes.size()),
       process_(plant.processes[self]),
       base_port_(options.base_port),
+      disk_cpu_(options.disk_cpu),
       dir_(options.dir),
       layout_(plant, options.base_port),
       oscillator_(process_.clock, options.plant_start, Dice(options.seed, self).next()),
@@ -49,7 +50,8 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
                std::bind_front(&ControlInbox::accept, &inbox_)),
       watched_{{mailbox_.bell(), POLLIN, 0}},
       lull_(lull_of(plant.processes[self])),
-      dice_(fresh_seed()) {
+      dice_(fresh_seed()),
+      occupancy_(options.dir, self, process_count_) {
   warn_of_absent_addresses(process_);
   watch_sockets();
 }
@@ -83,6 +85,14 @@ void Loop::tend_sockets(TrueTime now) {
         [this, hosts](LocalTime) { edges_.note_unresolved(std::move(*hosts)); });
 }
 
+void Loop::post_load(TrueTime now) {
+  cpu_set_t cpus{};
+  pin_ ? void(cpus = pin_->anywhere()) : void(sched_getaffinity(0, sizeof cpus, &cpus));
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  occupancy_.review(now, to_nanos(used), cpus);
+}
+
 LocalTime Loop::now() const { return oscillator_.read(true_now()); }
 
 void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
@@ -97,7 +107,8 @@ void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
     plan_sleep(step(machine, urgent), plan);
     return plan.until;
   };
-  for (; running_; urgent = sleep(plan)) understudy_ ? understudy_->lead(turn) : void(turn());
+  for (; running_; urgent = sleep(plan))
+    understudy_ ? understudy_->lead(turn, !pin_->crowded()) : void(turn());
   if (understudy_) understudy_->stop();
   shards_.stop();
   if (disk_) disk_->stop();
@@ -135,6 +146,7 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   links_.report_departures(oscillator_, machine);
   if (links_.wakes_for_live() != woke_for_live) watch_sockets();
   if (!running_) return later;
+  if (occupancy_.is_due(later)) post_load(later);
   if (later >= tend_at_) tend_sockets(later);
   if (links_.urgent_events() != urgent_before) lull_.note(woke, true_now());
   return std::min({oscillator_.when(wanted), links_.wake_by(), std::max(links_.urgent_due(), lull_.until()),
@@ -145,6 +157,7 @@ void Loop::plan_sleep(TrueTime wanted, Sleep& plan) {
   const TrueTime from = true_now();
   plan.lulled = from < lull_.until() && !links_.may_overflow();
   plan.until = std::max(from, mailbox_.plan_sleep(plan.lulled ? std::min(wanted, lull_.until()) : wanted));
+  plan.cpu_share = occupancy_.share();
   plan.watched.assign(watched_.begin(), plan.lulled ? watched_.begin() + 1 : watched_.end());
 }
 
@@ -160,7 +173,7 @@ bool Loop::sleep(Sleep& plan) {
   const int ready = ppoll(plan.watched.data(), plan.watched.size(), &timeout, nullptr);
   const TrueTime woke = true_now();
   if (woke - from > kShortestSleep) slept_ = woke;
-  if (pin_) pin_->woke(woke, woke - plan.until);
+  if (pin_) pin_->woke(woke, woke - plan.until, plan.cpu_share);
   const bool rung = ready > 0 && plan.watched.front().revents != 0;
   if (rung) mailbox_.silence_bell();
   return plan.lulled || ready > (rung ? 1 : 0);
@@ -211,7 +224,11 @@ void Loop::aside(std::function<void()> work, std::function<void(LocalTime now)> 
 }
 
 void Loop::offload(std::function<void()> work, std::function<void(LocalTime now)> done) {
-  if (!disk_) disk_.emplace("disk");
+  if (!disk_) {
+    boost::asio::post(disk_.emplace("disk").context(), [cpu = disk_cpu_] {
+      if (cpu) keep_on(*cpu);
+    });
+  }
   const TrueTime asked = true_now();
   boost::asio::post(disk_->context(),
                     [this, work = std::move(work), done = std::move(done), delay = faults_.disk_delay(asked),

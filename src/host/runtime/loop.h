@@ -16,6 +16,7 @@
 #include "host/runtime/lull.h"
 #include "host/runtime/mapping.h"
 #include "host/runtime/metronomes.h"
+#include "host/runtime/occupancy.h"
 #include "host/runtime/pin.h"
 #include "host/runtime/precedence.h"
 #include "host/runtime/shards.h"
@@ -31,6 +32,8 @@ struct LoopOptions {
   std::uint64_t seed = 0;
   TrueTime plant_start;
   std::optional<security::Credentials> credentials;
+  std::optional<int>
+      disk_cpu;  // the kernel ends a write on the CPU that began it, and media would starve that
 };
 
 // The machine's thread sleeps in one call, on the urgent sockets and the mailbox. Everything else is
@@ -90,6 +93,7 @@ class Loop final : public Io {
   std::uint64_t random() override;
   void listen_for_live(bool on) override { links_.listen_for_live(on); }
   std::size_t burst_room() const override { return links_.burst_room(); }
+  double cpu_share() const override { return occupancy_.share(); }
   HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override;
   void count(const CounterSink& sink) const override;
@@ -99,6 +103,7 @@ class Loop final : public Io {
   struct Sleep {
     TrueTime until;
     bool lulled = false;
+    double cpu_share = 0;
     std::vector<pollfd> watched;
   };
 
@@ -107,11 +112,13 @@ class Loop final : public Io {
   bool sleep(Sleep& plan);
   void watch_sockets();
   void tend_sockets(TrueTime now);
+  void post_load(TrueTime now);
 
   ProcessId self_;
   std::size_t process_count_;
   const Process process_;  // as it started
   std::uint16_t base_port_;
+  std::optional<int> disk_cpu_;
   std::filesystem::path dir_;
   PortLayout layout_;
   Oscillator oscillator_;
@@ -136,6 +143,7 @@ class Loop final : public Io {
   std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
   Lull lull_;
   Dice dice_;
+  Occupancy occupancy_;
   Machine* machine_ = nullptr;  // while it runs
   std::atomic<bool> running_ = true;
   std::optional<Pin> pin_;

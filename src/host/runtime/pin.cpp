@@ -1,12 +1,17 @@
 #include "host/runtime/pin.h"
 
 #include <filesystem>
+#include <utility>
 
 namespace fabric::runtime {
 namespace {
 
 constexpr Nanos kLate = 6ms;       // the understudy makes up for less, and moving costs a cold cache
 constexpr Nanos kFreeTime = 30ms;  // outlasts the work of a salvo
+
+// Shares of the host. A thread that moves costs a tenth more, so the second is well below the first.
+constexpr double kCrowded = 0.58;
+constexpr double kRoomy = 0.48;
 
 }  // namespace
 
@@ -36,17 +41,32 @@ void keep_to(std::span<const int> cpus, pid_t process) {
   for (const pid_t thread : threads_of(process)) sched_setaffinity(thread, sizeof set, &set);
 }
 
-Pin::Pin(int cpu) {
+void keep_on(int cpu) {
+  cpu_set_t set{};
+  CPU_SET(cpu, &set);
+  sched_setaffinity(0, sizeof set, &set);
+}
+
+void keep_off(int cpu) {
+  cpu_set_t set{};
+  sched_getaffinity(0, sizeof set, &set);
+  CPU_CLR(cpu, &set);
+  sched_setaffinity(0, sizeof set, &set);
+}
+
+Pin::Pin(int cpu, std::optional<int> avoided) {
   sched_getaffinity(0, sizeof anywhere_, &anywhere_);
+  if (avoided) CPU_CLR(*avoided, &anywhere_);
   CPU_SET(cpu, &here_);
 }
 
-void Pin::woke(TrueTime now, Nanos late) {
-  if (late > kLate && idleness_.has_room(now)) free_until_ = now + kFreeTime;
-  if (pinned_ == (now >= free_until_)) return;
-  pinned_ = !pinned_;
-  releases_ += pinned_ ? 0 : 1;
-  sched_setaffinity(0, sizeof here_, pinned_ ? &here_ : &anywhere_);
+void Pin::woke(TrueTime now, Nanos late, double share) {
+  crowded_ = share > (crowded_ ? kRoomy : kCrowded);
+  if (late > kLate || crowded_) free_until_ = now + kFreeTime;
+  const bool pinned = now >= free_until_;
+  if (std::exchange(pinned_, pinned) == pinned) return;
+  releases_ += pinned ? 0 : 1;
+  sched_setaffinity(0, sizeof here_, pinned ? &here_ : &anywhere_);
 }
 
 }  // namespace fabric::runtime

@@ -1,6 +1,7 @@
 #include "host/runtime/precedence.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include "host/runtime/pin.h"
 #include "host/runtime/priority.h"
@@ -19,6 +20,13 @@ Nanos cpu_time_of(pid_t thread) {
   timespec time{};
   clock_gettime(static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3 | 6), &time);
   return to_nanos(time);
+}
+
+// Only that thread goes below media. The others keep the quorum, which a full host must not cost.
+bool serves_requests(pid_t thread) {
+  std::string name;
+  std::ifstream("/proc/self/task/" + std::to_string(thread) + "/comm") >> name;
+  return name == "http";
 }
 
 }  // namespace
@@ -61,10 +69,8 @@ Nanos Precedence::time_used() {
 // The kernel refuses this for a thread that has left real time meanwhile.
 void Precedence::rank() const {
   for (const auto& [thread, used] : threads_) {
-    const bool main = thread == gettid();
-    const Urgency urgency = ahead_ ? (main ? Urgency::ranking : Urgency::takes)
-                            : main ? Urgency::media
-                                   : Urgency::control;
+    const Urgency ahead = thread == gettid() ? Urgency::ranking : Urgency::takes;
+    const Urgency urgency = ahead_ ? ahead : serves_requests(thread) ? Urgency::control : Urgency::media;
     const sched_param priority{static_cast<int>(urgency)};
     sched_setparam(thread, &priority);
   }

@@ -3,8 +3,10 @@
 
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cstdint>
 #include <utility>
 
 namespace fabric::runtime {
@@ -17,6 +19,23 @@ enum class Urgency { control = 1, media = 2, takes = 3, ranking = 4, witness = 9
 inline bool run_in_real_time(Urgency urgency) {
   const sched_param priority{static_cast<int>(urgency)};
   return pthread_setschedparam(pthread_self(), SCHED_RR, &priority) == 0;
+}
+
+// What a thread on a take's path can have with no right at all, for itself and those that it starts. From
+// Linux 6.12, the thread that asks for shorter turns goes first. It changes nothing in real time.
+inline void run_promptly() {
+  constexpr std::uint64_t kTurnNs = 300'000;
+  struct {  // sched_attr, which the C library does not declare
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime, deadline, period;
+  } attributes{.size = sizeof attributes,
+               .policy = SCHED_OTHER,
+               .nice = getpriority(PRIO_PROCESS, static_cast<id_t>(gettid())),
+               .runtime = kTurnNs};
+  if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 // Back to ordinary scheduling.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/mman.h>
 #include <sys/stat.h>
 
 #include <utility>
@@ -32,6 +33,17 @@ bool is_ours(const Descriptor& file, std::size_t size) {
 
 }  // namespace
 
+// Each frame of a ring lies on other small pages than the last, and in a virtual machine finding a page takes
+// as long as copying it. A kernel that cannot make huge ones leaves them as they are.
+std::unique_ptr<Mapping> map_shared(int file, std::size_t size) {
+  std::uint8_t* free =
+      Mapping(size + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1).bytes().data();
+  auto mapping = std::make_unique<Mapping>(size, MAP_SHARED | MAP_POPULATE, file,
+                                           free + -reinterpret_cast<std::uintptr_t>(free) % kHugePage);
+  madvise(mapping->bytes().data(), size, MADV_COLLAPSE);
+  return mapping;
+}
+
 std::unique_ptr<Mapping> open_shared(const fs::path& key, std::size_t size) {
   Descriptor file = open_memory(key, 0);
   if (!is_ours(file, size)) {
@@ -41,7 +53,7 @@ std::unique_ptr<Mapping> open_shared(const fs::path& key, std::size_t size) {
   // Taking every page now turns a full /dev/shm into an error here, and not a crash while playing.
   checked(fallocate(file.get(), 0, 0, static_cast<off_t>(size)),
           fmt::format("cannot take {} bytes of /dev/shm for {}", size, key.string()));
-  return std::make_unique<Mapping>(size, MAP_SHARED | MAP_POPULATE, file.get());
+  return map_shared(file.get(), size);
 }
 
 void remove_shared(const fs::path& key) { shm_unlink(memory_name(key).c_str()); }

@@ -9,6 +9,9 @@
 
 namespace fabric::runtime {
 
+// The whole of a file of shared memory, on huge pages if it can be.
+std::unique_ptr<Mapping> map_shared(int file, std::size_t size);
+
 // Zeros at first. Keeps memory of the same size, and replaces any other so that its readers never fault.
 std::unique_ptr<Mapping> open_shared(const std::filesystem::path& key, std::size_t size);
 void remove_shared(const std::filesystem::path& key);

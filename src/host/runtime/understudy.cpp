@@ -41,12 +41,12 @@ void Understudy::stop() {
   thread_ = {};
 }
 
-void Understudy::lead(const Turn& turn) {
+void Understudy::lead(const Turn& turn, bool cues) {
   {
     const std::lock_guard lock(stage_);
     own_.store(slot_value(turn() + kPatience), std::memory_order_relaxed);
   }
-  cue_the_late();
+  if (cues) cue_the_late();
 }
 
 void Understudy::cue_the_late() {

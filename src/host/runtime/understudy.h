@@ -30,8 +30,9 @@ class Understudy {
   // Waits for any turn that it is taking.
   void stop();
 
-  // For the first thread: takes a turn, never at the same time as the understudy.
-  void lead(const Turn& turn);
+  // For the first thread: takes a turn, never at the same time as the understudy. Where all are late for want
+  // of CPUs, cueing would only add to the load.
+  void lead(const Turn& turn, bool cues = true);
 
   std::uint64_t turns() const { return turns_; }  // during a turn
 

@@ -113,7 +113,7 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
   const PacketNumber had_from = held.wanted_from;
 
   held.on_one_plane += destination.planes.red != destination.planes.blue ? 1 : 0;
-  if (fresh || held.shed) review_shedding(index, time);
+  if (fresh || held.shed) review_shedding(index, time, fresh);
 
   bool asked = false;
   for (const Plane plane : kPlanes) {

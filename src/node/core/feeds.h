@@ -107,7 +107,8 @@ class Feeds {
   const Packing& packing_for(const Flow& flow);
   void measure_paths(std::size_t index);
   void note_lateness(std::size_t index, PlantTime now);
-  void review_shedding(std::size_t index, PlantTime now);
+  void follow_paths(PlantTime now);
+  void review_shedding(std::size_t index, PlantTime now, bool fresh = false);
   void shed(std::size_t index, Plane plane);
   void restore(Held& held);
   void restore_due(PlantTime now);
@@ -141,8 +142,9 @@ class Feeds {
   Forwarder& forwarder_;
   Nanos retention_;
   std::uint64_t paths_version_ = 0;
-  std::vector<ProcessId> overloaded_;  // as shedding was last reviewed
   Congestion congestion_;
+  std::vector<Strain> strains_;  // as shedding was last reviewed
+  bool sheds_ = false;           // some flow was on one plane then
   std::uint64_t planes_shed_ = 0;
   double repair_budget_ = 0;  // in packets
   std::uint64_t stored_when_paid_ = 0;

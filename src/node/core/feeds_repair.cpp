@@ -26,15 +26,7 @@ void Feeds::repair(LocalTime now) {
   ledger_.advance(time);
   grace_ = kGrace + std::min(clock_.bound(now), clock::kGuess);
   if (!std::exchange(clock_known_, true) || time < paid_at_ - retention_) start_on_clock(time);
-  const bool queues_changed = congestion_.review(time);
-  if (std::exchange(paths_version_, paths_.version()) != paths_.version() || queues_changed ||
-      overloaded_ != paths_.overloaded()) {
-    overloaded_ = paths_.overloaded();
-    for (std::size_t index = 0; index < held_.size(); ++index) {
-      review_shedding(index, time);
-      measure_paths(index);
-    }
-  }
+  follow_paths(time);
   restore_due(time);
   settle_gaps(time);
   const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];

@@ -36,25 +36,44 @@ void Feeds::note_lateness(std::size_t index, PlantTime now) {
   shed(index, kept);
 }
 
-// One plane that is clear of overload covers for the other. If neither is, it keeps the quicker, as every
-// other node does, so that the routers on the way are spared the other too.
-void Feeds::review_shedding(std::size_t index, PlantTime now) {
-  Held& held = held_[index];
-  const bool congested = congestion_.has(plant_->flows[held.flow].node);
-  if (is_local(held.flow) || (paths_.overloaded().empty() && !congested && !held.shed)) return;
-  if (held.on_one_plane > 0) return restore(held);
-  bool both_overloaded = true;
-  std::array<std::pair<bool, Nanos>, 2> drawbacks;
-  for (const Plane plane : kPlanes) {
-    const std::vector<Port> path = paths_.path(self_, held.flow, plane);
-    if (path.empty()) return restore(held);
-    both_overloaded &= paths_.passes_overload(self_, path);
-    drawbacks[static_cast<int>(plane)] = {trust_.is_losing(now, plant_->flows[held.flow].node, plane),
-                                          live_transit(*plant_, held.flow, path)};
+// On a full host all speak up, and that must not cost many passes over the flows.
+void Feeds::follow_paths(PlantTime now) {
+  const bool moved = std::exchange(paths_version_, paths_.version()) != paths_.version();
+  const bool queues_changed = congestion_.review(now);
+  if (!moved && !queues_changed && strains_ == paths_.strains()) return;
+  const bool was_overloaded = self_ < strains_.size() && strains_[self_] >= Strain::overloaded;
+  strains_ = paths_.strains();
+  if (!moved && was_overloaded && paths_.strain(self_) >= Strain::overloaded) return;
+  sheds_ = false;
+  for (std::size_t index = 0; index < held_.size(); ++index) {
+    const std::optional<Plane> shed = held_[index].shed;
+    review_shedding(index, now);
+    if (moved || held_[index].shed != shed) measure_paths(index);
+    sheds_ |= held_[index].shed.has_value();
   }
-  if (both_overloaded || congested) {
+}
+
+// One plane that is clear of overload covers for the other. If neither is, it keeps the quicker, as every
+// other node does, so that the routers on the way are spared the other too. While they are full, nothing
+// comes back, and new flows fare as the old did.
+void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
+  Held& held = held_[index];
+  const bool as_the_rest = fresh && sheds_;
+  const bool congested = congestion_.has(plant_->flows[held.flow].node);
+  if (is_local(held.flow) || (paths_.crowded().empty() && !congested && !held.shed)) return;
+  if (held.on_one_plane > 0) return restore(held);
+  const std::vector<Port> red = paths_.path(self_, held.flow, Plane::red);
+  const std::vector<Port> blue = paths_.path(self_, held.flow, Plane::blue);
+  if (red.empty() || blue.empty()) return restore(held);
+  const Strain strain = std::min(paths_.worst_strain(self_, red), paths_.worst_strain(self_, blue));
+  if (congested || strain >= (held.shed || as_the_rest ? Strain::full : Strain::overloaded)) {
     held.restore_at = PlantTime::max();
-    if (!held.shed) shed(index, drawbacks[0] <= drawbacks[1] ? Plane::blue : Plane::red);
+    const auto drawback = [&](Plane plane, const std::vector<Port>& path) {
+      return std::pair(trust_.is_losing(now, plant_->flows[held.flow].node, plane),
+                       live_transit(*plant_, held.flow, path));
+    };
+    if (!held.shed)
+      shed(index, drawback(Plane::red, red) <= drawback(Plane::blue, blue) ? Plane::blue : Plane::red);
   } else if (held.shed && held.restore_at == PlantTime::max()) {
     held.restore_at = now + Nanos(mix(held.flow, 0) % kTimeToRestore.count());
     restoring_ = true;

@@ -193,10 +193,12 @@ void Playout::draw_ahead(Group& group, std::span<const Settled> some, bool last_
   });
 }
 
+// When media is late every frame is tried several times, and fetching for those tries would make it later.
 void Playout::expect(Group& group, const Settled& settled) const {
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     const Feed* feed = settled.flows[i] == kNoFlow ? nullptr : feeds_.find(settled.flows[i]);
     if (feed == nullptr) continue;
+    if (feed->newest() + 1 < parts_of(group, i, *feed).end) return;
     feed->expect_copy(parts_of(group, i, *feed));
     ring_.expect_flow(settled.flows[i]);
   }

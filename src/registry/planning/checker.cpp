@@ -223,6 +223,11 @@ std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan&
   }
   if (!force && context_.is_drained(node))
     return fmt::format("its node, \"{}\", is drained", plant_.processes[node].name);
+  // New flows would cost the programme that still plays. One that loses no frames may well make the take.
+  const Observation& seen = *evidence.observation(route.destination);
+  if (!force && context_.transit.paths().strain(node) == Strain::swamped &&
+      (seen.losses.frames > 0 || seen.mark > Mark::no_routes_yet))
+    return fmt::format("its node, \"{}\", cannot keep up even on one plane", plant_.processes[node].name);
   if (context_.is_estranged(node)) return std::string(kEstranged);
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;

@@ -5,6 +5,7 @@
 #include <boost/interprocess/mapped_region.hpp>
 
 #include "host/runtime/layout.h"
+#include "mesh/station.h"
 #include "web/console/endpoints.h"
 #include "web/console/glimpse.h"
 
@@ -47,6 +48,8 @@ void add_ring(api::Router& router, const Site& site) {
   const auto regions = std::make_shared<std::map<std::string, shared::mapped_region>>();
   router.add({"GET", "/console/outputs", {"destinations"}},
              [&site, regions](const api::Call& call, const web::Reply& reply) {
+               if (site.station.strain() >= Strain::full)
+                 throw api::BadRequest("this node has no CPU time to spare for previews", 503);
                std::string body;
                for (const DestinationId id : chosen(call, site.plant)) {
                  if (site.plant.destinations[id].node != site.self) continue;

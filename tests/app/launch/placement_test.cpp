@@ -93,5 +93,15 @@ TEST(Placement, PinsNothingThatIsLightOrDoesNotFit) {
   EXPECT_TRUE(place_all(larkspur, 1).empty());
 }
 
+TEST(Placement, LeavesACpuFreeOnlyForAReplicaOnAHostThatCanSpareOne) {
+  const Plant plant = load_plant(FABRIC_SOURCE_DIR "/plants/demo.toml");
+  std::vector<ProcessId> here = present(plant.processes);
+  const std::vector cpus{2, 3, 4, 5, 6, 7};
+  EXPECT_EQ(cpu_to_leave_free(plant, here, cpus), 7);
+  EXPECT_EQ(cpu_to_leave_free(plant, here, std::span(cpus).first(4)), std::nullopt);
+  std::erase_if(here, [&](ProcessId id) { return plant.processes[id].role == Role::registry; });
+  EXPECT_EQ(cpu_to_leave_free(plant, here, cpus), std::nullopt);
+}
+
 }  // namespace
 }  // namespace fabric::launch

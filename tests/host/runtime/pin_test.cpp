@@ -30,5 +30,18 @@ TEST(Pin, OtherThreadsKeepToTheSpareCpusWhileOneHasItsOwn) {
   keep_to(all);
 }
 
+TEST(Pin, OnACrowdedHostAThreadRunsAnywhereButOnTheFreeCpu) {
+  const std::vector<int> all = allowed_cpus();
+  if (all.size() < 2) GTEST_SKIP() << "it needs two CPUs";
+  Pin pin(all.front(), all.back());
+  pin.woke(TrueTime{}, 0ns, 0.7);
+  EXPECT_EQ(allowed_cpus(), std::vector(all.begin(), all.end() - 1));
+  pin.woke(TrueTime{} + 1s, 0ns, 0.55);
+  EXPECT_TRUE(pin.crowded());
+  pin.woke(TrueTime{} + 2s, 0ns, 0.4);
+  EXPECT_EQ(allowed_cpus(), std::vector{all.front()});
+  keep_to(all);
+}
+
 }  // namespace
 }  // namespace fabric::runtime
