@@ -8,6 +8,8 @@ namespace fabric {
 // A repair that this node asked for shows that the plane did lose those packets.
 void Feeds::note_disorder(std::size_t index, Plane plane, Leg::Range run, bool live) {
   Held& held = held_[index];
+  if (held.shed == plane || held.holds[static_cast<int>(plane)] == 0)
+    return;  // the tail of one that was left
   Leg& leg = held.watches[static_cast<int>(plane)].leg;
   PacketNumber& latest = lines_[index].delivered[static_cast<int>(plane)];
   if (live) {
