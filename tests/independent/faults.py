@@ -103,7 +103,9 @@ class Faults:
             return 2.5, [("clock_jump", self.draw.choice([sender, sender, player, router, replica]))]
         if self.draw.random() < 0.15:
             kind = self.draw.choice(["clock_blip", "joint_step"])
-            return 1.5, [(kind, self.draw.choice([sender, self.together()]))]
+            stepped = self.draw.choice([sender, self.together()])
+            witness = [(self.draw.choice(["kill", "pause"]), router)]  # lost at that very moment
+            return 1.5, [(kind, stepped), *witness * (router[0] not in stepped and self.draw.random() < 0.4)]
         if self.draw.random() < 0.06:
             return self.draw.choice([0.3, 4.5]), [("drain", self.draw.choice([CORES, pair]))]
         if self.draw.random() < 0.1:
@@ -273,7 +275,7 @@ class Faults:
             elif kind in ("clock_blip", "joint_step"):
                 event["amount_us"] = self.draw.choice(STEPS_US)
             if kind == "clock_blip":
-                back = start + LONGEST_BLIP // self.draw.choice([10, 5, 2, 1])
+                back = start + LONGEST_BLIP // self.draw.choice([30, 10, 5, 2, 1])
                 events.append(event | {"target": names, "start_ns": back, "amount_us": -event["amount_us"]})
             self.coming.put(Fault(kind, seats, start, start, end, end))
             if kind == "essence_loss":
