@@ -1,6 +1,7 @@
 """A plant from `fabric-lab draw`, with the one format that the ring reader decodes.
 
-Its sites, routers, links, clocks, replicas, packet sizes, lags and link offsets stay as they were drawn.
+Its sites, routers, links, clocks, replicas, packet sizes, lags and link offsets stay as they were drawn,
+but for a link offset that has become too short for its first route.
 """
 
 import re
@@ -32,14 +33,31 @@ def with_every_level(table: str) -> str:
     )
 
 
+def out_of_reach(fabric: Path, file: Path) -> set[str]:
+    """The destinations whose first route cannot be in time, now that it has every level."""
+    said = subprocess.run([str(fabric), "check", str(file)], capture_output=True, text=True)
+    return set(re.findall(r'^error: first route: .* link offset of "(\w+)"', said.stdout + said.stderr, re.M))
+
+
+def with_more_time(table: str, late: set[str]) -> str:
+    if not table.startswith("[[destination]]") or late.isdisjoint(names_of(table)):
+        return table
+    return re.sub(r'link_offset = "(\d+)ms"', lambda found: f'link_offset = "{int(found[1]) + 5}ms"', table)
+
+
 def draw_plant(fabric: Path, seed: int, folder: Path) -> Path:
     command = [str(fabric.with_name("fabric-lab")), "draw", "--seed", str(seed), "--scale", SCALE]
     text = subprocess.run(command, check=True, capture_output=True, text=True).stdout
     for pattern, replacement in REWRITES.items():
         text = re.sub(pattern, replacement, text, flags=re.MULTILINE)
     folder.mkdir(parents=True, exist_ok=True)
-    (folder / "drawn.toml").write_text("\n\n".join(map(with_every_level, text.split("\n\n"))))
-    return folder / "drawn.toml"
+    file, tables = folder / "drawn.toml", list(map(with_every_level, text.split("\n\n")))
+    for _ in range(100):
+        file.write_text("\n\n".join(tables))
+        if not (late := out_of_reach(fabric, file)):
+            return file
+        tables = [with_more_time(table, late) for table in tables]
+    raise RuntimeError(f"the first routes of {late} are out of reach")
 
 
 def names_of(pattern: str) -> list[str]:
