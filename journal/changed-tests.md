@@ -317,6 +317,8 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | 0cb29d0a: `ColdSalvo` holds up a follower's request with its hints | It follows the new order. The assertions are the same. |
 | 0c41720f: bit rates, and the capacity in admission's test | They follow the design, and are as exact. |
 | 4e6a04c8: a proposal larger than an entry is no longer refused | It goes with the limit. Two new tests show that it applies whole or not at all. |
+| 2e78609d, judge: a miss is excused if a node that played its flow has just died | Looser, and required: the planner cannot know yet. **Wider than needed**, since it holds even where another node nearby still plays that flow, or the dead one was far away. |
+| 36dac6cb: the clock rig passes each stamp through the routers' gates | It follows the design, and no assertion is dropped. The word crosses the rig in no time, so only drills show that it is timely. |
 
 ### Made by this reader, in the independent check
 
@@ -328,6 +330,8 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | looser: where takes of one source fit one cut, it is credited to one that stands | The ring cannot tell them apart. If none stands, the cut is still accused. |
 | looser: a look-up that waited 1 s and got the web server's 503 is not counted as shed | It is a documented limit. One that is refused sooner is still accused. |
 | looser: a take that its node missed just before it died must play when the node starts again, and not on its frame | Only if the history says `resumed` or `unconfirmed`, and the node did die then. The as-run line is still held to the ring. |
+| looser: a rescheduled take may skip a level that a later take has set to the source already playing | The manual says that it skips such levels. That take must stand, be due by then, and match the ring. |
+| a drawn link offset is lengthened until `fabric check` admits its first route | The check's own format had made the plant invalid. |
 | the last look-ups are asked again after 503, 504 or no answer, for a minute | P1 says to. The answer is held to the same statement, and a history that went unanswered used to pass unseen. |
 | stricter: only an added destination's own unread frames excuse its first picture, and the rest of its run is judged | The eighth reading asked for it. |
 | stricter: an undo is excused only if a take of that source was named for an unread frame before it | The same. |

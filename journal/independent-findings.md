@@ -41,6 +41,7 @@ A product fault with nearly the last one's look was found too: see the first bel
 - Narrowing the excuse for unread frames exposed another: an added destination's first route was taken from the first frame read. Two runs failed on that within minutes, and so did the hidden frames.
 - A take missed its frame on a slow disk, its node was killed 50 ms later, and it played when the node started again (5920). The record said just that. The check wanted it on the frame named.
 - Giving a drawn plant's destinations every level put one first route out of reach, so it never went `live` (7900). `fabric check` says so, and such a link offset is now lengthened.
+- A rescheduled take seemed torn (7805). A later take had had one of its levels, but asked for the source that was playing, so the ring showed no cut.
 - The new dry run by timecode asked for a source that a drawn plant could not reach (4905).
 
 ## The 8 s mutes

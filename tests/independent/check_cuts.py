@@ -82,13 +82,26 @@ class Cuts:
             if new.first == old.last + 1 and take.cuts == [new.first] and not take.forced:
                 self.check_media(take, old, new, owners)
             whole = all(
-                new.labels[level] == source or not owners[level].before(take)
+                new.labels[level] == source
+                or not owners[level].before(take)
+                or self.retaken(take, level, new)
                 for level, source in take.levels.items()
             )
             self.verdict.expect(
                 "P2 whole", whole, lambda: f"{self.where(new.first)}: {new.labels} after {take}"
             )
         return owners
+
+    def retaken(self, take: Take, level: int, run: Run) -> bool:
+        """Whether a later take had this level by then, unseen, since it asked for what was playing."""
+        return any(
+            other.state == "accepted"
+            and not other.replaced
+            and take.place < other.place
+            and other.frame <= run.first
+            and other.levels.get(level) == run.labels[level]
+            for other in self.takes
+        )
 
     def check_media(self, take: Take, old: Run, new: Run, owners: list[Take]) -> None:
         # Takes on one frame fire together, so a forced one may bring the others with it.
