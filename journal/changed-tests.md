@@ -332,6 +332,7 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | looser: a take that its node missed just before it died must play when the node starts again, and not on its frame | Only if the history says `resumed` or `unconfirmed`, and the node did die then. The as-run line is still held to the ring. |
 | looser: a rescheduled take may skip a level that a later take has set to the source already playing | The manual says that it skips such levels. That take must stand, be due by then, and match the ring. |
 | a drawn link offset is lengthened until `fabric check` admits its first route | The check's own format had made the plant invalid. |
+| looser: a fault may have acted until every process had been told of it | The record was false where that came after its planned end. |
 | the last look-ups are asked again after 503, 504 or no answer, for a minute | P1 says to. The answer is held to the same statement, and a history that went unanswered used to pass unseen. |
 | stricter: only an added destination's own unread frames excuse its first picture, and the rest of its run is judged | The eighth reading asked for it. |
 | stricter: an undo is excused only if a take of that source was named for an unread frame before it | The same. |

@@ -42,6 +42,7 @@ A product fault with nearly the last one's look was found too: see the first bel
 - A take missed its frame on a slow disk, its node was killed 50 ms later, and it played when the node started again (5920). The record said just that. The check wanted it on the frame named.
 - Giving a drawn plant's destinations every level put one first route out of reach, so it never went `live` (7900). `fabric check` says so, and such a link offset is now lengthened.
 - A rescheduled take seemed torn (7805). A later take had had one of its levels, but asked for the source that was playing, so the ring showed no cut.
+- On a starved host, telling the processes of a step took 4 s, and the record had it over before it happened (8806). So one clock's essences were compared at the frame's end while it turned back.
 - The new dry run by timecode asked for a source that a drawn plant could not reach (4905).
 
 ## The 8 s mutes

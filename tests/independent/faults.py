@@ -299,9 +299,8 @@ class Faults:
             for name, answer in zip(running, answers)
             if answer.status != 200 and name in self.record.roles  # an added process may have gone
         ]
-        self.record.faults += [
-            Fault(kind, names, start, max(start, now()), end, end) for kind, names in steps
-        ]
+        told = max(start, now())  # on a starved host this can be after the end, and a clock steps even then
+        self.record.faults += [Fault(kind, names, start, told, end, max(end, told)) for kind, names in steps]
         time.sleep(max(0, start - now()) / SECOND)
         return end
 
