@@ -63,3 +63,9 @@ We also tried giving up real-time priority, so that the tunnel is not pushed asi
 | nice -10 (last run) | 96.8% | 25.8 |
 
 Two to four machines were starved in each run, and not the same ones, so that proves little. Ordinary priority wrote 3 to 20 times as many frames late. We kept real time.
+
+## A starved core router
+
+The same probe showed round trips through one or two core machines of 9 to 12 ms at the median and 21 to 39 at p90, against 3 and 6 through the others. Those routers' turns were on time,
+so no flow moved, and an eighth of the flows for each had in effect one plane. The clocks already time every link, so a router now calls itself slow when most of its links are often 8 ms over their plan.
+Only the router itself can tell this apart: each neighbour sees one bad link, which could be its own. In the simulated `router-held-up`, marked frames fell from 2,494 to 74.

@@ -134,6 +134,7 @@ std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossi
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
   unanswered_.reset();
+  round_trip_ = (in->here - out_.here) - (in->there - out_.there);
   return link_.add(*in, out_);
 }
 

@@ -81,6 +81,7 @@ class Neighbour {
   void on_comparison(LocalTime now, bool accord) { vigil_.on_comparison(now, accord); }
   bool carries(Plane plane) const { return planes_.has(plane); }
   double returned_doubt() const { return advert_.returned_doubt; }
+  std::optional<Nanos> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
   LocalTime heard() const { return heard_; }
   bool has_time(LocalTime now) const;
 
@@ -150,6 +151,7 @@ class Neighbour {
   Recent arrivals_{8};
   Crossing out_;
   int out_uses_left_ = 0;
+  std::optional<Nanos> round_trip_;
 
   LocalTime asked_;
   std::optional<LocalTime> unanswered_;  // the first Sync since the last exchange

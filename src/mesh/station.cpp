@@ -30,6 +30,7 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       slots_(plant, self, io, trunks_),
       hurries_(plant, self, paths_, trunks_),
       gauge_(now),
+      queues_(plant, self),
       ticked_(now),
       next_hello_(now) {
   set_pace(plant);
@@ -59,12 +60,15 @@ void Station::take_edition(LocalTime now, const Plant& plant) {
   forwarder_.take_edition(now, plant);
   slots_.take_edition(plant);
   hurries_.take_edition(plant);
+  queues_.take_edition(plant);
   set_pace(plant);
 }
 
 void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) {
   link_states_.heard_clock(now, port);
   clock_.on_message(now, port, message, arrived);
+  if (const auto round_trip = clock_.take_round_trip(port)) queues_.note(now, port, *round_trip);
+  if (queues_.held_up(now)) gauge_.note_queue();
 }
 
 void Station::on_clock_sent(PortId port, std::uint32_t token, LocalTime left) {

@@ -6,6 +6,7 @@
 #include "mesh/forwarder.h"
 #include "mesh/hurries.h"
 #include "mesh/link_states.h"
+#include "mesh/queue_watch.h"
 #include "mesh/slots.h"
 #include "mesh/strain_gauge.h"
 
@@ -102,6 +103,7 @@ class Station : public Machine {
   Slots slots_;
   Hurries hurries_;
   StrainGauge gauge_;
+  QueueWatch queues_;
   PortMask routers_ = 0;
   bool sends_ = false;  // live media
   Grid beats_;

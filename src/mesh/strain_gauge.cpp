@@ -112,6 +112,8 @@ void StrainGauge::note(Nanos late, Nanos elapsed) {
   rank(this_period_, late);
 }
 
+void StrainGauge::note_queue() { slow_.note(age_, kFullDebt); }
+
 void StrainGauge::count(const CounterSink& sink) const {
   sink("strain", static_cast<std::uint64_t>(strain()));
   sink("late_turns_ms", time_lost_ / 1ms);

@@ -20,6 +20,9 @@ class StrainGauge {
 
   Strain strain() const { return strain_; }  // for any thread
 
+  // Its network holds it up, which counts as being slow.
+  void note_queue();
+
   // The third longest stall of the last 5 to 10 s, since one or two say little of the next.
   Nanos recurring_stall() const { return longest_.back(); }
 
