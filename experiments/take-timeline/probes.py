@@ -22,7 +22,7 @@ PROBES = [
      "take.id.c_str(), take.routes, take.take_ms, take.floor_ms, take.frame_ms, epoch_ns(salvo.due) / 1000); "
      "for (const ProcessId id : hearing.plant.replicas) { moved.sent_from = id; "
      'fprintf(stderr, " %u:%.2f", id, to_ms(floors.of(moved))); } fputs("\\n", stderr); }'),
-    ("src/registry/planning/planner_frame.cpp", ">", "const auto [cut, last_cut] =",
+    ("src/registry/planning/frame_namer.cpp", ">", "const auto [cut, last_cut] =",
      'if (PlantTime ready{}, order{}; getenv("FABRIC_PLANS")) { for (const auto& [node, party] : parties) '
      "{ ready = std::max(ready, party.ready); order = std::max(order, party.in_order); } "
      'fprintf(stderr, "PLAN %s %zu %u %u", request.id.c_str(), parties.size(), hinted.by, context_.self); '
@@ -41,13 +41,13 @@ PROBES = [
     ("src/registry/planning/courier.cpp", ">", "  send_head_starts(", big("request.routes.size()", '"starts sent"')),
     ("src/registry/core/leader.cpp", "<", "Plan plan = planner_.plan(",
      big("errand.request->routes.size()", '"planning"')),
-    ("src/registry/planning/planner_frame.cpp", ">", "void Planner::name_frame(",
+    ("src/registry/planning/frame_namer.cpp", ">", "Hinted hinted = earlier",
      big("request.routes.size()", '"checked"')),
-    ("src/registry/planning/planner_frame.cpp", "<", "const FrameNumber frame = request.frame.value_or(earliest)",
+    ("src/registry/planning/frame_namer.cpp", "<", "const FrameNumber frame = request.frame.value_or(earliest)",
      'for (const auto& [what, at, margin] : {std::tuple("entry forecast", steps.entry, steps.entry_margin.safe), '
      '{"media forecast", steps.media, steps.media_margin.safe}}) '
      + big("request.routes.size()", "what, (at - context_.time()) / 1us, margin / 1us")),
-    ("src/registry/planning/planner_frame.cpp", "<", "found.typical = std::max(found.typical, 0ns)",
+    ("src/registry/planning/frame_namer.cpp", "<", "found.typical = std::max(found.typical, 0ns)",
      'probe::note(steps.routes > 100 ? (step == Step::entry ? "#big entry m" : "#big media m") : steps.routes > 1 ? "#" : step == Step::entry ? "#one entry m" : "#one media m", context_.lateness.of_salvos(context_.steady(), step, steps.routes).safe / 1us, margin_for_stalls(stalls, frame) / 1us);'),
     ("src/registry/evidence/lateness.cpp", "<", "const Slowness slowness = of_node(now, node);",
      'probe::note(routes > 100 ? (step == Step::entry ? "#big entry" : "#big media") : routes > 1 ? "#" : step == Step::entry ? "#one entry" : "#one media", late / 1us, epoch_ns(forecast) / 1000 % 1000000000);'),
