@@ -209,6 +209,16 @@ std::string Checker::check_spares(const SalvoRequest& request, std::size_t route
   return {};
 }
 
+// New flows would cost the programme that still plays. But a destination that loses no frames, or loses them
+// for want of its source, may well make the take.
+bool Checker::is_past_taking(DestinationId destination) const {
+  if (context_.transit.paths().strain(plant_.destinations[destination].node) != Strain::swamped) return false;
+  const Observation& seen = *context_.evidence.observation(destination);
+  const auto is_absent = [&](FlowId flow) { return is_flow(flow) && !absence(flow).empty(); };
+  return (seen.losses.frames > 0 || seen.mark > Mark::no_routes_yet) &&
+         std::ranges::none_of(seen.active, is_absent);
+}
+
 std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan& plan,
                                     std::string& warning) const {
   const Timeline& timeline = context_.state.timeline(route.destination);
@@ -223,10 +233,7 @@ std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan&
   }
   if (!force && context_.is_drained(node))
     return fmt::format("its node, \"{}\", is drained", plant_.processes[node].name);
-  // New flows would cost the programme that still plays. One that loses no frames may well make the take.
-  const Observation& seen = *evidence.observation(route.destination);
-  if (!force && context_.transit.paths().strain(node) == Strain::swamped &&
-      (seen.losses.frames > 0 || seen.mark > Mark::no_routes_yet))
+  if (!force && is_past_taking(route.destination))
     return fmt::format("its node, \"{}\", cannot keep up even on one plane", plant_.processes[node].name);
   if (context_.is_estranged(node)) return std::string(kEstranged);
   for (FlowId flow : route.flows) {
