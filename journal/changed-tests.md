@@ -319,10 +319,11 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | 4e6a04c8: a proposal larger than an entry is no longer refused | It goes with the limit. Two new tests show that it applies whole or not at all. |
 | 2e78609d, judge: a miss is excused if a node that played its flow has just died | Looser, and required: the planner cannot know yet. **Wider than needed**, since it holds even where another node nearby still plays that flow, or the dead one was far away. |
 | 36dac6cb: the clock rig passes each stamp through the routers' gates | It follows the design, and no assertion is dropped. The word crosses the rig in no time, so only drills show that it is timely. |
+| 7e650fb3, judge: a take may be refused because its node "cannot keep up" | A new cause, which the order of shedding allows. That destination must have lost a frame within 6 s, and a forced take is not covered. |
 
 ### Made by this reader, in the independent check
 
-[The findings](independent-findings.md) give the evidence. The forgeries are all still caught.
+[The findings](independent-findings.md) give the evidence. The forgeries are all still caught. **These have had no second reading**, unless one follows the table.
 
 | Change | Why |
 |---|---|
@@ -333,6 +334,7 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | looser: a rescheduled take may skip a level that a later take has set to the source already playing | The manual says that it skips such levels. That take must stand, be due by then, and match the ring. |
 | a drawn link offset is lengthened until `fabric check` admits its first route | The check's own format had made the plant invalid. |
 | looser: a fault may have acted until every process had been told of it | The record was false where that came after its planned end. |
+| looser: for 3 s after a site's routers step on both planes, one clock's essences there are compared at the frame's start | That clock may turn with its parents. The limit is the same, and two-clock routes get no such leave. |
 | the last look-ups are asked again after 503, 504 or no answer, for a minute | P1 says to. The answer is held to the same statement, and a history that went unanswered used to pass unseen. |
 | stricter: only an added destination's own unread frames excuse its first picture, and the rest of its run is judged | The eighth reading asked for it. |
 | stricter: an undo is excused only if a take of that source was named for an unread frame before it | The same. |

@@ -32,7 +32,10 @@ A product fault with nearly the last one's look was found too: see the first bel
 | seed 4903, with every process overloaded | An output that lost most of its frames read `live`. Skipped and late frames made one long run, which counted as an outage and so not as `degraded`, and its last frame was late but not marked. |
 | the tests, once | A router that restarted during a change of plant said that its edition was damaged, and ended. It had taken the size of one file and then opened the next. |
 | seed 5818, on one CPU, while a replica was replaced | IS-04 listed a node 12.7 s after its death, though status on the same replica had said `stale` for 8 s. Dropping it needs one leader to hear 4 s of silence and commit that, and the quorum kept coming and going. |
-| seeds 4809 and 4912 | When both routers of one venue stepped, two-clock routes within the other venue were muted for up to 0.9 s. |
+| seed 8805, a drawn plant | A forced take was accepted while its source's node was paused, as having no path. Its link offset was 8 ms and the path takes 71, so it stayed marked for good. With the node up it would have been refused. |
+| seeds 4809 and 4912 | When both routers of one venue stepped, two-clock routes within the other venue were muted for up to 0.9 s. With word confirmed through every router, it was about three frames (8901). |
+
+The first four were mended the same day. The last two were open when this was written.
 
 ## New mistakes in the check
 
@@ -43,6 +46,7 @@ A product fault with nearly the last one's look was found too: see the first bel
 - Giving a drawn plant's destinations every level put one first route out of reach, so it never went `live` (7900). `fabric check` says so, and such a link offset is now lengthened.
 - A rescheduled take seemed torn (7805). A later take had had one of its levels, but asked for the source that was playing, so the ring showed no cut.
 - On a starved host, telling the processes of a step took 4 s, and the record had it over before it happened (8806). So one clock's essences were compared at the frame's end while it turned back.
+- A node turned its clock after both its routers had stepped with another node (8805). Its essences were together at the frame's start, and are now compared there, as for the clock that stepped.
 - The new dry run by timecode asked for a source that a drawn plant could not reach (4905).
 
 ## The 8 s mutes
