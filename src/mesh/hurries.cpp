@@ -2,10 +2,32 @@
 
 #include <bit>
 
-namespace fabric {
+#include "plant/schedule.h"
+#include "plant/timing.h"
 
-Hurries::Hurries(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks)
-    : self_(self), streams_(plant), paths_(paths), trunks_(trunks) {
+namespace fabric {
+namespace {
+
+// For a fresh hurry to pass a process, which may be in a lull, and then for its answer to.
+constexpr Nanos kRoundHop = 1ms;
+
+bool is_sound(const wire::Hurry& hurry) {
+  constexpr std::int64_t kFastestRate = 1000;
+  const Rate rate{hurry.rate_num(), hurry.rate_den()};
+  return rate.den != 0 && rate.num >= rate.den && rate.num <= kFastestRate * rate.den &&
+         rate.den <= kSampleRate;
+}
+
+}  // namespace
+
+Hurries::Hurries(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Trunks& trunks,
+                 Appointments& appointments)
+    : self_(self),
+      streams_(plant),
+      clock_(clock),
+      paths_(paths),
+      trunks_(trunks),
+      appointments_(appointments) {
   take_edition(plant);
 }
 
@@ -15,47 +37,81 @@ void Hurries::take_edition(const Plant& plant) {
   unsent_.resize(trunks_.port_count());
 }
 
-std::optional<PortId> Hurries::ask(const wire::Hurry& hurry) {
-  constexpr std::size_t kHurryBytes = 32;
-  const auto port = paths_.upstream(self_, streams_.flow(hurry.stream()), streams_.plane(hurry.stream()));
-  if (!port) return std::nullopt;
-  if ((unsent_[*port].hurries_size() + 1) * kHurryBytes > trunks_.control_room(*port)) send(*port);
-  *unsent_[*port].add_hurries() = hurry;
-  waiting_ |= port_bit(*port);
-  return port;
+wire::Hurry& Hurries::queue(PortId port, const wire::Hurry& hurry) {
+  constexpr std::size_t kHurryBytes = 36;
+  if ((unsent_[port].hurries_size() + 1) * kHurryBytes > trunks_.control_room(port)) send(port);
+  waiting_ |= port_bit(port);
+  return *unsent_[port].add_hurries() = hurry;
+}
+
+void Hurries::ask(const wire::Hurry& hurry) {
+  if (const auto port = paths_.upstream(self_, streams_.flow(hurry.stream()), streams_.plane(hurry.stream())))
+    queue(*port, hurry);
 }
 
 void Hurries::on_hurry(LocalTime now, PortId port, const wire::Hurry& hurry) {
-  if (hurry.stream() >= streams_.count()) return;
+  if (hurry.stream() >= streams_.count() || !is_sound(hurry)) return;
   const FlowId flow = streams_.flow(hurry.stream());
-  if (plant_->processes[self_].role != Role::router) {
+  const Process& process = plant_->processes[self_];
+  if (process.role != Role::router) {
     if (plant_->flows[flow].node == self_ && on_own) on_own(now, port, flow, hurry);
     return;
   }
   // While two routers disagree about the paths, it could otherwise go round between them.
-  if (hurry.hops_left() == 0) return;
-  wire::Hurry passed = hurry;
+  const std::optional<PortId> from = paths_.upstream(self_, flow, streams_.plane(hurry.stream()));
+  if (hurry.hops_left() == 0 || !from) return;
+  wire::Hurry& passed = queue(*from, hurry);
   passed.set_hops_left(std::min<std::uint32_t>(hurry.hops_left(), plant_->processes.size()) - 1);
-  if (hurry.unhurried() > 0) {
-    passed.set_unhurried(hurry.unhurried() - 1);
-    ask(passed);
-    return;
-  }
-  passed.set_patience_us(hurry.patience_us() / kPatienceDivisor);
-  const std::optional<PortId> upstream = ask(passed);
-  if (!upstream) return;
-  known_[0].two_clocks |= hurry.confirm() ? port_bit(port) : 0;
-  known_[0].onward[*upstream] |= port_bit(port);
-  known_[0].patience[port] =
-      std::min<Nanos>({known_[0].patience[port], hurry.patience_us() * 1us, plant_->tick});
-  known_[0].any = true;
+  if (hurry.unhurried() > 0) return passed.set_unhurried(hurry.unhurried() - 1);
+
+  const Nanos closes = hurry.closes_us() * 1us;
+  const Impairment& way = inbound(*plant_, process.ports[*from]);
+  passed.set_closes_us(std::max(closing_upstream(closes, hurry.gap_us() * 1us, way), 0ns) / 1us);
+  two_clocks_[0] |= hurry.confirm() ? port_bit(port) : 0;
+  book(now,
+       {port, *from, static_cast<std::int32_t>(hurry.rate_num()), static_cast<std::int32_t>(hurry.rate_den()),
+        closes, closes - passed.closes_us() * 1us},
+       hurry);
+}
+
+// A source answers a fresh hurry with all that it has. The ends of frames that were waiting for their slots
+// go along with that.
+void Hurries::book(LocalTime now, const Appointments::Terms& terms, const wire::Hurry& hurry) {
+  const bool known = appointments_.renew(terms);
+  if (known && !hurry.fresh()) return;
+  const std::vector<Port> path =
+      paths_.path(self_, streams_.flow(hurry.stream()), streams_.plane(hurry.stream()));
+  const PlantTime time = clock_.plant_time(now);
+  PlantTime answered = time;
+  for (const Port& port : path)
+    answered += inbound(*plant_, port).steady_delay() + outbound(*plant_, port).steady_delay();
+  if (!known) appointments_.book(terms, answered);
+  if (!hurry.fresh()) return;
+  appointments_.pass_between(terms.from, terms.to, answered,
+                             time + round_trip(*plant_, path) + kRoundHop * (std::ssize(path) + 1));
+}
+
+void Hurries::anticipate(LocalTime now, PortId port, StreamId stream, Rate rate, bool confirm) {
+  wire::Hurry hurry;
+  hurry.set_stream(stream);
+  hurry.set_rate_num(rate.num);
+  hurry.set_rate_den(rate.den);
+  if (!is_sound(hurry)) return;
+  const FlowId flow = streams_.flow(stream);
+  const std::vector<Port> path = paths_.path(self_, flow, streams_.plane(stream));
+  hurry.set_closes_us(earliest_closing(*plant_, flow, rate, confirm, path) / 1us);
+  hurry.set_confirm(confirm);
+  hurry.set_fresh(true);
+  hurry.set_hops_left(2 * path.size());
+  on_hurry(now, port, hurry);
 }
 
 void Hurries::poll(LocalTime now) {
   for (; waiting_ != 0; waiting_ &= waiting_ - 1) send(std::countr_zero(waiting_));
   if (abs(now - renewed_) < kHurryLife) return;
   renewed_ = now;
-  known_[1] = std::exchange(known_[0], {});
+  two_clocks_[1] = std::exchange(two_clocks_[0], 0);
+  appointments_.age();
 }
 
 void Hurries::send(PortId port) {

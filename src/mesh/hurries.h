@@ -1,11 +1,11 @@
 // Word that a stream cannot wait for slots, on its way from a destination's node to the source.
 //
-// It is soft state, which that node restates. A router keeps only which of its ports hurry for which others.
+// It is soft state, which that node restates. A router keeps only the appointments that it asks for.
 #pragma once
 
 #include <functional>
 
-#include "mesh/trunks.h"
+#include "mesh/appointments.h"
 #include "plant/paths.h"
 
 namespace fabric {
@@ -13,53 +13,41 @@ namespace fabric {
 inline constexpr Nanos kHurryPeriod = 400ms;
 inline constexpr Nanos kHurryLife = 1s;  // at the least
 
-// Each router lets media gather for this fraction of the time of the one before it. The last before a node
-// has most to gain, since it sends to many.
-inline constexpr int kPatienceDivisor = 3;
-
 class Hurries {
  public:
-  Hurries(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks);
+  Hurries(const Plant& plant, ProcessId self, const Clock& clock, const Paths& paths, Trunks& trunks,
+          Appointments& appointments);
 
   void take_edition(const Plant& plant);  // after the trunks
 
-  // Sends it on toward the stream's source, and returns by which port.
-  std::optional<PortId> ask(const wire::Hurry& hurry);
+  // Sends it on toward the stream's source.
+  void ask(const wire::Hurry& hurry);
   void on_hurry(LocalTime now, PortId port, const wire::Hurry& hurry);
+
+  // Hurries a stream out of that port with no gaps, ahead of word from its destination's node.
+  void anticipate(LocalTime now, PortId port, StreamId stream, Rate rate, bool confirm);
 
   // Sends what was asked, and forgets what is no longer restated.
   void poll(LocalTime now);
 
-  // The ports that hurry what comes hurried by this one.
-  PortMask onward(PortId port) const { return known_[0].onward[port] | known_[1].onward[port]; }
-
-  // How long what is hurried may gather before it leaves by that port.
-  Nanos patience(PortId port) const { return std::min(known_[0].patience[port], known_[1].patience[port]); }
-
-  PortMask on_two_clocks() const { return known_[0].two_clocks | known_[1].two_clocks; }  // onward ports
-  bool any() const { return known_[0].any || known_[1].any; }
+  PortMask on_two_clocks() const { return two_clocks_[0] | two_clocks_[1]; }  // onward ports
 
   // At a node, for its own flows.
   std::function<void(LocalTime now, PortId port, FlowId flow, const wire::Hurry& hurry)> on_own;
 
  private:
-  struct Generation {
-    std::array<PortMask, kMaxPorts> onward{};
-    std::array<Nanos, kMaxPorts> patience;
-    bool any = false;
-    PortMask two_clocks = 0;
-
-    Generation() { patience.fill(Nanos::max()); }
-  };
-
+  wire::Hurry& queue(PortId port, const wire::Hurry& hurry);
+  void book(LocalTime now, const Appointments::Terms& terms, const wire::Hurry& hurry);
   void send(PortId port);
 
   const Plant* plant_;
   ProcessId self_;
   Streams streams_;
+  const Clock& clock_;
   const Paths& paths_;
   Trunks& trunks_;
-  std::array<Generation, 2> known_;  // the newer first
+  Appointments& appointments_;
+  std::array<PortMask, 2> two_clocks_{};  // the newer first
   LocalTime renewed_;
   std::vector<wire::TrunkMessage> unsent_;
   PortMask waiting_ = 0;

@@ -54,12 +54,25 @@ std::size_t pack_copies(std::span<const wire::Run> runs, const Packaging& packag
   constexpr std::size_t kLead = 4;
   constexpr std::size_t kLongestPrefetch = 1536;
   std::size_t oversized = 0;
-  const std::size_t segment = fullest_datagram(runs, packaging.room);
+  const std::size_t tail = packaging.cue ? wire::Cue::kTailBytes : 0;
+  const std::size_t segment = std::min(fullest_datagram(runs, packaging.room) + tail, packaging.room);
   std::uint8_t* const start = scratch.data();
   std::uint8_t* const limit = start + std::min(kMaxBatchBytes / segment, kMaxBatchDatagrams) * segment;
   std::uint8_t* next = start;
   std::uint8_t* datagram_end = start;
   std::uint8_t* label = nullptr;  // the last in this datagram, while more may go behind it
+  const auto open_datagram = [&] {
+    if (datagram_end == limit) {
+      send({Bytes(start, next), segment});
+      datagram_end = start;
+    } else {
+      std::memset(next, 0, datagram_end - next);
+    }
+    *datagram_end = static_cast<std::uint8_t>(packaging.kind);
+    next = datagram_end + kKindBytes;
+    datagram_end += segment;
+    label = nullptr;
+  };
 
   for (std::size_t i = 0; i < runs.size(); ++i) {
     if (i + kLead < runs.size())
@@ -74,18 +87,8 @@ std::size_t pack_copies(std::span<const wire::Run> runs, const Packaging& packag
       continue;
     }
     for (std::size_t done = 0; done < run.count;) {
-      if ((label == nullptr ? kRunLabelBytes : 0) + packet_bytes > std::size_t(datagram_end - next)) {
-        if (datagram_end == limit) {
-          send({Bytes(start, next), segment});
-          datagram_end = start;
-        } else {
-          std::memset(next, 0, datagram_end - next);
-        }
-        *datagram_end = static_cast<std::uint8_t>(packaging.kind);
-        next = datagram_end + kKindBytes;
-        datagram_end += segment;
-        label = nullptr;
-      }
+      if ((label == nullptr ? kRunLabelBytes : 0) + packet_bytes > std::size_t(datagram_end - next))
+        open_datagram();
       if (label == nullptr) {
         label = std::exchange(next, next + kRunLabelBytes);
         wire::write_label(label, run.part(done, 0));
@@ -99,8 +102,10 @@ std::size_t pack_copies(std::span<const wire::Run> runs, const Packaging& packag
       done += packets;
     }
   }
-  if (packaging.last_kind != packaging.kind) {
-    *(next == start ? next++ : datagram_end - segment) = static_cast<std::uint8_t>(packaging.last_kind);
+  if (packaging.cue) {
+    if (std::size_t(datagram_end - next) < wire::Cue::kTailBytes) open_datagram();
+    *(datagram_end - segment) = static_cast<std::uint8_t>(packaging.cue->kind());
+    wire::put16(std::exchange(next, next + wire::Cue::kTailBytes), packaging.cue->owed_from);
   }
   if (next != start) send({Bytes(start, next), segment});
   return oversized;

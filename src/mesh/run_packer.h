@@ -10,7 +10,7 @@ namespace fabric {
 struct Packaging {
   std::size_t room = 0;  // the largest datagram
   wire::TrunkKind kind = wire::TrunkKind::live;
-  wire::TrunkKind last_kind = kind;  // if it differs, a last datagram is sent even with no run to carry
+  std::optional<wire::Cue> cue;  // for the last datagram, which is then sent even with no run to carry
 };
 
 using SendBatch = std::function<void(Datagrams)>;

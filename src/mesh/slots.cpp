@@ -73,35 +73,10 @@ bool Slots::receiving(LocalTime now) const { return is_lately(now, cued_at_); }
 void Slots::on_cue(LocalTime now, PortId port, wire::Cue cue) {
   Neighbour& neighbour = neighbours_[port];
   neighbour.cued_at = cue.more ? std::optional(now) : std::nullopt;
+  gathered_ = gathered_ || (neighbour.router && neighbour.through == cue.slot && behind_ > 0);
   neighbour.through = cue.slot;
   cued_at_ = now;
   arrived_ = true;
-}
-
-void Slots::hurry(PortMask ports, LocalTime by) {
-  for (; ports != 0; ports &= ports - 1) {
-    const PortId port = std::countr_zero(ports);
-    LocalTime& known = neighbours_[port].hurried_by;
-    known = (hurried_ & port_bit(port)) != 0 ? std::min(known, by) : by;
-    hurried_ |= port_bit(port);
-    hurried_by_ = std::min(hurried_by_, by);
-  }
-}
-
-PortMask Slots::take_hurried(LocalTime by) {
-  if (by < hurried_by_) return 0;
-  PortMask due = 0;
-  hurried_by_ = LocalTime::max();
-  for (PortMask ports = hurried_; ports != 0; ports &= ports - 1) {
-    const PortId port = std::countr_zero(ports);
-    if (neighbours_[port].hurried_by <= by) {
-      due |= port_bit(port);
-    } else {
-      hurried_by_ = std::min(hurried_by_, neighbours_[port].hurried_by);
-    }
-  }
-  hurried_ &= ~due;
-  return due;
 }
 
 // After a stall a source sends what it owes before its clock is confirmed again. That word is then late media
@@ -124,7 +99,7 @@ std::int64_t Slots::furthest_behind(LocalTime now) const {
   return furthest;
 }
 
-bool Slots::due(LocalTime now, PlantTime time, const Clock& clock) {
+bool Slots::due(LocalTime now, PlantTime time, const Clock& clock, bool short_of_cpu) {
   if (!relays_ && !captures_) return false;
   const std::int64_t slot = slots_.count_at(time);
   const std::int64_t slots_passed = slot - std::exchange(slot_, slot);
@@ -145,6 +120,8 @@ bool Slots::due(LocalTime now, PlantTime time, const Clock& clock) {
     send_by_ = now + (chronic ? half_part : std::min(kStragglerWait, half_part));
   } else if (new_part) {
     return true;
+  } else if (gathered_ && !short_of_cpu) {  // once on a path is enough
+    send_by_ = std::min(send_by_.value_or(LocalTime::max()), std::min(sent_late_at_, now) + kLatePause);
   } else if (arrived_ && !send_by_) {
     send_by_ = std::min(sent_late_at_, now) + std::max(kLatePause, chronic ? half_part : 0ns);
   }
@@ -189,42 +166,36 @@ void Slots::on_hello(LocalTime now, PortId port, const wire::Hello& hello) {
       heeded ? Parts{within_reason(hello.parts(), slots_.rate), hello.parts_hops(), now} : Parts{};
 }
 
-// Hurries are known by port, so those of different flows can lead a bare cue round and round a ring of
-// routers.
-bool Slots::is_echo(LocalTime now, const Neighbour& neighbour) {
-  constexpr Nanos kShortestLap = 1ms;
-  return neighbour.sent == neighbour.last_hurried.second &&
-         abs(now - neighbour.last_hurried.first) < kShortestLap;
-}
-
-void Slots::send(LocalTime now, bool all) {
-  const PortMask hurried = take_hurried(all ? LocalTime::max() : now);
-  if (!all && hurried == 0) return;
-  sends_hurried_ += all ? 0 : 1;
+void Slots::send(LocalTime now, PlantTime time, bool all) {
+  const PortMask hurried = std::exchange(hurried_, 0);
+  if (!std::exchange(owes_, false) && !all && hurried == 0) return;
+  sends_hurried_ += !all && hurried != 0 ? 1 : 0;
   if (all) {
     send_by_.reset();
-    arrived_ = false;
+    arrived_ = gathered_ = false;
   }
   const auto through = static_cast<std::uint8_t>(slot_ - behind_);
   for (PortId port = 0; port < neighbours_.size(); ++port) {
-    const bool hurries = (hurried & port_bit(port)) != 0;
-    if (!all && !hurries) continue;
     Neighbour& neighbour = neighbours_[port];
+    const std::optional<PlantTime> owed = std::exchange(neighbour.owed_from, std::nullopt);
+    if (!all && (hurried & port_bit(port)) == 0) continue;
     const std::uint64_t queued = trunks_.live(port).bytes();
     const bool has_media = std::exchange(neighbour.sent, queued) != queued;
     if (has_media) neighbour.fed_at = now;
     if (!neighbour.fed_at) continue;
     const bool more = is_lately(now, neighbour.fed_at);
     if (!more) neighbour.fed_at.reset();
-    if (hurries && !all && is_echo(now, neighbour)) continue;
-    if (hurries) neighbour.last_hurried = {now, queued};
     // Only a router heeds a cue. What is hurried may have gone to it already, and be waiting there.
-    if (has_media || neighbour.router) trunks_.flush_live(port, {more, hurries, through});
+    if (!has_media && !neighbour.router) continue;
+    // It speaks for no more than a slot ahead, since it may yet be asked for an appointment.
+    const PlantTime owed_from = owed ? std::min(*owed, time + frame_period(slots_.rate)) : time;
+    trunks_.flush_live(
+        port, {more, owed && *owed <= time, through, static_cast<std::uint16_t>(cue_units(owed_from))});
   }
 }
 
 LocalTime Slots::next(LocalTime now, PlantTime time) const {
-  LocalTime next = std::min(send_by_.value_or(LocalTime::max()), hurried_by_);
+  LocalTime next = send_by_.value_or(LocalTime::max());
   if (relays_ || captures_) next = std::min(next, now + (slots_.divided(parts_).next_after(time) - time));
   return next;
 }

@@ -10,6 +10,8 @@
 
 namespace fabric {
 
+constexpr std::int64_t cue_units(PlantTime time) { return epoch_ns(time) >> wire::Cue::kTimeShift; }
+
 class Slots {
  public:
   Slots(const Plant& plant, ProcessId self, Io& io, Trunks& trunks);
@@ -18,13 +20,20 @@ class Slots {
 
   void on_cue(LocalTime now, PortId port, wire::Cue cue);
 
-  // What is queued for these ports goes by then, and their routers are told to pass it on.
-  void hurry(PortMask ports, LocalTime by);
+  // What is queued for these ports goes at this wake-up.
+  void hurry(PortMask ports) { hurried_ |= ports; }
+
+  // For the cue of this wake-up's send: an appointment on that port which is not yet kept.
+  void owe(PortId port, PlantTime closes) {
+    std::optional<PlantTime>& first = neighbours_[port].owed_from;
+    first = std::min(first.value_or(closes), closes);
+    owes_ = true;
+  }
 
   // Whether all that is queued should go now. Call it once at each wake-up, before send().
-  bool due(LocalTime now, PlantTime time, const Clock& clock);
+  bool due(LocalTime now, PlantTime time, const Clock& clock, bool short_of_cpu);
 
-  void send(LocalTime now, bool all);
+  void send(LocalTime now, PlantTime time, bool all);
 
   // When to wake next, and whether live media should wake the process before then.
   LocalTime next(LocalTime now, PlantTime time) const;
@@ -58,15 +67,12 @@ class Slots {
     std::optional<LocalTime> fed_at;  // while it expects more
     std::uint64_t sent = 0;           // bytes, as of the last send
     std::uint64_t sent_by_slot = 0;   // and of the last slot
-    LocalTime hurried_by;
-    std::pair<LocalTime, std::uint64_t> last_hurried;  // when, and `sent` then
-    Parts parts;                                       // that it asks for
+    std::optional<PlantTime> owed_from;
+    Parts parts;  // that it asks for
   };
 
   void begin_slot(LocalTime now, std::int64_t slots_passed);
   bool is_unconfirmed(LocalTime now, const Clock& clock) const;
-  static bool is_echo(LocalTime now, const Neighbour& neighbour);
-  PortMask take_hurried(LocalTime by);
   Parts parts_wanted(LocalTime now, std::optional<PortId> but) const;
   std::int64_t furthest_behind(LocalTime now) const;
   bool is_lately(LocalTime now, std::optional<LocalTime> at) const;
@@ -91,9 +97,10 @@ class Slots {
   std::int64_t behind_ = 0;  // slots, by which the latest neighbour is late
   std::optional<LocalTime> send_by_;
   LocalTime sent_late_at_;
-  bool arrived_ = false;  // since all was last sent
+  bool arrived_ = false;   // since all was last sent
+  bool gathered_ = false;  // some of that had been held up, and gathered, by its sender
   PortMask hurried_ = 0;
-  LocalTime hurried_by_ = LocalTime::max();  // the soonest
+  bool owes_ = false;  // some port has an `owed_from`
   std::optional<LocalTime> cued_at_;
 
   std::uint64_t slots_late_ = 0;

@@ -7,6 +7,10 @@ namespace {
 
 constexpr Nanos kBackfillPause = 250us;
 
+// Wake-ups are a little late, so that a clock which runs slow by its dial does not wake just short of the
+// time.
+constexpr Nanos kSurely = 5us;
+
 // A replica tells a step of its clock from a sleep by how long it has been away.
 constexpr Nanos kReplicaRest = 5ms;
 
@@ -28,7 +32,8 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       joins_(plant, self, paths_, trunks_),
       forwarder_(plant, self, trunks_, joins_, now),
       slots_(plant, self, io, trunks_),
-      hurries_(plant, self, paths_, trunks_),
+      appointments_(plant.tick),
+      hurries_(plant, self, clock_, paths_, trunks_, appointments_),
       gauge_(now),
       queues_(plant, self),
       ticked_(now),
@@ -86,10 +91,7 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
     link_states_.on_hello(now, port, message_.hello());
     slots_.on_hello(now, port, message_.hello());
   }
-  for (const wire::Hurry& hurry : message_.hurries()) {
-    hurries_.on_hurry(now, port, hurry);
-    if (hurry.fresh()) slots_.hurry(port_bit(port), now);
-  }
+  for (const wire::Hurry& hurry : message_.hurries()) hurries_.on_hurry(now, port, hurry);
   if (message_.alarm()) look_again_at_ = now + kAlarmLead;
   for (const wire::LinkState& state : message_.link_states()) link_states_.on_link_state(port, state);
   forwarder_.on_message(now, port, message_);
@@ -98,10 +100,7 @@ bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
 
 void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
   slots_.on_cue(now, port, cue);
-  for (PortMask ports = cue.hurried ? hurries_.onward(port) : 0; ports != 0; ports &= ports - 1) {
-    const PortId onward = std::countr_zero(ports);
-    slots_.hurry(port_bit(onward), now + hurries_.patience(onward));
-  }
+  if (sends_) appointments_.on_cue(clock_.plant_time(now), port, cue);
 }
 
 LocalTime Station::poll(LocalTime now) {
@@ -115,12 +114,15 @@ LocalTime Station::poll(LocalTime now) {
 
   // A process that only receives ticks when it is awake anyway, if it can.
   const PlantTime time = clock_.locked() ? clock_.plant_time(now) : PlantTime{now.time_since_epoch()};
-  const bool tick = sends_ ? slots_.due(now, time, clock_) : now - ticked_ >= busy_rest_ / 3;
+  const bool tick = sends_ ? slots_.due(now, time, clock_, gauge_.strain() >= Strain::full)
+                           : now - ticked_ >= busy_rest_ / 3;
   if (tick) ticked_ = now;
+  anyway_ = next_wake(now, time);
   LocalTime wake = work(now, tick);
   joins_.flush(now);
   hurries_.poll(now);
-  slots_.send(now, tick && sends_);
+  if (sends_) appointments_.poll(time, time + (anyway_ - now), tick, slots_);
+  slots_.send(now, time, tick && sends_);
   if (forwarder_.serve(now)) wake = std::min(wake, now + kBackfillPause);
   trunks_.flush_backlog();
   trunks_.big().send();
@@ -128,15 +130,14 @@ LocalTime Station::poll(LocalTime now) {
   joins_.flush(now);
 
   wake = std::min(wake, next_wake(now, time));
-  io_.listen_for_live(slots_.waits() || hurries_.any());
+  if (appointments_.next() < time + (wake - now)) wake = now + (appointments_.next() - time) + kSurely;
+  io_.listen_for_live(slots_.waits() || appointments_.listens());
   clock_.plan_sleep(wake - now);
   stalls_.expect_turn(now, wake);
   return gauge_.expect_turn(wake);
 }
 
-// A little late, so that a clock which runs slow by its dial does not wake just short of the time.
 LocalTime Station::next_wake(LocalTime now, PlantTime time) const {
-  constexpr Nanos kSurely = 5us;
   LocalTime next =
       sends_ ? slots_.next(now, time) : ticked_ + (slots_.receiving(now) ? busy_rest_ : idle_rest_);
   if (clock_.keeps_beat(now)) next = std::min(next, now + (beats_.next_after(time) - time));
@@ -191,6 +192,8 @@ void Station::count(const CounterSink& sink) const {
   clock_.count(sink);
   trunks_.count(sink);
   slots_.count(sink);
+  sink("appointments", appointments_.size());
+  sink("turns_overdue", appointments_.overdue());
   forwarder_.count(sink);
 }
 

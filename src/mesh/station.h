@@ -56,7 +56,7 @@ class Station : public Machine {
       end = runs_.data();
     };
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
-      if (wire::is_cue(kind)) on_cue(now, port, wire::Cue::of(kind));
+      if (wire::is_cue(kind)) on_cue(now, port, wire::Cue::read(kind, body));
       if (wire::is_live(kind) != live || end - runs_.data() >= kRunsAtOnce) hand_over();
       live = wire::is_live(kind);
       const Run* const start = end;
@@ -74,6 +74,9 @@ class Station : public Machine {
 
   // Sends what is queued without waiting for the tick, so that what it points to can be let go.
   void flush_early(LocalTime now);
+
+  // For work(): when the next wake-up comes, whatever that returns.
+  LocalTime anyway() const { return anyway_; }
 
   const Streams& streams() const { return streams_; }
   const StrainGauge& gauge() const { return gauge_; }
@@ -101,6 +104,7 @@ class Station : public Machine {
   Joins joins_;
   Forwarder forwarder_;
   Slots slots_;
+  Appointments appointments_;
   Hurries hurries_;
   StrainGauge gauge_;
   QueueWatch queues_;
@@ -110,6 +114,7 @@ class Station : public Machine {
   Nanos busy_rest_{0};  // the longest between the ticks of a process that only receives
   Nanos idle_rest_{0};
   LocalTime ticked_;
+  LocalTime anyway_;
   LocalTime look_again_at_;
   LocalTime alarms_paid_to_;
   LocalTime next_hello_;

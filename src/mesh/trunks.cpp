@@ -36,23 +36,19 @@ void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
 }
 
 void Trunks::flush_live() {
-  for (PortId port = 0; port < live_.size(); ++port)
-    flush(port, live_[port], wire::TrunkKind::live, wire::TrunkKind::live);
+  for (PortId port = 0; port < live_.size(); ++port) flush(port, live_[port], wire::TrunkKind::live);
 }
 
-void Trunks::flush_live(PortId port, wire::Cue cue) {
-  flush(port, live_[port], wire::TrunkKind::live, cue.kind());
-}
+void Trunks::flush_live(PortId port, wire::Cue cue) { flush(port, live_[port], wire::TrunkKind::live, cue); }
 
 void Trunks::flush_backlog() {
-  for (PortId port = 0; port < backlog_.size(); ++port)
-    flush(port, backlog_[port], wire::TrunkKind::backlog, wire::TrunkKind::backlog);
+  for (PortId port = 0; port < backlog_.size(); ++port) flush(port, backlog_[port], wire::TrunkKind::backlog);
 }
 
-void Trunks::flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind, wire::TrunkKind last_kind) {
-  if (queue.runs_.empty() && last_kind == kind) return;
+void Trunks::flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind, std::optional<wire::Cue> cue) {
+  if (queue.runs_.empty() && !cue) return;
   const Lane lane = kind == wire::TrunkKind::live ? Lane::live : Lane::urgent;
-  oversized_ += pack_runs(queue.runs_, {datagram_bytes_[port], kind, last_kind}, batch_,
+  oversized_ += pack_runs(queue.runs_, {datagram_bytes_[port], kind, cue}, batch_,
                           [this, port, lane](Datagrams batch) { io_.send_trunk(port, lane, batch); });
   queue.runs_.clear();
 }

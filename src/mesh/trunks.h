@@ -61,7 +61,7 @@ class Trunks {
   void count(const CounterSink& sink) const;
 
  private:
-  void flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind, wire::TrunkKind last_kind);
+  void flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind, std::optional<wire::Cue> cue = {});
 
   Io& io_;
   BigRuns big_;

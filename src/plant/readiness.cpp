@@ -25,14 +25,6 @@ Nanos next_audio_packet(const Format& format, Rate rate, Nanos time) {
   return Nanos{scale_ceil(scale_ceil(from, 1, step) * step + packet - step, kNanosPerSecond, per_second)};
 }
 
-// The latest that a flow next sends, at or after `time` from a frame's end, with its lag left out.
-Nanos next_packet(const Format& format, Rate rate, Nanos time) {
-  if (format.essence == Essence::audio) return next_audio_packet(format, rate, time);
-  const Nanos frame = frame_period(rate);
-  if (format.essence == Essence::video) return time + frame / packets_per_frame(format);
-  return frame * scale_ceil(time.count(), 1, frame.count()) + kDataLeavesWithin;
-}
-
 struct Carried {
   const Flow* spec = nullptr;
   FlowId flow = 0;
@@ -89,6 +81,13 @@ std::optional<Plane> Transits::fastest() const {
   const auto& [red, blue] = in_plane;
   if (!red && !blue) return std::nullopt;
   return red && (!blue || *red <= *blue) ? Plane::red : Plane::blue;
+}
+
+Nanos next_packet(const Format& format, Rate rate, Nanos time) {
+  if (format.essence == Essence::audio) return next_audio_packet(format, rate, time);
+  const Nanos frame = frame_period(rate);
+  if (format.essence == Essence::video) return time + frame / packets_per_frame(format);
+  return frame * scale_ceil(time.count(), 1, frame.count()) + kDataLeavesWithin;
 }
 
 Nanos sent_after_end(const Format& format, Rate rate) {

@@ -46,6 +46,9 @@ Readiness readiness(const Plant& plant, const Paths& paths, const Destination& d
 // the packet that straddles the end. Data leaves as the frame begins, so its figure is negative.
 Nanos sent_after_end(const Format& format, Rate rate);
 
+// The latest that a flow next sends, at or after `time` from a frame's end, with its lag left out.
+Nanos next_packet(const Format& format, Rate rate, Nanos time);
+
 // For example: the audio of "cam1" takes up to 9 ms on the red plane and 3 ms to confirm two clocks, but the
 // link offset of "mon1" is 10 ms
 std::string describe_late(const Plant& plant, const Need& need, const Destination& destination);

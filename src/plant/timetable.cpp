@@ -195,20 +195,27 @@ Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, 
 
 bool needs_hurry(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,
                  std::span<const Port> path) {
-  return slot_transit(plant, flow, destination.rate, two_clocks, path) >
+  // Data leaves as its frame starts.
+  const Nanos head_start = plant.flows[flow].format.essence == Essence::data && !two_clocks
+                               ? frame_period(destination.rate) / 2
+                               : 0ns;
+  return slot_transit(plant, flow, destination.rate, two_clocks, path) - head_start >
          time_to_spend(plant, destination, flow, two_clocks, path);
 }
 
-// Hurried media may just miss the slot of the first router that leaves it.
+Nanos time_to_reach_slots(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,
+                          std::span<const Port> unhurried, std::span<const Port> path) {
+  return time_to_spend(plant, destination, flow, two_clocks, path) - slot_journey(plant, unhurried) -
+         kHandling - plant.tick;
+}
+
 std::size_t unhurried_routers(const Plant& plant, const Destination& destination, FlowId flow,
                               bool two_clocks, std::span<const Port> path) {
   const Flow& spec = plant.flows[flow];
-  const Nanos waits = audio_packet_time(spec.format) +
-                      (two_clocks ? confirmed_after(plant, spec.node) : 0ns) + kHandling + plant.tick;
-  const Nanos limit = time_to_spend(plant, destination, flow, two_clocks, path);
+  const Nanos waits = audio_packet_time(spec.format) + (two_clocks ? confirmed_after(plant, spec.node) : 0ns);
   for (std::size_t routers = std::max<std::size_t>(path.size(), 1) - 1; routers > 0; --routers) {
-    if (live_transit(plant, flow, path.subspan(routers)) + waits + slot_journey(plant, path.first(routers)) <=
-        limit)
+    if (live_transit(plant, flow, path.subspan(routers)) + waits <=
+        time_to_reach_slots(plant, destination, flow, two_clocks, path.first(routers), path))
       return routers;
   }
   return 0;

@@ -67,8 +67,13 @@ Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, 
 bool needs_hurry(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,
                  std::span<const Port> path);
 
-// For a flow that does: how many of the routers nearest to the destination can still leave it to their slots.
-// Those are the ones that send to the most neighbours.
+// From a frame's end, by when hurried media must come to the `unhurried` start of `path`, where it may just
+// miss a slot.
+Nanos time_to_reach_slots(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,
+                          std::span<const Port> unhurried, std::span<const Port> path);
+
+// For a flow that needs hurrying: how many of the routers nearest to the destination can still leave it to
+// their slots. Those are the ones that send to the most neighbours.
 std::size_t unhurried_routers(const Plant& plant, const Destination& destination, FlowId flow,
                               bool two_clocks, std::span<const Port> path);
 

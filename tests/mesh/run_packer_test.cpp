@@ -100,9 +100,13 @@ TEST(RunPacker, PutsACueOnTheLastDatagramOrSendsItAlone) {
   Buffer scratch(kMaxBatchBytes);
   std::vector<int> kinds;
   for (const std::size_t runs : {1, 0}) {
-    pack_runs({&run, runs}, {.room = 1472, .last_kind = TrunkKind{4}}, scratch, [&](Datagrams batch) {
-      wire::for_each_datagram(batch, [&](TrunkKind kind, Bytes) { kinds.push_back(static_cast<int>(kind)); });
-    });
+    pack_runs({&run, runs}, {.room = 1472, .cue = wire::Cue{.owed_from = 513}}, scratch,
+              [&](Datagrams batch) {
+                wire::for_each_datagram(batch, [&](TrunkKind kind, Bytes body) {
+                  kinds.push_back(static_cast<int>(kind));
+                  EXPECT_TRUE(!wire::is_cue(kind) || wire::Cue::read(kind, body).owed_from == 513);
+                });
+              });
   }
   EXPECT_THAT(kinds, testing::ElementsAre(1, 4, 4));
 }

@@ -108,6 +108,28 @@ TEST(Slots, ATightDestinationHurriesItsOwnPathAndNoOther) {
   }
 }
 
+TEST(Slots, AHurriedRouteWithAFewMillisecondsInHandCostsItsRoutersNoWakeUp) {
+  TwoSites roomy("60ms");
+  TwoSites tight("10ms");
+  EXPECT_GE(tight.in_a_second("hub", "sends_hurried"), 49U);
+  EXPECT_EQ(tight.in_a_second("hub", "turns_overdue"), 0U);
+  EXPECT_LE(tight.in_a_second("hub", "wake_ups"), roomy.in_a_second("hub", "wake_ups") + 10);
+  EXPECT_EQ(tight.in_a_second("booth", "frames_marked"), 0U);
+}
+
+TEST(Slots, WhatMissesItsAppointmentGoesOnAsItComes) {
+  TwoSites plant("10ms");
+  const std::uint64_t marked = plant["booth"].count("frames_marked");
+  for (int stall = 0; stall < 40; ++stall) {
+    plant.pause("studio", true);
+    plant.wait(5500us);
+    plant.pause("studio", false);
+    plant.wait(95ms);
+  }
+  EXPECT_GT(plant["hub"].count("turns_overdue"), 0U);
+  EXPECT_EQ(plant["booth"].count("frames_marked"), marked);
+}
+
 TEST(Slots, AnIdleNodeSleeps) {
   TwoSites plant("5ms");
   EXPECT_LT(plant.in_a_second("idle", "wake_ups"), 50U);

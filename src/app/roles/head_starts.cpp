@@ -35,14 +35,8 @@ void HeadStarts::on_word(LocalTime now, const pb::HeadStart& start) {
   });
   for (const pb::HeadStart::Hurry& asked : start.hurries()) {
     if (asked.port() >= process.ports.size() || asked.flow() >= plant_->flows.size()) continue;
-    wire::Hurry hurry;
-    hurry.set_stream(Streams(*plant_).of(asked.flow(), asked.blue() ? Plane::blue : Plane::red));
-    hurry.set_rate_num(asked.rate_num());
-    hurry.set_rate_den(asked.rate_den());
-    hurry.set_confirm(asked.two_clocks());
-    hurry.set_fresh(true);
-    hurry.set_hops_left(plant_->processes.size());
-    hurries_.on_hurry(now, asked.port(), hurry);
+    const StreamId stream = Streams(*plant_).of(asked.flow(), asked.blue() ? Plane::blue : Plane::red);
+    hurries_.anticipate(now, asked.port(), stream, {asked.rate_num(), asked.rate_den()}, asked.two_clocks());
   }
   for (const pb::HeadStart::Offer& offer : start.offers()) {
     if (offer.port() >= process.ports.size()) continue;

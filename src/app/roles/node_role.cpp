@@ -82,11 +82,11 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
     edges_.send(clock().plant_time(now));  // first, since pacing goes by `now`
   }
   capture_.watch(now);
-  const bool hurried = frame_ends_.due(now);
+  const bool hurried = frame_ends_.due(now, anyway());
   if (tick || hurried) {
     if (clock().locked()) edges_.inputs().read_due(clock().plant_time(now));
     capture_.poll(now);
-    if (hurried) slots().hurry(frame_ends_.take(now), now);
+    frame_ends_.send(now, slots());
   }
   const LocalTime big_due = capture_.poll_big(now);
   playout_.write_ahead().follow(now, gauge().recurring_stall());

@@ -24,18 +24,28 @@ enum class TrunkKind : std::uint8_t { live = 1, backlog = 2, control = 3 };
 constexpr bool is_cue(TrunkKind kind) { return kind == TrunkKind{4} || kind >= TrunkKind{0x80}; }
 constexpr bool is_live(TrunkKind kind) { return kind == TrunkKind::live || is_cue(kind); }
 
-// Its bits are 1, hurried 1, slot 6. The last that a link will carry for now is 4.
+// The kind's bits are 1, owing 1, slot 6. The last that a link will carry for now is 4. The datagram ends
+// with `owed_from`.
 struct Cue {
   static constexpr std::uint8_t kSlots = 64;
+  static constexpr std::size_t kTailBytes = 2;
+  static constexpr int kTimeShift = 15;
 
   bool more = false;      // a cue will come in every slot
-  bool hurried = false;   // pass it on now to those who hurry
+  bool owing = false;     // `owed_from` has passed, so later appointments may have been kept in spite of it
   std::uint8_t slot = 0;  // the low bits of the slot through which all has been sent
+  std::uint16_t owed_from = 0;  // the first appointment that is not yet kept closes then, in units that wrap
 
-  TrunkKind kind() const { return TrunkKind(more ? 0x80 | hurried << 6 | slot % kSlots : 4); }
-  static Cue of(TrunkKind kind) {
+  TrunkKind kind() const { return TrunkKind(more ? 0x80 | owing << 6 | slot % kSlots : 4); }
+
+  // Takes the tail off the body.
+  static Cue read(TrunkKind kind, Bytes& body) {
     const auto bits = static_cast<std::uint8_t>(kind);
-    return Cue{bits != 4, (bits & 0x40) != 0, static_cast<std::uint8_t>(bits % kSlots)};
+    Cue cue{bits != 4, (bits & 0x40) != 0, static_cast<std::uint8_t>(bits % kSlots)};
+    if (body.size() < kTailBytes) return cue;
+    cue.owed_from = get16(body.last(kTailBytes).data());
+    body = body.first(body.size() - kTailBytes);
+    return cue;
   }
 };
 

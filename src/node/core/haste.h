@@ -1,5 +1,5 @@
 // The two ends of a hurried route: the destination that cannot wait for slots, and the source that sends for
-// it as each frame ends.
+// it after each frame ends.
 #pragma once
 
 #include <map>
@@ -20,9 +20,11 @@ class FrameEnds {
   // With no `ports`, it is for a destination of this node.
   void on_hurry(LocalTime now, PortMask ports, FlowId flow, const wire::Hurry& hurry);
 
-  // Whether some hurried flow should be captured now. Once it has been, take() gives the ports to send on.
-  bool due(LocalTime now) const;
-  PortMask take(LocalTime now);
+  // Whether some hurried flow should be captured now, and not at the wake-up at `anyway`.
+  bool due(LocalTime now, LocalTime anyway) const;
+
+  // After any capture. Hurries the ports whose appointments that has kept.
+  void send(LocalTime now, Slots& slots);
   LocalTime next(LocalTime now) const;
 
  private:
@@ -30,22 +32,29 @@ class FrameEnds {
     FlowId flow = 0;
     Rate rate;
     PortMask ports = 0;
+    Nanos closes_after{0};  // each frame's end
+    bool confirms = false;
     Packing packing;
     LocalTime asked_at;
-    std::optional<LocalTime> confirm_asked_at;
-    PlantTime due;
-    std::optional<PlantTime> to_confirm;  // the frame has gone, and word of the clock through this has not
-    FrameNumber frame;
+    FrameNumber frame;  // the first that it has not been kept for
+    PlantTime closes;
+    PlantTime ready;  // when there is next something to send for that
+
+    PlantTime wakes() const { return std::max(closes, ready); }
   };
 
-  PlantTime last_packet(const Order& order, FrameNumber frame) const;
-  void advance(Order& order, LocalTime now, PlantTime time) const;
+  void move_to(Order& order, FrameNumber frame) const;
+  void start(Order& order, PlantTime time) const;
+  void advance(Order& order, PlantTime time) const;
+  PlantTime to_confirm(const Order& order) const;
+  PlantTime next_packet(const Order& order, PlantTime after) const;
 
   const Plant* plant_;
   const Clock& clock_;
   const Capture& capture_;
   std::vector<Order> orders_;
   PlantTime next_ = PlantTime::max();
+  std::optional<PortMask> fresh_;  // ports that are to be sent all that there is
 };
 
 // At a destination's node.
@@ -66,8 +75,8 @@ class TightRoutes {
     std::vector<wire::Hurry> hurries;
   };
 
-  void judge(DestinationId id, Held& held) const;
-  void ask(LocalTime now, Held& held, bool fresh);
+  std::vector<wire::Hurry> judge(DestinationId id, const std::vector<FlowId>& flows) const;
+  void ask(LocalTime now, const wire::Hurry& hurry);
 
   const Plant* plant_;
   ProcessId self_;
@@ -77,7 +86,7 @@ class TightRoutes {
   std::map<DestinationId, Held> held_;
   std::vector<DestinationId> changed_;
   std::uint64_t paths_version_ = 0;
-  std::vector<DestinationId> to_repeat_;
+  std::vector<wire::Hurry> to_repeat_;
   LocalTime asked_at_;
   LocalTime restated_at_;
 };
