@@ -71,17 +71,21 @@ void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, 
   for (PortId port = 0; port < neighbours.size(); ++port) {
     Neighbour& neighbour = neighbours[port];
     neighbour.set_watched((watched_ >> port & 1) != 0);
+    // A source that steps back asks late, and it is the answers that would show the step.
+    if (neighbour.is_source() && abs(now - neighbour.heard()) < kLinkTimeout &&
+        due_on_inner_link(now, time, neighbour.asked()))
+      neighbour.send_sync(now);
     if (neighbour.answers()) continue;
     const LinkFilter& link = neighbour.link();
     if ((tight_ >> port & 1) != 0) {
       // Twice after a frame's end, and again after its middle, in case noise spoils one.
       const Nanos period = since_end < 2 * kToRead ? kToRead * 3 / 4 : kTightPeriod;
       if (!neighbour.followed_up() || abs(now - neighbour.asked()) >= period) neighbour.send_sync(now, true);
-    } else if (duty_ == Duty::router && (watched_ >> port & 1) != 0) {
+    } else if (duty_ == Duty::source || (watched_ >> port & 1) != 0) {
       if (due_on_inner_link(now, time, neighbour.asked())) neighbour.send_sync(now);
     } else {
       const bool warming = (!link.ready() || link.slipping()) && abs(now - neighbour.heard()) < kLinkTimeout;
-      const Nanos period = duty_ == Duty::source ? 2 * kWarmingPeriod : hurry ? kWarmingPeriod : kOuterPeriod;
+      const Nanos period = hurry ? kWarmingPeriod : kOuterPeriod;
       if (due(now, neighbour.asked(), warming ? kWarmingPeriod : period)) neighbour.send_sync(now);
     }
   }

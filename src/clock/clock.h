@@ -92,9 +92,11 @@ class Clock {
     return rifts_.astray(a, start, end) || rifts_.astray(b, start, end);
   }
 
-  // Whether word has come, since that frame began, that some link in the plant had slipped by its end.
-  bool suspects(PlantTime start, PlantTime end) const {
-    return !rifts_.empty() && rifts_.heard_lately(local_time(start), end);
+  // Whether word has come, since that frame began, that a link on the way from either had slipped by its end.
+  bool suspects(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
+    return !rifts_.empty() && a != b &&
+           (rifts_.heard_lately_from(a, local_time(start), end) ||
+            rifts_.heard_lately_from(b, local_time(start), end));
   }
 
   // Whether testimony about that frame may still be on its way: it is too soon for any, or a link has just

@@ -22,13 +22,6 @@ Nanos answer_time(const Plant& plant, const Link& link) {
   return kLateAnswer + beat_period(plant) + link.a_to_b.steady_delay() + link.b_to_a.steady_delay();
 }
 
-// A source's parents take turns.
-Nanos dense_spacing(const Process& one, const Process& other) {
-  const Process& leaf = duty_of(one) == Duty::router ? other : one;
-  if (duty_of(leaf) != Duty::source) return kShortestBlip + 500us;
-  return kLongestBeat * std::ssize(leaf.ports) + kLongestBeat + 1ms;
-}
-
 }  // namespace
 
 Duty duty_of(const Process& process) {
@@ -56,7 +49,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       drift_(assumed.drift),
       patience_(200ms + 2 * assumed.longest_link),
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
-      vigil_(assumed, dense_spacing(plant.processes[self], plant.processes[peer_])),
+      vigil_(assumed),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
       prompt_answer_(answer_time_ - kLateAnswer + beat_period(plant)),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "plant/cheapest.h"
+
 namespace fabric::clock {
 namespace {
 
@@ -34,6 +36,18 @@ std::vector<std::uint32_t> places(std::size_t count, Key key) {
 }
 
 }  // namespace
+
+std::vector<int> media_hops(const Plant& plant, ProcessId origin, Plane plane) {
+  const auto step = [&](ProcessId at, const Port& port, int so_far) -> std::optional<int> {
+    const Link& link = plant.links[port.link];
+    const bool forwards = at == origin || plant.processes[at].role == Role::router;
+    return forwards && link.media && !link.removed && link.planes.has(plane) ? std::optional(so_far + 1)
+                                                                             : std::nullopt;
+  };
+  std::vector<int> hops;
+  for (const auto& way : cheapest_ways<int>(plant, origin, step)) hops.push_back(way ? way->cost : kFarAway);
+  return hops;
+}
 
 Ranking::Ranking(const Plant& plant)
     : nearest_(plant.processes.size(), kUnreached), reach_(plant.processes.size()) {

@@ -7,6 +7,11 @@
 
 namespace fabric::clock {
 
+// From `origin` to each process, over routers and links that carry media. It is kFarAway where there is no
+// way.
+inline constexpr int kFarAway = 1 << 16;
+std::vector<int> media_hops(const Plant& plant, ProcessId origin, Plane plane);
+
 class Ranking {
  public:
   explicit Ranking(const Plant& plant);

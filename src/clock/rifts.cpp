@@ -31,6 +31,7 @@ void Rifts::take_edition(const Plant& plant) {
     const auto reached = cheapest_ways<Nanos>(plant, self_, step);
     for (ProcessId id = 0; id < ways_.size(); ++id)
       ways_[id] = std::max(ways_[id], reached[id] ? reached[id]->cost : 0ns);
+    hops_[static_cast<int>(plane)] = media_hops(plant, self_, plane);
   }
 }
 
@@ -96,10 +97,32 @@ bool Rifts::astray(ProcessId clock, PlantTime start, PlantTime end) const {
 }
 
 bool Rifts::heard_lately(LocalTime since, PlantTime end) const {
-  return !SABOTAGED("clock-skips-confirmation") && std::ranges::any_of(records_, [&](const Record& record) {
-    return record.testimony.slipped != 0 && record.heard - record.testimony.age > since &&
-           record.testimony.from <= end;
-  });
+  return !SABOTAGED("clock-skips-confirmation") &&
+         std::ranges::any_of(records_, [&](const Record& record) { return record.is_news(since, end); });
+}
+
+bool Rifts::heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) const {
+  if (!heard_lately(since, end)) return false;
+  const auto slipped = [&](ProcessId witness, PortId port) {
+    return std::ranges::any_of(records_, [&](const Record& record) {
+      return record.testimony.witness == witness && (record.testimony.slipped >> port & 1) != 0 &&
+             record.is_news(since, end);
+    });
+  };
+  for (const std::vector<int>& hops : hops_) {
+    if (clock >= hops.size()) continue;
+    std::vector<ProcessId> way{clock};
+    for (std::size_t next = 0; next < way.size(); ++next) {
+      const ProcessId at = way[next];
+      for (PortId id = 0; id < plant_->processes[at].ports.size(); ++id) {
+        const Port& port = plant_->processes[at].ports[id];
+        if (hops[port.peer] + 1 != hops[at]) continue;
+        if (slipped(at, id) || slipped(port.peer, port.peer_port)) return true;
+        if (std::ranges::count(way, port.peer) == 0) way.push_back(port.peer);
+      }
+    }
+  }
+  return false;
 }
 
 // Links that would have shown a step, and did not, join the clocks into parts. The step is taken to be in

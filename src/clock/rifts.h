@@ -40,6 +40,9 @@ class Rifts {
   // Whether a slip from before `end` was first heard of after `since`.
   bool heard_lately(LocalTime since, PlantTime end) const;
 
+  // Likewise, but on a link by which that clock's media may come here.
+  bool heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) const;
+
  private:
   struct Record {
     Testimony testimony;
@@ -50,6 +53,9 @@ class Rifts {
     PlantTime cleared;
     bool unsent = true;
 
+    bool is_news(LocalTime since, PlantTime end) const {
+      return testimony.slipped != 0 && heard - testimony.age > since && testimony.from <= end;
+    }
     bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }
   };
 
@@ -58,7 +64,8 @@ class Rifts {
   const Ranking& ranking_;
   ProcessId self_;
   const Plant* plant_ = nullptr;
-  std::vector<Nanos> ways_;  // by process, at a node with destinations
+  std::vector<Nanos> ways_;               // by process, at a node with destinations
+  std::array<std::vector<int>, 2> hops_;  // likewise, in each plane
   Nanos memory_{0};
   std::vector<Record> records_;
 

@@ -159,7 +159,7 @@ class ClockLedger {
   }
 
   // `a` and `b` cover media captured by `end`. With `a` for both, it tells proven from assumed.
-  // With `suspect`, some link in the plant slipped at about that time.
+  // With `suspect`, a link on the way from either slipped at about that time.
   Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
                   bool suspect = false) const {
     const bool one_clock = a.sources_ == StampSpan::Sources::one && b.sources_ == StampSpan::Sources::one &&

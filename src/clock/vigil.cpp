@@ -67,7 +67,7 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   if (std::abs(excess - before.excess) < tolerance) way.level = excess;
 
   const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
-  if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > dense_)
+  if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > kShortestBlip)
     thin_until_ = now + assumed_.frame_life;
   steady_ = std::max(std::min(steady_, now), steady);
   if (direction == inward) late_ = !on_time;
@@ -79,7 +79,8 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
 bool Vigil::shows_opposite_changes(const LinkFilter& link) const {
   const double in = ways_[inward].excess - ways_[inward].level;
   const double out = ways_[outward].excess - ways_[outward].level;
-  return std::min(std::abs(in), std::abs(out)) > link.blind_spot() && std::abs(in + out) < link.tolerance();
+  return std::min(std::abs(in), std::abs(out)) > 2 * link.blind_spot() &&
+         std::abs(in + out) < link.tolerance();
 }
 
 void Vigil::break_off(LocalTime now, double early_by) {

@@ -12,8 +12,7 @@ namespace fabric::clock {
 // nothing. All times are this oscillator's.
 class Vigil {
  public:
-  // `dense` is the longest between two messages of one direction that no blip could hide in.
-  Vigil(const Assumptions& assumed, Nanos dense) : assumed_(assumed), dense_(dense) {}
+  explicit Vigil(const Assumptions& assumed) : assumed_(assumed) {}
 
   // Call before the filter has the crossing. Each direction's come in order.
   void on_inward(LocalTime now, const LinkFilter& link, const Crossing& crossing);
@@ -63,7 +62,6 @@ class Vigil {
   void break_off(LocalTime now, double early_by);
 
   const Assumptions& assumed_;
-  Nanos dense_;
   std::array<Way, 2> ways_;
   LocalTime through_;
   LocalTime steady_;

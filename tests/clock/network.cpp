@@ -175,8 +175,8 @@ void Network::judge(FrameNumber frame, const std::map<ProcessId, Capture>& captu
       const PlantTime start = frame_start(frame, kRate);
       const PlantTime end = frame_start(frame + 1, kRate);
       const std::optional<Clock>& beside = hosts_[observer.value_or(a->first)].clock;
-      if (ledger_.judge(one.span, two.span, start, end, beside && beside->suspects(start, end)) !=
-              Agreement::proven ||
+      if (ledger_.judge(one.span, two.span, start, end,
+                        beside && beside->suspects(a->first, b->first, start, end)) != Agreement::proven ||
           (beside && beside->parted(a->first, b->first, start, end))) {
         ++tally.muted;
         continue;

@@ -272,8 +272,8 @@ Alignment Playout::align(const Group& group, bool last_chance) {
 // A stamp speaks for a clock against the routers that it has passed. Steps that they all share are heard of
 // beside the media.
 Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const {
-  const Agreement agreement =
-      feeds_.ledger().judge(a, b, group.start, group.end, clock_.suspects(group.start, group.end));
+  const Agreement agreement = feeds_.ledger().judge(
+      a, b, group.start, group.end, clock_.suspects(a.clock(), b.clock(), group.start, group.end));
   if (a.clock() == b.clock() || agreement == Agreement::too_wide) return agreement;
   told_by_ = std::max(told_by_, clock_.told_by(a.clock(), b.clock(), group.end));
   if (clock_.parted(a.clock(), b.clock(), group.start, group.end)) {
