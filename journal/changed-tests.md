@@ -320,6 +320,7 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 | 2e78609d, judge: a miss is excused if a node that played its flow has just died | Looser, and required: the planner cannot know yet. **Wider than needed**, since it holds even where another node nearby still plays that flow, or the dead one was far away. |
 | 36dac6cb: the clock rig passes each stamp through the routers' gates | It follows the design, and no assertion is dropped. The word crosses the rig in no time, so only drills show that it is timely. |
 | 7e650fb3, judge: a take may be refused because its node "cannot keep up" | A new cause, which the order of shedding allows. That destination must have lost a frame within 6 s, and a forced take is not covered. |
+| 67daf3f1: `swamped-node` is rewritten | **Looser, and not required.** It no longer limits what is lost away from the slow node, and the refused node's losses come from an injected delay. Its author was asked to restore both. |
 
 ### Made by this reader, in the independent check
 

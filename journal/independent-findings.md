@@ -51,9 +51,30 @@ The first four were mended the same day. The last two were open when this was wr
 
 ## The 8 s mutes
 
-We saw none. `P3 unmutes` now holds each mute to the manual's 2 s. It fails on the old records of seeds 805 and 806. On 47a01bc2 and 334417c7 it met 11,871 mutes in 60 runs, and none lasted longer.
+We saw none. `P3 unmutes` now holds each mute to the manual's 2 s. It fails on the old records of seeds 805 and 806. In the runs below it met about 30,000 mutes, and none lasted longer.
 
 ## What was not covered
 
 A registry that refused every take would have passed, since a statement with no cases fails nothing. `P2 cause` and `P2 accepts` now hold each refusal to its reason.
 Also new are the timecode by the wall clock, the warning of a take that removes the picture, the sources of a waiting take, and a lock or cancel that stops only part of an all-or-nothing salvo.
+
+## The runs
+
+Each seed ran once, three at a time on each of two 8-core virtual machines, so timing was not judged. About a quarter ran the opening, as CI does. The rest drew their faults,
+mostly of one kind, and some ran on one CPU or on a drawn plant. The check was mended as they went, and each is counted as it ended at the time.
+
+| Build | Runs | Failed | The product's | The check's |
+|---|---|---|---|---|
+| 47a01bc2 | 42 | 4 | 2808, 3809 | 3901, 3902 |
+| 334417c7 | 26 | 3 | 4903, 4909 | 4905 |
+| 11de13cf | 42 | 2 | 5818 | 5920 |
+| 0cb29d0a | 17 | 0 | | |
+| 27da556b | 14 | 2 | | 7805, 7900 |
+| a draft of 36dac6cb | 22 | 2 | 8805 | 8805, 8806 |
+| 7c980793 | 6 | 0 | | |
+| 26df811d | 18 | 2 | not traced | |
+
+The first runs, six at a time, are left out: none of them passed. Of the seven that were read, six stopped with an error and one failed by the check's mistakes.
+
+**Not traced: 10804 and 10904,** the two runs of the last build that were confined to one CPU. Every destination played, but on one plane, for 90 s after the load had ended.
+That build sheds by the host's load, so one shared CPU may rightly leave no room. Earlier builds got both planes back there. The statement was left as it is.
