@@ -93,7 +93,7 @@ class Io {
   }
 
   // For a job that reads only what on_trunk has just been given, which stays valid for it. It may outlast the
-  // call, but on a node has ended before any call other than on_trunk and pass_on.
+  // call, but on a node has ended before any call other than on_trunk, on_edge and pass_on.
   virtual void hand_off(std::function<void()> job) { std::exchange(job, nullptr)(); }
 
   // A PTP message. With a nonzero `token`, Machine::on_clock_sent later says when it left.
@@ -126,6 +126,9 @@ class Io {
   // A socket that is left is read only by read_edge, which calls Machine::on_edge before it returns.
   virtual void leave_edge(EdgeSocket /*socket*/, bool /*left*/) {}
   virtual void read_edge(EdgeSocket /*socket*/) {}
+
+  // A big picture will come to this socket, whose packets may then be delivered between wake-ups.
+  virtual void expect_big_edge(EdgeSocket /*socket*/) {}
 
   // This node's output ring: zeros at first, and as it was left after a restart with the same size.
   virtual MutableBytes map_ring(std::size_t size) = 0;

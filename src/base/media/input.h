@@ -1,6 +1,8 @@
 // Where a flow's content comes from: a signal generator, or a foreign stream's buffer.
 #pragma once
 
+#include <memory>
+
 #include "base/io/bytes.h"
 #include "base/time/instant.h"
 
@@ -19,6 +21,11 @@ class Input {
 
   // Writes a whole RFC 8331 payload, with its 8-byte header, and returns its size.
   virtual std::size_t data(FrameNumber /*frame*/, TrueTime /*captured*/, MutableBytes /*out*/) { return 0; }
+
+  // In place of picture(), for an input that has it in memory already. It is followed by zeros, to fill its
+  // last packet, and does not change while it is held. Null if the input has nothing.
+  virtual bool lends_pictures() const { return false; }
+  virtual std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber /*frame*/) { return nullptr; }
 
   // Whether picture() may run on any thread, beside that of any other input.
   virtual bool stands_alone() const { return false; }

@@ -158,24 +158,29 @@ void Edges::deliver(const Oscillator& oscillator, Machine& machine) {
 }
 
 void Edges::drain(EdgeSocket socket, const Oscillator& oscillator, Machine& machine) {
-  const Nanos to_true = realtime_to_true();
   for (int i = 0; batch_ && i < kMaxBatchesAtOnce; ++i) {
     const auto packets = batch_->receive(sockets_.at(socket).descriptor());
-    for (const Received& packet : packets) {
-      const TrueTime came = packet.stamp ? TrueTime{*packet.stamp + to_true} : true_now();
-      if (packet.truncated || packet.segment > kMaxPacketBytes) {
-        ++oversized_;
-        continue;
-      }
-      const LocalTime arrived = oscillator.read(came);
-      Bytes rest = packet.bytes;
-      do {
-        const Bytes one = rest.first(std::min(rest.size(), packet.segment));
-        machine.on_edge(arrived, socket, one);
-        rest = rest.subspan(one.size());
-      } while (!rest.empty());
-    }
+    hand_over(socket, packets, oscillator, machine);
     if (packets.size() < ReceiveBatch::kCount) return;
+  }
+}
+
+void Edges::hand_over(EdgeSocket socket, std::span<const Received> packets, const Oscillator& oscillator,
+                      Machine& machine) {
+  const Nanos to_true = realtime_to_true();
+  for (const Received& packet : packets) {
+    const TrueTime came = packet.stamp ? TrueTime{*packet.stamp + to_true} : true_now();
+    if (packet.truncated || packet.segment > kMaxPacketBytes) {
+      ++oversized_;
+      continue;
+    }
+    const LocalTime arrived = oscillator.read(came);
+    Bytes rest = packet.bytes;
+    do {
+      const Bytes one = rest.first(std::min(rest.size(), packet.segment));
+      machine.on_edge(arrived, socket, one);
+      rest = rest.subspan(one.size());
+    } while (!rest.empty());
   }
 }
 

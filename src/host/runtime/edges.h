@@ -38,6 +38,12 @@ class Edges {
   void deliver(const Oscillator& oscillator, Machine& machine);
   void drain(EdgeSocket socket, const Oscillator& oscillator, Machine& machine);
 
+  // For a socket that another thread reads.
+  bool listens(EdgeSocket socket) const { return sockets_.contains(socket); }
+  UdpSocket& listener(EdgeSocket socket) { return sockets_.at(socket); }
+  void hand_over(EdgeSocket socket, std::span<const Received> packets, const Oscillator& oscillator,
+                 Machine& machine);
+
   // About once a second. If it sends beyond loopback, it is to be given the host's unresolved_hosts() too.
   void tend(TrueTime now);
   bool sends_afar() const;

@@ -127,7 +127,7 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   const std::uint64_t urgent_before = links_.urgent_events();
   const bool woke_for_live = links_.wakes_for_live();
   links_.receive(urgent);
-  if (links_.heard_big()) shards_.receive_for(machine);
+  if (links_.heard_big() || shards_.has_inputs()) shards_.receive_for(machine);
   const TrueTime woke = true_now();
   if (precedence_) precedence_->review(woke);
   faults_.act_out(woke, oscillator_, machine);
@@ -191,6 +191,18 @@ void Loop::send_control(ProcessId to, std::string message) { network_.send(to, s
 
 EdgeSocket Loop::open_edge(const std::string& address, std::uint16_t port) {
   return edges_.open({address, port});
+}
+
+void Loop::expect_big_edge(EdgeSocket socket) {
+  const auto take = [this, socket](std::span<const Received> packets, Machine& machine) {
+    edges_.hand_over(socket, packets, oscillator_, machine);
+  };
+  if (shards_.add_input(edges_.listener(socket), take)) edges_.leave(socket, true);
+}
+
+void Loop::close_edge(EdgeSocket socket) {
+  if (edges_.listens(socket)) shards_.drop_input(edges_.listener(socket));
+  edges_.close(socket);
 }
 
 void Loop::send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) {

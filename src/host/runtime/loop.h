@@ -70,7 +70,7 @@ class Loop final : public Io {
   void send_control(ProcessId to, std::string message) override;
   EdgeSocket open_edge(const std::string& address, std::uint16_t port) override;
   EdgeSocket listen_edge(const EdgePort& at) override { return edges_.listen(at); }
-  void close_edge(EdgeSocket socket) override { edges_.close(socket); }
+  void close_edge(EdgeSocket socket) override;
   std::uint16_t edge_port(EdgeSocket socket) const override { return edges_.port(socket); }
   void send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) override;
   void send_edges(EdgeSocket socket, std::span<const EdgeBatch> batches) override {
@@ -82,6 +82,7 @@ class Loop final : public Io {
     return metronomes_.open(edges_, like, packet_rate, step);
   }
   void leave_edge(EdgeSocket socket, bool left) override { edges_.leave(socket, left); }
+  void expect_big_edge(EdgeSocket socket) override;
   void read_edge(EdgeSocket socket) override { edges_.drain(socket, oscillator_, *machine_); }
   MutableBytes map_ring(std::size_t size) override;
   MutableBytes map_added_ring(DestinationId destination, std::size_t size) override;

@@ -92,8 +92,8 @@ void Shards::listen(std::size_t socket) {
   if (Outlet* first = links_.trunk_outlet(socket)) first->socket().share_with_twins(kByStream);
 }
 
-int Shards::watch(int operation, int descriptor, Shard& shard, std::uint32_t events) const {
-  epoll_event event{events, {.ptr = &shard}};
+int Shards::watch(int operation, int descriptor, Readable& readable, std::uint32_t events) const {
+  epoll_event event{events, {.ptr = &readable}};
   return epoll_ctl(ready_.get(), operation, descriptor, &event);
 }
 
@@ -108,6 +108,28 @@ void Shards::receive_for(Machine& machine) try {
   for (std::size_t socket = 0; usable_ && socket < shards_.size(); ++socket) listen(socket);
 } catch (const std::system_error& error) {
   spdlog::warn("some big pictures are received by one thread only: {}", error.what());
+}
+
+bool Shards::add_input(UdpSocket& socket, TakePackets take) {
+  open();
+  if (!usable_) return false;
+  if (std::ranges::count(inputs_, socket.descriptor(), &Input::descriptor) != 0) return true;
+  const auto dropped = std::ranges::find(inputs_, -1, &Input::descriptor);
+  Input& input = dropped != inputs_.end() ? *dropped : inputs_.emplace_back();
+  const std::lock_guard lock(input.receiving);
+  if (watch(EPOLL_CTL_ADD, socket.descriptor(), input, kOneReader) != 0) return false;
+  socket.ask_to_hold(kShardBufferBytes);
+  input.descriptor = socket.descriptor();
+  input.take = std::move(take);
+  return true;
+}
+
+void Shards::drop_input(const UdpSocket& socket) {
+  const auto input = std::ranges::find(inputs_, socket.descriptor(), &Input::descriptor);
+  if (input == inputs_.end()) return;
+  const std::lock_guard lock(input->receiving);
+  watch(EPOLL_CTL_DEL, std::exchange(input->descriptor, -1), *input, 0);
+  ++input->uses;
 }
 
 void Shards::stop() {
@@ -143,22 +165,23 @@ void Shards::await_jobs() {
   for (Hand& hand : hands_) const std::lock_guard ended(hand.working);
 }
 
-Shards::Shard* Shards::next_shard(int timeout_ms) const {
+Shards::Readable* Shards::next_ready(int timeout_ms) const {
   epoll_event event{};
-  return epoll_wait(ready_.get(), &event, 1, timeout_ms) == 1 ? static_cast<Shard*>(event.data.ptr) : nullptr;
+  return epoll_wait(ready_.get(), &event, 1, timeout_ms) == 1 ? static_cast<Readable*>(event.data.ptr)
+                                                              : nullptr;
 }
 
 // One thread waits for traffic, and the rest for its call, so only as many are awake as there is work for.
-Shards::Shard* Shards::wait_for_shard() {
+Shards::Readable* Shards::wait_for_ready() {
   if (watched_.exchange(true)) {
     ++resting_;
     calls_.acquire();
     return nullptr;
   }
   if (roomy_) std::this_thread::sleep_for(kNap);
-  Shard* const shard = next_shard(-1);
+  Readable* const ready = next_ready(-1);
   watched_ = false;
-  return shard;
+  return ready;
 }
 
 void Shards::call_for_help() {
@@ -173,15 +196,15 @@ void Shards::work(Hand& hand) {
   pthread_setname_np(pthread_self(), "shard");
   footing_.take();
   for (TrueTime rested = true_now(); !stopping_;) {
-    Shard* shard = next_shard(0);
-    if (shard == nullptr) {
-      shard = wait_for_shard();
+    Readable* ready = next_ready(0);
+    if (ready == nullptr) {
+      ready = wait_for_ready();
       rested = true_now();
     }
     footing_.hurry(true_now() - rested < kLongestHurry);
-    if (shard == nullptr) continue;
+    if (ready == nullptr) continue;
     call_for_help();
-    serve(hand, *shard);
+    ready->is_input ? serve(hand, static_cast<Input&>(*ready)) : serve(hand, static_cast<Shard&>(*ready));
   }
 }
 
@@ -207,6 +230,26 @@ void Shards::serve(Hand& hand, Shard& shard) {
   if (!hand.chunk.hold) socket.receive({});  // there is no memory for it
   wake_when_due(shard);
   watch(EPOLL_CTL_MOD, socket.descriptor(), shard, kOneReader);
+}
+
+// Its lock is not held while waiting for the stage, since whoever has the stage may be dropping it.
+void Shards::serve(Hand& hand, Input& input) {
+  constexpr int kMostBatches = 8;
+  if (!hand.packets) hand.packets.emplace(kMaxReceiveBytes);
+  std::unique_lock receiving(input.receiving);
+  const std::uint64_t use = input.uses;
+  for (int batch = 0; batch < kMostBatches && input.descriptor >= 0 && input.uses == use; ++batch) {
+    const std::span<const Received> packets = hand.packets->receive(input.descriptor);
+    receiving.unlock();
+    {
+      const std::lock_guard stage(stage_);
+      ++turns_;
+      if (input.uses == use) input.take(packets, *machine_);
+    }
+    receiving.lock();
+    if (packets.size() < ReceiveBatch::kCount) break;
+  }
+  if (input.descriptor >= 0 && input.uses == use) watch(EPOLL_CTL_MOD, input.descriptor, input, kOneReader);
 }
 
 // Holds are let go only here, since the pool belongs to the stage.

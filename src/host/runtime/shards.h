@@ -29,6 +29,13 @@ class Shards {
   void take_edition();                 // after the links
   void stop();
 
+  // The threads read this socket too, until it is dropped, and call `take` with the stage. False if they
+  // cannot.
+  using TakePackets = std::function<void(std::span<const Received>, Machine&)>;
+  bool add_input(UdpSocket& socket, TakePackets take);
+  void drop_input(const UdpSocket& socket);
+  bool has_inputs() const { return !inputs_.empty(); }
+
   // As in Io.
   void send(PortId port, Lane lane, std::uint32_t stream, Datagrams datagrams);
   void spread(std::size_t count, const std::function<void(std::size_t)>& job);
@@ -40,14 +47,27 @@ class Shards {
   std::uint64_t turns() const { return turns_; }
 
  private:
-  struct Shard {
+  struct Readable {
+    bool is_input = false;
+    std::mutex receiving;
+  };
+
+  // Plain RTP. One that is dropped is kept for the next, since a thread may be on its way to it.
+  struct Input : Readable {
+    Input() { is_input = true; }
+
+    int descriptor = -1;
+    std::uint64_t uses = 0;
+    TakePackets take;
+  };
+
+  struct Shard : Readable {
     Shard(Outlet twin, std::size_t of_socket) : outlet(std::move(twin)), socket(of_socket) {}
 
     mutable std::mutex sending;
     Outlet outlet;
     std::uint64_t sends = 0, bytes_sent = 0;
 
-    std::mutex receiving;
     std::size_t socket;  // that it is a twin of
     DueQueue<Links::Arrival> held_back;
     Descriptor timer;  // for what is held back
@@ -58,6 +78,7 @@ class Shards {
     ChunkPool::Chunk chunk;
     std::size_t used = 0;
     std::vector<Received> received;
+    std::optional<ReceiveBatch> packets;
     std::vector<BufferHold> holds;  // of what its jobs read
     std::vector<std::function<void()>> jobs;
     std::mutex working;  // held from the stage until they end
@@ -67,12 +88,13 @@ class Shards {
   void open();
   void open_twins(std::size_t socket);
   void listen(std::size_t socket);
-  int watch(int operation, int descriptor, Shard& shard, std::uint32_t events) const;
+  int watch(int operation, int descriptor, Readable& readable, std::uint32_t events) const;
   void work(Hand& hand);
-  Shard* next_shard(int timeout_ms) const;
-  Shard* wait_for_shard();
+  Readable* next_ready(int timeout_ms) const;
+  Readable* wait_for_ready();
   void call_for_help();
   void serve(Hand& hand, Shard& shard);
+  void serve(Hand& hand, Input& input);
   void take_turn(Hand& hand, Shard& shard);
   void wake_when_due(Shard& shard) const;
 
@@ -82,6 +104,7 @@ class Shards {
   const Footing& footing_;
   Stage stage_;
   std::deque<std::deque<Shard>> shards_;  // by the links' socket
+  std::deque<Input> inputs_;
   bool opened_ = false;
   std::atomic<bool> usable_ = false;  // every trunk socket has its shards
   std::atomic<bool> roomy_ = false;   // their buffers are as large as is wanted

@@ -155,7 +155,7 @@ Run Capture::capture_run(LocalTime now, Sender& sender, std::size_t most) {
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes)};
   if (packing.format().essence == Essence::video) {
     if (sender.picture_frame != unit) {
-      take(aim(sender, unit));
+      sender.input->lends_pictures() ? borrow(sender, unit) : take(aim(sender, unit));
       show_to_tap(sender);
     }
     const std::size_t part = sender.next.value - unit * packing.packets_per_unit();
@@ -194,6 +194,13 @@ Capture::Shot Capture::aim(Sender& sender, std::int64_t unit) {
   sender.picture_hold = room.hold;
   std::fill(room.data + packing.unit_bytes(), room.data + padded, 0);
   return {&sender, shutter_.frame(packing.capture_time(unit)), {room.data, packing.unit_bytes()}};
+}
+
+void Capture::borrow(Sender& sender, std::int64_t unit) {
+  std::shared_ptr<const std::uint8_t> picture = sender.input->lend_picture(FrameNumber{unit});
+  sender.picture_frame = unit;
+  sender.picture = picture.get();
+  sender.picture_hold = std::move(picture);
 }
 
 void Capture::take(const Shot& shot) {

@@ -79,6 +79,7 @@ class Capture {
   void take_big_pictures(LocalTime now, const ClockStamp& stamp);
   Run capture_run(LocalTime now, Sender& sender, std::size_t most);
   Shot aim(Sender& sender, std::int64_t unit);
+  static void borrow(Sender& sender, std::int64_t unit);
   static void take(const Shot& shot);
   static void show_to_tap(const Sender& sender);
   bool write_samples(Sender& sender, std::int64_t unit, std::uint8_t* out);

@@ -17,6 +17,10 @@ std::size_t data_size(const std::uint8_t* payload) {
   return wire::kAncHeaderBytes + wire::get16(payload + 2);
 }
 
+void put(std::uint8_t* to, Bytes from, Copies* later) {
+  later != nullptr ? later->add(to, from) : copy_short(to, from);
+}
+
 }  // namespace
 
 Feed::Feed(const Packing& packing, Nanos retention, PacketNumber first)
@@ -118,13 +122,54 @@ void Feed::write(PacketNumber first, const wire::Run& run, Copies* later) {
       copy_short(ring_.get() + offset_of(first + i), run.part(i, 1).bytes());
     return;
   }
+  if (packing_->packets_per_unit() > 1 && !lodgings_.empty()) return write_lodged(first, run, later);
   const std::size_t at = offset_of(first);
   const std::size_t before_wrap = std::min(run.size(), ring_bytes() - at);
-  const auto put = [later](std::uint8_t* to, Bytes from) {
-    later != nullptr ? later->add(to, from) : copy_short(to, from);
+  put(ring_.get() + at, run.bytes().first(before_wrap), later);
+  if (before_wrap < run.size()) put(ring_.get(), run.bytes().subspan(before_wrap), later);
+}
+
+// A room has no space for the padding of a picture's last packet.
+void Feed::write_lodged(PacketNumber first, const wire::Run& run, Copies* later) {
+  const auto in_a_picture = static_cast<std::size_t>(packing_->packets_per_unit());
+  for (std::size_t done = 0; done < run.count;) {
+    const FrameNumber frame{packing_->unit_of(first + done)};
+    const std::size_t part = first + done - start_of(frame);
+    const std::size_t packets = std::min(run.count - done, in_a_picture - part);
+    const std::size_t at = std::min(part * packet_bytes_, packing_->unit_bytes());
+    put(place_of(frame) + at,
+        {run.data + done * packet_bytes_, std::min(packets * packet_bytes_, packing_->unit_bytes() - at)},
+        later);
+    done += packets;
+  }
+}
+
+std::uint8_t* Feed::place_of(FrameNumber frame) const {
+  const auto lodging = std::ranges::find(lodgings_, frame, &Lodging::frame);
+  return lodging != lodgings_.end() ? lodging->room : ring_.get() + offset_of(start_of(frame));
+}
+
+bool Feed::may_lodge(FrameNumber frame) const {
+  return start_of(frame) >= latest_.end && std::ranges::count(lodgings_, frame, &Lodging::frame) == 0;
+}
+
+bool Feed::needs(const std::uint8_t* room) const {
+  const auto lodging = std::ranges::find(lodgings_, room, &Lodging::room);
+  return lodging != lodgings_.end() && start_of(lodging->frame + 1) > oldest();
+}
+
+// Only what is within reach, since the oldest picture shares its place in the ring with the newest.
+std::pair<MutableBytes, const std::uint8_t*> Feed::leave(const std::uint8_t* room) {
+  const auto lodging = std::ranges::find(lodgings_, room, &Lodging::room);
+  if (lodging == lodgings_.end()) return {};
+  const PacketNumber first = start_of(lodging->frame);
+  lodgings_.erase(lodging);
+  const auto bytes_before = [&](PacketNumber packet) {
+    const std::int64_t packets = std::clamp<std::int64_t>(packet - first, 0, packing_->packets_per_unit());
+    return std::min<std::size_t>(packets * packet_bytes_, packing_->unit_bytes());
   };
-  put(ring_.get() + at, run.bytes().first(before_wrap));
-  if (before_wrap < run.size()) put(ring_.get(), run.bytes().subspan(before_wrap));
+  const std::size_t from = bytes_before(oldest());
+  return {{ring_.get() + offset_of(first) + from, bytes_before(latest_.end) - from}, room + from};
 }
 
 void Feed::append(const Stretch& stretch) {
@@ -152,6 +197,7 @@ void Feed::fill(const Stretch& stretch) {
 void Feed::keep_near(PacketNumber expected) {
   if (std::abs(expected - newest()) <= 2 * std::int64_t{reach_}) return;
   earlier_.clear();
+  lodgings_.clear();  // a room that has been published must never be written again
   whole_from_ = latest_.first = latest_.end = expected - reach_ / 2;
 }
 

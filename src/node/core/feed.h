@@ -45,12 +45,19 @@ class Feed {
   // Mark::none once every packet of the frame is here. `stamps` then sums up their clock stamps.
   Mark check(const FrameParts& parts, StampSpan& stamps) const;
 
-  // Of a frame that check() has just found complete. Returns the size.
+  // Of a frame that check() has just found complete, and that is not lodged. Returns the size.
   std::size_t copy(const FrameParts& parts, MutableBytes out) const;
 
-  Bytes picture(const FrameParts& parts) const {  // likewise, where it lies
-    return {ring_.get() + offset_of(parts.first), packing_->unit_bytes()};
-  }
+  const std::uint8_t* picture(FrameNumber frame) const { return place_of(frame); }  // likewise, where it lies
+
+  // A picture of which nothing has come may be lodged in other memory, which then takes its packets in place
+  // of the ring. That memory must last until it is left, or until the feed has gone.
+  bool may_lodge(FrameNumber frame) const;
+  void lodge(FrameNumber frame, std::uint8_t* room) { lodgings_.push_back({frame, room}); }
+  bool needs(const std::uint8_t* room) const;  // it holds a picture that the feed would still give or take
+
+  // Returns a copy, to and from, that the caller must make before anything more is asked. It may be empty.
+  std::pair<MutableBytes, const std::uint8_t*> leave(const std::uint8_t* room);
 
   // Fetch the memory that store(), or copy(), is about to use.
   void expect_store(const wire::Run& run) const;
@@ -62,6 +69,11 @@ class Feed {
     PacketNumber first;
     PacketNumber end;
     ClockStamp stamp;
+  };
+
+  struct Lodging {
+    FrameNumber frame;
+    std::uint8_t* room;
   };
 
   struct Free {
@@ -78,6 +90,9 @@ class Feed {
   const Stretch& stretch_from(PacketNumber packet) const;  // the first that ends after it, or the latest
   bool is_sound(const wire::Run& run) const;
   void write(PacketNumber first, const wire::Run& run, Copies* later);
+  void write_lodged(PacketNumber first, const wire::Run& run, Copies* later);
+  PacketNumber start_of(FrameNumber frame) const { return {frame.value * packing_->packets_per_unit()}; }
+  std::uint8_t* place_of(FrameNumber frame) const;
   void append(const Stretch& stretch);
   void fill(const Stretch& stretch);
 
@@ -88,6 +103,7 @@ class Feed {
   const Packing* packing_;
   Ring ring_{nullptr, {}};
   std::vector<Stretch> earlier_;  // in order
+  std::vector<Lodging> lodgings_;
 };
 
 }  // namespace fabric

@@ -32,6 +32,7 @@ class Feeds {
   const Feed* find(FlowId flow) const {
     return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed;
   }
+  Feed* find(FlowId flow) { return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed; }
   Protection protection(LocalTime now, const Destination& destination, FlowId flow) const;
   ClockLedger& ledger() { return ledger_; }
 

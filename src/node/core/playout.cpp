@@ -17,9 +17,8 @@ constexpr Nanos kHurriedArrival = 3ms;
 // A ring whose last frame is further ahead than this is from a plant that kept another time.
 constexpr Nanos kFurthestAhead = 3s;
 
-// Big pictures are copied so many at a time, in pieces of this size, and then published.
+// Big pictures are drawn so many at a time, and then published.
 constexpr std::size_t kDrawnTogether = 8;
-constexpr std::size_t kDrawnPiece = 1'000'000;  // whole pixel groups
 
 bool fits(const Format& flow, const Format& level) {
   if (flow.essence != level.essence) return false;
@@ -50,6 +49,9 @@ Playout::Playout(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
 void Playout::take_edition(const Plant& plant, ProcessId self) {
   const auto removed = [&](std::size_t index) { return plant.destinations[outputs_[index].id].removed; };
   for (Group& group : groups_) {
+    for (const std::size_t index : group.members) {
+      if (removed(index)) big_slots_.remove(index);
+    }
     std::erase_if(group.members, removed);
     std::erase_if(group.waiting, removed);
   }
@@ -66,7 +68,8 @@ void Playout::take_edition(const Plant& plant, ProcessId self) {
              group.formats == formats;
     };
     const std::uint32_t group = std::ranges::find_if(groups_, alike) - groups_.begin();
-    if (group == groups_.size()) groups_.push_back({destination.rate, destination.link_offset, formats});
+    if (group == groups_.size())
+      groups_.push_back({destination.rate, destination.link_offset, formats, formats.front().big()});
     groups_[group].members.push_back(outputs_.size());
     groups_[group].waiting.push_back(outputs_.size());
     index_of_[id] = outputs_.size();
@@ -152,7 +155,7 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
   PlantTime no_use_before = settled_.size() == unwritten ? PlantTime::max() : PlantTime{};
   for (std::size_t i = 0; i < settled_.size(); ++i) {
     told_by_ = {};
-    if (i % kDrawnTogether == 0 && group.formats.front().big())
+    if (i % kDrawnTogether == 0 && group.big)
       draw_ahead(group, std::span(settled_).subspan(i, std::min(kDrawnTogether, settled_.size() - i)),
                  last_chance);
     if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
@@ -163,34 +166,19 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
   group.no_use_before = no_use_before;
 }
 
-// Only the drawing is done ahead. Whether a picture plays is decided as ever, and the slot is not published
-// until then. Black must cost no more than a picture, or a node that fell behind once would never catch up.
+// Only the drawing is done ahead, so that threads can share it. Whether a picture plays is decided as ever.
 void Playout::draw_ahead(Group& group, std::span<const Settled> some, bool last_chance) {
   const Format& format = group.formats.front();
-  std::vector<std::pair<MutableBytes, const std::uint8_t*>> pieces;  // null for black
+  std::vector<BigSlots::Wanted> wanted;
   for (const Settled& settled : some) {
     const FlowId flow = settled.flows.front();
     const Feed* feed = flow == kNoFlow ? nullptr : feeds_.find(flow);
     StampSpan stamps;
     const bool whole = feed != nullptr && fits(feed->packing().format(), format) &&
                        feed->check(parts_of(group, 0, *feed), stamps) == Mark::none;
-    if (!whole && flow != kNoFlow && !last_chance) continue;
-    Output& output = outputs_[settled.index];
-    const std::pair wanted(whole ? flow : kNoFlow, group.frame);
-    if (std::exchange(output.drawn, wanted) == wanted) continue;
-    if (whole) output.black_frames = 0;
-    if (output.black_frames == kOutputFramesKept) continue;
-
-    const MutableBytes room = ring_.begin(settled.index).first(format.max_frame_bytes());
-    const std::uint8_t* const picture = whole ? feed->picture(parts_of(group, 0, *feed)).data() : nullptr;
-    for (std::size_t at = 0; at < room.size(); at += kDrawnPiece)
-      pieces.emplace_back(room.subspan(at, std::min(kDrawnPiece, room.size() - at)),
-                          whole ? picture + at : nullptr);
+    if (whole || flow == kNoFlow || last_chance) wanted.push_back({settled.index, whole ? flow : kNoFlow});
   }
-  io_.spread(pieces.size(), [&](std::size_t piece) {
-    const auto [to, from] = pieces[piece];
-    from != nullptr ? copy_short(to.data(), {from, to.size()}) : wire::fill_black(format, to);
-  });
+  big_slots_.fill(format, group.frame, wanted);
 }
 
 // When media is late every frame is tried several times, and fetching for those tries would make it later.
@@ -284,21 +272,15 @@ Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan
                                                                                   : agreement;
 }
 
-// Whether the slot already holds what the first level is to show.
-bool Playout::take_drawn(Output& output, const OutputLevel& level, FrameNumber frame) {
-  const bool black = level.mark != Mark::none;
-  output.black_frames = black ? std::min(output.black_frames + 1, kOutputFramesKept) : 0;
-  return std::exchange(output.drawn, {kNoFlow, {}}) == std::pair(black ? kNoFlow : level.flow, frame);
-}
-
 void Playout::write(std::size_t index, const Group& group, const OutputFrame& frame) {
+  const BigSlots::Wanted picture{index, levels_[0].mark == Mark::none ? levels_[0].flow : kNoFlow};
+  if (group.big) big_slots_.fill(group.formats.front(), frame.frame, {&picture, 1});
   MutableBytes room = ring_.begin(index);
   bool marked = false;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
     OutputLevel& level = levels_[i];
     const Format& format = group.formats[i];
-    const std::size_t size = i == 0 && take_drawn(outputs_[index], level, frame.frame)
-                                 ? format.max_frame_bytes()
+    const std::size_t size = i == 0 && group.big        ? format.max_frame_bytes()
                              : level.mark == Mark::none ? parts_[i].feed->copy(parts_[i].packets, room)
                                                         : write_blank(group.rate, format, frame.frame, room);
     level.bytes = room.first(size);
@@ -306,6 +288,7 @@ void Playout::write(std::size_t index, const Group& group, const OutputFrame& fr
     marked |= level.mark != Mark::none && level.mark != Mark::unrouted;
   }
   ring_.finish(index, frame, group.formats);
+  if (group.big) big_slots_.published(frame.frame, picture);
   ++frames_written_;
   frames_marked_ += marked ? 1 : 0;
 }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "control/switching.h"
+#include "node/core/big_slots.h"
 #include "node/core/feeds.h"
 #include "node/core/ring_writer.h"
 #include "node/core/write_ahead.h"
@@ -34,8 +35,6 @@ class Playout {
     std::uint32_t group;
     bool sent_out;
     FrameNumber next;
-    std::pair<FlowId, FrameNumber> drawn{kNoFlow, {}};  // the big picture, or black, that its next slot holds
-    std::uint32_t black_frames = 0;                     // in a row, until every slot has one
   };
 
   // Destinations with the same formats and link offset, whose frames fall due together.
@@ -43,6 +42,7 @@ class Playout {
     Rate rate;
     Nanos link_offset;
     std::vector<Format> formats;  // by level
+    bool big = false;             // its first level is
     std::vector<std::size_t> members;
     std::vector<std::size_t> waiting;  // have not yet had `frame`
     FrameNumber frame;
@@ -73,7 +73,6 @@ class Playout {
   static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
   void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
   void draw_ahead(Group& group, std::span<const Settled> some, bool last_chance);
-  static bool take_drawn(Output& output, const OutputLevel& level, FrameNumber frame);
   void expect(Group& group, const Settled& settled) const;
   bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);
   bool gather(LocalTime now, Group& group, const Settled& settled, bool last_chance);
@@ -86,6 +85,7 @@ class Playout {
   Feeds& feeds_;
   FrameSink sent_out_;
   RingWriter ring_;
+  BigSlots big_slots_{io_, feeds_, ring_};
   WriteAhead write_ahead_;
   std::vector<Output> outputs_;
   std::vector<std::uint32_t> index_of_;  // by destination

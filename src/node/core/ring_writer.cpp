@@ -8,7 +8,8 @@
 namespace fabric {
 namespace {
 
-constexpr std::uint32_t kSlots = kOutputFramesKept;
+// By size and not by Format::big, since a removed destination keeps its place and only its sizes are known.
+constexpr std::uint32_t kLargePicture = 500'000;
 
 constexpr std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
 
@@ -38,7 +39,8 @@ struct RingWriter::Layout {
     DestinationId id;
     std::size_t offset;
     std::uint32_t bytes;
-    std::uint32_t content_offset;
+    std::uint16_t content_offset;
+    std::uint16_t count;
   };
 
   Layout(const Plant& plant, const std::vector<DestinationId>& destinations)
@@ -46,12 +48,13 @@ struct RingWriter::Layout {
         size(entries_offset + whole_lines(destinations.size() * sizeof(RingEntry))) {
     for (const DestinationId id : destinations) {
       const std::vector<std::uint32_t> levels = frame_bytes(plant, id);
-      const std::uint32_t content_offset =
+      const std::uint16_t content_offset =
           whole_lines(sizeof(SlotHeader) + levels.size() * sizeof(SlotLevel));
       std::uint32_t slot_bytes = content_offset;
       for (const std::uint32_t bytes : levels) slot_bytes += whole_lines(bytes);
-      slots.push_back({id, size, slot_bytes, content_offset});
-      size += std::size_t{slot_bytes} * kSlots;
+      const std::uint16_t count = levels.front() >= kLargePicture ? kMostSlots : kOutputFramesKept;
+      slots.push_back({id, size, slot_bytes, content_offset, count});
+      size += std::size_t{slot_bytes} * count;
     }
   }
 
@@ -109,14 +112,14 @@ void RingWriter::open(const Plant& plant, const Layout& layout, MutableBytes rin
                         .level_count = static_cast<std::uint32_t>(destination.levels.size()),
                         .slots_offset = slots.offset,
                         .slot_bytes = slots.bytes,
-                        .slot_count = kSlots,
+                        .slot_count = slots.count,
                         .rate_num = static_cast<std::uint32_t>(destination.rate.num),
                         .rate_den = static_cast<std::uint32_t>(destination.rate.den)};
     if (!destination.removed) destination.name.copy(described.name, sizeof described.name - 1);
     entry = described;
     if (destination.removed) continue;
     std::uint64_t* head = at<std::uint64_t>(ring.data(), layout.heads_offset) + index;
-    places_.push_back({&ring[slots.offset], head, slots.bytes, slots.content_offset, *head});
+    places_.push_back({&ring[slots.offset], head, slots.bytes, slots.content_offset, slots.count, *head});
   }
   RingHeader& header = *at<RingHeader>(ring.data());
   header.version = kRingVersion;
@@ -126,8 +129,10 @@ void RingWriter::open(const Plant& plant, const Layout& layout, MutableBytes rin
   publish(header.magic, kRingMagic);
 }
 
-std::uint8_t* RingWriter::slot(const Place& place) {
-  return place.slots + place.head % kSlots * place.slot_bytes;
+std::uint8_t* RingWriter::slot(const Place& place, std::uint32_t ahead) {
+  const std::uint64_t write = place.head + ahead;  // a constant divides far faster
+  return place.slots +
+         (place.slot_count == kMostSlots ? write % kMostSlots : write % kOutputFramesKept) * place.slot_bytes;
 }
 
 FrameNumber RingWriter::last_frame(std::size_t index) const {
@@ -140,13 +145,13 @@ void RingWriter::expect(std::size_t index) const {
   prefetch<true>(slot(places_[index]), std::min(places_[index].slot_bytes, kLongest));
 }
 
-MutableBytes RingWriter::begin(std::size_t index) {
+MutableBytes RingWriter::begin(std::size_t index, std::uint32_t ahead) {
   const Place& place = places_[index];
-  publish(at<SlotHeader>(slot(place))->sequence, 0);
+  publish(at<SlotHeader>(slot(place, ahead))->sequence, 0);
 #ifndef __SANITIZE_THREAD__  // which has no fences, and cannot see other processes anyway
   std::atomic_thread_fence(std::memory_order_release);
 #endif
-  return {slot(place) + place.content_offset, place.slot_bytes - place.content_offset};
+  return {room(index, ahead), place.slot_bytes - place.content_offset};
 }
 
 void RingWriter::finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats) {

@@ -13,6 +13,9 @@ namespace fabric {
 // later edition adds has a ring of its own, so that no reader of the others sees anything move.
 class RingWriter {
  public:
+  // A large picture has more slots than its readers are promised, so that some can be filled ahead.
+  static constexpr std::uint32_t kMostSlots = kOutputFramesKept + 4;
+
   RingWriter(const Plant& plant, ProcessId self, Io& io);
 
   // For any thread: maps the rings that an edition needs, which is too slow for the machine's.
@@ -22,8 +25,17 @@ class RingWriter {
   // The last frame that was written for the destination, by this process or the one before it.
   FrameNumber last_frame(std::size_t index) const;
 
-  // Takes the destination's next slot from its readers, and returns the room for the levels' bytes.
-  MutableBytes begin(std::size_t index);
+  // Takes the destination's next slot from its readers, or one after that, and returns the room for the
+  // levels' bytes.
+  MutableBytes begin(std::size_t index, std::uint32_t ahead = 0);
+
+  std::uint8_t* room(std::size_t index, std::uint32_t ahead = 0) const {
+    return slot(places_[index], ahead) + places_[index].content_offset;
+  }
+  std::uint32_t slot_count(std::size_t index) const { return places_[index].slot_count; }
+  std::uint32_t slot_number(std::size_t index, std::uint32_t ahead) const {
+    return (places_[index].head + ahead) % places_[index].slot_count;
+  }
 
   // Fetches the start of that slot.
   void expect(std::size_t index) const;
@@ -40,14 +52,15 @@ class RingWriter {
     std::uint8_t* slots;
     std::uint64_t* published_head;
     std::uint32_t slot_bytes;
-    std::uint32_t content_offset;
+    std::uint16_t content_offset;
+    std::uint16_t slot_count;
     std::uint64_t head;
   };
 
   struct Layout;
 
   void open(const Plant& plant, const Layout& layout, MutableBytes ring);
-  static std::uint8_t* slot(const Place& place);
+  static std::uint8_t* slot(const Place& place, std::uint32_t ahead = 0);
 
   Io& io_;
   std::span<RingEntry> first_entries_;

@@ -20,6 +20,9 @@ class Buffer {
   // `index` counts frames, or for audio samples, from there too. Returns 0 unless all of the piece is here.
   virtual std::size_t fetch(std::int64_t index, MutableBytes out) const = 0;
 
+  // As Input::lend_picture.
+  virtual std::shared_ptr<const std::uint8_t> lend(std::int64_t /*index*/) const { return nullptr; }
+
   // The first sample from `index` on that is not here. Pictures and data answer `index`.
   virtual std::int64_t held_until(std::int64_t index) const { return index; }
 

@@ -125,10 +125,20 @@ bool ForeignStream::samples(SampleNumber first, TrueTime /*captured*/, MutableBy
   return start && buffer_->fetch(first - sample_at(*start + wait()), out) > 0;
 }
 
-std::size_t ForeignStream::data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) {
+std::optional<std::int64_t> ForeignStream::index_of(FrameNumber frame) const {
   const Rate rate = flow_.format.rate;
   const std::optional<PlantTime> start = placement_.start_at(frame_start(frame, rate));
-  return start ? buffer_->fetch(frame - frame_at(*start + wait(), rate), out) : 0;
+  return start ? std::optional(frame - frame_at(*start + wait(), rate)) : std::nullopt;
+}
+
+std::size_t ForeignStream::data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) {
+  const std::optional<std::int64_t> index = index_of(frame);
+  return index ? buffer_->fetch(*index, out) : 0;
+}
+
+std::shared_ptr<const std::uint8_t> ForeignStream::lend_picture(FrameNumber frame) {
+  const std::optional<std::int64_t> index = index_of(frame);
+  return index ? buffer_->lend(*index) : nullptr;
 }
 
 }  // namespace fabric::edge

@@ -36,6 +36,8 @@ class ForeignStream final : public Input {
   }
   bool samples(SampleNumber first, TrueTime /*captured*/, MutableBytes out) override;
   std::size_t data(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override;
+  bool lends_pictures() const override { return true; }
+  std::shared_ptr<const std::uint8_t> lend_picture(FrameNumber frame) override;
   bool assumed() const override;
   bool unprotected(PlantTime now) const override;
   InputTrouble trouble(PlantTime now) const;
@@ -95,6 +97,7 @@ class ForeignStream final : public Input {
   void note_step(PlantTime now);
   void take_report(PlantTime arrived, const Leg& leg, const SenderReport& report);
 
+  std::optional<std::int64_t> index_of(FrameNumber frame) const;  // in the buffer
   void locate(Piece& piece, const Leg& leg) const;
   std::int64_t off_grid(std::int64_t ticks) const;
   bool framed() const { return flow_.format.essence != Essence::audio; }

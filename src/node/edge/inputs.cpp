@@ -84,6 +84,9 @@ void Inputs::open(Foreign& foreign, const Flow& flow, const Binding& binding) {
   for (std::uint8_t leg = 0; const LegAddress& address : legs)
     foreign.sockets.push_back(listen(address.port, {&foreign, leg++, false}));
   if (legs.size() == 2 && legs[0].port == legs[1].port) foreign.sockets.pop_back();
+  for (const EdgeSocket socket : foreign.sockets) {
+    if (flow.format.big()) io_.expect_big_edge(socket);
+  }
   for (std::uint8_t leg = 0; LegAddress address : legs) {
     try {
       if (++address.port.port != 0) listen(address.port, {&foreign, leg, true});

@@ -4,6 +4,7 @@
 #include "base/wire/video.h"
 #include "node/edge/buffers.h"
 #include "node/edge/coverage.h"
+#include "plant/timing.h"
 
 namespace fabric::edge {
 namespace {
@@ -12,14 +13,14 @@ class PictureBuffer final : public Buffer {
  public:
   PictureBuffer(const Format& format, Nanos span)
       : format_(format), pictures_(span / frame_period(format.rate) + 2) {
-    for (Picture& picture : pictures_) picture.bytes.resize(format.max_frame_bytes());
+    for (Picture& picture : pictures_) picture.bytes = spare();
   }
 
   Stored store(std::int64_t ticks, const wire::RtpPacket& packet) override {
     if (wire::row_headers_end(packet.payload) == 0) return Stored::malformed;
     const std::int64_t index = frame_index(format_, ticks);
     Picture& picture = pictures_[ring_slot(index, pictures_.size())];
-    if (picture.index < index) picture = {.index = index, .bytes = std::move(picture.bytes)};
+    if (picture.index < index) begin(picture, index);
     if (picture.index != index) return Stored::repeated;
 
     // Two pictures of a sender that is too fast may be nearest to one frame, and must not be mixed.
@@ -35,17 +36,26 @@ class PictureBuffer final : public Buffer {
     std::int64_t added = 0;
     wire::each_row_header(packet.payload, [&](const auto& row) { added += picture.held.add(run_of(row)); });
     if (added == 0) return Stored::repeated;
-    wire::unpack_video(format_, packet.payload, picture.bytes);
+    const MutableBytes bytes = MutableBytes(*picture.bytes).first(format_.max_frame_bytes());
+    wire::unpack_video(format_, packet.payload, bytes);
+    expect_store(bytes, packet.payload);
     return Stored::yes;
   }
 
   std::size_t fetch(std::int64_t index, MutableBytes out) const override {
+    const std::shared_ptr<const std::uint8_t> picture = lend(index);
+    if (!picture || format_.max_frame_bytes() > out.size()) return 0;
+    std::copy_n(picture.get(), format_.max_frame_bytes(), out.begin());
+    return format_.max_frame_bytes();
+  }
+
+  // A picture that is whole is never written again.
+  std::shared_ptr<const std::uint8_t> lend(std::int64_t index) const override {
     const Picture& picture = pictures_[ring_slot(index, pictures_.size())];
-    if (picture.index != index || picture.spoilt || picture.bytes.size() > out.size()) return 0;
-    if (!picture.held.holds({0, std::ssize(picture.bytes)})) return 0;
-    if (format_.interlaced && picture.ticks[1] < picture.ticks[0]) return 0;
-    std::ranges::copy(picture.bytes, out.begin());
-    return picture.bytes.size();
+    if (picture.index != index || picture.spoilt) return nullptr;
+    if (!picture.held.holds({0, static_cast<std::int64_t>(format_.max_frame_bytes())})) return nullptr;
+    if (format_.interlaced && picture.ticks[1] < picture.ticks[0]) return nullptr;
+    return {picture.bytes, picture.bytes->data()};
   }
 
   void clear() override {
@@ -53,13 +63,42 @@ class PictureBuffer final : public Buffer {
   }
 
  private:
+  using Memory = std::shared_ptr<Table<std::uint8_t>>;
+
   struct Picture {
     std::optional<std::int64_t> index;
-    std::vector<std::uint8_t> bytes;
+    Memory bytes;
     std::array<std::optional<std::int64_t>, 2> ticks;  // of each field
     Coverage held;
     bool spoilt = false;
   };
+
+  // Memory that is still lent is put by until it comes back.
+  void begin(Picture& picture, std::int64_t index) {
+    if (picture.bytes.use_count() > 1) {
+      Memory other = spare();
+      lent_.push_back(std::exchange(picture.bytes, std::move(other)));
+    }
+    picture = {.index = index, .bytes = std::move(picture.bytes)};
+  }
+
+  Memory spare() {
+    const auto back = std::ranges::find(lent_, 1, &Memory::use_count);
+    if (back == lent_.end())
+      return std::make_shared<Table<std::uint8_t>>(format_.max_frame_bytes() + packets_per_frame(format_));
+    Memory memory = std::move(*back);
+    lent_.erase(back);
+    return memory;
+  }
+
+  // A packet a little further on will need memory that is not in the cache.
+  void expect_store(Bytes picture, Bytes payload) const {
+    constexpr std::size_t kLead = 4;
+    const wire::RowHeader header(&payload[wire::kSequenceBytes]);
+    const std::size_t at = run_of(header).first + kLead * payload.size();
+    if (!format_.interlaced && at + payload.size() < picture.size())
+      prefetch<true>(&picture[at], payload.size());
+  }
 
   // In the order of sending: one field after the other.
   Run run_of(const wire::RowHeader& header) const {
@@ -71,6 +110,7 @@ class PictureBuffer final : public Buffer {
 
   Format format_;
   std::vector<Picture> pictures_;
+  std::vector<Memory> lent_;
 };
 
 }  // namespace

@@ -1,5 +1,10 @@
 #include "node/signal/test_signal.h"
 
+#if defined(__SSE2__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+#include <emmintrin.h>
+#define FABRIC_STREAMING_STORES
+#endif
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
@@ -12,6 +17,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "the signal's words are little-endian");
 
 constexpr std::int64_t kBlockSamples = 48;
+[[maybe_unused]] constexpr std::size_t kBeyondCache = 1 << 20;
 constexpr std::uint64_t kSpread = 0x9E3779B97F4A7C15;
 
 using WordPair = std::uint64_t __attribute__((vector_size(16)));
@@ -39,6 +45,16 @@ void write_block(std::uint32_t identity, std::int64_t position, TrueTime capture
   std::size_t at = sizeof header;
   WordPair low = words[0];
   WordPair high = words[1];
+#ifdef FABRIC_STREAMING_STORES  // a big picture leaves the cache before it is sent, so need not be read into
+                                // it
+  if (out.size() >= kBeyondCache && reinterpret_cast<std::uintptr_t>(out.data()) % sizeof low == 0) {
+    for (; at + sizeof words <= out.size(); at += sizeof words, low += 4 * step, high += 4 * step) {
+      _mm_stream_si128(reinterpret_cast<__m128i*>(&out[at]), std::bit_cast<__m128i>(low));
+      _mm_stream_si128(reinterpret_cast<__m128i*>(&out[at + sizeof low]), std::bit_cast<__m128i>(high));
+    }
+    _mm_sfence();
+  }
+#endif
   for (; at + sizeof words <= out.size(); at += sizeof words, low += 4 * step, high += 4 * step) {
     std::memcpy(out.data() + at, &low, sizeof low);
     std::memcpy(out.data() + at + sizeof low, &high, sizeof high);

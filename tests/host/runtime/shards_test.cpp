@@ -42,11 +42,15 @@ class Sorter final : public Machine {
       });
     });
   }
+  void on_edge(LocalTime, EdgeSocket, Bytes packet) override {
+    EXPECT_EQ(wire::get32(packet.data()), plain++);
+  }
   void on_clock(LocalTime, PortId, Bytes, LocalTime) override {}
   void on_clock_sent(PortId, std::uint32_t, LocalTime) override {}
   LocalTime poll(LocalTime now) override { return now + rest.load(); }
 
   std::atomic<std::uint32_t> checked = 0;
+  std::atomic<std::uint32_t> plain = 0;
   std::atomic<Nanos> rest{1ms};
 
  private:
@@ -112,6 +116,31 @@ TEST_F(BigStreams, AloneBringThreads) {
   EXPECT_GT(turns, 0);
   ASSERT_NO_FATAL_FAILURE(send_round(1, false));
   EXPECT_LT(turns_by_shards(), turns + 61);  // a few may have been about to look once more
+}
+
+TEST_F(BigStreams, OfPlainRtpAreReadInOrderByThreadsAndGiveUpTheirPortsAtOnce) {
+  UdpSocket sender({"127.0.0.1", 0});
+  sorter.rest = 1s;
+  std::optional<EdgeSocket> socket;
+  const std::uint16_t port = UdpSocket({"127.0.0.1", 0}).port();
+  for (std::uint32_t number = 0; number < 1000;) {
+    std::promise<void> opened;
+    b.post([&](LocalTime) {
+      if (socket) b.close_edge(*socket);
+      b.expect_big_edge(socket.emplace(b.listen_edge({"127.0.0.1", port})));
+      opened.set_value();
+    });
+    opened.get_future().get();
+    for (const std::uint32_t end = number + 100; number < end; ++number) {
+      std::array<std::uint8_t, 4> packet{};
+      wire::put32(packet.data(), number);
+      sender.send({"127.0.0.1", port}, {packet});
+    }
+    const TrueTime deadline = true_now() + Station::kPatience;
+    while (sorter.plain < number && true_now() < deadline) std::this_thread::sleep_for(200us);
+    ASSERT_EQ(sorter.plain, number);
+  }
+  EXPECT_GE(turns_by_shards(), 30);
 }
 
 TEST_F(Bench, AMetronomeSendsFromItsSocketsPortAndNeverEarlyNorWhileLocked) {

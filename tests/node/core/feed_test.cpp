@@ -127,6 +127,57 @@ TEST(Feed, ALateOrMalformedPacketChangesNothing) {
   EXPECT_EQ(audio.feed.newest(), first + 500);
 }
 
+// Pictures are lodged, sent in pieces that come late or twice, and turned out again, all at random.
+TEST(Feed, GivesEveryPictureWholeWhereverItWasLodged) {
+  const Packing packing({.rate = {50, 1}, .width = 10, .height = 7, .packets_per_frame = 6});
+  const std::size_t size = packing.unit_bytes();
+  const auto byte_at = [](std::int64_t frame, std::size_t at) {
+    return static_cast<std::uint8_t>(frame * 37 + at);
+  };
+  constexpr std::int64_t kFirst = 1000;
+  Feed feed(packing, 100ms, {6 * kFirst});
+  std::vector<Buffer> rooms(12, Buffer(size + 1, 0xEE));
+  std::minstd_rand dice(7);
+  const auto give = [&](std::int64_t first, std::uint8_t count) {
+    Buffer bytes(count * packing.packet_bytes());
+    for (std::size_t i = 0; i < bytes.size(); ++i) {
+      const std::int64_t packet = first + static_cast<std::int64_t>(i / packing.packet_bytes());
+      bytes[i] = byte_at(packet / 6, packet % 6 * packing.packet_bytes() + i % packing.packet_bytes());
+    }
+    feed.store({.data = bytes.data(),
+                .first = static_cast<std::uint32_t>(first),
+                .packet_bytes = static_cast<std::uint16_t>(packing.packet_bytes()),
+                .count = count});
+  };
+  int whole = 0;
+  int lodged = 0;
+  for (std::int64_t next = 6 * kFirst; next < 6 * (kFirst + 3000);) {
+    Buffer& room = rooms[dice() % rooms.size()];
+    const auto [to, from] = feed.leave(room.data());
+    std::copy_n(from, to.size(), to.begin());
+    std::fill_n(room.begin(), size, 0);
+    if (const FrameNumber frame{next / 6 + static_cast<int>(dice() % 4)}; feed.may_lodge(frame))
+      feed.lodge(frame, room.data());
+
+    const std::uint8_t count = 1 + dice() % 8;
+    if (dice() % 5 != 0) give(next, count);
+    next += count;
+    give(next - 3 - static_cast<int>(dice() % 30), 3);
+    for (FrameNumber frame{next / 6 - 6}; frame.value <= next / 6; ++frame) {
+      StampSpan stamps;
+      if (feed.check(packing.parts(frame, {50, 1}), stamps) != Mark::none) continue;
+      const std::uint8_t* picture = feed.picture(frame);
+      for (std::size_t at = 0; at < size; ++at) ASSERT_EQ(picture[at], byte_at(frame.value, at));
+      ++whole;
+      lodged +=
+          std::ranges::any_of(rooms, [&](const Buffer& each) { return each.data() == picture; }) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(lodged, 1000);
+  EXPECT_GT(whole - lodged, 1000);
+  for (const Buffer& room : rooms) EXPECT_EQ(room.back(), 0xEE);
+}
+
 TEST(Cadence, SendsNothingBeforeItIsCapturedAndAllOfAPictureWithinItsFrame) {
   Plant plant;
   plant.flows.edit() = {

@@ -119,6 +119,19 @@ TEST(WrongRate, OfPicturesIsMarkedAndNamedUntilItIsPutRight) {
   }
 }
 
+TEST(LentPicture, NeverChangesWhileItIsHeld) {
+  Studio studio(kLocked);
+  studio.both({});
+  studio.play(1s);
+  const std::size_t size = studio.sent_format.max_frame_bytes();
+  const FrameNumber frame = frame_at(kBegin + 900ms, {25, 1});
+  const auto lent = studio.edges.input(0)->lend_picture(frame);
+  ASSERT_TRUE(lent);
+  EXPECT_EQ(marked(studio.play(5s)), 0);
+  EXPECT_EQ(Packet(lent.get(), lent.get() + size),
+            words(size / 4, sample_at(frame_start(frame, {25, 1})).value, 0));
+}
+
 TEST(WrongSampling, IsNamedAndNotTakenForAnotherSize) {
   Studio studio;
   const Format& format = studio.sent_format;
