@@ -17,17 +17,14 @@ void Appointments::Booking::start_after(PlantTime time) {
   move_to(frame_at(time - terms.closes, {terms.rate_num, terms.rate_den}));
 }
 
-bool Appointments::renew(const Terms& terms) {
+void Appointments::book(const Terms& terms, PlantTime time) {
   const auto found = std::ranges::lower_bound(booked_, terms, {}, &Booking::terms);
-  if (found == booked_.end() || found->terms != terms) return false;
-  found->age = 0;
-  return true;
-}
-
-void Appointments::book(const Terms& terms, PlantTime start) {
-  Booking booking{terms};
-  booking.start_after(start);
-  booked_.insert(std::ranges::lower_bound(booked_, terms, {}, &Booking::terms), booking);
+  if (found != booked_.end() && found->terms == terms) {
+    found->age = 0;
+    return;
+  }
+  Booking& booking = *booked_.insert(found, {terms});
+  booking.start_after(time);
   next_ = std::min(next_, booking.closes);
 }
 
@@ -44,14 +41,15 @@ void Appointments::pass_between(PortId from, PortId to, PlantTime start, PlantTi
     known.end = std::max(known.end, end);
     return;
   }
-  passages_.push_back({from, to, start, end, upstream_[from].cues});
+  passages_.push_back({from, to, start, end, upstream_[from].owings});
 }
 
 void Appointments::on_cue(PlantTime time, PortId port, wire::Cue cue) {
   Upstream& upstream = upstream_[port];
+  alerted_ = alerted_ || cue.owing;
   const std::int64_t near = cue_units(time);
   upstream = {near + static_cast<std::int16_t>(cue.owed_from - near), cue.more ? time : PlantTime{},
-              upstream.cues + 1, cue.owing};
+              upstream.owings + (cue.owing ? 1 : 0), cue.owing};
 }
 
 // Nothing is awaited from a neighbour that is silent, or so late that the slots have caught up.
@@ -68,8 +66,10 @@ void Appointments::poll(PlantTime time, PlantTime anyway, bool all, Slots& slots
     passages_.clear();
     rests_until_ = next_ = {};
   }
-  if (!all && !listens_ && next_ >= anyway) return;
-  const PortMask due = find_due(time, anyway) | follow_passages(time);
+  if (!std::exchange(alerted_, false) && !all && !listens_ && next_ >= anyway) return;
+  PortMask due = follow_passages(time);
+  slots.answer(due);
+  due |= find_due(time, anyway);
   slots.hurry(due);
   keep(time, all ? ~PortMask{0} : due, slots);
   plan(time);
@@ -89,17 +89,25 @@ PortMask Appointments::find_due(PlantTime time, PlantTime anyway) {
     const Upstream& upstream = upstream_[booking.terms.from];
     // A neighbour that owes other media cannot say whether this has come.
     const bool may_have_come =
-        upstream.owing && std::exchange(booking.passed_on, upstream.cues) != upstream.cues;
+        upstream.owing && std::exchange(booking.passed_on, upstream.owings) != upstream.owings;
     if (may_have_come || has_come(booking, time)) due |= port_bit(booking.terms.to);
   }
   return due;
 }
 
+// Until now the neighbour's cues did not speak for the new stream, so what they settled is opened again.
 PortMask Appointments::follow_passages(PlantTime time) {
+  constexpr Nanos kJustClosed = 1500us;
   PortMask due = 0;
   for (Passage& passage : passages_) {
-    const std::uint32_t cues = upstream_[passage.from].cues;
-    if (std::exchange(passage.passed_on, cues) != cues && time >= passage.start) due |= port_bit(passage.to);
+    const std::uint32_t owings = upstream_[passage.from].owings;
+    if (std::exchange(passage.passed_on, owings) == owings) continue;
+    due |= port_bit(passage.to);
+    const auto ports = [](const Booking& booking) { return std::pair(booking.terms.to, booking.terms.from); };
+    for (Booking& booking :
+         std::ranges::equal_range(booked_, std::pair(passage.to, passage.from), {}, ports)) {
+      if (booking.closes > time - kJustClosed) booking.start_after(time - kJustClosed);
+    }
   }
   std::erase_if(passages_, [time](const Passage& passage) { return passage.end <= time; });
   return due;

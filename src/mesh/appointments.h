@@ -26,16 +26,14 @@ class Appointments {
 
   explicit Appointments(Nanos slot) : slot_(slot) {}
 
-  // False if it is not booked.
-  bool renew(const Terms& terms);
-
-  // The first frame is the first that closes after `start`.
-  void book(const Terms& terms, PlantTime start);
+  // Or renews it.
+  void book(const Terms& terms, PlantTime time);
 
   // Forgets those that have not been renewed since the last call but one.
   void age();
 
-  // For that while, whatever comes by one port is passed on by the other.
+  // A source's answer to a new hurry is expected by one port, and goes on by the other. It is listened for
+  // from `start`, and comes sooner if the source had a head start.
   void pass_between(PortId from, PortId to, PlantTime start, PlantTime end);
 
   void on_cue(PlantTime time, PortId port, wire::Cue cue);
@@ -53,7 +51,7 @@ class Appointments {
     Terms terms;
     FrameNumber frame;  // the first for which it has not been kept
     PlantTime closes;
-    std::uint32_t passed_on = 0;  // the last cue that it has acted on
+    std::uint32_t passed_on = 0;  // the `owings` that it has acted on
     std::uint8_t age = 0;
 
     void move_to(FrameNumber next);
@@ -71,8 +69,8 @@ class Appointments {
   struct Upstream {
     std::int64_t owed_from = 0;  // in a cue's units
     PlantTime cued_at;
-    std::uint32_t cues = 0;
-    bool owing = false;
+    std::uint32_t owings = 0;  // cues that said so
+    bool owing = false;        // the latest did
   };
 
   bool has_come(const Booking& booking, PlantTime time) const;
@@ -89,6 +87,7 @@ class Appointments {
   PlantTime planned_at_;
   PlantTime next_ = PlantTime::max();
   PlantTime rests_until_;
+  bool alerted_ = false;
   bool listens_ = false;
   std::uint64_t overdue_ = 0;
 };

@@ -77,16 +77,14 @@ void Hurries::on_hurry(LocalTime now, PortId port, const wire::Hurry& hurry) {
 // A source answers a fresh hurry with all that it has. The ends of frames that were waiting for their slots
 // go along with that.
 void Hurries::book(LocalTime now, const Appointments::Terms& terms, const wire::Hurry& hurry) {
-  const bool known = appointments_.renew(terms);
-  if (known && !hurry.fresh()) return;
+  const PlantTime time = clock_.plant_time(now);
+  appointments_.book(terms, time);
+  if (!hurry.fresh()) return;
   const std::vector<Port> path =
       paths_.path(self_, streams_.flow(hurry.stream()), streams_.plane(hurry.stream()));
-  const PlantTime time = clock_.plant_time(now);
   PlantTime answered = time;
   for (const Port& port : path)
     answered += inbound(*plant_, port).steady_delay() + outbound(*plant_, port).steady_delay();
-  if (!known) appointments_.book(terms, answered);
-  if (!hurry.fresh()) return;
   appointments_.pass_between(terms.from, terms.to, answered,
                              time + round_trip(*plant_, path) + kRoundHop * (std::ssize(path) + 1));
 }

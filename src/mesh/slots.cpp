@@ -168,6 +168,7 @@ void Slots::on_hello(LocalTime now, PortId port, const wire::Hello& hello) {
 
 void Slots::send(LocalTime now, PlantTime time, bool all) {
   const PortMask hurried = std::exchange(hurried_, 0);
+  const PortMask answers = std::exchange(answers_, 0);
   if (!std::exchange(owes_, false) && !all && hurried == 0) return;
   sends_hurried_ += !all && hurried != 0 ? 1 : 0;
   if (all) {
@@ -187,10 +188,10 @@ void Slots::send(LocalTime now, PlantTime time, bool all) {
     if (!more) neighbour.fed_at.reset();
     // Only a router heeds a cue. What is hurried may have gone to it already, and be waiting there.
     if (!has_media && !neighbour.router) continue;
+    const bool owing = (owed && *owed <= time) || (answers & port_bit(port)) != 0;
     // It speaks for no more than a slot ahead, since it may yet be asked for an appointment.
     const PlantTime owed_from = owed ? std::min(*owed, time + frame_period(slots_.rate)) : time;
-    trunks_.flush_live(
-        port, {more, owed && *owed <= time, through, static_cast<std::uint16_t>(cue_units(owed_from))});
+    trunks_.flush_live(port, {more, owing, through, static_cast<std::uint16_t>(cue_units(owed_from))});
   }
 }
 

@@ -23,6 +23,12 @@ class Slots {
   // What is queued for these ports goes at this wake-up.
   void hurry(PortMask ports) { hurried_ |= ports; }
 
+  // The same, in answer to a new hurry. The cue then asks the router to pass it on.
+  void answer(PortMask ports) {
+    hurried_ |= ports;
+    answers_ |= ports;
+  }
+
   // For the cue of this wake-up's send: an appointment on that port which is not yet kept.
   void owe(PortId port, PlantTime closes) {
     std::optional<PlantTime>& first = neighbours_[port].owed_from;
@@ -100,6 +106,7 @@ class Slots {
   bool arrived_ = false;   // since all was last sent
   bool gathered_ = false;  // some of that had been held up, and gathered, by its sender
   PortMask hurried_ = 0;
+  PortMask answers_ = 0;
   bool owes_ = false;  // some port has an `owed_from`
   std::optional<LocalTime> cued_at_;
 

@@ -31,9 +31,9 @@ struct Cue {
   static constexpr std::size_t kTailBytes = 2;
   static constexpr int kTimeShift = 15;
 
-  bool more = false;      // a cue will come in every slot
-  bool owing = false;     // `owed_from` has passed, so later appointments may have been kept in spite of it
-  std::uint8_t slot = 0;  // the low bits of the slot through which all has been sent
+  bool more = false;            // a cue will come in every slot
+  bool owing = false;           // it may have sent more than `owed_from` can say
+  std::uint8_t slot = 0;        // the low bits of the slot through which all has been sent
   std::uint16_t owed_from = 0;  // the first appointment that is not yet kept closes then, in units that wrap
 
   TrunkKind kind() const { return TrunkKind(more ? 0x80 | owing << 6 | slot % kSlots : 4); }

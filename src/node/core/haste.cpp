@@ -38,7 +38,7 @@ void FrameEnds::on_hurry(LocalTime now, PortMask ports, FlowId flow, const wire:
     order = orders_.insert(
         order, {flow, rate, ports, closes_after, hurry.confirm(), Packing(plant_->flows[flow].format)});
     start(*order, clock_.plant_time(now));
-    next_ = std::min(next_, order->wakes());
+    next_ = std::min(next_, order->closes);
   }
   order->asked_at = now;
   // The end of a frame may be waiting for its slot, here or on the way.
@@ -72,9 +72,11 @@ void FrameEnds::move_to(Order& order, FrameNumber frame) const {
     order.ready = std::max(order.ready, next_packet(order, to_confirm(order) + kLinksChecked));
 }
 
-// Word that has not come within a slot is left to the slots.
+// After a stall, only the latest frame that has gone is still to be confirmed.
 void FrameEnds::advance(Order& order, PlantTime time) const {
-  if (time > order.closes + plant_->tick) return start(order, time);
+  if (const FrameNumber closed = frame_at(time - order.closes_after, order.rate) - 1; closed > order.frame)
+    move_to(order, closed);
+  if (order.ready > time) return;
   const bool vouched = !order.confirms || capture_.vouched(order.flow) >= to_confirm(order) + kStampUnit;
   if (vouched) return move_to(order, order.frame + 1);
   order.ready = next_packet(order, time + kExchange);
@@ -87,23 +89,22 @@ bool FrameEnds::due(LocalTime now, LocalTime anyway) const {
   const PlantTime next_wake = time + (anyway - now);
   if (next_ <= time || next_ >= next_wake) return next_ <= time;
   return std::ranges::none_of(
-      orders_, [&](const Order& order) { return order.wakes() < next_wake && order.ready > time; });
+      orders_, [&](const Order& order) { return order.wakes(time) < next_wake && order.ready > time; });
 }
 
 void FrameEnds::send(LocalTime now, Slots& slots) {
-  PortMask ports = std::exchange(fresh_, std::nullopt).value_or(0);
+  slots.answer(std::exchange(fresh_, std::nullopt).value_or(0));
   if (orders_.empty()) return;
+  PortMask ports = 0;
   const PlantTime time = clock_.plant_time(now);
   std::erase_if(orders_, [now](const Order& order) { return abs(now - order.asked_at) > kHurryLife; });
   next_ = PlantTime::max();
   for (Order& order : orders_) {
     // A time that is far ahead is from before the clock went back.
     if (order.closes > time + order.closes_after + 2 * frame_period(order.rate)) start(order, time);
-    if (order.ready <= time) {
-      ports |= order.ports;
-      advance(order, time);
-    }
-    next_ = std::min(next_, order.wakes());
+    if (std::min(order.ready, order.closes) <= time) ports |= order.ports;
+    if (order.ready <= time) advance(order, time);
+    next_ = std::min(next_, order.wakes(time));
     if (order.ports != 0) slots.owe(std::countr_zero(order.ports), order.closes);
   }
   slots.hurry(ports);

@@ -40,7 +40,9 @@ class FrameEnds {
     PlantTime closes;
     PlantTime ready;  // when there is next something to send for that
 
-    PlantTime wakes() const { return std::max(closes, ready); }
+    // When it closes, the cue must say that it is owed, or other orders' media would wait for it at the
+    // routers.
+    PlantTime wakes(PlantTime time) const { return closes > time ? closes : ready; }
   };
 
   void move_to(Order& order, FrameNumber frame) const;
