@@ -9,18 +9,34 @@ namespace {
 constexpr Nanos kWarmingPeriod = 8ms;
 constexpr Nanos kInnerPeriod = kShortestBlip - 300us;  // at most, with a late wake-up to spare
 constexpr Nanos kOuterPeriod = 40ms;                   // on a link that no two sources' clocks depend on
+constexpr Nanos kTightPeriod = 2500us;
 
-// Between a source node's exchanges, with any parent. A frame waits for the first after its end to be
-// confirmed. The others are there to see a step that comes back.
+// Between a source node's exchanges, with any parent, to see a short step that comes back. It asks at a beat
+// that comes this soon too, since that is how one looks after a step back.
 constexpr Nanos kSourcePeriod = 2ms;
 constexpr Nanos kMidFramePeriod = 4ms;
-constexpr Nanos kFrameEnd = 3 * kSourcePeriod;
+constexpr Nanos kSoonestBeat = 1700us;
+
+constexpr Nanos kRetries = 6ms;    // after a frame's end
 constexpr Nanos kAnswer = 1900us;  // from a near parent, as a rule
 constexpr Nanos kToRead = 1ms;
-constexpr Nanos kTightPeriod = 2500us;
 constexpr Nanos kBlipWatch = 20ms;
 constexpr Nanos kPastEnd{2 << ClockStamp::kTimeShift};  // a stamp rounds its time down
 static_assert(kPastEnd < kSlotMargin);
+
+// With no fault, whether any media leaves by that port.
+bool leads_to_outputs(const Plant& plant, ProcessId self, const Port& port) {
+  return std::ranges::any_of(kPlanes, [&](Plane plane) {
+    if (!plant.links[port.link].planes.has(plane)) return false;
+    const std::vector<int> here = media_hops(plant, self, plane);
+    const std::vector<int> there = media_hops(plant, port.peer, plane);
+    for (ProcessId id = 0; id < here.size(); ++id) {
+      if (!plant.processes[id].destinations.empty() && there[id] <= here[id] && there[id] < kFarAway)
+        return true;
+    }
+    return false;
+  });
+}
 
 }  // namespace
 
@@ -28,7 +44,11 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
     : duty_(duty_of(plant.processes[self])), tick_(assumed.tick), beats_(beats_of(plant, self)) {
   const std::vector<Port>& ports = plant.processes[self].ports;
   for (PortId port = 0; port < ports.size(); ++port) {
-    if (joins_sources(plant, ranking, plant.links[ports[port].link])) watched_ |= std::uint64_t{1} << port;
+    if (!joins_sources(plant, ranking, plant.links[ports[port].link])) continue;
+    watched_ |= std::uint64_t{1} << port;
+    if (duty_ == Duty::router && plant.processes[ports[port].peer].role == Role::router &&
+        leads_to_outputs(plant, self, ports[port]))
+      gated_ |= std::uint64_t{1} << port;
   }
   if (duty_ != Duty::source && watched_ == 0) return;
   rates_ = {plant.house_rate};
@@ -38,71 +58,100 @@ Asker::Asker(const Plant& plant, ProcessId self, const Ranking& ranking, const A
 }
 
 void Asker::ask(LocalTime now, PlantTime time, std::span<Neighbour> neighbours, bool hurry) {
-  // A frame is confirmed in each plane once that parent has agreed since it ended.
-  // A source asks them all after the middle too, or its data, sent as it asks again, would vouch for less.
-  const Nanos since_end = since_part_end(time, duty_ == Duty::source ? 2 : 1);
-  const auto spoiled = [&](const Neighbour& each) {
-    const bool answering = each.asked() > now - kAnswer && each.link().checked() < each.asked();
-    return duty_ == Duty::source && each.link().confirmed() <= now - since_end && each.responsive() &&
-           !answering;
-  };
-  // Links that join sources are asked then too, since word of the frame goes no further until they agree.
-  for (PortId port = 0; port < neighbours.size() && since_end >= kPastEnd && since_end < kFrameEnd; ++port) {
-    Neighbour& neighbour = neighbours[port];
-    const bool vouches = duty_ == Duty::source || ((watched_ >> port & 1) != 0 && !neighbour.answers());
-    if (!vouches || (neighbour.asked() >= now - since_end + kPastEnd && !spoiled(neighbour))) continue;
-    neighbour.send_sync(now, duty_ == Duty::router);
-    asked_ = now;
-  }
-  // Only by asking them together can a source tell a parent's blip from its own.
-  const auto just_slipped = [now](const Neighbour& each) {
-    return each.link().slipping() && abs(now - each.link().agreed_at()) < kBlipWatch;
-  };
-  if (duty_ == Duty::source && now != asked_ && std::ranges::any_of(neighbours, just_slipped)) {
-    for (Neighbour& neighbour : neighbours) neighbour.send_sync(now);
-    asked_ = now;
-  }
-  if (duty_ == Duty::source && now != asked_ && due(now, asked_, kSourcePeriod)) {
-    const bool troubled = std::ranges::any_of(neighbours, [](const Neighbour& neighbour) {
-      return neighbour.link().slipping() || (neighbour.link().measuring() && !neighbour.link().ready());
-    });
-    if (due(now, asked_, kMidFramePeriod) || hurry || troubled) ask_next_parent(now, neighbours);
-  }
+  const Nanos since_end = since_part_end(time, duty_ == Duty::source && awaits_middles_ ? 2 : 1);
+  if (duty_ == Duty::source) ask_parents(now, since_end, neighbours, hurry);
+  const Nanos to_beat = watched_ != 0 ? until_beat(time) : tick_;
   for (PortId port = 0; port < neighbours.size(); ++port) {
     Neighbour& neighbour = neighbours[port];
-    neighbour.set_watched((watched_ >> port & 1) != 0);
-    // A source that steps back asks late, and it is the answers that would show the step.
-    if (neighbour.is_source() && abs(now - neighbour.heard()) < kLinkTimeout &&
-        due_on_inner_link(now, time, neighbour.asked()))
-      neighbour.send_sync(now);
-    if (neighbour.answers()) continue;
-    const LinkFilter& link = neighbour.link();
-    if ((tight_ >> port & 1) != 0) {
+    const bool watched = (watched_ >> port & 1) != 0;
+    neighbour.set_watched(watched);
+    const Nanos since = abs(now - neighbour.asked());
+    const bool last_beat =
+        since + tick_ > kInnerPeriod && since + std::max(to_beat, tick_ / 2) > kInnerPeriod;
+    if (neighbour.answers()) {
+      // A source that steps back asks late, and it is the answers that would show the step.
+      if (neighbour.is_source() && last_beat && abs(now - neighbour.heard()) < kLinkTimeout)
+        neighbour.send_sync(now);
+    } else if ((tight_ >> port & 1) != 0) {
       // Twice after a frame's end, and again after its middle, in case noise spoils one.
       const Nanos period = since_end < 2 * kToRead ? kToRead * 3 / 4 : kTightPeriod;
-      if (!neighbour.followed_up() || abs(now - neighbour.asked()) >= period) neighbour.send_sync(now, true);
-    } else if (duty_ == Duty::source || (watched_ >> port & 1) != 0) {
-      if (due_on_inner_link(now, time, neighbour.asked())) neighbour.send_sync(now);
-    } else {
-      const bool warming = (!link.ready() || link.slipping()) && abs(now - neighbour.heard()) < kLinkTimeout;
-      const Nanos period = hurry ? kWarmingPeriod : kOuterPeriod;
-      if (due(now, neighbour.asked(), warming ? kWarmingPeriod : period)) neighbour.send_sync(now);
+      if (!neighbour.followed_up() || since >= period || is_before_end(now, since_end, neighbour))
+        neighbour.send_sync(now, Neighbour::Haste::follow_up);
+    } else if (watched && duty_ == Duty::router && is_before_end(now, since_end, neighbour)) {
+      // Word of the frame goes no further until this has agreed.
+      neighbour.send_sync(now,
+                          (gated_ >> port & 1) != 0 ? Neighbour::Haste::follow_up : Neighbour::Haste::none);
+    } else if (watched || duty_ == Duty::source
+                   ? last_beat
+                   : due(now, neighbour.asked(), outer_period(now, neighbour, hurry))) {
+      neighbour.send_sync(now);
     }
   }
 }
 
-// At the last beat that will do.
-bool Asker::due_on_inner_link(LocalTime now, PlantTime time, LocalTime last) const {
-  const Nanos since = abs(now - last);
-  return since + tick_ > kInnerPeriod &&
-         since + std::max(beats_.next_after(time) - time, tick_ / 2) > kInnerPeriod;
+// A frame is confirmed in each plane once that parent has agreed since it ended.
+void Asker::ask_parents(LocalTime now, Nanos since_end, std::span<Neighbour> neighbours, bool hurry) {
+  // Only by asking them together can a source tell a parent's blip from its own.
+  const bool together = std::ranges::any_of(neighbours, [now](const Neighbour& each) {
+    return each.link().slipping() && abs(now - each.link().agreed_at()) < kBlipWatch;
+  });
+  for (Neighbour& neighbour : neighbours) {
+    const LinkFilter& link = neighbour.link();
+    const bool answering = neighbour.asked() > now - kAnswer && link.checked() < neighbour.asked();
+    const bool spoiled =
+        since_end < kRetries && link.confirmed() <= now - since_end && neighbour.responsive() && !answering;
+    if (neighbour.asked() == now || !(together || spoiled || is_before_end(now, since_end, neighbour)))
+      continue;
+    neighbour.send_sync(now, Neighbour::Haste::prompt_answer);
+    asked_ = now;
+  }
+  const bool troubled = std::ranges::any_of(neighbours, [](const Neighbour& neighbour) {
+    return neighbour.link().slipping() || (neighbour.link().measuring() && !neighbour.link().ready());
+  });
+  const bool soon = hurry || troubled;
+  const bool stepped_back =
+      abs(now - asked_) >= kSoonestBeat && now - polled_ >= kSoonestBeat && tick_ > kSourcePeriod;
+  polled_ = now;
+  if (now == asked_ || !(stepped_back || due(now, asked_, soon ? kSourcePeriod : kMidFramePeriod))) return;
+  // Parents take turns. One that has missed an answer loses its turns to the others.
+  const auto next = std::ranges::min_element(neighbours, {}, [now](const Neighbour& neighbour) {
+    return std::pair(!neighbour.responsive(), -abs(now - neighbour.asked()));
+  });
+  if (next != neighbours.end())
+    next->send_sync(now, hurry ? Neighbour::Haste::prompt_answer : Neighbour::Haste::none);
+  asked_ = now;
 }
 
+bool Asker::is_before_end(LocalTime now, Nanos since_end, const Neighbour& neighbour) {
+  return neighbour.asked() < now - since_end + kPastEnd;
+}
+
+// News of the root does not wait a whole period at each router.
+Nanos Asker::outer_period(LocalTime now, const Neighbour& neighbour, bool hurry) const {
+  const LinkFilter& link = neighbour.link();
+  const bool warming = (!link.ready() || link.slipping()) && abs(now - neighbour.heard()) < kLinkTimeout;
+  if (warming || hurry) return kWarmingPeriod;
+  return duty_ == Duty::router && neighbour.holds_advert() ? kOuterPeriod / 2 : kOuterPeriod;
+}
+
+// A router answers its sources at every beat. Links between routers need fewer.
+Nanos Asker::until_due(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours) const {
+  PlantTime due = PlantTime::max();
+  for (const Rate rate : rates_)
+    due = std::min(due, beats_.next_after(frame_start(frame_at(time - kPastEnd, rate) + 1, rate) + kPastEnd));
+  for (PortId port = 0; port < neighbours.size(); ++port) {
+    if ((watched_ >> port & 1) != 0)
+      due = std::min(due, beats_.latest_by(time - abs(now - neighbours[port].asked()) + kInnerPeriod));
+  }
+  return std::max(tight_ != 0 ? time : due, beats_.next_after(time)) - time;
+}
+
+// An end counts once it has plainly passed.
 Nanos Asker::since_part_end(PlantTime time, std::int64_t parts) const {
-  Nanos least = kFrameEnd;
+  Nanos least = kLinkTimeout;
   for (const Rate rate : rates_) {
     const Rate part{parts * rate.num, rate.den};
-    least = std::min(least, time - frame_start(frame_at(time, part), part));
+    least = std::min(least, time - frame_start(frame_at(time - kPastEnd, part), part));
   }
   return least;
 }
@@ -127,15 +176,6 @@ Nanos Asker::until_frame_end(PlantTime time) const {
 // At the nearest tick.
 bool Asker::due(LocalTime now, LocalTime last, Nanos period) const {
   return abs(now - last) >= period - std::min(tick_, period) / 2;
-}
-
-// Parents take turns. One that has missed an answer loses its turns to the others.
-void Asker::ask_next_parent(LocalTime now, std::span<Neighbour> neighbours) {
-  const auto next = std::ranges::min_element(neighbours, {}, [now](const Neighbour& neighbour) {
-    return std::pair(!neighbour.responsive(), -abs(now - neighbour.asked()));
-  });
-  if (next != neighbours.end()) next->send_sync(now);
-  asked_ = now;
 }
 
 }  // namespace fabric::clock

@@ -19,9 +19,17 @@ class Asker {
   // The ports by which a two-clock route is hurried, so that word of its clocks cannot wait either.
   void set_tight(std::uint64_t ports) { tight_ = ports & watched_; }
 
+  // At a source, while a hurried picture waits for word of its middle, and not of the frame's end.
+  void await_middles(bool on) { awaits_middles_ = on; }
+
+  Nanos until_beat(PlantTime time) const { return beats_.next_after(time) - time; }
+
+  // Until the next beat at which a router with no sources of its own must ask.
+  Nanos until_due(LocalTime now, PlantTime time, std::span<const Neighbour> neighbours) const;
+
   Duty duty() const { return duty_; }
 
-  // Whether a source's stamps wait for an exchange: its first since the end or the middle of a frame.
+  // Whether the end or the middle of a frame lies between the two.
   bool is_awaited(PlantTime before, PlantTime time) const;
 
   // Until the links should next be asked or read, to show a step as soon after a frame's end as they can.
@@ -33,16 +41,20 @@ class Asker {
  private:
   bool due(LocalTime now, LocalTime last, Nanos period) const;
   Nanos since_part_end(PlantTime time, std::int64_t parts) const;  // of any frame, cut in so many
-  bool due_on_inner_link(LocalTime now, PlantTime time, LocalTime last) const;
-  void ask_next_parent(LocalTime now, std::span<Neighbour> neighbours);
+  void ask_parents(LocalTime now, Nanos since_end, std::span<Neighbour> neighbours, bool hurry);
+  static bool is_before_end(LocalTime now, Nanos since_end, const Neighbour& neighbour);  // its last Sync
+  Nanos outer_period(LocalTime now, const Neighbour& neighbour, bool hurry) const;
 
   Duty duty_;
   Nanos tick_;
   Grid beats_;
   std::uint64_t watched_ = 0;
+  std::uint64_t gated_ = 0;  // of those, where the far end holds media's word back
   std::uint64_t tight_ = 0;
+  bool awaits_middles_ = false;
   std::vector<Rate> rates_;  // where two-clock routes depend on this clock: of all the plant's outputs
   LocalTime asked_;
+  LocalTime polled_;
 };
 
 }  // namespace fabric::clock

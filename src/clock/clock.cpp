@@ -13,6 +13,7 @@ using namespace clock;
 namespace {
 
 constexpr Nanos kUpdatePeriod = kBeatPeriod / 2;
+constexpr Nanos kAnnouncePeriod = 1s;
 
 // Later than a founder's move to the most central router, and than any rival founder's defeat, as a rule.
 constexpr Nanos kSettling = 300ms;
@@ -82,14 +83,19 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
   watch(now);
   // One that was stamped before a step back would spoil the new measurement.
   if (arrived > now + tick_) return;
-  news_ = news_ || std::holds_alternative<Advert>(parsed->body);
+  if (const Advert* advert = ptp::advert_of(*parsed)) news_ = news_ || is_news(*advert);
   if (const auto* heard = std::get_if<Testimonies>(&parsed->body)) {
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
       rifts_.hear(now, plant_time(now), testimony, port);
   }
-  if (neighbour.is_source() && std::holds_alternative<ptp::Sync>(parsed->body))
-    neighbour.answer_promptly(asker_.is_awaited(plant_time(neighbour.last_sync()), plant_time(arrived)));
   if (const auto verdict = neighbour.on_message(now, *parsed, arrived)) on_exchange(now, port, *verdict);
+}
+
+// The rest waits for the next update.
+bool Clock::is_news(const Advert& advert) const {
+  const Timescale& own = follower_.timescale();
+  return !follower_.trusted() || !advert.has_time || !advert.timescale.era.same(own.era) ||
+         advert.timescale.beat > own.beat || advert.timescale.doubt > own.doubt;
 }
 
 void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict) {
@@ -160,10 +166,13 @@ void Clock::poll(LocalTime now) {
   watch(now);
   if (follower_.watch_host(now)) news_ = true;
   if (measured_) leaps_.explain(custody_.through());
+  const bool due = abs(now - updated_) >= kUpdatePeriod;
+  if (due || news_) update(now, due);
   asker_.ask(now, plant_time(now), neighbours_, leap(now) > 0ns);
   testify(now);
-  const bool due = abs(now - updated_) >= kUpdatePeriod;
-  if (!due && !news_) return;
+}
+
+void Clock::update(LocalTime now, bool due) {
   news_ = false;
   if (due) check_links(now);
   follower_.update(now, neighbours_, neighbours_.empty() ? now : custody_.through(), grade(now));
@@ -175,9 +184,13 @@ void Clock::poll(LocalTime now) {
   announce(now);
 }
 
+std::optional<Nanos> Clock::until_due(LocalTime now, PlantTime time) const {
+  if (keeps_beat(now)) return asker_.until_beat(time);
+  return asker_.watched() != 0 ? std::optional(asker_.until_due(now, time, neighbours_)) : std::nullopt;
+}
+
 bool Clock::keeps_beat(LocalTime now) const {
-  if (asker_.duty() == Duty::source || asker_.watched() != 0 || !locked() || !measured_ || leap(now) > 0ns)
-    return true;
+  if (asker_.duty() == Duty::source || !locked() || !measured_ || leap(now) > 0ns) return true;
   return std::ranges::any_of(neighbours_, [](const Neighbour& neighbour) {
     return neighbour.is_source() || neighbour.link().slipping() ||
            (neighbour.link().measuring() && !neighbour.link().ready());
@@ -276,17 +289,21 @@ Estimate<PlantTime> Clock::safe_aim(LocalTime now) {
   return aim;
 }
 
-// News of the root floods out at once. The timer covers for losses, and for a root that has gone.
+// A change of root floods out at once, and its beats ride with Syncs. The timer covers for losses, and for a
+// root that has gone.
 void Clock::announce(LocalTime now) {
   const Timescale& timescale = follower_.timescale();
-  const bool moved_on =
-      !timescale.era.same(announced_.timescale.era) || timescale.beat > announced_.timescale.beat;
-  const bool changed = follower_.trusted() != announced_.has_time || (follower_.trusted() && moved_on);
-  if (!changed && abs(now - announced_at_) < 3 * kBeatPeriod / 2) return;
+  const bool trusted = follower_.trusted();
+  const bool changed =
+      trusted != announced_.has_time || (trusted && !timescale.era.same(announced_.timescale.era));
+  const bool moved_on = trusted && timescale.beat > announced_.timescale.beat;
+  if (!changed && !moved_on && abs(now - announced_at_) < 3 * kBeatPeriod / 2) return;
+  const bool urgent = changed || !trusted || abs(now - proclaimed_at_) >= kAnnouncePeriod;
   announced_ = follower_.advert(now);
   announced_at_ = now;
+  if (urgent) proclaimed_at_ = now;
   for (PortId port = 0; port < neighbours_.size(); ++port)
-    neighbours_[port].announce(announced_, follower_.disputes().doubt_of(port, true));
+    neighbours_[port].announce(announced_, follower_.disputes().doubt_of(port, true), urgent);
 }
 
 Grade Clock::grade(LocalTime now) const {
@@ -355,8 +372,7 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   const Neighbour& neighbour = neighbours_[port];
   const Vigil& vigil = neighbour.vigil();
   const unsigned flaws = flaws_of(now, neighbour);
-  if (!neighbour.is_router() || !neighbour.peer_watches() || vigil.blunt() ||
-      vigil.broken(now, neighbour.link()))
+  if (!neighbour.is_router() || !neighbour.peer_watches() || !vigil.can_vouch(now, neighbour.link()))
     return ClockStamp::Gate(flaws);
   if (!locked() || stepped_) return ClockStamp::Gate(flaws | ClockStamp::void_);
   const Nanos bound = held_bound(now);
@@ -367,21 +383,17 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   return ClockStamp::Gate(flaws | ClockStamp::objected | ClockStamp::thin, further);
 }
 
-// By the best of its links in that plane, since the router at the end of a worse one has a gate too. Parents
-// take turns, and one that is behind the stamp costs nothing unless a frame waits for the difference.
+// By the link in that plane that agreed last, since the router at the end of any other has a gate too.
 ClockStamp::Gate Clock::gate_out(LocalTime now, Plane plane) const {
   if (gates_nothing()) return {};
-  std::optional<std::pair<unsigned, PlantTime>> best;
-  const PlantTime confirmed = confirmed_through(now);
-  for (const Neighbour& neighbour : neighbours_) {
-    if (!neighbour.carries(plane)) continue;
-    const PlantTime checked = plant_time(neighbour.link().confirmed());
-    const bool behind = checked < confirmed && asker_.is_awaited(checked, confirmed);
-    const std::pair own(flaws_of(now, neighbour) | (behind ? ClockStamp::thin : 0),
-                        behind ? confirmed : checked);
-    if (!best || own.first < best->first) best = own;
-  }
-  return best ? ClockStamp::Gate(best->first, best->second) : ClockStamp::Gate(ClockStamp::void_);
+  const auto rank = [&](const Neighbour& each) {
+    const bool vouches = each.vigil().can_vouch(now, each.link());
+    return std::tuple(!each.carries(plane), !vouches, now - each.link().confirmed());
+  };
+  const auto best = std::ranges::min_element(neighbours_, {}, rank);
+  if (best == neighbours_.end() || !best->carries(plane)) return ClockStamp::Gate(ClockStamp::void_);
+  if (!best->vigil().can_vouch(now, best->link())) return ClockStamp::Gate(flaws_of(now, *best));
+  return ClockStamp::Gate(flaws_of(now, *best), plant_time(best->link().confirmed()));
 }
 
 bool Clock::has_lost_time(LocalTime now) const {
@@ -428,7 +440,7 @@ ClockStamp Clock::stamp(LocalTime now) const {
 
 PlantTime Clock::confirmed_through(LocalTime now) const {
   if (!confirmed(now) || !follower_.trusted()) return plant_time(now);
-  return plant_time(SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.vouched(now, neighbours_));
+  return plant_time(SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.through());
 }
 
 PlantTime Clock::confirmed_in_all_planes(LocalTime now) const {

@@ -51,9 +51,9 @@ class Clock {
   // Called at every wake-up.
   void poll(LocalTime now);
 
-  // Whether it must be polled on every beat: because two-clock routes may depend on it, or it is in doubt.
-  // Otherwise it makes do with wake-ups that are 40 ms apart.
-  bool keeps_beat(LocalTime now) const;
+  // Until it must be polled again, if two-clock routes may depend on it or it is in doubt. Otherwise it makes
+  // do with wake-ups that are 40 ms apart.
+  std::optional<Nanos> until_due(LocalTime now, PlantTime time) const;
   void plan_sleep(Nanos sleep) { leaps_.plan_sleep(sleep); }
 
   // Whether testimony has gone out since the last call. It should not wait for the neighbours' next wake-ups.
@@ -75,6 +75,9 @@ class Clock {
 
   // The ports by which a router hurries two-clock routes.
   void set_tight(std::uint64_t ports) { asker_.set_tight(ports); }
+
+  // Whether a source hurries any.
+  void await_middles(bool on) { asker_.await_middles(on); }
 
   // Whether plant time is known. Once true it stays true, and the bound tells how good the time is.
   bool locked() const { return dial_.set(); }
@@ -136,6 +139,8 @@ class Clock {
   void note_slip(LocalTime now, PortId port, Nanos size);
   void testify(LocalTime now);
   bool on_hosts() const { return follower_.timescale().era.of_hosts(); }
+  bool keeps_beat(LocalTime now) const;
+  bool is_news(const clock::Advert& advert) const;
   bool gates_nothing() const;
   void compare_times(LocalTime now);
   bool hears_one_root(LocalTime now) const;
@@ -145,6 +150,7 @@ class Clock {
   bool is_set_back(LocalTime now) const;
   void on_own_step(bool certain);
   void end_run();
+  void update(LocalTime now, bool due);
   void check_links(LocalTime now);
   void turn_dial(LocalTime now);
   clock::Estimate<PlantTime> safe_aim(LocalTime now);
@@ -185,6 +191,7 @@ class Clock {
   bool alarm_ = false;
   clock::Advert announced_;
   LocalTime announced_at_;
+  LocalTime proclaimed_at_;  // by Announces of their own
 
   std::uint64_t malformed_ = 0;
   std::uint64_t exchanges_ = 0;

@@ -32,15 +32,6 @@ bool Custody::extend(const LinkFilter& link, std::span<const Neighbour> neighbou
   return unbroken;
 }
 
-LocalTime Custody::vouched(LocalTime now, std::span<const Neighbour> neighbours) const {
-  LocalTime time = through_;
-  for (const Neighbour& neighbour : neighbours) {
-    if (neighbour.link().ready() && neighbour.about_to_answer(now))
-      time = std::min(time, neighbour.link().checked());
-  }
-  return time;
-}
-
 bool Custody::cleared(const LinkFilter& jumped, std::span<const Neighbour> neighbours) {
   return std::ranges::any_of(neighbours, [&](const Neighbour& neighbour) {
     const LinkFilter& link = neighbour.link();

@@ -34,10 +34,6 @@ class Custody {
   std::uint8_t run() const { return run_; }
   LocalTime through() const { return through_; }
 
-  // The same, but no further than every parent that answers has checked. One that stepped with this clock
-  // still agrees with it, and only the others can tell.
-  LocalTime vouched(LocalTime now, std::span<const Neighbour> neighbours) const;
-
   // How much more than kUndetectableStep can hide in the confirming links' noise.
   double extra_blindness() const { return blind_spot_ - to_double(kUndetectableStep); }
 

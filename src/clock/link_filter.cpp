@@ -134,7 +134,7 @@ LinkFilter::Verdict LinkFilter::measure(LocalTime now, const Pair& pair) {
   round_trips_[pairs_seen_++ % round_trips_.size()] = round_trip(pair);
   if (!ready()) warm_trips_.push_back(round_trip(pair));
   keep_better(best_, pair, std::max(rate_error_, kLeastDecay));
-  if (!ready() && spans_a_step()) {
+  if (!ready() && (spans_a_step() || began_in_a_queue())) {
     restart();
     return Verdict::discarded;
   }
@@ -230,6 +230,15 @@ void LinkFilter::follow_shift(double by_in, double by_out) {
 // Until there is something to disagree with, a step shows only as a round trip of less than no time.
 bool LinkFilter::spans_a_step() const {
   return round_trip(best_) < -to_double(kAgreement) - rate_error_ * std::abs(best_.in.at - best_.out.at);
+}
+
+// Blocks from behind a queue that has since emptied would pass for noise, and leave the rate unknown for
+// seconds.
+bool LinkFilter::began_in_a_queue() const {
+  constexpr double kPlainlyLonger = 100e3;
+  if (warm_trips_.size() < 2 * kBlockSize) return false;
+  const auto [least, most] = std::ranges::minmax(std::span(warm_trips_).last(kBlockSize));
+  return std::ranges::min(std::span(warm_trips_).first(2)) - most > kPlainlyLonger + 32 * (most - least);
 }
 
 // No two messages of a warm-up can make a shorter round trip than this, unless a step came between them. It

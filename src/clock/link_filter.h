@@ -125,6 +125,7 @@ class LinkFilter {
   Verdict measure(LocalTime now, const Pair& pair);
   bool is_blunted_by_its_past() const;
   bool spans_a_step() const;
+  bool began_in_a_queue() const;
   double least_credible_round_trip() const;
   bool fits_no_rate() const;
   bool holds_small_step(const Pair& block) const;

@@ -34,7 +34,7 @@ bool may_join_sources(const Plant& plant, const Ranking& ranking, ProcessId proc
 }
 
 bool joins_sources(const Plant& plant, const Ranking& ranking, const Link& link) {
-  return !link.removed && may_join_sources(plant, ranking, link.a) &&
+  return link.media && !link.removed && may_join_sources(plant, ranking, link.a) &&
          may_join_sources(plant, ranking, link.b);
 }
 
@@ -51,7 +51,6 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       link_(plant, plant.links[plant.processes[self].ports[port].link], assumed),
       vigil_(assumed),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
-      prompt_answer_(answer_time_ - kLateAnswer + beat_period(plant)),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),
       departures_(std::bit_ceil<std::size_t>(200 + answer_time_ / 1ms)) {
   take_edition(plant);
@@ -75,12 +74,7 @@ std::optional<LinkFilter::Verdict> Neighbour::on_message(LocalTime now, const pt
   if (const auto* follow_up = std::get_if<ptp::FollowUp>(&message.body)) {
     return measure(take_inward(now, {message.sequence, follow_up->sent}));
   }
-  if (const auto* advert = std::get_if<Advert>(&message.body)) {
-    advert_ = *advert;
-    if (advert->has_time) kept_doubt_ = advert->doubt;
-    advert_arrived_ = arrived;
-    return std::nullopt;
-  }
+  if (const Advert* advert = ptp::advert_of(message)) on_advert(*advert, arrived);
   return std::holds_alternative<ptp::Sync>(message.body) ? on_sync(now, message, arrived) : std::nullopt;
 }
 
@@ -103,8 +97,14 @@ std::optional<LinkFilter::Verdict> Neighbour::on_sync(LocalTime now, const ptp::
     if (received) on_receipt(now, *received);
   }
   if (!waited) verdict = measure(in);
-  promptly_ = promptly_ || !near_ || !link_.ready() || verdict != LinkFilter::Verdict::agreed;
+  promptly_ = sync.awaits || !near_ || !link_.ready() || verdict != LinkFilter::Verdict::agreed;
   return verdict;
+}
+
+void Neighbour::on_advert(const Advert& advert, LocalTime arrived) {
+  advert_ = advert;
+  if (advert.has_time) kept_doubt_ = advert.doubt;
+  advert_arrived_ = arrived;
 }
 
 void Neighbour::on_receipt(LocalTime now, const ptp::Stamped& received) {
@@ -126,7 +126,6 @@ std::optional<Crossing> Neighbour::take_inward(LocalTime now, const ptp::Stamped
 std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossing>& in) {
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
-  unanswered_.reset();
   round_trip_ = (in->here - out_.here) - (in->there - out_.there);
   return link_.add(*in, out_);
 }
@@ -135,22 +134,25 @@ void Neighbour::on_sent(std::uint32_t token, LocalTime left) {
   const ptp::Stamped sent{static_cast<std::uint16_t>(token), left};
   departures_.put(sent);
   next_sync_.sent = sent;
-  if ((token & kFollowUpToken) != 0 || (answers_ && is_source() && promptly_))
+  if ((token & kFollowUpToken) != 0 || (answers_ && is_source() && std::exchange(promptly_, false)))
     send(sent.sequence, ptp::FollowUp{left}, 0);
 }
 
-void Neighbour::send_sync(LocalTime now, bool follow_up) {
+void Neighbour::send_sync(LocalTime now, Haste haste) {
+  const bool follow_up = haste == Haste::follow_up;
+  next_sync_.awaits = haste == Haste::prompt_answer;
   asked_ = now;
   followed_up_ = follow_up;
-  unanswered_ = unanswered_.value_or(now);
   ++sync_sequence_;
   send(sync_sequence_, next_sync_, kSyncToken | (follow_up ? kFollowUpToken : 0) | sync_sequence_);
+  next_sync_.advert.reset();
 }
 
-void Neighbour::announce(Advert advert, double doubt) {
+void Neighbour::announce(Advert advert, double doubt, bool urgent) {
   advert.doubt = doubt;
   advert.returned_doubt = kept_doubt_;
-  send(++announce_sequence_, advert, 0);
+  next_sync_.advert = urgent ? std::nullopt : std::optional(advert);
+  if (urgent) send(++announce_sequence_, advert, 0);
 }
 
 void Neighbour::testify(const Testimonies& testimonies) {

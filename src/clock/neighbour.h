@@ -35,24 +35,22 @@ class Neighbour {
                                                 LocalTime arrived);
   void on_sent(std::uint32_t token, LocalTime left);
 
-  // Otherwise a near source whose last exchange agreed learns when an answer left only from the next.
-  void answer_promptly(bool on) { promptly_ = on; }
-
-  LocalTime last_sync() const { return next_sync_.received ? next_sync_.received->time : LocalTime{}; }
   bool removed() const { return removed_; }
   bool answers() const { return answers_; }
   bool responsive() const { return asked_ - heard_ < answer_time_; }
-
-  // It has just been asked. One that takes longer than this is as good as lost.
-  bool about_to_answer(LocalTime now) const {
-    return unanswered_ && abs(now - *unanswered_) <= prompt_answer_;
-  }
   LocalTime asked() const { return asked_; }
   void set_watched(bool on) { next_sync_.watches = on; }
   bool peer_watches() const { return peer_watches_; }  // it may not have this edition yet
   bool followed_up() const { return followed_up_; }    // its latest Sync
-  void send_sync(LocalTime now, bool follow_up = false);
-  void announce(Advert advert, double doubt);
+
+  // When a Sync left is otherwise told by the next, as is when a near parent's answer did.
+  enum class Haste : std::uint8_t { none, follow_up, prompt_answer };
+  void send_sync(LocalTime now, Haste haste = Haste::none);
+
+  // Unless it is `urgent`, it goes with the next Sync.
+  void announce(Advert advert, double doubt, bool urgent);
+  bool holds_advert() const { return next_sync_.advert.has_value(); }
+
   void testify(const Testimonies& testimonies);
 
   // Starts measuring afresh.
@@ -98,6 +96,7 @@ class Neighbour {
   std::optional<LinkFilter::Verdict> on_sync(LocalTime now, const ptp::Message& message, LocalTime arrived);
   std::optional<LinkFilter::Verdict> measure(const std::optional<Crossing>& in);
   std::optional<Crossing> take_inward(LocalTime now, const ptp::Stamped& sent);
+  void on_advert(const Advert& advert, LocalTime arrived);
   void on_receipt(LocalTime now, const ptp::Stamped& received);
   void send(std::uint16_t sequence, const decltype(ptp::Message::body)& body, std::uint32_t token);
 
@@ -136,7 +135,6 @@ class Neighbour {
   PlaneSet planes_;  // of its media
   std::optional<Estimate<LocalTime>> former_;
   Nanos answer_time_;
-  Nanos prompt_answer_;
   bool near_ = false;
   bool promptly_ = true;
   bool removed_ = false;
@@ -154,7 +152,6 @@ class Neighbour {
   std::optional<Nanos> round_trip_;
 
   LocalTime asked_;
-  std::optional<LocalTime> unanswered_;  // the first Sync since the last exchange
   LocalTime heard_;
   Advert advert_;
   double kept_doubt_ = 0;  // from its last advert with the time

@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 94, 0, -6}, {0x8, 44, 2, -6}, {0xB, 230, 5, -4}, {0xC, 270, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 282, 0, -6}, {0x8, 44, 2, -6}, {0xB, 230, 5, -4}, {0xC, 270, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -70,6 +70,11 @@ class Writer {
     fixed<2>(stamped.value_or(Stamped{}).sequence);
     time(stamped.value_or(Stamped{}).time);
   }
+  bool present(const std::optional<Advert>& advert) {
+    fixed<1>(advert.has_value());
+    return advert.has_value();
+  }
+  void pad_to(std::size_t length) { at_ = std::fill_n(at_, length - offset(), 0); }
   void clock_class(bool on_host) { fixed<1>(on_host ? kLockedClass : kDefaultClass); }
   void offset(Nanos offset) { number<8>(offset.count()); }
   void span(Nanos span) { number<4>(span.count()); }
@@ -121,6 +126,11 @@ class Reader {
     time(value.time);
     if (present) stamped = value;
   }
+  bool present(std::optional<Advert>& advert) {
+    if (take<1>() != 0) advert.emplace();
+    return advert.has_value();
+  }
+  void pad_to(std::size_t /*length*/) {}
   void clock_class(bool& on_host) { on_host = take<1>() == kLockedClass; }
   void offset(Nanos& offset) {
     offset = Nanos{static_cast<std::int64_t>(take<8>())};
@@ -181,16 +191,6 @@ void empty_origin(Codec& codec) {
 }
 
 template <class Codec>
-void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
-  empty_origin(codec);
-  tlv_header(codec, kind);
-  codec.stamped(sync.sent);
-  codec.stamped(sync.received);
-  codec.stamped(sync.received_before);
-  codec.template number<1>(sync.watches);
-}
-
-template <class Codec>
 void layout(Codec& codec, const Kind& /*kind*/, Is<FollowUp> auto& follow_up) {
   codec.time(follow_up.sent);
 }
@@ -218,8 +218,9 @@ void timescale_layout(Codec& codec, Is<Timescale> auto& timescale) {
   codec.template number<2>(timescale.detours);
 }
 
+// The fields that every Announce has.
 template <class Codec>
-void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
+void grandmaster_layout(Codec& codec, Is<Advert> auto& advert) {
   codec.time(advert.timescale.base.at);
   codec.template informative<2>(37);  // currentUtcOffset
   codec.template informative<1>(0);
@@ -231,7 +232,10 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
   codec.template number<4>(advert.leader.process);
   codec.template number<2>(advert.hops);
   codec.template informative<1>(advert.leader.on_host ? kOtherSource : kInternalOscillator);
-  tlv_header(codec, kind);
+}
+
+template <class Codec>
+void extension_layout(Codec& codec, Is<Advert> auto& advert) {
   codec.template number<1>(advert.has_time);
   codec.template number<1>(advert.leader.steers);
   codec.time(advert.leader.at);
@@ -240,6 +244,27 @@ void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
   timescale_layout(codec, advert.timescale);
   codec.error(advert.doubt);
   codec.error(advert.returned_doubt);
+}
+
+template <class Codec>
+void layout(Codec& codec, const Kind& kind, Is<Advert> auto& advert) {
+  grandmaster_layout(codec, advert);
+  tlv_header(codec, kind);
+  extension_layout(codec, advert);
+}
+
+template <class Codec>
+void layout(Codec& codec, const Kind& kind, Is<Sync> auto& sync) {
+  empty_origin(codec);
+  tlv_header(codec, kind);
+  codec.stamped(sync.sent);
+  codec.stamped(sync.received);
+  codec.stamped(sync.received_before);
+  codec.template number<1>(sync.watches);
+  codec.template number<1>(sync.awaits);
+  if (!codec.present(sync.advert)) return codec.pad_to(kind.length);
+  grandmaster_layout(codec, *sync.advert);
+  extension_layout(codec, *sync.advert);
 }
 
 template <class Codec>

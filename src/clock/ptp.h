@@ -23,6 +23,10 @@ struct Sync {
   std::optional<Stamped> received;         // the latest that it had from the other end
   std::optional<Stamped> received_before;  // in case two came between its own
   bool watches = false;                    // the sender asks as often as a link that joins sources needs
+  bool awaits = false;                     // it wants the answer followed up
+
+  // Saves an Announce. A Sync is as long without one, since a longer message is slower across a switch.
+  std::optional<Advert> advert;
 };
 
 // Saves waiting for the next Sync, on the links of source nodes.
@@ -39,7 +43,12 @@ struct Message {
   std::variant<Sync, FollowUp, Advert, Testimonies> body;  // the last two travel as Announce and Signaling
 };
 
-using Buffer = std::array<std::uint8_t, 272>;
+inline const Advert* advert_of(const Message& message) {
+  const auto* sync = std::get_if<Sync>(&message.body);
+  return sync != nullptr && sync->advert ? &*sync->advert : std::get_if<Advert>(&message.body);
+}
+
+using Buffer = std::array<std::uint8_t, 296>;
 
 Bytes write(const Message& message, Buffer& buffer);
 

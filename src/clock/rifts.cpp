@@ -116,7 +116,8 @@ bool Rifts::heard_lately_from(ProcessId clock, LocalTime since, PlantTime end) c
       const ProcessId at = way[next];
       for (PortId id = 0; id < plant_->processes[at].ports.size(); ++id) {
         const Port& port = plant_->processes[at].ports[id];
-        if (hops[port.peer] + 1 != hops[at]) continue;
+        if (hops[port.peer] + 1 != hops[at] || !joins_sources(*plant_, ranking_, plant_->links[port.link]))
+          continue;
         if (slipped(at, id) || slipped(port.peer, port.peer_port)) return true;
         if (std::ranges::count(way, port.peer) == 0) way.push_back(port.peer);
       }

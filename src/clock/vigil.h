@@ -34,6 +34,8 @@ class Vigil {
     return !link.ready() || !compared_ || now < broken_until_;
   }
 
+  bool can_vouch(LocalTime now, const LinkFilter& link) const { return !blunt_ && !broken(now, link); }
+
   // It is broken because messages or times disagreed.
   bool objects(LocalTime now) const { return now < objects_until_; }
 

@@ -48,7 +48,6 @@ void Station::set_pace(const Plant& plant) {
   for (PortId id = 0; id < process.ports.size(); ++id) {
     if (plant.processes[process.ports[id].peer].role == Role::router) routers_ |= port_bit(id);
   }
-  beats_ = beats_of(plant, self_);
   const bool replica = process.role == Role::registry;
   busy_rest_ =
       replica ? kReplicaRest : std::max(plant.tick * 3 / 2, std::min(plant.tick * 5 / 2, kReplicaRest));
@@ -140,7 +139,7 @@ LocalTime Station::poll(LocalTime now) {
 LocalTime Station::next_wake(LocalTime now, PlantTime time) const {
   LocalTime next =
       sends_ ? slots_.next(now, time) : ticked_ + (slots_.receiving(now) ? busy_rest_ : idle_rest_);
-  if (clock_.keeps_beat(now)) next = std::min(next, now + (beats_.next_after(time) - time));
+  if (const auto wait = clock_.until_due(now, time)) next = std::min(next, now + *wait);
   if (hurries_.on_two_clocks() != 0)
     next = std::min(next, now + std::min(clock_.until_frame_end(time), idle_rest_));
   return (look_again_at_ > now ? std::min(next, look_again_at_) : next) + kSurely;

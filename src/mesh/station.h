@@ -78,6 +78,8 @@ class Station : public Machine {
   // For work(): when the next wake-up comes, whatever that returns.
   LocalTime anyway() const { return anyway_; }
 
+  void await_middles(bool on) { clock_.await_middles(on); }
+
   const Streams& streams() const { return streams_; }
   const StrainGauge& gauge() const { return gauge_; }
   LinkStates& link_states() { return link_states_; }
@@ -110,7 +112,6 @@ class Station : public Machine {
   QueueWatch queues_;
   PortMask routers_ = 0;
   bool sends_ = false;  // live media
-  Grid beats_;
   Nanos busy_rest_{0};  // the longest between the ticks of a process that only receives
   Nanos idle_rest_{0};
   LocalTime ticked_;

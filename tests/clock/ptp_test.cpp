@@ -13,12 +13,12 @@ namespace {
 
 using Messages = std::vector<std::vector<std::uint8_t>>;
 
-// All that a router with a source node sends in a tenth of a second.
+// All that a router with a source node sends in a little over a second.
 Messages overhear(Network& network) {
   settle(network, 1s);
   Messages messages;
   network["west-red"].tap = [&](Bytes bytes) { messages.emplace_back(bytes.begin(), bytes.end()); };
-  network.run(100ms);
+  network.run(1100ms);
   network["west-red"].tap = nullptr;
   return messages;
 }
@@ -44,7 +44,7 @@ TEST(Ptp, TsharkDecodesEveryKindWithoutComplaint) {
       "-e ptp.v2.messagelength -e ptp.v2.an.localstepsremoved -e _ws.expert -e _ws.malformed | sort -u",
       dump.string()));
   std::filesystem::remove(dump);
-  EXPECT_EQ(decoded, "0x00,94,,,\n0x08,44,,,\n0x0b,230,1,,\n");
+  EXPECT_EQ(decoded, "0x00,282,,,\n0x08,44,,,\n0x0b,230,1,,\n");
 }
 
 TEST(Ptp, MessagesReadBackAsWritten) {

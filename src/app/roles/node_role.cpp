@@ -82,6 +82,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
     edges_.send(clock().plant_time(now));  // first, since pacing goes by `now`
   }
   capture_.watch(now);
+  await_middles(frame_ends_.any());
   const bool hurried = frame_ends_.due(now, anyway());
   if (tick || hurried) {
     if (clock().locked()) edges_.inputs().read_due(clock().plant_time(now));

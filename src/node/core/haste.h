@@ -26,6 +26,7 @@ class FrameEnds {
   // After any capture. Hurries the ports whose appointments that has kept.
   void send(LocalTime now, Slots& slots);
   LocalTime next(LocalTime now) const;
+  bool any() const { return !orders_.empty(); }
 
  private:
   struct Order {
