@@ -106,9 +106,13 @@ Finding Inspector::inspect(Bytes slot, Sighting sighting) {
   return frame;
 }
 
-FlowId Inspector::labelled_flow(std::size_t level, const SlotLevel& label) const {
+// Marked frames come by the million just when the CPUs are short, so the last answer is kept.
+FlowId Inspector::labelled_flow(std::size_t level, const SlotLevel& label) {
   if (label.source >= plant_.sources.size()) return kUnknownFlow;
-  return flow_on_level(plant_, label.source, destination_.levels[level].name);
+  auto& [source, flow] = levels_[level].labelled;
+  if (std::exchange(source, label.source) != label.source)
+    flow = flow_on_level(plant_, source, destination_.levels[level].name);
+  return flow;
 }
 
 void Inspector::inspect_marked(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes) {

@@ -41,6 +41,7 @@ class Inspector {
     std::uint32_t identity = ~0U;  // the last that was decoded, and the next two are what it means
     FlowId flow = kUnknownFlow;
     ProcessId clock = 0;
+    std::pair<SourceId, FlowId> labelled{~0U, kUnknownFlow};
     SampleDecoder samples;
   };
   template <class T>
@@ -50,7 +51,7 @@ class Inspector {
   void inspect_marked(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes);
   void inspect_playing(Frame& frame, std::size_t level, const SlotLevel& label, Bytes bytes);
   std::optional<Reading> decode(const Frame& frame, std::size_t level, Bytes bytes);
-  FlowId labelled_flow(std::size_t level, const SlotLevel& label) const;
+  FlowId labelled_flow(std::size_t level, const SlotLevel& label);
   void judge_timing(Frame& frame, Sighting sighting);
 
   const Plant& plant_;

@@ -15,8 +15,8 @@ namespace fabric::lab {
 namespace {
 
 constexpr Nanos kLookInterval = 700us;
-constexpr Nanos kReadInterval = 4ms;
-constexpr Nanos kBehindAfter = 25ms;  // a ring lasts seven frames
+constexpr Nanos kReadInterval = 10ms;
+constexpr Nanos kBehindAfter = 40ms;  // a ring lasts seven frames
 constexpr Nanos kHurryFor = 1s;
 constexpr Nanos kFirstLookup = 500ms;
 constexpr Nanos kLookupGap = 4s;

@@ -28,7 +28,9 @@ void Tape::add(const Finding& finding, std::span<const FlowId> route, Flaw gap) 
 
   const Nanos latest = finding.seen.time_since_epoch() - grid_.due(finding.frame);
   const bool known = std::ranges::find(route, kUnknownFlow) == route.end();
-  const bool same_route = !runs_.empty() && std::ranges::equal(route, this->route(runs_.back()));
+  // With a test of its own, or this is a call to memcmp that waits for the stores just made.
+  const bool same_route = !runs_.empty() && std::ranges::equal(route, this->route(runs_.back()),
+                                                               [](FlowId a, FlowId b) { return a == b; });
   if (same_route) {
     Run& last = runs_.back();
     if (last.flaw == finding.flaw && last.mark == finding.mark && last.parts == finding.parts &&

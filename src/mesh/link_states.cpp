@@ -23,11 +23,17 @@ constexpr Nanos kFalterMemory = 10s;
 constexpr PortMask kAllPorts = ~PortMask{0};
 constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change still on its way
 
+// The low half is of the map alone. Strains change all the time on a full host, and that must not keep a link
+// down or call for more hellos.
 std::uint64_t digest_of(ProcessId origin, const auto& state) {
-  return state.version == 0
-             ? 0
-             : boost::hash_value(std::tuple(origin, state.version, state.down, state.drained, state.strain));
+  if (state.version == 0) return 0;
+  const bool usual = state.down == 0 && !state.drained;
+  const std::uint32_t map = usual ? 0 : boost::hash_value(std::tuple(origin, state.down, state.drained));
+  return boost::hash_value(std::tuple(origin, state.version, state.down, state.drained, state.strain)) << 32 |
+         map;
 }
+
+bool same_map(std::uint64_t a, std::uint64_t b) { return static_cast<std::uint32_t>(a ^ b) == 0; }
 
 // Whether an added link can come up in both planes at once, because it gives no running flow another path.
 // Then what it leads to never plays on one plane alone. That is so of a link to a new node, and of those from
@@ -118,7 +124,14 @@ void LinkStates::heard_clock(LocalTime now, PortId port) {
       neighbour.timeout = std::clamp(silence * 3 / 2, neighbour.timeout, kLongestTimeout);
     neighbour.faltered = now;
   }
-  neighbour.silent_at = now + neighbour.timeout;
+  neighbour.silent_at = now + timeout_of(port);
+}
+
+// An overloaded process has said that it is slow.
+Nanos LinkStates::timeout_of(PortId port) const {
+  const ProcessId peer = plant_->processes[self_].ports[port].peer;
+  const bool overloaded = std::max(states_[self_].strain, states_[peer].strain) >= Strain::overloaded;
+  return overloaded ? kLongestTimeout : neighbours_[port].timeout;
 }
 
 bool LinkStates::hello_due(LocalTime now, PortId port, bool news) {
@@ -141,8 +154,8 @@ void LinkStates::on_hello(LocalTime now, PortId port, const wire::Hello& hello) 
   Neighbour& neighbour = neighbours_[port];
   neighbour.hears_us = hello.hears_you();
   if (hello.unsettled()) neighbour.asked_for_hellos = now;
-  if (hello.digest() != digest_) neighbour.troubled = now;
-  if (hello.digest() == digest_) neighbour.returning = false;
+  if (!same_map(hello.digest(), digest_)) neighbour.troubled = now;
+  if (same_map(hello.digest(), digest_)) neighbour.returning = false;
   neighbour.digests_differed = hello.digest() == digest_ ? 0 : neighbour.digests_differed + 1;
   if (neighbour.digests_differed < kDigestPatience) return;
   neighbour.digests_differed = 0;
@@ -206,8 +219,7 @@ PortMask LinkStates::poll(LocalTime now) {
     for (PortId port = 0; port < neighbours_.size(); ++port) {
       // One that was heard since a leap back is timed by the new reading already.
       const Nanos shift = (silent_ & port_bit(port)) != 0 ? gap : std::max(gap, 0ns);
-      neighbours_[port].silent_at =
-          std::min(neighbours_[port].silent_at + shift, now + neighbours_[port].timeout);
+      neighbours_[port].silent_at = std::min(neighbours_[port].silent_at + shift, now + timeout_of(port));
       neighbours_[port].trunk_heard = std::min(neighbours_[port].trunk_heard + shift, now);
       neighbours_[port].heard = std::min(neighbours_[port].heard + shift, now);
     }
@@ -252,7 +264,7 @@ PortMask LinkStates::poll(LocalTime now) {
   }
   if (!untold_.empty()) {
     flood();
-    flooded_ = now;
+    if (!same_map(std::exchange(flooded_digest_, digest_), digest_)) flooded_ = now;
   }
   return silent & ~std::exchange(silent_, silent);
 }

@@ -71,6 +71,7 @@ class LinkStates {
 
   void adopt(ProcessId origin, State state, PortMask tell);
   void tell_paths_of_strains();
+  Nanos timeout_of(PortId port) const;
   void judge_links(ProcessId origin);
   bool says_down(ProcessId origin, PortId port) const;
   void add_ports(LocalTime silent_at);
@@ -88,7 +89,8 @@ class LinkStates {
   bool strains_changed_ = false;
   LocalTime strains_told_;
   std::uint64_t digest_ = 0;
-  LocalTime flooded_;
+  LocalTime flooded_;  // a change of the map
+  std::uint64_t flooded_digest_ = 0;
   PortMask silent_ = 0;
   PortMask added_ = 0;  // by later editions
   PortMask removed_ = 0;

@@ -105,6 +105,7 @@ void Station::on_cue(LocalTime now, PortId port, wire::Cue cue) {
 LocalTime Station::poll(LocalTime now) {
   stalls_.begin_turn(now);
   link_states_.set_strain(gauge_.begin_turn(now, io_.cpu_share()));
+  if (gauge_.take_recovery()) stalls_ = {};
   // An oscillator that has stepped back must not silence the process for the length of the step.
   if (now < ticked_) ticked_ = next_hello_ = look_again_at_ = now;
   clock_.set_tight(hurries_.on_two_clocks());

@@ -14,17 +14,20 @@ constexpr Nanos kLongStall = 8ms;  // one that a receiver notices
 constexpr Nanos kOneTurn = 30ms;   // a pause of any length counts for no more, so it sets off nothing
 constexpr Nanos kFullDebt = 100ms;
 constexpr Nanos kStartingUp = 2s;  // page faults and first joins say nothing of the host
+constexpr Nanos kLoading = 1s;     // but CPUs that are still full after this are too few
 constexpr Nanos kStallPeriod = 5s;
 
 constexpr int kSlowPercent = 4;  // of the time, in long stalls
 
-constexpr std::chrono::duration<double> kShareMemory = 150ms;  // longer than a salvo's work
-constexpr double kBrim = 0.07;
+constexpr std::chrono::duration<double> kRecently = 100ms;
+constexpr std::chrono::duration<double> kUsually = 600ms;  // so that a big salvo's work hardly counts
+constexpr double kBrim = 0.05;  // over the mark: there is then no room for a big salvo
+constexpr double kSaturated = 0.93;
 constexpr double kMarkStep = 0.06;
-constexpr double kLowestMark = 0.5;
-constexpr std::chrono::duration<double> kMarkMemory = 15s;  // for each step back up
+constexpr double kLowestMark = 0.6;
+constexpr std::chrono::duration<double> kMarkMemory = 10s;  // for each step back up
 constexpr Nanos kProbation = 5s;
-constexpr Nanos kLately = 200ms;
+constexpr Nanos kLately = 500ms;
 constexpr int kSheddingTakes = 5;  // times as long to help as an overload takes to be seen
 
 constexpr Nanos kShortestHold = 1s;
@@ -48,10 +51,12 @@ void StrainGauge::Alarm::note(Nanos age, Nanos change) {
 }
 
 Strain StrainGauge::begin_turn(LocalTime now, double cpu_share) {
-  const Nanos late = now - std::min(due_, now);
+  Nanos late = now - std::min(due_, now);
   const Nanos elapsed = std::clamp(now - std::exchange(last_, now), 0ns, late > kLateTurn ? kOneTurn : 1s);
   age_ += elapsed;
-  if (age_ < kStartingUp) return Strain::none;
+  if (age_ < kLoading) return Strain::none;
+  if (age_ - elapsed < kLoading) recent_share_ = usual_share_ = cpu_share;
+  if (age_ < kStartingUp && cpu_share < full_at_) late = std::min(late, kLateTurn);
   note(late, elapsed);
   note_share(cpu_share, elapsed);
   const Strain found = overloaded_.on ? (swamped_.on ? Strain::swamped : Strain::overloaded)
@@ -67,7 +72,7 @@ void StrainGauge::announce(Strain strain) {
   if (strain == Strain::none) {
     spdlog::info("keeping up again");
   } else if (strain == Strain::full) {
-    spdlog::warn("its CPUs are full ({:.0f}%): give this host fewer processes", 100 * usual_share_);
+    spdlog::warn("its CPUs are full ({:.0f}%): give this host fewer processes", 100 * recent_share_);
   } else {
     spdlog::warn("falling behind ({}), by up to {} ms: give this process more CPU time", name_of(strain),
                  longest_.front() / 1ms);
@@ -77,18 +82,21 @@ void StrainGauge::announce(Strain strain) {
 // CPUs that are busy and make nothing late are not full. But what was shed comes back only while there is
 // room, and the mark for that is lower each time that there proves to be none.
 void StrainGauge::note_share(double cpu_share, Nanos elapsed) {
-  usual_share_ += (cpu_share - usual_share_) * std::min(1.0, elapsed / kShareMemory);
+  recent_share_ += (cpu_share - recent_share_) * std::min(1.0, elapsed / kRecently);
+  usual_share_ += (cpu_share - usual_share_) * std::min(1.0, elapsed / kUsually);
   if (overloaded_.on && strain() < Strain::overloaded) {
-    if (age_ < relieved_at_ + kProbation) full_at_ = std::max(full_at_ - kMarkStep, kLowestMark);
-    share_explains_ = usual_share_ > full_at_;
+    if (age_ < relieved_at_ + kProbation && usual_share_ > full_at_ - kMarkStep)
+      full_at_ = std::max(full_at_ - kMarkStep, kLowestMark);
+    share_explains_ = recent_share_ > full_at_;
   }
   // A second plane costs less than the first, so there is no need to wait and then try it.
-  if (share_explains_ && usual_share_ < full_at_ / 2) overloaded_.hold = swamped_.hold = 0ns;
+  if (share_explains_ && recent_share_ < full_at_ / 2) overloaded_.hold = swamped_.hold = 0ns;
   full_at_ = std::min(full_at_ + kMarkStep * (elapsed / kMarkMemory), kFullAt);
   if (overloaded_.on || (full_ && age_ < relieved_at_ + kRelapse)) relieved_at_ = age_;
-  const bool suspect = age_ < late_at_ + kLately || age_ < relieved_at_ + kRelapse;
-  if (usual_share_ > full_at_ && (suspect || full_)) full_until_ = age_ + kShortestHold / 2;
-  full_ = age_ < full_until_ || (full_ && usual_share_ > full_at_ - kMarkStep);
+  const bool pressed = age_ < late_at_ + kLately && lasting_share() > full_at_;
+  const bool refilled = age_ < relieved_at_ + kRelapse && recent_share_ > full_at_;
+  if (pressed || refilled) full_until_ = age_ + kShortestHold / 2;
+  full_ = age_ < full_until_ || (full_ && recent_share_ > full_at_ - kMarkStep);
 }
 
 // A process that only stalls is on time between stalls. One that is overloaded hardly ever is, or soon will
@@ -96,7 +104,8 @@ void StrainGauge::note_share(double cpu_share, Nanos elapsed) {
 void StrainGauge::note(Nanos late, Nanos elapsed) {
   const Nanos lost = std::min(late, elapsed);
   if (late > kLateTurn) late_at_ = age_;
-  const bool brimming = usual_share_ > full_at_ + kBrim && age_ < late_at_ + kLately;
+  const bool brimming =
+      (lasting_share() > full_at_ + kBrim || recent_share_ > kSaturated) && age_ < late_at_ + kLately;
   overloaded_.note(age_, late > kLateTurn || brimming ? elapsed : -2 * elapsed);
   const Nanos behind = std::max(elapsed, std::min(late, kFullDebt));  // its turns grow longer and longer
   swamped_.note(age_, late > kLateTurn && overloaded_.on ? behind / kSheddingTakes : -elapsed);
@@ -108,8 +117,16 @@ void StrainGauge::note(Nanos late, Nanos elapsed) {
   }
   if (late <= kLateTurn) return;
   time_lost_ += lost;
+  if (overloaded_.on && late > kLongStall) queued_at_ = age_;
   rank(longest_, late);
   rank(this_period_, late);
+}
+
+bool StrainGauge::take_recovery() {
+  if (!queued_at_ || age_ < *queued_at_ + kLately) return false;
+  queued_at_.reset();
+  longest_ = this_period_ = {};
+  return true;
 }
 
 void StrainGauge::note_queue() { slow_.note(age_, kFullDebt); }

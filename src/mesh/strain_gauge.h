@@ -1,8 +1,10 @@
 // Whether a process keeps up, judged from how late its turns are. journal/weather.md has the reasons.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <optional>
 
 #include "base/io/counters.h"
 #include "base/time/instant.h"
@@ -23,8 +25,13 @@ class StrainGauge {
   // Its network holds it up, which counts as being slow.
   void note_queue();
 
-  // The third longest stall of the last 5 to 10 s, since one or two say little of the next.
-  Nanos recurring_stall() const { return longest_.back(); }
+  // The third longest stall of the last 5 to 10 s, since one or two say little of the next. Waits for CPUs
+  // that the plant itself fills are no stalls: working ahead of them would only add to the load.
+  Nanos recurring_stall() const { return overloaded_.on && share_explains_ ? 0ns : longest_.back(); }
+  Nanos longest_stall() const { return longest_.front(); }
+
+  // True once, when the long waits of an overload are over. They say nothing of the turns to come.
+  bool take_recovery();
 
   void count(const CounterSink& sink) const;
 
@@ -40,12 +47,13 @@ class StrainGauge {
     bool on = false;
   };
   // Of its CPUs. Above this, queues for them grow faster than the load.
-  static constexpr double kFullAt = 0.75;
+  static constexpr double kFullAt = 0.72;
 
   using Longest = std::array<Nanos, 3>;  // the longest first
 
   void note(Nanos late, Nanos elapsed);
   void note_share(double cpu_share, Nanos elapsed);
+  double lasting_share() const { return std::min(recent_share_, usual_share_); }
   void announce(Strain strain);
 
   LocalTime last_;
@@ -56,9 +64,11 @@ class StrainGauge {
   Alarm swamped_;
   bool full_ = false;
   bool share_explains_ = false;  // the last overload
+  double recent_share_ = 0;
   double usual_share_ = 0;
-  Nanos late_at_ = -1h;      // by `age_`, as is the next
-  Nanos relieved_at_ = -1h;  // when it was last overloaded, or still full after that
+  std::optional<Nanos> queued_at_;  // by `age_`: its last long wait in an overload
+  Nanos late_at_ = -1h;             // by `age_`, as is the next
+  Nanos relieved_at_ = -1h;         // when it was last overloaded, or still full after that
   Nanos full_until_{0};
   double full_at_ = kFullAt;
   std::atomic<Strain> strain_ = Strain::none;

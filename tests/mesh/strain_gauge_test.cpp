@@ -76,7 +76,7 @@ TEST_F(Gauge, AnOscillatorThatStepsBackProlongsNothing) {
 }
 
 TEST_F(Gauge, BusyCpusAreFullOnlyIfTheyMakeSomethingLate) {
-  share = 0.78;
+  share = 0.75;
   run(10s, 0ms);
   EXPECT_EQ(worst, Strain::none);
   turn(5ms);
@@ -88,8 +88,8 @@ TEST_F(Gauge, BusyCpusAreFullOnlyIfTheyMakeSomethingLate) {
 }
 
 TEST_F(Gauge, BrimmingCpusAreAnOverloadBeforeMostTurnsAreLate) {
-  share = 0.9;
-  run(1s, 0ms);
+  share = 0.8;
+  run(3s, 0ms);
   turn(5ms);
   EXPECT_LT(run_until(Strain::overloaded, 0ms), 150ms);
 }
@@ -103,15 +103,16 @@ TEST_F(Gauge, WhatWasShedStopsComingBackBeforeItOverloadsAgain) {
 }
 
 TEST_F(Gauge, ARelapseLowersTheMarkForAWhile) {
-  share = 0.72;
+  share = 0.69;
+  run(3s, 0ms);
   run_until(Strain::overloaded, 5ms);
   EXPECT_LT(run_until(Strain::none, 0ms), 1100ms);
   run_until(Strain::overloaded, 5ms);
   EXPECT_LT(run_until(Strain::full, 0ms), 2100ms);
-  share = 0.66;
+  share = 0.63;
   const Nanos held = run_until(Strain::none, 0ms);
-  EXPECT_GT(held, 3s);
-  EXPECT_LT(held, 15s);
+  EXPECT_GT(held, 2s);
+  EXPECT_LT(held, 10s);
 }
 
 TEST_F(Gauge, OnlyAnOverloadThatSheddingDoesNotEndSwampsIt) {
@@ -128,6 +129,28 @@ TEST_F(Gauge, AnOverloadEndsAtOnceWhenItsCpusHaveRoomForBothPlanes) {
   run_until(Strain::overloaded, 5ms);
   share = 0.2;
   EXPECT_LT(run_until(Strain::none, 0ms), 600ms);
+}
+
+TEST_F(Gauge, ABigSalvoOnABusyHostShedsNothing) {
+  for (int salvo = 0; salvo < 10; ++salvo) {
+    share = 0.6;
+    run(2s, 0ms);
+    share = 0.95;
+    run(60ms, 5ms);
+  }
+  EXPECT_EQ(worst, Strain::none);
+}
+
+TEST_F(Gauge, TheWaitsOfAnOverloadAreForgottenOnceItIsOver) {
+  share = 1;
+  run(1s, 25ms);
+  EXPECT_EQ(gauge.recurring_stall(), 0ms);
+  EXPECT_FALSE(gauge.take_recovery());
+  share = 0.2;
+  run(600ms, 0ms);
+  EXPECT_TRUE(gauge.take_recovery());
+  EXPECT_EQ(gauge.recurring_stall(), 0ms);
+  EXPECT_FALSE(gauge.take_recovery());
 }
 
 }  // namespace

@@ -90,7 +90,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
     frame_ends_.send(now, slots());
   }
   const LocalTime big_due = capture_.poll_big(now);
-  playout_.write_ahead().follow(now, gauge().recurring_stall());
+  playout_.write_ahead().follow(now, gauge().recurring_stall(), gauge().longest_stall());
   const LocalTime frame_due = playout_.poll(now, agent_);
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);

@@ -24,8 +24,8 @@ Losses LostFrames::review(DestinationId destination, Rate rate, FrameNumber late
   const auto frames_in = [&](Nanos span) { return span / frame_period(rate); };
   const FrameNumber next = latest + 1;
   const FrameNumber since = next - frames_in(timing::kLossWindow);
-  std::deque<Run>& runs = found->second.runs;
-  while (!runs.empty() && runs.front().end <= since) runs.pop_front();
+  std::vector<Run>& runs = found->second.runs;
+  std::erase_if(runs, [since](const Run& run) { return run.end <= since; });
   if (runs.empty()) {
     records_.erase(found);
     return {};

@@ -2,8 +2,8 @@
 // latest frame, which for such an output is mostly a good one.
 #pragma once
 
-#include <deque>
-#include <map>
+#include <unordered_map>
+#include <vector>
 
 #include "control/observation.h"
 
@@ -25,12 +25,12 @@ class LostFrames {
     std::int64_t late = 0;  // frames
   };
   struct Record {
-    std::deque<Run> runs;
+    std::vector<Run> runs;
     Mark mark = Mark::none;  // of the latest
     std::uint8_t level = 0;
   };
 
-  std::map<DestinationId, Record> records_;
+  std::unordered_map<DestinationId, Record> records_;
 };
 
 }  // namespace fabric

@@ -47,6 +47,11 @@ bool Congestion::review(PlantTime now) {
   return changed;
 }
 
+bool Congestion::is_late(PlantTime now, ProcessId origin) const {
+  const auto known = origins_.find(origin);
+  return known != origins_.end() && abs(now - known->second.late_at) < kFullDebt;
+}
+
 bool Congestion::has(ProcessId origin) const {
   const auto known = origins_.find(origin);
   return known != origins_.end() && known->second.congested;

@@ -19,6 +19,7 @@ class Congestion {
   // Returns whether has() has changed for any.
   bool review(PlantTime now);
   bool has(ProcessId origin) const;
+  bool is_late(PlantTime now, ProcessId origin) const;  // just now
 
  private:
   struct Origin {

@@ -82,7 +82,8 @@ void Feeds::miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime e
   const std::size_t index = index_[flow];
   Held& held = held_[index];
   const PlantTime time = clock_.plant_time(now);
-  if (needed_to <= held.needed_to || time < end + (link_offset + held.hurried_transit) / 2) return;
+  if (is_overloaded() || needed_to <= held.needed_to || time < end + (link_offset + held.hurried_transit) / 2)
+    return;
   held.needed_to = needed_to;
   check_at_[index] = check(index, time);
 }
@@ -91,6 +92,8 @@ void Feeds::miss(LocalTime now, FlowId flow, PacketNumber needed_to, PlantTime e
 PlantTime Feeds::check(std::size_t index, PlantTime now) {
   Line& line = lines_[index];
   if (line.gapless) {
+    // In an overload everything is overdue, and looking into each flow would cost more than playing it.
+    if (is_overloaded()) return now + retention_;
     const PlantTime overdue_at =
         line.feed.packing().packet_start(line.feed.newest() + 1) + line.overdue_after;
     if (overdue_at > now && overdue_at < now + 1s && held_[index].needed_to <= line.feed.newest() + 1)
@@ -115,7 +118,8 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   held.whole_to = line.feed.next_missing(held.whole_to);
   const PlantTime overdue_at =
       sends_.next_after(cadence.send_time(held.whole_to) - 1ns) + held.transit + grace_;
-  if (overdue_at > now && held.whole_to == line.feed.newest() + 1 && held.whole_to >= held.needed_to) {
+  if ((overdue_at > now || is_overloaded()) && held.whole_to == line.feed.newest() + 1 &&
+      held.whole_to >= held.needed_to) {
     line.gapless = true;
     return overdue_at;
   }
@@ -134,9 +138,11 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   const PacketNumber overdue_to =
       std::max(held.needed_to, cadence.next_after(sends_.latest_by(now - held.transit - grace_)));
   // What waits in a queue is not lost, and a second copy would wait behind it.
-  const PacketNumber lost_to =
-      congestion_.has(plant_->flows[held.flow].node) ? passed : std::max(passed, overdue_to);
-  if (held.whole_to >= lost_to) return now;
+  const PacketNumber lost_to = is_overloaded() || congestion_.has(plant_->flows[held.flow].node)
+                                   ? passed
+                                   : std::max(passed, overdue_to);
+  if (held.shed && held.whole_to < passed) take_back(index, now);
+  if (held.whole_to >= lost_to) return is_overloaded() ? now + plant_->tick : now;
   if (repair_budget_ <= 0) return now + kShortestRetry;
 
   // Only what has been asked for waits for its answer: a later loss may be mended by the nearest router.

@@ -27,7 +27,7 @@ void Feeds::note_lateness(std::size_t index, PlantTime now) {
   const Nanos age = now - held.cadence.send_time(latest + 1);
   const Nanos planned = std::min(held.transit, held.link_offset);
   congestion_.note(now, plant_->flows[held.flow].node, age - planned, held.link_offset - planned);
-  if (!held.shed || age <= held.link_offset) return;
+  if (!held.shed || age <= held.link_offset || paths_.strain(self_) >= Strain::full) return;
   if (abs(now - std::exchange(held.lost_at, now)) > kLull) held.lost_since = now;
   if (now - held.lost_since < kTrial) return;
   held.lost_since = now;
@@ -43,7 +43,7 @@ void Feeds::follow_paths(PlantTime now) {
   if (!moved && !queues_changed && strains_ == paths_.strains()) return;
   const bool was_overloaded = self_ < strains_.size() && strains_[self_] >= Strain::overloaded;
   strains_ = paths_.strains();
-  if (!moved && was_overloaded && paths_.strain(self_) >= Strain::overloaded) return;
+  if (!moved && was_overloaded && is_overloaded()) return;
   sheds_ = false;
   for (std::size_t index = 0; index < held_.size(); ++index) {
     const std::optional<Plane> shed = held_[index].shed;
@@ -69,8 +69,9 @@ void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
   if (congested || strain >= (held.shed || as_the_rest ? Strain::full : Strain::overloaded)) {
     held.restore_at = PlantTime::max();
     const auto drawback = [&](Plane plane, const std::vector<Port>& path) {
-      return std::pair(trust_.is_losing(now, plant_->flows[held.flow].node, plane),
-                       live_transit(*plant_, held.flow, path));
+      const bool silent = !fresh && !is_overloaded() && !delivers(index, plane, now);
+      return std::tuple(trust_.is_losing(now, plant_->flows[held.flow].node, plane), silent,
+                        live_transit(*plant_, held.flow, path));
     };
     if (!held.shed)
       shed(index, drawback(Plane::red, red) <= drawback(Plane::blue, blue) ? Plane::blue : Plane::red);
@@ -93,6 +94,14 @@ void Feeds::restore(Held& held) {
   held.restore_at = PlantTime::max();
   if (plane && held.holds[static_cast<int>(*plane)] > 0)
     joins_.join(streams_.of(held.flow, *plane), std::nullopt);
+}
+
+// The plane that it kept has lost a packet. Unless a queue is to blame, it needs the other more than the
+// room.
+void Feeds::take_back(std::size_t index, PlantTime now) {
+  if (is_overloaded() || congestion_.is_late(now, plant_->flows[held_[index].flow].node)) return;
+  restore(held_[index]);
+  measure_paths(index);
 }
 
 void Feeds::restore_due(PlantTime now) {

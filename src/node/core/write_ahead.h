@@ -11,10 +11,10 @@ namespace fabric {
 
 class WriteAhead {
  public:
-  // `stall` is one that recurs.
-  void follow(LocalTime now, Nanos stall) {
-    const Nanos wanted =
-        std::clamp(4 * (stall - kHarmless), kWriteAhead, std::clamp(stall, kUsualMost, kMost));
+  // A stall that recurs says whether to write further ahead, and the longest says how far is worth it.
+  void follow(LocalTime now, Nanos stall, Nanos longest) {
+    const Nanos most = std::clamp(longest + kToWrite, kUsualMost, kMost);
+    const Nanos wanted = std::clamp(8 * (stall - kHarmless), kWriteAhead, most);
     if (used_ == promised_ || now < promised_at_ || now >= promised_at_ + kNotice) {
       const Nanos elapsed = now < promised_at_ ? 0ns : now - promised_at_;
       used_ = std::exchange(promised_, std::max(wanted, promised_ - elapsed / kSlowness));
@@ -27,9 +27,10 @@ class WriteAhead {
   Nanos promised() const { return promised_; }  // never less
 
  private:
-  // Stalls have long tails: where those of 9 ms recur, those of 20 come too.
-  static constexpr Nanos kHarmless = 4ms;
-  static constexpr int kSlowness = 600;  // it shrinks by 12 ms in 7 s, so as to outlast a lull
+  // Stalls have long tails: where those of 8 ms recur, those of 20 come too.
+  static constexpr Nanos kHarmless = 5ms;
+  static constexpr Nanos kToWrite = 4ms;  // a node's frames, once it is awake again
+  static constexpr int kSlowness = 600;   // it shrinks by 12 ms in 7 s, so as to outlast a lull
   static constexpr Nanos kUsualMost = 20ms;
   static constexpr Nanos kMost = 40ms;  // under five of the ring's eight frames, at any rate up to 120
   static constexpr Nanos kNotice =

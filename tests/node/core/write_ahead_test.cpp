@@ -9,7 +9,7 @@ namespace {
 
 Nanos settled(Nanos stall) {
   WriteAhead ahead;
-  for (LocalTime now; now < LocalTime{1s}; now += 5ms) ahead.follow(now, stall);
+  for (LocalTime now; now < LocalTime{1s}; now += 5ms) ahead.follow(now, stall, stall);
   return ahead.used();
 }
 
@@ -17,7 +17,7 @@ TEST(WriteAhead, GrowsOnlyWithStallsThatThreatenFrames) {
   EXPECT_EQ(settled(0ms), kWriteAhead);
   EXPECT_EQ(settled(6ms), kWriteAhead);
   EXPECT_EQ(settled(12ms), 20ms);
-  EXPECT_EQ(settled(30ms), 30ms);
+  EXPECT_EQ(settled(30ms), 34ms);
   EXPECT_EQ(settled(5s), 40ms);
 }
 
@@ -25,7 +25,7 @@ TEST(WriteAhead, OutlastsALullAndThenGoesBack) {
   WriteAhead ahead;
   LocalTime now;
   const auto after = [&](Nanos length, Nanos stall) {
-    for (const LocalTime end = now + length; now < end; now += 5ms) ahead.follow(now, stall);
+    for (const LocalTime end = now + length; now < end; now += 5ms) ahead.follow(now, stall, stall);
     return ahead.used();
   };
   EXPECT_EQ(after(1s, 12ms), 20ms);
@@ -37,7 +37,7 @@ TEST(WriteAhead, IsPromisedForLongerThanAReportPeriodBeforeItIsUsed) {
   WriteAhead ahead;
   std::optional<LocalTime> promised;
   for (LocalTime now; ahead.used() == kWriteAhead && now < LocalTime{2s}; now += 5ms) {
-    ahead.follow(now, now < LocalTime{500ms} ? 0ms : 12ms);
+    ahead.follow(now, now < LocalTime{500ms} ? 0ms : 12ms, 12ms);
     if (!promised && ahead.promised() > kWriteAhead) promised = now;
     ASSERT_LE(ahead.used(), ahead.promised());
     if (ahead.used() > kWriteAhead) {
