@@ -112,7 +112,6 @@ class Feeds {
   void review_shedding(std::size_t index, PlantTime now, bool fresh = false);
   void shed(std::size_t index, Plane plane);
   void restore(Held& held);
-  void take_back(std::size_t index, PlantTime now);
   void restore_due(PlantTime now);
   bool is_overloaded() const { return paths_.strain(self_) >= Strain::overloaded; }
   bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }

@@ -138,11 +138,17 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   const PacketNumber overdue_to =
       std::max(held.needed_to, cadence.next_after(sends_.latest_by(now - held.transit - grace_)));
   // What waits in a queue is not lost, and a second copy would wait behind it.
-  const PacketNumber lost_to = is_overloaded() || congestion_.has(plant_->flows[held.flow].node)
-                                   ? passed
-                                   : std::max(passed, overdue_to);
-  if (held.shed && held.whole_to < passed) take_back(index, now);
+  const ProcessId origin = plant_->flows[held.flow].node;
+  const bool queued = is_overloaded() || (congestion_.has(origin) && congestion_.is_late(now, origin));
+  const PacketNumber lost_to = queued ? passed : std::max(passed, overdue_to);
   if (held.whole_to >= lost_to) return is_overloaded() ? now + plant_->tick : now;
+  // The plane that it kept is losing packets. But lateness alone, on a host that is full, is no reason to add
+  // to its load.
+  if (held.shed && !is_overloaded() && !congestion_.is_late(now, origin) &&
+      (held.whole_to < passed || (congestion_.has(origin) && paths_.crowded().empty()))) {
+    restore(held);
+    measure_paths(index);
+  }
   if (repair_budget_ <= 0) return now + kShortestRetry;
 
   // Only what has been asked for waits for its answer: a later loss may be mended by the nearest router.

@@ -96,14 +96,6 @@ void Feeds::restore(Held& held) {
     joins_.join(streams_.of(held.flow, *plane), std::nullopt);
 }
 
-// The plane that it kept has lost a packet. Unless a queue is to blame, it needs the other more than the
-// room.
-void Feeds::take_back(std::size_t index, PlantTime now) {
-  if (is_overloaded() || congestion_.is_late(now, plant_->flows[held_[index].flow].node)) return;
-  restore(held_[index]);
-  measure_paths(index);
-}
-
 void Feeds::restore_due(PlantTime now) {
   if (!std::exchange(restoring_, false)) return;
   for (std::size_t index = 0; index < held_.size(); ++index) {
