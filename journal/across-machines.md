@@ -69,3 +69,6 @@ Two to four machines were starved in each run, and not the same ones, so that pr
 The same probe showed round trips through one or two core machines of 9 to 12 ms at the median and 21 to 39 at p90, against 3 and 6 through the others. Those routers' turns were on time,
 so no flow moved, and an eighth of the flows for each had in effect one plane. The clocks already time every link, so a router now calls itself slow when most of its links are often 8 ms over their plan.
 Only the router itself can tell this apart: each neighbour sees one bad link, which could be its own. In the simulated `router-held-up`, marked frames fell from 2,494 to 74.
+
+The first version of shedding by lateness cost the search 4 of 30,000 seeds. A longer path on both planes for 60 ms, or a step in the node's own clock, looked like a queue, and a single fault
+in the next 2.5 s then lost frames. Lateness now counts only while it grows. That cost `narrow-uplink` 134 more marked frames, of 1,678.

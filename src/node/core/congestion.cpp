@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos kOneArrival =
     20ms;  // it stands for this long, and so a stall of any length counts for no more
 constexpr Nanos kFirstDebt = 60ms;  // of media that came too late to play
+constexpr Nanos kLeastGrowth = 1ms;
 constexpr Nanos kRelapseDebt = 30ms;
 constexpr Nanos kFullDebt = 100ms;
 constexpr int kForgiveness = 10;  // a debt grows if media is late for over a tenth of the time
@@ -17,11 +18,19 @@ constexpr Nanos kWary = 10s;
 
 }  // namespace
 
-// Once a queue has been found, it is caught again before it costs frames.
+// A queue grows, which tells it from a longer path. Once found, it is caught again before it costs frames.
 void Congestion::note(PlantTime now, ProcessId origin, Nanos late, Nanos slack) {
   if (late <= slack / 2) return;
   const auto known = origins_.find(origin);
-  if (late > slack || (known != origins_.end() && known->second.congested_at)) origins_[origin].late_at = now;
+  if (known != origins_.end() && known->second.congested_at) {
+    known->second.late_at = now;
+  } else if (late > slack) {
+    Origin& late_one = origins_[origin];
+    if (abs(now - std::exchange(late_one.lost_at, now)) > 2 * kOneArrival) late_one.worst = 0ns;
+    if (late <= late_one.worst) return;
+    late_one.worst = late + kLeastGrowth;
+    late_one.late_at = now;
+  }
 }
 
 bool Congestion::review(PlantTime now) {
@@ -42,7 +51,7 @@ bool Congestion::review(PlantTime now) {
   }
   std::erase_if(origins_, [&](const auto& each) {
     const Origin& origin = each.second;
-    return origin.debt == 0ns && !origin.congested_at && abs(now - origin.late_at) >= kOneArrival;
+    return origin.debt == 0ns && !origin.congested_at && abs(now - origin.lost_at) > 2 * kOneArrival;
   });
   return changed;
 }

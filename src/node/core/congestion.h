@@ -24,6 +24,8 @@ class Congestion {
  private:
   struct Origin {
     PlantTime late_at;
+    PlantTime lost_at;  // any media, and the latest that it has been since that began
+    Nanos worst{0};
     Nanos debt{0};
     bool congested = false;
     std::optional<PlantTime> congested_at;  // last, if lately

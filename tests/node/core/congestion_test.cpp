@@ -8,8 +8,8 @@ namespace {
 class CongestionTest : public testing::Test {
  protected:
   // Media from process 1 comes every 10 ms, this late, on routes with 16 ms of slack.
-  void arrive(Nanos late, Nanos length) {
-    for (const PlantTime end = now + length; now < end; now += 10ms) {
+  void arrive(Nanos late, Nanos length, Nanos growth = 0ms) {
+    for (const PlantTime end = now + length; now < end; now += 10ms, late += growth) {
       congestion.note(now, 1, late, 16ms);
       congestion.review(now);
     }
@@ -32,8 +32,13 @@ TEST_F(CongestionTest, NorIsAStallNowAndThen) {
   }
 }
 
+TEST_F(CongestionTest, NorIsAPathThatHasGrownLonger) {
+  arrive(70ms, 5s);
+  EXPECT_FALSE(congestion.has(1));
+}
+
 TEST_F(CongestionTest, AQueueConcernsOneOriginUntilASecondAfterItEnds) {
-  arrive(17ms, 80ms);
+  arrive(17ms, 80ms, 2ms);
   EXPECT_TRUE(congestion.has(1));
   EXPECT_FALSE(congestion.has(2));
   arrive(0ms, 900ms);
@@ -43,7 +48,7 @@ TEST_F(CongestionTest, AQueueConcernsOneOriginUntilASecondAfterItEnds) {
 }
 
 TEST_F(CongestionTest, ItsReturnIsCaughtWhileMediaStillPlaysButNotForEver) {
-  arrive(17ms, 80ms);
+  arrive(17ms, 80ms, 2ms);
   arrive(0ms, 2s);
   arrive(9ms, 40ms);
   EXPECT_TRUE(congestion.has(1));
