@@ -5,7 +5,12 @@
 namespace fabric {
 
 void Backlog::keep(LocalTime now, const BufferHold& hold) {
-  if (kept_.empty() || kept_.back().time != now || kept_.back().hold != hold)
+  // A source goes to and fro between the buffers of its pictures and of its sound.
+  constexpr std::ptrdiff_t kCompared = 3;
+  const auto is_same = [&](const Kept& kept) { return kept.time == now && kept.hold == hold; };
+  const auto lately =
+      std::find_if(kept_.rbegin(), kept_.rbegin() + std::min(kCompared, std::ssize(kept_)), is_same);
+  if (lately - kept_.rbegin() == std::min(kCompared, std::ssize(kept_)))
     kept_.push_back({hold, now, next_, packets_});
 }
 
@@ -41,7 +46,7 @@ Backlog::Found Backlog::find(Chain chain, PacketRange range) {
     const std::int64_t first = offset(entry.run);
     if (first < length && first + entry.run.count > 0) {
       found_.push_back(entry.run);
-      __builtin_prefetch(entry.run.data);
+      prefetch(entry.run.data, 1);
     }
     reaches_back = entry.in_order && first < 0;
     return !reaches_back;

@@ -28,9 +28,11 @@ class Backlog {
   void add(Chain& chain, const Run& run, bool in_order) {
     if (next_ - oldest_ == entries_.size()) [[unlikely]]
       grow();
-    entries_[next_ & mask_] = {
-        run, static_cast<std::uint32_t>(chain.newest < oldest_ ? 0 : next_ - chain.newest), in_order};
-    __builtin_prefetch(&entries_[(next_ + 16) & mask_], 1);
+    Entry& entry = entries_[next_ & mask_];
+    entry.run = run;
+    entry.back = chain.newest < oldest_ ? 0 : next_ - chain.newest;
+    entry.in_order = in_order;
+    prefetch<true>(&entries_[(next_ + 16) & mask_], 1);
     chain.newest = next_++;
     packets_ += run.count;
   }

@@ -28,6 +28,7 @@ void BigRuns::send() {
   if (parcels_.empty()) return;
   io_.spread(parcels_.size(), [this](std::size_t number) { send(parcels_[number]); });
   parcels_.clear();
+  holds_.clear();
 }
 
 void BigRuns::hand_off() {
@@ -35,6 +36,7 @@ void BigRuns::hand_off() {
   io_.hand_off([this, parcels = std::exchange(parcels_, {})] {
     for (const Parcel& parcel : parcels) send(parcel);
   });
+  holds_.clear();
 }
 
 }  // namespace fabric

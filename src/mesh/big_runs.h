@@ -26,6 +26,11 @@ class BigRuns {
     (same ? parcels_.back() : parcel_for(way, run.stream)).runs.push_back(run);
   }
 
+  // For the buffer that those just added lie in, if nothing else keeps it.
+  void hold(const BufferHold& hold) {
+    if (!parcels_.empty() && (holds_.empty() || holds_.back() != hold)) holds_.push_back(hold);
+  }
+
   void send();      // and returns when all have left
   void hand_off();  // those that have just been received
 
@@ -43,6 +48,7 @@ class BigRuns {
 
   Io& io_;
   std::vector<Parcel> parcels_;
+  std::vector<BufferHold> holds_;
   std::atomic<std::uint64_t> oversized_ = 0;
 };
 

@@ -19,8 +19,10 @@ std::uint64_t bytes_in(Nanos time, std::int64_t bits_per_second) {
 
 }  // namespace
 
-Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now)
+Forwarder::Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
+                     LocalTime now)
     : backlog_(0ns),
+      keepers_(self, paths),
       trunks_(trunks),
       joins_(joins),
       plant_(&plant),
@@ -33,6 +35,7 @@ Forwarder::Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& 
 void Forwarder::take_edition(LocalTime now, const Plant& plant) {
   plant_ = &plant;
   streams_ = Streams(plant);
+  keepers_.take_edition(plant);
   fanouts_.grow(streams_);
   asked_.grow(streams_);
   quotas_.grow(streams_);
@@ -52,8 +55,9 @@ void Forwarder::take_edition(LocalTime now, const Plant& plant) {
   }
 }
 
-void Forwarder::forward_backlog(const Run& run) {
+void Forwarder::forward_backlog(LocalTime now, const Run& run, const BufferHold& hold) {
   const StreamId stream = run.stream;
+  backlog_.keep(now, hold);
   backlog_.add(fanouts_[stream].chain, run, false);
   for (PortMask ports = asked_[stream].ports & fanouts_[stream].ports; ports != 0; ports &= ports - 1) {
     const PortId port = std::countr_zero(ports);
@@ -113,7 +117,7 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
     return;
   }
   subscribe(port, stream);
-  const PacketRange range{want.first(), want.count()};
+  const PacketRange range{want.first(), want.count(), want.repair()};
   if (relays_ && !joins_.joined(stream)) {
     join_upstream(now, stream, want.has_first() ? std::optional(range.first) : std::nullopt, port_bit(port));
   } else if (want.has_first() && !downstream.deferred.has(stream)) {
@@ -189,6 +193,7 @@ void Forwarder::stand_by(std::vector<StreamId> streams) {
 }
 
 void Forwarder::make_room_for(StreamId stream) {
+  keepers_.note(streams_.flow(stream), streams_.plane(stream));
   const Format& format = plant_->flows[streams_.flow(stream)].format;
   set_quota(stream,
             scale_ceil(packets_per_frame(format), retention_.count(), frame_period(format.rate).count()));
@@ -214,7 +219,7 @@ void Forwarder::leave_if_unwanted(StreamId stream) {
   joins_.leave(stream);
   asked_[stream] = {};  // or a later request would wait for an answer that has been and gone
   set_quota(stream, 0);
-  fanouts_[stream].chain = {};  // so that a later join's backlog is not taken to have arrived
+  fanouts_[stream] = {};  // so that a later join's backlog is not taken to have arrived
 }
 
 void Forwarder::set_quota(StreamId stream, std::uint32_t packets) {
@@ -225,6 +230,7 @@ void Forwarder::set_quota(StreamId stream, std::uint32_t packets) {
 // The backlog time is longer than a packet is kept, which leaves room for backfill and short stalls.
 void Forwarder::expire(LocalTime now) {
   constexpr std::uint64_t kSparePackets = 4096;
+  keepers_.review(now);
   relays_ ? backlog_.expire(now, largest_quota_ + kSparePackets) : backlog_.expire(now);
   std::erase_if(offered_, [&](const auto& each) { return abs(now - each.second) > longest_round_trip(); });
   for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > longest_round_trip();
@@ -249,7 +255,8 @@ std::optional<std::uint32_t> Forwarder::resume(LocalTime now, StreamId stream) {
   const auto unanswered =
       now - asked_[stream].at < longest_round_trip() ? asked_[stream].range : std::nullopt;
   await(now, stream, fanouts_[stream].ports);
-  const auto next = backlog_.next_sequence(fanouts_[stream].chain);
+  auto next = passed_to(now, stream);
+  if (!next) next = backlog_.next_sequence(fanouts_[stream].chain);
   return unanswered && (!next || wrapped_lead(unanswered->first, *next) < 0) ? unanswered->first : next;
 }
 
@@ -280,22 +287,36 @@ bool Forwarder::serve(LocalTime now) {
   return waiting;
 }
 
-// A join for the future gets the newest packet, so that the neighbour knows that it has taken effect.
+std::optional<std::uint32_t> Forwarder::passed_to(LocalTime now, StreamId stream) const {
+  const Fanout& fanout = fanouts_[stream];
+  const Nanos age{std::int64_t{coarse(now) - fanout.passed_at} << kCoarseShift};
+  return fanout.passed_at != 0 && age < retention_ ? std::optional(fanout.passed_to) : std::nullopt;
+}
+
+// A join for the future gets the newest packet, so that the neighbour knows that it has taken effect. Where
+// live media is not kept, the backlog cannot tell where an open range ends.
 void Forwarder::answer(LocalTime now, PortId port, Request request) {
-  const auto next =
-      request.range.count == 0 ? backlog_.next_sequence(fanouts_[request.stream].chain) : std::nullopt;
-  if (next && wrapped_lead(request.range.first, *next) >= 0) request.range.first = *next - 1;
   const Backlog::Chain chain = fanouts_[request.stream].chain;
-  Backlog::Found found = backlog_.find(chain, request.range);
-  // Until some backfill comes, a neighbour that has lately left the stream takes it for the old tail.
-  if (const auto next = found.runs.empty() && !found.missing && offered_.contains({port, request.stream})
-                            ? backlog_.next_sequence(chain)
-                            : std::nullopt)
-    found.runs = backlog_.find(chain, {*next - 1, 1}).runs;
+  const bool open = request.range.count == 0;
+  if (open) {
+    const auto kept = backlog_.next_sequence(chain);
+    const auto passed = passed_to(now, request.stream);
+    const bool passing = passed && (!kept || wrapped_lead(*passed, *kept) > 0);
+    if (const auto next = passing ? passed : kept) {
+      if (wrapped_lead(request.range.first, *next) >= 0) request.range.first = *next - 1;
+      if (passing) request.range.count = request.range.offset(*next);
+    }
+  }
+  const Backlog::Found found = backlog_.find(chain, request.range);
   send_first_part(port, request, found.runs);
   // An earlier join's answer may have come only in part, and nothing shows that its end is missing.
-  if (relays_ && request.range.count == 0) asked_[request.stream].ports |= port_bit(port);
-  if (relays_ && found.missing) ask_upstream(now, port_bit(port), request.stream, *found.missing);
+  if (relays_ && open) asked_[request.stream].ports |= port_bit(port);
+  if (relays_ && found.missing) {
+    ask_upstream(now, port_bit(port), request.stream,
+                 {found.missing->first, found.missing->count, request.range.repair});
+    if (request.range.repair)
+      keepers_.note_repair(now, streams_.flow(request.stream), streams_.plane(request.stream));
+  }
   ++requests_answered_;
 }
 
@@ -327,7 +348,8 @@ void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, P
   const bool recent =
       asked.range && (range.count == 0 ? may_yet_come(now, stream) : now - asked.at < kSameRequest);
   const PacketRange before = asked.range.value_or(range);
-  if (recent && before.covers(range)) {
+  // A join's answer has only what came before the live media that has since passed.
+  if (recent && before.covers(range) && (before.count != 0 || !passed_to(now, stream))) {
     asked.ports |= waiting;
     return;
   }

@@ -6,31 +6,46 @@
 
 #include "mesh/backlog.h"
 #include "mesh/joins.h"
+#include "mesh/keepers.h"
 #include "mesh/stream_table.h"
 
 namespace fabric {
 
 class Forwarder {
  public:
-  Forwarder(const Plant& plant, ProcessId self, Trunks& trunks, Joins& joins, LocalTime now);
+  Forwarder(const Plant& plant, ProcessId self, const Paths& paths, Trunks& trunks, Joins& joins,
+            LocalTime now);
 
   void take_edition(LocalTime now, const Plant& plant);
 
-  // Names the buffer that the next runs lie in.
+  // Names the buffer that a node's next runs lie in.
   void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }
 
-  void expect(StreamId stream) const { __builtin_prefetch(&fanouts_[stream], 1); }
+  // Likewise for what a router has received. Returns whether its live runs are to be kept.
+  bool take_in(LocalTime now, PortId port, std::size_t bytes, const BufferHold& hold) {
+    const bool kept = keepers_.keeps(port, bytes);
+    if (kept) backlog_.keep(now, hold);
+    return kept;
+  }
+
+  void expect(StreamId stream) const { prefetch<true>(&fanouts_[stream], sizeof(Fanout)); }
 
   [[gnu::always_inline]] void forward_live(const Run& run) {
     Fanout& fanout = fanouts_[run.stream];
     backlog_.add(fanout.chain, run, true);
-    for (PortMask ports = fanout.ports; ports != 0; ports &= ports - 1) {
-      trunks_.live(std::countr_zero(ports)).add(run);
-    }
+    send_live(fanout, run);
+  }
+
+  // Without keeping it.
+  [[gnu::always_inline]] void pass_live(LocalTime now, const Run& run) {
+    Fanout& fanout = fanouts_[run.stream];
+    fanout.passed_to = run.end();
+    fanout.passed_at = coarse(now);
+    send_live(fanout, run);
   }
 
   // An answer from upstream goes only to those who asked.
-  void forward_backlog(const Run& run);
+  void forward_backlog(LocalTime now, const Run& run, const BufferHold& hold);
 
   // For a node's own destinations.
   std::span<const Run> recall(StreamId stream, PacketRange range) {
@@ -58,7 +73,7 @@ class Forwarder {
   // Answers requests as far as each link's spare capacity allows. True if some still wait.
   bool serve(LocalTime now);
 
-  // Only while the trunks' queues are empty, since they point into what is kept.
+  // Only while no big runs wait, since they point into what is kept.
   void expire(LocalTime now);
 
   void count(const CounterSink& sink) const;
@@ -67,6 +82,8 @@ class Forwarder {
   struct Fanout {
     PortMask ports = 0;
     Backlog::Chain chain;
+    std::uint32_t passed_to = 0;  // the end of the latest live run that was not kept
+    std::uint32_t passed_at = 0;  // coarse(), or 0 for never
   };
 
   // The last request that went upstream, and who waits for answers.
@@ -95,6 +112,15 @@ class Forwarder {
     LocalTime drained_at;
   };
 
+  static constexpr int kCoarseShift = 20;
+  static std::uint32_t coarse(LocalTime time) { return (epoch_ns(time) >> kCoarseShift) | 1; }
+
+  [[gnu::always_inline]] void send_live(const Fanout& fanout, const Run& run) {
+    for (PortMask ports = fanout.ports; ports != 0; ports &= ports - 1)
+      trunks_.live(std::countr_zero(ports)).add(run);
+  }
+
+  std::optional<std::uint32_t> passed_to(LocalTime now, StreamId stream) const;  // within the backlog time
   bool may_carry(StreamId stream, PortId port) const;
   void on_want(LocalTime now, PortId port, const wire::Want& want);
   void on_restatement(PortId port, const wire::Hello& hello);
@@ -118,6 +144,7 @@ class Forwarder {
 
   StreamTable<Fanout> fanouts_;
   Backlog backlog_;
+  Keepers keepers_;
   Trunks& trunks_;
   Joins& joins_;
   const Plant* plant_;

@@ -71,6 +71,7 @@ void Joins::request(StreamId stream, PacketRange range) {
   want.set_stream(stream);
   want.set_first(range.first);
   want.set_count(range.count);
+  want.set_repair(range.repair);
 }
 
 void Joins::follow_paths(const std::function<std::optional<std::uint32_t>(StreamId)>& resume) {

@@ -11,24 +11,7 @@ using wire::kRunLabelBytes;
 // To send datagrams from where they arrived takes a call of their own, which costs what copying these would.
 constexpr std::size_t kLeastUncopiedBytes = 32 << 10;
 
-// A batch's datagrams are padded to one size, which need be no more than the fullest of them. That saves a
-// fifth of the bytes where packets of 1,200 travel alone. Small packets soon fill one, and end the search.
-std::size_t fullest_datagram(std::span<const wire::Run> runs, std::size_t room) {
-  std::size_t fullest = kKindBytes;
-  std::size_t used = kKindBytes;
-  for (const wire::Run& run : runs) {
-    if (kKindBytes + kRunLabelBytes + run.packet_bytes > room) continue;
-    for (std::size_t left = run.count; left > 0;) {
-      if (used + kRunLabelBytes + run.packet_bytes > room) used = kKindBytes;
-      const std::size_t packets = std::min(left, (room - used - kRunLabelBytes) / run.packet_bytes);
-      used += kRunLabelBytes + packets * run.packet_bytes;
-      left -= packets;
-      fullest = std::max(fullest, used);
-      if (fullest > room - room / 32) return room;
-    }
-  }
-  return fullest;
-}
+constexpr std::size_t kFirstBufferBytes = 4 << 10;
 
 const std::uint8_t* datagram_of(const wire::Run& run) { return run.data - kRunLabelBytes - kKindBytes; }
 
@@ -49,87 +32,109 @@ std::size_t ready_made(std::span<const wire::Run> runs, wire::TrunkKind kind, st
   return count;
 }
 
-std::size_t pack_copies(std::span<const wire::Run> runs, const Packaging& packaging, MutableBytes scratch,
-                        const SendBatch& send) {
-  constexpr std::size_t kLead = 4;
-  constexpr std::size_t kLongestPrefetch = 1536;
-  std::size_t oversized = 0;
-  const std::size_t tail = packaging.cue ? wire::Cue::kTailBytes : 0;
-  const std::size_t segment = std::min(fullest_datagram(runs, packaging.room) + tail, packaging.room);
-  std::uint8_t* const start = scratch.data();
-  std::uint8_t* const limit = start + std::min(kMaxBatchBytes / segment, kMaxBatchDatagrams) * segment;
-  std::uint8_t* next = start;
-  std::uint8_t* datagram_end = start;
-  std::uint8_t* label = nullptr;  // the last in this datagram, while more may go behind it
-  const auto open_datagram = [&] {
-    if (datagram_end == limit) {
-      send({Bytes(start, next), segment});
-      datagram_end = start;
-    } else {
-      std::memset(next, 0, datagram_end - next);
-    }
-    *datagram_end = static_cast<std::uint8_t>(packaging.kind);
-    next = datagram_end + kKindBytes;
-    datagram_end += segment;
-    label = nullptr;
-  };
+}  // namespace
 
-  for (std::size_t i = 0; i < runs.size(); ++i) {
-    if (i + kLead < runs.size())
-      prefetch(runs[i + kLead].data, std::min(runs[i + kLead].size(), kLongestPrefetch));
-    const wire::Run& run = runs[i];
-    const std::size_t packet_bytes = run.packet_bytes;
-    if (label != nullptr &&
-        (!run.follows(runs[i - 1]) || wire::label_count(label) + std::size_t{run.count} > wire::kLongestRun))
-      label = nullptr;
-    if (kKindBytes + kRunLabelBytes + packet_bytes > segment) {
-      oversized += run.count;
-      continue;
-    }
-    for (std::size_t done = 0; done < run.count;) {
-      if ((label == nullptr ? kRunLabelBytes : 0) + packet_bytes > std::size_t(datagram_end - next))
-        open_datagram();
-      if (label == nullptr) {
-        label = std::exchange(next, next + kRunLabelBytes);
-        wire::write_label(label, run.part(done, 0));
-      }
-      const auto free = static_cast<std::uint32_t>(datagram_end - next);
-      const std::size_t left = run.count - done;
-      const std::size_t packets = left * packet_bytes <= free ? left : free / run.packet_bytes;
-      copy_short(next, {run.data + done * packet_bytes, packets * packet_bytes});
-      wire::label_count(label) += packets;
-      next += packets * packet_bytes;
-      done += packets;
-    }
+void RunPacker::add_in_parts(const wire::Run& run) {
+  const std::uint32_t packet_bytes = run.packet_bytes;
+  if (kKindBytes + kRunLabelBytes + packet_bytes > room_) {
+    oversized_ += run.count;
+    return;
   }
-  if (packaging.cue) {
-    if (std::size_t(datagram_end - next) < wire::Cue::kTailBytes) open_datagram();
-    *(datagram_end - segment) = static_cast<std::uint8_t>(packaging.cue->kind());
-    wire::put16(std::exchange(next, next + wire::Cue::kTailBytes), packaging.cue->owed_from);
+  bool labelled = run.stream == stream_ && wire::may_share(label_, run);
+  for (std::uint32_t done = 0; done < run.count; labelled = false) {
+    if ((labelled ? 0 : kRunLabelBytes) + packet_bytes > std::size_t(datagram_end_ - next_)) {
+      open_datagram();
+      labelled = false;
+    }
+    if (!labelled) {
+      label_ = std::exchange(next_, next_ + kRunLabelBytes);
+      wire::write_label(label_, run);
+      wire::put32(label_ + 4, run.first + done);
+      wire::label_count(label_) = 0;
+    }
+    const std::uint32_t packets =
+        std::min(run.count - done, static_cast<std::uint32_t>(datagram_end_ - next_) / packet_bytes);
+    wire::label_count(label_) += packets;
+    copy_short(next_, {run.data + std::size_t{done} * packet_bytes, std::size_t{packets} * packet_bytes});
+    next_ += std::size_t{packets} * packet_bytes;
+    done += packets;
   }
-  if (next != start) send({Bytes(start, next), segment});
-  return oversized;
+  if (run.count > 0) stream_ = run.stream;
 }
 
-}  // namespace
+void RunPacker::open_datagram() {
+  const std::size_t most = std::min(kMaxBatchBytes / room_, kMaxBatchDatagrams) * room_;
+  const std::size_t needed = next_ == nullptr ? room_ : datagram_end_ - buffer_.data() + room_;
+  if (needed > std::min(buffer_.size(), most)) {
+    flush();
+    if (buffer_.size() < most) {
+      own_ = Table<std::uint8_t>(std::min(std::max({4 * own_.size(), kFirstBufferBytes, room_}), most));
+      buffer_ = own_;
+    }
+  }
+  if (next_ == nullptr) {
+    datagram_end_ = buffer_.data();
+  } else {
+    fullest_ = std::max(fullest_, room_ - (datagram_end_ - next_));
+    std::memset(next_, 0, datagram_end_ - next_);
+  }
+  *datagram_end_ = static_cast<std::uint8_t>(kind_);
+  next_ = datagram_end_ + kKindBytes;
+  datagram_end_ += room_;
+  stream_ = kNoStream;
+}
+
+// A batch's datagrams are padded to one size, which need be no more than the fullest of them. That saves a
+// fifth of the bytes where packets of 1,200 travel alone.
+void RunPacker::flush() {
+  if (next_ == nullptr) return;
+  std::uint8_t* const start = buffer_.data();
+  const std::size_t last = room_ - (datagram_end_ - next_);
+  const std::size_t others = (datagram_end_ - start) / room_ - 1;
+  const std::size_t fullest = std::max(std::exchange(fullest_, 0), last);
+  const std::size_t segment = fullest < room_ - room_ / 16 ? fullest : room_;
+  for (std::size_t i = 1; i <= others && segment < room_; ++i)
+    std::memmove(start + i * segment, start + i * room_, segment);
+  next_ = datagram_end_ = nullptr;
+  stream_ = kNoStream;
+  send_({Bytes(start, others * segment + last), segment});
+}
+
+void RunPacker::flush(const wire::Cue& cue) {
+  if (std::size_t(datagram_end_ - next_) < wire::Cue::kTailBytes) open_datagram();
+  *(datagram_end_ - room_) = static_cast<std::uint8_t>(cue.kind());
+  wire::put16(std::exchange(next_, next_ + wire::Cue::kTailBytes), cue.owed_from);
+  flush();
+}
 
 std::size_t pack_runs(std::span<const wire::Run> runs, const Packaging& packaging, MutableBytes scratch,
                       const SendBatch& send) {
-  std::size_t oversized = 0;
-  std::size_t sent = 0;
+  constexpr std::size_t kLead = 4;
+  constexpr std::size_t kLongestPrefetch = 1536;
+  // Packets of one size that travel alone need not be moved up afterwards.
+  const std::size_t alone = runs.empty() ? 0 : kKindBytes + kRunLabelBytes + runs.front().packet_bytes;
+  const auto is_alike = [&](const wire::Run& run) { return run.packet_bytes == runs.front().packet_bytes; };
+  const bool uniform = alone > packaging.room * 2 / 3 && std::ranges::all_of(runs, is_alike);
+  RunPacker packer(uniform ? std::min(alone, packaging.room) : packaging.room, packaging.kind,
+                   std::cref(send), scratch);
   for (std::size_t at = 0; at < runs.size();) {
     const std::size_t segment = runs[at].datagram_bytes;
     const std::size_t count = segment == 0 ? 0 : ready_made(runs.subspan(at), packaging.kind, packaging.room);
+    const std::size_t end = at + std::max<std::size_t>(count, 1);
     if (count * segment >= kLeastUncopiedBytes) {
-      oversized +=
-          pack_copies(runs.subspan(sent, at - sent), {packaging.room, packaging.kind}, scratch, send);
-      const wire::Run& last = runs[at + count - 1];
+      packer.flush();
+      const wire::Run& last = runs[end - 1];
       send({Bytes(datagram_of(runs[at]), datagram_of(last) + last.datagram_bytes), segment});
-      sent = at + count;
+      at = end;
     }
-    at += std::max<std::size_t>(count, 1);
+    for (; at < end; ++at) {
+      if (at + kLead < runs.size())
+        prefetch(runs[at + kLead].data, std::min(runs[at + kLead].size(), kLongestPrefetch));
+      packer.add(runs[at]);
+    }
   }
-  return oversized + pack_copies(runs.subspan(sent), packaging, scratch, send);
+  packer.flush();
+  return packer.oversized();
 }
 
 }  // namespace fabric

@@ -7,17 +7,57 @@
 
 namespace fabric {
 
+using SendBatch = std::function<void(Datagrams)>;
+
+// Copies each run into a batch as it comes, while its bytes are still in the cache, and sends each batch as
+// it fills. A run is cut where a datagram ends, and the parts that an earlier hop cut share a label again.
+class RunPacker {
+ public:
+  // `room` is the largest datagram. With no `buffer` it has its own, which grows with its traffic.
+  RunPacker(std::size_t room, wire::TrunkKind kind, SendBatch send, MutableBytes buffer = {})
+      : room_(room), kind_(kind), send_(std::move(send)), buffer_(buffer) {}
+
+  void add(const wire::Run& run) {
+    const std::size_t size = run.size();
+    if (wire::kRunLabelBytes + size > std::size_t(datagram_end_ - next_) || run.stream == stream_)
+      return add_in_parts(run);
+    wire::write_label(label_ = next_, run);
+    stream_ = run.stream;
+    next_ += wire::kRunLabelBytes + size;
+    copy_short(next_ - size, {run.data, size});
+  }
+
+  void flush();
+  void flush(const wire::Cue& cue);  // on the last datagram, which is sent even with no run to carry
+
+  std::uint64_t oversized() const { return oversized_; }  // packets that fitted no datagram
+
+ private:
+  static constexpr wire::StreamId kNoStream = ~wire::StreamId{0};
+
+  void add_in_parts(const wire::Run& run);
+  void open_datagram();
+
+  std::uint8_t* next_ = nullptr;  // null while there is no batch
+  std::uint8_t* datagram_end_ = nullptr;
+  std::uint8_t* label_ = nullptr;      // the last in this datagram
+  wire::StreamId stream_ = kNoStream;  // that label's
+  std::size_t fullest_ = 0;            // of the batch's other datagrams
+  std::size_t room_;
+  wire::TrunkKind kind_;
+  SendBatch send_;
+  MutableBytes buffer_;
+  Table<std::uint8_t> own_;
+  std::uint64_t oversized_ = 0;
+};
+
 struct Packaging {
   std::size_t room = 0;  // the largest datagram
   wire::TrunkKind kind = wire::TrunkKind::live;
-  std::optional<wire::Cue> cue;  // for the last datagram, which is then sent even with no run to carry
 };
 
-using SendBatch = std::function<void(Datagrams)>;
-
-// Sends the runs, in order, in as few batches as may be. A run is cut where a datagram ends, and the parts
-// that an earlier hop cut share a label again. `scratch` has kMaxBatchBytes. Returns how many packets fitted
-// no datagram.
+// Sends the runs, in order, and those that lie as a whole batch without copying them. `scratch` has
+// kMaxBatchBytes. Returns how many packets fitted no datagram.
 std::size_t pack_runs(std::span<const wire::Run> runs, const Packaging& packaging, MutableBytes scratch,
                       const SendBatch& send);
 

@@ -30,7 +30,7 @@ Station::Station(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       trunks_(plant, self, io, now),
       link_states_(plant, self, paths_, trunks_, now),
       joins_(plant, self, paths_, trunks_),
-      forwarder_(plant, self, trunks_, joins_, now),
+      forwarder_(plant, self, paths_, trunks_, joins_, now),
       slots_(plant, self, io, trunks_),
       appointments_(plant.tick),
       hurries_(plant, self, clock_, paths_, trunks_, appointments_),
@@ -160,9 +160,7 @@ void Station::pass_alarm(LocalTime now) {
   }
 }
 
-void Station::flush_early(LocalTime now) {
-  trunks_.flush_live();
-  trunks_.flush_backlog();
+void Station::forget_early(LocalTime now) {
   pass_on();
   forwarder_.expire(now);
 }

@@ -45,7 +45,7 @@ class Station : public Machine {
   template <class Expect, class Media>
   void receive(LocalTime now, PortId port, Datagrams datagrams, Expect expect, Media media) {
     link_states_.heard(now, port);
-    constexpr std::ptrdiff_t kRunsAtOnce = 256;
+    constexpr std::ptrdiff_t kRunsAtOnce = 64;
     const std::size_t longest = datagrams.segment == 0 ? datagrams.bytes.size() : datagrams.segment;
     runs_.resize(std::max(runs_.size(), kRunsAtOnce + wire::most_runs(longest)));
     Run* end = runs_.data();
@@ -72,8 +72,8 @@ class Station : public Machine {
     hand_over();
   }
 
-  // Sends what is queued without waiting for the tick, so that what it points to can be let go.
-  void flush_early(LocalTime now);
+  // Lets go of what a burst has pushed out of the backlog, without waiting for the tick.
+  void forget_early(LocalTime now);
 
   // For work(): when the next wake-up comes, whatever that returns.
   LocalTime anyway() const { return anyway_; }
@@ -84,6 +84,7 @@ class Station : public Machine {
   const StrainGauge& gauge() const { return gauge_; }
   LinkStates& link_states() { return link_states_; }
   Hurries& hurries() { return hurries_; }
+  BigRuns& big() { return trunks_.big(); }
   Slots& slots() { return slots_; }
   Joins& joins() { return joins_; }
   Forwarder& forwarder() { return forwarder_; }

@@ -65,6 +65,7 @@ struct PacketRange {
 
   std::uint32_t first = 0;
   std::uint32_t count = 0;  // 0: up to the newest
+  bool repair = false;      // a node has missed them
 
   std::uint32_t length() const { return count == 0 ? kLongest : count; }
   bool contains(std::uint32_t sequence) const { return offset(sequence) < length(); }

@@ -4,6 +4,13 @@
 
 namespace fabric {
 
+TrunkQueue::TrunkQueue(Io& io, BigRuns& big, const BigRuns::Way& way)
+    : packer_(way.datagram_bytes, way.kind,
+              [&io, port = way.port, lane = way.kind == wire::TrunkKind::live ? Lane::live : Lane::urgent](
+                  Datagrams batch) { io.send_trunk(port, lane, batch); }),
+      big_(&big),
+      way_(way) {}
+
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
     : io_(io), big_(io), sequence_(epoch_ns(now)) {
@@ -14,11 +21,10 @@ void Trunks::take_edition(const Plant& plant, ProcessId self) {
   for (const Port& port : std::span(plant.processes[self].ports).subspan(port_count())) {
     datagram_bytes_.push_back(std::min(plant.links[port.link].mtu - wire::kIpAndUdpBytes, kMaxBatchBytes));
     BigRuns::Way way{static_cast<PortId>(port_count()), static_cast<std::uint16_t>(datagram_bytes_.back())};
-    live_.emplace_back(big_, way);
+    live_.emplace_back(io_, big_, way);
     way.kind = wire::TrunkKind::backlog;
-    backlog_.emplace_back(big_, way);
+    backlog_.emplace_back(io_, big_, way);
   }
-  batch_.resize(kMaxBatchBytes);
 }
 
 std::size_t Trunks::control_room(PortId port) const {
@@ -35,22 +41,10 @@ void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
   message.Clear();
 }
 
-void Trunks::flush_live() {
-  for (PortId port = 0; port < live_.size(); ++port) flush(port, live_[port], wire::TrunkKind::live);
-}
-
-void Trunks::flush_live(PortId port, wire::Cue cue) { flush(port, live_[port], wire::TrunkKind::live, cue); }
+void Trunks::flush_live(PortId port, wire::Cue cue) { live_[port].packer_.flush(cue); }
 
 void Trunks::flush_backlog() {
-  for (PortId port = 0; port < backlog_.size(); ++port) flush(port, backlog_[port], wire::TrunkKind::backlog);
-}
-
-void Trunks::flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind, std::optional<wire::Cue> cue) {
-  if (queue.runs_.empty() && !cue) return;
-  const Lane lane = kind == wire::TrunkKind::live ? Lane::live : Lane::urgent;
-  oversized_ += pack_runs(queue.runs_, {datagram_bytes_[port], kind, cue}, batch_,
-                          [this, port, lane](Datagrams batch) { io_.send_trunk(port, lane, batch); });
-  queue.runs_.clear();
+  for (TrunkQueue& queue : backlog_) queue.packer_.flush();
 }
 
 void Trunks::count(const CounterSink& sink) const {
@@ -60,7 +54,10 @@ void Trunks::count(const CounterSink& sink) const {
   };
   sink("live_bytes_sent", bytes(live_));
   sink("backlog_bytes_sent", bytes(backlog_));
-  sink("packets_over_mtu", oversized_ + big_.oversized());
+  std::uint64_t oversized = big_.oversized();
+  for (PortId port = 0; port < port_count(); ++port)
+    oversized += live_[port].packer_.oversized() + backlog_[port].packer_.oversized();
+  sink("packets_over_mtu", oversized);
 }
 
 }  // namespace fabric

@@ -9,10 +9,10 @@
 
 namespace fabric {
 
-// The runs waiting for one lane of one trunk. Their bytes stay where they are until they are sent.
+// One lane of one trunk. What does not fill a batch waits here.
 class TrunkQueue {
  public:
-  TrunkQueue(BigRuns& big, const BigRuns::Way& way) : big_(&big), way_(way) {}
+  TrunkQueue(Io& io, BigRuns& big, const BigRuns::Way& way);
 
   void add(const Run& run) {
     bytes_ += wire::kRunLabelBytes + run.size();
@@ -20,8 +20,7 @@ class TrunkQueue {
       big_bytes_ += wire::kRunLabelBytes + run.size();
       return big_->add(way_, run);
     }
-    runs_.push_back(run);
-    __builtin_prefetch(&runs_.back() + 16, 1);
+    packer_.add(run);
   }
 
   std::uint64_t bytes() const { return bytes_; }                    // ever queued
@@ -30,8 +29,8 @@ class TrunkQueue {
  private:
   friend class Trunks;
 
-  Table<Run> runs_;
   std::uint64_t bytes_ = 0;
+  RunPacker packer_;
   std::uint64_t big_bytes_ = 0;
   BigRuns* big_;
   BigRuns::Way way_;
@@ -54,21 +53,16 @@ class Trunks {
   // Numbers the message, sends it, and clears it for reuse.
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
 
-  void flush_live();
   void flush_live(PortId port, wire::Cue cue);  // which is sent even if nothing else is
   void flush_backlog();
   BigRuns& big() { return big_; }  // which those leave waiting
   void count(const CounterSink& sink) const;
 
  private:
-  void flush(PortId port, TrunkQueue& queue, wire::TrunkKind kind, std::optional<wire::Cue> cue = {});
-
   Io& io_;
   BigRuns big_;
   std::vector<TrunkQueue> live_;
   std::vector<TrunkQueue> backlog_;
-  Table<std::uint8_t> batch_;  // every trunk is packed in this one, which so stays in the cache
-  std::uint64_t oversized_ = 0;
   std::vector<std::size_t> datagram_bytes_;
   std::vector<std::uint8_t> control_;
   std::uint64_t sequence_;

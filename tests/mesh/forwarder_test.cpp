@@ -37,7 +37,7 @@ TEST(Forwarder, ALongAnswerGoesNoFasterThanItsLink) {
   const Paths paths(plant);
   Trunks trunks(plant, self, io, now);
   Joins joins(plant, self, paths, trunks);
-  Forwarder forwarder(plant, self, trunks, joins, now);
+  Forwarder forwarder(plant, self, paths, trunks, joins, now);
   const std::vector<std::uint8_t> content(100'000);
   forwarder.keep(now, nullptr);
   for (std::uint32_t first = 0; first < 10'000; first += 100)

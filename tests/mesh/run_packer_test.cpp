@@ -97,18 +97,39 @@ TEST(RunPacker, PadsDatagramsOnlyToTheFullest) {
 TEST(RunPacker, PutsACueOnTheLastDatagramOrSendsItAlone) {
   const Buffer content = noise();
   const wire::Run run{.data = content.data(), .packet_bytes = 96, .count = 20};
-  Buffer scratch(kMaxBatchBytes);
   std::vector<int> kinds;
-  for (const std::size_t runs : {1, 0}) {
-    pack_runs({&run, runs}, {.room = 1472, .cue = wire::Cue{.owed_from = 513}}, scratch,
-              [&](Datagrams batch) {
-                wire::for_each_datagram(batch, [&](TrunkKind kind, Bytes body) {
-                  kinds.push_back(static_cast<int>(kind));
-                  EXPECT_TRUE(!wire::is_cue(kind) || wire::Cue::read(kind, body).owed_from == 513);
-                });
-              });
-  }
+  RunPacker packer(1472, TrunkKind::live, [&](Datagrams batch) {
+    wire::for_each_datagram(batch, [&](TrunkKind kind, Bytes body) {
+      kinds.push_back(static_cast<int>(kind));
+      EXPECT_TRUE(!wire::is_cue(kind) || wire::Cue::read(kind, body).owed_from == 513);
+    });
+  });
+  packer.add(run);
+  packer.flush({.owed_from = 513});
+  packer.flush({.owed_from = 513});
   EXPECT_THAT(kinds, testing::ElementsAre(1, 4, 4));
+}
+
+TEST(RunPacker, NeedsNoRunAfterItIsAddedAndGrowsToWholeBatches) {
+  const Buffer content = noise();
+  std::vector<wire::Run> runs;
+  for (std::uint32_t i = 0; i < 400; ++i)
+    runs.push_back({.data = &content[960 * i], .stream = i % 4, .first = i, .packet_bytes = 96, .count = 10});
+  std::deque<Buffer> batches;
+  std::vector<wire::Run> received(2 * runs.size());
+  wire::Run* end = received.data();
+  RunPacker packer(1472, TrunkKind::live, [&](Datagrams batch) {
+    wire::for_each_datagram({batches.emplace_back(batch.bytes.begin(), batch.bytes.end()), batch.segment},
+                            [&](TrunkKind, Bytes body) { EXPECT_TRUE(wire::read_runs(body, 4, end)); });
+  });
+  for (wire::Run run : runs) {
+    const Buffer passing(run.data, run.data + run.size());
+    run.data = passing.data();
+    packer.add(run);
+  }
+  EXPECT_GT(batches.back().size(), kMaxBatchBytes - 2 * 1472);
+  packer.flush();
+  EXPECT_EQ(packets_of({received.data(), end}), packets_of(runs));
 }
 
 TEST(RunPacker, SendsBigPacketsOnFromWhereTheyArrived) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "mesh/keepers.h"
 #include "plant/paths.h"
 #include "plant/timetable.h"
 #include "plant/timing.h"
@@ -44,13 +45,14 @@ double plain_rtp_load(const Format& format) {
 // Adds up routes, counting each flow once wherever it passes.
 class Tally {
  public:
-  explicit Tally(const Plant& plant)
+  Tally(const Plant& plant, bool backfill)
       : sum{std::vector<double>(plant.links.size()),
             std::vector(plant.processes.size(),
                         kPerTick / std::chrono::duration<double>(beat_period(plant)).count()),
             std::vector<double>(plant.processes.size())},
         plant_(plant),
         paths_(plant),
+        backfill_(backfill),
         kept_per_bit_(std::chrono::duration<double>(backlog_time(plant)).count() / 8),
         joined_(plant.processes.size() * plant.flows.size() * std::size(kPlanes)) {}
 
@@ -76,6 +78,12 @@ class Tally {
   Estimate sum;
 
  private:
+  // Big pictures may well fill a link enough to be kept anyway.
+  bool keeps(ProcessId router, FlowId flow, Plane plane) const {
+    return backfill_ || plant_.flows[flow].format.big() ||
+           !has_near_keeper(plant_, paths_.path(router, flow, plane));
+  }
+
   void join(ProcessId at, FlowId flow, Plane plane, double bits) {
     for (auto port = paths_.upstream(at, flow, plane); port; port = paths_.upstream(at, flow, plane)) {
       auto seen = joined_[(at * plant_.flows.size() + flow) * std::size(kPlanes) + static_cast<int>(plane)];
@@ -85,7 +93,7 @@ class Tally {
       sum.link_bits[hop.link] += bits;
       for (const ProcessId end : {at, hop.peer})
         sum.load[end] += kPerBit * cost_share(plant_.flows[flow].format) * bits;
-      if (plant_.processes[at].role == Role::router)
+      if (plant_.processes[at].role == Role::router && keeps(at, flow, plane))
         sum.memory[at] += kKeptByForwarder * kept_per_bit_ * bits;
       at = hop.peer;
     }
@@ -93,6 +101,7 @@ class Tally {
 
   const Plant& plant_;
   const Paths paths_;
+  bool backfill_;  // which every router keeps
   double kept_per_bit_;
   std::vector<bool> joined_;
   std::set<std::pair<ProcessId, FlowId>> feeds_;
@@ -100,7 +109,7 @@ class Tally {
 
 // By process, for a salvo that is spread over the destinations and the `unwatched` sources.
 std::vector<double> memory_for_salvo(const Plant& plant, const std::vector<SourceId>& unwatched) {
-  Tally tally(plant);
+  Tally tally(plant, true);
   const std::vector<DestinationId> destinations = present(plant.destinations);
   const std::size_t routes = unwatched.empty() ? 0 : std::min(kSalvoRoutes, destinations.size());
   for (std::size_t i = 0; i < routes; ++i) {
@@ -124,7 +133,7 @@ bool may_carry_big_pictures(const Plant& plant, ProcessId self) {
 }
 
 Estimate estimate(const Plant& plant) {
-  Tally tally(plant);
+  Tally tally(plant, false);
   for (const Flow& flow : plant.flows) tally.capture(flow);
   std::vector<bool> watched(plant.sources.size());
   for (const Destination& destination : plant.destinations) {

@@ -26,7 +26,7 @@ void RouterRole::take_edition(LocalTime now, const Plant& plant) {
 
 // A stream is taken only from the neighbour that it was asked of, so no packet can circle.
 void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
-  forwarder().keep(now, hold);
+  const bool kept = forwarder().take_in(now, port, datagrams.bytes.size(), hold);
   const auto expect = [&](StreamId stream) {
     joins().expect(stream);
     forwarder().expect(stream);
@@ -41,18 +41,21 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
       packets_received_ += run.count;
       if (!joins().comes_from(run.stream, port)) {
         packets_unwanted_ += run.count;
-      } else if (live) {
+      } else if (!live) {
+        forwarder().forward_backlog(now, run, hold);
+      } else if (kept) {
         forwarder().forward_live(run);
       } else {
-        forwarder().forward_backlog(run);
+        forwarder().pass_live(now, run);
       }
     }
   });
-  if (wire::is_big(datagrams.bytes)) return;
+  big().hold(hold);
+  if (!kept || wire::is_big(datagrams.bytes)) return;
   queued_bytes_ += datagrams.bytes.size();
   if (queued_bytes_ < kMostQueuedBytes) return;
   queued_bytes_ = 0;
-  flush_early(now);
+  forget_early(now);
 }
 
 void RouterRole::on_control(LocalTime now, ProcessId from, std::string_view message) {

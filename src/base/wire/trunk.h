@@ -83,12 +83,6 @@ struct Run {
     run.datagram_bytes = 0;
     return run;
   }
-
-  // Whether one label could stand for both.
-  bool follows(const Run& earlier) const {
-    return stream == earlier.stream && first == earlier.end() && packet_bytes == earlier.packet_bytes &&
-           stamp == earlier.stamp;
-  }
 };
 
 inline std::uint8_t& label_count(std::uint8_t* label) { return label[8]; }
@@ -104,6 +98,13 @@ inline void write_label(std::uint8_t* out, const Run& run) {
 inline void restamp_in_place(const Run& run) {
   if (run.datagram_bytes != 0)
     std::memcpy(const_cast<std::uint8_t*>(run.data) - sizeof run.stamp, run.stamp.data(), sizeof run.stamp);
+}
+
+// Whether a label of the run's stream could stand for the run too.
+inline bool may_share(const std::uint8_t* label, const Run& run) {
+  return get32(label + 4) + label[8] == run.first && get32(label) % kBigBit == run.packet_bytes &&
+         std::size_t{label[8]} + run.count <= kLongestRun &&
+         std::memcmp(label + 9, run.stamp.data(), sizeof run.stamp) == 0;
 }
 
 // Calls visit(kind, body) for each datagram.
@@ -134,13 +135,12 @@ inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
     const std::size_t size = word % kBigBit * rest[8];
     if (word >> kStreamShift >= stream_count || size == 0 || kRunLabelBytes + size > rest.size())
       return false;
-    out->data = &rest[kRunLabelBytes];
-    out->stream = word >> kStreamShift;
-    out->first = get32(&rest[4]);
-    out->packet_bytes = word % kBigBit;
-    out->big = (word & kBigBit) != 0;
-    out->datagram_bytes = 0;
-    out->count = rest[8];
+    *out = {.data = &rest[kRunLabelBytes],
+            .stream = word >> kStreamShift,
+            .first = get32(&rest[4]),
+            .packet_bytes = static_cast<std::uint16_t>(word % kBigBit),
+            .big = (word & kBigBit) != 0,
+            .count = rest[8]};
     std::memcpy(out->stamp.data(), &rest[9], sizeof(RunStamp));
     ++out;
     rest = rest.subspan(kRunLabelBytes + size);

@@ -39,8 +39,8 @@ FaultInjector::FaultInjector(const Plant& plant, ProcessId self, std::uint64_t s
 
 void FaultInjector::take_edition(const Plant& plant) {
   plant_ = &plant;
-  last_on_port_.resize(plant.processes[self_].ports.size());
-  busy_until_.resize(last_on_port_.size());
+  inlets_.resize(plant.processes[self_].ports.size());
+  busy_until_.resize(inlets_.size());
   last_control_.resize(plant.processes.size());
   ways_until_ = TrueTime::min();
 }
@@ -84,6 +84,11 @@ void FaultInjector::refresh(TrueTime now) {
       worsen(ways_[way].impairment, fault.impairment);
     }
   }
+  for (PortId port = 0; port < inlets_.size(); ++port) {
+    const Port& end = plant_->processes[self_].ports[port];
+    inlets_[port].way = ways_[way_from(end.peer, end.link)];
+    inlets_[port].ptp_aware = plant_->links[end.link].ptp_aware;
+  }
 }
 
 // Both lanes share one queue.
@@ -101,15 +106,15 @@ TrueTime FaultInjector::cross(const Impairment& impairment, TrueTime sent) {
 Passage FaultInjector::pass(PortId port, Traffic traffic, TrueTime sent, std::size_t datagrams,
                             std::size_t bytes) {
   if (sent >= ways_until_) refresh(sent);
-  const Port& end = plant_->processes[self_].ports[port];
-  const auto& [impairment, cut, queue] = ways_[way_from(end.peer, end.link)];
-  TrueTime& last = last_on_port_[port][static_cast<std::size_t>(traffic)];
+  Inlet& inlet = inlets_[port];
+  const auto& [impairment, cut, queue] = inlet.way;
+  TrueTime& last = inlet.last[static_cast<std::size_t>(traffic)];
   if (cut) return {.at = std::max(last, sent)};
 
   const bool waits = queue && traffic != Traffic::clock;
   last = std::max(last, cross(impairment, waits ? queue_for(port, sent, bytes / *queue) : sent));
   Passage passage{.at = last, .delivered = datagrams < 64 ? (1ULL << datagrams) - 1 : ~0ULL};
-  if (plant_->links[end.link].ptp_aware) passage.correction = last - sent - impairment.delay;
+  if (inlet.ptp_aware) passage.correction = last - sent - impairment.delay;
   if (impairment.loss == 0 && impairment.reorder == 0) return passage;
 
   // A clock message that was overtaken would need a correction of its own.

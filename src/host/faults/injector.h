@@ -62,6 +62,11 @@ class FaultInjector {
     bool cut = false;
     std::optional<double> queue;  // the share of its capacity to which it is held
   };
+  struct Inlet {  // all that a datagram needs, in one place
+    Way way;
+    bool ptp_aware = false;
+    std::array<TrueTime, 3> last{};  // by traffic
+  };
   struct Hop {  // of a control path toward this process
     std::size_t way = 0;
     ProcessId next = 0;
@@ -83,8 +88,8 @@ class FaultInjector {
   TrueTime ways_until_ = TrueTime::min();
   std::vector<Way> ways_;
   std::vector<std::optional<Hop>> hops_;  // by sender; empty until needed
-  std::vector<std::array<TrueTime, 3>> last_on_port_;
-  std::vector<TrueTime> busy_until_;  // by port
+  std::vector<Inlet> inlets_;             // by port
+  std::vector<TrueTime> busy_until_;      // by port
   std::vector<TrueTime> last_control_;
 };
 

@@ -13,23 +13,21 @@ constexpr std::size_t padding(std::size_t size, std::size_t unit) { return (unit
 
 ChunkPool::ChunkPool(std::size_t limit_bytes) : most_chunks_(limit_bytes / kChunkBytes) {}
 
-MutableBytes ChunkPool::space() {
+MutableBytes ChunkPool::Cursor::space() {
   if (hold_.use_count() == 1) used_ = 0;
-  if (!hold_ || used_ + kMaxReceiveBytes > kChunkBytes) open_chunk();
+  if (!hold_ || used_ + kMaxReceiveBytes > kChunkBytes) {
+    hold_.reset();
+    Chunk chunk = pool_.take();
+    chunk_ = chunk.data;
+    hold_ = std::move(chunk.hold);
+    used_ = 0;
+  }
   return hold_ ? MutableBytes{chunk_ + used_, kMaxReceiveBytes} : MutableBytes{};
 }
 
-const BufferHold& ChunkPool::keep(std::size_t size) {
+const BufferHold& ChunkPool::Cursor::keep(std::size_t size) {
   used_ += size + padding(size, kCacheLine);
   return hold_;
-}
-
-void ChunkPool::open_chunk() {
-  hold_.reset();
-  Chunk chunk = take();
-  chunk_ = chunk.data;
-  hold_ = std::move(chunk.hold);
-  used_ = 0;
 }
 
 ChunkPool::Chunk ChunkPool::take() {

@@ -17,11 +17,24 @@ class ChunkPool {
   // Only the chunks that are ever used take memory.
   explicit ChunkPool(std::size_t limit_bytes);
 
-  // Room for the largest receive. Empty if every chunk is held.
-  MutableBytes space();
+  // Fills one chunk after another. What is kept and what is not should have one each, since a chunk that
+  // nothing holds is filled again at once, while it is still in the cache.
+  class Cursor {
+   public:
+    explicit Cursor(ChunkPool& pool) : pool_(pool) {}
 
-  // Keeps the first `size` bytes of the last space() for as long as a copy of the result is held.
-  const BufferHold& keep(std::size_t size);
+    // Room for the largest receive. Empty if every chunk is held.
+    MutableBytes space();
+
+    // Keeps the first `size` bytes of the last space() for as long as a copy of the result is held.
+    const BufferHold& keep(std::size_t size);
+
+   private:
+    ChunkPool& pool_;
+    std::uint8_t* chunk_ = nullptr;
+    std::size_t used_ = 0;
+    BufferHold hold_;
+  };
 
   // A whole chunk, for a caller that fills it by itself. It has no hold if every chunk is held.
   struct Chunk {
@@ -34,16 +47,11 @@ class ChunkPool {
   void tend();
 
  private:
-  void open_chunk();
-
   std::size_t most_chunks_;
   std::map<std::uint8_t*, Table<std::uint8_t>> chunks_;
   std::vector<std::uint8_t*> free_;  // from the highest down
   std::size_t least_free_ = 0;       // since chunks were last freed
   int tendings_ = 0;
-  std::uint8_t* chunk_ = nullptr;
-  std::size_t used_ = 0;
-  BufferHold hold_;
 };
 
 }  // namespace fabric::runtime

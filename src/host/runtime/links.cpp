@@ -44,7 +44,11 @@ bool ends_with(Bytes whole, Bytes end) {
 
 Links::Links(const Plant& plant, ProcessId self, const PortLayout& layout, FaultInjector& faults,
              std::string key)
-    : faults_(faults), key_(std::move(key)), pool_(kPoolBytes), clock_batch_(kMaxClockBytes) {
+    : faults_(faults),
+      key_(std::move(key)),
+      relays_(plant.processes[self].role == Role::router),
+      pool_(kPoolBytes),
+      clock_batch_(kMaxClockBytes) {
   take_edition(plant, self, layout);
 }
 
@@ -183,7 +187,7 @@ void Links::receive_trunks(Socket& socket, Traffic traffic) {
   for (socket.more = false; socket.receives < kMaxReceivesAtOnce; ++socket.receives) {
     socket.more = counts_.bytes_received - before >= kPartBytes;
     if (socket.more) return;
-    const MutableBytes space = pool_.space();
+    const MutableBytes space = room_for(traffic).space();
     const std::optional<Received> received = socket.outlet.socket().receive(space);
     if (!received) return;
     if (space.empty()) {
@@ -209,7 +213,7 @@ void Links::receive_clocks(Socket& socket) {
   for (std::size_t taken = 0; taken < kMaxReceivesAtOnce; taken += ReceiveBatch::kCount) {
     const auto batch = clock_batch_.receive(socket.outlet.socket().descriptor());
     for (Received received : batch) {
-      const MutableBytes space = pool_.space();
+      const MutableBytes space = room_for(Traffic::clock).space();
       if (space.empty()) {
         ++counts_.no_memory;
         continue;
@@ -240,7 +244,7 @@ void Links::admit(std::size_t socket, const Received& received, const BufferHold
 }
 
 void Links::admit(const Socket& socket, Traffic traffic, const Received& received) {
-  admit(socket, traffic, received, pool_.keep(received.bytes.size()),
+  admit(socket, traffic, received, room_for(traffic).keep(received.bytes.size()),
         traffic == Traffic::urgent ? urgent_
         : traffic == Traffic::live ? live_
                                    : clocks_);

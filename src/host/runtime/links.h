@@ -96,6 +96,9 @@ class Links {
   using Group = std::pair<std::string, std::size_t>;  // one set of ports at one of the process's addresses
 
   Socket& socket(std::size_t group, Traffic traffic) { return sockets_[group * kChannels + index(traffic)]; }
+  ChunkPool::Cursor& room_for(Traffic traffic) {
+    return traffic == Traffic::live || !relays_ ? live_room_ : other_room_;
+  }
   static std::size_t index(Traffic traffic) { return static_cast<std::size_t>(traffic); }
 
   void report_departures(int socket, const Oscillator& oscillator, Machine& machine);
@@ -112,12 +115,15 @@ class Links {
 
   FaultInjector& faults_;
   std::string key_;
+  bool relays_;  // and so keeps backfill
   std::vector<Neighbour> neighbours_;
   std::vector<security::Seal> seals_;  // by port, or none
   std::vector<Group> groups_;
   std::vector<Socket> sockets_;  // kChannels for each group
   std::size_t receive_limit_ = kWantedBufferBytes;
   ChunkPool pool_;
+  ChunkPool::Cursor live_room_{pool_};
+  ChunkPool::Cursor other_room_{pool_};
   ReceiveBatch clock_batch_;
   DueQueue<Arrival> urgent_;
   DueQueue<Arrival> live_;

@@ -105,7 +105,7 @@ void Capture::poll(LocalTime now) {
   prefetch<true>(senders_.data(), senders_.size() * sizeof(Sender));
   for (const Sender& sender : senders_) {
     if (sender.due > polled_) continue;
-    __builtin_prefetch(sender.input);
+    prefetch(sender.input, 1);
     for (const Plane plane : kPlanes) forwarder_.expect(streams_.of(sender.flow, plane));
   }
   const PlantTime confirmed = clock_.confirmed_in_all_planes(now);

@@ -27,22 +27,20 @@ void Feeds::take_edition(const Plant& plant) {
   ledger_.take_edition(plant);
 }
 
-// Each run's line is fetched well ahead of it, and then, once the line can say where, its place in the feed.
+// Every run's line is fetched, and then, once the lines can say where, their places in the feeds.
 void Feeds::receive(std::span<const Run> runs, bool live) {
-  constexpr std::size_t kLead = 4;
+  constexpr std::size_t kLead = 8;
   if (!runs.empty() && runs.front().big) return receive_big(runs, live);
-  const auto index_at = [&](std::size_t at) {
-    return at < runs.size() ? index_[streams_.flow(runs[at].stream)] : kNotHeld;
+  const auto index_of = [&](const Run& run) { return index_[streams_.flow(run.stream)]; };
+  const auto expect_store = [&](const Run& run) {
+    if (index_of(run) != kNotHeld) lines_[index_of(run)].feed.expect_store(run);
   };
-  for (std::size_t ahead = 0; ahead < runs.size() + 3 * kLead; ++ahead) {
-    if (const std::uint32_t index = index_at(ahead); index != kNotHeld)
-      prefetch<true>(&lines_[index], sizeof(Line));
-    if (const std::uint32_t index = index_at(ahead - 2 * kLead); index != kNotHeld)
-      lines_[index].feed.expect_store(runs[ahead - 2 * kLead]);
-    if (ahead < 3 * kLead) continue;
-
-    const Run& run = runs[ahead - 3 * kLead];
-    if (const std::uint32_t index = index_at(ahead - 3 * kLead); index != kNotHeld) {
+  for (const Run& run : runs) expect_feed(streams_.flow(run.stream));
+  for (std::size_t at = 0; at < std::min(kLead, runs.size()); ++at) expect_store(runs[at]);
+  for (std::size_t at = 0; at < runs.size(); ++at) {
+    if (at + kLead < runs.size()) expect_store(runs[at + kLead]);
+    const Run& run = runs[at];
+    if (const std::uint32_t index = index_of(run); index != kNotHeld) {
       note_delivery(index, run, live);
       accept(index, run);
     } else {

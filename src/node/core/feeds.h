@@ -36,7 +36,11 @@ class Feeds {
   Protection protection(LocalTime now, const Destination& destination, FlowId flow) const;
   ClockLedger& ledger() { return ledger_; }
 
-  void expect(StreamId stream) const { __builtin_prefetch(&index_[streams_.flow(stream)]); }
+  void expect(StreamId stream) const { prefetch(&index_[streams_.flow(stream)], 1); }
+  void expect_flow(FlowId flow) const { prefetch(&index_[flow], 1); }
+  void expect_feed(FlowId flow) const {
+    if (index_[flow] != kNotHeld) prefetch(&lines_[index_[flow]], sizeof(Line));
+  }
   void receive(std::span<const Run> runs, bool live);
 
   // A run captured on this node.
@@ -120,7 +124,7 @@ class Feeds {
   void start_on_clock(PlantTime now);
   PlantTime check(std::size_t index, PlantTime now);
   PlantTime check_gaps(std::size_t index, PlantTime now);
-  void request_missing(std::size_t index, PacketNumber next, PacketNumber end);
+  PacketNumber request_missing(std::size_t index, PacketNumber next, PacketNumber end);
 
   std::deque<Packing> packings_;
   Table<std::uint32_t> index_;  // by flow, into the next three

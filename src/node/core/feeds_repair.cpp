@@ -10,7 +10,7 @@ namespace {
 constexpr Nanos kHopAllowance = 250us;  // for a join or its answer to pass one process
 constexpr Nanos kJoinRetryTime = 1s;    // past a round trip; then hellos keep a silent flow's join alive
 constexpr Nanos kGrace = 1500us;        // for late wake-ups, before a slot counts as lost
-constexpr int kMaxGapsAsked = 8;
+constexpr int kMaxGapsAsked = 64;       // at a time
 
 // When packets are late because the plant is overloaded, asking for them again adds to the load. So a node
 // may ask for a small share of what it receives, and for a few packets more in any case.
@@ -156,23 +156,26 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   if (again) held.ask_again_at = now + std::max(kShortestRetry, held.round_trip / 2);
   PacketNumber first = again ? held.whole_to : std::max(held.whole_to, held.asked_to);
   first = line.feed.next_missing(first);
-  if (!SABOTAGED("no-repair")) request_missing(index, first, lost_to);
-  held.asked_to = lost_to;
+  held.asked_to = SABOTAGED("no-repair") ? lost_to : request_missing(index, first, lost_to);
   asked_at_ = now;
   return held.quiet_until = now + kShortestRetry;
 }
 
-void Feeds::request_missing(std::size_t index, PacketNumber next, PacketNumber end) {
+// Returns how far it has asked.
+PacketNumber Feeds::request_missing(std::size_t index, PacketNumber next, PacketNumber end) {
   const Feed& feed = lines_[index].feed;
   const Held& held = held_[index];
-  for (int gap = 1; next < end; ++gap) {
+  for (int gap = 0; gap < kMaxGapsAsked && next < end; ++gap) {
     const PacketNumber first = next;
-    next = gap == kMaxGapsAsked ? end : feed.next_present(next, end);
-    for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range_of(first, next));
+    next = feed.next_present(next, end);
+    PacketRange range = range_of(first, next);
+    range.repair = true;
+    for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range);
     repair_budget_ -= next - first;
     repairs_asked_ += next - first;
     next = feed.next_missing(next);
   }
+  return std::min(next, end);
 }
 
 }  // namespace fabric

@@ -17,6 +17,8 @@ constexpr Nanos kHurriedArrival = 3ms;
 // A ring whose last frame is further ahead than this is from a plant that kept another time.
 constexpr Nanos kFurthestAhead = 3s;
 
+constexpr std::size_t kFeedsLead = 3;  // destinations
+
 // Big pictures are drawn so many at a time, and then published.
 constexpr std::size_t kDrawnTogether = 8;
 
@@ -147,23 +149,45 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
   std::erase_if(group.waiting, [&](std::size_t index) {
     const RouteChoice choice = switcher.choose(outputs_[index].id, group.frame, last_chance);
     if (choice.wait && !last_chance) return false;
-    Settled& settled = settled_.emplace_back(Settled{index, choice.route != nullptr});
-    settled.flows.fill(kNoFlow);
-    if (settled.has_route) std::ranges::copy(*choice.route, settled.flows.begin());
+    settled_.push_back({index, choice.route});
+    prefetch(choice.route, 1);
     return true;
   });
+  look_up_routes();
   PlantTime no_use_before = settled_.size() == unwritten ? PlantTime::max() : PlantTime{};
   for (std::size_t i = 0; i < settled_.size(); ++i) {
     told_by_ = {};
     if (i % kDrawnTogether == 0 && group.big)
       draw_ahead(group, std::span(settled_).subspan(i, std::min(kDrawnTogether, settled_.size() - i)),
                  last_chance);
+    if (i + kFeedsLead < settled_.size()) {
+      for (const FlowId flow : std::span(settled_[i + kFeedsLead].flows).first(group.formats.size())) {
+        if (flow != kNoFlow) feeds_.expect_feed(flow);
+      }
+    }
     if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
     if (try_output(now, switcher, group, settled_[i], last_chance)) continue;
     group.waiting.push_back(settled_[i].index);
     no_use_before = std::min(no_use_before, told_by_);
   }
   group.no_use_before = no_use_before;
+}
+
+// Each pass fetches what the next reads, so that no destination waits for memory by itself.
+void Playout::look_up_routes() {
+  for (const Settled& settled : settled_) {
+    if (settled.route != nullptr) prefetch(settled.route->data(), 1);
+  }
+  for (Settled& settled : settled_) {
+    settled.flows.fill(kNoFlow);
+    if (settled.route == nullptr) continue;
+    std::ranges::copy(*settled.route, settled.flows.begin());
+    for (const FlowId flow : *settled.route) {
+      if (flow == kNoFlow) continue;
+      feeds_.expect_flow(flow);
+      ring_.expect_flow(flow);
+    }
+  }
 }
 
 // Only the drawing is done ahead, so that threads can share it. Whether a picture plays is decided as ever.
@@ -188,7 +212,6 @@ void Playout::expect(Group& group, const Settled& settled) const {
     if (feed == nullptr) continue;
     if (feed->newest() + 1 < parts_of(group, i, *feed).end) return;
     feed->expect_copy(parts_of(group, i, *feed));
-    ring_.expect_flow(settled.flows[i]);
   }
   ring_.expect(settled.index);
 }
@@ -216,7 +239,7 @@ bool Playout::gather(LocalTime now, Group& group, const Settled& settled, bool l
     Part& part = parts_[i];
     level.flow = settled.flows[i];
     if (level.flow == kNoFlow) {
-      level.mark = settled.has_route ? Mark::unrouted : Mark::no_routes_yet;
+      level.mark = settled.route != nullptr ? Mark::unrouted : Mark::no_routes_yet;
       continue;
     }
     part.feed = feeds_.find(level.flow);

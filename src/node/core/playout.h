@@ -57,7 +57,7 @@ class Playout {
   // A destination whose route for the frame is settled.
   struct Settled {
     std::size_t index;
-    bool has_route;
+    const Route* route;
     std::array<FlowId, kMaxLevels> flows;
   };
 
@@ -72,6 +72,7 @@ class Playout {
   FrameNumber frame_to_resume_at(const Group& group, PlantTime time) const;
   static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
   void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
+  void look_up_routes();
   void draw_ahead(Group& group, std::span<const Settled> some, bool last_chance);
   void expect(Group& group, const Settled& settled) const;
   bool try_output(LocalTime now, Switcher& switcher, Group& group, const Settled& settled, bool last_chance);

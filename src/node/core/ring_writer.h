@@ -39,7 +39,7 @@ class RingWriter {
 
   // Fetches the start of that slot.
   void expect(std::size_t index) const;
-  void expect_flow(FlowId flow) const { __builtin_prefetch(&source_of_[flow]); }
+  void expect_flow(FlowId flow) const { prefetch(&source_of_[flow], 1); }
 
   // Describes the levels, whose bytes lie in that room, and publishes the slot.
   void finish(std::size_t index, const OutputFrame& frame, std::span<const Format> formats);

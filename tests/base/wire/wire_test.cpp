@@ -70,7 +70,8 @@ TEST(Trunk, StopsAtALabelThatDoesNotFit) {
   EXPECT_FALSE(read_runs(body, 3, end));
   EXPECT_TRUE(read_runs(body, 4, end));
   ASSERT_EQ(end - runs.data(), 1);
-  EXPECT_TRUE(runs[0].follows(sent.part(0, 0)));
+  EXPECT_EQ(std::tie(runs[0].stream, runs[0].first, runs[0].packet_bytes, runs[0].stamp),
+            std::tie(sent.stream, sent.first, sent.packet_bytes, sent.stamp));
   EXPECT_EQ(runs[0].bytes().size(), 12);
   write_label(&body[32], {.stream = 1, .packet_bytes = 29, .count = 1});
   EXPECT_FALSE(read_runs(body, 4, end));

@@ -16,25 +16,27 @@ std::size_t resident(void* start, std::size_t size) {
 
 TEST(ChunkPool, PacksWhatIsHeldAndRewindsWhenNothingIs) {
   ChunkPool pool(ChunkPool::kChunkBytes);
-  std::uint8_t* const start = pool.space().data();
-  BufferHold hold = pool.keep(128);
-  EXPECT_EQ(pool.space().data(), start + 128);
+  ChunkPool::Cursor room(pool);
+  std::uint8_t* const start = room.space().data();
+  BufferHold hold = room.keep(128);
+  EXPECT_EQ(room.space().data(), start + 128);
   hold.reset();
-  EXPECT_EQ(pool.space().data(), start);
+  EXPECT_EQ(room.space().data(), start);
 }
 
 TEST(ChunkPool, IsBoundedAndReusesTheLowestFirst) {
   ChunkPool pool(3 * ChunkPool::kChunkBytes);
+  ChunkPool::Cursor room(pool);
   std::vector<BufferHold> chunks;
-  while (!pool.space().empty()) {
-    const BufferHold& hold = pool.keep(60'000);
+  while (!room.space().empty()) {
+    const BufferHold& hold = room.keep(60'000);
     if (chunks.empty() || chunks.back() != hold) chunks.push_back(hold);
   }
   ASSERT_EQ(chunks.size(), 3U);
   const void* const lower = std::min(chunks[0].get(), chunks[1].get(), std::less());
   chunks[0].reset();
   chunks[1].reset();
-  EXPECT_EQ(pool.space().data(), lower);
+  EXPECT_EQ(room.space().data(), lower);
 }
 
 TEST(HugePages, WhatATableHasOutgrownIsUsedAgain) {
@@ -64,15 +66,16 @@ TEST(HugePages, WhatABurstTookGoesBackAndWhatIsInUseStays) {
   const HugePages memory(0, 1ms);
   Table<std::uint8_t> below(4096, 1);
   ChunkPool pool(kBurst);
+  ChunkPool::Cursor room(pool);
   std::vector<BufferHold> burst;
-  while (!pool.space().empty()) burst.push_back(pool.keep(60'000));
+  while (!room.space().empty()) burst.push_back(room.keep(60'000));
   const Table<std::uint8_t> above(4096, 2);
   EXPECT_GE(resident(below.data(), 2 * kBurst), kBurst);
   burst.clear();
   for (int second = 0; second < 30; ++second) pool.tend();
   while (resident(below.data(), 2 * kBurst) > kBurst / 8) std::this_thread::yield();
   EXPECT_EQ(std::ranges::count(below, 1) + std::ranges::count(above, 2), 8192);
-  EXPECT_FALSE(pool.space().empty());
+  EXPECT_FALSE(room.space().empty());
 }
 
 TEST(RingFile, IsKeptAtTheSameSizeAndReplacedAtAnother) {
