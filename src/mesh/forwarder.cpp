@@ -9,6 +9,7 @@ namespace {
 
 // One salvo's joins reach a router within about this, and need only one answer from upstream.
 constexpr Nanos kSameRequest = 4ms;
+constexpr Nanos kSameRepair = 2ms;  // under the time between a node's tries
 
 constexpr std::size_t kMaxRequests = 1 << 16;  // waiting on one port
 
@@ -346,7 +347,8 @@ void Forwarder::ask_upstream(LocalTime now, PortMask waiting, StreamId stream, P
   Asked& asked = asked_[stream];
   // A join's answer may be a whole round trip away. A repair is worth repeating sooner, since it may be lost.
   const bool recent =
-      asked.range && (range.count == 0 ? may_yet_come(now, stream) : now - asked.at < kSameRequest);
+      asked.range && (range.count == 0 ? may_yet_come(now, stream)
+                                       : now - asked.at < (range.repair ? kSameRepair : kSameRequest));
   const PacketRange before = asked.range.value_or(range);
   // A join's answer has only what came before the live media that has since passed.
   if (recent && before.covers(range) && (before.count != 0 || !passed_to(now, stream))) {

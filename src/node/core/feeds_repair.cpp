@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos kHopAllowance = 250us;  // for a join or its answer to pass one process
 constexpr Nanos kJoinRetryTime = 1s;    // past a round trip; then hellos keep a silent flow's join alive
 constexpr Nanos kGrace = 1500us;        // for late wake-ups, before a slot counts as lost
+constexpr int kMostAsks = 10;           // in a link offset: a request or its answer may be lost on any link
 constexpr int kMaxGapsAsked = 64;       // at a time
 
 // When packets are late because the plant is overloaded, asking for them again adds to the load. So a node
@@ -153,7 +154,8 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
 
   // Only what has been asked for waits for its answer: a later loss may be mended by the nearest router.
   const bool again = now >= held.ask_again_at;
-  if (again) held.ask_again_at = now + std::max(kShortestRetry, held.round_trip / 2);
+  const Nanos pause = std::min(held.round_trip / 2, held.link_offset / kMostAsks);
+  if (again) held.ask_again_at = now + std::max(kShortestRetry, pause) - kShortestRetry / 4;
   PacketNumber first = again ? held.whole_to : std::max(held.whole_to, held.asked_to);
   first = line.feed.next_missing(first);
   held.asked_to = SABOTAGED("no-repair") ? lost_to : request_missing(index, first, lost_to);
