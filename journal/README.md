@@ -30,6 +30,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The salvo protocol](salvo-protocol.md)
 - [Naming frames from measurements](margins.md), with [`naming`](../experiments/naming)
 - [Takes across long links](far-takes.md)
+- [A salvo's timeline, and what was taken out of it](take-timeline.md), with [`take-timeline`](../experiments/take-timeline)
 - [Standby sources](standby.md)
 - [One state machine for a take](take-states.md)
 - [Stopping an all-or-nothing salvo, and what else a lock met](stopping-whole.md)

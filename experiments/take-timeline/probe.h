@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <cstdlib>
@@ -21,7 +22,7 @@ struct Note {
   std::int32_t a, b;
 };
 
-inline constexpr std::size_t kMostNotes = 200'000;
+inline constexpr std::size_t kMostNotes = 60'000;
 inline Note* notes = nullptr;
 inline std::atomic<std::size_t> taken;
 
@@ -40,7 +41,20 @@ inline void note(const char* what, std::int64_t a = 0, std::int64_t b = 0) {
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC, &now);
   notes[at] = {now.tv_sec * 1'000'000'000 + now.tv_nsec, {}, static_cast<int>(a), static_cast<int>(b)};
-  std::strncpy(notes[at].what, what, sizeof(Note::what) - 1);
+  std::string_view(what).copy(notes[at].what, sizeof(Note::what));
+}
+
+// For comparing designs within one run, each for a second in turn.
+inline std::size_t turn(std::size_t designs) {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec % designs;
+}
+
+inline std::string name(std::size_t routes, auto step, const char* end) {
+  const std::array steps{" entry", " media", " hint"};
+  if (routes > 1 && routes <= 100) return "#";
+  return std::string(routes == 1 ? "#one" : "#big") + steps[static_cast<int>(step)] + end;
 }
 
 }  // namespace probe

@@ -17,6 +17,8 @@ def big(size: str, note: str) -> str:
 PROBES = [
     ("lab/drill/clients.cpp", ">", "void Clients::operate(",
      'probe::begin("lab"); if (request.body.size() > 5000) probe::note("due", (harness_.now() - due) / 1us);'),
+    ("lab/drill/clients.cpp", ">", "void Clients::ask(",
+     'probe::begin("lab"); if (request.body.size() > 5000) probe::note("due", (harness_.now() - due) / 1us);'),
     ("lab/judge/time_takes.cpp", ">", "const TakeOnFloor& take =",
      'if (Salvo moved = salvo; getenv("FABRIC_PLANS")) { fprintf(stderr, "TAKE %s %zu %.2f %.2f %.2f %ld", '
      "take.id.c_str(), take.routes, take.take_ms, take.floor_ms, take.frame_ms, epoch_ns(salvo.due) / 1000); "
@@ -48,9 +50,9 @@ PROBES = [
      '{"media forecast", steps.media, steps.media_margin.safe}}) '
      + big("request.routes.size()", "what, (at - context_.time()) / 1us, margin / 1us")),
     ("src/registry/planning/frame_namer.cpp", "<", "found.typical = std::max(found.typical, 0ns)",
-     'probe::note(steps.routes > 100 ? (step == Step::entry ? "#big entry m" : "#big media m") : steps.routes > 1 ? "#" : step == Step::entry ? "#one entry m" : "#one media m", context_.lateness.of_salvos(context_.steady(), step, steps.routes).safe / 1us, margin_for_stalls(stalls, frame) / 1us);'),
+     'probe::note(probe::name(steps.routes, step, " m").c_str(), context_.lateness.of_salvos(context_.steady(), step, steps.routes).safe / 1us, margin_for_stalls(stalls, frame) / 1us);'),
     ("src/registry/evidence/lateness.cpp", "<", "const Slowness slowness = of_node(now, node);",
-     'probe::note(routes > 100 ? (step == Step::entry ? "#big entry" : "#big media") : routes > 1 ? "#" : step == Step::entry ? "#one entry" : "#one media", late / 1us, epoch_ns(forecast) / 1000 % 1000000000);'),
+     'probe::note(probe::name(routes, step, "").c_str(), late / 1us, epoch_ns(forecast) / 1000 % 1000000000);'),
     ("src/registry/core/leader.cpp", "<", "propose_salvo(errand, std::move(plan), false)",
      big("errand.request->routes.size()", '"planned"')),
     ("src/registry/core/leader.cpp", "<", "return context_.log->propose(",
@@ -67,12 +69,14 @@ PROBES = [
     ("src/app/roles/head_starts.cpp", ">", "void HeadStarts::on_word(", 'probe::note("head start", start.ByteSizeLong());'),
     ("src/mesh/forwarder.cpp", ">", "void Forwarder::on_message(",
      'if (message.wants_size() > 0) probe::note("joins", message.wants_size(), port);'),
-    ("src/app/roles/router_role.cpp", ">", "[&](std::span<const Run> runs, bool live) {",
+    ("src/app/roles/router_role.cpp", ">", "Run> runs, bool live) {",
      'if (!live) probe::note("backfill", runs.size(), port);'),
     ("src/app/roles/node_role.cpp", ">", "[&](std::span<const Run> runs, bool live) {",
      'if (!live) probe::note("backfill", runs.size(), port);'),
     ("src/node/agent/arrivals.cpp", ">", "watch.fetched = now;",
      'if (watch.awaited.empty() && watch.forecast && watch.forecast->routes() > 100) probe::note("fetched");'),
+    ("src/host/runtime/lull.h", ">", "void note(",
+     'if (getenv("FABRIC_TRY")) length_ = std::array<Nanos, 3>{600us, 250us, 0us}[probe::turn(3)];'),
     ("src/host/runtime/loop.cpp", "<", "if (!running_) return later;",
      'if (const Nanos took = true_now() - woke; took > 300us) probe::note("long step", took / 1us);'),
 ]

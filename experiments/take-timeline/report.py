@@ -9,7 +9,7 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-WINDOW_MS = 45
+WINDOW_MS = 50
 WEIGHED = {"joins", "backfill", "head start"}  # other takes' are among them, so a share counts as the last
 Note = tuple[float, str, int, int]
 
@@ -51,6 +51,7 @@ def main() -> None:
     files = {path.name: read(path) for path in Path(sys.argv[1]).iterdir() if kind_of(path.name)}
     dues = [time - late / 1e3 for time, _, late, _ in files["lab"]]
     rows: dict[tuple[str, str], list[tuple[float, float, float]]] = defaultdict(list)
+    turns: dict[int, list[float]] = defaultdict(list)
     for due in dues:
         if sum(abs(due - other) < WINDOW_MS for other in dues) > 1:
             continue
@@ -68,11 +69,15 @@ def main() -> None:
                 firsts.add(what)
                 forecast = what.endswith("forecast")
                 seen[kind, what].append((time - due + (a / 1e3 if forecast else 0), b if forecast else max(a, 1)))
+        if fetched := seen.get(("room-node", "fetched")):
+            turns[int(due / 1e3) % 3].append(max(fetched)[0])
         for key, times in seen.items():
             times.sort()
             weighed = key[1] in WEIGHED
             first, last = (share(times, 0.05), share(times, 0.95)) if weighed else (times[0][0], times[-1][0])
             rows[key].append((first, last, sum(a for _, a in times) if weighed else max(a for _, a in times)))
+    for turn, spans in sorted(turns.items()):
+        print(f"media came, turn {turn}:", *(f"{span:.1f}" for span in sorted(spans)))
     print_lateness(max(files.values(), key=lambda notes: sum(what == "planning" for _, what, _, _ in notes)))
     print(f"{'where':20} {'step':16} salvos  first   last  worst   size")
     for (kind, what), samples in sorted(rows.items(), key=lambda row: statistics.median(s[1] for s in row[1])):

@@ -60,7 +60,7 @@ struct RouteChoice {
   bool wait = false;             // ask again: a hinted entry or a take's media may still come
 };
 
-// The switching logic, as playout uses it. Both calls are on the path of every frame.
+// The switching logic, as playout uses it. choose() and played() are on the path of every frame.
 class Switcher {
  public:
   virtual ~Switcher() = default;
@@ -68,6 +68,9 @@ class Switcher {
   // Asked for frames in order, from kWriteAhead before each is due, and perhaps several times for one frame.
   // With `last_chance` it must not say wait. A node that stalls skips frames.
   virtual RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) = 0;
+
+  // Whether a take would cut on this frame, which is due, but for media that should be about to come.
+  virtual bool awaits_media(DestinationId /*destination*/, FrameNumber /*frame*/) { return false; }
 
   // The frame is in the ring, with the route last chosen.
   virtual void played(LocalTime now, const OutputFrame& frame) = 0;

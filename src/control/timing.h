@@ -10,9 +10,11 @@ namespace fabric::timing {
 // Naming a frame. Margins are measured (registry/evidence/margin.h), and these are what the plant file leaves
 // out.
 inline constexpr Nanos kDiskSync = 500us;  // paid twice: by the leader, then by a follower
-inline constexpr Nanos kLastChance = 1ms;  // an entry or its media must reach a node this early
-inline constexpr Nanos kPerHop = 300us;    // each way, for a join and its backfill
-inline constexpr Nanos kMoving = 1800ms;   // after links are added or removed, until flows have moved
+inline constexpr Nanos kLastChance =
+    1ms;                                  // a replica vouches for an entry that reaches every node this early
+inline constexpr Nanos kWakeUp = 300us;   // the least margin: what a message takes to wake its process
+inline constexpr Nanos kPerHop = 300us;   // each way, for a join and its backfill
+inline constexpr Nanos kMoving = 1800ms;  // after links are added or removed, until flows have moved
 inline constexpr Nanos kRepairLead = 100ms;
 
 // A take for a third-party destination is handed to its device this long ahead, and is then past cancelling.
@@ -21,7 +23,9 @@ inline constexpr Nanos kRelayLead = 1s;
 // The margins of a calm machine. They stand in until salvos of a size have been measured.
 inline constexpr Nanos kNoise = 2500us;
 inline constexpr Nanos kEntryPerRoute = 13us;
-inline constexpr Nanos kMediaPerRoute = 9us;
+inline constexpr Nanos kMediaPerRoute = 3us;
+inline constexpr Nanos kHintNoise = 1ms;
+inline constexpr Nanos kHintPerRoute = 3us;
 inline constexpr Nanos kNoisePerRoute = 8us;  // for an entry whose routes need no checks
 
 constexpr Nanos noise(std::size_t routes) { return kNoise + kNoisePerRoute * static_cast<int>(routes); }
@@ -31,7 +35,10 @@ constexpr Nanos push_noise(std::size_t routes) { return noise(routes) / 4; }
 
 // Hints and holds.
 inline constexpr std::size_t kMostHinted = 1000;  // a larger salvo's hints would only hold up its entry
-inline constexpr Nanos kHintWait = 100ms;         // a hinted destination writes no frame early for this long
+
+// Both count from the earliest cut that the hint expects. A hinted destination writes no frame early for the
+// first.
+inline constexpr Nanos kHintWait = 100ms;
 inline constexpr Nanos kHintLife = 500ms;
 
 // How long before its frame a take's flows are joined: the round trip to the farthest source that the link

@@ -44,6 +44,8 @@ class Paths {
 
   std::uint64_t version() const { return version_; }  // grows whenever a link changes
 
+  ProcessId origin(FlowId flow) const { return origins_[flow].node; }
+
   // The port of `at` that leads toward the flow's node. None at that node, or with no path.
   std::optional<PortId> upstream(ProcessId at, FlowId flow, Plane plane) const;
 

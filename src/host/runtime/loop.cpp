@@ -16,11 +16,7 @@ namespace {
 constexpr Nanos kLongestSleep = 1s;
 constexpr Nanos kShortestSleep = 20us;  // a call that returns sooner has kept the CPU
 constexpr Nanos kLongestRun = 500us;
-
-// A node that only receives needs backfill when it next plays out, and wakes for that anyway.
-Nanos lull_of(const Process& process) {
-  return process.role == Role::node && process.flows.empty() ? 2ms : 600us;
-}
+constexpr Nanos kLull = 250us;
 
 // Not from the plant's seed: a restarted process must not repeat its nonces.
 std::uint64_t fresh_seed() {
@@ -49,7 +45,7 @@ Loop::Loop(const Plant& plant, ProcessId self, const LoopOptions& options)
                options.credentials ? polite(security::control_tls(*options.credentials)) : nullptr,
                std::bind_front(&ControlInbox::accept, &inbox_)),
       watched_{{mailbox_.bell(), POLLIN, 0}},
-      lull_(lull_of(plant.processes[self])),
+      lull_(kLull),
       dice_(fresh_seed()),
       occupancy_(options.dir, self, process_count_) {
   warn_of_absent_addresses(process_);

@@ -62,6 +62,11 @@ RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool las
   return crosspoints_[slot].choose(frame, last_chance);
 }
 
+bool Agent::awaits_media(DestinationId destination, FrameNumber frame) {
+  const std::uint32_t slot = slots_[destination];
+  return frame >= lines_[slot].attention && crosspoints_[slot].awaits_media(frame);
+}
+
 void Agent::played(LocalTime now, const OutputFrame& frame) {
   if (const SteadyTime at = contacts_.clock().at(now); std::exchange(played_at_, at) != at)
     late_before_ = clock_.plant_time(now) - timing::kLateFrame;

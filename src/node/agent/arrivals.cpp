@@ -92,6 +92,10 @@ void Arrivals::report(std::uint64_t since, pb::Report& report) const {
     arrival.set_routes(watch.forecast->routes());
     arrival.set_entry_at(watch.forecast->entry_at());
     arrival.set_entry_late(watch.entry_late.count());
+    if (watch.forecast->hint_at() != 0 && watch.began < watch.pushed) {
+      arrival.set_hint_at(watch.forecast->hint_at());
+      arrival.set_hint_late((watch.began - decode_time(arrival.hint_at())).count());
+    }
     if (!watch.fetched || watch.forecast->media_at() == 0) continue;
     arrival.set_media_at(watch.forecast->media_at());
     arrival.set_media_late((*watch.fetched - decode_time(watch.forecast->media_at())).count());

@@ -104,18 +104,25 @@ void Crosspoint::accept_vouching(const Timeline& older) {
 
 void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before) {
   if (std::ranges::count(timeline_.takes, key, &Take::key) != 0) return;
-  std::erase_if(hints_, [&](const Hint& hint) { return hint.key == key; });
+  const PlantTime soonest = std::clamp(not_before, now, now + timing::kRequestLife);
+  FrameNumber from = first_due(spec_, not_before);
+  // The leader may be counting on an earlier one.
+  if (const auto known = std::ranges::find(hints_, key, &Hint::key); known != hints_.end()) {
+    from = std::min(from, known->from);
+    hints_.erase(known);
+  }
   if (hints_.size() == kMaxHints) hints_.erase(hints_.begin());
   hints_.push_back({.key = key,
                     .flows = std::move(flows),
-                    .from = first_due(spec_, not_before),
-                    .wait_until = first_due(spec_, now + timing::kHintWait),
-                    .expires = first_due(spec_, now + timing::kHintLife)});
+                    .from = from,
+                    .wait_until = first_due(spec_, soonest + timing::kHintWait),
+                    .expires = first_due(spec_, soonest + timing::kHintLife)});
 }
 
 RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
   if (active_.empty()) return {};
-  bool wait = std::ranges::any_of(hints_, [&](const Hint& hint) { return frame <= hint.wait_until; });
+  bool wait = std::ranges::any_of(
+      hints_, [&](const Hint& hint) { return hint.from <= frame && frame <= hint.wait_until; });
   bool cuts = false;
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
@@ -126,6 +133,14 @@ RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
   while (last_chance && cuts && !ready && leave_out_starved()) ready = prepare_cut(frame, true);
   cut_frame_ = ready ? frame : kNever;
   return {ready ? &cut_ : &active_, !last_chance && (wait || (cuts && !ready))};
+}
+
+// A source that has made a take miss once is not waited for again.
+bool Crosspoint::awaits_media(FrameNumber frame) {
+  for (std::size_t i = 0; !active_.empty() && i < runs_.size(); ++i) {
+    if (fires_on(i, frame) && !runs_[i].starved_since) return !prepare_cut(frame, true);
+  }
+  return false;
 }
 
 bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {

@@ -26,6 +26,7 @@ class Crosspoint {
   void forget_revision() { timeline_.revision = 0; }
 
   RouteChoice choose(FrameNumber frame, bool last_chance);
+  bool awaits_media(FrameNumber frame);
   void played(FrameNumber frame);
 
   // Holds what is played, about to be played or hinted, and releases the rest.

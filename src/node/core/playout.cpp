@@ -14,6 +14,11 @@ constexpr Nanos kLatest = 100ms;
 // The end of a hurried frame has usually come by then.
 constexpr Nanos kHurriedArrival = 3ms;
 
+// A cut whose media is a moment late is better written that late than split from its salvo. No margin counts
+// on this, and it ends well inside the 5 ms within which a frame is on time.
+constexpr Nanos kRescue = 3ms;
+constexpr Nanos kRescuePause = 250us;
+
 // A ring whose last frame is further ahead than this is from a plant that kept another time.
 constexpr Nanos kFurthestAhead = 3s;
 
@@ -94,6 +99,7 @@ void Playout::begin_frame(Group& group, FrameNumber frame) {
   group.due = frame_due(frame, group.rate, group.link_offset);
   group.no_use_before = group.end + std::min(kHurriedArrival, group.link_offset / 2);
   group.waiting = group.members;
+  group.rescue_until = group.due + kRescue;
   group.parts.assign(group.formats.size(), {});
 }
 
@@ -125,6 +131,9 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
       begin_frame(group, frame);
     }
     while (time >= group.due - write_ahead_.used()) {
+      // After a stall, the joins may only now be leaving.
+      if (group.tried != group.frame && time > group.rescue_until) group.rescue_until = time + kRescue;
+      group.rescues = time >= group.due && time < group.rescue_until;
       output_ready(now, switcher, group, time >= group.due + (SABOTAGED("playout-waits") ? 20ms : 0ms));
       group.tried = group.frame;
       if (!group.waiting.empty()) break;
@@ -135,8 +144,9 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
     // A node that writes further ahead must not sleep through most of that.
     const Nanos half = time < group.due - kWriteAhead ? 0ns : (group.due - time) / 2;
     const Nanos pause = group.tried == group.frame ? std::max<Nanos>(2ms, half) : 0ns;
-    const PlantTime next =
-        std::clamp(std::max(time + pause, group.no_use_before), group.due - write_ahead_.used(), group.due);
+    const PlantTime next = time >= group.due ? time + kRescuePause
+                                             : std::clamp(std::max(time + pause, group.no_use_before),
+                                                          group.due - write_ahead_.used(), group.due);
     wake = std::min(wake, clock_.local_time(next - clock_.output_lead()) + 1us);
   }
   return wake;
@@ -147,6 +157,9 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
   settled_.clear();
   const std::size_t unwritten = group.waiting.size();
   std::erase_if(group.waiting, [&](std::size_t index) {
+    // Plain RTP is paced from the due time, and cannot wait.
+    if (group.rescues && !outputs_[index].sent_out && switcher.awaits_media(outputs_[index].id, group.frame))
+      return false;
     const RouteChoice choice = switcher.choose(outputs_[index].id, group.frame, last_chance);
     if (choice.wait && !last_chance) return false;
     settled_.push_back({index, choice.route});

@@ -50,7 +50,9 @@ class Playout {
     PlantTime end;
     PlantTime due;
     FrameNumber tried;
-    PlantTime no_use_before;                                   // in waking for it
+    PlantTime no_use_before;  // in waking for it
+    PlantTime rescue_until;   // of cuts that lack their media
+    bool rescues = false;
     std::vector<std::pair<const Packing*, FrameParts>> parts;  // by level, for the packing last seen there
   };
 

@@ -13,7 +13,9 @@ constexpr Nanos kLagLife = 3s;
 constexpr Nanos kAnswering = 2ms;  // a round trip that is over by less is left to the salvos' own margins
 
 Nanos prior_for(Step step, std::size_t routes) {
-  return timing::kNoise + (step == Step::entry ? timing::kEntryPerRoute : timing::kMediaPerRoute) * routes;
+  const std::array per_route{timing::kEntryPerRoute, timing::kMediaPerRoute, timing::kHintPerRoute};
+  return (step == Step::hint ? timing::kHintNoise : timing::kNoise) +
+         per_route[static_cast<int>(step)] * routes;
 }
 
 Nanos rescale(Nanos time, Step step, std::size_t from_routes, std::size_t to_routes) {
@@ -55,6 +57,8 @@ void Lateness::hear(SteadyTime now, ProcessId from, const pb::Report& report, Na
   for (const pb::Arrival& arrival : report.arrivals()) {
     const std::size_t routes = std::clamp<std::size_t>(arrival.routes(), 1, kMaxSalvoRoutes);
     note(now, from, Step::entry, routes, decode_time(arrival.entry_at()), believable(arrival.entry_late()));
+    if (arrival.hint_at() != 0)
+      note(now, from, Step::hint, routes, decode_time(arrival.hint_at()), believable(arrival.hint_late()));
     if (arrival.has_media_late())
       note(now, from, Step::media, routes, decode_time(arrival.media_at()), believable(arrival.media_late()));
   }
@@ -73,10 +77,10 @@ void Lateness::note(SteadyTime now, ProcessId node, Step step, std::size_t route
                     Nanos late) {
   const Slowness slowness = of_node(now, node);
   const Margin before = of_salvos(now, step, routes);
-  processes_[node].lags[static_cast<int>(step)].add({forecast, late - before.typical, now}, frame());
+  const Nanos lag = late - before.typical - slowness.stalled;
+  processes_[node].lags[static_cast<int>(step)].add({forecast, lag, now}, frame());
 
-  const Nanos stalled = slowness.stalled > frame() ? slowness.stalled : 0ns;
-  const Nanos explained = std::max(slowness.lag, slowness.delay + stalled);
+  const Nanos explained = std::max(slowness.lag, slowness.delay) + slowness.stalled;
   const Nanos rest = std::max(late - explained, std::min(late, before.typical));
   Size& size = sizes_[static_cast<int>(step)][size_of(routes)];
   size.series.add({forecast, rescale(rest, step, routes, kSizes[size_of(routes)]), now}, frame());
@@ -94,7 +98,7 @@ Margin Lateness::of_salvos(SteadyTime now, Step step, std::size_t routes) {
   if (now - size.worked_out > kMarginLife) {
     Nanos prior = prior_for(step, largest);
     // Whatever holds up single takes, which are many, holds up a salvo in more places.
-    if (index > 0) prior += 2 * std::max(of_salvos(now, step, 1).safe - prior_for(step, 1), 0ns);
+    if (index > 0) prior += std::max(of_salvos(now, step, 1).safe - prior_for(step, 1), 0ns);
     std::vector<Observed> salvos;
     salvos.reserve(size.series.samples.size());
     for (const Sample& sample : size.series.samples) salvos.push_back({sample.late, now - sample.heard});
@@ -123,6 +127,10 @@ Slowness Lateness::of_node(SteadyTime now, ProcessId node) const {
     if (last[1] > frame() / 2) slowness.lag = std::max(slowness.lag, last[1]);
   }
   return slowness;
+}
+
+Nanos Lateness::stalled(SteadyTime now, ProcessId node) const {
+  return stalls(now, node).empty() ? 0ns : processes_[node].stalled;
 }
 
 std::span<const Nanos> Lateness::stalls(SteadyTime now, ProcessId process) const {

@@ -10,7 +10,7 @@
 
 namespace fabric::registry {
 
-enum class Step : std::uint8_t { entry, media };
+enum class Step : std::uint8_t { entry, media, hint };
 
 // What one node needs, beyond what all do.
 struct Slowness {
@@ -33,6 +33,7 @@ class Lateness {
 
   Margin of_salvos(SteadyTime now, Step step, std::size_t routes);
   Slowness of_node(SteadyTime now, ProcessId node) const;
+  Nanos stalled(SteadyTime now, ProcessId node) const;  // as in Slowness
   std::span<const Nanos> stalls(SteadyTime now, ProcessId process) const;
 
  private:
@@ -65,7 +66,7 @@ class Lateness {
     Nanos stalled{0};
     std::array<Nanos, 3> delays{};  // in its last reports
     Nanos write_ahead = kWriteAhead;
-    std::array<Series, 2> lags{Series(3), Series(3)};  // by step
+    std::array<Series, 3> lags{Series(3), Series(3), Series(3)};  // by step
   };
 
   void note(SteadyTime now, ProcessId node, Step step, std::size_t routes, PlantTime forecast, Nanos late);
@@ -73,7 +74,7 @@ class Lateness {
   Nanos frame() const { return frame_period(plant_.house_rate); }
 
   const Plant& plant_;
-  std::array<std::array<Size, kSizes.size()>, 2> sizes_;  // by step
+  std::array<std::array<Size, kSizes.size()>, 3> sizes_;  // by step
   std::vector<OfProcess> processes_;
 };
 

@@ -78,13 +78,15 @@ Margin margin_from(std::vector<Observed> salvos, Nanos prior, Nanos one_off, Nan
   margin = {prior / 2 + whole(trust * (margin.typical - prior / 2)),
             prior + whole(trust * (margin.safe - prior))};
 
-  // It rises at once to cover any of the last three: by `one_off` at most, unless two of them agree.
+  // It rises at once to cover two of the last three. One alone is the tail that was fitted, unless it was so
+  // late that it would probably have missed, and then adds `one_off` at most.
   std::array<Nanos, 3> latest{};
   latest.fill(margin.safe);
   for (std::size_t i = 0; i < std::min(latest.size(), salvos.size()) && salvos[i].age < kJustNow; ++i)
     latest[i] = std::max(latest[i], salvos[i].late);
   std::ranges::sort(latest);
-  margin.safe = std::max(latest[1], std::min(latest[2], margin.safe + one_off));
+  const bool trouble = latest[2] > margin.safe + frame / 2;
+  margin.safe = std::max(latest[1], std::min(latest[2], margin.safe + (trouble ? one_off : 0ns)));
   return margin;
 }
 

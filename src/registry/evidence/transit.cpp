@@ -14,8 +14,24 @@ constexpr Nanos kWorthwhile = 5ms;
 
 }  // namespace
 
+void Transit::list_hops() {
+  hops_.clear();
+  first_hops_.clear();
+  for (const Process& process : plant_.processes) {
+    first_hops_.push_back(hops_.size());
+    for (const Port& port : process.ports) {
+      const Impairment& down = inbound(plant_, port);
+      hops_.push_back({port.peer, port.peer_port, plant_.processes[port.peer].role == Role::router,
+                       worst_delay(outbound(plant_, port)), worst_delay(down), down.delay});
+    }
+  }
+}
+
 const std::vector<Transit::Times>& Transit::from(ProcessId replica) {
-  if (times_.empty() || version_ != paths_.version()) times_.assign(plant_.processes.size(), {});
+  if (times_.empty() || version_ != paths_.version()) {
+    times_.assign(plant_.processes.size(), {});
+    list_hops();
+  }
   version_ = paths_.version();
   std::vector<Times>& times = times_[replica];
   if (!times.empty()) return times;
@@ -44,9 +60,9 @@ Nanos Transit::to_farthest_node(ProcessId replica) {
   return longest;
 }
 
-// Any replica's push will do, so this is the second soonest. One node's takes cannot be split, and do not
+// Any replica's push will do, so the second soonest is assured. One node's takes cannot be split, and do not
 // wait long for that.
-Nanos Transit::entry(ProcessId leader, std::span<const ProcessId> nodes) {
+Transit::Entry Transit::entry(ProcessId leader, std::span<const ProcessId> nodes) {
   const Nanos committed = commit(leader);
   boost::container::small_vector<Nanos, 5> pushes;
   for (const ProcessId replica : plant_.replicas) {
@@ -59,8 +75,8 @@ Nanos Transit::entry(ProcessId leader, std::span<const ProcessId> nodes) {
     pushes.push_back(*there + (knows_alone ? 2 * timing::kDiskSync : committed) + onward);
   }
   std::ranges::sort(pushes);
-  if (pushes.size() < voters_ / 2 + 2) return pushes.front();  // one more failure would stop the log
-  return nodes.size() > 1 ? pushes[1] : std::min(pushes[1], pushes[0] + kWorthwhile);
+  if (pushes.size() < voters_ / 2 + 2) return {pushes[0], pushes[0]};  // one more failure would stop the log
+  return {pushes[0], nodes.size() > 1 ? pushes[1] : std::min(pushes[1], pushes[0] + kWorthwhile)};
 }
 
 bool Transit::are_far_apart(ProcessId replica, ProcessId other) {

@@ -1,5 +1,7 @@
 #include "registry/planning/courier.h"
 
+#include <boost/container/flat_set.hpp>
+
 #include "base/io/sabotage.h"
 #include "control/codec.h"
 #include "control/digest.h"
@@ -28,10 +30,14 @@ void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each 
 
 Courier::Courier(Context& context) : context_(context), revisions_(context.plant.processes.size()) {}
 
-PlantTime Courier::earliest_cut(const SalvoRequest& request, const Plan& plan) {
+PlantTime Courier::earliest_cut(const SalvoRequest& request, const Plan& plan,
+                                std::span<const ProcessId> nodes) {
   if (request.frame) return frame_start(*request.frame, context_.plant.house_rate);
   if (plan.result.time != PlantTime{}) return plan.result.time;
-  return context_.time() + time_for_media(context_, context_.self, request, plan) - kDoubt;
+  const ProcessId leader = context_.log->leader().value_or(context_.self);
+  const Nanos entry =
+      context_.transit.at_least(context_.self, leader) + context_.transit.entry(leader, nodes).assured;
+  return context_.time() + std::max(entry, time_for_media(context_, context_.self, request, plan)) - kDoubt;
 }
 
 // A connection that has lately failed may still be holding messages back.
@@ -42,12 +48,15 @@ bool Courier::is_in_touch(ProcessId node) const {
 }
 
 std::optional<Hinted> Courier::hint(const SalvoRequest& request, const Plan& plan) {
-  const Hinted hinted{context_.self, context_.time(), earliest_cut(request, plan)};
   std::vector<std::pair<ProcessId, std::uint32_t>> routes;
+  boost::container::flat_set<ProcessId, std::less<>, std::vector<ProcessId>> nodes;
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     routes.emplace_back(context_.plant.destinations[request.routes[i].destination].node, i);
+    nodes.insert(routes.back().first);
   }
+  const Hinted hinted{context_.self, context_.time(), earliest_cut(request, plan, nodes.sequence())};
+  send_head_starts(context_, request, plan, hinted.not_before);  // first, since they have furthest to go
 
   pb::Control message;
   pb::Hint& hint = *message.mutable_hint();
@@ -65,8 +74,6 @@ std::optional<Hinted> Courier::hint(const SalvoRequest& request, const Plan& pla
     context_.channel.send(node, message);
     sure = sure && is_in_touch(node);
   });
-
-  send_head_starts(context_, request, plan, hinted.not_before);
 
   // A leader cannot tell how long it was held up before they left, so its followers time this.
   hint.clear_destinations();

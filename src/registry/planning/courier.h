@@ -34,7 +34,7 @@ class Courier {
   void resume();
 
  private:
-  PlantTime earliest_cut(const SalvoRequest& request, const Plan& plan);
+  PlantTime earliest_cut(const SalvoRequest& request, const Plan& plan, std::span<const ProcessId> nodes);
   bool is_in_touch(ProcessId node) const;
   void send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
             const pb::Push& heading = {});

@@ -15,7 +15,7 @@ constexpr int kFramesForASlowNode = 2;
 
 std::string FrameNamer::name_frame(const SalvoRequest& request, std::optional<Hinted> earlier, Plan& plan) {
   const Hinted hinted = earlier.value_or(Hinted{context_.self, context_.time()});
-  Parties parties = parties_to(request, plan);
+  Parties parties = parties_to(request, plan, hinted);
   const Steps steps = time_steps(request, plan, parties, hinted);
   const FrameNumber earliest = earliest_frame(request, plan, parties, steps);
   const FrameNumber frame = request.frame.value_or(earliest);
@@ -30,8 +30,9 @@ std::string FrameNamer::name_frame(const SalvoRequest& request, std::optional<Hi
   if (parties.empty()) return {};
 
   const auto [cut, last_cut] = first_and_last_cut(parties, frame);
-  const bool held_back = steps.hintable && last_cut <= hinted.at + timing::kHintWait;
-  const bool hints = steps.hintable && (held_back || cut < steps.unhinted);
+  const bool hints =
+      steps.hintable && (earlier || last_cut <= hinted.at + timing::kHintWait || cut < steps.unhinted);
+  const bool held_back = hints && last_cut <= steps.held_until;
   plan.needs_hint = hints && !earlier;
   plan.reach_by = cut - (held_back ? timing::kLastChance : hints ? steps.write_ahead : steps.notice);
   if (hints && hinted.by == context_.self && steps.routes > 1 && plant_.replicas.size() > 1)
@@ -39,12 +40,14 @@ std::string FrameNamer::name_frame(const SalvoRequest& request, std::optional<Hi
   if (request.frame) return {};
   plan.forecast.set_routes(steps.routes);
   plan.forecast.set_entry_at(epoch_ns(steps.entry));
+  if (hints) plan.forecast.set_hint_at(epoch_ns(steps.hint));
   // Media with time to spare would only blur the measure of that which has none.
   if (steps.media + steps.media_margin.safe > steps.entry) plan.forecast.set_media_at(epoch_ns(steps.media));
   return {};
 }
 
-FrameNamer::Parties FrameNamer::parties_to(const SalvoRequest& request, const Plan& plan) const {
+FrameNamer::Parties FrameNamer::parties_to(const SalvoRequest& request, const Plan& plan,
+                                           const Hinted& hinted) const {
   Parties parties;
   for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
     const RouteResult& route = plan.result.routes[i];
@@ -70,8 +73,12 @@ FrameNamer::Parties FrameNamer::parties_to(const SalvoRequest& request, const Pl
   for (auto& [node, party] : parties) {
     const Slowness& slow = party.slowness;
     party.left_behind = !request.require_all && !request.frame && slow.usual() > most;
-    party.allowance = std::max(slow.own(), std::min(slow.lag, most));
-    if (!party.left_behind && !request.require_all) party.allowance = std::min(party.allowance, most);
+    const Nanos limit = party.left_behind || request.require_all ? Nanos::max() : most;
+    party.extra = std::min(std::max(slow.delay, request.frame ? 0ns : std::min(slow.lag, most)), limit);
+    // What comes during a stall waits to be read, and a head start has its media waiting at its router.
+    const Nanos stalled = request.frame ? 0ns : std::min(slow.stalled, limit - party.extra);
+    party.awake = hinted.at + context_.transit.between(hinted.by, node).value_or(0ns) + stalled +
+                  (plan.moving ? party.fetch : 0ns) + timing::kLastChance;
   }
   return parties;
 }
@@ -87,34 +94,49 @@ FrameNamer::Steps FrameNamer::time_steps(const SalvoRequest& request, const Plan
     if (party.left_behind) continue;
     const Nanos ahead = party.slowness.write_ahead;
     const PlantTime hint = hinted.at + context_.transit.between(hinted.by, node).value_or(0ns);
+    steps.hint = std::max(steps.hint, hint);
     steps.held_back = std::max(steps.held_back, hint + ahead);
     steps.write_ahead = std::max(steps.write_ahead, ahead);
     steps.notice = std::max({steps.notice, ahead, party.fetch + timing::kLastChance});
   }
-  steps.entry = entry_arrival(nodes);
-  set_margins(request, plan, parties, steps);
+  const Transit::Entry way = context_.transit.entry(context_.self, nodes);
+  steps.entry = context_.time() + way.soonest + overrun_;
+  set_margins(request, plan, steps);
+  // The second soonest push is needed only if a replica fails, so it has only the typical margin.
+  Margin& margin = steps.entry_margin;
+  margin.safe = std::max(
+      margin.safe, way.assured - way.soonest + std::max(margin.typical, timing::push_noise(steps.routes)));
+  // A replica vouches for several routes only with time in hand.
+  if (steps.routes > 1) margin.safe += timing::kLastChance;
 
-  steps.unhinted = steps.entry + steps.notice + std::max(steps.entry_margin.safe, steps.media_margin.safe);
+  steps.unhinted = steps.entry + steps.notice + std::max(margin.safe, steps.media_margin.safe);
+  // This replica's own hints, which are still to leave, will be for the frame that it names.
+  const PlantTime soonest = hinted.not_before == PlantTime{} ? PlantTime::max() - timing::kHintLife
+                                                             : std::max(hinted.at, hinted.not_before);
+  steps.held_until = soonest + timing::kHintWait;
   steps.hintable = request.routes.size() <= timing::kMostHinted &&
-                   steps.entry + steps.entry_margin.safe < hinted.at + timing::kHintLife;
+                   steps.entry + steps.entry_margin.safe < soonest + timing::kHintLife;
   steps.media = steps.hintable ? hinted.at + time_for_media(context_, hinted.by, request, plan)
                                : steps.entry + steps.notice;
   return steps;
 }
 
-// Media that has a second plane goes round a router that stalls.
-void FrameNamer::set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties,
-                             Steps& steps) {
+// A process's stalls count only beyond the time that its part has to spare. Media that has a second plane
+// goes round a router that stalls, and each node's stalls are allowed for by themselves.
+void FrameNamer::set_margins(const SalvoRequest& request, const Plan& plan, Steps& steps) {
   const Nanos frame = frame_period(plant_.house_rate);
-  std::vector<Nanos> stalls;
-  ++weighings_;
-  weighed_.resize(plant_.processes.size());
-  const auto weigh = [&](ProcessId process) {
-    if (std::exchange(weighed_[process], weighings_) == weighings_) return;
-    for (const Nanos stall : context_.lateness.stalls(context_.steady(), process))
-      stalls.push_back(std::min(stall, kFramesForASlowNode * frame));
+  boost::container::flat_map<ProcessId, Nanos> spare;
+  const auto weigh = [&](ProcessId process, Nanos time) {
+    if (context_.lateness.stalls(context_.steady(), process).empty()) return;
+    Nanos& least = spare.try_emplace(process, time).first->second;
+    least = std::min(least, time);
   };
   const auto margin = [&](Step step, Nanos least) {
+    std::vector<Nanos> stalls;
+    for (const auto& [process, time] : std::exchange(spare, {})) {
+      for (const Nanos stall : context_.lateness.stalls(context_.steady(), process))
+        stalls.push_back(std::clamp(stall - time, 0ns, kFramesForASlowNode * frame));
+    }
     Margin found =
         margin_for(context_.lateness.of_salvos(context_.steady(), step, steps.routes), stalls, frame);
     found.typical = std::max(found.typical, 0ns);
@@ -123,26 +145,29 @@ void FrameNamer::set_margins(const SalvoRequest& request, const Plan& plan, cons
     return found;
   };
 
-  weigh(context_.self);
-  for (const auto& [node, party] : parties) {
-    if (!party.left_behind) weigh(node);
-  }
-  steps.entry_margin = margin(Step::entry, std::max(timing::push_noise(steps.routes), timing::kLastChance));
+  // A follower's hints are timed by its request, so its stalls have been counted.
+  if (steps.hinted.by == context_.self) weigh(context_.self, 0ns);
+  steps.hint_margin = margin(Step::hint, timing::kWakeUp);
 
-  weigh(steps.hinted.by);
+  weigh(context_.self, 0ns);
+  steps.entry_margin = margin(Step::entry, timing::kWakeUp);
+
+  if (steps.hinted.by == context_.self) weigh(context_.self, 0ns);
+  const Nanos longest = std::ranges::max(plan.fetch);
   for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted || plan.fetch[i] == 0ns) continue;
     const Destination& destination = plant_.destinations[request.routes[i].destination];
+    const Nanos time = (longest - plan.fetch[i]) / 2;  // a head start may save the longest more
     for (const FlowId flow : request.routes[i].flows) {
       if (!is_flow(flow)) continue;
-      weigh(plant_.flows[flow].node);
+      weigh(context_.transit.paths().origin(flow), time);
       if (destination.planes.red && destination.planes.blue) continue;
       const Plane plane = destination.planes.red ? Plane::red : Plane::blue;
-      for (const Port& port : context_.transit.paths().path(destination.node, flow, plane)) weigh(port.peer);
+      for (const Port& port : context_.transit.paths().path(destination.node, flow, plane))
+        weigh(port.peer, time);
     }
   }
-  steps.media_margin = margin(Step::media, 0ns);
-  steps.media_margin.safe += timing::kLastChance;
+  steps.media_margin = margin(Step::media, timing::kWakeUp);
 }
 
 FrameNumber FrameNamer::earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
@@ -158,13 +183,11 @@ FrameNumber FrameNamer::earliest_frame(const SalvoRequest& request, const Plan& 
   // The replica that hinted may have known less of what plays, and expected a later frame.
   const PlantTime fetched_for = request.frame ? PlantTime{} : steps.hinted.not_before;
   const auto when_all_can = [&](PlantTime ready) {
-    const Nanos in_hand = steps.entry_margin.safe - steps.entry_margin.typical;
-    PlantTime all = std::max(plan.relayable, context_.time() + 1ns);
+    PlantTime all = std::max(plan.relayable, (request.frame ? context_.time() : steps.hinted.at) + 1ns);
     for (auto& [node, party] : parties) {
-      const Slowness& slow = party.slowness;
-      const Nanos extra = std::max(slow.delay, request.frame ? 0ns : party.allowance - in_hand);
-      const Nanos ahead = std::max(slow.write_ahead - steps.write_ahead, 0ns);
-      party.ready = std::max({ready + extra + ahead, party.in_order, fetched_for});
+      const Nanos ahead = std::max(party.slowness.write_ahead - steps.write_ahead, 0ns);
+      party.ready =
+          std::max({std::max(ready + ahead, party.awake) + party.extra, party.in_order, fetched_for});
       all = std::max(all, party.in_order);
       if (party.left_behind) continue;
       // A destination waits for its own next frame, so the instant need only follow the one before that.
@@ -177,12 +200,10 @@ FrameNumber FrameNamer::earliest_frame(const SalvoRequest& request, const Plan& 
   };
   if (!steps.hintable) return when_all_can(steps.unhinted);
 
-  const PlantTime hinted = std::max({entry + timing::kLastChance, steps.media + steps.media_margin.safe,
-                                     steps.held_back + steps.entry_margin.safe});
+  const PlantTime hinted =
+      std::max({entry, steps.media + steps.media_margin.safe, steps.held_back + steps.hint_margin.safe});
   const FrameNumber frame = when_all_can(hinted);
-  if (first_and_last_cut(parties, request.frame.value_or(frame)).second <=
-      steps.hinted.at + timing::kHintWait)
-    return frame;
+  if (first_and_last_cut(parties, request.frame.value_or(frame)).second <= steps.held_until) return frame;
   return when_all_can(std::max(hinted, entry + steps.write_ahead));
 }
 
@@ -218,7 +239,7 @@ void FrameNamer::name_routes(Plan& plan, const Parties& parties) const {
 }
 
 PlantTime FrameNamer::entry_arrival(std::span<const ProcessId> nodes) {
-  return context_.time() + context_.transit.entry(context_.self, nodes) + overrun_;
+  return context_.time() + context_.transit.entry(context_.self, nodes).assured + overrun_;
 }
 
 PlantTime FrameNamer::earliest(std::span<const DestinationId> destinations) {

@@ -34,7 +34,8 @@ class FrameNamer {
     Nanos fetch{0};      // the longest
     PlantTime in_order;  // after its destinations' earlier takes
     Slowness slowness;
-    Nanos allowance{0};        // for that
+    Nanos extra{0};            // by which all its steps are late
+    PlantTime awake;           // it has had its hint and joined, in spite of its stalls
     bool left_behind = false;  // the others do not wait for it
     PlantTime ready;
     boost::container::small_vector<const Destination*, 2> grids;  // one of each rate and link offset
@@ -47,18 +48,21 @@ class FrameNamer {
     std::size_t routes = 0;
     PlantTime entry;
     PlantTime media;
+    PlantTime hint;
     PlantTime held_back;  // no frame from here on is written before the hint comes
     Margin entry_margin;
     Margin media_margin;
+    Margin hint_margin;
     Nanos write_ahead{0};
-    Nanos notice{0};     // that a node needs, if the entry is its first word of the salvo
-    PlantTime unhinted;  // the earliest instant then, with the margins
+    Nanos notice{0};       // that a node needs, if the entry is its first word of the salvo
+    PlantTime held_until;  // by the hints
+    PlantTime unhinted;    // the earliest instant then, with the margins
     bool hintable = false;
   };
 
-  Parties parties_to(const SalvoRequest& request, const Plan& plan) const;
+  Parties parties_to(const SalvoRequest& request, const Plan& plan, const Hinted& hinted) const;
   Steps time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties, Hinted hinted);
-  void set_margins(const SalvoRequest& request, const Plan& plan, const Parties& parties, Steps& steps);
+  void set_margins(const SalvoRequest& request, const Plan& plan, Steps& steps);
   FrameNumber earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
                              const Steps& steps);
   std::pair<PlantTime, PlantTime> first_and_last_cut(const Parties& parties, FrameNumber frame) const;
@@ -68,8 +72,6 @@ class FrameNamer {
 
   Context& context_;
   const Plant& plant_;
-  std::vector<std::uint64_t> weighed_;  // by process: the last salvo whose margins allowed for its stalls
-  std::uint64_t weighings_ = 0;
   std::vector<PlantTime> last_at_once_;  // by destination
   std::array<Nanos, 5> overruns_{};      // of the last commits
   std::size_t commits_ = 0;

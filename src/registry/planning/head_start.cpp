@@ -3,7 +3,6 @@
 #include <map>
 
 #include "control/timing.h"
-#include "plant/timing.h"
 
 namespace fabric::registry {
 namespace {
@@ -12,10 +11,19 @@ constexpr Nanos kWorthAStart = 1ms;
 constexpr Nanos kWorthAnOffer = 8ms;  // its backfill crosses the link twice, since the join asks again
 constexpr Nanos kOfferGuard = 2ms;    // media that overtakes the word of it is dropped
 
-// A shorter fetch ends before the frame could be written anyway.
-bool gets_head_start(const Plan& plan, std::size_t route) {
+using Hop = Transit::Hop;
+
+bool stalls(const Context& context, ProcessId node) {
+  return context.lateness.stalled(context.steady(), node) > 0ns;
+}
+
+// A shorter fetch ends before the frame could be written anyway, unless its node is held up.
+bool gets_head_start(const Context& context, const SalvoRequest& request, const Plan& plan,
+                     std::size_t route) {
   return plan.result.routes[route].state == TakeState::accepted && !plan.rushed &&
-         (plan.roomy || plan.fetch[route] > kWriteAhead);
+         (plan.roomy || plan.fetch[route] > kWriteAhead ||
+          (plan.fetch[route] > 0ns &&
+           stalls(context, context.plant.destinations[request.routes[route].destination].node)));
 }
 
 struct Join {
@@ -24,6 +32,8 @@ struct Join {
   Plane plane = Plane::red;
   std::uint32_t hops = ~0U;  // to where the flow plays
   bool hurried = false;
+  bool stalls = false;    // its node does, so its router joins for it
+  bool pressing = false;  // it has furthest to come, so past a long link even one hop is worth saving
 };
 
 bool on_two_clocks(const Context& context, const RouteRequest& route) {
@@ -47,33 +57,32 @@ std::optional<Fetch> fetch_of(Context& context, const RouteRequest& route, FlowI
 // of the join, overtake(port). Only there is a flow hurried ahead of its node.
 template <class Start, class Offer, class Overtake>
 Nanos follow(Context& context, ProcessId sender, Join join, Start start, Offer offer, Overtake overtake) {
-  const Plant& plant = context.plant;
-  Nanos joined = context.transit.between(sender, join.node).value_or(0ns);
+  const std::vector<Transit::Times>& word = context.transit.from(sender);
+  Nanos joined = word[join.node].most.value_or(0ns);
   Nanos ready = joined;
   Nanos way_back{0};
   ProcessId at = join.node;
   for (std::uint32_t hop = 0; hop < join.hops; ++hop) {
     const auto upstream = context.transit.paths().upstream(at, join.flow, join.plane);
     if (!upstream) break;
-    const Port& port = plant.processes[at].ports[*upstream];
-    const Impairment& down = inbound(plant, port);
-    Nanos subscribed = joined + worst_delay(outbound(plant, port)) + timing::kPerHop;
-    const Nanos told = context.transit.between(sender, port.peer).value_or(subscribed) + timing::kPerHop;
+    const Hop& port = context.transit.hop(at, *upstream);
+    Nanos subscribed = joined + port.up + timing::kPerHop;
+    const Nanos told = word[port.peer].most.value_or(subscribed) + timing::kPerHop;
     const bool overtakes = told + kWorthAnOffer <= subscribed;
-    const bool starts = (join.hurried ? overtakes : told + kWorthAStart <= subscribed) &&
-                        plant.processes[port.peer].role == Role::router;
-    if (starts) start(port.peer);
+    const Nanos worth = join.pressing && way_back + port.down > kWorthAStart ? timing::kPerHop : kWorthAStart;
+    const bool starts = (join.hurried ? overtakes : told + worth <= subscribed) && port.to_router;
+    if (starts || (hop == 0 && join.stalls && port.to_router)) start(port.peer);
     const Nanos next_joined = starts ? told : subscribed;
     if (overtakes) {
       overtake(port);
       const Nanos heard = joined + kOfferGuard + context.lateness.of_node(context.steady(), at).own();
-      const Nanos wait = std::max(heard - down.delay - context.transit.at_least(sender, port.peer), 0ns);
+      const Nanos wait = std::max(heard - port.least_down - word[port.peer].least, 0ns);
       if (told + wait + kWorthAnOffer <= subscribed) {
         offer(port, wait, hop);
         subscribed = told + wait;
       }
     }
-    way_back += worst_delay(down) + timing::kPerHop;
+    way_back += port.down + timing::kPerHop;
     ready = std::max(ready, subscribed + way_back);
     joined = next_joined;
     at = port.peer;
@@ -92,10 +101,9 @@ Nanos time_saved(Context& context, ProcessId sender, const RouteRequest& route) 
     const auto fetch = fetch_of(context, route, flow);
     if (!fetch) continue;
     without = std::max(without, hint + time_for(*fetch));
-    with =
-        std::max(with, follow(
-                           context, sender, {node, flow, fetch->plane, fetch->hops, fetch->hurried},
-                           [](ProcessId) {}, [](const Port&, Nanos, std::uint32_t) {}, [](const Port&) {}));
+    with = std::max(with, follow(
+                              context, sender, {node, flow, fetch->plane, fetch->hops, fetch->hurried},
+                              [](ProcessId) {}, [](const Hop&, Nanos, std::uint32_t) {}, [](const Hop&) {}));
   }
   return std::max(without - with, 0ns);
 }
@@ -114,48 +122,94 @@ pb::HeadStart::Offer& offer_on(pb::HeadStart& start, PortId port, Nanos wait) {
   return offer;
 }
 
+// One flow of one route.
+struct Need {
+  const RouteRequest* route = nullptr;
+  FlowId flow = kNoFlow;
+  Nanos distance{0};  // from this replica to its source
+};
+
+class Words {
+ public:
+  Words(Context& context, PlantTime captured, bool doubts)
+      : context_(context), captured_(captured), doubts_(doubts) {}
+
+  void send(std::span<const Need> needs, bool pressing) {
+    for (const Need& need : needs) {
+      const Destination& destination = context_.plant.destinations[need.route->destination];
+      Join join{.node = destination.node, .flow = need.flow, .pressing = pressing};
+      join.stalls = stalls(context_, join.node);
+      for (const Plane plane : kPlanes) {
+        join.plane = plane;
+        if (destination.planes.has(plane)) add(*need.route, join);
+      }
+    }
+    for (auto& [process, message] : std::exchange(messages_, {})) {
+      message.mutable_head_start()->set_captured_from(epoch_ns(captured_));
+      context_.channel.send(process, message);
+    }
+  }
+
+ private:
+  pb::HeadStart& to(ProcessId process) { return *messages_[process].mutable_head_start(); }
+
+  void add(const RouteRequest& route, const Join& join) {
+    const auto start = [&](ProcessId router) { add_flow(to(router), join); };
+    const auto offer = [&](const Hop& port, Nanos wait, std::uint32_t hop) {
+      const auto fetch = fetch_of(context_, route, join.flow);
+      if (!fetch || (hop >= fetch->hops && !doubts_)) return;  // it plays on this side of that link
+      add_flow(offer_on(to(port.peer), port.peer_port, wait), join);
+    };
+    const auto overtake = [&](const Hop& port) {
+      const auto fetch = fetch_of(context_, route, join.flow);
+      if (!fetch || !fetch->hurried) return;
+      const Rate rate = context_.plant.destinations[route.destination].rate;
+      pb::HeadStart::Hurry& hurry = *to(port.peer).add_hurries();
+      hurry.set_port(port.peer_port);
+      hurry.set_flow(join.flow);
+      hurry.set_blue(join.plane == Plane::blue);
+      hurry.set_rate_num(rate.num);
+      hurry.set_rate_den(rate.den);
+      hurry.set_two_clocks(on_two_clocks(context_, route));
+    };
+    follow(context_, context_.self, join, start, offer, overtake);
+  }
+
+  Context& context_;
+  PlantTime captured_;
+  bool doubts_;
+  std::map<ProcessId, pb::Control> messages_;
+};
+
 }  // namespace
 
 void send_head_starts(Context& context, const SalvoRequest& request, const Plan& plan, PlantTime not_before) {
-  std::map<ProcessId, pb::Control> messages;
-  PlantTime captured = PlantTime::max();
   // A far leader may know that a flow is about to stop playing, and then counts on its head start.
   const auto leader = context.log->leader();
   const bool doubts = leader && context.transit.are_far_apart(context.self, *leader);
+  const std::vector<Transit::Times>& word = context.transit.from(context.self);
+  std::vector<Need> needs;
+  PlantTime captured = PlantTime::max();
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
-    if (doubts ? plan.result.routes[i].state != TakeState::accepted : !gets_head_start(plan, i)) continue;
+    if (doubts ? plan.result.routes[i].state != TakeState::accepted
+               : !gets_head_start(context, request, plan, i))
+      continue;
     const Destination& destination = context.plant.destinations[request.routes[i].destination];
     captured = std::min(captured, frame_start(first_due(destination, not_before), destination.rate));
     for (const FlowId flow : request.routes[i].flows) {
-      for (const Plane plane : kPlanes) {
-        if (!is_flow(flow) || !destination.planes.has(plane)) continue;
-        const Join join{destination.node, flow, plane};
-        follow(
-            context, context.self, join,
-            [&](ProcessId router) { add_flow(*messages[router].mutable_head_start(), join); },
-            [&](const Port& port, Nanos wait, std::uint32_t hop) {
-              const auto fetch = fetch_of(context, request.routes[i], flow);
-              if (!fetch || (hop >= fetch->hops && !doubts)) return;  // it plays on this side of that link
-              add_flow(offer_on(*messages[port.peer].mutable_head_start(), port.peer_port, wait), join);
-            },
-            [&](const Port& port) {
-              const auto fetch = fetch_of(context, request.routes[i], flow);
-              if (!fetch || !fetch->hurried) return;
-              pb::HeadStart::Hurry& hurry = *messages[port.peer].mutable_head_start()->add_hurries();
-              hurry.set_port(port.peer_port);
-              hurry.set_flow(flow);
-              hurry.set_blue(plane == Plane::blue);
-              hurry.set_rate_num(destination.rate.num);
-              hurry.set_rate_den(destination.rate.den);
-              hurry.set_two_clocks(on_two_clocks(context, request.routes[i]));
-            });
-      }
+      if (is_flow(flow))
+        needs.push_back(
+            {&request.routes[i], flow, word[context.transit.paths().origin(flow)].most.value_or(0ns)});
     }
   }
-  for (auto& [process, message] : messages) {
-    message.mutable_head_start()->set_captured_from(epoch_ns(captured));
-    context.channel.send(process, message);
-  }
+  if (needs.empty()) return;
+
+  // The farthest sources' words leave before the rest are worked out.
+  const Nanos far = std::ranges::max(needs, {}, &Need::distance).distance - kWorthAStart;
+  const auto rest = std::ranges::partition(needs, [&](const Need& need) { return need.distance >= far; });
+  Words words(context, captured, doubts);
+  words.send({needs.begin(), rest.begin()}, true);
+  words.send(rest, false);
 }
 
 Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& request, const Plan& plan) {
@@ -166,7 +220,7 @@ Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& req
     const ProcessId node = context.plant.destinations[request.routes[i].destination].node;
     const Nanos time = context.transit.between(sender, node).value_or(0ns) + plan.fetch[i];
     if (time <= latest) continue;
-    if (gets_head_start(plan, i) && plan.fetch[i] > 0ns && !plan.moving) {
+    if (gets_head_start(context, request, plan, i) && plan.fetch[i] > 0ns && !plan.moving) {
       unaided.emplace_back(time, i);
     } else {
       latest = time;

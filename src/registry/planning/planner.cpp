@@ -54,7 +54,8 @@ std::optional<Hinted> Planner::as_heard(ProcessId follower, const pb::Request& r
   const PlantTime claimed = decode_time(request.hinted());
   const PlantTime left = context_.time() - context_.transit.between(follower, context_.self).value_or(0ns);
   if (!request.has_hinted() || left - claimed > timing::kHintWait / 4) return std::nullopt;
-  return Hinted{follower, std::max(claimed, left - timing::kLastChance), decode_time(request.not_before())};
+  const Nanos hinting = timing::kHintNoise + timing::kHintPerRoute * request.destinations_size();
+  return Hinted{follower, std::max(claimed, left - hinting), decode_time(request.not_before())};
 }
 
 Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {

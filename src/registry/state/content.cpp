@@ -3,11 +3,20 @@
 #include <fmt/format.h>
 
 #include "control/digest.h"
+#include "registry/admission/prefetch.h"
 
 namespace fabric::registry {
 
 std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
   if (request.fingerprint != 0) return request.fingerprint;
+  for (const RouteRequest& route : request.routes) {
+    if (route.destination < plant.destinations.size()) prefetch(plant.destinations[route.destination].name);
+    for (const FlowId flow : route.flows) {
+      if (flow >= plant.flows.size()) continue;
+      prefetch(plant.flows[flow].level);
+      prefetch(plant.source_of(flow).name);
+    }
+  }
   std::string text = fmt::format("{} {} {}", request.frame.value_or(FrameNumber{}).value, request.require_all,
                                  request.force);
   for (const RouteRequest& route : request.routes) {

@@ -38,6 +38,12 @@ std::optional<std::uint32_t> NameIndex::find(std::string_view name) const {
   return found == folded_.end() ? std::nullopt : found->second;
 }
 
+void NameIndex::expect(std::size_t look_ups) const {
+  constexpr std::size_t kEntriesForAMiss = 40;
+  if (look_ups * kEntriesForAMiss < exact_.size()) return;
+  for (const auto& entry : exact_) prefetch(&entry, 1);
+}
+
 std::string NameIndex::unknown(std::string_view name, bool suggest) const {
   return suggest ? unknown_name(kind_, name, shortlist(name)) : unknown_name_message(kind_, name, "");
 }

@@ -19,6 +19,9 @@ class NameIndex {
   // The exact name, or else the only one that differs from it in letter case, or in how accents are stored.
   std::optional<std::uint32_t> find(std::string_view name) const;
 
+  // Fetches the whole table, if that is quicker than so many look-ups that each miss the caches.
+  void expect(std::size_t look_ups) const;
+
   // Suggesting the nearest name glances at them all.
   std::string unknown(std::string_view name, bool suggest) const;
 

@@ -105,6 +105,27 @@ TEST_F(Takes, HoldsAScheduledTakeOnlyShortlyBeforeItsFrameAndThenReleasesTheOldF
   EXPECT_EQ(held, (Held{{2, 1}, {3, 1}}));
 }
 
+TEST_F(Takes, AwaitsMediaOnlyOnItsFrameAndOnlyOnce) {
+  absent = {2};
+  push({take(1, 105, {2, 3})});
+  play_through(104);
+  EXPECT_FALSE(crosspoint.awaits_media({106}));
+  EXPECT_TRUE(crosspoint.awaits_media({105}));
+  play_through(105);
+  push({renamed(take(1, 105, {2, 3}), 110)});
+  play_through(109);
+  EXPECT_FALSE(crosspoint.awaits_media({110}));
+}
+
+TEST_F(Takes, AHintHoldsBackFramesFromTheEarliestCutThatItExpects) {
+  crosspoint.hint(1, {2, 3}, due_at(spec, {100}), due_at(spec, {120}));
+  EXPECT_FALSE(crosspoint.choose({119}, false).wait);
+  EXPECT_TRUE(crosspoint.choose({120}, false).wait);
+  EXPECT_TRUE(crosspoint.choose({122}, false).wait);
+  crosspoint.hint(1, {2, 3}, due_at(spec, {101}), due_at(spec, {121}));
+  EXPECT_TRUE(crosspoint.choose({120}, false).wait);
+}
+
 TEST_F(Takes, OnOneFrameTheLaterEntryWins) {
   absent = {2};
   push({take(1, 105, {2, 3}), take(2, 105, {4, kKeep})});

@@ -109,6 +109,21 @@ TEST_F(Lead, AMissSaysWhichFlowWasLate) {
   EXPECT_EQ(playing("mon1"), "cam2 cam2");
 }
 
+TEST_F(Lead, MediaThatIsAMomentLateStillCutsOnItsFrame) {
+  for (const Nanos late : {0ms, 1ms, 2ms}) {
+    sim.set_paused(process("in"), true);
+    const std::string source = "cam" + std::to_string(2 + late / 1ms);
+    const TrueTime sent = sim.now();
+    const Answer answer = submit({.id = source, .routes = {route("mon1", source)}});
+    const Nanos way = 2ms;
+    sim.at(sim.now() + (answer->time - answer->asked) - (sim.now() - sent) + late - way,
+           [this] { sim.set_paused(process("in"), false); });
+    run(5s);
+    EXPECT_EQ(playing("mon1"), source + " " + source);
+  }
+  EXPECT_EQ(missed(), 0);
+}
+
 // The wall is 60 ms from the hub, where the registry is.
 constexpr std::string_view kFarWall = R"(
   house_rate = 50

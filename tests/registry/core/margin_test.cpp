@@ -87,6 +87,16 @@ TEST(Margin, RisesAtOnceAndForgetsAOneOffFault) {
   EXPECT_EQ(salvos.safe(), calm);
 }
 
+TEST(Margin, TakesOneSalvoThatWasALittleLateForTheTailButNotTwo) {
+  Salvos salvos;
+  salvos.add(1ms, 40);
+  const Nanos calm = salvos.safe();
+  salvos.add(7ms);
+  EXPECT_LT(salvos.safe(), calm + 1ms);
+  salvos.add(7ms);
+  EXPECT_GE(salvos.safe(), 7ms);
+}
+
 TEST(Margin, RisesByTwoFramesAtMostUnlessTwoSalvosAgree) {
   Salvos salvos;
   salvos.add(0ms, 40);
