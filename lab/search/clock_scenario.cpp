@@ -57,8 +57,9 @@ class ClockAuthor {
   Scenario write() {
     const std::string name = fmt::format("seed-{}", seed_);
     const std::string plant = write_plant();
+    together_ = Dice(seed_, 5).chance(0.4);
     for (int count = between(1, 2); count > 0; --count) dice_.chance(0.75) ? add_step() : add_reroute();
-    if (dice_.chance(0.3)) add_outage();
+    if (dice_.chance(together_ ? 0.7 : 0.3)) add_outage();
     const int seconds = 14 + longest_us_ / 30'000;
     return {name, plant,
             fmt::format(kVenuesDrill, name, seed_, 200 + longest_us_ / 100, seconds, events_, seconds - 1)};
@@ -129,12 +130,15 @@ class ClockAuthor {
   }
 
   void add(const std::string& event) {
-    events_ += fmt::format("  {{ {}, at_us = {} }},\n", event, between(500'000, 2'000'000));
+    at_us_ = together_ && at_us_ != 0 ? at_us_ + between(-25'000, 25'000) : between(500'000, 2'000'000);
+    events_ += fmt::format("  {{ {}, at_us = {} }},\n", event, at_us_);
   }
 
   std::uint64_t seed_;
   Dice dice_;
   int longest_us_ = 0;
+  bool together_ = false;  // each fault comes before the last can have been noticed
+  int at_us_ = 0;
   std::string events_;
 };
 
