@@ -377,10 +377,11 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   if (!locked() || stepped_) return ClockStamp::Gate(flaws | ClockStamp::void_);
   const Nanos bound = held_bound(now);
   const PlantTime through = plant_time(vigil.through()) - bound;
-  if (!vigil.late()) return ClockStamp::Gate(flaws, through);
-  const PlantTime further = plant_time(vigil.through_either_way()) - bound;
-  if (!asker_.is_awaited(through, further)) return ClockStamp::Gate(flaws | ClockStamp::objected, through);
-  return ClockStamp::Gate(flaws | ClockStamp::objected | ClockStamp::thin, further);
+  const PlantTime further = plant_time(vigil.through_barring_noise()) - bound;
+  const unsigned objection = vigil.late() ? ClockStamp::objected : 0;
+  if (!vigil.doubts() || !asker_.is_awaited(through, further))
+    return ClockStamp::Gate(flaws | objection, through);
+  return ClockStamp::Gate(flaws | objection | ClockStamp::thin, further);
 }
 
 // By the link in that plane that agreed last, since the router at the end of any other has a gate too.

@@ -17,12 +17,13 @@ constexpr Nanos kLastingNoise = 1s;
 void Vigil::on_inward(LocalTime now, const LinkFilter& link, const Crossing& crossing) {
   if (!can_judge(now, link)) return;
   const double excess = link.excess_in(crossing);
-  on_crossing(now, link, inward, crossing.here - to_nanos(link.one_way() + excess), excess);
+  on_crossing(now, link, inward, {crossing.here - to_nanos(link.one_way() + excess), crossing.here, excess});
 }
 
 void Vigil::on_outward(LocalTime now, const LinkFilter& link, const Crossing& crossing) {
   if (!can_judge(now, link)) return;
-  on_crossing(now, link, outward, crossing.here + to_nanos(link.one_way()), link.excess_out(crossing));
+  on_crossing(now, link, outward,
+              {crossing.here + to_nanos(link.one_way()), crossing.here, link.excess_out(crossing)});
 }
 
 void Vigil::on_comparison(LocalTime now, bool accord) {
@@ -41,17 +42,19 @@ bool Vigil::can_judge(LocalTime now, const LinkFilter& link) {
   broken_until_ = now + assumed_.frame_life;
   if (objects(now)) objects_until_ = LocalTime::max();
   early_by_ = {};
-  ways_ = {Way{now}, Way{now}};
+  ways_ = {Way{now, now}, Way{now, now}};
+  doubt_.reset();
   late_ = false;
   unexplained_ = 0;
   return false;
 }
 
-void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction direction, LocalTime at,
-                        double excess) {
+void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction direction, const Way& latest) {
   const double tolerance = link.tolerance();
+  const LocalTime at = latest.at;
+  const double excess = latest.excess;
   Way& way = ways_[direction];
-  const Way before = std::exchange(way, {at, excess, way.level});
+  const Way before = std::exchange(way, {at, latest.here, excess, way.level});
   const auto& [in, out] = ways_;
   const bool on_time = std::abs(excess) <= tolerance;
   const bool alike = std::abs(in.excess - out.excess) < tolerance;
@@ -70,9 +73,24 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > kShortestBlip)
     thin_until_ = now + assumed_.frame_life;
   steady_ = std::max(std::min(steady_, now), steady);
+  doubt_this_clock(link, direction, before.here, on_time || alike);
   if (direction == inward) late_ = !on_time;
   if (direction == inward && on_time) through_ = at;
   thin_until_ = std::min(thin_until_, now + assumed_.frame_life);  // if this oscillator has gone back
+}
+
+void Vigil::doubt_this_clock(const LinkFilter& link, Direction direction, LocalTime before, bool steady) {
+  const Way& way = ways_[direction];
+  if (direction == inward && way.excess > 2 * link.blind_spot()) {
+    if (!doubt_) doubt_ = {.cleared = before};
+    doubt_->until = way.here;
+    doubt_->lasted = doubt_->lasted || ++doubt_->run >= kTooManyForNoise - 1;
+  } else if (doubt_ && direction == inward) {
+    doubt_->run = 0;
+  } else if (doubt_ && steady) {
+    doubt_->cleared = std::max(doubt_->cleared, way.here);
+    if (way.here >= doubt_->until) doubt_.reset();
+  }
 }
 
 // On a path that has just grown, a step makes neither way early. But one loses what the other gains.

@@ -44,29 +44,43 @@ class Vigil {
 
   // The latest inward message was late, by noise or by a step.
   bool late() const { return late_; }
+  bool doubts() const { return late_ || (doubt_ && doubt_->cleared < through_); }
 
-  // By inward messages. The outward ones are a round trip old, and miss a step of this clock for as long.
-  LocalTime through() const { return through_; }
-  LocalTime through_either_way() const { return steady_; }
+  // A late inward message may mean that this clock was out, and with it others that it confirms. The outward
+  // ones from that time tell, a round trip later. The second figure takes one or two late ones for noise.
+  LocalTime through() const { return doubt_ ? std::min(through_, doubt_->cleared) : through_; }
+  LocalTime through_barring_noise() const {
+    return doubt_ && doubt_->lasted ? std::min(steady_, doubt_->cleared) : steady_;
+  }
 
  private:
   enum Direction : std::uint8_t { inward, outward };
 
   struct Way {
     LocalTime at;  // when the latest passed the far end
+    LocalTime here;
     double excess = 0;
     double level = 0;  // the latest excess that two in a row have had
   };
 
-  void on_crossing(LocalTime now, const LinkFilter& link, Direction direction, LocalTime at, double excess);
+  struct Doubt {
+    LocalTime cleared;
+    LocalTime until;
+    int run = 0;  // of late messages
+    bool lasted = false;
+  };
+
+  void on_crossing(LocalTime now, const LinkFilter& link, Direction direction, const Way& latest);
+  void doubt_this_clock(const LinkFilter& link, Direction direction, LocalTime before, bool steady);
   bool can_judge(LocalTime now, const LinkFilter& link);
   bool shows_opposite_changes(const LinkFilter& link) const;
   void break_off(LocalTime now, double early_by);
 
   const Assumptions& assumed_;
   std::array<Way, 2> ways_;
-  LocalTime through_;
-  LocalTime steady_;
+  LocalTime through_;  // by inward messages
+  LocalTime steady_;   // by either direction
+  std::optional<Doubt> doubt_;
   bool compared_ = false;
   bool blunt_ = false;
   LocalTime sharp_at_;  // or not ready
