@@ -163,8 +163,10 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
   };
   const bool narrow = fits_b(a.claim_) && (!a.other_era_ || fits_b(*a.other_era_));
   if (a.sources_ == several || b.sources_ == several || !narrow) return Agreement::too_wide;
-  const Standing of_a = standing(a, start, end);
-  const Standing of_b = standing(b, start, end);
+  // The sound's clock may have stepped with the router that they share, after the picture was taken.
+  const auto needed = [&](const StampSpan& span) { return suspect ? end : std::min(end, span.captured_by_); };
+  const Standing of_a = standing(a, start, needed(a));
+  const Standing of_b = standing(b, start, needed(b));
   const bool unopposed = of_a.any != 0 && of_b.any != 0 && !of_a.objected && !of_b.objected && !suspect;
   if ((of_a.firm & of_b.firm) == 0 && !unopposed) return Agreement::unconfirmed;
   return first.assumed || second.assumed ? Agreement::assumed : Agreement::proven;
@@ -177,7 +179,7 @@ ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime sta
   const Words& words = record.runs[run % record.runs.size()];
   if (words.run != run) return {};
   // Both times were rounded down, so only a later unit is sure to be later.
-  const std::int64_t captured = in_units(std::min(end, span.captured_by_));
+  const std::int64_t captured = in_units(end);
   Standing standing;
   for (std::size_t by = 0; by < words.any.size(); ++by) {
     const bool any = shortly_after(words.any[by], captured);
