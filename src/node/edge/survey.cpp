@@ -18,6 +18,8 @@ constexpr std::int64_t kRoundedTicks = kVideoClockRate / 1000 + 1;  // senders t
 // so long.
 constexpr std::int64_t kOtherSampleRates[] = {8'000,  11'025, 16'000, 22'050,  24'000, 32'000,
                                               44'100, 88'200, 96'000, 176'400, 192'000};
+constexpr double kRoughly = 0.035;  // each time
+constexpr double kClosely = 0.008;  // on average
 constexpr Nanos kSoundTiming = 500ms;
 constexpr int kSureOfSampleRate = 3;
 
@@ -46,12 +48,17 @@ void Survey::time_sound(PlantTime now, std::uint32_t timestamp) {
   if (abs(now - timed_since_) < kSoundTiming) return;
   const std::chrono::duration<double> took = now - std::exchange(timed_since_, now);
   const double rate = wrapped_lead(timestamp, std::exchange(timed_from_, timestamp)) / took.count();
-  const auto near = [&](std::int64_t usual) {
-    return std::abs(rate / static_cast<double>(usual) - 1) < 0.035;
+  const auto near = [](double seen, std::int64_t usual, double tolerance) {
+    return std::abs(seen / static_cast<double>(usual) - 1) < tolerance;
   };
-  const auto* other = std::ranges::find_if(kOtherSampleRates, near);
+  const auto* other = std::ranges::find_if(kOtherSampleRates,
+                                           [&](std::int64_t usual) { return near(rate, usual, kRoughly); });
   const std::int64_t found = other == std::end(kOtherSampleRates) ? 0 : *other;
-  if (rates_.add(found) >= kSureOfSampleRate || near(kSampleRate)) wrong_rate_ = found;
+  const int count = rates_.add(found);
+  mean_rate_ += (rate - mean_rate_) / count;
+  if (near(rate, kSampleRate, kRoughly) ||
+      (count >= kSureOfSampleRate && (found == 0 || near(mean_rate_, found, kClosely))))
+    wrong_rate_ = found;
 }
 
 // By the mean of like periods, since each may be rounded.

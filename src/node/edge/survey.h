@@ -52,6 +52,7 @@ class Survey {
   Streak shapes_;
   Streak rates_;
   std::int64_t wrong_rate_ = 0;  // once it is sure: a picture's period in ticks, or sound's rate in Hz
+  double mean_rate_ = 0;
   PlantTime timed_since_;
   std::uint32_t timed_from_ = 0;  // the timestamp then
   std::int64_t unevenness_ = 0;   // of pictures' periods since
