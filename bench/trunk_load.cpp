@@ -120,7 +120,8 @@ class StandIn final : public Station {
     const std::size_t size = packing_.packet_bytes();
     for (std::size_t i = 0; i < run.count; ++i) {
       const std::uint8_t* right = contents_.of(streams().flow(run.stream), first + i, size);
-      if (run.packet_bytes != size || std::memcmp(run.data + i * size, right, size) != 0) return false;
+      if (run.packet_bytes != size || std::memcmp(run.data + i * run.stride(), right, size) != 0)
+        return false;
     }
     return true;
   }

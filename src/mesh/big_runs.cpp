@@ -5,7 +5,7 @@
 namespace fabric {
 
 BigRuns::Parcel& BigRuns::parcel_for(const Way& way, StreamId stream) {
-  constexpr std::size_t kUsualRuns = 512;
+  constexpr std::size_t kUsualRuns = 16;
   for (auto parcel = parcels_.rbegin(); parcel != parcels_.rend(); ++parcel) {
     if (parcel->stream == stream && parcel->way == way) return *parcel;
   }

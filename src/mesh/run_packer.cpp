@@ -15,21 +15,39 @@ constexpr std::size_t kFirstBufferBytes = 4 << 10;
 
 const std::uint8_t* datagram_of(const wire::Run& run) { return run.data - kRunLabelBytes - kKindBytes; }
 
-// How many of the first runs lie as one batch of whole datagrams that this trunk can carry as they are.
-std::size_t ready_made(std::span<const wire::Run> runs, wire::TrunkKind kind, std::size_t room) {
+// The first runs, as far as they lie as one batch of whole datagrams that this trunk can carry as they are.
+struct ReadyMade {
+  std::size_t runs = 0;
+  Datagrams batch;
+};
+
+ReadyMade ready_made(std::span<const wire::Run> runs, wire::TrunkKind kind, std::size_t room) {
   const std::size_t segment = runs.front().datagram_bytes;
-  if (segment == 0 || segment > room) return 0;
-  const std::size_t most = std::min({runs.size(), kMaxBatchBytes / segment, kMaxBatchDatagrams});
+  if (segment == 0 || segment > room) return {};
+  const std::uint8_t* const start = datagram_of(runs.front());
+  const std::size_t most = std::min(kMaxBatchBytes / segment, kMaxBatchDatagrams) * segment;
   std::size_t count = 0;
-  while (count < most) {
+  std::size_t size = 0;
+  for (; count < runs.size() && size % segment == 0; ++count) {
     const wire::Run& run = runs[count];
-    if (run.datagram_bytes == 0 || run.datagram_bytes > segment ||
-        run.data != runs.front().data + count * segment || wire::TrunkKind{*datagram_of(run)} != kind)
+    const std::size_t more = run.is_train() ? run.count * run.stride() : run.datagram_bytes;
+    const bool fits = run.is_train() ? run.datagram_bytes == segment : more != 0 && more <= segment;
+    if (!fits || size + more > most || datagram_of(run) != start + size ||
+        wire::TrunkKind{start[size]} != kind)
       break;
-    ++count;
-    if (run.datagram_bytes < segment) break;
+    size += more;
   }
-  return count;
+  return {count, {{start, size}, segment}};
+}
+
+// A picture that has waited for its time has left the cache, and is fetched a few packets ahead.
+void add_by_packets(RunPacker& packer, const wire::Run& run) {
+  constexpr std::size_t kLead = 3;
+  const std::size_t stride = run.stride();
+  for (std::size_t i = 0; i < run.count; ++i) {
+    if (!run.is_train()) prefetch(run.data + (i + kLead) * stride, stride);
+    packer.add(run.part(i, 1));
+  }
 }
 
 }  // namespace
@@ -117,20 +135,20 @@ std::size_t pack_runs(std::span<const wire::Run> runs, const Packaging& packagin
   const bool uniform = alone > packaging.room * 2 / 3 && std::ranges::all_of(runs, is_alike);
   RunPacker packer(uniform ? std::min(alone, packaging.room) : packaging.room, packaging.kind,
                    std::cref(send), scratch);
+  bool copied = false;  // something waits in the packer
   for (std::size_t at = 0; at < runs.size();) {
-    const std::size_t segment = runs[at].datagram_bytes;
-    const std::size_t count = segment == 0 ? 0 : ready_made(runs.subspan(at), packaging.kind, packaging.room);
-    const std::size_t end = at + std::max<std::size_t>(count, 1);
-    if (count * segment >= kLeastUncopiedBytes) {
-      packer.flush();
-      const wire::Run& last = runs[end - 1];
-      send({Bytes(datagram_of(runs[at]), datagram_of(last) + last.datagram_bytes), segment});
+    const ReadyMade ready = ready_made(runs.subspan(at), packaging.kind, packaging.room);
+    const std::size_t end = at + std::max<std::size_t>(ready.runs, 1);
+    const bool lone_train = ready.runs > 0 && runs[at].is_train() && end == runs.size() && !copied;
+    if (ready.batch.bytes.size() >= kLeastUncopiedBytes || lone_train) {
+      if (std::exchange(copied, false)) packer.flush();
+      send(ready.batch);
       at = end;
     }
-    for (; at < end; ++at) {
+    for (; at < end; ++at, copied = true) {
       if (at + kLead < runs.size())
         prefetch(runs[at + kLead].data, std::min(runs[at + kLead].size(), kLongestPrefetch));
-      packer.add(runs[at]);
+      runs[at].big ? add_by_packets(packer, runs[at]) : packer.add(runs[at]);
     }
   }
   packer.flush();

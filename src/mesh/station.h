@@ -55,6 +55,12 @@ class Station : public Machine {
       if (end != runs_.data()) media(std::span(runs_.data(), end), live);
       end = runs_.data();
     };
+    while (const std::size_t size = wire::read_train(datagrams, streams_.count(), *end)) {
+      live = wire::is_live(wire::TrunkKind{datagrams.bytes.front()});
+      ++end;
+      hand_over();
+      datagrams.bytes = datagrams.bytes.subspan(size);
+    }
     wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
       if (wire::is_cue(kind)) on_cue(now, port, wire::Cue::read(kind, body));
       if (wire::is_live(kind) != live || end - runs_.data() >= kRunsAtOnce) hand_over();

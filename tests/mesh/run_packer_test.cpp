@@ -76,6 +76,36 @@ TEST(RunPacker, GivesEveryPacketBackOverAnyMtus) {
   }
 }
 
+TEST(RunPacker, ReadsABigFlowsBatchesAsTrainsAndSendsThemOnUncopiedOrOverAnyMtu) {
+  const Buffer content = noise();
+  wire::Run run{
+      .data = content.data(), .first = 0xFFFF'FFF0, .packet_bytes = 1425, .big = true, .count = 100};
+  std::vector<wire::Run> sent{run.part(0, 30), run.part(31, 40), run.part(71, 29)};  // with a gap
+  sent.back().stamp = {1};
+  const Hop first(sent, 1472);
+  std::vector<wire::Run> trains;
+  for (const Buffer& batch : first.batches) {
+    Datagrams rest{batch, 1446};
+    while (const std::size_t size = wire::read_train(rest, 4, run)) {
+      trains.push_back(run);
+      rest.bytes = rest.bytes.subspan(size);
+    }
+    EXPECT_TRUE(rest.bytes.empty());
+  }
+  EXPECT_EQ(trains.size(), 5);
+  ASSERT_EQ(packets_of(trains), packets_of(sent));
+
+  trains[1].stamp = {2};
+  wire::restamp_in_place(trains[1]);
+  const Hop second(trains, 1472);
+  EXPECT_EQ(packets_of(second.runs), packets_of(trains));
+  EXPECT_EQ(second.sent_from,
+            (std::vector<const std::uint8_t*>{first.batches[0].data(), first.batches[1].data(),
+                                              first.batches[2].data()}));
+  EXPECT_EQ(packets_of(Hop(trains, 8972).runs), packets_of(trains));
+  EXPECT_EQ(packets_of(Hop(trains, 1472, TrunkKind::backlog).runs), packets_of(trains));
+}
+
 TEST(RunPacker, JoinsWhatAnEarlierHopCut) {
   const Buffer content = noise();
   const wire::Run run{.data = content.data(), .packet_bytes = 96, .count = 20};

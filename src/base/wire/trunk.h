@@ -61,6 +61,7 @@ inline constexpr std::size_t kControlSpare = 32;
 inline constexpr std::size_t kIpAndUdpBytes = 28;
 
 // Consecutive packets of one stream, of one size and under one stamp. It may be cut between any two.
+// They lie end to end, unless they are a train: one in each of some received datagrams, behind its own label.
 struct Run {
   const std::uint8_t* data = nullptr;
   StreamId stream = 0;
@@ -72,15 +73,17 @@ struct Run {
   RunStamp stamp{};
 
   std::size_t size() const { return std::size_t{count} * packet_bytes; }
-  Bytes bytes() const { return {data, size()}; }
+  bool is_train() const { return datagram_bytes != 0 && datagram_bytes < size(); }
+  std::size_t stride() const { return is_train() ? datagram_bytes : packet_bytes; }
+  Bytes bytes() const { return {data, size()}; }  // not of a train
   std::uint32_t end() const { return first + count; }
 
   Run part(std::size_t skipped, std::size_t packets) const {
     Run run = *this;
-    run.data += skipped * packet_bytes;
+    run.data += skipped * stride();
     run.first += skipped;
     run.count = packets;
-    run.datagram_bytes = 0;
+    if (!is_train()) run.datagram_bytes = 0;
     return run;
   }
 };
@@ -96,8 +99,10 @@ inline void write_label(std::uint8_t* out, const Run& run) {
 
 // A run that has a received datagram to itself may be sent on from there, so its label must keep up with it.
 inline void restamp_in_place(const Run& run) {
-  if (run.datagram_bytes != 0)
-    std::memcpy(const_cast<std::uint8_t*>(run.data) - sizeof run.stamp, run.stamp.data(), sizeof run.stamp);
+  if (run.datagram_bytes == 0) return;
+  std::uint8_t* const stamp = const_cast<std::uint8_t*>(run.data) - sizeof run.stamp;
+  for (std::size_t i = 0; i < (run.is_train() ? run.count : 1U); ++i)
+    std::memcpy(stamp + i * run.datagram_bytes, run.stamp.data(), sizeof run.stamp);
 }
 
 // Whether a label of the run's stream could stand for the run too.
@@ -148,6 +153,32 @@ inline bool read_runs(Bytes body, std::size_t stream_count, Run*& out) {
   if (out == start + 1 && kKindBytes + body.size() < 1 << 15)
     start->datagram_bytes = kKindBytes + body.size();
   return true;
+}
+
+// Reads as many of a batch's first datagrams as make a train, and returns their size, or 0 if they make none.
+// A big flow's usually all do, and then cost one decision in place of dozens.
+inline std::size_t read_train(Datagrams batch, std::size_t stream_count, Run& train) {
+  constexpr std::size_t kHead = kKindBytes + kRunLabelBytes;
+  constexpr std::size_t kNumberAt = kKindBytes + 4;
+  const std::size_t segment = batch.segment;
+  if (segment == 0 || segment >= 1 << 15 || batch.bytes.size() < 2 * segment ||
+      !is_big(batch.bytes.first(segment)))
+    return 0;
+  const std::uint8_t* const first = batch.bytes.data();
+  const std::size_t packet_bytes = get32(first + kKindBytes) % kBigBit;
+  const bool plain = TrunkKind{*first} == TrunkKind::live || TrunkKind{*first} == TrunkKind::backlog;
+  if (!plain || first[kKindBytes + 8] != 1 || packet_bytes <= kHead || kHead + packet_bytes != segment)
+    return 0;
+  Run* end = &train;
+  if (!read_runs({first + kKindBytes, segment - kKindBytes}, stream_count, end)) return 0;
+  for (const std::size_t most = std::min(batch.bytes.size() / segment, kLongestRun); train.count < most;
+       ++train.count) {
+    const std::uint8_t* const next = first + train.count * segment;
+    if (std::memcmp(next, first, kNumberAt) != 0 || get32(next + kNumberAt) != train.end() ||
+        std::memcmp(next + kNumberAt + 4, first + kNumberAt + 4, kHead - kNumberAt - 4) != 0)
+      break;
+  }
+  return train.count * segment;
 }
 
 }  // namespace fabric::wire

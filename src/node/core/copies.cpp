@@ -6,18 +6,35 @@
 #include <algorithm>
 
 // An ordinary store first reads the line that it is about to replace, which takes nearly half of the time.
+// Where one copy ends as the next begins they are stitched, since a single such store in a line would cost as
+// much.
 void fabric::Copies::make() const {
   constexpr std::size_t kStep = sizeof(__m128i);
-  for (const auto& [to, from] : list_) {
-    std::size_t at = std::min(from.size(), -reinterpret_cast<std::uintptr_t>(to) % kStep);
-    if (at != 0) copy_short(to, from.first(at));
-    const std::uint8_t* const source = from.data();
-    std::uint8_t* const target = to;
-    for (const std::size_t size = from.size(); at + kStep <= size; at += kStep) {
-      _mm_stream_si128(reinterpret_cast<__m128i*>(target + at),
-                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(source + at)));
+  const auto stream = [](std::uint8_t* to, const std::uint8_t* from) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(to), _mm_loadu_si128(reinterpret_cast<const __m128i*>(from)));
+  };
+  bool stitched = false;
+  for (auto each = list_.begin(); each != list_.end(); ++each) {
+    std::uint8_t* const to = each->first;
+    const std::uint8_t* const from = each->second.data();
+    const std::size_t size = each->second.size();
+    std::size_t at = std::min(size, -reinterpret_cast<std::uintptr_t>(to) % kStep);
+    if (at != 0 && !stitched) copy_short(to, {from, at});
+    for (; at + 4 * kStep <= size; at += 4 * kStep) {
+      for (std::size_t i = 0; i < 4 * kStep; i += kStep) stream(to + at + i, from + at + i);
     }
-    if (at != from.size()) copy_short(to + at, from.subspan(at));
+    for (; at + kStep <= size; at += kStep) stream(to + at, from + at);
+    const auto next = each + 1;
+    stitched = at != size && size >= kStep && next != list_.end() && next->first == to + size &&
+               next->second.size() >= kStep;
+    if (stitched) {
+      std::uint8_t seam[2 * kStep];
+      std::memcpy(seam, from + size - kStep, kStep);
+      std::memcpy(seam + kStep, next->second.data(), kStep);
+      stream(to + at, seam + kStep - (size - at));
+    } else if (at != size) {
+      copy_short(to + at, {from + at, size - at});
+    }
   }
   _mm_sfence();
 }

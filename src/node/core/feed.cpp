@@ -89,6 +89,7 @@ void Feed::expect_copy(const FrameParts& parts) const {
 }
 
 bool Feed::is_sound(const wire::Run& run) const {
+  if (run.is_train() && packing_->format().essence != Essence::video) return false;
   if (packing_->format().essence != Essence::data) return run.packet_bytes == packet_bytes_;
   if (run.packet_bytes < wire::kAncHeaderBytes || run.packet_bytes > packet_bytes_) return false;
   for (std::size_t at = 0; at < run.size(); at += run.packet_bytes) {
@@ -122,7 +123,8 @@ void Feed::write(PacketNumber first, const wire::Run& run, Copies* later) {
       copy_short(ring_.get() + offset_of(first + i), run.part(i, 1).bytes());
     return;
   }
-  if (packing_->packets_per_unit() > 1 && !lodgings_.empty()) return write_lodged(first, run, later);
+  if (run.is_train() || (packing_->packets_per_unit() > 1 && !lodgings_.empty()))
+    return write_pictures(first, run, later);
   const std::size_t at = offset_of(first);
   const std::size_t before_wrap = std::min(run.size(), ring_bytes() - at);
   put(ring_.get() + at, run.bytes().first(before_wrap), later);
@@ -130,17 +132,18 @@ void Feed::write(PacketNumber first, const wire::Run& run, Copies* later) {
 }
 
 // A room has no space for the padding of a picture's last packet.
-void Feed::write_lodged(PacketNumber first, const wire::Run& run, Copies* later) {
-  const auto in_a_picture = static_cast<std::size_t>(packing_->packets_per_unit());
+void Feed::write_pictures(PacketNumber first, const wire::Run& run, Copies* later) {
+  const std::size_t size = packing_->unit_bytes();
   for (std::size_t done = 0; done < run.count;) {
     const FrameNumber frame{packing_->unit_of(first + done)};
-    const std::size_t part = first + done - start_of(frame);
-    const std::size_t packets = std::min(run.count - done, in_a_picture - part);
-    const std::size_t at = std::min(part * packet_bytes_, packing_->unit_bytes());
-    put(place_of(frame) + at,
-        {run.data + done * packet_bytes_, std::min(packets * packet_bytes_, packing_->unit_bytes() - at)},
-        later);
-    done += packets;
+    std::uint8_t* const picture = place_of(frame);
+    const std::size_t end = std::min<std::size_t>(start_of(frame + 1) - first, run.count);
+    for (std::size_t at = (first + done - start_of(frame)) * packet_bytes_; done < end;
+         ++done, at += packet_bytes_) {
+      if (at < size)
+        put(picture + at, {run.data + done * run.stride(), std::min<std::size_t>(packet_bytes_, size - at)},
+            later);
+    }
   }
 }
 

@@ -90,7 +90,7 @@ class Feed {
   const Stretch& stretch_from(PacketNumber packet) const;  // the first that ends after it, or the latest
   bool is_sound(const wire::Run& run) const;
   void write(PacketNumber first, const wire::Run& run, Copies* later);
-  void write_lodged(PacketNumber first, const wire::Run& run, Copies* later);
+  void write_pictures(PacketNumber first, const wire::Run& run, Copies* later);
   PacketNumber start_of(FrameNumber frame) const { return {frame.value * packing_->packets_per_unit()}; }
   std::uint8_t* place_of(FrameNumber frame) const;
   void append(const Stretch& stretch);

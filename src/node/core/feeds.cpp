@@ -50,7 +50,7 @@ void Feeds::receive(std::span<const Run> runs, bool live) {
 }
 
 void Feeds::receive_big(std::span<const Run> runs, bool live) {
-  Copies copies(runs.size());
+  Copies copies(kMaxBatchDatagrams);
   for (const Run& run : runs) {
     if (const std::uint32_t index = index_[streams_.flow(run.stream)]; index != kNotHeld) {
       note_delivery(index, run, live);

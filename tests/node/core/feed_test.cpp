@@ -178,6 +178,25 @@ TEST(Feed, GivesEveryPictureWholeWhereverItWasLodged) {
   for (const Buffer& room : rooms) EXPECT_EQ(room.back(), 0xEE);
 }
 
+TEST(Copies, PutEveryByteInPlaceWhateverTheirSizesAndSeams) {
+  std::minstd_rand dice(3);
+  Buffer from(4000);
+  std::ranges::generate(from, dice);
+  for (int trial = 0; trial < 200; ++trial) {
+    Buffer to(4000);
+    Buffer right = to;
+    Copies copies(0);
+    for (std::size_t at = dice() % 16; at < 3000; at += dice() % 4 == 0 ? dice() % 20 : 0) {
+      const Bytes piece = Bytes(from).subspan(dice() % 1000, dice() % 2 == 0 ? dice() % 40 : dice() % 300);
+      copies.add(&to[at], piece);
+      std::ranges::copy(piece, &right[at]);
+      at += piece.size();
+    }
+    copies.make();
+    ASSERT_EQ(to, right);
+  }
+}
+
 TEST(Cadence, SendsNothingBeforeItIsCapturedAndAllOfAPictureWithinItsFrame) {
   Plant plant;
   plant.flows.edit() = {
