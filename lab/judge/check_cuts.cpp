@@ -147,6 +147,14 @@ class CutCheck {
     });
   }
 
+  // It is on record as having missed this frame, and another that kept the frame accounts for the cut.
+  bool is_covered(const Take& take, const Cut& cut) const {
+    return take.named.back() > cut.frame && std::ranges::any_of(timeline_, [&](const Take* other) {
+             return fit(*other, cut) == Fit::named && other->named.back() == cut.frame &&
+                    shows_whole(*other, cut);
+           });
+  }
+
   void note_fired(Take& take, const Cut& cut) const {
     take.fired = cut.frame;
     take.at_start = restarted(cut);
@@ -162,6 +170,7 @@ class CutCheck {
       const bool whole = found == Fit::named && shows_whole(*take, cut);
       if (found == Fit::named && (!whole || take->named.back() > cut.frame) && withdrawn_one_shows(cut))
         continue;
+      if (found == Fit::named && is_covered(*take, cut)) continue;
       // A node starts on the sum of all the takes that it missed.
       const bool summed = found == Fit::named && restarted(cut) && take->named.back() < cut.frame;
       if ((whole || summed) && !take->fired) note_fired(*take, cut);
