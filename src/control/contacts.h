@@ -45,8 +45,9 @@ class Contacts {
     const SteadyTime steady = clock_.advance(now);
     SteadyTime next = steady + period_;
     for (Replica& replica : replicas_) {
-      if (steady >= replica.next_report) {
-        replica.next_report = steady + period_;
+      const bool periodic = replica.next_report >= replica.reported + period_;
+      if (steady >= replica.next_report - (periodic ? period_ / kEarlyShare : 0ns)) {
+        replica.next_report = (periodic ? std::max(steady, replica.next_report) : steady) + period_;
         if (replica.awaited_since <= replica.heard) replica.awaited_since = steady;
         replica.reported = steady;
         pb::Control message;
@@ -67,6 +68,9 @@ class Contacts {
   const SteadyClock& clock() const { return clock_; }
 
  private:
+  // A report goes this part of a period early, rather than need a wake-up of its own.
+  static constexpr int kEarlyShare = 10;
+
   void add_lateness(LocalTime now, const Replica& replica, pb::Report& report) const;
 
   const Stalls* stalls_ = nullptr;

@@ -83,6 +83,7 @@ class Station : public Machine {
 
   // For work(): when the next wake-up comes, whatever that returns.
   LocalTime anyway() const { return anyway_; }
+  bool sends() const { return sends_; }  // or that is only a tick, which any wake-up before it stands for
 
   void await_middles(bool on) { clock_.await_middles(on); }
 

@@ -43,7 +43,7 @@ Nanos earliest_closing(const Plant& plant, FlowId flow, Rate rate, bool confirms
 Schedule schedule_hurry(const Plant& plant, const Destination& destination, FlowId flow, bool confirms,
                         std::span<const Port> path) {
   const Nanos ready = earliest_closing(plant, flow, destination.rate, confirms, {});
-  if (path.empty()) return {.closes = ready};
+  if (path.empty()) return {.closes = ready, .arrives = ready};
   const std::size_t unhurried = unhurried_routers(plant, destination, flow, confirms, path);
   const Nanos kept = std::max((destination.link_offset - live_transit(plant, flow, path)) / 2, kLeastKept);
   const Nanos arrives =
@@ -53,15 +53,22 @@ Schedule schedule_hurry(const Plant& plant, const Destination& destination, Flow
   const auto upstream = path.subspan(unhurried + 1);
   const Nanos earliest = earliest_closing(plant, flow, destination.rate, confirms, upstream);
 
+  const auto schedule = [&](Nanos closes, Nanos gap) {
+    const Nanos way = unhurried > 0 ? worst_delay(inbound(plant, path[unhurried])) + plant.tick +
+                                          slot_journey(plant, path.first(unhurried))
+                                    : worst_delay(inbound(plant, path.front()));
+    return Schedule{unhurried, closes, closes + way + handling_time(plant) / 2, gap};
+  };
+
   // Sources are the most, and with a beat in hand they need no wake-up of their own.
   const Nanos spare = latest - earliest - handling_time(plant) / 2 * std::ssize(upstream);
   const Nanos for_source = std::clamp<Nanos>(spare * 2 / 3, 0ns, beat_period(plant) + kSlotMargin);
   for (const Nanos gap : kGaps) {
     Nanos closes = on_grid(latest, gap);
     for (const Port& port : upstream) closes = closing_upstream(closes, gap, inbound(plant, port));
-    if (closes >= ready + for_source) return {unhurried, on_grid(latest, gap), gap};
+    if (closes >= ready + for_source) return schedule(on_grid(latest, gap), gap);
   }
-  return {unhurried, earliest, 0ns};
+  return schedule(earliest, 0ns);
 }
 
 }  // namespace fabric

@@ -17,6 +17,7 @@ inline constexpr Nanos kLinksChecked = 1900us;
 struct Schedule {
   std::size_t unhurried = 0;  // routers at the start of the path, which keep to their slots
   Nanos closes{0};            // for the process before those
+  Nanos arrives{0};           // at the destination's node
   Nanos gap{0};               // each router has the media this long before it closes
 };
 

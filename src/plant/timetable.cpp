@@ -193,13 +193,14 @@ Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, 
   return kSlotMargin + beat + round_up(ready - beat, plant.tick) + slot_journey(plant, path);
 }
 
+Nanos slot_arrival(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, std::span<const Port> path) {
+  const bool early = plant.flows[flow].format.essence == Essence::data && !two_clocks;
+  return slot_transit(plant, flow, rate, two_clocks, path) - (early ? frame_period(rate) / 2 : 0ns);
+}
+
 bool needs_hurry(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,
                  std::span<const Port> path) {
-  // Data leaves as its frame starts.
-  const Nanos head_start = plant.flows[flow].format.essence == Essence::data && !two_clocks
-                               ? frame_period(destination.rate) / 2
-                               : 0ns;
-  return slot_transit(plant, flow, destination.rate, two_clocks, path) - head_start >
+  return slot_arrival(plant, flow, destination.rate, two_clocks, path) >
          time_to_spend(plant, destination, flow, two_clocks, path);
 }
 

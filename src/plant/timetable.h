@@ -62,6 +62,9 @@ Nanos latest_departure(const Plant& plant, FlowId flow, bool two_clocks);
 // `path`, and on `two_clocks` word that its clock had not stepped.
 Nanos slot_transit(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, std::span<const Port> path);
 
+// The same, allowing for data, which leaves as its frame starts.
+Nanos slot_arrival(const Plant& plant, FlowId flow, Rate rate, bool two_clocks, std::span<const Port> path);
+
 // Whether slots would take more of the destination's slack than it should spend, so that the flow must be
 // hurried. Slack is also what rides through stalls.
 bool needs_hurry(const Plant& plant, const Destination& destination, FlowId flow, bool two_clocks,

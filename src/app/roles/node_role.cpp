@@ -28,6 +28,7 @@ NodeRole::NodeRole(const Plant& plant, ProcessId self, Io& io, bool test_signal,
   hurries().on_own = [this](LocalTime at, PortId port, FlowId flow, const wire::Hurry& hurry) {
     frame_ends_.on_hurry(at, port_bit(port), flow, hurry);
   };
+  tight_routes_.on_timing = std::bind_front(&Playout::expect_after, &playout_);
   agent_.on_head_start = std::bind_front(&HeadStarts::on_word, &head_starts_);
   agent_.report_stalls(stalls());
 }
@@ -91,7 +92,7 @@ LocalTime NodeRole::work(LocalTime now, bool tick) {
   }
   const LocalTime big_due = capture_.poll_big(now);
   playout_.write_ahead().follow(now, gauge().recurring_stall(), gauge().longest_stall());
-  const LocalTime frame_due = playout_.poll(now, agent_);
+  const LocalTime frame_due = playout_.poll(now, sends() ? anyway() : now, agent_);
   const LocalTime agent_due = agent_.poll(now);
   panel_.poll(now);
   const LocalTime restate_due = tight_routes_.poll(now);

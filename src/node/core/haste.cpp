@@ -138,7 +138,9 @@ std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const std::vector<
   const bool two_clocks = std::ranges::any_of(
       flows, [&](FlowId flow) { return plant_->flows[flow].node != plant_->flows[flows.front()].node; });
   std::vector<wire::Hurry> hurries;
+  Nanos all_come{0};
   for (const FlowId flow : flows) {
+    Nanos comes = Nanos::max();
     // Data has few packets, so word of its clock comes sooner with any other flow of its source.
     const auto brings_word = [&](FlowId other) {
       return plant_->flows[other].format.essence != Essence::data &&
@@ -150,8 +152,12 @@ std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const std::vector<
       if (!destination.planes.has(plane)) continue;
       const std::vector<Port> path = paths_.path(self_, flow, plane);
       if (path.empty() && plant_->flows[flow].node != self_) continue;
-      if (!needs_hurry(*plant_, destination, flow, confirms, path)) continue;
+      if (!needs_hurry(*plant_, destination, flow, confirms, path)) {
+        comes = std::min(comes, slot_arrival(*plant_, flow, destination.rate, confirms, path));
+        continue;
+      }
       const Schedule schedule = schedule_hurry(*plant_, destination, flow, confirms, path);
+      comes = std::min(comes, schedule.arrives);
       wire::Hurry& hurry = hurries.emplace_back();
       hurry.set_stream(streams.of(flow, plane));
       hurry.set_rate_num(destination.rate.num);
@@ -162,7 +168,9 @@ std::vector<wire::Hurry> TightRoutes::judge(DestinationId id, const std::vector<
       hurry.set_closes_us(schedule.closes / 1us);
       hurry.set_gap_us(schedule.gap / 1us);
     }
+    if (comes != Nanos::max()) all_come = std::max(all_come, comes);
   }
+  on_timing(id, all_come);
   return hurries;
 }
 

@@ -72,6 +72,10 @@ class TightRoutes {
   // Hurries what needs it. Returns when to restate that.
   LocalTime poll(LocalTime now);
 
+  // Is told how long after a frame's end a destination's flows should all have come, each by its sooner
+  // plane.
+  std::function<void(DestinationId, Nanos)> on_timing;
+
  private:
   struct Held {
     std::vector<FlowId> flows;

@@ -11,9 +11,6 @@ namespace {
 // After a stall, frames up to this late are still written, so that a recording has no gap.
 constexpr Nanos kLatest = 100ms;
 
-// The end of a hurried frame has usually come by then.
-constexpr Nanos kHurriedArrival = 3ms;
-
 // A cut whose media is a moment late is better written that late than split from its salvo. No margin counts
 // on this, and it ends well inside the 5 ms within which a frame is on time.
 constexpr Nanos kRescue = 3ms;
@@ -26,6 +23,9 @@ constexpr std::size_t kFeedsLead = 3;  // destinations
 
 // Big pictures are drawn so many at a time, and then published.
 constexpr std::size_t kDrawnTogether = 8;
+
+// Of the time that a frame has in hand, what it may give up to share a wake-up.
+Nanos time_to_share(Nanos in_hand) { return in_hand > kWriteAhead ? 0ns : std::max(in_hand / 2, 0ns); }
 
 bool fits(const Format& flow, const Format& level) {
   if (flow.essence != level.essence) return false;
@@ -92,15 +92,32 @@ FrameNumber Playout::next_frame(LocalTime now, DestinationId destination) const 
   return first_frame_due(clock_.plant_time(now), group.rate, group.link_offset);
 }
 
-void Playout::begin_frame(Group& group, FrameNumber frame) {
+void Playout::begin_frame(Group& group, FrameNumber frame) const {
   group.frame = frame;
   group.start = frame_start(frame, group.rate);
   group.end = frame_start(frame + 1, group.rate);
   group.due = frame_due(frame, group.rate, group.link_offset);
-  group.no_use_before = group.end + std::min(kHurriedArrival, group.link_offset / 2);
   group.waiting = group.members;
   group.rescue_until = group.due + kRescue;
+  group.no_use_before = worth_trying_at(group);
   group.parts.assign(group.formats.size(), {});
+}
+
+// When the first of those that wait can be written, with any that are just behind it. A node that stalls
+// takes what comes sooner than planned too.
+PlantTime Playout::worth_trying_at(const Group& group) const {
+  const bool stalls = write_ahead_.used() > kWriteAhead;
+  const auto ready_after = [&](std::size_t index) {
+    return std::max(stalls ? 0ns : outputs_[index].comes_after, outputs_[index].told_after);
+  };
+  Nanos first = group.link_offset;
+  for (const std::size_t index : group.waiting) first = std::min(first, ready_after(index));
+  first = std::max(first, group.link_offset - write_ahead_.used());
+  const Nanos latest = first + time_to_share(group.link_offset - first);
+  for (const std::size_t index : group.waiting) {
+    if (ready_after(index) <= latest) first = std::max(first, ready_after(index));
+  }
+  return group.end + first;
 }
 
 // The process before this one may have run ahead, and no frame is written twice.
@@ -120,9 +137,8 @@ const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed&
   return parts;
 }
 
-LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
-  LocalTime wake = LocalTime::max();
-  if (!clock_.locked() || clock_.may_be_far_ahead()) return wake;
+LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
+  if (groups_.empty() || !clock_.locked() || clock_.may_be_far_ahead()) return LocalTime::max();
   const PlantTime time = clock_.plant_time(now) + clock_.output_lead();
   for (Group& group : groups_) {
     if (time - group.due > kLatest) {
@@ -139,23 +155,34 @@ LocalTime Playout::poll(LocalTime now, Switcher& switcher) {
       if (!group.waiting.empty()) break;
       begin_frame(group, group.frame + 1);
     }
-    // A frame that waits is tried again halfway to its time: when many do, the host is short of CPU. A
-    // microsecond on, so that rounding cannot wake the node just short of the time.
-    // A node that writes further ahead must not sleep through most of that.
+    // A frame that should have come is tried again halfway to its time: when many do, the host is short of
+    // CPU. A node that writes further ahead must not sleep through most of that.
     const Nanos half = time < group.due - kWriteAhead ? 0ns : (group.due - time) / 2;
-    const Nanos pause = group.tried == group.frame ? std::max<Nanos>(2ms, half) : 0ns;
-    const PlantTime next = time >= group.due ? time + kRescuePause
-                                             : std::clamp(std::max(time + pause, group.no_use_before),
-                                                          group.due - write_ahead_.used(), group.due);
-    wake = std::min(wake, clock_.local_time(next - clock_.output_lead()) + 1us);
+    const bool overdue = group.tried == group.frame && group.no_use_before <= time;
+    const Nanos pause = overdue ? std::max<Nanos>(2ms, half) : 0ns;
+    group.next_try = time >= group.due ? time + kRescuePause
+                                       : std::clamp(std::max(time + pause, group.no_use_before),
+                                                    group.due - write_ahead_.used(), group.due);
   }
-  return wake;
+  // A microsecond on, so that rounding cannot wake the node just short of the time.
+  return clock_.local_time(shared_wake(time + (anyway - now)) - clock_.output_lead()) + 1us;
+}
+
+// The latest time that some group wants, of those that the most pressed group can wait for.
+PlantTime Playout::shared_wake(PlantTime anyway) const {
+  PlantTime latest = PlantTime::max();
+  for (const Group& group : groups_)
+    latest = std::min(latest, group.next_try + time_to_share(group.due - group.next_try));
+  PlantTime wanted = PlantTime::min();
+  for (const Group& group : groups_) {
+    if (group.next_try <= latest) wanted = std::max(wanted, group.next_try);
+  }
+  return wanted <= anyway && anyway <= latest ? latest : wanted;
 }
 
 // Routes are settled first, so that each destination's media can be fetched while the one before is written.
 void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance) {
   settled_.clear();
-  const std::size_t unwritten = group.waiting.size();
   std::erase_if(group.waiting, [&](std::size_t index) {
     // Plain RTP is paced from the due time, and cannot wait.
     if (group.rescues && !outputs_[index].sent_out && switcher.awaits_media(outputs_[index].id, group.frame))
@@ -167,7 +194,6 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
     return true;
   });
   look_up_routes();
-  PlantTime no_use_before = settled_.size() == unwritten ? PlantTime::max() : PlantTime{};
   for (std::size_t i = 0; i < settled_.size(); ++i) {
     told_by_ = {};
     if (i % kDrawnTogether == 0 && group.big)
@@ -179,11 +205,11 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
       }
     }
     if (i + 1 < settled_.size()) expect(group, settled_[i + 1]);
-    if (try_output(now, switcher, group, settled_[i], last_chance)) continue;
-    group.waiting.push_back(settled_[i].index);
-    no_use_before = std::min(no_use_before, told_by_);
+    if (!try_output(now, switcher, group, settled_[i], last_chance))
+      group.waiting.push_back(settled_[i].index);
+    outputs_[settled_[i].index].told_after = std::max(told_by_, group.end) - group.end;
   }
-  group.no_use_before = no_use_before;
+  group.no_use_before = worth_trying_at(group);
 }
 
 // Each pass fetches what the next reads, so that no destination waits for memory by itself.

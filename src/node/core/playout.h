@@ -20,8 +20,13 @@ class Playout {
 
   void take_edition(const Plant& plant, ProcessId self);
 
-  // Writes what is ready. Returns when to try again.
-  LocalTime poll(LocalTime now, Switcher& switcher);
+  // Writes what is ready. Returns when to try again, given a wake-up that comes `anyway`.
+  LocalTime poll(LocalTime now, LocalTime anyway, Switcher& switcher);
+
+  // How long after a frame's end all of that destination's media should have come.
+  void expect_after(DestinationId destination, Nanos time) {
+    outputs_[index_of_[destination]].comes_after = time;
+  }
 
   WriteAhead& write_ahead() { return write_ahead_; }
   const WriteAhead& write_ahead() const { return write_ahead_; }
@@ -35,6 +40,8 @@ class Playout {
     std::uint32_t group;
     bool sent_out;
     FrameNumber next;
+    Nanos comes_after{0};
+    Nanos told_after{0};  // and testimony about its clocks, as of its last try
   };
 
   // Destinations with the same formats and link offset, whose frames fall due together.
@@ -53,6 +60,7 @@ class Playout {
     PlantTime no_use_before;  // in waking for it
     PlantTime rescue_until;   // of cuts that lack their media
     bool rescues = false;
+    PlantTime next_try;
     std::vector<std::pair<const Packing*, FrameParts>> parts;  // by level, for the packing last seen there
   };
 
@@ -70,7 +78,9 @@ class Playout {
     StampSpan stamps;
   };
 
-  static void begin_frame(Group& group, FrameNumber frame);
+  void begin_frame(Group& group, FrameNumber frame) const;
+  PlantTime worth_trying_at(const Group& group) const;
+  PlantTime shared_wake(PlantTime anyway) const;
   FrameNumber frame_to_resume_at(const Group& group, PlantTime time) const;
   static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
   void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
