@@ -99,7 +99,12 @@ void FrameEnds::send(LocalTime now, Slots& slots) {
   const PlantTime time = clock_.plant_time(now);
   std::erase_if(orders_, [now](const Order& order) { return abs(now - order.asked_at) > kHurryLife; });
   next_ = PlantTime::max();
+  asks_after_.clear();
   for (Order& order : orders_) {
+    const bool needs_word_soon = order.confirms && order.closes_after < plant_->tick &&
+                                 order.packing.format().essence == Essence::audio;
+    if (needs_word_soon && std::ranges::count(asks_after_, order.rate) == 0)
+      asks_after_.push_back(order.rate);
     // A time that is far ahead is from before the clock went back.
     if (order.closes > time + order.closes_after + 2 * frame_period(order.rate)) start(order, time);
     if (std::min(order.ready, order.closes) <= time) ports |= order.ports;
@@ -111,7 +116,11 @@ void FrameEnds::send(LocalTime now, Slots& slots) {
 }
 
 LocalTime FrameEnds::next(LocalTime now) const {
-  return orders_.empty() || !clock_.locked() ? LocalTime::max() : now + (next_ - clock_.plant_time(now));
+  if (orders_.empty() || !clock_.locked()) return LocalTime::max();
+  const PlantTime time = clock_.plant_time(now);
+  PlantTime next = next_;
+  for (const Rate rate : asks_after_) next = std::min(next, Grid{rate, kSlotMargin}.next_after(time) + 5us);
+  return now + (next - time);
 }
 
 TightRoutes::TightRoutes(const Plant& plant, ProcessId self, const Paths& paths, Hurries& hurries,

@@ -57,6 +57,7 @@ class FrameEnds {
   const Capture& capture_;
   std::vector<Order> orders_;
   PlantTime next_ = PlantTime::max();
+  std::vector<Rate> asks_after_;   // as their frames end it wakes, so that its clock asks its parents at once
   std::optional<PortMask> fresh_;  // ports that are to be sent all that there is
 };
 
