@@ -128,6 +128,7 @@ void Forwarder::on_want(LocalTime now, PortId port, const wire::Want& want) {
 
 void Forwarder::join_upstream(LocalTime now, StreamId stream, std::optional<std::uint32_t> first,
                               PortMask waiting) {
+  keepers_.note(streams_.flow(stream), streams_.plane(stream));
   joins_.join(stream, first);
   await(now, stream, waiting);
   if (first) asked_[stream].range = PacketRange{*first};
@@ -231,8 +232,10 @@ void Forwarder::set_quota(StreamId stream, std::uint32_t packets) {
 // The backlog time is longer than a packet is kept, which leaves room for backfill and short stalls.
 void Forwarder::expire(LocalTime now) {
   constexpr std::uint64_t kSparePackets = 4096;
+  constexpr std::uint64_t kBackfillOneIn = 8;  // where only that is kept, and the rest is a near hop away
   keepers_.review(now);
-  relays_ ? backlog_.expire(now, largest_quota_ + kSparePackets) : backlog_.expire(now);
+  const std::uint64_t quota = keepers_.ports_kept() > 0 ? largest_quota_ : largest_quota_ / kBackfillOneIn;
+  relays_ ? backlog_.expire(now, quota + kSparePackets) : backlog_.expire(now);
   std::erase_if(offered_, [&](const auto& each) { return abs(now - each.second) > longest_round_trip(); });
   for (; !joined_early_.empty() && abs(now - joined_early_.front().first) > longest_round_trip();
        joined_early_.pop_front()) {
@@ -252,6 +255,7 @@ void Forwarder::drop_subscriptions(PortId port) {
 
 std::optional<std::uint32_t> Forwarder::resume(LocalTime now, StreamId stream) {
   if (!relays_) return std::nullopt;
+  keepers_.note(streams_.flow(stream), streams_.plane(stream));
   // What was asked of the old path may not have come, and now never will.
   const auto unanswered =
       now - asked_[stream].at < longest_round_trip() ? asked_[stream].range : std::nullopt;
@@ -315,7 +319,8 @@ void Forwarder::answer(LocalTime now, PortId port, Request request) {
   if (relays_ && found.missing) {
     ask_upstream(now, port_bit(port), request.stream,
                  {found.missing->first, found.missing->count, request.range.repair});
-    if (request.range.repair)
+    const auto passed = request.range.repair ? passed_to(now, request.stream) : std::nullopt;
+    if (passed && wrapped_lead(*passed, found.missing->first) > 0)
       keepers_.note_repair(now, streams_.flow(request.stream), streams_.plane(request.stream));
   }
   ++requests_answered_;
@@ -376,6 +381,7 @@ bool Forwarder::may_yet_come(LocalTime now, StreamId stream) const {
 void Forwarder::count(const CounterSink& sink) const {
   sink("backlog_requests_answered", requests_answered_);
   sink("backlog_requests_expired", requests_expired_);
+  sink("backlog_ports_kept", keepers_.ports_kept());
   sink("joins_ahead", early_joins_);
   sink("joins_refused", wants_refused_);
 }

@@ -22,8 +22,9 @@ class Forwarder {
   void keep(LocalTime now, const BufferHold& hold) { backlog_.keep(now, hold); }
 
   // Likewise for what a router has received. Returns whether its live runs are to be kept.
-  bool take_in(LocalTime now, PortId port, std::size_t bytes, const BufferHold& hold) {
-    const bool kept = keepers_.keeps(port, bytes);
+  bool take_in(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
+    const bool live = !datagrams.bytes.empty() && wire::is_live(wire::TrunkKind{datagrams.bytes.front()});
+    const bool kept = keepers_.keeps(port, live ? datagrams.bytes.size() : 0);
     if (kept) backlog_.keep(now, hold);
     return kept;
   }

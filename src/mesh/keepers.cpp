@@ -13,6 +13,7 @@ constexpr std::int64_t kBusyOneIn = 4;   // of a link's capacity
 constexpr Nanos kKeepersReview = 250ms;
 constexpr std::uint32_t kManyRepairs = 32;  // in that time
 constexpr Nanos kTroubleLasts = 10s;
+constexpr Nanos kStartingFlows = 3s;  // nodes ask for what a source never sent before it started
 
 }  // namespace
 
@@ -35,10 +36,16 @@ void Keepers::note(FlowId flow, Plane plane) {
   inlets_[*port].near_keeper = has_near_keeper(*plant_, paths_.path(self_, flow, plane));
 }
 
+std::size_t Keepers::ports_kept() const {
+  return std::ranges::count_if(inlets_,
+                               [](const Inlet& inlet) { return inlet.paths_version && inlet.keeps(); });
+}
+
 // Where repairs are many, they must not load the link a second time.
 void Keepers::note_repair(LocalTime now, FlowId flow, Plane plane) {
   const std::optional<PortId> port = paths_.upstream(self_, flow, plane);
-  if (port && ++inlets_[*port].repairs >= kManyRepairs) inlets_[*port].troubled_at = now;
+  if (!port || inlets_[*port].flowing_for < kStartingFlows) return;
+  if (++inlets_[*port].repairs >= kManyRepairs) inlets_[*port].troubled_at = now;
 }
 
 void Keepers::review(LocalTime now) {
@@ -51,6 +58,7 @@ void Keepers::review(LocalTime now) {
         static_cast<double>(plant_->links[plant_->processes[self_].ports[port].link].capacity);
     const double carried = 8.0 * static_cast<double>(std::exchange(inlet.bytes, 0));
     inlet.busy = carried * kBusyOneIn > capacity * std::chrono::duration<double>(elapsed).count();
+    inlet.flowing_for = carried > 0 ? inlet.flowing_for + kKeepersReview : 0ns;
     inlet.repairs = 0;
     if (inlet.troubled_at && abs(now - *inlet.troubled_at) > kTroubleLasts) inlet.troubled_at.reset();
   }

@@ -19,14 +19,15 @@ class Keepers {
   // For each stream that is joined. The first by a port speaks for the rest, until paths change.
   void note(FlowId flow, Plane plane);
 
-  // Whether to keep these bytes, which have come by that port.
+  // Whether to keep this much live media, which has come by that port.
   bool keeps(PortId port, std::size_t bytes) {
     Inlet& inlet = inlets_[port];
     inlet.bytes += bytes;
-    return !inlet.near_keeper || inlet.busy || inlet.troubled_at;
+    return inlet.keeps();
   }
+  std::size_t ports_kept() const;  // of those by which streams have been joined
 
-  // One that it had to ask for upstream.
+  // One that it could have made itself, had it kept what passed.
   void note_repair(LocalTime now, FlowId flow, Plane plane);
 
   void review(LocalTime now);
@@ -37,8 +38,11 @@ class Keepers {
     bool busy = false;          // backfill would find little room on the link
     std::uint64_t bytes = 0;    // since the last review
     std::uint32_t repairs = 0;  // likewise
+    Nanos flowing_for{0};
     std::optional<LocalTime> troubled_at;
-    std::uint64_t paths_version = ~std::uint64_t{0};
+    std::optional<std::uint64_t> paths_version;  // as of its first join
+
+    bool keeps() const { return !near_keeper || busy || troubled_at; }
   };
 
   const Plant* plant_ = nullptr;

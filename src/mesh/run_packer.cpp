@@ -12,6 +12,7 @@ using wire::kRunLabelBytes;
 constexpr std::size_t kLeastUncopiedBytes = 32 << 10;
 
 constexpr std::size_t kFirstBufferBytes = 4 << 10;
+constexpr std::size_t kLongestPrefetch = 1536;
 
 const std::uint8_t* datagram_of(const wire::Run& run) { return run.data - kRunLabelBytes - kKindBytes; }
 
@@ -52,32 +53,35 @@ void add_by_packets(RunPacker& packer, const wire::Run& run) {
 
 }  // namespace
 
+// As many as the datagram has room for, which it takes off the front of `rest`.
+inline std::uint8_t RunPacker::add_packets(Rest& rest) {
+  const auto free = static_cast<std::uint32_t>(datagram_end_ - next_);
+  const std::uint32_t packets =
+      rest.count * rest.packet_bytes <= free ? rest.count : free / rest.packet_bytes;
+  const std::size_t size = std::size_t{packets} * rest.packet_bytes;
+  copy_short(std::exchange(next_, next_ + size), {std::exchange(rest.data, rest.data + size), size});
+  rest.first += packets;
+  rest.count -= packets;
+  return packets;
+}
+
 void RunPacker::add_in_parts(const wire::Run& run) {
   const std::uint32_t packet_bytes = run.packet_bytes;
   if (kKindBytes + kRunLabelBytes + packet_bytes > room_) {
     oversized_ += run.count;
     return;
   }
-  bool labelled = run.stream == stream_ && wire::may_share(label_, run);
-  for (std::uint32_t done = 0; done < run.count; labelled = false) {
-    if ((labelled ? 0 : kRunLabelBytes) + packet_bytes > std::size_t(datagram_end_ - next_)) {
-      open_datagram();
-      labelled = false;
-    }
-    if (!labelled) {
-      label_ = std::exchange(next_, next_ + kRunLabelBytes);
-      wire::write_label(label_, run);
-      wire::put32(label_ + 4, run.first + done);
-      wire::label_count(label_) = 0;
-    }
-    const std::uint32_t packets =
-        std::min(run.count - done, static_cast<std::uint32_t>(datagram_end_ - next_) / packet_bytes);
-    wire::label_count(label_) += packets;
-    copy_short(next_, {run.data + std::size_t{done} * packet_bytes, std::size_t{packets} * packet_bytes});
-    next_ += std::size_t{packets} * packet_bytes;
-    done += packets;
+  // What has just been written may not have reached the cache, so nothing here reads it back needlessly.
+  Rest rest{run.data, run.first, run.count, packet_bytes};
+  if (run.stream == stream_ && wire::may_share(label_, run)) wire::label_count(label_) += add_packets(rest);
+  while (rest.count > 0) {
+    if (kRunLabelBytes + packet_bytes > std::size_t(datagram_end_ - next_)) open_datagram();
+    std::uint8_t* const label = label_ = std::exchange(next_, next_ + kRunLabelBytes);
+    wire::write_label(label, run);
+    wire::put32(label + 4, rest.first);
+    wire::label_count(label) = add_packets(rest);
+    stream_ = run.stream;
   }
-  if (run.count > 0) stream_ = run.stream;
 }
 
 void RunPacker::open_datagram() {
@@ -99,6 +103,9 @@ void RunPacker::open_datagram() {
   *datagram_end_ = static_cast<std::uint8_t>(kind_);
   next_ = datagram_end_ + kKindBytes;
   datagram_end_ += room_;
+  if (const std::size_t used = datagram_end_ - buffer_.data();
+      std::exchange(warm_, std::max(warm_, used)) < used)
+    prefetch<true>(datagram_end_, std::min({room_, kLongestPrefetch, buffer_.size() - used}));
   stream_ = kNoStream;
 }
 
@@ -123,12 +130,12 @@ void RunPacker::flush(const wire::Cue& cue) {
   *(datagram_end_ - room_) = static_cast<std::uint8_t>(cue.kind());
   wire::put16(std::exchange(next_, next_ + wire::Cue::kTailBytes), cue.owed_from);
   flush();
+  warm_ = 0;
 }
 
 std::size_t pack_runs(std::span<const wire::Run> runs, const Packaging& packaging, MutableBytes scratch,
                       const SendBatch& send) {
   constexpr std::size_t kLead = 4;
-  constexpr std::size_t kLongestPrefetch = 1536;
   // Packets of one size that travel alone need not be moved up afterwards.
   const std::size_t alone = runs.empty() ? 0 : kKindBytes + kRunLabelBytes + runs.front().packet_bytes;
   const auto is_alike = [&](const wire::Run& run) { return run.packet_bytes == runs.front().packet_bytes; };

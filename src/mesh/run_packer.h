@@ -35,6 +35,14 @@ class RunPacker {
  private:
   static constexpr wire::StreamId kNoStream = ~wire::StreamId{0};
 
+  struct Rest {
+    const std::uint8_t* data;
+    std::uint32_t first;
+    std::uint32_t count;
+    std::uint32_t packet_bytes;
+  };
+
+  std::uint8_t add_packets(Rest& rest);
   void add_in_parts(const wire::Run& run);
   void open_datagram();
 
@@ -43,6 +51,7 @@ class RunPacker {
   std::uint8_t* label_ = nullptr;      // the last in this datagram
   wire::StreamId stream_ = kNoStream;  // that label's
   std::size_t fullest_ = 0;            // of the batch's other datagrams
+  std::size_t warm_ = 0;               // so much of the buffer has been used since the last cue
   std::size_t room_;
   wire::TrunkKind kind_;
   SendBatch send_;

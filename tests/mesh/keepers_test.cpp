@@ -52,6 +52,11 @@ TEST_F(KeepersTest, ALinkWithLittleRoomIsNotCrossedTwice) {
 
 TEST_F(KeepersTest, ManyRepairsAreServedNearbyForAWhile) {
   Keepers keepers = at("r1");
+  for (int i = 0; i < 50; ++i) keepers.note_repair(now_, 0, Plane::red);
+  for (int review = 0; review < 12; ++review) {
+    EXPECT_FALSE(keepers.keeps(port_, 1000)) << "its flows have only just started";
+    keepers.review(now_ += 250ms);
+  }
   keepers.note_repair(now_, 0, Plane::red);
   EXPECT_FALSE(keepers.keeps(port_, 0));
   for (int i = 0; i < 50; ++i) keepers.note_repair(now_, 0, Plane::red);

@@ -26,7 +26,7 @@ void RouterRole::take_edition(LocalTime now, const Plant& plant) {
 
 // A stream is taken only from the neighbour that it was asked of, so no packet can circle.
 void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
-  const bool kept = forwarder().take_in(now, port, datagrams.bytes.size(), hold);
+  const bool kept = forwarder().take_in(now, port, datagrams, hold);
   const auto expect = [&](StreamId stream) {
     joins().expect(stream);
     forwarder().expect(stream);
@@ -51,7 +51,7 @@ void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const
     }
   });
   big().hold(hold);
-  if (!kept || wire::is_big(datagrams.bytes)) return;
+  if (wire::is_big(datagrams.bytes)) return;
   queued_bytes_ += datagrams.bytes.size();
   if (queued_bytes_ < kMostQueuedBytes) return;
   queued_bytes_ = 0;

@@ -1,8 +1,8 @@
 // A process's ends of its links: trunk and clock datagrams, held back by whatever is injected on each link.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
-#include <unordered_map>
 #include <vector>
 
 #include "base/io/counters.h"
@@ -88,9 +88,9 @@ class Links {
   };
   struct Socket {
     Outlet outlet;
-    std::unordered_map<std::uint64_t, PortId> ports;  // by the sender's Address::key
-    int receives = 0;                                 // at this wake-up
-    bool more = false;                                // it was not emptied
+    boost::container::flat_map<std::uint64_t, PortId> ports;  // by the sender's Address::key
+    int receives = 0;                                         // at this wake-up
+    bool more = false;                                        // it was not emptied
   };
 
   using Group = std::pair<std::string, std::size_t>;  // one set of ports at one of the process's addresses

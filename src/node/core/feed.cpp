@@ -75,7 +75,7 @@ void Feed::expect_store(const wire::Run& run) const {
   if (first + run.count <= latest_.end) return;
   const std::size_t at = offset_of(first);
   prefetch<true>(ring_.get() + at, std::min({run.size(), ring_bytes() - at, kLongestPrefetch}));
-  if (ClockStamp{run.stamp}.claim() != latest_.stamp.claim())
+  if (stamp_of(run).claim() != latest_.stamp.claim())
     prefetch<true>(earlier_.data(), std::min(earlier_.size() * sizeof(Stretch), kLongestPrefetch));
 }
 
@@ -106,7 +106,13 @@ Arrival Feed::store(const wire::Run& run, Copies* later) {
   if (from >= end) return Arrival::repeated;
   if (!is_sound(run) || first - latest_.end > kFurthestLead * reach_) return Arrival::malformed;
 
-  const ClockStamp stamp{run.stamp};
+  const ClockStamp& stamp = stamp_of(run);
+  if (first == latest_.end && run.count <= reach_ && stamp.claim() == latest_.stamp.claim() &&
+      latest_.first < first) [[likely]] {
+    write(first, run, later);
+    latest_.end = end;
+    return Arrival::stored;
+  }
   while (from < end) {
     const PacketNumber to = next_present(from, end);
     from = std::max(from, to - reach_);

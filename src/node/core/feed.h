@@ -14,6 +14,12 @@ namespace fabric {
 
 enum class Arrival : std::uint8_t { stored, repeated, late, malformed };
 
+// In place: a copy of eleven bytes cannot be read back until every earlier store has reached the cache.
+inline const ClockStamp& stamp_of(const wire::Run& run) {
+  static_assert(std::is_standard_layout_v<ClockStamp> && sizeof(ClockStamp) == sizeof run.stamp);
+  return reinterpret_cast<const ClockStamp&>(run.stamp);
+}
+
 // The packets lie end to end in a ring, as playout wants them. Stretches say which of them are there. While
 // nothing is lost and the sender's claim about its clock stays the same, the latest is all that is read.
 class Feed {

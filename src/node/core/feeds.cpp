@@ -64,7 +64,7 @@ void Feeds::receive_big(std::span<const Run> runs, bool live) {
 
 inline void Feeds::note_delivery(std::size_t index, const Run& run, bool live) {
   const Plane plane = streams_.plane(run.stream);
-  ledger_.note({run.stamp}, plane);
+  ledger_.note(stamp_of(run), plane);
   PacketNumber& delivered = lines_[index].delivered[static_cast<int>(plane)];
   const PacketNumber first = lines_[index].feed.number_of(run.first);
   if (live && first == delivered + 1) [[likely]] {

@@ -18,6 +18,7 @@ constexpr int kMaxGapsAsked = 64;       // at a time
 constexpr double kRepairShare = 0.02;
 constexpr double kRepairsPerSecond = 2000;
 constexpr double kRepairsSaved = 1000;
+constexpr double kRepeatShare = 0.4;  // a loss is asked for about three times before its answer can come
 
 }  // namespace
 
@@ -173,7 +174,8 @@ PacketNumber Feeds::request_missing(std::size_t index, PacketNumber next, Packet
     PacketRange range = range_of(first, next);
     range.repair = true;
     for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range);
-    repair_budget_ -= next - first;
+    const bool lost_not_late = next <= feed.newest();
+    repair_budget_ -= (next - first) * (lost_not_late && first < held.asked_to ? kRepeatShare : 1);
     repairs_asked_ += next - first;
     next = feed.next_missing(next);
   }
