@@ -20,6 +20,10 @@ constexpr Nanos kTrunkTimeout = 2s;  // with clock messages alone, as behind a f
 constexpr Nanos kLongestTimeout = 4 * kLinkTimeout;
 constexpr Nanos kFalterMemory = 10s;
 
+// On a full host every process speaks of its strain, and every other hears it, which costs the square of
+// their number. So after the first, such news gathers for this long for each process in the plant.
+constexpr Nanos kStrainPause = 400us;
+
 constexpr PortMask kAllPorts = ~PortMask{0};
 constexpr int kDigestPatience = 3;  // hellos; a difference is usually a change still on its way
 
@@ -78,8 +82,11 @@ LinkStates::LinkStates(const Plant& plant, ProcessId self, Paths& paths, Trunks&
 void LinkStates::add_ports(LocalTime silent_at) {
   for (const Port& port : std::span(plant_->processes[self_].ports).subspan(neighbours_.size())) {
     const bool blue = !plant_->links[port.link].planes.has(Plane::red);
-    neighbours_.push_back(
-        {.silent_at = silent_at, .trunk_heard = silent_at, .troubled = silent_at, .blue = blue});
+    neighbours_.push_back({.silent_at = silent_at,
+                           .trunk_heard = silent_at,
+                           .troubled = silent_at,
+                           .blue = blue,
+                           .peer = port.peer});
   }
 }
 
@@ -129,8 +136,9 @@ void LinkStates::heard_clock(LocalTime now, PortId port) {
 
 // An overloaded process has said that it is slow.
 Nanos LinkStates::timeout_of(PortId port) const {
-  const ProcessId peer = plant_->processes[self_].ports[port].peer;
-  const bool overloaded = std::max(states_[self_].strain, states_[peer].strain) >= Strain::overloaded;
+  const bool overloaded =
+      any_overloaded_ &&
+      std::max(states_[self_].strain, states_[neighbours_[port].peer].strain) >= Strain::overloaded;
   return overloaded ? kLongestTimeout : neighbours_[port].timeout;
 }
 
@@ -156,12 +164,15 @@ void LinkStates::on_hello(LocalTime now, PortId port, const wire::Hello& hello) 
   if (hello.unsettled()) neighbour.asked_for_hellos = now;
   if (!same_map(hello.digest(), digest_)) neighbour.troubled = now;
   if (same_map(hello.digest(), digest_)) neighbour.returning = false;
-  neighbour.digests_differed = hello.digest() == digest_ ? 0 : neighbour.digests_differed + 1;
+  const bool on_its_way =
+      same_map(hello.digest(), digest_) && abs(now - strains_told_) < kSettledInterval + 4 * strain_pause();
+  neighbour.digests_differed = hello.digest() == digest_ || on_its_way ? 0 : neighbour.digests_differed + 1;
   if (neighbour.digests_differed < kDigestPatience) return;
   neighbour.digests_differed = 0;
   for (ProcessId origin = 0; origin < states_.size(); ++origin) {
     if (states_[origin].version != 0) untold_[origin] |= port_bit(port);
   }
+  map_untold_ = true;
 }
 
 // News of this process itself, from before a restart, is adopted too. The next poll then overrides it.
@@ -171,7 +182,10 @@ void LinkStates::on_link_state(PortId port, const wire::LinkState& state) {
       static_cast<Strain>(std::min(state.strain(), static_cast<std::uint32_t>(Strain::swamped)))};
   if (state.origin() >= kMaxProcesses) return;
   states_.resize(std::max<std::size_t>(states_.size(), state.origin() + 1));  // it may be of a later edition
-  if (news > states_[state.origin()]) adopt(state.origin(), news, ~port_bit(port));
+  if (news > states_[state.origin()]) return adopt(state.origin(), news, ~port_bit(port));
+  if (const auto untold = untold_.find(state.origin());
+      untold != untold_.end() && news == states_[state.origin()])
+    untold->second &= ~port_bit(port);
 }
 
 void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
@@ -179,6 +193,9 @@ void LinkStates::adopt(ProcessId origin, State state, PortMask tell) {
   digest_ ^= digest_of(origin, old) ^ digest_of(origin, state);
   untold_[origin] = tell;
   strains_changed_ |= old.strain != state.strain;
+  any_overloaded_ |= state.strain >= Strain::overloaded;
+  if (old.down == state.down && old.drained == state.drained) return;
+  map_untold_ = true;
   if (origin >= plant_->processes.size()) return;
   paths_.set_drained(origin, state.drained);
   judge_links(origin);
@@ -207,9 +224,12 @@ void LinkStates::set_strain(Strain strain) {
   if (own.strain != strain) adopt(self_, {own.version + 1, own.down, own.drained, strain}, kAllPorts);
 }
 
+Nanos LinkStates::strain_pause() const { return kStrainPause * std::ssize(states_); }
+
 void LinkStates::tell_paths_of_strains() {
   std::vector<Strain> strains(states_.size());
   std::ranges::transform(states_, strains.begin(), &State::strain);
+  any_overloaded_ = std::ranges::max(strains) >= Strain::overloaded;
   paths_.set_strains(std::move(strains));
 }
 
@@ -257,12 +277,18 @@ PortMask LinkStates::poll(LocalTime now) {
           kAllPorts);
   // On a full host every process speaks up at once, and each piece of news must not cost a pass over the
   // flows.
-  if (strains_changed_ && abs(now - strains_told_) >= kHelloInterval) {
+  if (strains_changed_ && abs(now - strains_told_) >= std::max(kHelloInterval, strain_pause())) {
     strains_changed_ = false;
     strains_told_ = now;
     tell_paths_of_strains();
   }
-  if (!untold_.empty()) {
+  // A node's other routers have as a rule heard it by then, and said so.
+  const bool relays = plant_->processes[self_].role == Role::router || untold_.contains(self_);
+  if (untold_.empty()) untold_since_ = now;
+  const Nanos waited = abs(now - (relays ? strains_flooded_ : untold_since_));
+  if (!untold_.empty() &&
+      (std::exchange(map_untold_, false) || waited >= (relays ? 1 : 2) * strain_pause())) {
+    strains_flooded_ = now;
     flood();
     if (!same_map(std::exchange(flooded_digest_, digest_), digest_)) flooded_ = now;
   }

@@ -65,11 +65,13 @@ class LinkStates {
     bool hears_us = true;
     bool returning = false;  // from silence, and it does not yet know which links are up
     int digests_differed = 0;
-    bool blue = false;                        // its plane is the second to follow an edition
+    bool blue = false;  // its plane is the second to follow an edition
+    ProcessId peer = 0;
     LocalTime follows_at = LocalTime::max();  // its link was just added or removed
   };
 
   void adopt(ProcessId origin, State state, PortMask tell);
+  Nanos strain_pause() const;
   void tell_paths_of_strains();
   Nanos timeout_of(PortId port) const;
   void judge_links(ProcessId origin);
@@ -88,6 +90,10 @@ class LinkStates {
   std::map<ProcessId, PortMask> untold_;
   bool strains_changed_ = false;
   LocalTime strains_told_;
+  LocalTime strains_flooded_;
+  LocalTime untold_since_;
+  bool map_untold_ = false;  // and not only strains
+  bool any_overloaded_ = false;
   std::uint64_t digest_ = 0;
   LocalTime flooded_;  // a change of the map
   std::uint64_t flooded_digest_ = 0;
