@@ -34,13 +34,17 @@ bool is_ours(const Descriptor& file, std::size_t size) {
 }  // namespace
 
 // Each frame of a ring lies on other small pages than the last, and in a virtual machine finding a page takes
-// as long as copying it. A kernel that cannot make huge ones leaves them as they are.
+// as long as copying it. A kernel that cannot make huge ones leaves them as they are. One small page is
+// enough to make a huge one of, and that is over ten times as fast as filling them all first.
 std::unique_ptr<Mapping> map_shared(int file, std::size_t size) {
   std::uint8_t* free =
       Mapping(size + kHugePage, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1).bytes().data();
-  auto mapping = std::make_unique<Mapping>(size, MAP_SHARED | MAP_POPULATE, file,
+  auto mapping = std::make_unique<Mapping>(size, MAP_SHARED, file,
                                            free + -reinterpret_cast<std::uintptr_t>(free) % kHugePage);
-  madvise(mapping->bytes().data(), size, MADV_COLLAPSE);
+  std::uint8_t* const start = mapping->bytes().data();
+  for (std::size_t at = 0; at < size; at += kHugePage) madvise(start + at, 1, MADV_POPULATE_WRITE);
+  madvise(start, size, MADV_COLLAPSE);
+  madvise(start, size, MADV_POPULATE_WRITE);
   return mapping;
 }
 
@@ -50,10 +54,12 @@ std::unique_ptr<Mapping> open_shared(const fs::path& key, std::size_t size) {
     remove_shared(key);
     file = open_memory(key, O_EXCL);
   }
+  checked(ftruncate(file.get(), static_cast<off_t>(size)), "cannot size shared memory for " + key.string());
+  auto mapping = map_shared(file.get(), size);
   // Taking every page now turns a full /dev/shm into an error here, and not a crash while playing.
   checked(fallocate(file.get(), 0, 0, static_cast<off_t>(size)),
           fmt::format("cannot take {} bytes of /dev/shm for {}", size, key.string()));
-  return map_shared(file.get(), size);
+  return mapping;
 }
 
 void remove_shared(const fs::path& key) { shm_unlink(memory_name(key).c_str()); }
