@@ -24,7 +24,15 @@ constexpr std::size_t kMostCopiers = 8;
 // buffers leave no time for it.
 constexpr Nanos kNap = 150us;
 
-// A thread that finds no rest for this long is overloaded, and must not starve the rest of the host.
+// What one turn receives is still in a core's own cache when it is sent on. A socket is emptied before its
+// thread moves on, or under load those that two streams share would starve.
+constexpr std::size_t kTurnBytes = 256 << 10;
+constexpr std::size_t kServedBytes = 4 << 20;
+
+// Linux stops a CPU's real-time threads for 50 ms once they have had 95% of a second, so the work goes round.
+constexpr Nanos kLongestStint = 20ms;
+
+// Threads that all find no rest for this long are overloaded, and must not starve the rest of the host.
 constexpr Nanos kLongestHurry = 200ms;
 
 // wire::is_big, and then the stream's shard.
@@ -136,7 +144,7 @@ void Shards::stop() {
   if (hands_.empty()) return;
   stopping_ = true;
   eventfd_write(bell_.get(), 1);
-  calls_.release(static_cast<std::ptrdiff_t>(hands_.size()));
+  for (std::size_t i = 0; i < hands_.size(); ++i) calls_.release();
   for (Hand& hand : hands_) hand.thread = {};
   hands_.clear();
 }
@@ -184,52 +192,67 @@ Shards::Readable* Shards::wait_for_ready() {
   return ready;
 }
 
-void Shards::call_for_help() {
-  pollfd more{ready_.get(), POLLIN, 0};
+bool Shards::call_another() {
   int resting = resting_;
-  if (resting > 0 && !watched_ && poll(&more, 1, 0) == 1 &&
-      resting_.compare_exchange_strong(resting, resting - 1))
-    calls_.release();
+  if (resting == 0 || !resting_.compare_exchange_strong(resting, resting - 1)) return false;
+  calls_.release();
+  return true;
 }
 
+void Shards::call_for_help() {
+  pollfd more{ready_.get(), POLLIN, 0};
+  if (resting_ > 0 && !watched_ && poll(&more, 1, 0) == 1) call_another();
+}
+
+// They leave real time all together or not at all. One that left alone would be held up by the rest, and its
+// socket with it.
 void Shards::work(Hand& hand) {
   pthread_setname_np(pthread_self(), "shard");
   footing_.take();
   for (TrueTime rested = true_now(); !stopping_;) {
-    Readable* ready = next_ready(0);
+    const bool relieved = true_now() - rested > kLongestStint && call_another();
+    if (relieved) std::this_thread::sleep_for(kLongestStint / 10);
+    Readable* ready = relieved ? nullptr : next_ready(0);
     if (ready == nullptr) {
-      ready = wait_for_ready();
-      rested = true_now();
+      if (!relieved) ready = wait_for_ready();
+      any_rested_ = rested = true_now();
     }
-    footing_.hurry(true_now() - rested < kLongestHurry);
+    footing_.hurry(true_now() - any_rested_.load() < kLongestHurry);
     if (ready == nullptr) continue;
     call_for_help();
     ready->is_input ? serve(hand, static_cast<Input&>(*ready)) : serve(hand, static_cast<Shard&>(*ready));
   }
 }
 
-// One call a batch, each right after the last, so that chunks stay dense.
 void Shards::serve(Hand& hand, Shard& shard) {
   const std::lock_guard only_reader(shard.receiving);
   UdpSocket& socket = shard.outlet.socket();
-  hand.received.clear();
-  while (hand.chunk.hold && hand.used + kMaxReceiveBytes <= ChunkPool::kChunkBytes) {
-    const std::optional<Received> received = socket.receive({hand.chunk.data + hand.used, kMaxReceiveBytes});
-    if (!received) break;
-    hand.used += (received->bytes.size() + kCacheLine - 1) / kCacheLine * kCacheLine;
-    hand.received.push_back(*received);
-  }
-  {
+  bool more = true;
+  for (std::size_t served = 0; more && served < kServedBytes; served += kTurnBytes) {
+    more = receive(hand, socket);
     std::unique_lock stage(stage_);
     take_turn(hand, shard);
     const std::lock_guard working(hand.working);
     stage.unlock();
     for (const auto& job : hand.jobs) job();
+    hand.jobs.clear();
   }
-  hand.jobs.clear();
   if (!hand.chunk.hold) socket.receive({});  // there is no memory for it
   wake_when_due(shard);
   watch(EPOLL_CTL_MOD, socket.descriptor(), shard, kOneReader);
+}
+
+// One call a batch, each right after the last, so that chunks stay dense. Returns whether more may wait.
+bool Shards::receive(Hand& hand, UdpSocket& socket) {
+  hand.received.clear();
+  const std::size_t end = std::min(hand.used + kTurnBytes, ChunkPool::kChunkBytes);
+  while (hand.chunk.hold && hand.used + kMaxReceiveBytes <= end) {
+    const std::optional<Received> received = socket.receive({hand.chunk.data + hand.used, kMaxReceiveBytes});
+    if (!received) return false;
+    hand.used += (received->bytes.size() + kCacheLine - 1) / kCacheLine * kCacheLine;
+    hand.received.push_back(*received);
+  }
+  return hand.chunk.hold != nullptr;
 }
 
 // Its lock is not held while waiting for the stage, since whoever has the stage may be dropping it.

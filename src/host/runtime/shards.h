@@ -8,11 +8,11 @@
 #pragma once
 
 #include <deque>
-#include <semaphore>
 
 #include "host/runtime/footing.h"
 #include "host/runtime/gang.h"
 #include "host/runtime/links.h"
+#include "host/runtime/semaphore.h"
 #include "host/runtime/stage.h"
 
 namespace fabric::runtime {
@@ -92,9 +92,11 @@ class Shards {
   void work(Hand& hand);
   Readable* next_ready(int timeout_ms) const;
   Readable* wait_for_ready();
+  bool call_another();
   void call_for_help();
   void serve(Hand& hand, Shard& shard);
   void serve(Hand& hand, Input& input);
+  static bool receive(Hand& hand, UdpSocket& socket);
   void take_turn(Hand& hand, Shard& shard);
   void wake_when_due(Shard& shard) const;
 
@@ -114,8 +116,9 @@ class Shards {
   Descriptor bell_;   // rung to stop
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> watched_ = false;  // a thread waits on `ready_`
+  std::atomic<TrueTime> any_rested_{true_now()};
   std::atomic<int> resting_ = 0;
-  std::counting_semaphore<> calls_{0};
+  Semaphore calls_;
   std::deque<Hand> hands_;
   Gang gang_;
 };
