@@ -15,7 +15,7 @@ from plants import BASE_PORT, BUILD, cpu_seconds, pinned, started
 CPUS = sorted(os.sched_getaffinity(0))
 FLOWS_A_STAND_IN = 8
 WARM_UP_S = 4
-KEPT_MIB_A_FLOW = 20  # about what `fabric up` would have a router make ready
+READY_MIB = 64  # the router is next to its sources, and so keeps no backlog
 FAULTS = ("lost", "wrong", "late")
 
 
@@ -62,7 +62,7 @@ def through_router(flows: int, cores: int, seconds: float, routers: int = 1) -> 
         for index in range(routers):
             common = [plant, "--base-port", int(BASE_PORT) + 100 * index]
             hub = [*pinned(CPUS[:cores]), BUILD / "fabric", "router", *common, "--name", "hub"]
-            hub += ["--dir", Path(name) / str(index), "--reserve-mib", KEPT_MIB_A_FLOW * each]
+            hub += ["--dir", Path(name) / str(index), "--reserve-mib", READY_MIB]
             hubs.append(stack.enter_context(started(hub, stderr=subprocess.DEVNULL)).pid)
             load = [*pinned(CPUS[cores:]), BUILD / "trunk_load", *common, "--from", int(begins * 1e9)]
             load += ["--measure-ms", int(seconds * 1000), "--name"]
