@@ -62,7 +62,19 @@ We also tried giving up real-time priority, so that the tunnel is not pushed asi
 | ordinary (third and fifth runs) | 98.5%, 99.3% | 25.3, 24.5 |
 | nice -10 (last run) | 96.8% | 25.8 |
 
-Two to four machines were starved in each run, and not the same ones, so that proves little. Ordinary priority wrote 3 to 20 times as many frames late. We kept real time.
+Two to four machines were starved in each run, and not the same ones, so that proves little. Ordinary priority wrote 3 to 20 times as many frames late. We kept real time, and asked again on fresh machines
+once the plant was cheaper (commit 5b4854b, 24 s a run, in the order made).
+
+| Real-time priority for | Clean frames | Salvos failed of 12; median, ms | Cores | A room's round trip at p99, ms |
+|---|---|---|---|---|
+| all | 99.56% | 4; 81 | 22.4 | 9.8 |
+| all but routers | 99.95% | 0; 59 | 19.5 | 5.9 |
+| none | 99.96% | 1; 61 | 19.4 | 5.3 |
+| all | 99.34% | 4; 92 | 23.0 | 8.2 |
+| all but routers | 99.87% | 1; 72 | 19.0 | 7.4 |
+
+That is five to ten times fewer lost frames. A router wakes on the CPU that delivered its datagram, and at real-time priority it then holds up the thread that would deliver the next.
+It is the same cause as a [slow sync on a full host](full-host.md). So routers in a plant of several hosts now run at ordinary priority. Nodes keep real time, for their deadlines.
 
 ## A starved core router
 

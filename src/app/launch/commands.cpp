@@ -32,6 +32,8 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
                    "Run the plant as --dir last had it, even if its file is edited");
   command.add_option("--reserve-mib", options->reserve_mib, "Memory for media, to make ready at the start");
   command.add_flag("!--no-real-time", options->real_time, "Take no real-time priority");
+  command.add_flag("--real-time", options->insist_on_real_time,
+                   "Take it even as a router in a plant of several hosts");
   command.add_option("--cpu", options->cpu, "Move media on this CPU while it has time to spare")
       ->check(CLI::Range(0, 1023));
   command.add_option("--free-cpu", options->free_cpu, "Write to disk from this CPU, and move no media on it")

@@ -80,6 +80,15 @@ ProcessId find_self(const Plant& plant, const ProcessOptions& options) {
   return found->second;
 }
 
+// Between hosts, the kernel and any tunnel move each datagram in ordinary threads, which a router's bursts
+// would hold up. journal/across-machines.md has the runs.
+bool routes_between_hosts(const Plant& plant, ProcessId self) {
+  const Process& process = plant.processes[self];
+  return process.role == Role::router && std::ranges::any_of(plant.processes, [&](const Process& other) {
+           return !other.removed && other.host != process.host;
+         });
+}
+
 void keep_what_is_needed(Plant& plant, ProcessId self) {
   if (plant.processes[self].role == Role::registry) return;
   share_flows(plant);
@@ -110,7 +119,7 @@ std::optional<runtime::Pin> take_place(const ProcessOptions& options) {
 
 }  // namespace
 
-int run_process(const ProcessOptions& options) {
+int run_process(ProcessOptions options) {
   const sigset_t stop_signals = block_stop_signals();
   if (!console::outlast_crash(stop_signals)) return 0;
   start_log(options.name, options.plant.json);
@@ -121,6 +130,7 @@ int run_process(const ProcessOptions& options) {
   const ProcessId self = find_self(plant, options);
   const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
   if (credentials) check_certificate(*credentials, plant.processes[self]);
+  if (routes_between_hosts(plant, self) && !options.insist_on_real_time) options.real_time = false;
   keep_what_is_needed(plant, self);
   loading.reset();
   runtime::trim_heap();

@@ -30,12 +30,14 @@ struct ProcessOptions {
   std::string name;
   std::size_t reserve_mib = 0;
   bool real_time = true;
+  bool insist_on_real_time =
+      false;                    // for a router in a plant of several hosts, if other work shares its CPUs
   std::optional<int> cpu;       // for the thread that moves media
   std::optional<int> free_cpu;  // which that thread leaves to the disk
   std::vector<int> spare_cpus;  // for all the others
 };
 
 // Returns 0 after SIGINT or SIGTERM. Throws, with the cause, if the process cannot start.
-int run_process(const ProcessOptions& options);
+int run_process(ProcessOptions options);
 
 }  // namespace fabric::launch
