@@ -343,3 +343,18 @@ The points in bold above are dealt with. The judge's window for a late cancel is
 
 A second model read `index_of_start` and `is_covered_unread`, and the other rows by their notes. All are kept. `index_of_start` is required, since a take that missed has no frame
 until its node returns. It takes the first restart after the frame, however late, so it rests on `died_about` to tie that restart to the take.
+
+## The tenth reading
+
+| Change | Verdict |
+|---|---|
+| 38043592, judge: a cut is not credited to a take that is on record as having missed its frame, if another that kept the frame shows whole | As strict. The cut still needs a take that names it, and the one that missed must still cut on its own frame. Read by a model that did not write it. |
+
+These were made by that reader, and have had no second reading.
+
+| Change | Why |
+|---|---|
+| looser: a plant has filled its CPUs at half of them, not two thirds | One that has shed a plane settles at 54% to 66% of all but one, and then rightly shows `single`. |
+| stricter: with `cpus`, a drill waits 15 s for the launch, not 60 | A plant on too few CPUs may never be all live at once, and the run seemed to hang. |
+| `swamped-node` gets its losses from a delay; `starved-node` is its first form | That form failed at first because the node's links timed out, which is mended. Both have the limits on other nodes. |
+| a node writes 34 ms ahead of stalls of 30 | It follows the design. |

@@ -1,1 +1,122 @@
 # A full host
+
+## Problem
+
+On 16 CPUs Larkspur lost up to a tenth of its frames and half of its takes, and on 12 it never went live. [Shedding a plane](weather.md) had been built, and did not hold:
+the plant shed, tried the plane again, and fell over again.
+
+Figures are from Zen 5 virtual machines. *Full* is Larkspur on some of 32 CPUs. *Half* has half its media and processes, on an 8-CPU machine. Most are single runs of 8 to 20 s.
+The same build took 3.3 cores and then 4.5 in two runs a minute apart, and the media path got a fifth cheaper meanwhile. So compare only within a table, and trust only large differences.
+
+## Why an unpinned plant seemed to cost half as much again
+
+We thought that it was cold caches, and planned to pin crowded hosts too. To get round the noise, one full run changed its affinities every 2 s, with shedding off.
+
+| Routers and nodes | Cores | Threads waiting for a CPU, on average |
+|---|---|---|
+| free on 32 CPUs | 11.2 | 1.0 |
+| pinned to 26 | 9.6 | 6.4 |
+| free on 16 | 11.3 | 5.4 |
+| in groups of four CPUs, on 16 | 10.6 | 10.4 |
+| pinned to 16; with neighbours together | 10.6; 11.0 | 17; 26 |
+| pinned to 12, and overloaded | 11.8 | 80 |
+| free on 32, just after that | 13.6 | 1.5 |
+
+So moving costs 7% to 16%, and on a crowded host it saves two thirds of the waiting. The rest was **lateness feeding itself**: in the last row the output nodes still took 5.2 cores, where they
+had taken 2.8. A pinned plant now lets go while it uses over 58% of its host.
+
+## Takes that left the registry late
+
+With media clean on 16 CPUs, 1% to 2% of takes still missed, and each entry had left its replica 10 to 50 ms late. The replicas' threads had hardly waited at all. The kernel's had.
+It ends a write in an ordinary thread (`kblockd`) on the CPU that began it, and media in real time kept that thread waiting.
+
+| Full, 16 CPUs, 9 s | Writes over 3 ms | Longest | Takes failed, of 683 |
+|---|---|---|---|
+| one CPU free of media | 235 | 65 ms | 8 |
+| **and the disk's thread on it** | 3 | 6 ms | 1 |
+
+Half, in turn, had 220 to 482 such writes in each of four runs without it, and 11 and 5 with it. Ranking routers above output nodes was tried in two of those, and only made frames late.
+
+A replica that took over 8% of the host had also dropped below media, where it once waited 618 ms and lost its quorum. Only its web server does now.
+
+## Knowing that there is room
+
+A process had only its own lateness to go by. That is a late sign: at 80% of the CPUs nothing is late, and at 90% everything is.
+
+| Sign of a full host | Verdict |
+|---|---|
+| lateness alone, and try the plane again | what we had |
+| the kernel's idle time | No. A batch job fills it and harms nothing in real time, and would have cost the plant its protection. |
+| **the plant's own CPU time, added up on a shared board** | Kept. It acts only once some turn has been late too. |
+
+Planes now come back until that share reaches a mark, and stay there. On 12 CPUs the first run of it had no failed take of 814, and no lost frame. The mark began at 75%, and later runs showed that to be luck:
+a cold salvo adds a tenth to the load for as long as its sources are watched.
+
+| Half, 16 s | Mark | Clean | Takes failed, of 659 |
+|---|---|---|---|
+| 6 CPUs | 72% | 96.4%; 98.3% | 86; 51 |
+| | 64% | 99.69%; 99.98% | 12; 6 |
+| 7 CPUs | 72% | 100% | 1 |
+| | 64% | 100% | 1 |
+
+It is 66%. One plane carries 40% fewer bytes than two, but saves only a fifth of the cores. We also lowered it at each relapse, down to 50%. That kept a small plant on one CPU on one plane long after its faults had ended, so it now falls one step only.
+On a busy host new flows are fetched on one plane first. That halves a salvo's backfill, but its gain was not measured by itself.
+
+## The loops
+
+One run on 12 CPUs fell over at a cold salvo and stayed down for 3 s with its plane shed. Its logs and profile gave these.
+
+| Loop | Bound |
+|---|---|
+| a late process's links time out, and their flows are fetched again | 640 ms while either end is overloaded |
+| strains change the link states' digest, so a link that was down stays down, and hellos come five times as often | the map has a digest of its own |
+| every flow is overdue, so a node looks into each and asks for it again. Failing cost more than playing | an overloaded node asks only for real gaps |
+| each try of an incomplete frame fetched its ring slot into the cache | only a frame that has come is fetched |
+| waits count as stalls, so nodes write further ahead and try more often | not while the plant fills its CPUs |
+| those waits widen margins for 4 s more, and takes are named late | they are forgotten 0.5 s after the last |
+| flows that are late for a second all try the other plane | not on a full host |
+| the last routers to recover look slow, and flows move off them | they are not avoided |
+| a missed take holds both flows, and more takes come | refused while the node is swamped |
+
+They were measured together. Half was squeezed onto 2 CPUs for 2 s, twice with each build:
+
+| | Logged links going down | Takes failed over 1 s after the squeeze | Last lost frame |
+|---|---|---|---|
+| before | 102; 137 | 45; 62 | within 1 s |
+| **after** | 0; 2 | 0; 0 | within 1 s |
+
+## A node that is too slow
+
+One node with 4,000 destinations needs about half a CPU. We stopped it at random, for up to 4 ms at a time, for 8 s of 10.
+
+| It loses | Clean, of the whole plant's frames |
+|---|---|
+| a third of its time | 99.0%, most of the rest in the first second |
+| half, and writes every frame however late | 26% |
+| **half, and skips those that it is already late for** | 66% |
+
+The last was with a limit of 2 ms. It is now 5 ms, so that no frame is skipped that could be on time.
+
+## Without real-time priority
+
+The kernel then moves threads less, and they wait twice as long at the same load. Half on 6 and 7 CPUs failed 25 and 2 takes of 419, with 98.97% and 99.75% clean. Counting its
+load a fifth higher gave 5 and 4, with 99.96% and 99.94%. Short turns for control seemed to help (15 failed against 38, one run each). `SCHED_BATCH` and a niceness of 5 for media both did harm.
+
+## Stalls
+
+| A quarter of Larkspur in `stormy`, 50 s, real | Clean, in two runs | Median single take |
+|---|---|---|
+| write up to 20 ms ahead | 99.916%, 99.869% | 41 ms |
+| up to 4 ms more than the longest stall | 99.887%, 99.929% | 46 |
+| **that, and get there sooner** | 99.945%, 99.925% | 46 |
+
+In simulation 36 ms was no better than 28. What is left is the first 3 s of the weather, and stalls that begin before a frame's media has come. Neither writing ahead nor
+[a provisional ring](weather.md#riding-through-stalls) can mend the second, so 99.99% needs a longer link offset.
+
+## The judge
+
+It took 0.77 cores beside an overloaded Larkspur, nearly all in waiting for memory. Rings on huge pages, fewer wake-ups and two small mends brought that to about 0.45, on other runs. It reads the same bytes.
+
+## Not built
+
+When all the routers together cannot carry even one plane, every frame is late, and the curve falls. Dropping some flows would save the rest, but somebody would have to say which.

@@ -19,6 +19,7 @@ namespace fabric::lab {
 namespace {
 
 constexpr Nanos kLongestStart = 60s;
+constexpr Nanos kLongestSqueezedStart = 15s;  // on too few CPUs it may never be all live at once
 constexpr Nanos kLongestLookups = 60s;
 constexpr Nanos kStep = 20ms;
 constexpr Nanos kLivePoll = 200ms;
@@ -54,9 +55,9 @@ bool all_live(const std::optional<web::Response>& response) {
 }
 
 // The time from the launch until outputs and status both say that everything plays.
-std::optional<Nanos> await_live(Harness& harness, Clients& clients, const Judge& judge) {
+std::optional<Nanos> await_live(Harness& harness, Clients& clients, const Judge& judge, Nanos patience) {
   const auto live = std::make_shared<std::optional<Nanos>>();
-  const TrueTime deadline = harness.now() + kLongestStart;
+  const TrueTime deadline = harness.now() + patience;
   for (TrueTime next_poll = harness.now(); !*live && harness.now() < deadline;) {
     if (harness.now() >= next_poll && judge.all_playing()) {
       next_poll = harness.now() + kLivePoll;
@@ -124,7 +125,8 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   Clients clients(plant, drill.seed, harness, judge, drill.linearizable ? &history : nullptr, drill.patience);
   Injuries injuries(plant, harness, clients, judge);
   clients.poll_nodes();
-  const std::optional<Nanos> launch = await_live(harness, clients, judge);
+  const std::optional<Nanos> launch =
+      await_live(harness, clients, judge, drill.cpus ? kLongestSqueezedStart : kLongestStart);
   if (watch_host) harness.watch_host();
   harness.run_until(harness.now() + drill.warm_up);
 

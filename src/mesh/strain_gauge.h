@@ -27,7 +27,7 @@ class StrainGauge {
 
   // The third longest stall of the last 5 to 10 s, since one or two say little of the next. Waits for CPUs
   // that the plant itself fills are no stalls: working ahead of them would only add to the load.
-  Nanos recurring_stall() const { return overloaded_.on && share_explains_ ? 0ns : longest_.back(); }
+  Nanos recurring_stall() const { return overloaded_.on && recent_share_ > full_at_ ? 0ns : longest_.back(); }
   Nanos longest_stall() const { return longest_.front(); }
 
   // True once, when the long waits of an overload are over. They say nothing of the turns to come.
@@ -46,8 +46,8 @@ class StrainGauge {
     Nanos changed_at{0};
     bool on = false;
   };
-  // Of its CPUs. Above this, queues for them grow faster than the load.
-  static constexpr double kFullAt = 0.72;
+  // Of its CPUs. The rest is for a big salvo to sources that nobody was watching.
+  static constexpr double kFullAt = 0.66;
 
   using Longest = std::array<Nanos, 3>;  // the longest first
 

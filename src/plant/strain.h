@@ -16,6 +16,9 @@ enum class Strain : std::uint8_t {
   swamped,     // and still has, with one plane
 };
 
+// Past this share of its CPUs, a host has no room to fetch a big salvo's past on both planes at once.
+inline constexpr double kBusyShare = 0.6;
+
 constexpr std::string_view name_of(Strain strain) {
   constexpr std::string_view kNames[] = {"none", "slow", "full", "overloaded", "swamped"};
   return kNames[static_cast<std::size_t>(strain)];

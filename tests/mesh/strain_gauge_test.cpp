@@ -76,7 +76,7 @@ TEST_F(Gauge, AnOscillatorThatStepsBackProlongsNothing) {
 }
 
 TEST_F(Gauge, BusyCpusAreFullOnlyIfTheyMakeSomethingLate) {
-  share = 0.75;
+  share = 0.69;
   run(10s, 0ms);
   EXPECT_EQ(worst, Strain::none);
   turn(5ms);
@@ -103,13 +103,13 @@ TEST_F(Gauge, WhatWasShedStopsComingBackBeforeItOverloadsAgain) {
 }
 
 TEST_F(Gauge, ARelapseLowersTheMarkForAWhile) {
-  share = 0.69;
+  share = 0.63;
   run(3s, 0ms);
   run_until(Strain::overloaded, 5ms);
   EXPECT_LT(run_until(Strain::none, 0ms), 1100ms);
   run_until(Strain::overloaded, 5ms);
   EXPECT_LT(run_until(Strain::full, 0ms), 2100ms);
-  share = 0.63;
+  share = 0.57;
   const Nanos held = run_until(Strain::none, 0ms);
   EXPECT_GT(held, 2s);
   EXPECT_LT(held, 10s);
@@ -133,7 +133,7 @@ TEST_F(Gauge, AnOverloadEndsAtOnceWhenItsCpusHaveRoomForBothPlanes) {
 
 TEST_F(Gauge, ABigSalvoOnABusyHostShedsNothing) {
   for (int salvo = 0; salvo < 10; ++salvo) {
-    share = 0.6;
+    share = 0.55;
     run(2s, 0ms);
     share = 0.95;
     run(60ms, 5ms);

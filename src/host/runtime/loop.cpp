@@ -252,6 +252,9 @@ void Loop::post(std::function<void(LocalTime now)> task) { mailbox_.post(std::mo
 
 std::uint64_t Loop::random() { return dice_.next(); }
 
+// Ordinary threads are spread over the CPUs less well, so their queues grow at a lower load.
+double Loop::cpu_share() const { return occupancy_.share() * (real_time_ ? 1 : 1.2); }
+
 HostTime Loop::host_time() {
   return process_.clock.host ? faults_.host_time(true_now(), host_clock_.read(*process_.clock.host))
                              : HostTime{};

@@ -94,7 +94,7 @@ class Loop final : public Io {
   std::uint64_t random() override;
   void listen_for_live(bool on) override { links_.listen_for_live(on); }
   std::size_t burst_room() const override { return links_.burst_room(); }
-  double cpu_share() const override { return occupancy_.share(); }
+  double cpu_share() const override;
   HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override;
   void count(const CounterSink& sink) const override;
@@ -145,6 +145,7 @@ class Loop final : public Io {
   Lull lull_;
   Dice dice_;
   Occupancy occupancy_;
+  bool real_time_ = sched_getscheduler(0) == SCHED_RR;
   Machine* machine_ = nullptr;  // while it runs
   std::atomic<bool> running_ = true;
   std::optional<Pin> pin_;

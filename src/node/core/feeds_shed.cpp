@@ -11,6 +11,9 @@ namespace {
 // before it costs frames.
 constexpr Nanos kTimeToRestore = 1500ms;
 
+// On a busy host a new flow is joined on its second plane once the take is over, and so without its past.
+constexpr Nanos kStagger = 200ms;
+
 // A flow that comes too late for this long on the plane that it kept tries the other.
 constexpr Nanos kTrial = 1s;
 constexpr Nanos kLull = 100ms;
@@ -58,25 +61,29 @@ void Feeds::follow_paths(PlantTime now) {
 // comes back, and new flows fare as the old did.
 void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
   Held& held = held_[index];
-  const bool as_the_rest = fresh && sheds_;
   const bool congested = congestion_.has(plant_->flows[held.flow].node);
-  if (is_local(held.flow) || (paths_.crowded().empty() && !congested && !held.shed)) return;
+  const bool staggered = fresh && io_.cpu_share() > kBusyShare;
+  if (is_local(held.flow) || (paths_.crowded().empty() && !congested && !staggered && !held.shed)) return;
   if (held.on_one_plane > 0) return restore(held);
   const std::vector<Port> red = paths_.path(self_, held.flow, Plane::red);
   const std::vector<Port> blue = paths_.path(self_, held.flow, Plane::blue);
   if (red.empty() || blue.empty()) return restore(held);
   const Strain strain = std::min(paths_.worst_strain(self_, red), paths_.worst_strain(self_, blue));
-  if (congested || strain >= (held.shed || as_the_rest ? Strain::full : Strain::overloaded)) {
-    held.restore_at = PlantTime::max();
+  const bool lasting =
+      congested || strain >= (held.shed || (fresh && sheds_) ? Strain::full : Strain::overloaded);
+  if (!held.shed && (lasting || staggered)) {
     const auto drawback = [&](Plane plane, const std::vector<Port>& path) {
       const bool silent = !fresh && !is_overloaded() && !delivers(index, plane, now);
       return std::tuple(trust_.is_losing(now, plant_->flows[held.flow].node, plane), silent,
                         live_transit(*plant_, held.flow, path));
     };
-    if (!held.shed)
-      shed(index, drawback(Plane::red, red) <= drawback(Plane::blue, blue) ? Plane::blue : Plane::red);
+    shed(index, drawback(Plane::red, red) <= drawback(Plane::blue, blue) ? Plane::blue : Plane::red);
+  }
+  if (lasting) {
+    held.restore_at = PlantTime::max();
   } else if (held.shed && held.restore_at == PlantTime::max()) {
-    held.restore_at = now + Nanos(mix(held.flow, 0) % kTimeToRestore.count());
+    const Nanos spread = staggered ? kStagger : kTimeToRestore;
+    held.restore_at = now + (staggered ? kStagger : 0ns) + Nanos(mix(held.flow, 0) % spread.count());
     restoring_ = true;
   }
 }

@@ -11,6 +11,10 @@ namespace {
 // After a stall, frames up to this late are still written, so that a recording has no gap.
 constexpr Nanos kLatest = 100ms;
 
+// But a node that can never catch up would then be late with every frame. Skipping some puts the rest on
+// time.
+constexpr Nanos kLatestWhenSwamped = 5ms;
+
 // A cut whose media is a moment late is better written that late than split from its salvo. No margin counts
 // on this, and it ends well inside the 5 ms within which a frame is on time.
 constexpr Nanos kRescue = 3ms;
@@ -141,7 +145,7 @@ LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
   if (groups_.empty() || !clock_.locked() || clock_.may_be_far_ahead()) return LocalTime::max();
   const PlantTime time = clock_.plant_time(now) + clock_.output_lead();
   for (Group& group : groups_) {
-    if (time - group.due > kLatest) {
+    if (time - group.due > (swamped_ ? kLatestWhenSwamped : kLatest)) {
       const FrameNumber frame = frame_to_resume_at(group, time);
       if (group.frame != FrameNumber{}) frames_skipped_ += (frame - group.frame) * group.members.size();
       begin_frame(group, frame);

@@ -28,6 +28,7 @@ class Playout {
     outputs_[index_of_[destination]].comes_after = time;
   }
 
+  void set_swamped(bool swamped) { swamped_ = swamped; }
   WriteAhead& write_ahead() { return write_ahead_; }
   const WriteAhead& write_ahead() const { return write_ahead_; }
 
@@ -107,6 +108,7 @@ class Playout {
   std::array<OutputLevel, kMaxLevels> levels_;
   std::array<Part, kMaxLevels> parts_{};
   mutable PlantTime told_by_;  // the frame being put together waits for testimony until then
+  bool swamped_ = false;
   std::uint64_t frames_written_ = 0;
   std::uint64_t frames_marked_ = 0;
   std::uint64_t frames_skipped_ = 0;

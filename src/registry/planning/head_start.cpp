@@ -139,9 +139,12 @@ class Words {
       const Destination& destination = context_.plant.destinations[need.route->destination];
       Join join{.node = destination.node, .flow = need.flow, .pressing = pressing};
       join.stalls = stalls(context_, join.node);
+      const bool busy =
+          context_.io.cpu_share() > kBusyShare || context_.transit.paths().strain(join.node) >= Strain::full;
+      const auto only = busy ? fetch_of(context_, *need.route, need.flow) : std::nullopt;
       for (const Plane plane : kPlanes) {
         join.plane = plane;
-        if (destination.planes.has(plane)) add(*need.route, join);
+        if (destination.planes.has(plane) && (!only || only->plane == plane)) add(*need.route, join);
       }
     }
     for (auto& [process, message] : std::exchange(messages_, {})) {
