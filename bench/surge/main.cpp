@@ -30,7 +30,8 @@ Seconds cpu_of(pid_t pid) {
     double ns = 0;
     std::ifstream(thread.path() / "comm") >> name;
     std::ifstream(thread.path() / "schedstat") >> ns;
-    const bool known = name == "control" || name == "writer" || name == "disk" || name == "http";
+    const bool known =
+        name == "control" || name == "writer" || name == "disk" || name == "http" || name == "forked";
     seconds[thread.path().filename() == std::to_string(pid) ? "main" : known ? name : "other"] += ns / 1e9;
   }
   return seconds;

@@ -59,6 +59,18 @@ struct ModelReplica final : ControlOnlyIo {
   void aside(std::function<void()> work, Task done) override { jobs.emplace_back(kAside, work, done); }
   void post(Task task) override { jobs.emplace_back(0ns, nullptr, task); }
 
+  std::function<void()> fork(std::function<void()> work) override {
+    const Nanos began = thread_time();
+    forked_work(work);
+    const Nanos took = thread_time() - began;
+    const LocalTime done = time_at(began) + took;
+    turn_began += took;
+    forked += took;
+    return [this, done] { turn_began -= std::max(done - time_at(thread_time()), 0ns); };
+  }
+  [[gnu::noinline]] static void forked_work(const std::function<void()>& work) { work(); }
+
+  LocalTime time_at(Nanos reading) const { return free_at + (reading - turn_began); }  // during a turn
   LocalTime next_turn() const { return std::max(free_at, std::min({wake_at, tasks.next(), inbox.next()})); }
 
   log::MemoryStorage storage;
@@ -69,7 +81,9 @@ struct ModelReplica final : ControlOnlyIo {
   Agenda<Letter> inbox;
   LocalTime wake_at = kDawn;
   LocalTime free_at = kDawn;
+  Nanos turn_began{0};  // by the thread's clock, less any waits and plus any forked work
   Nanos busy{0};
+  Nanos forked{0};
   bool led = false;
   std::uint64_t messages = 0;
   std::uint64_t bytes = 0;
@@ -109,9 +123,9 @@ class Model {
     run_until(now_ + 500ms);
     for (const auto& [id, each] : stand_ins_) results.missed += each.missed();
     for (const auto& [id, replica] : replicas_) {
-      results.costs.push_back(fmt::format("CPU seconds: main {:.2f}; sent {} messages, {} MB{}",
-                                          replica.busy / 1.0s, replica.messages, replica.bytes / 1'000'000,
-                                          replica.led ? "; it led" : ""));
+      results.costs.push_back(fmt::format("CPU seconds: main {:.2f} forked {:.2f}; sent {} messages, {} MB{}",
+                                          replica.busy / 1.0s, replica.forked / 1.0s, replica.messages,
+                                          replica.bytes / 1'000'000, replica.led ? "; it led" : ""));
     }
     return results;
   }
@@ -173,12 +187,13 @@ class Model {
   [[gnu::noinline]] void take_turn(ModelReplica& replica) {
     auto tasks = replica.tasks.take(now_);
     auto letters = replica.inbox.take(now_);
-    const Nanos began = thread_time();
+    replica.free_at = now_;
+    replica.turn_began = thread_time();
     for (const auto& [due, task] : std::exchange(tasks, {})) task(now_);
     for (const auto& [due, letter] : std::exchange(letters, {}))
       replica.machine.on_control(now_, letter.first, letter.second);
     replica.wake_at = replica.machine.poll(now_);
-    const Nanos took = thread_time() - began;
+    const Nanos took = thread_time() - replica.turn_began;
     replica.busy += took;
     replica.free_at = now_ + took;
   }

@@ -45,6 +45,8 @@ struct Take {
 
   // One bit a level. Though forced, it cuts without these only once it has lacked them for kStarvation.
   std::uint32_t awaited : kMaxLevels = 0;
+
+  std::uint32_t route = 0;  // only in the registry, and not stored: where to look first in its salvo's record
 };
 
 // A take that is `withdrawn`. It stays on the timeline until the log holds its node's word on whether it cut.

@@ -15,6 +15,7 @@ inline constexpr Nanos kLastChance =
 inline constexpr Nanos kWakeUp = 300us;   // the least margin: what a message takes to wake its process
 inline constexpr Nanos kPerHop = 300us;   // each way, for a join and its backfill
 inline constexpr Nanos kMoving = 1800ms;  // after links are added or removed, until flows have moved
+inline constexpr Nanos kPushGather = 2ms;  // in a flood: see registry/planning/rush.h
 inline constexpr Nanos kRepairLead = 100ms;
 
 // A take for a third-party destination is handed to its device this long ahead, and is then past cancelling.

@@ -150,6 +150,13 @@ class Io {
     offload(std::move(work), std::move(done));
   }
 
+  // Starts `work` on another thread, and returns a call that waits for its end. The machine must leave what
+  // it touches alone until then, so it makes no difference when the work is done.
+  virtual std::function<void()> fork(std::function<void()> work) {
+    std::exchange(work, nullptr)();
+    return [] {};
+  }
+
   // Runs `task` on the machine's thread, soon. Besides those for added rings, the only call for any thread.
   virtual void post(std::function<void(LocalTime now)> task) = 0;
 

@@ -109,6 +109,7 @@ void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
   shards_.stop();
   if (disk_) disk_->stop();
   if (aside_) aside_->stop();
+  if (forked_) forked_->stop();
 }
 
 void Loop::stop() {
@@ -229,6 +230,16 @@ void Loop::aside(std::function<void()> work, std::function<void(LocalTime now)> 
     std::exchange(work, nullptr)();
     if (done) post(std::move(done));
   });
+}
+
+// Whichever thread comes to it first does it, so a helper that is slow to wake holds up nothing.
+std::function<void()> Loop::fork(std::function<void()> work) {
+  if (!forked_) forked_.emplace("forked");
+  auto run = [once = std::make_shared<std::once_flag>(), work = std::move(work)] {
+    std::call_once(*once, work);
+  };
+  boost::asio::post(forked_->context(), run);
+  return run;
 }
 
 void Loop::offload(std::function<void()> work, std::function<void(LocalTime now)> done) {

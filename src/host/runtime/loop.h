@@ -90,6 +90,7 @@ class Loop final : public Io {
   void take_edition(const Plant& plant) override;
   void aside(std::function<void()> work, std::function<void(LocalTime now)> done) override;
   void offload(std::function<void()> work, std::function<void(LocalTime now)> done) override;
+  std::function<void()> fork(std::function<void()> work) override;
   void post(std::function<void(LocalTime now)> task) override;
   std::uint64_t random() override;
   void listen_for_live(bool on) override { links_.listen_for_live(on); }
@@ -140,6 +141,7 @@ class Loop final : public Io {
   std::map<DestinationId, std::unique_ptr<Mapping>> added_rings_;
   std::optional<Worker> disk_;
   std::optional<Worker> aside_;
+  std::optional<Worker> forked_;
   std::atomic<bool> disk_full_ = false;
   std::vector<pollfd> watched_;  // the mailbox's bell, then the urgent sockets
   Lull lull_;

@@ -19,33 +19,29 @@ constexpr double kNanosPerByte = 0.7;
 // takes up to three times as long.
 constexpr Nanos kUsualWork = 9ms;
 
-bool has_two_clocks(const FlowTrees& trees, const Route& route) {
+// A backfill of this bit rate takes its busiest process well under kUsualWork.
+constexpr std::int64_t kLightLoad = 200'000'000;
+
+bool has_two_clocks(const Plant& plant, const Route& route) {
   std::optional<ProcessId> clock;
   for (const FlowId flow : route) {
     if (flow == kNoFlow) continue;
-    if (clock && *clock != trees.origin(flow)) return true;
-    clock = trees.origin(flow);
+    if (clock && *clock != plant.flows[flow].node) return true;
+    clock = plant.flows[flow].node;
   }
   return false;
 }
 
 double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
 
-std::int64_t heaviest_flow(const Plant& plant) {
-  std::int64_t heaviest = 0;
-  for (const Flow& flow : plant.flows) heaviest = std::max(heaviest, trunk_bit_rate(flow.format));
-  return heaviest;
-}
-
 }  // namespace
 
 Admission::Admission(const Plant& plant, const Paths& paths)
-    : plant_(plant), trees_(plant, paths), heaviest_(heaviest_flow(plant)) {}
+    : plant_(plant), paths_(paths), books_(plant, paths) {}
 
 void Admission::take_edition() {
-  trees_.take_edition();
-  heaviest_ = heaviest_flow(plant_);
-  room_until_ = 0;
+  books_.take_edition();
+  worst_ways_.reset();
 }
 
 std::string Admission::check_formats(const Destination& destination, const Route& route) const {
@@ -81,7 +77,7 @@ std::string Admission::check_capacity(const Destination& destination) const {
 }
 
 void Admission::clear_survey() {
-  trees_.refresh();
+  books_.trees();
   demands_.clear();
   transits_.clear();
   fetches_.clear();
@@ -122,9 +118,22 @@ std::optional<Fetch> Admission::fastest_fetch(std::size_t flow, PlaneSet late) c
   });
 }
 
+// Returns a flow that no plane brings, if there is one.
+FlowId Admission::add_fetches(PlaneSet late, Fetch& all) const {
+  FlowId cut_off = kNoFlow;
+  for (std::size_t flow = 0; flow < transits_.size(); ++flow) {
+    if (const std::optional<Fetch> fetch = fastest_fetch(flow, late)) {
+      all = {std::max(all.round_trip, fetch->round_trip), std::max(all.hops, fetch->hops)};
+    } else {
+      cut_off = transits_[flow].flow;
+    }
+  }
+  return cut_off;
+}
+
 Admitted Admission::check(DestinationId id, const Route& route) {
   const Destination& destination = plant_.destinations[id];
-  Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(trees_, route)};
+  Admitted result{.refusal = check_formats(destination, route), .two_clocks = has_two_clocks(plant_, route)};
   if (!result.refusal.empty()) return result;
   clear_survey();
   for (auto flow = route.begin(); flow != route.end(); ++flow) {
@@ -136,16 +145,7 @@ Admitted Admission::check(DestinationId id, const Route& route) {
     result.refusal = describe_late(plant_, *ready.unmet, destination);
     return result;
   }
-  FlowId cut_off = kNoFlow;
-  for (std::size_t flow = 0; flow < transits_.size(); ++flow) {
-    const std::optional<Fetch> fetch = fastest_fetch(flow, ready.late);
-    if (!fetch) {
-      cut_off = transits_[flow].flow;
-      continue;
-    }
-    result.fetch = {std::max(result.fetch.round_trip, fetch->round_trip),
-                    std::max(result.fetch.hops, fetch->hops)};
-  }
+  const FlowId cut_off = add_fetches(ready.late, result.fetch);
   result.refusal = check_capacity(destination);
   if (result.refusal.empty() && cut_off != kNoFlow) {
     result.unreachable = true;
@@ -155,16 +155,43 @@ Admitted Admission::check(DestinationId id, const Route& route) {
   return result;
 }
 
-bool Admission::has_room_anywhere(std::size_t flows) {
-  const std::int64_t needed = 2 * heaviest_ * static_cast<std::int64_t>(flows);
-  trees_.refresh();
-  if (room_until_ - trees_.growth() >= needed) return true;
-  std::int64_t least = std::numeric_limits<std::int64_t>::max() / 2;
-  for (LinkId link = 0; link < plant_.links.size(); ++link) {
-    if (plant_.links[link].media) least = std::min(least, plant_.links[link].capacity - load(link));
+std::optional<Admitted> Admission::check_roughly(DestinationId id, const Route& route, std::size_t flows) {
+  const Destination& destination = plant_.destinations[id];
+  const std::int64_t load = books_.most_load(flows);
+  if (load > kLightLoad || !check_formats(destination, route).empty()) return std::nullopt;
+  const std::int64_t room = books_.room(2 * load);
+  if (room < 2 * load) return std::nullopt;
+  if (!worst_ways_ || worst_ways_->paths_version() != paths_.version()) worst_ways_.emplace(plant_, paths_);
+
+  transits_.clear();
+  fetches_.clear();
+  for (const FlowId flow : route) {
+    if (flow == kNoFlow) continue;
+    if (!plant_.flows[flow].via.empty()) return std::nullopt;
+    Transits& transits = transits_.emplace_back(Transits{flow});
+    auto& fetches = fetches_.emplace_back();
+    for (const Plane plane : kPlanes) {
+      const auto* way = destination.planes.has(plane)
+                            ? worst_ways_->between(plant_.flows[flow].node, destination.node, plane)
+                            : nullptr;
+      if (way == nullptr) continue;
+      transits.in_plane[static_cast<int>(plane)] = live_transit(plant_, flow, {}) + 1us * way->transit_us;
+      fetches[static_cast<int>(plane)] = {1us * way->round_trip_us, way->hops, plane};
+    }
   }
-  room_until_ = trees_.growth() + least;
-  return least >= needed;
+  const Readiness ready = readiness(plant_, destination, transits_);
+  Admitted result{.two_clocks = has_two_clocks(plant_, route)};
+  if (ready.unmet || add_fetches(ready.late, result.fetch) != kNoFlow) return std::nullopt;
+  const Nanos backlog = destination.link_offset + frame_period(destination.rate);
+  const double share =
+      static_cast<double>(load) / static_cast<double>(std::max<std::int64_t>(room - load, 1));
+  result.fetch.round_trip +=
+      std::max(std::chrono::duration_cast<Nanos>(backlog * share) - kBackfillQueue, 0ns);
+  return result;
+}
+
+bool Admission::has_room_anywhere(std::size_t flows) {
+  return books_.room(books_.most_load(flows)) >= books_.most_load(flows);
 }
 
 void Admission::begin_salvo() {
@@ -216,28 +243,14 @@ Nanos Admission::time_for(Backfill backfill) const {
   return std::max(in_processes, backfill.on_links) + std::min(in_processes, backfill.on_links) / 2;
 }
 
-void Admission::reserve(DestinationId id, FlowId flow, Use use) {
+void Admission::post(DestinationId id, FlowId flow, Books::Kind kind, Use use) {
   const Destination& destination = plant_.destinations[id];
-  trees_.refresh();
-  for (const Plane plane : kPlanes) {
-    if (flow != kNoFlow && destination.planes.has(plane)) trees_.add(destination.node, flow, plane, use);
-  }
+  if (flow != kNoFlow) books_.post({flow, destination.node, destination.planes, kind, use});
 }
 
-// Branches remember their links, so this needs no refresh.
-void Admission::release(DestinationId id, FlowId flow, Use use) {
-  const Destination& destination = plant_.destinations[id];
-  for (const Plane plane : kPlanes) {
-    if (flow != kNoFlow && destination.planes.has(plane)) trees_.remove(destination.node, flow, plane, use);
-  }
-}
-
-void Admission::turn(DestinationId id, FlowId flow, Use to) {
-  const Destination& destination = plant_.destinations[id];
-  for (const Plane plane : kPlanes) {
-    if (destination.planes.has(plane)) trees_.turn(destination.node, flow, plane, to);
-  }
-}
+void Admission::reserve(DestinationId id, FlowId flow, Use use) { post(id, flow, Books::Kind::reserve, use); }
+void Admission::release(DestinationId id, FlowId flow, Use use) { post(id, flow, Books::Kind::release, use); }
+void Admission::turn(DestinationId id, FlowId flow, Use to) { post(id, flow, Books::Kind::turn, to); }
 
 std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow, bool two_clocks) {
   const Destination& destination = plant_.destinations[id];
@@ -247,7 +260,7 @@ std::optional<Fetch> Admission::fetch_time(DestinationId id, FlowId flow, bool t
 }
 
 std::int64_t Admission::load(LinkId link) {
-  trees_.refresh();
+  books_.trees();
   return std::max(trees_.load(link * 2), trees_.load(link * 2 + 1));
 }
 

@@ -5,7 +5,8 @@
 #include <string>
 
 #include "plant/readiness.h"
-#include "registry/admission/trees.h"
+#include "registry/admission/books.h"
+#include "registry/admission/worst_ways.h"
 
 namespace fabric {
 
@@ -48,6 +49,11 @@ class Admission {
   // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
   bool has_room_anywhere(std::size_t flows);
 
+  // If this many flows would hardly be noticed by any link or process, a salvo of them needs no tree. Then
+  // this gives the verdict of `check`, with the fetch from the source by the slowest way, and with time for
+  // the backfill of them all. It gives nothing if it cannot be sure that the route is admitted.
+  std::optional<Admitted> check_roughly(DestinationId destination, const Route& route, std::size_t flows);
+
   // The flows of one salvo share each link's spare capacity for their backfill, and each process's time. Call
   // `add_backfill` after each check that admits a route and before its flows are reserved.
   void begin_salvo();
@@ -60,7 +66,9 @@ class Admission {
   void release(DestinationId destination, FlowId flow, Use use);
   void turn(DestinationId destination, FlowId flow, Use to);  // a reservation of the other use
 
-  const FlowTrees& trees() const { return trees_; }
+  // Those three are put off: see Books.
+  void hand_over(Io& io) { books_.hand_over(io); }
+  const FlowTrees& trees() { return books_.trees(); }
 
   // None if no plane has a path.
   std::optional<Fetch> fetch_time(DestinationId destination, FlowId flow, bool two_clocks = false);
@@ -73,11 +81,15 @@ class Admission {
   void survey_flow(const Destination& destination, FlowId flow, bool two_clocks);
   std::optional<Fetch> fastest_fetch(std::size_t flow, PlaneSet late) const;
   void clear_survey();
+  FlowId add_fetches(PlaneSet late, Fetch& all) const;
+  void post(DestinationId destination, FlowId flow, Books::Kind kind, Use use);
   std::string check_capacity(const Destination& destination) const;
 
   const Plant& plant_;
-  FlowTrees trees_;
-  std::int64_t heaviest_ = 0;                  // bit rate
+  const Paths& paths_;
+  Books books_;
+  const FlowTrees& trees_ = books_.trees();  // its loads and branches are read only after clear_survey()
+  std::optional<WorstWays> worst_ways_;
   std::vector<FlowTrees::Demand> demands_;     // of the route being checked
   std::vector<Transits> transits_;             // likewise, by flow
   std::vector<std::array<Fetch, 2>> fetches_;  // and in each plane
@@ -85,7 +97,6 @@ class Admission {
   std::vector<Nanos> work_;                    // by process: for this salvo's backfill
   Nanos most_work_{0};
   std::vector<FlowTrees::Way> joined_;  // where those two are not zero
-  std::int64_t room_until_ = 0;         // no link is full before the trees' growth reaches this
 };
 
 }  // namespace fabric

@@ -56,7 +56,15 @@ void FlowTrees::grow() {
       const Times times{micros(worst_delay(inbound(plant, port)) + hop_time(plant)),
                         micros(slot_hop(plant, to, port))};
       ways_.push_back({port.peer, times, round_trip});
+      capacities_.push_back(link.media ? link.capacity : std::numeric_limits<std::int64_t>::max() / 2);
     }
+  }
+  first_ports_.clear();
+  ways_in_.clear();
+  for (const Process& process : plant.processes) {
+    first_ports_.push_back(ways_in_.size());
+    for (const Port& port : process.ports)
+      ways_in_.push_back(port.link * 2 + (plant.links[port.link].a == port.peer ? 0 : 1));
   }
   for (FlowId id = trees_.size(); id < plant.flows.size(); ++id) {
     const Flow& flow = plant.flows[id];
@@ -110,9 +118,14 @@ void FlowTrees::recount(FlowId flow) {
 
 FlowTrees::Way FlowTrees::way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const {
   const std::optional<PortId> port = paths.upstream(at, flow, plane);
-  if (!port) return kNoWay;
-  const Way a_to_b = plant_.processes[at].ports[*port].link * 2;
-  return ways_[a_to_b].from == at ? a_to_b + 1 : a_to_b;
+  return port ? ways_in_[first_ports_[at] + *port] : kNoWay;
+}
+
+std::int64_t FlowTrees::least_room() const {
+  std::int64_t least = std::numeric_limits<std::int64_t>::max() / 2;
+  for (std::size_t way = 0; way < loads_.size(); ++way)
+    least = std::min(least, capacities_[way] - loads_[way]);
+  return least;
 }
 
 // A larger tree is a popular flow's, and so is likely to be in the cache.
@@ -125,7 +138,6 @@ void FlowTrees::expect_branches(FlowId flow) const {
 
 void FlowTrees::add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint32_t count) {
   Tree& tree = trees_[flow];
-  growth_ += tree.bit_rate;
   for (ProcessId at = node; at != tree.node; count = 1) {
     const std::uint32_t place = place_of(at, plane);
     const std::size_t found = tree.position(place);

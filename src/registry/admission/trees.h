@@ -56,10 +56,9 @@ class FlowTrees {
   void expect_tree(FlowId flow) const { prefetch(trees_[flow]); }
   void expect_branches(FlowId flow) const;
 
-  ProcessId origin(FlowId flow) const { return trees_[flow].node; }
   ProcessId sender(Way way) const { return ways_[way].from; }
   std::int64_t load(Way way) const { return loads_[way]; }
-  std::int64_t growth() const { return growth_; }  // no way's load rises by more than this does
+  std::int64_t least_room() const;  // on any way that may carry media
 
  private:
   static constexpr unsigned kPlaceBits = std::bit_width(2 * kMaxProcesses - 1);
@@ -110,9 +109,11 @@ class FlowTrees {
   std::vector<bool> up_;  // by link, as last counted
   bool all_up_ = true;
   std::vector<WayFacts> ways_;
-  std::vector<std::int64_t> loads_;  // by way
-  std::int64_t growth_ = 0;
-  std::vector<Tree> trees_;  // by flow
+  std::vector<std::int64_t> loads_;         // by way
+  std::vector<std::int64_t> capacities_;    // likewise
+  std::vector<std::uint32_t> first_ports_;  // by process: its place in `ways_in_`
+  std::vector<Way> ways_in_;                // by port
+  std::vector<Tree> trees_;                 // by flow
 };
 
 }  // namespace fabric

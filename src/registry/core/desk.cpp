@@ -160,7 +160,8 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
   const bool plan_will_hint =
       leads && request.routes.size() <= kQuickToPlan;  // as soon, and with one check less
   const bool hints =
-      !errand.cancel && !plan_will_hint && verb_of(request.intent) <= Verb::fire && context_.in_service() &&
+      !errand.cancel && !plan_will_hint && !planner_.gets_no_hints(request) &&
+      verb_of(request.intent) <= Verb::fire && context_.in_service() &&
       request.routes.size() <= timing::kMostHinted &&
       (!request.frame || (*request.frame > frame_at(context_.time(), house) &&
                           *request.frame <= frame_at(context_.time() + timing::kHintWait, house)));

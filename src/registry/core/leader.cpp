@@ -134,6 +134,11 @@ void Leader::consider_cancel(const Errand& errand, SalvoKey key) {
   }
 }
 
+bool Leader::has_planned(const pb::SalvoEntry& entry) const {
+  return context_.log->leading() && !entry.has_intent() && !entry.repair() &&
+         proposed_.contains(digest(entry.result().id()));
+}
+
 bool Leader::is_cancelling(SalvoKey key) const {
   return std::ranges::any_of(proposed_cancels_, [&](const auto& each) { return each.second == key; });
 }

@@ -47,7 +47,8 @@ class Leader {
   bool propose(pb::Entry& entry, std::function<void()> settled);
   bool propose_salvo(const Errand& errand, Plan plan, bool repair, std::function<void()> settled = {});
 
-  bool is_cancelling(SalvoKey key) const;  // by an entry that is not yet applied
+  bool has_planned(const pb::SalvoEntry& entry) const;  // and will release its plan once it is applied
+  bool is_cancelling(SalvoKey key) const;               // by an entry that is not yet applied
 
   // On every replica, since any may lead next.
   void note_cancel(std::uint64_t call);

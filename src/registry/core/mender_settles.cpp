@@ -28,6 +28,7 @@ void Mender::settle() {
     slice.push_back(id);
     context_.state.expect(id);
   }
+  for (const DestinationId each : slice) context_.state.expect_takes(each);
   Pooled<pb::Entry> entry;
   pb::SettleEntry& settle = *entry->mutable_settle();
   std::size_t done = 0;

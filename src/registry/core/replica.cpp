@@ -5,6 +5,7 @@
 
 #include "control/catalog.h"
 #include "control/timing.h"
+#include "plant/prune.h"
 #include "plant/record.h"
 #include "plant/timing.h"
 
@@ -14,11 +15,19 @@ namespace {
 constexpr Nanos kSameMoment = 2ms;  // reads this close together share a snapshot
 constexpr Nanos kStall = 500ms;
 
+constexpr Nanos kSnapshotPause = 10s;
+
+// Few enough rows to stay in the cache.
+Plant with_shared_flows(Plant plant) {
+  share_flows(plant);
+  return plant;
+}
+
 }  // namespace
 
 Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
                  log::Storage& storage, LocalTime now)
-    : own_plant(plant),
+    : own_plant(with_shared_flows(plant)),
       context{.plant = own_plant,
               .shared_plant = &plant,
               .catalog = catalog_digest(make_catalog(plant)),
@@ -29,7 +38,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
               .transit{own_plant, paths},
               .evidence{own_plant, io.random(), now},
               .state = State(),
-              .reservations{own_plant, paths, context.state, context.evidence},
+              .reservations{own_plant, paths, context.state, context.evidence, io},
               .now = now},
       chronicle(own_plant, self, paths),
       paths_(paths),
@@ -37,7 +46,8 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
   const log::Options options{.self = self,
                              .roster = plant.replicas,
                              .round_trip = round_trip(),
-                             .origin = plant.edition.digests.empty() ? 0 : plant.edition.digests.front()};
+                             .origin = plant.edition.digests.empty() ? 0 : plant.edition.digests.front(),
+                             .snapshot_pause = kSnapshotPause};
   context.log = log::make_raft(options, io, storage, *this, [this](log::Replica to, std::string bytes) {
     pb::Control message;
     message.set_log(std::move(bytes));
@@ -54,7 +64,7 @@ Nanos Replica::round_trip() const {
 void Replica::take_edition(const Plant& plant) {
   context.reservations.release_removed(plant);
   if (moves_flows(own_plant, plant)) checker_.expect_moves(extra_move_time(own_plant, plant));
-  own_plant = plant;
+  own_plant = with_shared_flows(plant);
   context.shared_plant = &plant;
   context.catalog = catalog_digest(make_catalog(plant));
   context.channel.take_edition(plant);
@@ -92,13 +102,16 @@ LocalTime Replica::poll() {
     next_stalls_ = context.steady() + timing::kReportPeriod;
     context.lateness.hear_stalls(context.steady(), context.self, stalls_->longest(context.now));
   }
+  context.reservations.set_flooded(rush_.is_flood(context.steady()));
+  courier_.poll();
   leader_.poll();
   hand_over_if_unfit();
   heartbeat_.set_locked(context.knows_time());
   LocalTime next = heartbeat_.poll(context.now);
   const SteadyTime soonest =
       std::min({desk.poll(), mender_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});
-  next = std::min({next, context.evidence.clock().local(soonest), context.log->poll(context.now)});
+  next = std::min(next, context.log->poll(context.now));
+  next = std::min(next, context.evidence.clock().local(std::min(courier_.poll(), soonest)));
   follow_service();
   if (in_service_ && context.reservations.catch_up(context.time())) poll_again_ = true;
   if (in_service_) context.standby.poll(context);

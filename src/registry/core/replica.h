@@ -68,11 +68,12 @@ class Replica final : public log::Application {
 
   const Paths& paths_;
   Heartbeat heartbeat_;
+  Rush rush_;
   UnderWay under_way_{own_plant, context.reservations};
   Checker checker_{context, under_way_};
   FrameNamer frames_{context};
-  Planner planner_{context, under_way_, checker_, frames_};
-  Courier courier_{context};
+  Planner planner_{context, under_way_, checker_, frames_, rush_};
+  Courier courier_{context, rush_};
   Leader leader_{context, under_way_, checker_, frames_, planner_, courier_};
   Mender mender_{context, under_way_, frames_, courier_, leader_};
   Loans loans_;

@@ -33,8 +33,9 @@ void Replica::apply(LocalTime now, const log::Committed& committed) {
   if (entry->has_catalog() || !context.same_plant()) leave_service();
   if (in_service_) {
     courier_.push(*entry, changed);
-    context.reservations.touch(changed);
-    if (entry->has_salvo()) planner_.note_applied(changed.size());
+    // What this replica planned is reserved already.
+    if (!entry->has_salvo() || !leader_.has_planned(entry->salvo())) context.reservations.touch(changed);
+    if (entry->has_salvo()) rush_.note(context.steady(), changed.size());
     chronicle.on_entry(dated_, *entry, context.state);
     if (context.state.drains()->revision == context.state.revision())
       probe(entry->salvo().result().subject());

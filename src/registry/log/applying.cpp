@@ -70,8 +70,10 @@ std::vector<std::shared_ptr<const std::string>> Raft::unapplied() const {
 void Raft::snapshot_if_due() {
   if (restore_due_ || local_.building_snapshot() || parts_.is_midway()) return;
   const Index since = local_.snapshot()->index;
-  if (applied_ - since >= options_.snapshot_entries ||
-      local_.bytes_between(since, applied_) >= options_.snapshot_bytes) {
+  const std::size_t times = now_ < paused_until_ ? 5 : 1;
+  if (applied_ - since >= times * options_.snapshot_entries ||
+      local_.bytes_between(since, applied_) >= times * options_.snapshot_bytes) {
+    paused_until_ = now_ + options_.snapshot_pause;
     local_.build_snapshot(applied_, application_.snapshot());
   }
 }

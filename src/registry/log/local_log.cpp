@@ -57,7 +57,7 @@ void LocalLog::start_from(Snapshot snapshot) {
   entries_.clear();
   seats_.clear();
   if (!snapshot.pieces.empty()) note_seats(snapshot.index, snapshot.pieces.front());
-  base_ = snapshot.index;
+  base_ = keep_after_ = snapshot.index;
   base_term_ = snapshot.term;
   snapshot_ = std::make_shared<const Snapshot>(std::move(snapshot));
 }
@@ -84,15 +84,22 @@ bool LocalLog::changed() const { return dirty_from_ || !ballot_synced() || (buil
 
 // The entries since the snapshot before stay in memory, so a follower that lags a little needs none.
 void LocalLog::seal(Batch& batch) {
-  const Index keep_after = snapshot_->index;
-  base_term_ = term_at(keep_after);
-  base_offset_ = offset(keep_after);
-  entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(keep_after - base_));
-  base_ = keep_after;
+  keep_after_ = snapshot_->index;
   snapshot_ = std::make_shared<const Snapshot>(std::move(build_->snapshot));
   build_.reset();
   batch.seal = {snapshot_->index, snapshot_->term, snapshot_->pieces.size()};
   ++snapshots_;
+}
+
+// A few at a time, since freeing them all would hold up a take.
+void LocalLog::trim() {
+  constexpr Index kAtOnce = 256;
+  if (keep_after_ <= base_) return;
+  const Index base = std::min(keep_after_, base_ + kAtOnce);
+  base_term_ = term_at(base);
+  base_offset_ = offset(base);
+  entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(base - base_));
+  base_ = base;
 }
 
 Batch LocalLog::gather() {
@@ -119,12 +126,13 @@ LocalTime LocalLog::flush(LocalTime now) {
     retry_at_.reset();
     run(now);
   }
+  trim();
   if (job_) return LocalTime::max();
   // Entries and pieces take turns, so an entry waits for one piece at most and neither starves.
   const bool piece_wanted = build_ && build_->made && !build_->complete() && !replaced_;
   if (piece_wanted && (pieces_turn_ || !changed())) {
-    job_ = std::make_shared<Job>(Job{
-        .batch = {.staged = {{build_->staged, build_->snapshot.pieces[build_->staged]}}}, .build = build_});
+    job_ = std::make_shared<Job>(Job{.build = build_});
+    job_->batch.staged.push_back({build_->staged, build_->snapshot.pieces[build_->staged]});
   } else if (changed()) {
     job_ = std::make_shared<Job>(Job{.batch = gather()});
   } else {

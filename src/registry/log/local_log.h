@@ -76,6 +76,7 @@ class LocalLog {
   void start_from(Snapshot snapshot);
   bool changed() const;
   Batch gather();
+  void trim();
   void seal(Batch& batch);
   void run(LocalTime now);
 
@@ -89,6 +90,7 @@ class LocalLog {
   std::shared_ptr<const Snapshot> snapshot_;
   std::deque<Held> entries_;
   std::map<Index, Seats> seats_;
+  Index keep_after_ = 0;  // where the base is moving to
   Index base_ = 0;
   Term base_term_ = 0;
   std::uint64_t base_offset_ = 0;

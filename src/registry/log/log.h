@@ -146,6 +146,7 @@ struct Options {
   // A snapshot is taken after this many entries or bytes, and at most twice as much is kept.
   std::size_t snapshot_entries = 20'000;
   std::size_t snapshot_bytes = 16U << 20U;
+  Nanos snapshot_pause{0};  // or, this soon after the last, after five times as much
 };
 
 using Send = std::function<void(Replica to, std::string message)>;

@@ -211,7 +211,8 @@ class Raft final : public Log {
   bool reading_ = false;
   Index commit_ = 0;
   Index applied_ = 0;
-  Parts parts_;  // applied so far
+  LocalTime paused_until_;  // for snapshots
+  Parts parts_;             // applied so far
   Epoch applied_epoch_ = 0;
   bool restore_due_ = true;
   bool delivering_ = false;

@@ -22,7 +22,7 @@ void Checker::expect_moves(Nanos extra_move_time) {
 }
 
 // In two passes, since the second needs what the first fetches.
-void Checker::expect(std::span<const RouteRequest> routes, const Admission& admission) const {
+void Checker::expect(std::span<const RouteRequest> routes, const FlowTrees* trees) const {
   const auto for_each_flow = [&](auto act) {
     for (const RouteRequest& route : routes) {
       for (const FlowId flow : route.flows) {
@@ -34,10 +34,11 @@ void Checker::expect(std::span<const RouteRequest> routes, const Admission& admi
   for_each_flow([&](DestinationId destination, FlowId flow) {
     prefetch(plant_.destinations[destination]);
     prefetch(plant_.flows[flow]);
-    admission.trees().expect_tree(flow);
+    if (trees != nullptr) trees->expect_tree(flow);
   });
   for (const RouteRequest& route : routes) context_.state.expect(route.destination);
-  for_each_flow([&](DestinationId, FlowId flow) { admission.trees().expect_branches(flow); });
+  if (trees != nullptr) for_each_flow([&](DestinationId, FlowId flow) { trees->expect_branches(flow); });
+  for (const RouteRequest& route : routes) context_.state.expect_takes(route.destination);
 }
 
 Plan Checker::skim(const SalvoRequest& request, std::size_t sampled) {
@@ -57,7 +58,7 @@ Plan Checker::skim(const SalvoRequest& request, std::size_t sampled) {
   return plan;
 }
 
-Plan Checker::check_routes(const SalvoRequest& request, Check check) {
+Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughly) {
   const bool with_evidence = check == Check::everything;
   Admission& admission = context_.reservations.admission();
   admission.begin_salvo();
@@ -66,12 +67,14 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check) {
             .fetch = std::vector<Nanos>(request.routes.size())};
   plan.result.routes.reserve(request.routes.size());
   std::vector<Backfill> backfills(request.routes.size());
+  std::size_t flows = 0;
+  for (const RouteRequest& route : request.routes) flows += route.flows.size();
   for (const RouteRequest& route : request.routes) {
     const std::size_t place = plan.result.routes.size();
     if (place % kFetchedTogether == 0)
       expect(
           std::span(request.routes).subspan(place, std::min(kFetchedTogether, request.routes.size() - place)),
-          admission);
+          roughly ? nullptr : &admission.trees());
     RouteResult& result = plan.result.routes.emplace_back();
     if (route.destination < plant_.destinations.size()) {
       result.destination = route.destination;
@@ -90,7 +93,7 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check) {
       refusal = check_lock(request, context_.state.timeline(route.destination).lock.get(), plan, result);
     if (refusal.empty() && with_evidence) refusal = check_spares(request, place);
     if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
-    if (refusal.empty())
+    if (refusal.empty() && !(roughly && passes_roughly(route, flows, plan.fetch[place], result.reason)))
       refusal = check_network(request, route, plan.fetch[place], backfills[place], result.reason);
     if (!refusal.empty()) {
       result.state = TakeState::rejected;
@@ -272,15 +275,32 @@ std::uint32_t Checker::expected_levels(const RouteRequest& route) {
   return levels;
 }
 
-std::string Checker::check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
-                                   Backfill& backfill, std::string& warning) {
+// The whole route as it would be.
+void Checker::set_route(const RouteRequest& route, bool with_kept_flows) {
+  route_ = route.flows;
+  if (std::ranges::count(route_, kKeepFlow) == 0) return;
   const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
   const Flows before = wanted_at(context_.state.timeline(route.destination), now);
+  for (std::size_t level = 0; level < route_.size(); ++level) {
+    if (route_[level] == kKeepFlow) route_[level] = with_kept_flows ? before[level] : kNoFlow;
+  }
+}
+
+bool Checker::passes_roughly(const RouteRequest& route, std::size_t flows, Nanos& fetch,
+                             std::string& warning) {
+  if (is_moving()) return false;
+  set_route(route, true);
+  const auto admitted = context_.reservations.admission().check_roughly(route.destination, route_, flows);
+  if (!admitted || !added_links_.check(route.destination, route_).empty()) return false;
+  if (admitted->two_clocks && warning.empty()) warning = warn_of_mute(route_);
+  fetch = time_for(admitted->fetch);
+  return true;
+}
+
+std::string Checker::check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
+                                   Backfill& backfill, std::string& warning) {
   const auto check = [&](bool with_kept_flows) {
-    route_ = route.flows;
-    for (std::size_t level = 0; level < route_.size(); ++level) {
-      if (route_[level] == kKeepFlow) route_[level] = with_kept_flows ? before[level] : kNoFlow;
-    }
+    set_route(route, with_kept_flows);
     return context_.reservations.admission().check(route.destination, route_);
   };
   Admitted admitted = check(true);

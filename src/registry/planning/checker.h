@@ -21,7 +21,8 @@ class Checker {
   void expect_moves(Nanos extra_move_time);  // flows are about to change their paths
   bool is_moving() const { return context_.steady() < moving_until_; }
 
-  Plan check_routes(const SalvoRequest& request, Check check);
+  // `roughly` spares the flows' trees wherever it can, and then takes every source to be cold.
+  Plan check_routes(const SalvoRequest& request, Check check, bool roughly);
 
   // Where every link could carry the whole salvo, no route's path need be walked. So many are, for `fetch`.
   Plan skim(const SalvoRequest& request, std::size_t sampled);
@@ -30,7 +31,7 @@ class Checker {
   std::uint32_t expected_levels(const RouteRequest& route);
 
  private:
-  void expect(std::span<const RouteRequest> routes, const Admission& admission) const;
+  void expect(std::span<const RouteRequest> routes, const FlowTrees* trees) const;
   bool check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                    RouteResult& result) const;  // false: not the annex's
   std::string check_shape(const RouteRequest& route);
@@ -43,6 +44,8 @@ class Checker {
   std::string absence(FlowId flow) const;
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                             Backfill& backfill, std::string& warning);
+  bool passes_roughly(const RouteRequest& route, std::size_t flows, Nanos& fetch, std::string& warning);
+  void set_route(const RouteRequest& route, bool with_kept_flows);
   std::string warn_of_mute(const Route& route) const;
   Nanos time_to_move(const Destination& destination, const Route& route) const;
 

@@ -28,7 +28,7 @@ void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each 
 
 }  // namespace
 
-Courier::Courier(Context& context) : context_(context), revisions_(context.plant.processes.size()) {}
+Courier::Courier(Context& context, const Rush& rush) : context_(context), rush_(rush) { take_edition(); }
 
 PlantTime Courier::earliest_cut(const SalvoRequest& request, const Plan& plan,
                                 std::span<const ProcessId> nodes) {
@@ -112,13 +112,21 @@ bool Courier::hints_were_late(const pb::Entry& entry) {
 }
 
 void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& changed) {
-  std::vector<std::pair<ProcessId, std::uint32_t>> destinations;
+  const bool gathers = rush_.is_flood(context_.steady()) &&
+                       (applied.has_settle() || (applied.has_forecast() && is_small(changed.size())));
+  if (!gathers) send_gathered();
+  std::vector<std::pair<ProcessId, DestinationId>> destinations;
+  destinations.reserve(changed.size());
   Nanos longest_transit{0};
   for (DestinationId destination : changed) {
     if (context_.state.timeline(destination).revision != context_.state.revision()) continue;  // only settled
     const ProcessId node = context_.plant.destinations[destination].node;
     destinations.emplace_back(node, destination);
     longest_transit = std::max(longest_transit, context_.transit.between(context_.self, node).value_or(0ns));
+  }
+  if (gathers && !destinations.empty()) {
+    send_by_ = std::min(send_by_, context_.steady() + timing::kPushGather);
+    longest_transit += std::max(send_by_ - context_.steady(), 0ns);
   }
 
   const PlantTime now = context_.time();
@@ -136,15 +144,42 @@ void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& c
     *heading.mutable_forecast() = applied.forecast();
     heading.set_behind((arrival - decode_time(applied.forecast().entry_at())).count());
   }
-  for_each_node(std::move(destinations), [&](ProcessId node, const std::vector<DestinationId>& group) {
-    send(node, std::exchange(revisions_[node], revision), group, heading);
-  });
+  for (const auto& [node, destination] : destinations) {
+    Gathered& gathered = gathered_[node];
+    if (gathered.destinations.empty()) {
+      waiting_.push_back(node);
+      gathered.since = std::exchange(revisions_[node], revision);
+      gathered.heading = heading;
+    }
+    revisions_[node] = revision;
+    gathered.destinations.push_back(destination);
+  }
+  if (!gathers) send_gathered();
   for (const auto& [name, settings] : context_.state.settings().nodes()) {
     if (settings.revision != revision) continue;
     const auto node = context_.plant.process_ids.find(name);
     if (node != context_.plant.process_ids.end() && revisions_[node->second] != revision)
       send(node->second, std::exchange(revisions_[node->second], revision), {});
   }
+}
+
+SteadyTime Courier::poll() {
+  if (context_.steady() >= send_by_) send_gathered();
+  return send_by_;
+}
+
+// A replica that has left service meanwhile sends what a node lacks once it is back.
+void Courier::send_gathered() {
+  send_by_ = SteadyTime::max();
+  std::ranges::sort(waiting_);
+  for (const ProcessId node : waiting_) {
+    Gathered& gathered = gathered_[node];
+    std::erase_if(gathered.destinations,
+                  [&](DestinationId id) { return context_.plant.destinations[id].removed; });
+    if (context_.in_service()) send(node, gathered.since, gathered.destinations, gathered.heading);
+    gathered.destinations.clear();
+  }
+  waiting_.clear();
 }
 
 void Courier::catch_up(ProcessId node, const pb::Report& report) {
@@ -207,6 +242,7 @@ void Courier::probe(ProcessId node) {
 }
 
 void Courier::resume() {
+  for (const ProcessId node : std::exchange(waiting_, {})) gathered_[node].destinations.clear();
   late_.clear();
   unseen_through_ = context_.state.revision();
   resumed_at_ = context_.time();

@@ -5,14 +5,18 @@
 
 #include "registry/planning/context.h"
 #include "registry/planning/plan.h"
+#include "registry/planning/rush.h"
 
 namespace fabric::registry {
 
 class Courier {
  public:
-  explicit Courier(Context& context);
+  Courier(Context& context, const Rush& rush);
 
-  void take_edition() { revisions_.resize(context_.plant.processes.size()); }
+  void take_edition() {
+    revisions_.resize(context_.plant.processes.size());
+    gathered_.resize(context_.plant.processes.size());
+  }
 
   // Sends the edition that this replica runs, to a process that runs an earlier one.
   void offer_edition(ProcessId to);
@@ -25,6 +29,9 @@ class Courier {
 
   void push(const pb::Entry& applied, const std::vector<DestinationId>& changed);
 
+  // Sends the pushes that have gathered for long enough, and returns when to call again.
+  SteadyTime poll();
+
   // Sends a node what its report shows that it lacks.
   void catch_up(ProcessId node, const pb::Report& report);
 
@@ -34,6 +41,14 @@ class Courier {
   void resume();
 
  private:
+  // One node's next push. Its node times only the first salvo in it.
+  struct Gathered {
+    Revision since = 0;
+    pb::Push heading;
+    std::vector<DestinationId> destinations;
+  };
+
+  void send_gathered();
   PlantTime earliest_cut(const SalvoRequest& request, const Plan& plan, std::span<const ProcessId> nodes);
   bool is_in_touch(ProcessId node) const;
   void send(ProcessId node, Revision since, std::span<const DestinationId> destinations,
@@ -43,6 +58,10 @@ class Courier {
   bool is_late(DestinationId destination, const Take& take) const;
 
   Context& context_;
+  const Rush& rush_;
+  std::vector<Gathered> gathered_;  // by node
+  std::vector<ProcessId> waiting_;  // the nodes that have any
+  SteadyTime send_by_ = SteadyTime::max();
   std::vector<Revision> revisions_;  // by node: of the last entry that changed one of its timelines
 
   std::deque<std::pair<SalvoKey, PlantTime>> hinted_;  // lately by the leader, and by when they had left

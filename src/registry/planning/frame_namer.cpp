@@ -49,6 +49,7 @@ std::string FrameNamer::name_frame(const SalvoRequest& request, std::optional<Hi
 FrameNamer::Parties FrameNamer::parties_to(const SalvoRequest& request, const Plan& plan,
                                            const Hinted& hinted) const {
   Parties parties;
+  parties.reserve(std::min(plan.fetch.size(), plant_.processes.size()));
   for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
     const RouteResult& route = plan.result.routes[i];
     if (route.state != TakeState::accepted) continue;
@@ -88,6 +89,7 @@ FrameNamer::Steps FrameNamer::time_steps(const SalvoRequest& request, const Plan
   Steps steps{.hinted = hinted};
   if (parties.empty()) return steps;
   std::vector<ProcessId> nodes;
+  nodes.reserve(parties.size());
   for (const auto& [node, party] : parties) {
     nodes.push_back(node);
     steps.routes += party.routes;
@@ -100,7 +102,7 @@ FrameNamer::Steps FrameNamer::time_steps(const SalvoRequest& request, const Plan
     steps.notice = std::max({steps.notice, ahead, party.fetch + timing::kLastChance});
   }
   const Transit::Entry way = context_.transit.entry(context_.self, nodes);
-  steps.entry = context_.time() + way.soonest + overrun_;
+  steps.entry = context_.time() + way.soonest + overrun_ + (plan.flooded ? timing::kPushGather : 0ns);
   set_margins(request, plan, steps);
   // The second soonest push is needed only if a replica fails, so it has only the typical margin.
   Margin& margin = steps.entry_margin;
@@ -114,7 +116,7 @@ FrameNamer::Steps FrameNamer::time_steps(const SalvoRequest& request, const Plan
   const PlantTime soonest = hinted.not_before == PlantTime{} ? PlantTime::max() - timing::kHintLife
                                                              : std::max(hinted.at, hinted.not_before);
   steps.held_until = soonest + timing::kHintWait;
-  steps.hintable = request.routes.size() <= timing::kMostHinted &&
+  steps.hintable = !plan.hintless && request.routes.size() <= timing::kMostHinted &&
                    steps.entry + steps.entry_margin.safe < soonest + timing::kHintLife;
   steps.media = steps.hintable ? hinted.at + time_for_media(context_, hinted.by, request, plan)
                                : steps.entry + steps.notice;

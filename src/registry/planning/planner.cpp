@@ -11,10 +11,7 @@ namespace fabric::registry {
 namespace {
 
 constexpr Nanos kHorizon = 24h * 366;
-constexpr std::size_t kSampledRoutes = 24;
 constexpr std::size_t kUnaccounted = 2'000;
-
-bool is_small(std::size_t routes) { return routes <= kSampledRoutes; }
 
 }  // namespace
 
@@ -42,7 +39,7 @@ bool Planner::is_roomy(const SalvoRequest& request) {
 // Hints do not wait for the accounts of the last moment's entries. Nor do they know of those under way.
 Plan Planner::worth_hinting(const SalvoRequest& request) {
   context_.reservations.finish(context_.time(), kUnaccounted);
-  if (is_roomy(request)) return checker_.skim(request, kSampledRoutes);
+  if (is_roomy(request)) return checker_.skim(request, kSmallSalvo);
   if (has_room(request)) return check_routes(request, Check::shapes_and_paths);
   Plan plan = check_routes(request, Check::capacity);
   under_way_.release(request, plan);
@@ -100,13 +97,18 @@ SalvoResult Planner::dry_run(std::shared_ptr<const SalvoRequest> request) {
 }
 
 Plan Planner::check_routes(const SalvoRequest& request, Check check) {
-  Plan plan = checker_.check_routes(request, check);
-  plan.rushed = is_small(request.routes.size()) && rush_.is_on(context_.steady());
+  const SteadyTime now = context_.steady();
+  const bool small = is_small(request.routes.size());
+  Plan plan = checker_.check_routes(request, check, small && rush_.is_flood(now));
+  plan.rushed = small && rush_.is_on(now);
+  plan.flooded = small && rush_.is_near_flood(now);
+  plan.hintless = gets_no_hints(request);
   return plan;
 }
 
-void Planner::note_applied(std::size_t routes) {
-  if (is_small(routes)) rush_.note(context_.steady(), routes);
+bool Planner::gets_no_hints(const SalvoRequest& request) const {
+  static const bool kOff = getenv("NO_HINTS") != nullptr;
+  return kOff && is_small(request.routes.size()) && rush_.is_flood(context_.steady());
 }
 
 void Planner::reject_all(const SalvoRequest& request, Plan& plan, Refusal refusal,

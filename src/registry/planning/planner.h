@@ -9,8 +9,13 @@ namespace fabric::registry {
 
 class Planner {
  public:
-  Planner(Context& context, UnderWay& under_way, Checker& checker, FrameNamer& frames)
-      : context_(context), plant_(context.plant), under_way_(under_way), checker_(checker), frames_(frames) {}
+  Planner(Context& context, UnderWay& under_way, Checker& checker, FrameNamer& frames, const Rush& rush)
+      : context_(context),
+        plant_(context.plant),
+        under_way_(under_way),
+        checker_(checker),
+        frames_(frames),
+        rush_(rush) {}
 
   // Accepts the routes that fit in the network's spare capacity, names no frame and reserves nothing.
   Plan worth_hinting(const SalvoRequest& request);
@@ -24,7 +29,7 @@ class Planner {
   // The plan of a request of any kind that switches, which holds nothing.
   SalvoResult dry_run(std::shared_ptr<const SalvoRequest> request);
 
-  void note_applied(std::size_t routes);  // of a salvo, on every replica
+  bool gets_no_hints(const SalvoRequest& request) const;
 
  private:
   using Check = Checker::Check;
@@ -39,7 +44,7 @@ class Planner {
   UnderWay& under_way_;
   Checker& checker_;
   FrameNamer& frames_;
-  Rush rush_;
+  const Rush& rush_;
 };
 
 }  // namespace fabric::registry

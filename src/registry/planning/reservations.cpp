@@ -6,19 +6,26 @@
 #include "control/timing.h"
 
 namespace fabric::registry {
+namespace {
+
+constexpr std::size_t kAtOnce = 24;  // destinations
+
+}  // namespace
 
 Reservations::Reservations(const Plant& plant, const Paths& paths, const State& state,
-                           const Evidence& evidence)
+                           const Evidence& evidence, Io& io)
     : plant_(plant),
       state_(state),
       evidence_(evidence),
-      flooded_(paths),
+      io_(io),
+      known_(paths),
       paths_(plant),
       admission_(plant, paths_),
       claims_(plant.destinations.size()),
       next_cut_(plant.destinations.size(), PlantTime::max()),
       expected_(plant.destinations.size()),
       is_touched_(plant.destinations.size()),
+      has_playing_(plant.destinations.size()),
       silent_(plant.processes.size()) {}
 
 void Reservations::release_removed(const Plant& next) {
@@ -26,6 +33,7 @@ void Reservations::release_removed(const Plant& next) {
     if (!next.destinations[id].removed) continue;
     for (const Claim claim : std::exchange(claims_[id], {})) admission_.release(id, claim.flow, claim.use());
   }
+  admission_.trees();
 }
 
 void Reservations::take_edition() {
@@ -35,20 +43,22 @@ void Reservations::take_edition() {
   next_cut_.resize(plant_.destinations.size(), PlantTime::max());
   expected_.resize(plant_.destinations.size());
   is_touched_.resize(plant_.destinations.size());
+  has_playing_.resize(plant_.destinations.size());
   silent_.resize(plant_.processes.size());
 }
 
 // A router floods that it is drained only once it has heard so. No take may count on it meanwhile.
 void Reservations::follow_paths() {
   const Drains& drains = *state_.drains();
-  const std::pair version(flooded_.version(), drains.revision);
+  const std::pair version(known_.version(), drains.revision);
   if (std::exchange(followed_, version) == version) return;
+  admission_.trees();  // no other thread may be using the paths
   const auto drained = [&](ProcessId id) {
     return plant_.processes[id].role == Role::router && drains.names.contains(plant_.processes[id].name);
   };
   for (LinkId id = 0; id < plant_.links.size(); ++id)
     paths_.set_link_up(
-        id, flooded_.carries_media(id) && !drained(plant_.links[id].a) && !drained(plant_.links[id].b));
+        id, known_.carries_media(id) && !drained(plant_.links[id].a) && !drained(plant_.links[id].b));
 }
 
 void Reservations::follow_silences() {
@@ -63,7 +73,7 @@ void Reservations::follow_silences() {
 
 void Reservations::on_report(const pb::Report& report) {
   for (const pb::Observation& seen : report.observations()) {
-    if (seen.destination() < claims_.size()) touch(seen.destination());
+    if (seen.destination() < claims_.size()) touch_soon(seen.destination());
   }
 }
 
@@ -77,22 +87,26 @@ void Reservations::touch(DestinationId destination) {
   touched_.push_back(destination);
 }
 
+void Reservations::touch_soon(DestinationId destination) {
+  flooded_ && !has_playing_[destination] ? put_off_.set(destination, true) : touch(destination);
+}
+
 void Reservations::expect_take(DestinationId destination, const Route& flows) {
   for (std::size_t level = 0; level < flows.size(); ++level) {
     if (flows[level] != kKeepFlow) expected_[destination] |= 1U << level;
   }
-  touch(destination);
+  touch_soon(destination);
 }
 
 void Reservations::expect_no_take(DestinationId destination) {
-  if (std::exchange(expected_[destination], 0) != 0) touch(destination);
+  if (std::exchange(expected_[destination], 0) != 0) touch_soon(destination);
 }
 
 void Reservations::adopt(DestinationId destination, FlowId flow) {
   const Claim claim{flow};
   Claims& claims = claims_[destination];
   claims.insert(std::upper_bound(claims.begin(), claims.end(), claim), claim);
-  touch(destination);
+  touch_soon(destination);
 }
 
 void Reservations::touch_all() {
@@ -101,11 +115,21 @@ void Reservations::touch_all() {
 }
 
 void Reservations::finish(PlantTime now, std::size_t spared) {
-  while (catch_up(now) && touched_.size() >= spared) continue;
+  while (recount_some(now) && touched_.size() >= spared) continue;
 }
 
 bool Reservations::catch_up(PlantTime now) {
-  constexpr std::size_t kAtOnce = 24;
+  for (DestinationId id = 0; !flooded_ && put_off_.size() > 0 && touched_.size() < kAtOnce;) {
+    id = put_off_.first_from(id);
+    put_off_.set(id, false);
+    touch(id);
+  }
+  const bool more = recount_some(now);
+  if (!flooded_) admission_.trees();
+  return more || (!flooded_ && put_off_.size() > 0);
+}
+
+bool Reservations::recount_some(PlantTime now) {
   follow_paths();
   follow_silences();
   if (std::exchange(all_touched_, false)) {
@@ -120,18 +144,18 @@ bool Reservations::catch_up(PlantTime now) {
     state_.expect(destination);
     prefetch(plant_.destinations[destination].node);
     prefetch(claims_[destination]);
-    prefetch(evidence_.observation(destination)->active);
+    prefetch(*evidence_.observation(destination));
+  });
+  std::for_each(touched_.begin(), end, [&](DestinationId destination) {
+    state_.expect_takes(destination);
+    __builtin_prefetch(claims_[destination].data());
   });
   std::for_each(touched_.begin(), end, [&](DestinationId destination) {
     recount(destination, now);
     is_touched_[destination] = false;
   });
   touched_.erase(touched_.begin(), end);
-  for (const Change& change : changes_) admission_.trees().expect_tree(change.claim.flow);
-  for (const Change& change : changes_) admission_.trees().expect_branches(change.claim.flow);
-  for (const auto& [destination, claim, make] : changes_)
-    (admission_.*make)(destination, claim.flow, claim.use());
-  changes_.clear();
+  if (flooded_) admission_.hand_over(io_);
   return !touched_.empty() || cut_due();
 }
 
@@ -157,11 +181,6 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
       playing[level] = due > now ? kNoFlow : take.flows[level];
     }
   }
-  if (const PlantTime was = std::exchange(next_cut_[destination], next_cut); was != next_cut) {
-    if (was != PlantTime::max()) cuts_.erase({was, destination});
-    if (next_cut != PlantTime::max()) cuts_.emplace(next_cut, destination);
-  }
-
   for (std::size_t level = 0; level < playing.size(); ++level) {
     if ((expected_[destination] >> level & 1U) != 0) playing[level] = kNoFlow;
   }
@@ -170,7 +189,8 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   const bool heard =
       !silent_[plant_.destinations[destination].node] && mark != Mark::no_routes_yet && mark != Mark::missing;
   const auto plays = [&](FlowId flow) {
-    return heard && std::ranges::count(playing, flow) != 0 && is_reported(flow);
+    return heard && std::ranges::count(playing, flow) != 0 && is_reported(flow) &&
+           (!flooded_ || std::ranges::count(claims_[destination], Claim{flow, true}) != 0);
   };
   Claims claims;
   const auto claim = [&](const Flows& flows) {
@@ -183,6 +203,14 @@ void Reservations::recount(DestinationId destination, PlantTime now) {
   std::sort(claims.begin(), claims.end());
   claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
   replace_claims(destination, claims);
+
+  has_playing_[destination] = std::ranges::any_of(claims, [](Claim each) { return each.playing; });
+  if (flooded_) put_off_.set(destination, true);
+  if (flooded_ && !has_playing_[destination]) next_cut = PlantTime::max();
+  if (const PlantTime was = std::exchange(next_cut_[destination], next_cut); was != next_cut) {
+    if (was != PlantTime::max()) cuts_.erase({was, destination});
+    if (next_cut != PlantTime::max()) cuts_.emplace(next_cut, destination);
+  }
 }
 
 // `wanted` has each flow once. What is held may have it several times, by adoption.
@@ -190,14 +218,17 @@ void Reservations::replace_claims(DestinationId destination, const Claims& wante
   Claims& held = claims_[destination];
   auto next = held.begin();
   const auto release_until = [&](const Claims::iterator& end) {
-    for (; next != end; ++next) changes_.push_back({destination, *next, &Admission::release});
+    for (; next != end; ++next) admission_.release(destination, next->flow, next->use());
   };
   for (const Claim claim : wanted) {
     const auto [first, last] = std::equal_range(next, held.end(), claim);
     const auto same = std::find(first, last, claim);
     release_until(same == last ? first : same);
-    if (same == last)
-      changes_.push_back({destination, claim, first == last ? &Admission::reserve : &Admission::turn});
+    if (first == last) {
+      admission_.reserve(destination, claim.flow, claim.use());
+    } else if (same == last) {
+      admission_.turn(destination, claim.flow, claim.use());
+    }
     if (first != last) ++next;
   }
   release_until(held.end());

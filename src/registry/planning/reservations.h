@@ -16,11 +16,15 @@ namespace fabric::registry {
 // joined it, or may have restarted.
 class Reservations {
  public:
-  Reservations(const Plant& plant, const Paths& paths, const State& state, const Evidence& evidence);
+  Reservations(const Plant& plant, const Paths& paths, const State& state, const Evidence& evidence, Io& io);
 
   // Before the plant becomes `next`, and then after.
   void release_removed(const Plant& next);
   void take_edition();
+
+  // In a flood no flow begins to count as playing, which spares two in three of the changes to its trees.
+  // Another thread makes the rest.
+  void set_flooded(bool flooded) { flooded_ = flooded; }
 
   void touch(const std::vector<DestinationId>& destinations);
   void touch_all();
@@ -55,23 +59,20 @@ class Reservations {
   };
   using Claims = boost::container::small_vector<Claim, 10>;  // one cache line
 
-  struct Change {
-    DestinationId destination = 0;
-    Claim claim;
-    void (Admission::*make)(DestinationId, FlowId, Use) = nullptr;
-  };
-
   void follow_paths();
   void follow_silences();
   void touch(DestinationId destination);
+  void touch_soon(DestinationId destination);  // its accounts err on the safe side meanwhile
+  bool recount_some(PlantTime now);            // returns whether more are due
   void recount(DestinationId destination, PlantTime now);
   void replace_claims(DestinationId destination, const Claims& wanted);
 
   const Plant& plant_;
   const State& state_;
   const Evidence& evidence_;
-  const Paths& flooded_;
-  Paths paths_;  // the same, less the routers that the log has drained
+  Io& io_;
+  const Paths& known_;  // by link states
+  Paths paths_;         // the same, less the routers that the log has drained
   std::optional<std::pair<std::uint64_t, Revision>> followed_;  // the version of both
   Admission admission_;
   std::vector<Claims> claims_;  // by destination, sorted
@@ -80,8 +81,10 @@ class Reservations {
   std::set<std::pair<PlantTime, DestinationId>> cuts_;
   std::deque<DestinationId> touched_;
   std::vector<bool> is_touched_;
-  std::vector<Change> changes_;  // from recount, for admission
-  std::vector<bool> silent_;     // by process
+  std::vector<bool> has_playing_;
+  DestinationSet put_off_;  // until the flood ends
+  bool flooded_ = false;
+  std::vector<bool> silent_;  // by process
   SteadyTime next_listen_;
   bool all_touched_ = false;
 };

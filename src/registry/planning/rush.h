@@ -7,12 +7,16 @@
 
 namespace fabric::registry {
 
+inline constexpr std::size_t kSmallSalvo = 24;  // routes, at most
+constexpr bool is_small(std::size_t routes) { return routes <= kSmallSalvo; }
+
 // A head start saves a small salvo a few milliseconds, and costs several messages for each of its routes. In
 // a rush it is the first work to be shed. The leader stops counting on head starts before any replica stops
 // sending them.
 class Rush {
  public:
   void note(SteadyTime now, std::size_t routes) {
+    if (!is_small(routes)) return;
     recent_ = recent(now) + static_cast<double>(routes);
     noted_ = now;
   }
@@ -20,7 +24,14 @@ class Rush {
   bool is_near(SteadyTime now) const { return recent(now) > kMostRoutes * 3 / 4; }
   bool is_on(SteadyTime now) const { return recent(now) > kMostRoutes; }
 
+  // By then exact admission and a push for each entry would take a third of the leader's thread. Small salvos
+  // are then checked roughly, and their pushes gather.
+  bool is_near_flood(SteadyTime now) const { return recent(now) > kFloodRoutes * 3 / 4; }
+  bool is_flood(SteadyTime now) const { return recent(now) > kFloodRoutes; }
+
  private:
+  static constexpr double kFloodRoutes = 1600;
+
   // By then head starts take about a tenth of a replica's thread, whatever the plant.
   static constexpr double kMostRoutes = 400;
   static constexpr std::chrono::duration<double> kMemory = 100ms;

@@ -1,4 +1,4 @@
-// The records that one entry changes. Each is looked up once, however many of its routes the entry concerns.
+// The records that one entry changes.
 #pragma once
 
 #include "registry/state/history.h"
@@ -7,24 +7,20 @@ namespace fabric::registry {
 
 class Drafts {
  public:
-  struct Draft {
-    Record* record = nullptr;
-    boost::unordered_flat_map<DestinationId, std::uint32_t> places;  // of its takes, once one is looked for
-  };
-
   explicit Drafts(History& history) : history_(history) {}
 
   // Both give null for what is not on record.
   Record* record(SalvoKey key);
-  RouteResult* take(SalvoKey key, DestinationId destination);
+  RouteResult* take(SalvoKey key, DestinationId destination, std::uint32_t likely_place = 0);
 
-  boost::unordered_flat_map<SalvoKey, Draft>& all() { return drafts_; }
+  // Those that are closing or that a lock has met, in order of key.
+  std::vector<Record*> finish();
 
  private:
-  Draft* draft(SalvoKey key);
-
   History& history_;
-  boost::unordered_flat_map<SalvoKey, Draft> drafts_;
+  std::vector<Record*> drafted_;
+  std::map<SalvoKey, boost::unordered_flat_map<DestinationId, std::uint32_t>>
+      places_;  // in large ones that were searched
 };
 
 }  // namespace fabric::registry

@@ -1,6 +1,7 @@
 #include "registry/state/history.h"
 
 #include "control/timing.h"
+#include "registry/admission/prefetch.h"
 
 namespace fabric::registry {
 
@@ -39,6 +40,25 @@ const Stub* History::stub(SalvoKey key) const {
 std::shared_ptr<const Record> History::last_of(std::string_view user) const {
   const auto last = last_by_user_.find(user);
   return last == last_by_user_.end() ? nullptr : record(last->second.second);
+}
+
+// In passes, since each reads what the one before has fetched.
+void History::expect(std::span<const std::pair<SalvoKey, std::uint32_t>> routes) const {
+  std::vector<std::pair<const std::shared_ptr<const Record>*, std::uint32_t>> found;
+  found.reserve(routes.size());
+  for (const auto& [key, route] : routes) {
+    if (const auto at = record_index_.find(key))
+      __builtin_prefetch(found.emplace_back(&records_[*at], route).first);
+  }
+  for (const auto& [record, route] : found) {
+    __builtin_prefetch(reinterpret_cast<const char*>(record->get()) - 1);  // its count of owners
+    __builtin_prefetch(&(*record)->result.routes);
+    __builtin_prefetch(&(*record)->result.verb);
+    prefetch((*record)->closed_by);
+  }
+  for (const auto& [record, route] : found) {
+    if (route < (*record)->result.routes.size()) prefetch((*record)->result.routes[route]);
+  }
 }
 
 Record* History::edit(SalvoKey key) {

@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <span>
 
 #include "control/timeline.h"
 #include "registry/state/paged.h"
@@ -49,6 +50,9 @@ class History {
   const Stub* stub(SalvoKey key) const;
   std::shared_ptr<const Record> last_of(std::string_view user) const;  // that was accepted with routes
   bool knows(SalvoKey key) const { return record(key) || stub(key) != nullptr; }
+
+  // These routes of these salvos will soon be edited.
+  void expect(std::span<const std::pair<SalvoKey, std::uint32_t>> routes) const;
 
   void put(Record record);     // adds it, or replaces the one with its key
   Record* edit(SalvoKey key);  // null if there is none; its key and number of routes must stay

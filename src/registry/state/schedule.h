@@ -35,6 +35,12 @@ class Schedule {
   void expect(DestinationId destination) const {  // its timeline will soon be read
     if (destination < size()) prefetch((*this)[destination]);
   }
+  void expect_takes(DestinationId destination) const {  // this reads what that fetches
+    if (destination >= size()) return;
+    for (const Take& take : std::span((*this)[destination].takes.data(),
+                                      std::min<std::size_t>((*this)[destination].takes.size(), 8)))
+      prefetch(take);
+  }
   bool holds(DestinationId destination, Revision entry) const {
     return destination < size() && (*this)[destination].find(entry) != nullptr;
   }

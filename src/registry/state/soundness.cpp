@@ -44,7 +44,22 @@ std::string_view flaw_in_edit(const pb::SalvoEntry& entry, const SalvoResult& re
   return grows ? "" : kBadCatalog;
 }
 
+// Nearly all entries are of this kind, which is checked without being decoded.
+bool is_plainly_sound(const pb::SalvoEntry& entry, const State& state) {
+  const pb::Result& result = entry.result();
+  if (result.outcome() != 0 || result.verb() != 0 || !result.notes().empty() ||
+      !entry.third_parties().empty() || result.destinations_size() != result.frames_size())
+    return false;
+  std::size_t levels = 0;
+  for (const std::uint32_t wire : result.destinations()) {
+    if (wire - 1 >= state.destinations()) return false;
+    levels += state.timeline(wire - 1).base.size();
+  }
+  return std::cmp_equal(levels, entry.flows_size()) && all_exist(entry.flows(), state);
+}
+
 std::string_view flaw_in_salvo(const pb::SalvoEntry& entry, const State& state) {
+  if (is_plainly_sound(entry, state)) return {};
   const SalvoResult result = decode(entry.result());
   if (result.outcome != Outcome::accepted &&
       entry.orders_size() + entry.settings_size() + entry.flows_size() + entry.third_parties_size() > 0)

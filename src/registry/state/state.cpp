@@ -88,6 +88,7 @@ Changed State::apply_salvo(const pb::SalvoEntry& entry) {
 
 Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
   Changed changed;
+  changed.reserve(record.result.routes.size());
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
   for (const RouteResult& route : record.result.routes) expect(route.destination);
   for (const RouteResult& route : record.result.routes) {
@@ -111,7 +112,8 @@ Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
               .force = entry.force(),
               .repair = entry.repair(),
               .immediate = entry.immediate(),
-              .awaited = awaited & kAllLevels};
+              .awaited = awaited & kAllLevels,
+              .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
     flows = flows.subspan(levels);
     schedule_.edit(route.destination, [&](Timeline& added_to) {
       insert_in_order(added_to, std::move(take));

@@ -91,6 +91,15 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
   Flows played;                    // the base, without what this entry has folded into it that never aired
   std::bitset<kMaxLevels> unsure;  // levels that a take may have changed since
   for (const DestinationId destination : entry.destinations()) schedule_.expect(destination);
+  for (const DestinationId destination : entry.destinations()) schedule_.expect_takes(destination);
+  std::vector<std::pair<SalvoKey, std::uint32_t>> routes;
+  routes.reserve(entry.destinations_size());
+  for (int i = 0; i < entry.destinations_size(); ++i) {
+    if (!schedule_.holds(entry.destinations(i), entry.entries(i))) continue;
+    const Take& take = *schedule_[entry.destinations(i)].find(entry.entries(i));
+    routes.emplace_back(take.key, take.route);
+  }
+  history_.expect(routes);
   for (int i = 0, odd = 0; i < entry.destinations_size(); ++i) {
     const bool reported = odd < entry.reported_size() && std::cmp_equal(entry.reported(odd), i);
     const NodeWord word = reported ? word_in(entry.reports(odd++)) : NodeWord{TakeState::cut};
@@ -106,7 +115,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     }
 
     RouteResult unrecorded;
-    RouteResult* route = drafts_.take(take.key, destination);
+    RouteResult* route = drafts_.take(take.key, destination, take.route);
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
     route->levels = level_changes(played, take.flows);
     conclude(*route, word);
@@ -181,8 +190,9 @@ void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime
 }
 
 Changed TakeChanges::commit() {
-  for (auto& [key, draft] : drafts_.all()) {
-    Record& record = *draft.record;
+  for (Record* drafted : drafts_.finish()) {
+    Record& record = *drafted;
+    const SalvoKey key = record.key;
     std::erase_if(record.closed_by, [&, salvo = key](const auto& each) {
       const RouteResult* route = drafts_.take(salvo, each.first);
       return route == nullptr || route->state != TakeState::closing;
@@ -194,7 +204,6 @@ Changed TakeChanges::commit() {
     }
     update_locks(record);
   }
-  drafts_.all().clear();
   return std::exchange(changed_, {});
 }
 

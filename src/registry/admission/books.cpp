@@ -1,0 +1,82 @@
+#include "registry/admission/books.h"
+
+#include <cassert>
+
+#include "plant/timing.h"
+
+namespace fabric {
+namespace {
+
+constexpr std::size_t kWorthAThread = 512;  // changes, which take about 0.3 ms
+constexpr std::size_t kFetchedAhead = 4;
+
+std::int64_t heaviest_load(const Plant& plant) {
+  std::int64_t heaviest = 0;
+  for (const Flow& flow : plant.flows) heaviest = std::max(heaviest, trunk_bit_rate(flow.format));
+  const auto carries_both = [](const Link& link) {
+    return link.media && link.planes.red && link.planes.blue;
+  };
+  return std::ranges::any_of(plant.links, carries_both) ? 2 * heaviest : heaviest;
+}
+
+}  // namespace
+
+Books::Books(const Plant& plant, const Paths& paths)
+    : plant_(plant), paths_(paths), heaviest_(heaviest_load(plant)), trees_(plant, paths) {}
+
+void Books::take_edition() {
+  assert(!join_ && posted_.empty());
+  trees_.take_edition();
+  heaviest_ = heaviest_load(plant_);
+  room_ = {};
+}
+
+void Books::wait() {
+  if (!join_) return;
+  std::exchange(join_, nullptr)();
+  room_ = room_after_;
+}
+
+void Books::hand_over(Io& io) {
+  if (posted_.size() < kWorthAThread) return;
+  wait();
+  handed_over_.swap(posted_);
+  posted_.clear();
+  join_ = io.fork([this, reserved = reserved_] {
+    make(handed_over_);
+    room_after_ = {trees_.least_room(), reserved, paths_.version()};
+  });
+}
+
+const FlowTrees& Books::trees() {
+  wait();
+  make(posted_);
+  posted_.clear();
+  return trees_;
+}
+
+void Books::make(std::span<const Change> changes) {
+  trees_.refresh();
+  for (std::size_t i = 0; i < changes.size() + 2 * kFetchedAhead; ++i) {
+    if (i < changes.size()) trees_.expect_tree(changes[i].flow);
+    if (const std::size_t next = i - kFetchedAhead; next < changes.size())
+      trees_.expect_branches(changes[next].flow);
+    if (i < 2 * kFetchedAhead) continue;
+    const auto [flow, node, planes, kind, use] = changes[i - 2 * kFetchedAhead];
+    for (const Plane plane : kPlanes) {
+      if (!planes.has(plane)) continue;
+      if (kind == Kind::reserve) trees_.add(node, flow, plane, use);
+      if (kind == Kind::release) trees_.remove(node, flow, plane, use);
+      if (kind == Kind::turn) trees_.turn(node, flow, plane, use);
+    }
+  }
+}
+
+std::int64_t Books::room(std::int64_t needed) {
+  const std::int64_t sure = room_.least - most_load(reserved_ - room_.reserved);
+  if (room_.paths_version == paths_.version() && sure >= needed) return sure;
+  room_ = {trees().least_room(), reserved_, paths_.version()};
+  return room_.least;
+}
+
+}  // namespace fabric

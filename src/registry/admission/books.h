@@ -1,0 +1,67 @@
+// Changes to the flows' trees, put off until somebody reads them.
+#pragma once
+
+#include "base/io/io.h"
+#include "registry/admission/trees.h"
+
+namespace fabric {
+
+// Walking trees is half of what a take costs a replica. Walks that are done together overlap their cache
+// misses, and while nobody reads the trees, another thread can do them.
+class Books {
+ public:
+  enum class Kind : std::uint8_t { reserve, release, turn };
+  struct Change {
+    FlowId flow = 0;
+    ProcessId node = 0;
+    PlaneSet planes;
+    Kind kind = Kind::reserve;
+    Use use = Use::planned;  // for a turn, the new one
+  };
+
+  Books(const Plant& plant, const Paths& paths);
+  Books(const Books&) = delete;
+  ~Books() { wait(); }
+
+  void take_edition();
+
+  void post(Change change) {
+    posted_.push_back(change);
+    if (change.kind == Kind::reserve) ++reserved_;
+  }
+
+  // Starts on what is posted on another thread, if that is enough to be worth waking it. The plant and the
+  // paths must then not change before a call of trees().
+  void hand_over(Io& io);
+
+  const FlowTrees& trees();  // with every change made
+
+  // No link has less spare capacity than this, each way. It is exact if it is under `needed`.
+  std::int64_t room(std::int64_t needed);
+  std::int64_t most_load(std::size_t flows) const { return heaviest_ * static_cast<std::int64_t>(flows); }
+
+ private:
+  void wait();
+  void make(std::span<const Change> changes);
+
+  const Plant& plant_;
+  const Paths& paths_;
+  std::int64_t heaviest_ = 0;  // that one flow can add to one way
+  std::vector<Change> posted_;
+  std::uint64_t reserved_ = 0;  // so far
+
+  struct Room {
+    std::int64_t least = 0;
+    std::uint64_t reserved = 0;  // by then
+    std::optional<std::uint64_t> paths_version;
+  };
+  Room room_;
+
+  // These are the other thread's while `join_` is set.
+  std::function<void()> join_;
+  FlowTrees trees_;
+  std::vector<Change> handed_over_;
+  Room room_after_;
+};
+
+}  // namespace fabric
