@@ -94,7 +94,8 @@ std::string counters_of(const Setting& setting, ProcessId replica) {
   std::istringstream lines(client.send({"GET", "/metrics"}).response.value_or(web::Response{}).body);
   std::string text;
   for (std::string line; std::getline(lines, line);) {
-    for (const std::string name : {"entries_late", "takes_renamed", "requests_shed", "log_elections"}) {
+    for (const std::string name :
+         {"entries_late", "takes_renamed", "requests_shed", "log_elections", "log_snapshots_built"}) {
       if (line.starts_with("fabric_" + name))
         text += fmt::format(" {}{}", name, line.substr(line.rfind(' ')));
     }

@@ -14,33 +14,39 @@ using runtime::true_now;
 
 constexpr Nanos kPatience = 200ms;  // with no answer, before the next replica is asked as well
 constexpr std::size_t kMostSendings = 6;
-constexpr std::size_t kConnections = 128;  // to each replica; further requests wait their turn
 
+// From each room, to its own replica and to each other. Further requests wait their turn.
+constexpr std::size_t kHomeConnections = 320;
+constexpr std::size_t kOtherConnections = 32;
+
+// Those of one room.
 class Operators {
  public:
-  Operators(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos)
-      : replicas_(setting.plant.replicas), salvos_(salvos), answers_(salvos.size()) {
+  Operators(const Setting& setting, ProcessId home, const std::vector<lab::TimedSalvo>& salvos,
+            std::vector<Answered>& answers)
+      : replicas_(setting.plant.replicas), home_(home), salvos_(salvos), answers_(answers) {
     const runtime::PortLayout layout(setting.plant, setting.base_port);
     for (const ProcessId id : replicas_) {
       lines_.push_back({http::Client(context_, layout.url(setting.plant, id, true),
-                                     launch::access_as(security::Rank::admin, setting.credentials))});
-      for (std::size_t count = 0; count < kConnections; ++count)
+                                     launch::access_as(security::Rank::admin, setting.credentials)),
+                        id == home ? kHomeConnections : kOtherConnections});
+      for (std::size_t count = 0; count < lines_.back().connections; ++count)
         lines_.back().client.send({"GET", "/readyz"}, [](auto) {});
     }
     context_.run();
     context_.restart();
   }
 
-  std::vector<Answered> run() {
-    start_ = true_now();
+  void run(TrueTime start) {
+    start_ = start;
     send_from(0);
     context_.run();
-    return std::move(answers_);
   }
 
  private:
   struct Line {
     http::Client client;
+    std::size_t connections = 0;
     std::size_t open = 0;
     std::deque<std::size_t> waiting;
   };
@@ -51,14 +57,18 @@ class Operators {
   }
 
   void send_from(std::size_t salvo) {
-    for (; salvo < salvos_.size() && start_ + salvos_[salvo].at <= true_now(); ++salvo) send(salvo);
+    for (; salvo < salvos_.size(); ++salvo) {
+      if (salvos_[salvo].via != home_) continue;
+      if (start_ + salvos_[salvo].at > true_now()) break;
+      send(salvo);
+    }
     if (salvo < salvos_.size()) at(start_ + salvos_[salvo].at, [this, salvo] { send_from(salvo); });
   }
 
   void send(std::size_t salvo) {
     Answered& answer = answers_[salvo];
     if (answer.status != 0 || answer.sendings == kMostSendings) return;
-    const std::size_t home = std::ranges::find(replicas_, salvos_[salvo].via) - replicas_.begin();
+    const std::size_t home = std::ranges::find(replicas_, home_) - replicas_.begin();
     Line& line = lines_[(home + answer.sendings++) % lines_.size()];
     line.waiting.push_back(salvo);
     pump(line);
@@ -66,7 +76,7 @@ class Operators {
   }
 
   void pump(Line& line) {
-    for (; !line.waiting.empty() && line.open < kConnections; line.waiting.pop_front()) {
+    for (; !line.waiting.empty() && line.open < line.connections; line.waiting.pop_front()) {
       const std::size_t salvo = line.waiting.front();
       if (answers_[salvo].status != 0) continue;  // answered while this resend waited for a connection
       ++line.open;
@@ -97,8 +107,9 @@ class Operators {
 
   boost::asio::io_context context_{1};
   const std::vector<ProcessId>& replicas_;
+  ProcessId home_;
   const std::vector<lab::TimedSalvo>& salvos_;
-  std::vector<Answered> answers_;
+  std::vector<Answered>& answers_;
   std::deque<Line> lines_;
   TrueTime start_;
 };
@@ -131,13 +142,20 @@ void watch_node(const std::stop_token& stop, const Setting& setting, std::size_t
 
 std::vector<Answered> operate(const Setting& setting, const std::vector<lab::TimedSalvo>& salvos,
                               const std::function<void()>& on_start) {
-  Operators operators(setting, salvos);
+  std::vector<Answered> answers(salvos.size());
+  std::deque<Operators> rooms;
+  for (const ProcessId replica : setting.plant.replicas)
+    rooms.emplace_back(setting, replica, salvos, answers);
   const std::jthread watcher(watch_status, std::cref(setting));
   std::vector<std::jthread> panels;
   for (std::size_t number = 0; number < setting.watchers; ++number)
     panels.emplace_back(watch_node, std::cref(setting), number);
   on_start();
-  return operators.run();
+  std::vector<std::jthread> threads;
+  const TrueTime start = true_now();
+  for (Operators& room : rooms) threads.emplace_back(&Operators::run, &room, start);
+  threads.clear();
+  return answers;
 }
 
 }  // namespace fabric::surge

@@ -1,5 +1,6 @@
 #include "bench/surge/control_only.h"
 #include "bench/surge/surge.h"
+#include "host/runtime/heap_ahead.h"
 #include "host/runtime/loop.h"
 #include "host/runtime/priority.h"
 #include "host/runtime/true_clock.h"
@@ -11,6 +12,7 @@ namespace fabric::surge {
 
 void run_replica(const Setting& setting, ProcessId self) {
   const Plant& plant = setting.plant;
+  const runtime::HeapAhead heap(plant);
   runtime::run_in_real_time(runtime::Urgency::control);
   runtime::Worker web("http");
   runtime::Loop loop(plant, self,

@@ -62,7 +62,7 @@ class Miss {
     return any_fault([&](const FaultNote& fault) { return hearing_.faults.touches(fault, link); });
   }
 
-  // Whether a node that played the flow died too lately for any replica to be sure of that.
+  // Whether a node of its site that played the flow died too lately for any replica to be sure of that.
   bool had_just_left(FlowId flow) const {
     const TrueTime asked = take_.salvo->due;
     const auto plays_it = [&](DestinationId id) {
@@ -74,7 +74,8 @@ class Miss {
     };
     return any_fault([&](const FaultNote& fault) {
       return fault.kind == FaultNote::Kind::down && std::ranges::any_of(fault.processes, [&](ProcessId id) {
-               return std::ranges::any_of(plant_.processes[id].destinations, plays_it);
+               return plant_.processes[id].site == plant_.processes[node_].site &&
+                      std::ranges::any_of(plant_.processes[id].destinations, plays_it);
              });
     });
   }

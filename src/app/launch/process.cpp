@@ -19,6 +19,7 @@
 #include "app/roles/replica_role.h"
 #include "app/roles/roles.h"
 #include "control/catalog.h"
+#include "host/runtime/heap_ahead.h"
 #include "host/runtime/huge_pages.h"
 #include "host/runtime/loop.h"
 #include "host/runtime/priority.h"
@@ -135,6 +136,8 @@ int run_process(ProcessOptions options) {
   loading.reset();
   runtime::trim_heap();
   raise_file_limit();
+  std::optional<runtime::HeapAhead> heap;
+  if (options.role == Role::registry) heap.emplace(plant);
   runtime::HugePages media_memory(options.reserve_mib << 20);
   runtime::adopt_time_anchor(options.plant.dir);
 

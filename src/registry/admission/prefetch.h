@@ -6,10 +6,8 @@
 namespace fabric {
 
 template <class Object>
-void prefetch(const Object& object) {
-  const auto* bytes = reinterpret_cast<const char*>(&object);
-  for (std::size_t at = 0; at < sizeof object; at += kCacheLine) __builtin_prefetch(bytes + at);
-  __builtin_prefetch(bytes + sizeof object - 1);
+[[gnu::always_inline]] inline void prefetch(const Object& object) {
+  prefetch(&object, sizeof object);
 }
 
 }  // namespace fabric

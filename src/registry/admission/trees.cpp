@@ -132,8 +132,7 @@ std::int64_t FlowTrees::least_room() const {
 void FlowTrees::expect_branches(FlowId flow) const {
   constexpr std::size_t kMost = 128;
   const std::vector<Branch>& branches = trees_[flow].branches;
-  for (std::size_t at = 0; at < std::min(branches.size(), kMost); at += kCacheLine / sizeof(Branch))
-    __builtin_prefetch(&branches[at]);
+  prefetch(branches.data(), std::min(branches.size(), kMost) * sizeof(Branch));
 }
 
 void FlowTrees::add(ProcessId node, FlowId flow, Plane plane, Use use, std::uint32_t count) {

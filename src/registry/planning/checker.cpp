@@ -33,6 +33,8 @@ void Checker::expect(std::span<const RouteRequest> routes, const FlowTrees* tree
   };
   for_each_flow([&](DestinationId destination, FlowId flow) {
     prefetch(plant_.destinations[destination]);
+    prefetch(listed_[destination]);
+    context_.reservations.expect(destination);
     prefetch(plant_.flows[flow]);
     if (trees != nullptr) trees->expect_tree(flow);
   });
@@ -308,7 +310,14 @@ std::string Checker::check_network(const SalvoRequest& request, const RouteReque
   if (admitted.unreachable) admitted = check(false);  // a breakaway need not answer for what it leaves
   fetch = time_for(admitted.fetch);
   if (is_moving()) fetch += time_to_move(plant_.destinations[route.destination], route_);
-  if (admitted.unreachable && request.force) warning = std::exchange(admitted.refusal, {});
+  if (admitted.unreachable && request.force) {
+    warning = std::exchange(admitted.refusal, {});
+    // It waits for a path, and so there must be one that could be in time.
+    if (!intact_) intact_.emplace(plant_);
+    const Destination& destination = plant_.destinations[route.destination];
+    if (const auto unmet = readiness(plant_, *intact_, destination, route_).unmet)
+      admitted.refusal = describe_late(plant_, *unmet, destination);
+  }
   if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
   if (admitted.refusal.empty())
     backfill = context_.reservations.admission().add_backfill(route.destination, admitted.fetch);

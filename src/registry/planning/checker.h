@@ -17,7 +17,10 @@ class Checker {
     take_edition();
   }
 
-  void take_edition() { listed_.resize(plant_.destinations.size()); }
+  void take_edition() {
+    listed_.resize(plant_.destinations.size());
+    intact_.reset();
+  }
   void expect_moves(Nanos extra_move_time);  // flows are about to change their paths
   bool is_moving() const { return context_.steady() < moving_until_; }
 
@@ -57,6 +60,7 @@ class Checker {
   std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
   std::uint64_t checks_ = 0;
   SteadyTime moving_until_;
+  std::optional<Paths> intact_;  // with every link up, once needed
 };
 
 }  // namespace fabric::registry

@@ -173,9 +173,13 @@ void Courier::send_gathered() {
   send_by_ = SteadyTime::max();
   std::ranges::sort(waiting_);
   for (const ProcessId node : waiting_) {
+    for (const DestinationId id : gathered_[node].destinations) context_.state.expect(id);
+  }
+  for (const ProcessId node : waiting_) {
     Gathered& gathered = gathered_[node];
     std::erase_if(gathered.destinations,
                   [&](DestinationId id) { return context_.plant.destinations[id].removed; });
+    for (const DestinationId id : gathered.destinations) context_.state.expect_takes(id);
     if (context_.in_service()) send(node, gathered.since, gathered.destinations, gathered.heading);
     gathered.destinations.clear();
   }

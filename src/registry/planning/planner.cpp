@@ -107,8 +107,7 @@ Plan Planner::check_routes(const SalvoRequest& request, Check check) {
 }
 
 bool Planner::gets_no_hints(const SalvoRequest& request) const {
-  static const bool kOff = getenv("NO_HINTS") != nullptr;
-  return kOff && is_small(request.routes.size()) && rush_.is_flood(context_.steady());
+  return is_small(request.routes.size()) && rush_.is_deluge(context_.steady());
 }
 
 void Planner::reject_all(const SalvoRequest& request, Plan& plan, Refusal refusal,

@@ -148,7 +148,7 @@ bool Reservations::recount_some(PlantTime now) {
   });
   std::for_each(touched_.begin(), end, [&](DestinationId destination) {
     state_.expect_takes(destination);
-    __builtin_prefetch(claims_[destination].data());
+    prefetch(claims_[destination].data(), 1);
   });
   std::for_each(touched_.begin(), end, [&](DestinationId destination) {
     recount(destination, now);

@@ -27,6 +27,9 @@ class Reservations {
   void set_flooded(bool flooded) { flooded_ = flooded; }
 
   void touch(const std::vector<DestinationId>& destinations);
+  void expect(DestinationId destination) const {
+    prefetch(claims_[destination]);
+  }  // a take for it is being planned
   void touch_all();
   void on_report(const pb::Report& report);  // that the evidence has taken in
 

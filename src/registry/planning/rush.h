@@ -29,6 +29,9 @@ class Rush {
   bool is_near_flood(SteadyTime now) const { return recent(now) > kFloodRoutes * 3 / 4; }
   bool is_flood(SteadyTime now) const { return recent(now) > kFloodRoutes; }
 
+  // Nor do they then get hints, which costs each about half a frame.
+  bool is_deluge(SteadyTime now) const { return recent(now) > 3 * kFloodRoutes; }
+
  private:
   static constexpr double kFloodRoutes = 1600;
 

@@ -47,14 +47,10 @@ void History::expect(std::span<const std::pair<SalvoKey, std::uint32_t>> routes)
   std::vector<std::pair<const std::shared_ptr<const Record>*, std::uint32_t>> found;
   found.reserve(routes.size());
   for (const auto& [key, route] : routes) {
-    if (const auto at = record_index_.find(key))
-      __builtin_prefetch(found.emplace_back(&records_[*at], route).first);
+    if (const auto at = record_index_.find(key)) prefetch(*found.emplace_back(&records_[*at], route).first);
   }
   for (const auto& [record, route] : found) {
-    __builtin_prefetch(reinterpret_cast<const char*>(record->get()) - 1);  // its count of owners
-    __builtin_prefetch(&(*record)->result.routes);
-    __builtin_prefetch(&(*record)->result.verb);
-    prefetch((*record)->closed_by);
+    prefetch(**record);
   }
   for (const auto& [record, route] : found) {
     if (route < (*record)->result.routes.size()) prefetch((*record)->result.routes[route]);
