@@ -84,6 +84,7 @@ Crowd::Crowd(const Setting& setting) {
   }
   for (std::size_t first = 0; first < kThreads; ++first) {
     threads_.emplace_back([this, first](const std::stop_token& stop) {
+      pthread_setname_np(pthread_self(), "stand-ins");
       for (; !stop.stop_requested(); std::this_thread::sleep_for(2ms)) {
         for (std::size_t at = first; at < members_.size(); at += kThreads) members_[at]->step();
       }

@@ -38,6 +38,7 @@ class Operators {
   }
 
   void run(TrueTime start) {
+    pthread_setname_np(pthread_self(), "operators");
     start_ = start;
     send_from(0);
     context_.run();

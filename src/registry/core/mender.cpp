@@ -75,6 +75,11 @@ void Mender::mend_misses() {
   next_look_ = now;
   auto before = std::exchange(gatherings_, {});
   for (auto& [key, misses] : open_misses()) {
+    next_look_ += kRestPerRoute * misses.size();
+    if (amending_.size() >= kMostAmending) {
+      gatherings_[key] = before.try_emplace(key, Gathering{now, now}).first->second;
+      continue;
+    }
     const auto salvo = context_.state.history().record(key);
     if (!salvo || is_stopping(*salvo)) continue;
     next_look_ += kRestPerRoute * salvo->result.routes.size();
@@ -88,7 +93,6 @@ void Mender::mend_misses() {
     const Nanos patience =
         timing::kMissGather + (fetching ? 2 * context_.transit.to_farthest_node(context_.self) : 0ns);
     if (((awaited.empty() && !fetching) || now - gathering.began >= patience) &&
-        amending_.size() < kMostAmending &&
         (now - gathering.began >= timing::kContact || !awaits_withdrawal(*salvo))) {
       amend(*salvo, misses);
       continue;

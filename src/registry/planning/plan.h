@@ -27,7 +27,7 @@ struct Plan {
   bool needs_hint = false;   // from this replica, now
   bool moving = false;       // head starts may go astray, as while flows change their paths, or not be sent
   bool roomy = false;      // it is big, and every link has room for all of it, so its joins get a head start
-  bool rushed = false;     // it is small, and too many such are coming for each to get a head start
+  bool rushed = false;     // too many salvos are coming for it to get a head start
   bool flooded = false;    // it is small, and so many such are coming that its pushes may wait for others
   bool hintless = false;   // or that it gets no hints
   bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent

@@ -39,7 +39,11 @@ bool Planner::is_roomy(const SalvoRequest& request) {
 // Hints do not wait for the accounts of the last moment's entries. Nor do they know of those under way.
 Plan Planner::worth_hinting(const SalvoRequest& request) {
   context_.reservations.finish(context_.time(), kUnaccounted);
-  if (is_roomy(request)) return checker_.skim(request, kSmallSalvo);
+  if (is_roomy(request)) {
+    Plan plan = checker_.skim(request, kSmallSalvo);
+    plan.rushed = rush_.is_flood(context_.steady());
+    return plan;
+  }
   if (has_room(request)) return check_routes(request, Check::shapes_and_paths);
   Plan plan = check_routes(request, Check::capacity);
   under_way_.release(request, plan);
@@ -60,7 +64,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const bool roomy = is_roomy(request);
   Plan plan = check_routes(request, Check::everything);
   plan.roomy = roomy;
-  plan.moving = checker_.is_moving() || (is_small(request.routes.size()) && rush_.is_near(context_.steady()));
+  plan.moving = checker_.is_moving() || (is_small(request.routes.size()) ? rush_.is_near(context_.steady()) : rush_.is_near_flood(context_.steady()));
   const auto accepted = std::ssize(plan.result.routes) -
                         std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state);
   const PlantTime now = context_.time();
@@ -100,7 +104,7 @@ Plan Planner::check_routes(const SalvoRequest& request, Check check) {
   const SteadyTime now = context_.steady();
   const bool small = is_small(request.routes.size());
   Plan plan = checker_.check_routes(request, check, small && rush_.is_flood(now));
-  plan.rushed = small && rush_.is_on(now);
+  plan.rushed = small ? rush_.is_on(now) : rush_.is_flood(now);
   plan.flooded = small && rush_.is_near_flood(now);
   plan.hintless = gets_no_hints(request);
   return plan;

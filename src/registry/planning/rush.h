@@ -19,21 +19,24 @@ class Rush {
     if (!is_small(routes)) return;
     recent_ = recent(now) + static_cast<double>(routes);
     noted_ = now;
+    if (recent_ > kFloodRoutes * 3 / 4) near_flood_until_ = now + 2 * kEbb;
+    if (recent_ > kFloodRoutes) flood_until_ = now + kEbb;
   }
 
-  bool is_near(SteadyTime now) const { return recent(now) > kMostRoutes * 3 / 4; }
-  bool is_on(SteadyTime now) const { return recent(now) > kMostRoutes; }
+  bool is_near(SteadyTime now) const { return is_near_flood(now) || recent(now) > kMostRoutes * 3 / 4; }
+  bool is_on(SteadyTime now) const { return is_flood(now) || recent(now) > kMostRoutes; }
 
   // By then exact admission and a push for each entry would take a third of the leader's thread. Small salvos
-  // are then checked roughly, and their pushes gather.
-  bool is_near_flood(SteadyTime now) const { return recent(now) > kFloodRoutes * 3 / 4; }
-  bool is_flood(SteadyTime now) const { return recent(now) > kFloodRoutes; }
+  // are then checked roughly, their pushes gather, and big ones lose their head starts too.
+  bool is_near_flood(SteadyTime now) const { return now < near_flood_until_; }
+  bool is_flood(SteadyTime now) const { return now < flood_until_; }
 
   // Nor do they then get hints, which costs each about half a frame.
   bool is_deluge(SteadyTime now) const { return recent(now) > 3 * kFloodRoutes; }
 
  private:
   static constexpr double kFloodRoutes = 1600;
+  static constexpr Nanos kEbb = 1s;  // a stall of the log must not end a flood, just as its requests pile up
 
   // By then head starts take about a tenth of a replica's thread, whatever the plant.
   static constexpr double kMostRoutes = 400;
@@ -43,6 +46,8 @@ class Rush {
 
   double recent_ = 0;
   SteadyTime noted_;
+  SteadyTime near_flood_until_ = SteadyTime::min();
+  SteadyTime flood_until_ = SteadyTime::min();
 };
 
 }  // namespace fabric::registry
