@@ -5,6 +5,7 @@
 
 #include "bench/surge/surge.h"
 #include "host/runtime/layout.h"
+#include "host/runtime/priority.h"
 #include "host/runtime/true_clock.h"
 
 namespace fabric::surge {
@@ -116,6 +117,7 @@ class Operators {
 };
 
 void watch_status(const std::stop_token& stop, const Setting& setting) {
+  runtime::run_in_turn();  // or reading the list would starve the kernel's own threads, and so the disk
   const runtime::PortLayout layout(setting.plant, setting.base_port);
   for (std::size_t turn = 0; !stop.stop_requested(); ++turn, std::this_thread::sleep_for(1s)) {
     const ProcessId replica = setting.plant.replicas[turn % setting.plant.replicas.size()];
