@@ -87,6 +87,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The first run of slots and testimony on real machines](across-machines.md)
 - [A surge at ten Larkspurs](surge.md), with [`denser-trees`](../experiments/denser-trees)
 - [A registry that takes more changes](registry-throughput.md), with [`trees-by-place`](../experiments/trees-by-place)
+- [Floods of small salvos](floods.md)
 
 ## Checking and building
 

@@ -4,12 +4,14 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
 #include <set>
 
 #include "plant/seeded.h"
 #include "plant/timing.h"
 #include "registry/admission/check_plant.h"
 #include "registry/admission/reach.h"
+#include "tests/base/io/silent_io.h"
 #include "tests/plant/small_plant.h"
 
 namespace fabric {
@@ -60,6 +62,53 @@ TEST(Admission, OnePlaneMustFitTheLinkOffset) {
   EXPECT_EQ(bench.refusal(2, {0, 1}), "");
   bench.paths.set_link_up(0, false);
   EXPECT_THAT(bench.refusal(0, {0, 1}), HasSubstr("takes up to 12 ms on the blue plane"));
+}
+
+TEST(Admission, ARoughCheckAdmitsNothingMoreAndIsNeverMoreHopeful) {
+  std::size_t admitted = 0;
+  for (const char* link_offset : {"9ms", "11ms", "13ms", "40ms"}) {
+    for (const char* capacity : {"1Mbit/s", "1Gbit/s"}) {
+      Bench bench{two_planes(capacity, link_offset)};
+      for (const bool red_is_up : {true, false}) {
+        bench.paths.set_link_up(0, red_is_up);
+        for (const Route& route : {Route{0, 1}, Route{0, 5}, Route{6, 7}, Route{kNoFlow, 3}}) {
+          for (DestinationId destination = 0; destination < 3; ++destination) {
+            const auto rough = bench.admission.check_roughly(destination, route, 2);
+            if (!rough) continue;
+            ++admitted;
+            const Admitted exact = bench.admission.check(destination, route);
+            EXPECT_EQ(exact.refusal, "");
+            EXPECT_EQ(rough->two_clocks, exact.two_clocks);
+            EXPECT_GE(rough->fetch.round_trip, exact.fetch.round_trip);
+          }
+        }
+      }
+    }
+  }
+  EXPECT_GT(admitted, 10U);
+}
+
+TEST(Admission, BooksKeptOnAnotherThreadAgree) {
+  struct ForkingIo : test::SilentIo {
+    std::function<void()> fork(std::function<void()> work) override {
+      ++forks;
+      return [done = std::async(std::launch::async, std::move(work)).share()] { done.wait(); };
+    }
+    int forks = 0;
+  } io;
+  Bench direct{two_planes("1Gbit/s", "40ms")};
+  Bench handed{two_planes("1Gbit/s", "40ms")};
+  for (FlowId turn = 0; turn < 3000; ++turn) {
+    for (Bench* bench : {&direct, &handed}) {
+      bench->admission.reserve(turn % 3, turn % 5, Use::planned);
+      if (turn >= 4) bench->admission.release((turn - 4) % 3, (turn - 4) % 5, Use::planned);
+    }
+    handed.admission.hand_over(io);
+    const std::int64_t load = direct.admission.load(0);
+    if (turn % 1000 != 999) continue;
+    ASSERT_EQ(handed.admission.load(0), load);
+  }
+  EXPECT_GT(io.forks, 5);
 }
 
 TEST(Admission, TwoClocksNeedTheTimeToConfirmThem) {

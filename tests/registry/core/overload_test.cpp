@@ -59,6 +59,30 @@ TEST_F(Flood, IsRefusedAtOnceWhileAnswersAreLateAndNeverFires) {
   EXPECT_EQ(submit({.id = refused.at(0), .routes = {route("mon1", "cam3")}})->outcome, Outcome::accepted);
 }
 
+TEST_F(Flood, OfSmallSalvosCutsOnTheNamedFramesWithFewerPushes) {
+  std::size_t pushes = 0;
+  tap = [&, node = process("out1")](ProcessId from, ProcessId to, std::string_view) {
+    pushes += from != via && from != leader() && to == node ? 1 : 0;  // the one that sends no hints
+    return true;
+  };
+  std::vector<Answer> answers;
+  for (; sent < 1600; ++sent, run(500us)) {  // 20,000 routes a second
+    SalvoRequest request{.id = std::to_string(sent)};
+    for (std::size_t i = sent * 10; i < sent * 10 + 10; ++i)
+      request.routes.push_back(route(fmt::format("mon{}", 1 + i % 200), sent < 800 ? "cam2" : "cam3"));
+    if (sent == 800) pushes = 0;
+    on(via, [=, this, &answers](LocalTime now) {
+      registry(via).submit(now, request, [&answers](const Answer& answer) { answers.push_back(answer); });
+    });
+  }
+  EXPECT_LT(pushes, 400U);
+  run(1s);
+  ASSERT_EQ(answers.size(), sent);
+  for (const Answer& answer : answers) EXPECT_EQ(answer->outcome, Outcome::accepted);
+  for (const char* destination : {"mon1", "mon200"}) EXPECT_EQ(playing(destination), "cam3 cam3");
+  EXPECT_EQ(counter(leader(), "takes_renamed"), 0U);
+}
+
 TEST_F(Flood, TheResendOfAWaitingRequestIsNotCalledRejected) {
   slow_disks(2s);
   while (refused.empty() && sent < 1000) send_for(1ms, 1ms);

@@ -17,9 +17,13 @@ TEST(Rush, IsNearBeforeItIsOnAndEndsWithTheTraffic) {
   };
   send_each_ms(2);  // a Larkspur's fivefold surge
   EXPECT_FALSE(rush.is_near(now));
-  send_each_ms(20);
+  send_each_ms(10);
   EXPECT_TRUE(rush.is_on(now));
   EXPECT_FALSE(rush.is_near(now + 300ms));
+  send_each_ms(20);
+  EXPECT_TRUE(rush.is_flood(now + 900ms));  // it outlasts a stall
+  EXPECT_FALSE(rush.is_deluge(now));
+  EXPECT_FALSE(rush.is_near(now + 2100ms));
 }
 
 }  // namespace

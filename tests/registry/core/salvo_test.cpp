@@ -307,6 +307,25 @@ TEST_F(Salvo, AForcedTakeCutsToAnAbsentSourceAfterASecondOrAtOnceIfThatIsKnown) 
   EXPECT_EQ(playing("mon1"), "cam3 cam3");
 }
 
+TEST(ForcedSalvo, WaitsForAPathOnlyIfThatCouldMeetTheLinkOffset) {
+  std::string hall(kHall.substr(0, kHall.find("node = [")));
+  hall += R"(node = [{ name = "{in,near,far,out1}" }]
+    link = [{ a = "{reg1,reg2,reg3,in,near,out1}", b = "hub", plane = "red", delay = "1ms" },
+            { a = "far", b = "hub", plane = "red", delay = "45ms" }]
+  )";
+  Rig rig(R"(source = [{ name = "cam1" }, { name = "cam2", node = "near" }, { name = "cam3", node = "far" }]
+             destination = [{ name = "mon1", node = "out1", route = "cam1" }])",
+          hall);
+  rig.start();
+  for (const char* node : {"near", "far"}) rig.sim.kill(rig.process(node), false);
+  rig.run(3s);
+  const auto force = [&](const char* source) {
+    return rig.submit({.id = source, .force = true, .routes = {rig.route("mon1", source)}})->routes.at(0);
+  };
+  EXPECT_EQ(force("cam3").state, TakeState::rejected);
+  EXPECT_EQ(force("cam2").state, TakeState::accepted);
+}
+
 // cam1 plays on both nodes, and the others must be fetched from 12 ms away.
 TEST(ColdSalvo, IsNotSplitByAReplicaThatIsHeldUpBeforeItsHintsLeave) {
   std::string hall(kHall.substr(0, kHall.find("link = [")));
