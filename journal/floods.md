@@ -21,7 +21,7 @@ At a flat 30,000 on a Zen 5, the leader used 14 to 18 us a change. Admission was
 | In a flood, pushes to each node gather for 2 ms | Fewer messages for the control thread and the nodes |
 | Head starts and hints are shed in steps | A big salvo's head starts took 9 to 14 ms at this size, and cost more than they gained |
 | A flood lasts 1 s longer than its traffic | A stall of the log looked like the end of one, just as the requests piled up |
-| `prefetch` is inline assembly | GCC had dropped most calls of the builtin |
+| `prefetch` is always inlined | GCC had dropped most calls of the builtin |
 | A thread keeps a large replica's heap ahead of its use | The main thread takes fewer page faults |
 | Snapshots are spaced out, and old entries are freed a few at a time | At this rate one was always under way |
 
@@ -30,5 +30,5 @@ In the model, the leader then used 12 us a change, and a follower 8, down from 1
 ## The rig was wrong again
 
 One thread sent all the requests, on too few connections, so a surge queued in the client. Each room now has its own thread and 320 connections to its replica.
-The client that reads the whole list ran in real time, and while it did, every write to the disk took 60 ms. It now runs at ordinary priority.
+The client that reads the whole list ran in real time, and in one run every write to the disk took 60 ms for a second. That did not recur once it ran at ordinary priority.
 
