@@ -13,6 +13,7 @@ using namespace clock;
 namespace {
 
 constexpr Nanos kUpdatePeriod = kBeatPeriod / 2;
+constexpr Nanos kShortTrip = 30ms;
 constexpr Nanos kAnnouncePeriod = 1s;
 
 // Later than a founder's move to the most central router, and than any rival founder's defeat, as a rule.
@@ -120,6 +121,10 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
     blips_.forget(port);
   }
   if (verdict == slipped || verdict == stepped) note_slip(now, port, link.slip());
+  if (verdict == discarded && neighbour.is_router() && asker_.duty() == Duty::router && !on_hosts()) {
+    if (const auto late = neighbour.vigil().steadily_late(link)) note_slip(now, port, *late, false);
+    if (neighbour.vigil().alike(link)) witness_.excuse(port, link, false);
+  }
   if (verdict == shifted || (verdict == rerouted && on_hosts()))
     witness_.excuse(port, link, verdict == rerouted);
   if (verdict != stepped && verdict != rerouted) return;
@@ -131,14 +136,14 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   neighbour.restart_after_jump(now);
 }
 
-void Clock::note_slip(LocalTime now, PortId port, Nanos size) {
+void Clock::note_slip(LocalTime now, PortId port, Nanos size, bool plain) {
   const Neighbour& neighbour = neighbours_[port];
   if (!locked() || neighbour.only_listens() || asker_.duty() == Duty::listener) return;
   // No proof rests on such a link, and its noise would fill the plant with testimony.
   if (!on_hosts() && !neighbour.link().sharp()) return;
   // The link's readings say nothing of the time before it was last measured afresh.
   const LocalTime from = neighbour.link().ready() ? neighbour.in_step_until() : now - kLinkTimeout;
-  witness_.on_slip(now, port, plant_time(from), size);
+  witness_.on_slip(now, port, plant_time(from), size, plain);
 }
 
 // Nodes that only listen pass nothing on: each is a neighbour of a router in every plane that it uses.
@@ -372,14 +377,22 @@ ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
   const Neighbour& neighbour = neighbours_[port];
   const Vigil& vigil = neighbour.vigil();
   const unsigned flaws = flaws_of(now, neighbour);
-  if (!neighbour.is_router() || !neighbour.peer_watches() || !vigil.can_vouch(now, neighbour.link()))
-    return ClockStamp::Gate(flaws);
-  if (!locked() || stepped_) return ClockStamp::Gate(flaws | ClockStamp::void_);
+  if (!neighbour.is_router()) return ClockStamp::Gate(flaws);
+  const bool outward = follower_.ranking().reach(neighbour.peer()) <= follower_.ranking().reach(self_);
+  if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, vigil.objects(now));
+  if (!neighbour.peer_watches() || !vigil.can_vouch(now, neighbour.link())) return ClockStamp::Gate(flaws);
+  if (!locked() || stepped_) return ClockStamp::Gate::broken(outward, false);
+  if (outward && vigil.long_late()) return ClockStamp::Gate::broken(outward, true);
   const Nanos bound = held_bound(now);
-  const PlantTime through = plant_time(vigil.through()) - bound;
+  // On a long link some noise is always waiting to be cleared, and there is time for testimony instead.
+  const Nanos trip = to_nanos(2 * neighbour.link().one_way());
+  const bool wary = trip < kShortTrip || vigil.long_late() ||
+                    rifts_.heard_lately(now - trip - kShortTrip, PlantTime::max());
+  const LocalTime sure = wary ? vigil.surely_through() : vigil.through();
+  const PlantTime through = plant_time(sure) - bound;
   const PlantTime further = plant_time(vigil.through_barring_noise()) - bound;
   const unsigned objection = vigil.late() ? ClockStamp::objected : 0;
-  if (!vigil.doubts() || !asker_.is_awaited(through, further))
+  if ((!vigil.late() && sure == vigil.through()) || !asker_.is_awaited(through, further))
     return ClockStamp::Gate(flaws | objection, through);
   return ClockStamp::Gate(flaws | objection | ClockStamp::thin, further);
 }

@@ -136,7 +136,7 @@ class Clock {
 
  private:
   void on_exchange(LocalTime now, PortId port, clock::LinkFilter::Verdict verdict);
-  void note_slip(LocalTime now, PortId port, Nanos size);
+  void note_slip(LocalTime now, PortId port, Nanos size, bool plain = true);
   void testify(LocalTime now);
   bool on_hosts() const { return follower_.timescale().era.of_hosts(); }
   bool keeps_beat(LocalTime now) const;

@@ -1,5 +1,7 @@
 #include "clock/stamp.h"
 
+#include <utility>
+
 #include "base/io/sabotage.h"
 #include "base/time/rate.h"
 #include "clock/advert.h"
@@ -98,6 +100,19 @@ ClockStamp ClockStamp::of(const Fields& fields) {
 ClockStamp::Gate::Gate(unsigned flaws, std::optional<PlantTime> limit)
     : flaws_(flaws << kTimeBits), limit_(wrapped(limit.value_or(PlantTime{}))), limits_(limit.has_value()) {}
 
+ClockStamp::Gate ClockStamp::Gate::broken(bool outward, bool objects) {
+  Gate gate(objects ? objected : 0);
+  gate.breaks_ = true;
+  gate.outward_ = outward;
+  return gate;
+}
+
+std::uint32_t ClockStamp::Gate::with_break(std::uint32_t word) const {
+  const unsigned breaks = word >> kBreaksShift;
+  const bool counts = breaks < kMostBreaks && (outward_ || breaks > 0);
+  return counts ? word + (1U << kBreaksShift) : word | void_ << kTimeBits;
+}
+
 Nanos ClockStamp::budget() { return kBudget * kBoundUnit; }
 
 // Essences that name one clock are not judged by their bounds, so the worst such pair is judged here.
@@ -146,6 +161,13 @@ void ClockLedger::note_news(const ClockStamp& stamp, Plane plane) {
   Words& words = record.runs[stamp.run() % record.runs.size()];
   if (words.run != stamp.run()) words = {stamp.run()};
   const std::int64_t through = stamp.confirmed(now_);
+  if (stamp.breaks() > 0) {
+    if (stamp.has(ClockStamp::thin)) return;
+    const bool as_before = std::exchange(words.breaks[by], stamp.breaks()) == stamp.breaks();
+    if (!as_before || !shortly_after(words.firm_before_breaks[by], through))
+      words.firm_before_breaks[by] = through;
+    return;
+  }
   if (!shortly_after(words.any[by], through)) words.any[by] = through;
   if (!stamp.has(ClockStamp::thin) && !shortly_after(words.firm[by], through)) words.firm[by] = through;
 }
@@ -185,6 +207,8 @@ ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime sta
     const bool any = shortly_after(words.any[by], captured);
     standing.any |= unsigned{any} << by;
     standing.firm |= unsigned{shortly_after(words.firm[by], captured)} << by;
+    standing.firm |= unsigned{shortly_after(words.firm_before_breaks[by], captured)}
+                     << (2 * words.breaks[by] + by);
     standing.objected |= !any && shortly_after(record.objected[by], in_units(start - kLedgerLag));
   }
   return standing;

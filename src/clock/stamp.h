@@ -14,10 +14,10 @@ namespace fabric {
 
 // Part of each label on a trunk: the clock's identity, timescale, bound and confirmed-through time.
 //
-//   bits:  1        3     12     4    14   14            8      8       3      21
-//          assumed  pass  clock  run  era  previous era  bound  bridge  flaws  confirmed through
+//   bits:  1        3     12     4    14   14            8      8       2       3      19
+//          assumed  pass  clock  run  era  previous era  bound  bridge  breaks  flaws  confirmed through
 //
-// The last two fields are the word: how far the clock is confirmed against every link that the stamp has
+// The last three fields are the word: how far the clock is confirmed against every link that the stamp has
 // crossed.
 struct ClockStamp {
   static constexpr std::size_t kBytes = 11;
@@ -26,7 +26,9 @@ struct ClockStamp {
   static constexpr unsigned kClockMask = 0xFFF;
   static constexpr int kTimeShift = 16;  // confirmed-through counts units of 65.5 us, and wraps
 
-  static constexpr int kTimeBits = 21;
+  static constexpr int kTimeBits = 19;
+  static constexpr int kBreaksShift = kTimeBits + 3;
+  static constexpr unsigned kMostBreaks = 3;
 
   enum Flaw : std::uint8_t {
     thin = 1,      // some link could have missed a step that came back
@@ -40,18 +42,28 @@ struct ClockStamp {
     Gate() = default;
     explicit Gate(unsigned flaws, std::optional<PlantTime> limit = {});
 
-    bool open() const { return flaws_ == 0 && !limits_; }
+    // A broken link, beyond which the word still holds of the routers behind it. If it leads away from the
+    // plant's middle, any step is more likely on this side. Otherwise it voids all word that had no break.
+    static Gate broken(bool outward, bool objects);
+
+    bool open() const { return flaws_ == 0 && !limits_ && !breaks_; }
 
     void pass(std::array<std::uint8_t, kBytes>& stamp) const {
       std::uint32_t word = boost::endian::load_big_u24(&stamp[8]);
       if (limits_ && lead(word, limit_) > 0) word = word >> kTimeBits << kTimeBits | limit_;
+      if (breaks_) [[unlikely]]
+        word = with_break(word);
       boost::endian::store_big_u24(&stamp[8], word | flaws_);
     }
 
    private:
+    std::uint32_t with_break(std::uint32_t word) const;
+
     std::uint32_t flaws_ = 0;  // in their place
     std::uint32_t limit_ = 0;
     bool limits_ = false;
+    bool breaks_ = false;
+    bool outward_ = false;
   };
 
   struct Fields {
@@ -85,11 +97,12 @@ struct ClockStamp {
   // All but the confirmed-through time, which is what changes from one tick to the next.
   std::uint64_t claim() const { return boost::endian::load_big_u64(bytes.data()); }
 
-  // In units, unwrapped to lie within a minute of `near`.
+  // In units, unwrapped to lie within 17 s of `near`.
   std::int64_t confirmed(std::int64_t near) const {
     return near + lead(boost::endian::load_big_u24(&bytes[8]), static_cast<std::uint32_t>(near));
   }
 
+  unsigned breaks() const { return bytes[8] >> (kBreaksShift - 16); }
   bool has(Flaw flaw) const { return (bytes[8] >> (kTimeBits - 16) & flaw) != 0; }
   bool bounded() const { return bytes[6] != kNoBound; }
   bool assumed() const { return (bytes[0] & 0x80) != 0; }
@@ -142,8 +155,8 @@ enum class Agreement : std::uint8_t {
 
 // What the stamps that reach one node have said about every sender's clock.
 //
-// Firm word of two clocks by one plane shows that both kept step with a router that they share. Any other
-// word will do only while nothing speaks against it.
+// Firm word of two clocks by one plane shows that both kept step with a router that they share. So does
+// firm word that has the same breaks after that. Any other will do only while nothing speaks against it.
 class ClockLedger {
  public:
   explicit ClockLedger(const Plant& plant);
@@ -175,6 +188,8 @@ class ClockLedger {
     unsigned run = 0;
     ByPlane any{};
     ByPlane firm{};
+    ByPlane firm_before_breaks{};
+    std::array<unsigned, 2> breaks{};
   };
 
   struct Record {
@@ -185,7 +200,7 @@ class ClockLedger {
   // Of one essence's frame, as masks of planes.
   struct Standing {
     unsigned any = 0;
-    unsigned firm = 0;
+    unsigned firm = 0;  // and again, shifted for each count of breaks
     bool objected = false;
   };
 

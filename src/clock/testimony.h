@@ -13,7 +13,7 @@ struct Testimony {
   std::uint16_t serial = 0;   // within that
   bool open = true;           // false: all is well again from now on
   PlantTime from;             // nothing had slipped before this
-  Nanos age{0};               // of the newest slip
+  Nanos age{0};               // of the newest slip that noise could not have caused
   Nanos size{0};              // the largest slip, by which media may be dated too late
 
   // By the witness's ports. The two clocks of a slipped link have moved apart.

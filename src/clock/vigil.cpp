@@ -57,7 +57,7 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   const Way before = std::exchange(way, {at, latest.here, excess, way.level});
   const auto& [in, out] = ways_;
   const bool on_time = std::abs(excess) <= tolerance;
-  const bool alike = std::abs(in.excess - out.excess) < tolerance;
+  const bool alike = this->alike(link);
 
   // A path that has grown shorter both ways explains messages that were early by as much, and no others.
   const auto [least, most] = early_by_;
@@ -65,9 +65,10 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
       std::max(std::abs(least + excess), std::abs(most + excess)) < 2 * tolerance)
     broken_until_ = objects_until_ = {};
   if (!alike && excess < -link.blind_spot()) break_off(now, -excess);
-  unexplained_ = on_time || alike ? 0 : unexplained_ + 1;
+  unexplained_ = std::abs(excess) <= 2 * tolerance || alike ? 0 : unexplained_ + 1;
   if (unexplained_ >= kTooManyForNoise || shows_opposite_changes(link)) break_off(now, 0);
   if (std::abs(excess - before.excess) < tolerance) way.level = excess;
+  if (direction == inward) as_before_ = way.level == excess;
 
   const LocalTime steady = on_time ? at : alike ? std::min(in.at, out.at) : steady_;
   if (std::max({abs(at - before.at), in.at - out.at, steady - steady_}) > kShortestBlip)
@@ -79,9 +80,18 @@ void Vigil::on_crossing(LocalTime now, const LinkFilter& link, Direction directi
   thin_until_ = std::min(thin_until_, now + assumed_.frame_life);  // if this oscillator has gone back
 }
 
+std::optional<Nanos> Vigil::steadily_late(const LinkFilter& link) const {
+  const double excess = ways_[inward].excess;
+  const bool plain = late_ && as_before_ && excess > 4 * link.blind_spot();
+  return plain && std::abs(ways_[outward].excess) <= link.tolerance() ? std::optional(to_nanos(excess))
+                                                                      : std::nullopt;
+}
+
 void Vigil::doubt_this_clock(const LinkFilter& link, Direction direction, LocalTime before, bool steady) {
   const Way& way = ways_[direction];
-  if (direction == inward && way.excess > 2 * link.blind_spot()) {
+  if (long_late() && alike(link) && ways_[outward].excess > 2 * link.blind_spot()) {
+    doubt_.reset();  // the path has grown
+  } else if (direction == inward && way.excess > 2 * link.blind_spot() && !alike(link)) {
     if (!doubt_) doubt_ = {.cleared = before};
     doubt_->until = way.here;
     doubt_->lasted = doubt_->lasted || ++doubt_->run >= kTooManyForNoise - 1;

@@ -44,11 +44,19 @@ class Vigil {
 
   // The latest inward message was late, by noise or by a step.
   bool late() const { return late_; }
-  bool doubts() const { return late_ || (doubt_ && doubt_->cleared < through_); }
+  LocalTime through() const { return through_; }
+
+  // How late the last two inward messages were, if by the same plain amount that the outward ones are not. A
+  // step forward of this clock looks like that for a round trip. So does a path that has grown.
+  std::optional<Nanos> steadily_late(const LinkFilter& link) const;
+  bool alike(const LinkFilter& link) const {
+    return std::abs(ways_[inward].excess - ways_[outward].excess) < link.tolerance();
+  }
 
   // A late inward message may mean that this clock was out, and with it others that it confirms. The outward
   // ones from that time tell, a round trip later. The second figure takes one or two late ones for noise.
-  LocalTime through() const { return doubt_ ? std::min(through_, doubt_->cleared) : through_; }
+  bool long_late() const { return doubt_ && doubt_->lasted; }
+  LocalTime surely_through() const { return doubt_ ? std::min(through_, doubt_->cleared) : through_; }
   LocalTime through_barring_noise() const {
     return doubt_ && doubt_->lasted ? std::min(steady_, doubt_->cleared) : steady_;
   }
@@ -85,7 +93,8 @@ class Vigil {
   bool blunt_ = false;
   LocalTime sharp_at_;  // or not ready
   bool late_ = false;
-  int unexplained_ = 0;  // crossings in a row
+  bool as_before_ = false;  // the latest inward message was as late as the last
+  int unexplained_ = 0;     // crossings in a row
   LocalTime broken_until_;
   LocalTime objects_until_;
   LocalTime thin_until_;

@@ -14,7 +14,7 @@ constexpr Nanos kLostForGood = 8s;
 
 }  // namespace
 
-void Witness::on_slip(LocalTime now, PortId port, PlantTime from, Nanos size) {
+void Witness::on_slip(LocalTime now, PortId port, PlantTime from, Nanos size, bool plain) {
   auto slip = std::ranges::find(slips_, port, &Slip::port);
   if (slip == slips_.end()) slip = slips_.insert(slip, {port, now, now, from, 0ns, size});
   *slip = {port,
@@ -22,7 +22,8 @@ void Witness::on_slip(LocalTime now, PortId port, PlantTime from, Nanos size) {
            now,
            slip->from,
            std::clamp(size, slip->size, kLargestSlip),
-           std::min(size, slip->least)};
+           std::min(size, slip->least),
+           plain ? slip->plain_since.value_or(now) : slip->plain_since};
 }
 
 void Witness::excuse(PortId port, const LinkFilter& link, bool whatever_its_size) {
@@ -45,12 +46,13 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   for (Slip& slip : slips_) {
     const Neighbour& neighbour = neighbours[slip.port];
     // A removed link joins nothing.
-    slip.over = slip.over || neighbour.removed() || (sees(now, neighbour) && !neighbour.link().slipping()) ||
+    slip.over = slip.over || neighbour.removed() ||
+                (sees(now, neighbour) && !neighbour.link().slipping() && !neighbour.vigil().late()) ||
                 abs(now - slip.seen) > kLostForGood;
     any_over = any_over || slip.over;
     next.slipped |= std::uint64_t{1} << slip.port;
     next.from = std::min(next.from, slip.from);
-    next.age = std::min(next.age, abs(now - slip.first_seen));
+    if (slip.plain_since) next.age = std::min(next.age, abs(now - *slip.plain_since));
     next.size = std::max(next.size, slip.size);
   }
   const Nanos silence = std::max(assumed_.showing(), kShortestSilence);

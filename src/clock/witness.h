@@ -15,7 +15,8 @@ class Witness {
   Witness(ProcessId self, const Assumptions& assumed, Io& io) : assumed_(assumed), io_(io), self_(self) {}
 
   // The link's clocks were last known to be in step at `from`.
-  void on_slip(LocalTime now, PortId port, PlantTime from, Nanos size);
+  // One that is not `plain` may be noise, and counts only if other links bear it out.
+  void on_slip(LocalTime now, PortId port, PlantTime from, Nanos size, bool plain = true);
 
   // It was the path that changed, and no clock. A measurement clears no slip from before it began, and none
   // of another size than the shift.
@@ -41,6 +42,7 @@ class Witness {
     PlantTime from;
     Nanos size;
     Nanos least;
+    std::optional<LocalTime> plain_since;
     bool over = false;
   };
 

@@ -182,6 +182,21 @@ TEST_F(Words, ByDifferentPlanesWillDoUntilALinkObjects) {
   EXPECT_TRUE(plays(true));
 }
 
+TEST_F(Words, HoldBeyondABrokenLinkOutwardIfBothHaveCrossedIt) {
+  const Gate outward = Gate::broken(true, true);
+  const Gate inward = Gate::broken(false, true);
+  hear(0, Plane::red, {inward});
+  hear(1, Plane::red, {inward});
+  EXPECT_FALSE(plays());
+  hear(0, Plane::red, {outward, inward});
+  hear(1, Plane::red);
+  EXPECT_FALSE(plays());
+  hear(1, Plane::red, {outward});
+  EXPECT_FALSE(plays());
+  hear(1, Plane::red, {outward, inward});
+  EXPECT_TRUE(plays(true));
+}
+
 TEST_F(Words, ThatAreThinWillDoUntilALinkObjects) {
   hear(0, Plane::red);
   hear(1, Plane::red, {Gate(ClockStamp::thin)});

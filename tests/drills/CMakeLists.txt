@@ -32,6 +32,10 @@ foreach(seed RANGE 1 6)
   add_test(NAME drills.drawn-${seed} COMMAND fabric-lab drill ${here}/drawn/small.toml --seed ${seed} --simulate)
 endforeach()
 
+foreach(seed 887 890)
+  add_test(NAME drills.site-steps-${seed} COMMAND fabric-lab drill ${here}/drawn/site-steps.toml --seed ${seed} --simulate)
+endforeach()
+
 foreach(seed 1 2115)
   add_test(NAME drills.drawn-faults-${seed} COMMAND fabric-lab drill drawn-faults --seed ${seed} --simulate)
 endforeach()
