@@ -1,5 +1,7 @@
 #include "mesh/joins.h"
 
+#include <bit>
+
 #include "plant/timing.h"
 
 namespace fabric {
@@ -31,8 +33,9 @@ void Joins::join(StreamId stream, std::optional<std::uint32_t> from) {
 }
 
 Run* Joins::drop_tails(LocalTime now, PortId port, std::span<Run> runs, bool live) {
-  Tails& tails = upstreams_[port].rejoined;
   Run* const end = runs.data() + runs.size();
+  if ((stirred_ & port_bit(port)) == 0) return end;
+  Tails& tails = upstreams_[port].rejoined;
   if (Tails& left = upstreams_[port].left; !live && !left.empty()) {
     for (const Run& run : runs) left.erase(run.stream);
   }
@@ -87,6 +90,7 @@ void Joins::follow_paths(const std::function<std::optional<std::uint32_t>(Stream
 wire::TrunkMessage& Joins::message_with_room(PortId port) {
   constexpr std::size_t kWantBytes = 18;
   constexpr std::size_t kLeaveBytes = 3;
+  stirred_ |= port_bit(port);
   upstreams_[port].unrestated = upstreams_[port].joined.bytes().size();
   wire::TrunkMessage& message = upstreams_[port].unsent;
   const std::size_t size = (message.wants_size() + 1) * kWantBytes + message.leaves_size() * kLeaveBytes;
@@ -104,7 +108,8 @@ void Joins::send(PortId port) {
 }
 
 void Joins::flush(LocalTime now) {
-  for (PortId port = 0; port < upstreams_.size(); ++port) {
+  for (PortMask ports = stirred_; ports != 0; ports &= ports - 1) {
+    const PortId port = std::countr_zero(ports);
     // Leaves wait for the next hello, unless they may be what relieves an overload.
     const wire::TrunkMessage& unsent = upstreams_[port].unsent;
     if (unsent.wants_size() > 0 || (unsent.leaves_size() > 0 && !paths_.crowded().empty())) send(port);
@@ -117,6 +122,8 @@ void Joins::flush(LocalTime now) {
     for (const StreamId stream : upstream.just_left)
       (upstream.joined.has(stream) ? upstream.rejoined : upstream.left)[stream] = now + upstream.round_trip;
     upstream.just_left.clear();
+    if (unsent.leaves_size() == 0 && upstream.left.empty() && upstream.rejoined.empty())
+      stirred_ &= ~port_bit(port);
   }
 }
 

@@ -74,6 +74,7 @@ class Joins {
   const Paths& paths_;
   Trunks& trunks_;
   std::uint64_t paths_version_;
+  PortMask stirred_ = 0;  // those with something unsent, or a tail
   Table<std::uint8_t> port_of_;
   std::vector<Upstream> upstreams_;
 };

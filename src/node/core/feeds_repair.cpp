@@ -11,7 +11,8 @@ constexpr Nanos kHopAllowance = 250us;  // for a join or its answer to pass one 
 constexpr Nanos kJoinRetryTime = 1s;    // past a round trip; then hellos keep a silent flow's join alive
 constexpr Nanos kGrace = 1500us;        // for late wake-ups, before a slot counts as lost
 constexpr int kMostAsks = 10;           // in a link offset: a request or its answer may be lost on any link
-constexpr int kMaxGapsAsked = 64;       // at a time
+constexpr std::size_t kLinesAhead = 12;
+constexpr int kMaxGapsAsked = 64;  // at a time
 
 // When packets are late because the plant is overloaded, asking for them again adds to the load. So a node
 // may ask for a small share of what it receives, and for a few packets more in any case.
@@ -38,6 +39,8 @@ void Feeds::repair(LocalTime now) {
   repair_budget_ = std::min(repair_budget_ + earned, kRepairsSaved);
   prefetch<true>(check_at_.data(), check_at_.size() * sizeof(PlantTime));
   for (std::size_t index = 0; index < check_at_.size(); ++index) {
+    if (const std::size_t ahead = index + kLinesAhead; ahead < check_at_.size() && check_at_[ahead] <= time)
+      prefetch(&lines_[ahead], sizeof(Line));
     if (check_at_[index] <= time) check_at_[index] = check(index, time);
   }
 }
