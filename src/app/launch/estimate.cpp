@@ -21,6 +21,7 @@ constexpr double kBigShare = 0.4;         // of the costs a bit, for a big pictu
 // Media memory, in backlog times of each stream. If too little is ready when a plant starts, page faults
 // stall its processes, and the bursts that follow take far more.
 constexpr double kKeptByForwarder = 0.9;  // with its index
+constexpr double kPassing = 0.25;         // where only backfill is kept
 constexpr double kKeptByFeed = 1.05;
 constexpr double kTableBytes = 1 << 20;  // queues and the like, in a process that is not nearly idle
 
@@ -93,8 +94,8 @@ class Tally {
       sum.link_bits[hop.link] += bits;
       for (const ProcessId end : {at, hop.peer})
         sum.load[end] += kPerBit * cost_share(plant_.flows[flow].format) * bits;
-      if (plant_.processes[at].role == Role::router && keeps(at, flow, plane))
-        sum.memory[at] += kKeptByForwarder * kept_per_bit_ * bits;
+      if (plant_.processes[at].role == Role::router)
+        sum.memory[at] += (keeps(at, flow, plane) ? kKeptByForwarder : kPassing) * kept_per_bit_ * bits;
       at = hop.peer;
     }
   }

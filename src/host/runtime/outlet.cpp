@@ -27,7 +27,8 @@ Outlet::Counts& Outlet::Counts::operator+=(const Counts& more) {
 
 Outlet::Outlet(const Address& address, const SocketOptions& options)
     : shared_(address, options), reports_drops_(options.reports_drops) {
-  shared_.expect_twins();
+  // A shared port runs a filter for every arrival, and loopback never queues.
+  if (!address.loopback()) shared_.expect_twins();
 }
 
 Outlet::Trouble* Outlet::apart(const Address& to) {

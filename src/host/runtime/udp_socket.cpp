@@ -127,7 +127,7 @@ std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
 }
 
 UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool twin)
-    : socket_(open_udp()), options_(options) {
+    : socket_(open_udp()), options_(options), shares_port_(twin) {
   const int number = socket_.get();
   enlarge_buffer(number, SO_RCVBUF, SO_RCVBUFFORCE);
   enlarge_buffer(number, SO_SNDBUF, SO_SNDBUFFORCE);
@@ -152,9 +152,15 @@ UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool 
           "cannot listen on UDP port " + address.text());
 }
 
+UdpSocket UdpSocket::twin() const {
+  expect_twins();
+  return {address(), options_, true};
+}
+
 // The port is shared only once it is bound, so a second copy of the process is still refused it. A first twin
 // forms the group, whose filter then gives all that arrives to the oldest member.
-void UdpSocket::expect_twins() {
+void UdpSocket::expect_twins() const {
+  if (std::exchange(shares_port_, true)) return;
   set_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   const UdpSocket first = twin();
   sock_filter oldest = BPF_STMT(BPF_RET | BPF_K, 0);

@@ -78,9 +78,11 @@ class UdpSocket {
       : UdpSocket(address, options, false) {}
 
   // Another that sends from the same address and port, with a buffer of its own. It receives nothing.
-  // Throws if there can be none. `expect_twins` must come first.
-  UdpSocket twin() const { return {address(), options_, true}; }
-  void expect_twins();
+  // Throws if there can be none.
+  UdpSocket twin() const;
+
+  // Otherwise the first twin does this, and a datagram that comes in those microseconds may be lost.
+  void expect_twins() const;
 
   // From now on `filter`, which sees a datagram's payload, says which receives it: 0 for this, then each twin
   // by age. Throws if it cannot be set.
@@ -135,6 +137,7 @@ class UdpSocket {
   Descriptor socket_;
   SocketOptions options_;
   bool offload_ = false;
+  mutable bool shares_port_ = false;
 };
 
 }  // namespace fabric::runtime
