@@ -37,6 +37,8 @@ class Miss {
     return !faults_.empty() && (media_is_held_up() || entry_is_held_up());
   }
 
+  bool control_meets_a_fault() const { return entry_is_held_up(); }
+
  private:
   bool any_fault(const std::function<bool(const FaultNote&)>& test) const {
     return std::ranges::any_of(faults_, [&](const FaultNote* fault) { return test(*fault); });
@@ -143,6 +145,10 @@ class Miss {
 
 bool may_have_missed(const Hearing& hearing, const Take& take, Window window) {
   return Miss(hearing, take, window).is_excused();
+}
+
+bool control_meets_a_fault(const Hearing& hearing, const Take& take, Window window) {
+  return Miss(hearing, take, window).control_meets_a_fault();
 }
 
 }  // namespace fabric::lab

@@ -69,6 +69,19 @@ TEST(Excuses, WhereTimesDoNotBindOnlyACancelThatWasUnderWayAtTheCutMayBeTooLate)
   EXPECT_THAT(cancelled_take_fires(no_fault, 134, false), ElementsAre("withdrawn_fired"));
 }
 
+TEST(Excuses, LossOnTheWayOfControlExcusesOnlyACancelThatWasUnderWayAtTheCut) {
+  const auto loses = [](const std::string& node) {
+    return [node](Stage& stage) {
+      const LinkId link = stage.plant().processes[stage.plant().process_ids.at(node)].ports[0].link;
+      stage.judge().note(
+          {.kind = Kind::loss, .from = stage.due(100), .until = stage.due(140), .links = {link}});
+    };
+  };
+  EXPECT_THAT(cancelled_take_fires(loses("out"), 130), IsEmpty());
+  EXPECT_THAT(cancelled_take_fires(loses("out"), 120), ElementsAre("withdrawn_fired"));
+  EXPECT_THAT(cancelled_take_fires(loses("in2"), 130), ElementsAre("withdrawn_fired"));
+}
+
 TEST(Excuses, NoFaultExcusesATakeThatAnAnswerSaidWasStopped) {
   const auto sure = [](Kind kind, const std::vector<std::string>& processes) {
     return cancelled_take_fires([&](Stage& stage) {
