@@ -69,8 +69,9 @@ class Switcher {
   // With `last_chance` it must not say wait. A node that stalls skips frames.
   virtual RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) = 0;
 
-  // Whether a take would cut on this frame, which is due, but for media that should be about to come.
-  virtual bool awaits_media(DestinationId /*destination*/, FrameNumber /*frame*/) { return false; }
+  // Whether a take would cut on this frame, which is due, but for media or an entry that should be about to
+  // come.
+  virtual bool awaits_take(DestinationId /*destination*/, FrameNumber /*frame*/) { return false; }
 
   // The frame is in the ring, with the route last chosen.
   virtual void played(LocalTime now, const OutputFrame& frame) = 0;

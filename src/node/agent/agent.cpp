@@ -62,9 +62,9 @@ RouteChoice Agent::choose(DestinationId destination, FrameNumber frame, bool las
   return crosspoints_[slot].choose(frame, last_chance);
 }
 
-bool Agent::awaits_media(DestinationId destination, FrameNumber frame) {
+bool Agent::awaits_take(DestinationId destination, FrameNumber frame) {
   const std::uint32_t slot = slots_[destination];
-  return frame >= lines_[slot].attention && crosspoints_[slot].awaits_media(frame);
+  return frame >= lines_[slot].attention && crosspoints_[slot].awaits_take(frame);
 }
 
 void Agent::played(LocalTime now, const OutputFrame& frame) {
@@ -148,7 +148,7 @@ void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
     Flows flows = decode_flows(rest.first(plant_->destinations[destination].levels.size()));
     rest = rest.subspan(flows.size());
     if (!is_sound(destination, flows)) continue;  // the leader will reject this route
-    crosspoints_[slots_[destination]].hint(hint.key(), flows, now, not_before);
+    crosspoints_[slots_[destination]].hint(hint.key(), flows, now, not_before, decode_time(hint.overdue()));
     refresh(slots_[destination]);
     if (first_word)
       arrivals_.await(destination, flows, first_due(plant_->destinations[destination], not_before));

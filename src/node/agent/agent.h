@@ -42,7 +42,7 @@ class Agent final : public Switcher {
   void count(const CounterSink& sink) const;
 
   RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
-  bool awaits_media(DestinationId destination, FrameNumber frame) override;
+  bool awaits_take(DestinationId destination, FrameNumber frame) override;
   void played(LocalTime now, const OutputFrame& frame) override;
 
   // An activation that arrived at this node. Without a lease it is rejected at once.

@@ -102,7 +102,7 @@ void Crosspoint::accept_vouching(const Timeline& older) {
   }
 }
 
-void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before) {
+void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue) {
   if (std::ranges::count(timeline_.takes, key, &Take::key) != 0) return;
   const PlantTime soonest = std::clamp(not_before, now, now + timing::kRequestLife);
   FrameNumber from = first_due(spec_, not_before);
@@ -112,11 +112,13 @@ void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_be
     hints_.erase(known);
   }
   if (hints_.size() == kMaxHints) hints_.erase(hints_.begin());
-  hints_.push_back({.key = key,
-                    .flows = std::move(flows),
-                    .from = from,
-                    .wait_until = first_due(spec_, soonest + timing::kHintWait),
-                    .expires = first_due(spec_, soonest + timing::kHintLife)});
+  hints_.push_back(
+      {.key = key,
+       .flows = std::move(flows),
+       .from = from,
+       .wait_until = first_due(spec_, soonest + timing::kHintWait),
+       .expires = first_due(spec_, soonest + timing::kHintLife),
+       .rescued = overdue == PlantTime{} ? kNever : first_due(spec_, std::max(overdue, now + kWriteAhead))});
 }
 
 RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
@@ -136,11 +138,11 @@ RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
 }
 
 // A source that has made a take miss once is not waited for again.
-bool Crosspoint::awaits_media(FrameNumber frame) {
+bool Crosspoint::awaits_take(FrameNumber frame) {
   for (std::size_t i = 0; !active_.empty() && i < runs_.size(); ++i) {
     if (fires_on(i, frame) && !runs_[i].starved_since) return !prepare_cut(frame, true);
   }
-  return false;
+  return std::ranges::count(hints_, frame, &Hint::rescued) != 0;
 }
 
 bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {

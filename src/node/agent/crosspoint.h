@@ -22,11 +22,11 @@ class Crosspoint {
   Crosspoint(DestinationId id, const Destination& spec, MediaAccess& media, TakeCounts& counts);
 
   void update(Timeline timeline, PlantTime now = {});
-  void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before);
+  void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {});
   void forget_revision() { timeline_.revision = 0; }
 
   RouteChoice choose(FrameNumber frame, bool last_chance);
-  bool awaits_media(FrameNumber frame);
+  bool awaits_take(FrameNumber frame);
   void played(FrameNumber frame);
 
   // Holds what is played, about to be played or hinted, and releases the rest.
@@ -68,6 +68,7 @@ class Crosspoint {
     FrameNumber from;
     FrameNumber wait_until;
     FrameNumber expires;
+    FrameNumber rescued = kNever;  // the frame that may wait a moment past its time for the entry
   };
   struct Hold {
     FlowId flow = kNoFlow;

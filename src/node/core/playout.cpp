@@ -15,9 +15,10 @@ constexpr Nanos kLatest = 100ms;
 // time.
 constexpr Nanos kLatestWhenSwamped = 5ms;
 
-// A cut whose media is a moment late is better written that late than split from its salvo. No margin counts
+// A cut whose media or entry is a moment late is better written that late than missed. No margin counts
 // on this, and it ends well inside the 5 ms within which a frame is on time.
 constexpr Nanos kRescue = 3ms;
+constexpr Nanos kOnTime = 5ms;
 constexpr Nanos kRescuePause = 250us;
 
 // A ring whose last frame is further ahead than this is from a plant that kept another time.
@@ -151,9 +152,9 @@ LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
       begin_frame(group, frame);
     }
     while (time >= group.due - write_ahead_.used()) {
-      // After a stall, the joins may only now be leaving.
-      if (group.tried != group.frame && time > group.rescue_until) group.rescue_until = time + kRescue;
-      group.rescues = time >= group.due && time < group.rescue_until;
+      // After a stall the frame is late anyway, and the joins may only now be leaving.
+      if (group.tried != group.frame && time > group.due + kOnTime) group.rescue_until = time + kRescue;
+      group.rescues = time >= group.due && time + clock_.rough_bound(now) < group.rescue_until;
       output_ready(now, switcher, group, time >= group.due + (SABOTAGED("playout-waits") ? 20ms : 0ms));
       group.tried = group.frame;
       if (!group.waiting.empty()) break;
@@ -189,7 +190,7 @@ void Playout::output_ready(LocalTime now, Switcher& switcher, Group& group, bool
   settled_.clear();
   std::erase_if(group.waiting, [&](std::size_t index) {
     // Plain RTP is paced from the due time, and cannot wait.
-    if (group.rescues && !outputs_[index].sent_out && switcher.awaits_media(outputs_[index].id, group.frame))
+    if (group.rescues && !outputs_[index].sent_out && switcher.awaits_take(outputs_[index].id, group.frame))
       return false;
     const RouteChoice choice = switcher.choose(outputs_[index].id, group.frame, last_chance);
     if (choice.wait && !last_chance) return false;

@@ -59,7 +59,7 @@ class Playout {
     PlantTime due;
     FrameNumber tried;
     PlantTime no_use_before;  // in waking for it
-    PlantTime rescue_until;   // of cuts that lack their media
+    PlantTime rescue_until;   // of cuts that lack their media or their entry
     bool rescues = false;
     PlantTime next_try;
     std::vector<std::pair<const Packing*, FrameParts>> parts;  // by level, for the packing last seen there

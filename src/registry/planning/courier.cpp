@@ -63,6 +63,10 @@ std::optional<Hinted> Courier::hint(const SalvoRequest& request, const Plan& pla
   hint.set_key(digest(request.id));
   hint.set_not_before(epoch_ns(hinted.not_before));
   const bool several = routes.size() > 1;
+  if (routes.size() == 1) {
+    const bool named = request.frame || plan.result.time != PlantTime{};
+    hint.set_overdue(epoch_ns(hinted.not_before + (named ? 0ns : kDoubt + timing::kWakeUp)));
+  }
   bool sure = routes.size() == request.routes.size();
   for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
     hint.clear_destinations();

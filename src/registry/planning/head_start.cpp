@@ -216,23 +216,37 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
 }
 
 Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& request, const Plan& plan) {
-  std::vector<std::pair<Nanos, std::size_t>> unaided;  // the time with no head start, and the route
+  struct Aided {
+    std::array<Nanos, 3> times;  // with no head start; of the hint; of the word to its farthest source
+    std::size_t route = 0;
+  };
+  const std::vector<Transit::Times>& word = context.transit.from(sender);
+  std::vector<Aided> aided;
   Nanos latest{0};
   for (std::size_t i = 0; i < request.routes.size(); ++i) {
     if (plan.result.routes[i].state != TakeState::accepted) continue;
     const ProcessId node = context.plant.destinations[request.routes[i].destination].node;
-    const Nanos time = context.transit.between(sender, node).value_or(0ns) + plan.fetch[i];
+    const Nanos hint = word[node].most.value_or(0ns);
+    const Nanos time = hint + plan.fetch[i];
     if (time <= latest) continue;
     if (gets_head_start(context, request, plan, i) && plan.fetch[i] > 0ns && !plan.moving) {
-      unaided.emplace_back(time, i);
+      Nanos to_source{0};
+      for (const FlowId flow : request.routes[i].flows) {
+        if (is_flow(flow))
+          to_source = std::max(to_source, word[context.transit.paths().origin(flow)].most.value_or(0ns));
+      }
+      aided.push_back({{time, hint, to_source}, i});
     } else {
       latest = time;
     }
   }
-  std::ranges::sort(unaided, std::greater{});
-  for (const auto& [time, route] : unaided) {
-    if (time <= latest) break;
-    latest = std::max(latest, time - time_saved(context, sender, request.routes[route]));
+  // Routes that are alike in all three times gain alike, so a few stand for the rest.
+  constexpr std::size_t kFew = 4;
+  std::ranges::sort(aided, std::greater{}, &Aided::times);
+  for (std::size_t i = 0; i < aided.size() && aided[i].times.front() > latest; ++i) {
+    if (i >= kFew && aided[i].times == aided[i - kFew].times) continue;
+    latest = std::max(latest,
+                      aided[i].times.front() - time_saved(context, sender, request.routes[aided[i].route]));
   }
   return latest;
 }

@@ -109,12 +109,12 @@ TEST_F(Takes, AwaitsMediaOnlyOnItsFrameAndOnlyOnce) {
   absent = {2};
   push({take(1, 105, {2, 3})});
   play_through(104);
-  EXPECT_FALSE(crosspoint.awaits_media({106}));
-  EXPECT_TRUE(crosspoint.awaits_media({105}));
+  EXPECT_FALSE(crosspoint.awaits_take({106}));
+  EXPECT_TRUE(crosspoint.awaits_take({105}));
   play_through(105);
   push({renamed(take(1, 105, {2, 3}), 110)});
   play_through(109);
-  EXPECT_FALSE(crosspoint.awaits_media({110}));
+  EXPECT_FALSE(crosspoint.awaits_take({110}));
 }
 
 TEST_F(Takes, AHintHoldsBackFramesFromTheEarliestCutThatItExpects) {

@@ -124,6 +124,24 @@ TEST_F(Lead, MediaThatIsAMomentLateStillCutsOnItsFrame) {
   EXPECT_EQ(missed(), 0);
 }
 
+TEST_F(Lead, ASingleTakeWhoseEntryIsAMomentLateStillCutsOnItsFrame) {
+  std::vector<std::pair<ProcessId, std::string>> pushes;
+  tap = [&](ProcessId from, ProcessId to, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    if (to != process("out1") || !message.parse(bytes) || !message->has_push()) return true;
+    pushes.emplace_back(from, bytes);
+    return false;
+  };
+  const TrueTime sent = sim.now();
+  const Answer answer = submit(leader(), {.id = "a", .routes = {route("mon1", "cam2")}});
+  sim.run_until(sent + lead(answer) + 1500us);
+  for (const auto& [from, bytes] : pushes) deliver(from, process("out1"), bytes);
+  tap = nullptr;
+  run(10ms);
+  EXPECT_EQ(playing("mon1"), "cam2 cam2");
+  EXPECT_EQ(missed(), 0);
+}
+
 // The wall is 60 ms from the hub, where the registry is.
 constexpr std::string_view kFarWall = R"(
   house_rate = 50
