@@ -106,9 +106,11 @@ void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_be
   if (std::ranges::count(timeline_.takes, key, &Take::key) != 0) return;
   const PlantTime soonest = std::clamp(not_before, now, now + timing::kRequestLife);
   FrameNumber from = first_due(spec_, not_before);
-  // The leader may be counting on an earlier one.
+  // The leader may be counting on an earlier one. Repeats mean trouble, which a moment's wait will not
+  // outlast.
   if (const auto known = std::ranges::find(hints_, key, &Hint::key); known != hints_.end()) {
     from = std::min(from, known->from);
+    overdue = {};
     hints_.erase(known);
   }
   if (hints_.size() == kMaxHints) hints_.erase(hints_.begin());
