@@ -15,6 +15,11 @@ namespace {
 constexpr double kNanosPerPacket = 400;
 constexpr double kNanosPerByte = 0.7;
 
+// A big picture costs under half as much for each byte, and its jobs run on several threads, if they have
+// CPUs.
+constexpr std::int64_t kBigBitRate = 250'000'000;  // none of the others comes to this, with its labels
+constexpr double kBigShare = 0.3;
+
 // A salvo's margin for noise covers this much of it. More needs memory that has not been touched yet, and
 // takes up to three times as long.
 constexpr Nanos kUsualWork = 9ms;
@@ -222,7 +227,11 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     const std::int64_t spare = plant_.links[demand.way / 2].capacity - trees_.load(demand.way) - all;
     worst = std::max(worst, static_cast<double>(joining_[demand.way]) /
                                 static_cast<double>(std::max<std::int64_t>(spare, 1)));
+    const bool spread = demand.bit_rate >= kBigBitRate &&
+                        paths_.strain(trees_.sender(demand.way)) == Strain::none &&
+                        paths_.strain(trees_.sender(demand.way ^ 1)) == Strain::none;
     const double share =
+        (spread ? kBigShare : 1) *
         (kNanosPerPacket * demand.packet_rate + kNanosPerByte * static_cast<double>(demand.bit_rate) / 8) /
         kNanosPerSecond;
     const auto work = std::chrono::duration_cast<Nanos>(mean_depth * share);

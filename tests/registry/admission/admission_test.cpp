@@ -287,6 +287,27 @@ TEST(Admission, LarkspursColdSalvoNeedsNoTimeForItsProcessesButOneOfEveryDestina
   EXPECT_LT(longest, 60ms) << "by then it needs no backfill";
 }
 
+TEST(Admission, ASalvoOfBigPicturesStillGetsBackfill) {
+  Bench bench{parse_plant(R"(
+    formats.hd = { width = 1920, height = 1080, depth = 10 }
+    defaults.link.capacity = "100Gbit/s"
+    registry = [{ name = "registry" }]
+    router = [{ name = "hub" }]
+    node = [{ name = "{in,out}" }]
+    link = [{ a = "hub", b = ["registry", "in", "out"] }]
+    source = [{ name = "cam{1..8}", node = "in", video = "hd" }]
+    destination = [{ name = "mon{1..8}", node = "out", video = "hd", link_offset = "40ms", plane = "red" }])")};
+  bench.admission.begin_salvo();
+  Backfill last;
+  for (DestinationId id = 0; id < 8; ++id) {
+    const Route& route = bench.plant.sources[id].flows;
+    last = bench.admission.add_backfill(id, bench.admission.check(id, route).fetch);
+    bench.reserve(id, route, Use::planned);
+  }
+  EXPECT_GT(bench.admission.time_for(last), 25ms);
+  EXPECT_LT(bench.admission.time_for(last), 50ms);
+}
+
 TEST(CheckPlant, FindsNothingInTheShippedPlants) {
   EXPECT_EQ(findings(load_plant(FABRIC_SOURCE_DIR "/plants/demo.toml")), "");
   EXPECT_EQ(findings(load_plant(FABRIC_SOURCE_DIR "/plants/larkspur.toml")), "");
