@@ -11,6 +11,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Appointments, and a node's wake-ups](appointments.md)
 - [Runs: fewer bytes, fewer times](runs.md), with [`single-packets`](../experiments/single-packets), [`held-runs`](../experiments/held-runs)
 - [Big pictures on every core](shards.md), with [`router-per-shard`](../experiments/router-per-shard)
+- [Big pictures: fewer passes over each byte](big-passes.md), with [`big-passes`](../experiments/big-passes)
 - [Choosing among equal paths](paths.md)
 - [Putting a foreign stream on the timeline](foreign-streams.md)
 - [Believing a foreign sender only as far as its stream bears it out](untrusted-senders.md)

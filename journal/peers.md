@@ -187,3 +187,16 @@ Two rounds of 1.5 s on an 8-core Zen 5 machine, with 4 CPUs for each relay. It h
 
 **Twice is still not met from 100 to 100.** With small packets the routers are now 8% of the cost, the input node 36% and the output node 54%, so what is left is the two sockets' work measured above.
 Threads do not lower a cost for each core, and nothing new was tried on it.
+
+## After huge rings and fewer wake-ups
+
+Two rounds of 2 s from 100 to 100, in turn with the build from before them, on an 8-core Zen 5 machine whose host was busy. Thousands of packets for each second of CPU:
+
+| Bytes | Baseline | Before | After | With `burst` at 16 ms |
+|---|---|---|---|---|
+| 108 | 122 to 134 | 158, 169 | 155, 162 | 214, 222 |
+| 1,164 | 104 to 113 | 113, 131 | 113, 122 | 142, 140 |
+
+**Nothing moved, and twice the baseline is still missed.** With small packets, the output node's `sendmmsg` is 53% of all the samples and the input node's `recvmmsg` 22%. That is 4.8 us a packet, where twice the
+baseline allows 4.0 for everything. All of our own code is 15%. With large ones the two calls are 50%, the trunks' calls 16%, and our copies 8%. No call or wake-up is made for a single packet: inputs are read ten or more at a time,
+and outputs share calls. The ways of calling the kernel were compared [above](#the-floor-that-the-kernel-sets), and were not tried again. Only longer bursts gain, and at the most that AES67 allows they give 1.75 and 1.27 times the baseline.

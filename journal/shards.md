@@ -89,7 +89,6 @@ there. `hd-router` now prints the bare loop's figure for that reason. These runs
 
 ## Left
 
-- An output node still copies each picture twice. Writing packets straight into the ring would save a sixth of its time, but a slot would then be written before its route is settled.
-- Plain RTP inputs are read by the machine's thread.
+- Copies in nodes, plain RTP inputs and a salvo's backfill were [taken up later](big-passes.md).
 - On a real interface, GRO may join the end of one stream's batch to the start of another's, which then arrives by the wrong socket and may be overtaken. That costs at most a needless repair. It was not tested.
   All trunk traffic between two processes also has one pair of ports, so an interface gives it one receive queue.
