@@ -354,7 +354,7 @@ These were made by that reader, and have had no second reading.
 
 | Change | Why |
 |---|---|
-| looser: a plant has filled its CPUs at half of them, not two thirds | One that has shed a plane settles at 54% to 66% of all but one, and then rightly shows `single`. |
+| looser: a plant has filled its CPUs at 45% of them, not two thirds | One that has shed a plane settles at 57% to 66% of all but one, or a sixth lower without real-time priority, and then rightly shows `single`. |
 | looser: a cancel that was under way at the cut may be too late if a fault lay on a shortest way of control | In seed 93001220, 68% loss held one up for 237 ms, and the answer was true. Control keeps to the shortest way even when that is lossy. The same already excuses a split. |
 | stricter: with `cpus`, a drill waits 15 s for the launch, not 60 | A plant on too few CPUs may never be all live at once, and the run seemed to hang. |
 | `swamped-node` gets its losses from a delay; `starved-node` is its first form | That form failed at first because the node's links timed out, which is mended. Both have the limits on other nodes. |

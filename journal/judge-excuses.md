@@ -23,7 +23,7 @@ One stranger on one pinned CPU of 32 therefore excuses nothing. We took the stri
 | a plane was too slow if the product's `readiness` said so | only if the judge's own, rounded-up figure agrees. An exact copy would share the product's mistakes, and the rounded one alone would excuse more than before |
 | with no fault, any cancel within up to 550 ms of the cut could be too late | only one that was under way at the cut, or whose node was silent for 1 s |
 | `failed` could outlast an acknowledgement, and any acknowledgement cleared any destination | neither |
-| `cpus` excused a missing plane | using half of the CPUs does. It was two thirds until shedding learned to settle lower |
+| `cpus` excused a missing plane | using 45% of the CPUs does. It was two thirds until shedding learned to settle lower |
 | any failing seed showed that a planted bug was found | only the violation that it is known to cause |
 
 Of 2,000 fresh seeds, two failed afterwards. Both were clock mutes, and the one that we replayed failed before too.

@@ -23,7 +23,7 @@ constexpr Nanos kLongestSqueezedStart = 15s;  // on too few CPUs it may never be
 constexpr Nanos kLongestLookups = 60s;
 constexpr Nanos kStep = 20ms;
 constexpr Nanos kLivePoll = 200ms;
-constexpr double kFullShare = 0.5;  // of its CPUs: a plant that has shed a plane settles above this
+constexpr double kFullShare = 0.45;  // of its CPUs: a plant that has shed a plane settles above this
 constexpr std::size_t kViolationsShown = 10;
 
 // 90 kHz and 48 kHz timestamps wrap together every 2^32 / 6,000 seconds. This is one such time, in 2027.

@@ -96,7 +96,7 @@ void StrainGauge::note_share(double cpu_share, Nanos elapsed) {
   const bool pressed = age_ < late_at_ + kLately && lasting_share() > full_at_;
   const bool refilled = age_ < relieved_at_ + kRelapse && recent_share_ > full_at_;
   if (pressed || refilled) full_until_ = age_ + kShortestHold / 2;
-  full_ = age_ < full_until_ || (full_ && recent_share_ > full_at_ - kMarkStep);
+  full_ = age_ < full_until_ || (full_ && recent_share_ > full_at_ - kMarkStep / 2);
 }
 
 // A process that only stalls is on time between stalls. One that is overloaded hardly ever is, or soon will

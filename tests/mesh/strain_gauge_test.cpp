@@ -109,7 +109,7 @@ TEST_F(Gauge, ARelapseLowersTheMarkForAWhile) {
   EXPECT_LT(run_until(Strain::none, 0ms), 1100ms);
   run_until(Strain::overloaded, 5ms);
   EXPECT_LT(run_until(Strain::full, 0ms), 2100ms);
-  share = 0.57;
+  share = 0.6;
   const Nanos held = run_until(Strain::none, 0ms);
   EXPECT_GT(held, 2s);
   EXPECT_LT(held, 10s);
