@@ -13,7 +13,6 @@ using namespace clock;
 namespace {
 
 constexpr Nanos kUpdatePeriod = kBeatPeriod / 2;
-constexpr Nanos kShortTrip = 30ms;
 constexpr Nanos kAnnouncePeriod = 1s;
 
 // Later than a founder's move to the most central router, and than any rival founder's defeat, as a rule.
@@ -242,30 +241,6 @@ void Clock::check_links(LocalTime now) {
   if (custody_.running() && !custody_.continues(neighbours_)) end_run();
 }
 
-// Each of two clocks can have a narrow bound, and be far from the other, if the root has stepped between
-// them.
-void Clock::compare_times(LocalTime now) {
-  for (Neighbour& neighbour : neighbours_) {
-    if (const auto accord = follower_.accords(now, neighbour)) neighbour.on_comparison(now, *accord);
-  }
-}
-
-// If it and its neighbours all do, then links that are measured join them.
-bool Clock::hears_one_root(LocalTime now) const {
-  std::optional<Era> era;
-  const auto is_joined = [&](const Timescale& timescale, BaseTime time) {
-    era = era.value_or(timescale.era);
-    const bool bridged = era->previous == timescale.era.id || era->id == timescale.era.previous;
-    return (era->same(timescale.era) || bridged) && time - timescale.beat < assumed_.root_timeout() / 2;
-  };
-  const Timescale& own = follower_.timescale();
-  if (follower_.has_time() && !is_joined(own, own.base.value_at(now))) return false;
-  return std::ranges::all_of(neighbours_, [&](const Neighbour& neighbour) {
-    const Timescale* theirs = neighbour.only_listens() ? nullptr : neighbour.timescale(now);
-    return theirs == nullptr || is_joined(*theirs, theirs->base.value);
-  });
-}
-
 void Clock::turn_dial(LocalTime now) {
   if (!follower_.has_time()) return;
   const Timescale& timescale = follower_.timescale();
@@ -355,61 +330,6 @@ bool Clock::awaits_testimony(ProcessId a, ProcessId b, PlantTime end) const {
          rifts_.heard_lately(latest_ - assumed_.showing() - assumed_.longest_link, end);
 }
 
-// Hosts' bounds hold however the links between them behave.
-bool Clock::gates_nothing() const {
-  return (hosted_sources_ && on_hosts()) || SABOTAGED("clock-skips-confirmation") ||
-         SABOTAGED("clock-ignores-rifts") || SABOTAGED("clock-follows-steps");
-}
-
-// Media moves to a link that is new, or back from a silence, before it is measured. It may lean on the
-// others.
-unsigned Clock::flaws_of(LocalTime now, const Neighbour& neighbour) const {
-  const Vigil& vigil = neighbour.vigil();
-  if (vigil.blunt()) return ClockStamp::thin;
-  if (vigil.objects(now)) return ClockStamp::void_ | ClockStamp::objected;
-  if (vigil.broken(now, neighbour.link())) return now < adrift_until_ ? ClockStamp::void_ : ClockStamp::thin;
-  return vigil.thin(now) ? ClockStamp::thin : 0;
-}
-
-// A source has limited its word by its own link already.
-ClockStamp::Gate Clock::gate_in(LocalTime now, PortId port) const {
-  if ((asker_.watched() >> port & 1) == 0 || gates_nothing()) return {};
-  const Neighbour& neighbour = neighbours_[port];
-  const Vigil& vigil = neighbour.vigil();
-  const unsigned flaws = flaws_of(now, neighbour);
-  if (!neighbour.is_router()) return ClockStamp::Gate(flaws);
-  const bool outward = follower_.ranking().reach(neighbour.peer()) <= follower_.ranking().reach(self_);
-  if ((flaws & ClockStamp::void_) != 0) return ClockStamp::Gate::broken(outward, vigil.objects(now));
-  if (!neighbour.peer_watches() || !vigil.can_vouch(now, neighbour.link())) return ClockStamp::Gate(flaws);
-  if (!locked() || stepped_) return ClockStamp::Gate::broken(outward, false);
-  if (outward && vigil.long_late()) return ClockStamp::Gate::broken(outward, true);
-  const Nanos bound = held_bound(now);
-  // On a long link some noise is always waiting to be cleared, and there is time for testimony instead.
-  const Nanos trip = to_nanos(2 * neighbour.link().one_way());
-  const bool wary = trip < kShortTrip || vigil.long_late() ||
-                    rifts_.heard_lately(now - trip - kShortTrip, PlantTime::max());
-  const LocalTime sure = wary ? vigil.surely_through() : vigil.through();
-  const PlantTime through = plant_time(sure) - bound;
-  const PlantTime further = plant_time(vigil.through_barring_noise()) - bound;
-  const unsigned objection = vigil.late() ? ClockStamp::objected : 0;
-  if ((!vigil.late() && sure == vigil.through()) || !asker_.is_awaited(through, further))
-    return ClockStamp::Gate(flaws | objection, through);
-  return ClockStamp::Gate(flaws | objection | ClockStamp::thin, further);
-}
-
-// By the link in that plane that agreed last, since the router at the end of any other has a gate too.
-ClockStamp::Gate Clock::gate_out(LocalTime now, Plane plane) const {
-  if (gates_nothing()) return {};
-  const auto rank = [&](const Neighbour& each) {
-    const bool vouches = each.vigil().can_vouch(now, each.link());
-    return std::tuple(!each.carries(plane), !vouches, now - each.link().confirmed());
-  };
-  const auto best = std::ranges::min_element(neighbours_, {}, rank);
-  if (best == neighbours_.end() || !best->carries(plane)) return ClockStamp::Gate(ClockStamp::void_);
-  if (!best->vigil().can_vouch(now, best->link())) return ClockStamp::Gate(flaws_of(now, *best));
-  return ClockStamp::Gate(flaws_of(now, *best), plant_time(best->link().confirmed()));
-}
-
 bool Clock::has_lost_time(LocalTime now) const {
   return is_set_back(now) || leap(now) > (stepped_ ? 0ns : kLongStall);
 }
@@ -455,16 +375,6 @@ ClockStamp Clock::stamp(LocalTime now) const {
 PlantTime Clock::confirmed_through(LocalTime now) const {
   if (!confirmed(now) || !follower_.trusted()) return plant_time(now);
   return plant_time(SABOTAGED("clock-skips-confirmation") ? now + 1s : custody_.through());
-}
-
-PlantTime Clock::confirmed_in_all_planes(LocalTime now) const {
-  constexpr Nanos kLately = 15ms;  // since it last agreed
-  PlantTime through = confirmed_through(now);
-  for (const Neighbour& neighbour : neighbours_) {
-    const LocalTime agreed = neighbour.link().confirmed();
-    if (abs(now - agreed) < kLately && !gates_nothing()) through = std::min(through, plant_time(agreed));
-  }
-  return through;
 }
 
 ClockState Clock::state(LocalTime now) const {
