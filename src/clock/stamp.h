@@ -166,6 +166,14 @@ class ClockLedger {
   // Call at every wake-up. A stamp's time wraps, and is taken to be near this.
   void advance(PlantTime now) { now_ = epoch_ns(now) >> ClockStamp::kTimeShift; }
 
+  // Fetches what note() will write.
+  void expect(const ClockStamp& stamp) const {
+    if (stamp.clock() >= clocks_.size()) return;
+    const Record& record = clocks_[stamp.clock()];
+    __builtin_prefetch(&record.objected, 1);
+    __builtin_prefetch(&record.runs[stamp.run() % record.runs.size()].any, 1);
+  }
+
   // Call for every run, repeats too. Those of one clock come together, and mostly say the same.
   void note(const ClockStamp& stamp, Plane plane) {
     if (ClockStamp& last = last_[static_cast<int>(plane)]; stamp != last) note_news(last = stamp, plane);

@@ -35,7 +35,10 @@ void Feeds::receive(std::span<const Run> runs, bool live) {
   const auto expect_store = [&](const Run& run) {
     if (index_of(run) != kNotHeld) lines_[index_of(run)].feed.expect_store(run);
   };
-  for (const Run& run : runs) expect_feed(streams_.flow(run.stream));
+  for (const Run& run : runs) {
+    expect_feed(streams_.flow(run.stream));
+    ledger_.expect({run.stamp});
+  }
   for (std::size_t at = 0; at < std::min(kLead, runs.size()); ++at) expect_store(runs[at]);
   for (std::size_t at = 0; at < runs.size(); ++at) {
     if (at + kLead < runs.size()) expect_store(runs[at + kLead]);

@@ -29,9 +29,6 @@ constexpr std::size_t kFeedsLead = 3;  // destinations
 // Big pictures are drawn so many at a time, and then published.
 constexpr std::size_t kDrawnTogether = 8;
 
-// Of the time that a frame has in hand, what it may give up to share a wake-up.
-Nanos time_to_share(Nanos in_hand) { return in_hand > kWriteAhead ? 0ns : std::max(in_hand / 2, 0ns); }
-
 bool fits(const Format& flow, const Format& level) {
   if (flow.essence != level.essence) return false;
   if (flow.essence == Essence::audio) return flow.instant_bytes() == level.instant_bytes();
@@ -108,10 +105,16 @@ void Playout::begin_frame(Group& group, FrameNumber frame) const {
   group.parts.assign(group.formats.size(), {});
 }
 
+// Of the time that a frame has in hand, what it may give up to share a wake-up. A node that writes ahead for
+// its stalls needs it all, unless they come of too many wake-ups on its host.
+Nanos Playout::time_to_share(Nanos in_hand) const {
+  return in_hand > kWriteAhead && strain_ < Strain::full ? 0ns : std::max(in_hand / 2, 0ns);
+}
+
 // When the first of those that wait can be written, with any that are just behind it. A node that stalls
 // takes what comes sooner than planned too.
 PlantTime Playout::worth_trying_at(const Group& group) const {
-  const bool stalls = write_ahead_.used() > kWriteAhead;
+  const bool stalls = write_ahead_.used() > kWriteAhead && strain_ < Strain::full;
   const auto ready_after = [&](std::size_t index) {
     return std::max(stalls ? 0ns : outputs_[index].comes_after, outputs_[index].told_after);
   };
@@ -146,7 +149,7 @@ LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
   if (groups_.empty() || !clock_.locked() || clock_.may_be_far_ahead()) return LocalTime::max();
   const PlantTime time = clock_.plant_time(now) + clock_.output_lead();
   for (Group& group : groups_) {
-    if (time - group.due > (swamped_ ? kLatestWhenSwamped : kLatest)) {
+    if (time - group.due > (strain_ == Strain::swamped ? kLatestWhenSwamped : kLatest)) {
       const FrameNumber frame = frame_to_resume_at(group, time);
       if (group.frame != FrameNumber{}) frames_skipped_ += (frame - group.frame) * group.members.size();
       begin_frame(group, frame);
@@ -162,7 +165,8 @@ LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
     }
     // A frame that should have come is tried again halfway to its time: when many do, the host is short of
     // CPU. A node that writes further ahead must not sleep through most of that.
-    const Nanos half = time < group.due - kWriteAhead ? 0ns : (group.due - time) / 2;
+    const Nanos half =
+        time < group.due - kWriteAhead && strain_ < Strain::full ? 0ns : (group.due - time) / 2;
     const bool overdue = group.tried == group.frame && group.no_use_before <= time;
     const Nanos pause = overdue ? std::max<Nanos>(2ms, half) : 0ns;
     group.next_try = time >= group.due ? time + kRescuePause

@@ -8,6 +8,7 @@
 #include "node/core/feeds.h"
 #include "node/core/ring_writer.h"
 #include "node/core/write_ahead.h"
+#include "plant/strain.h"
 
 namespace fabric {
 
@@ -28,7 +29,8 @@ class Playout {
     outputs_[index_of_[destination]].comes_after = time;
   }
 
-  void set_swamped(bool swamped) { swamped_ = swamped; }
+  void set_strain(Strain strain) { strain_ = strain; }
+
   WriteAhead& write_ahead() { return write_ahead_; }
   const WriteAhead& write_ahead() const { return write_ahead_; }
 
@@ -80,6 +82,7 @@ class Playout {
   };
 
   void begin_frame(Group& group, FrameNumber frame) const;
+  Nanos time_to_share(Nanos in_hand) const;
   PlantTime worth_trying_at(const Group& group) const;
   PlantTime shared_wake(PlantTime anyway) const;
   FrameNumber frame_to_resume_at(const Group& group, PlantTime time) const;
@@ -101,6 +104,7 @@ class Playout {
   RingWriter ring_;
   BigSlots big_slots_{io_, feeds_, ring_};
   WriteAhead write_ahead_;
+  Strain strain_ = Strain::none;
   std::vector<Output> outputs_;
   std::vector<std::uint32_t> index_of_;  // by destination
   std::vector<Group> groups_;
@@ -108,7 +112,6 @@ class Playout {
   std::array<OutputLevel, kMaxLevels> levels_;
   std::array<Part, kMaxLevels> parts_{};
   mutable PlantTime told_by_;  // the frame being put together waits for testimony until then
-  bool swamped_ = false;
   std::uint64_t frames_written_ = 0;
   std::uint64_t frames_marked_ = 0;
   std::uint64_t frames_skipped_ = 0;
