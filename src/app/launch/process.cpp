@@ -8,6 +8,7 @@
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <future>
 
 #include "app/launch/access.h"
 #include "app/launch/edition.h"
@@ -96,6 +97,14 @@ void keep_what_is_needed(Plant& plant, ProcessId self) {
   prune(plant, self, first_catalog_digest(plant));
 }
 
+// What is kept of a plant lies scattered among the remains of its loading, and holds their pages. A new
+// thread has an empty heap to copy it to.
+std::shared_ptr<Plant> packed(const Plant& plant) {
+  const auto copy = std::async(std::launch::async, [&] { return std::make_shared<Plant>(plant); }).get();
+  if (keep_alive(plant)) copy->edition.owner = copy;
+  return copy;
+}
+
 // Trimming takes the lock of the machine's arena, so the caller must not be left waiting for a CPU meanwhile.
 void give_back_heap(const ProcessOptions& options) {
   if (options.real_time) runtime::run_in_real_time(runtime::Urgency::control);
@@ -126,13 +135,14 @@ int run_process(ProcessOptions options) {
   start_log(options.name, options.plant.json);
   std::optional<runtime::LeanLoading> loading;
   if (options.role != Role::registry) loading.emplace();
-  const std::shared_ptr<Plant> first = starting_edition(options.plant, true);
+  std::shared_ptr<Plant> first = starting_edition(options.plant, true);
+  const ProcessId self = find_self(*first, options);
+  const Credentials credentials = credentials_for(*first, {self}, options.plant.credentials);
+  if (credentials) check_certificate(*credentials, first->processes[self]);
+  if (routes_between_hosts(*first, self) && !options.insist_on_real_time) options.real_time = false;
+  keep_what_is_needed(*first, self);
+  if (loading) first = packed(*first);
   Plant& plant = *first;
-  const ProcessId self = find_self(plant, options);
-  const Credentials credentials = credentials_for(plant, {self}, options.plant.credentials);
-  if (credentials) check_certificate(*credentials, plant.processes[self]);
-  if (routes_between_hosts(plant, self) && !options.insist_on_real_time) options.real_time = false;
-  keep_what_is_needed(plant, self);
   loading.reset();
   runtime::trim_heap();
   raise_file_limit();
