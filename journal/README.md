@@ -72,6 +72,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Baseline](baseline.md)
 - [The figures of release 0.4, beside the release before](figures-0.4.md)
 - [Larkspur on 12 cores](cores.md)
+- [The media path waits for memory](cold-memory.md), with [`huge-text`](../experiments/huge-text)
 - [The tail: stalls, margins and memory](stalls.md)
 - [Why big salvos missed their frame](salvo-tail.md), with [`scheduling`](../experiments/scheduling)
 - [CPUs that wake late](understudy.md), with [`understudy`](../experiments/understudy)
