@@ -38,7 +38,7 @@ class PictureBuffer final : public Buffer {
     if (added == 0) return Stored::repeated;
     const MutableBytes bytes = MutableBytes(*picture.bytes).first(format_.max_frame_bytes());
     wire::unpack_video(format_, packet.payload, bytes);
-    expect_store(bytes, packet.payload);
+    expect_next(bytes, packet.payload);
     return Stored::yes;
   }
 
@@ -92,7 +92,7 @@ class PictureBuffer final : public Buffer {
   }
 
   // A packet a little further on will need memory that is not in the cache.
-  void expect_store(Bytes picture, Bytes payload) const {
+  void expect_next(Bytes picture, Bytes payload) const {
     constexpr std::size_t kLead = 4;
     const wire::RowHeader header(&payload[wire::kSequenceBytes]);
     const std::size_t at = run_of(header).first + kLead * payload.size();
