@@ -10,6 +10,7 @@
 #include "host/runtime/layout.h"
 #include "host/runtime/shared_memory.h"
 #include "host/runtime/system.h"
+#include "host/security/durable_file.h"
 #include "plant/change.h"
 #include "web/api/plant_text.h"
 
@@ -51,13 +52,7 @@ void keep_edition(const fs::path& dir, const Plant& plant, bool replace) {
     const std::vector<std::uint64_t> kept = digests_in(read_kept_edition(dir));
     if (kept == plant.edition.digests || follows(kept, plant.edition)) return;
   }
-  const std::string record = record_of(plant);
-  const fs::path draft = edition_path(dir).concat(".new");
-  const Descriptor file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
-  const bool written = write(file.get(), record.data(), record.size()) == std::ssize(record);
-  checked(written ? fsync(file.get()) : -1, "cannot write " + draft.string());
-  fs::rename(draft, edition_path(dir));
-  checked(fsync(open_file(dir, O_RDONLY).get()), "cannot sync " + dir.string());
+  security::write_durably(edition_path(dir), record_of(plant), fs::perms{0644});
 }
 
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "host/security/certificates.h"
+#include "host/security/durable_file.h"
 #include "host/security/files.h"
 #include "host/security/openssl.h"
 
@@ -29,15 +30,10 @@ std::string text_in(const fs::path& file) {
   return text.str();
 }
 
-// In one step, since processes may be reading it. A file that is replaced keeps its permissions.
+// A file that is replaced keeps its permissions.
 void write_private(const fs::path& file, const std::string& text) {
-  const fs::path draft = fs::path(file).concat(".new");
-  std::ofstream stream(draft);
-  if (!stream) throw std::system_error(errno, std::generic_category(), "cannot write " + draft.string());
-  fs::permissions(draft,
-                  exists(file) ? status(file).permissions() : fs::perms::owner_read | fs::perms::owner_write);
-  if (!(stream << text << std::flush)) throw std::runtime_error("cannot write " + draft.string());
-  fs::rename(draft, file);
+  write_durably(file, text,
+                exists(file) ? status(file).permissions() : fs::perms::owner_read | fs::perms::owner_write);
 }
 
 }  // namespace
