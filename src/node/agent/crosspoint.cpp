@@ -40,6 +40,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   timeline_ = std::move(timeline);
   runs_ = std::move(runs);
   dropped_ = std::move(dropped);
+  lost_a_take_ = lost_a_take_ || std::ranges::count(dropped_, TakeState::lost, &Run::state) != 0;
   cut_frame_ = kNever;
   // If the take that replaced one has turned out to be cancelled, that one is wanted after all.
   for (std::size_t i = runs_.size(); i-- > 0;) {
@@ -224,6 +225,9 @@ void Crosspoint::played(FrameNumber frame) {
 // From the last take to the first, since a later one wins each level.
 void Crosspoint::note_cut(FrameNumber frame) {
   const bool resuming = is_resuming();  // then what is active has never played
+  // Nor has it if its first route has yet to come, and an earlier run may have fired a take that is
+  // withdrawn.
+  const bool in_doubt = lost_a_take_ && frame <= starts_;
   boost::container::small_vector<std::size_t, 4> firing;
   for (std::size_t i = runs_.size(); i-- > 0;) {
     if (fires_on(i, frame)) firing.push_back(i);
@@ -239,7 +243,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
       if (timeline_.takes[i].repair && !credited[level] && cut_[level] != active_[level])
         run.to[level] = cut_[level];
       if (run.to[level] == kKeepFlow) continue;
-      run.from[level] = resuming && is_inherited(level) ? kKeepFlow : active_[level];
+      run.from[level] = in_doubt || (resuming && is_inherited(level)) ? kKeepFlow : active_[level];
       credited[level] = true;
     }
     run.frame = frame;

@@ -114,6 +114,7 @@ class Crosspoint {
   Route active_;
   Route cut_;  // as chosen for `cut_frame_`
   FrameNumber cut_frame_ = kNever;
+  bool lost_a_take_ = false;
   FrameNumber started_;  // an earlier run of this node may have output the frames before it
   FrameNumber starts_;   // the first frame that its first route is fetched for
 };
