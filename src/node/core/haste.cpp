@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "plant/schedule.h"
 #include "plant/timetable.h"
 
 namespace fabric {

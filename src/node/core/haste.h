@@ -6,6 +6,7 @@
 
 #include "mesh/hurries.h"
 #include "node/core/capture.h"
+#include "plant/schedule.h"
 
 namespace fabric {
 
@@ -43,7 +44,14 @@ class FrameEnds {
 
     // When it closes, the cue must say that it is owed, or other orders' media would wait for it at the
     // routers.
-    PlantTime wakes(PlantTime time) const { return closes > time ? closes : ready; }
+    PlantTime wakes(PlantTime time) const {
+      return closes <= time ? ready : is_eager() ? std::min(ready, closes) : closes;
+    }
+
+    // Word of its clock is tried for at once, to leave time for a second exchange if noise spoiled the first.
+    bool is_eager() const {
+      return confirms && packing.format().essence == Essence::audio && closes_after < 3 * kLinksChecked;
+    }
   };
 
   void move_to(Order& order, FrameNumber frame) const;
