@@ -103,10 +103,11 @@ PortMask Appointments::follow_passages(PlantTime time) {
     const std::uint32_t owings = upstream_[passage.from].owings;
     if (std::exchange(passage.passed_on, owings) == owings) continue;
     due |= port_bit(passage.to);
-    const auto ports = [](const Booking& booking) { return std::pair(booking.terms.to, booking.terms.from); };
-    for (Booking& booking :
-         std::ranges::equal_range(booked_, std::pair(passage.to, passage.from), {}, ports)) {
-      if (booking.closes > time - kJustClosed) booking.start_after(time - kJustClosed);
+    const Terms first{passage.to, passage.from};
+    for (auto booking = std::ranges::lower_bound(booked_, first, {}, &Booking::terms);
+         booking != booked_.end() && booking->terms.to == first.to && booking->terms.from == first.from;
+         ++booking) {
+      if (booking->closes > time - kJustClosed) booking->start_after(time - kJustClosed);
     }
   }
   std::erase_if(passages_, [time](const Passage& passage) { return passage.end <= time; });
