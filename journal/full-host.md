@@ -95,7 +95,7 @@ One node with 4,000 destinations needs about half a CPU. We stopped it at random
 | half, and writes every frame however late | 26% |
 | **half, and skips those that it is already late for** | 66% |
 
-The last was with a limit of 2 ms. It is now 5 ms, so that no frame is skipped that could be on time.
+The last was with a limit of 2 ms. It is now 5 ms, so that no frame is skipped that could be on time. A later run of that had 87%.
 
 ## Without real-time priority
 
@@ -117,6 +117,8 @@ In simulation 36 ms was no better than 28. What is left is the first 3 s of the 
 
 It took 0.77 cores beside an overloaded Larkspur, nearly all in waiting for memory. Rings on huge pages, fewer wake-ups and two small mends brought that to about 0.45, on other runs. It reads the same bytes.
 
-## Not built
+## Below one plane
 
-When all the routers together cannot carry even one plane, every frame is late, and the curve falls. Dropping some flows would save the rest, but somebody would have to say which.
+When the host cannot carry even one plane, every frame is late, and the curve falls. We built a last resort, in which swamped nodes give up an eighth of their sources at a time,
+and keep those that are shown twice or leave the plant. Half on 4 CPUs had 6.2% clean without it and 4.9% with it. We did not trace why. Most of the cost there is probably wake-ups, which
+fewer flows do not save. It was dropped, since blacking out programme needs a clear gain, and somebody would have to say which.
