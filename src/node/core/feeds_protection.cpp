@@ -68,8 +68,7 @@ Feeds::Carriage Feeds::carriage(std::size_t index, Plane plane, const Destinatio
   const Nanos lag = held.lags[static_cast<int>(plane)].look(now, now - frame_end);
   PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
   if (!delivers(index, plane, now)) {
-    // If no plane has brought more, it is the source that is silent.
-    lines_[index].feed.newest() > latest ? watch.leg.note_outage(latest) : watch.leg.start_again(latest);
+    watch.leg.start_again(latest);  // the gap will show whether it or the source was silent
     return Carriage::fails;
   }
   // Numbers from the future were given or read by a clock that was wrong.

@@ -65,7 +65,8 @@ std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from) {
   for (; gap != gaps_.end() && gap->end <= useful_from; ++gap) {
     if (feed.next_present(gap->first, gap->end) != gap->end) {
       lost += gap->end - gap->first;
-      note_outage(gap->end);
+      interrupted_ = true;
+      start_again(gap->end);
     } else if (length_of(feed.packing(), gap->first, gap->end) > kSilence) {
       start_again(gap->end);
     }
@@ -73,11 +74,6 @@ std::uint64_t Leg::settle(const Feed& feed, PacketNumber useful_from) {
   gaps_.erase(gaps_.begin(), gap);
   std::erase_if(backfilled_, [&](const Range& range) { return range.end <= useful_from; });
   return lost;
-}
-
-void Leg::note_outage(PacketNumber latest) {
-  interrupted_ = true;
-  start_again(latest);
 }
 
 Nanos Leg::whole_for(const Packing& packing, PacketNumber latest) const {

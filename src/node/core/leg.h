@@ -36,7 +36,6 @@ class Leg {
 
   // What it has brought so far says nothing of what is to come.
   void start_again(PacketNumber latest) { whole_from_ = std::max(whole_from_, latest); }
-  void note_outage(PacketNumber latest);
   void forgive() { interrupted_ = false; }
 
  private:
