@@ -76,6 +76,7 @@ No salvo or single take of ours failed. Frames were all clean, but for 0.04% in 
 
 A third of Larkspur (three venues and one room) on 8 cores, three runs each in turn, took 3.18, 2.95 and 3.13 cores against 4.75, 4.81 and 5.19, with every frame clean. At MTU 9,000 it took 3.59, 3.05 and 3.41,
 and the last of those lost 0.6% of its frames while the host withheld 3.3 s. The build before these changes took 3.05, 3.75 and 4.31, the last with 1.6 s withheld. As before, a small plant flatters.
+Real `drawn-day --scale 0.04`, seeds 611 to 613, one run each, took 1.86, 1.65 and 3.00 cores against that build's 2.38, 2.78 and 3.72. Clean frames were 99.979%, 100% and 100% against 100%, 99.995% and 100%.
 
 **So 0.75 is not shown, and 0.6 and 2 GiB are missed.** Half of what is left is the kernel, whose copy out of cold socket buffers is the largest single part. Much of the rest is a long tail of
 functions that each cost up to a microsecond for their first line after a wake-up. Of the memory, over 1,000 MiB is the program counted once for each process.

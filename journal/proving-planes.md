@@ -32,6 +32,8 @@ Two special rules went, and gaps are now kept by runs and not by packets.
 | `replant-removes-distant-core`, once tails were dropped | A router timed its wait for an answer by the path's links, and a removed link has no delay. It forgot the first joiner. | It waits for the longest round trip that any route can have. |
 | `slow-machine`: 15 routes without protection | Flows move back to a router 3 s after its stalls end, and the drill asks 1 s later. A far flow's move is too slow for that plane alone, and the move there and the move back made two losses, so a lossy plane. | Losses pair up only on one path, and a leg that has proved itself is forgiven. |
 
+We first judged a silence as it happened, by whether the feed had more than the plane. A silent feed is moved along, so a source's silence was at times held against both planes. Only the gap decides now.
+
 Staying joined for a round trip was the other way to mend the tail. It only moves the moment at which a second join is unlucky, and loads the link.
 
 ## A hurried frame's last packet
