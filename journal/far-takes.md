@@ -35,3 +35,4 @@ takes failed, but p99 was 8.9 frames over the floor, with hints counted as arriv
 
 We did not trace the rest take by take, and did not time the counting of hints by itself. The worst takes are on plants with floors of 90 to 400 ms. Two costs are known there. The floor starts at the operator's site, but
 nothing is hinted until the request reaches a replica. And a salvo of several nodes waits for the second soonest replica's push, so that no replica's failure splits it, while the floor counts the soonest.
+[A salvo's timeline](take-timeline.md#drawn-plants) has since traced them, cause by cause.

@@ -102,3 +102,5 @@ at most are being renamed. The new frame has the measured margin, so its extra n
 | the leader's word | kept: only another process can see that hints left late |
 | `skim`, and no hints past 1,000 routes | kept: they save computing, which no margin does |
 | `kMoving` | kept: it foresees a change that no measurement has yet seen |
+
+Second hints have since been deleted, and the margins changed: see [a salvo's timeline](take-timeline.md).

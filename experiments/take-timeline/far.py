@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Simulates drawn plants with the probes in, and says which deadline held each slow take: far.py FIRST SEEDS."""
+"""far.py FIRST SEEDS: simulates drawn plants with the probes in, and says what held each slow take."""
 
 import os
 import subprocess
@@ -15,7 +15,7 @@ def run(seed: int) -> dict[str, Take]:
     command = f"build/fabric-lab drill drawn-day --simulate --scale 0.03 --seconds 8 --seed {seed}".split()
     done = subprocess.run(command, env=os.environ | {"FABRIC_PLANS": "1"}, capture_output=True, text=True)
     if "\n  P" in done.stdout:
-        print(seed, done.stdout[done.stdout.index("\n  P") :][:300])
+        print(seed, done.stdout.partition("\n  P")[2][:300])
     lines = [line.split() for line in done.stderr.splitlines() if line.startswith(("PLAN", "TAKE"))]
     plans = {line[1]: line[2:] for line in lines if line[0] == "PLAN"}
     takes = {}

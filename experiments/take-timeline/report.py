@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Prints when each step of the big salvos ended, in ms from when they were due. Give it the probes' folder."""
+"""report.py FOLDER: prints when each step of the big salvos ended, in ms from when they were due."""
 
 import bisect
+import itertools
 import re
 import statistics
 import struct
@@ -27,8 +28,8 @@ def kind_of(name: str) -> str | None:
 
 
 def share(times: list[tuple[float, int]], part: float) -> float:
-    left = part * sum(weight for _, weight in times)
-    return next(time for time, weight in times if (left := left - weight) <= 0)
+    sums = list(itertools.accumulate(weight for _, weight in times))
+    return times[bisect.bisect_left(sums, part * sums[-1])][0]
 
 
 def print_lateness(notes: list[Note]) -> None:
@@ -57,18 +58,19 @@ def main() -> None:
             continue
         seen: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
         for name, notes in files.items():
-            window = notes[bisect.bisect(notes, (due,)) : bisect.bisect(notes, (due + WINDOW_MS,))]
+            window = notes[bisect.bisect(notes, (due,)):bisect.bisect(notes, (due + WINDOW_MS,))]
             steps = {what for _, what, _, _ in window}
             kind = kind_of(name) or ""
             if kind.endswith("registry"):
-                kind = ("leader" if "planning" in steps else "follower") + (", asked" if "read" in steps else "")
+                kind = "leader" if "planning" in steps else "follower"
+                kind += ", asked" if "read" in steps else ""
             firsts = set()
             for time, what, a, b in window:
                 if what[0] == "#" or what in ("hint", "push") and what in firsts:
                     continue
                 firsts.add(what)
-                forecast = what.endswith("forecast")
-                seen[kind, what].append((time - due + (a / 1e3 if forecast else 0), b if forecast else max(a, 1)))
+                ahead, size = (a / 1e3, b) if what.endswith("forecast") else (0, max(a, 1))
+                seen[kind, what].append((time - due + ahead, size))
         if fetched := seen.get(("room-node", "fetched")):
             turns[int(due / 1e3) % 3].append(max(fetched)[0])
         for key, times in seen.items():
@@ -78,9 +80,10 @@ def main() -> None:
             rows[key].append((first, last, sum(a for _, a in times) if weighed else max(a for _, a in times)))
     for turn, spans in sorted(turns.items()):
         print(f"media came, turn {turn}:", *(f"{span:.1f}" for span in sorted(spans)))
-    print_lateness(max(files.values(), key=lambda notes: sum(what == "planning" for _, what, _, _ in notes)))
+    print_lateness(max(files.values(), key=lambda notes: sum(note[1] == "planning" for note in notes)))
     print(f"{'where':20} {'step':16} salvos  first   last  worst   size")
-    for (kind, what), samples in sorted(rows.items(), key=lambda row: statistics.median(s[1] for s in row[1])):
+    in_order = sorted(rows.items(), key=lambda row: statistics.median(sample[1] for sample in row[1]))
+    for (kind, what), samples in in_order:
         firsts_, lasts, sizes = zip(*samples)
         print(f"{kind:20} {what:16} {len(samples):6} {statistics.median(firsts_):6.2f} "
               f"{statistics.median(lasts):6.2f} {max(lasts):6.2f} {statistics.median(sizes):6.0f}")

@@ -209,10 +209,11 @@ void send_head_starts(Context& context, const SalvoRequest& request, const Plan&
 
   // The farthest sources' words leave before the rest are worked out.
   const Nanos far = std::ranges::max(needs, {}, &Need::distance).distance - kWorthAStart;
-  const auto rest = std::ranges::partition(needs, [&](const Need& need) { return need.distance >= far; });
+  const auto rest =
+      std::partition(needs.begin(), needs.end(), [&](const Need& need) { return need.distance >= far; });
   Words words(context, captured, doubts);
-  words.send({needs.begin(), rest.begin()}, true);
-  words.send(rest, false);
+  words.send({needs.begin(), rest}, true);
+  words.send({rest, needs.end()}, false);
 }
 
 Nanos time_for_media(Context& context, ProcessId sender, const SalvoRequest& request, const Plan& plan) {
