@@ -90,6 +90,7 @@ class Chronyd {
     words.insert(words.begin(), {"chronyd", "-x", "-d", "-4", "-U", "-u", "root", "-L", "2", "-t", "60",
                                  "bindcmdaddress /", "pidfile " + pid_file_.string()});
     std::vector<char*> argv;
+    argv.reserve(words.size() + 1);
     for (std::string& word : words) argv.push_back(word.data());
     argv.push_back(nullptr);
     if (posix_spawnp(&pid_, argv[0], nullptr, nullptr, argv.data(), environ) != 0) pid_ = 0;
