@@ -8,7 +8,7 @@ Each page records a design decision: the problem, the options with their figures
 - [Trunks, joins and backfill](trunks.md)
 - [Backfill from far venues](far-backfill.md)
 - [Slots, in place of one tick for the plant](slots.md), with [`slots`](../experiments/slots)
-- [Appointments, and a node's wake-ups](appointments.md)
+- [Appointments, and a node's wake-ups](appointments.md), with [`slots`](../experiments/slots)
 - [Runs: fewer bytes, fewer times](runs.md), with [`single-packets`](../experiments/single-packets), [`held-runs`](../experiments/held-runs)
 - [Big pictures on every core](shards.md), with [`router-per-shard`](../experiments/router-per-shard)
 - [Big pictures: fewer passes over each byte](big-passes.md), with [`big-passes`](../experiments/big-passes)
