@@ -45,3 +45,4 @@ The sources between them had doubted the old term, but dropped that doubt with i
 
 Eleven processes on a quiet 8-core machine took 48 drawn steps of 5 us to 4 ms, five seconds apart, in four runs side by side. None misaligned a frame. The median mute was 1.2 s, the longest 2.3 s and the next 1.8.
 The mutes of 8 s that had been seen on real processes did not come back. These runs killed no router, so they do not try the case in which a dead link holds a testimony open.
+Later, with positive confirmation in place, 40 simulated steps that were each followed by the loss of a router for good muted at most 199 frames of three outputs, which is 1.3 s each.
