@@ -117,6 +117,28 @@ In simulation 36 ms was no better than 28. What is left is the first 3 s of the 
 
 It took 0.77 cores beside an overloaded Larkspur, nearly all in waiting for memory. Rings on huge pages, fewer wake-ups and two small mends brought that to about 0.45, on other runs. It reads the same bytes.
 
+## Where it stands
+
+Half, with its judge on the same CPUs, one run of 20 s each. Double the CPUs to compare with Larkspur.
+
+| CPUs | Clean | Salvos failed, of 10 | Other takes failed, of 808 |
+|---|---|---|---|
+| 8 | 99.9997% | 0, with p99 54 ms | 1 |
+| 8, with no real-time priority | 99.9997% | 0, with p99 64 ms | 2 |
+| 7 | 99.91% | 2 | 10 |
+| 6 | 99.78% | 1 | 7 |
+| 5 | 99.88% | 1 | 54 |
+| 4 | 6.2% | 10 | 761 |
+
+A run of 60 s on 8 then failed 1 salvo of 30, with 99.979% clean. So the curve bends down to 5, and falls at 4.
+
+The whole of Larkspur was run only along the way, and not on 20, 24 or 32 CPUs. On 16, four runs of 8 to 10 s failed 1 salvo of 4, 1 of 5, 1 of 5 and 0 of 5. The last had the disk and the loops
+mended, lost no frame, and failed none of 813 takes. That is too few to show 1%. On 12, the seven runs in order had 100%, 79%, 99.66%, 99.87%, 99.78%, 60% and 70% clean.
+The last two had the lower mark, and fell over at a surge of takes. Their source nodes took 40% more CPU time for the same media, so the host was probably slow, but we did not rule out the code.
+**No failed salvo on 12 CPUs is missed.**
+
+With the final code, a quarter of Larkspur in `stormy` had 99.949% and 99.963% clean in two runs of 60 s, and failed 1 salvo of 60. In `slow-machine` it lost no frame and no take away from the slow nodes, in 40 s.
+
 ## Below one plane
 
 When the host cannot carry even one plane, every frame is late, and the curve falls. We built a last resort, in which swamped nodes give up an eighth of their sources at a time,
