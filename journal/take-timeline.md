@@ -120,11 +120,15 @@ Squeezed to 0.4 CPUs for 4 s, the replicas lost their quorum, and the eight take
 | Real Larkspur, one run each | Withheld, s | Salvos failed; p50, worst | Singles failed; p99 of those in the room |
 |---|---|---|---|
 | 75 big salvos in 25 s, with the lull changing, and before the entry was timed against its soonest push | 5 | 0 of 75; 43.9, 54.7 | 1 of 1,200; 34.3 |
+| the final code, 27 in 20 s | 0 | 0 of 27; 42.0, 56.5 | 1 of 959; 32.7 |
 | standby, 27 in 20 s, before the wait for a single's entry | 2 | 2 of 27; 35.8 | 2 of 959; 34.0 |
+
+In the final run 4 of 636 small salvos also missed. The one that we read had left its replica 3.6 ms late, and so was not vouched for. Small salvos have no wait past the frame for their entry.
+Our guess is that they stood behind a big salvo's checks, which came 2.7 times as often as on match day, and that timing the entry against its soonest push left them less in hand. We did not trace it.
 
 In the standby run every route on two clocks was marked `clock_unconfirmed` for up to 20 frames at once, and no big salvo missed its frame. No change was timed alone three times against Start.
 
-The media comes at 28 to 29 ms, give or take 1.5, and one miss in 1,000 needs 4 or 5 ms more. That is a p99 of 52 to 55, and the Goal of 50 needs the frame at 30.
+The media comes at 28 to 29 ms, give or take 1.5, and one miss in 1,000 needs 4 or 5 ms more. That is a p99 of 52 to 57, and the Goal of 50 needs the frame at 30.
 Of the 5 ms over the delays, 2 go before the first head start leaves, and 3 in the seven processes after it, where backfill waits behind a slot's live media.
 
 With standby the entry sets the frame. It reaches the last node at 20 ms against a floor of 10: hinting takes 2.4 ms, the leader's checks 4.4, and naming the frame took 1.5 before it was cut down.
