@@ -24,6 +24,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The clock bound](clock-bound.md)
 - [Jumps, queues and steps](clock-jumps.md)
 - [Clocks that step together](clock-testimony.md)
+- [Word of a clock, through every router](clock-word.md), with [`clock-costs`](../experiments/clock-costs)
 - [Needless mutes](needless-mutes.md)
 - [Using a host's disciplined clock](host-clocks.md)
 
