@@ -84,3 +84,7 @@ Only the router itself can tell this apart: each neighbour sees one bad link, wh
 
 The first version of shedding by lateness cost the search 4 of 30,000 seeds. A longer path on both planes for 60 ms, or a step in the node's own clock, looked like a queue, and a single fault
 in the next 2.5 s then lost frames. Lateness now counts only while it grows. That cost `narrow-uplink` 134 more marked frames, of 1,678.
+
+The second version judged all of a source node's flows together. With three core routers starved, the few flows that crossed a starved one in each plane would then take blue from all the rest,
+a quarter of which had a starved router in red. We read that from the code after a run lost 8% of its frames in calm; its counters were lost in its restarts. Each flow is now judged by itself.
+In that run most border routers also called themselves slow, which stopped any flow from moving. Only a router that can be avoided now does.

@@ -18,13 +18,31 @@ constexpr int kFewestLinks = 2;  // one link's trouble may as well be its other 
 constexpr Nanos kShortestAvoidance = 1s;
 constexpr Nanos kLongestAvoidance = 32s;
 
+// Whether each neighbour has another router to turn to. Where most routers are slow no flow moves, so one
+// that cannot be avoided had better not say so.
+bool is_avoidable(const Plant& plant, const Process& router) {
+  const auto carries = [&](const Port& port) {
+    return plant.links[port.link].media && !plant.links[port.link].removed;
+  };
+  return std::ranges::all_of(router.ports, [&](const Port& port) {
+    if (!carries(port) || plant.processes[port.peer].role == Role::registry) return true;
+    const PlaneSet planes = plant.links[port.link].planes;
+    return std::ranges::count_if(plant.processes[port.peer].ports, [&](const Port& other) {
+             const PlaneSet others = plant.links[other.link].planes;
+             return carries(other) && plant.processes[other.peer].role == Role::router &&
+                    ((planes.red && others.red) || (planes.blue && others.blue));
+           }) > 1;
+  });
+}
+
 }  // namespace
 
 void QueueWatch::take_edition(const Plant& plant) {
   const Process& self = plant.processes[self_];
   links_.assign(self.ports.size(), {});
   watched_ = late_ = 0;
-  for (PortId id = 0; id < links_.size() && self.role == Role::router; ++id) {
+  if (self.role != Role::router || !is_avoidable(plant, self)) return;
+  for (PortId id = 0; id < links_.size(); ++id) {
     const Link& link = plant.links[self.ports[id].link];
     if (!link.media || link.removed || plant.processes[self.ports[id].peer].role != Role::router) continue;
     links_[id].planned = worst_delay(link.a_to_b) + worst_delay(link.b_to_a);

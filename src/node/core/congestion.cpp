@@ -7,9 +7,8 @@ namespace fabric {
 namespace {
 
 // These weigh a plane against frames, and so hold on any plant.
-constexpr Nanos kOneArrival =
-    20ms;  // it stands for this long, and so a stall of any length counts for no more
-constexpr Nanos kFirstDebt = 60ms;  // of media that came too late to play
+constexpr Nanos kOneArrival = 20ms;  // what it stands for, and the most that a stall counts for
+constexpr Nanos kFirstDebt = 60ms;   // of media that came too late to play
 constexpr Nanos kLeastGrowth = 1ms;
 constexpr Nanos kRelapseDebt = 30ms;
 constexpr Nanos kFullDebt = 100ms;
@@ -19,15 +18,16 @@ constexpr Nanos kWary = 10s;
 }  // namespace
 
 // A queue grows, which tells it from a longer path. Once found, it is caught again before it costs frames.
-void Congestion::note(PlantTime now, ProcessId origin, Nanos late, Nanos slack) {
+void Congestion::note(PlantTime now, FlowId flow, Nanos late, Nanos slack) {
   if (late <= slack / 2) return;
-  const auto known = origins_.find(origin);
-  if (known != origins_.end() && known->second.congested_at) {
+  const auto known = flows_.find(flow);
+  if (known != flows_.end() && known->second.congested_at) {
     known->second.late_at = now;
   } else if (late > slack) {
-    Origin& late_one = origins_[origin];
+    Watched& late_one = flows_[flow];
     if (abs(now - std::exchange(late_one.lost_at, now)) > 2 * kOneArrival) late_one.worst = 0ns;
-    if (late <= late_one.worst) return;
+    // The first flows to give up a plane may only stop the queue from growing.
+    if (late <= late_one.worst && !any_lately_) return;
     late_one.worst = late + kLeastGrowth;
     late_one.late_at = now;
   }
@@ -36,34 +36,35 @@ void Congestion::note(PlantTime now, ProcessId origin, Nanos late, Nanos slack) 
 bool Congestion::review(PlantTime now) {
   const Nanos elapsed = std::clamp(now - std::exchange(reviewed_at_, now), 0ns, kOneArrival);
   bool changed = false;
-  for (auto& [id, origin] : origins_) {
-    const bool late = abs(now - origin.late_at) < kOneArrival;
-    origin.debt = std::clamp(origin.debt + (late ? elapsed : -elapsed / kForgiveness), 0ns, kFullDebt);
-    const bool congested = origin.congested
-                               ? origin.debt > 0ns
-                               : origin.debt >= (origin.congested_at ? kRelapseDebt : kFirstDebt);
-    if (std::exchange(origin.congested, congested) != congested) {
+  any_lately_ = false;
+  for (auto& [id, one] : flows_) {
+    const bool late = abs(now - one.late_at) < kOneArrival;
+    one.debt = std::clamp(one.debt + (late ? elapsed : -elapsed / kForgiveness), 0ns, kFullDebt);
+    const bool congested =
+        one.congested ? one.debt > 0ns : one.debt >= (one.congested_at ? kRelapseDebt : kFirstDebt);
+    if (std::exchange(one.congested, congested) != congested) {
       changed = true;
-      if (congested) origin.debt = kFullDebt;
+      if (congested) one.debt = kFullDebt;
     }
-    if (congested) origin.congested_at = now;
-    if (origin.congested_at && abs(now - *origin.congested_at) > kWary) origin.congested_at.reset();
+    if (congested) one.congested_at = now;
+    if (one.congested_at && abs(now - *one.congested_at) > kWary) one.congested_at.reset();
+    any_lately_ |= one.congested_at.has_value();
   }
-  std::erase_if(origins_, [&](const auto& each) {
-    const Origin& origin = each.second;
-    return origin.debt == 0ns && !origin.congested_at && abs(now - origin.lost_at) > 2 * kOneArrival;
+  std::erase_if(flows_, [&](const auto& each) {
+    const Watched& one = each.second;
+    return one.debt == 0ns && !one.congested_at && abs(now - one.lost_at) > 2 * kOneArrival;
   });
   return changed;
 }
 
-bool Congestion::is_late(PlantTime now, ProcessId origin) const {
-  const auto known = origins_.find(origin);
-  return known != origins_.end() && abs(now - known->second.late_at) < kFullDebt;
+bool Congestion::is_late(PlantTime now, FlowId flow) const {
+  const auto known = flows_.find(flow);
+  return known != flows_.end() && abs(now - known->second.late_at) < kFullDebt;
 }
 
-bool Congestion::has(ProcessId origin) const {
-  const auto known = origins_.find(origin);
-  return known != origins_.end() && known->second.congested;
+bool Congestion::has(FlowId flow) const {
+  const auto known = flows_.find(flow);
+  return known != flows_.end() && known->second.congested;
 }
 
 }  // namespace fabric

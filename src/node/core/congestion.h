@@ -1,4 +1,4 @@
-// Which source nodes' media is held up on both planes at once. That is a queue which the planes share, as at
+// Which flows are held up on both planes at once. That is a queue which the planes share, as at
 // a machine's one interface, and every process on the way may be on time.
 #pragma once
 
@@ -12,17 +12,17 @@ namespace fabric {
 
 class Congestion {
  public:
-  // Media from `origin` has just come, `late` after it should have by the slower plane. Past `slack` it is of
+  // Media of `flow` has just come, `late` after it should have by the slower plane. Past `slack` it is of
   // no use.
-  void note(PlantTime now, ProcessId origin, Nanos late, Nanos slack);
+  void note(PlantTime now, FlowId flow, Nanos late, Nanos slack);
 
   // Returns whether has() has changed for any.
   bool review(PlantTime now);
-  bool has(ProcessId origin) const;
-  bool is_late(PlantTime now, ProcessId origin) const;  // just now
+  bool has(FlowId flow) const;
+  bool is_late(PlantTime now, FlowId flow) const;  // just now
 
  private:
-  struct Origin {
+  struct Watched {
     PlantTime late_at;
     PlantTime lost_at;  // any media, and the latest that it has been since that began
     Nanos worst{0};
@@ -31,8 +31,9 @@ class Congestion {
     std::optional<PlantTime> congested_at;  // last, if lately
   };
 
-  std::map<ProcessId, Origin> origins_;  // that have been late lately
+  std::map<FlowId, Watched> flows_;  // that have been late lately
   PlantTime reviewed_at_;
+  bool any_lately_ = false;  // congested
 };
 
 }  // namespace fabric

@@ -143,14 +143,13 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   const PacketNumber overdue_to =
       std::max(held.needed_to, cadence.next_after(sends_.latest_by(now - held.transit - grace_)));
   // What waits in a queue is not lost, and a second copy would wait behind it.
-  const ProcessId origin = plant_->flows[held.flow].node;
-  const bool queued = is_overloaded() || (congestion_.has(origin) && congestion_.is_late(now, origin));
+  const bool queued = is_overloaded() || (congestion_.has(held.flow) && congestion_.is_late(now, held.flow));
   const PacketNumber lost_to = queued ? passed : std::max(passed, overdue_to);
   if (held.whole_to >= lost_to) return is_overloaded() ? now + plant_->tick : now;
   // The plane that it kept is losing packets. But lateness alone, on a host that is full, is no reason to add
   // to its load.
-  if (held.shed && !is_overloaded() && !congestion_.is_late(now, origin) &&
-      (held.whole_to < passed || (congestion_.has(origin) && paths_.crowded().empty()))) {
+  if (held.shed && !is_overloaded() && !congestion_.is_late(now, held.flow) &&
+      (held.whole_to < passed || (congestion_.has(held.flow) && paths_.crowded().empty()))) {
     restore(held);
     measure_paths(index);
   }

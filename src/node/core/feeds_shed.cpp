@@ -29,7 +29,11 @@ void Feeds::note_lateness(std::size_t index, PlantTime now) {
   if (std::exchange(held.looked_at, latest) >= latest || is_local(held.flow)) return;
   const Nanos age = now - held.cadence.send_time(latest + 1);
   const Nanos planned = std::min(held.transit, held.link_offset);
-  congestion_.note(now, plant_->flows[held.flow].node, age - planned, held.link_offset - planned);
+  congestion_.note(now, held.flow, age - planned, held.link_offset - planned);
+  if (!held.shed && congestion_.has(held.flow) && congestion_.is_late(now, held.flow)) {
+    review_shedding(index, now);  // it took the plane back too soon
+    measure_paths(index);
+  }
   if (!held.shed || age <= held.link_offset || paths_.strain(self_) >= Strain::full) return;
   if (abs(now - std::exchange(held.lost_at, now)) > kLull) held.lost_since = now;
   if (now - held.lost_since < kTrial) return;
@@ -61,7 +65,7 @@ void Feeds::follow_paths(PlantTime now) {
 // comes back, and new flows fare as the old did.
 void Feeds::review_shedding(std::size_t index, PlantTime now, bool fresh) {
   Held& held = held_[index];
-  const bool congested = congestion_.has(plant_->flows[held.flow].node);
+  const bool congested = congestion_.has(held.flow);
   const bool staggered = fresh && io_.cpu_share() > kBusyShare;
   if (is_local(held.flow) || (paths_.crowded().empty() && !congested && !staggered && !held.shed)) return;
   if (held.on_one_plane > 0) return restore(held);

@@ -7,7 +7,7 @@ namespace {
 
 class CongestionTest : public testing::Test {
  protected:
-  // Media from process 1 comes every 10 ms, this late, on routes with 16 ms of slack.
+  // Flow 1 comes every 10 ms, this late, on routes with 16 ms of slack.
   void arrive(Nanos late, Nanos length, Nanos growth = 0ms) {
     for (const PlantTime end = now + length; now < end; now += 10ms, late += growth) {
       congestion.note(now, 1, late, 16ms);
@@ -37,7 +37,7 @@ TEST_F(CongestionTest, NorIsAPathThatHasGrownLonger) {
   EXPECT_FALSE(congestion.has(1));
 }
 
-TEST_F(CongestionTest, AQueueConcernsOneOriginUntilASecondAfterItEnds) {
+TEST_F(CongestionTest, AQueueConcernsOneFlowUntilASecondAfterItEnds) {
   arrive(17ms, 80ms, 2ms);
   EXPECT_TRUE(congestion.has(1));
   EXPECT_FALSE(congestion.has(2));
