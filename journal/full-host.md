@@ -132,10 +132,20 @@ Half, with its judge on the same CPUs, one run of 20 s each. Double the CPUs to 
 
 A run of 60 s on 8 then failed 1 salvo of 30, with 99.979% clean. So the curve bends down to 5, and falls at 4.
 
-The whole of Larkspur was run only along the way, and not on 20, 24 or 32 CPUs. On 16, four runs of 8 to 10 s failed 1 salvo of 4, 1 of 5, 1 of 5 and 0 of 5. The last had the disk and the loops
+The whole of Larkspur was run mostly along the way. On 16, four runs of 8 to 10 s failed 1 salvo of 4, 1 of 5, 1 of 5 and 0 of 5. The last had the disk and the loops
 mended, lost no frame, and failed none of 813 takes. That is too few to show 1%. On 12, the seven runs in order had 100%, 79%, 99.66%, 99.87%, 99.78%, 60% and 70% clean.
 The last two had the lower mark, and fell over at a surge of takes. Their source nodes took 40% more CPU time for the same media, so the host was probably slow, but we did not rule out the code.
 **No failed salvo on 12 CPUs is missed.**
+
+The final code ran once, while other programs used four cores of the machine. It was much worse on 16 than those earlier runs, and we do not know why. **So 1% on 16 CPUs is not shown either.**
+
+| Larkspur's CPUs | Seconds | Cores | Clean | Salvos failed | Other takes failed |
+|---|---|---|---|---|---|
+| 24, pinned | 5 | 8.2 | 100% | 0 of 3 | 4 of 361 |
+| 16 | 12 | 10.8 | 99.69% | 3 of 6 | 4 of 959 |
+| 12 | 12 | 10.3 | 55.9% | 5 of 6 | 621 of 959 |
+
+The run on 12 also had one `false_history`, which is not traced. On 8 Larkspur was not all live after 40 s, and 20 and 32 were not run.
 
 With the final code, a quarter of Larkspur in `stormy` had 99.949% and 99.963% clean in two runs of 60 s, and failed 1 salvo of 60. In `slow-machine` it lost no frame and no take away from the slow nodes, in 40 s.
 
