@@ -8,9 +8,9 @@ namespace {
 
 // These weigh a plane against frames, and so hold on any plant.
 constexpr Nanos kOneArrival = 20ms;  // what it stands for, and the most that a stall counts for
-constexpr Nanos kFirstDebt = 60ms;   // of media that came too late to play
+constexpr Nanos kFirstDebt = 60ms;   // of media that comes ever later
 constexpr Nanos kLeastGrowth = 1ms;
-constexpr Nanos kRelapseDebt = 30ms;
+constexpr Nanos kRelapseDebt = 15ms;
 constexpr Nanos kFullDebt = 100ms;
 constexpr int kForgiveness = 10;  // a debt grows if media is late for over a tenth of the time
 constexpr Nanos kWary = 10s;
@@ -23,11 +23,12 @@ void Congestion::note(PlantTime now, FlowId flow, Nanos late, Nanos slack) {
   const auto known = flows_.find(flow);
   if (known != flows_.end() && known->second.congested_at) {
     known->second.late_at = now;
-  } else if (late > slack) {
+  } else {
     Watched& late_one = flows_[flow];
-    if (abs(now - std::exchange(late_one.lost_at, now)) > 2 * kOneArrival) late_one.worst = 0ns;
+    if (abs(now - std::exchange(late_one.seen_at, now)) > 2 * kOneArrival) late_one.worst = 0ns;
+    late_one.useless = late > slack;
     // The first flows to give up a plane may only stop the queue from growing.
-    if (late <= late_one.worst && !any_lately_) return;
+    if (late <= late_one.worst && !(any_lately_ && late_one.useless)) return;
     late_one.worst = late + kLeastGrowth;
     late_one.late_at = now;
   }
@@ -36,12 +37,13 @@ void Congestion::note(PlantTime now, FlowId flow, Nanos late, Nanos slack) {
 bool Congestion::review(PlantTime now) {
   const Nanos elapsed = std::clamp(now - std::exchange(reviewed_at_, now), 0ns, kOneArrival);
   bool changed = false;
-  any_lately_ = false;
+  const bool wary = std::exchange(any_lately_, false);
   for (auto& [id, one] : flows_) {
     const bool late = abs(now - one.late_at) < kOneArrival;
     one.debt = std::clamp(one.debt + (late ? elapsed : -elapsed / kForgiveness), 0ns, kFullDebt);
     const bool congested =
-        one.congested ? one.debt > 0ns : one.debt >= (one.congested_at ? kRelapseDebt : kFirstDebt);
+        one.congested ? one.debt > 0ns
+                      : (one.useless || one.congested_at) && one.debt >= (wary ? kRelapseDebt : kFirstDebt);
     if (std::exchange(one.congested, congested) != congested) {
       changed = true;
       if (congested) one.debt = kFullDebt;
@@ -52,7 +54,7 @@ bool Congestion::review(PlantTime now) {
   }
   std::erase_if(flows_, [&](const auto& each) {
     const Watched& one = each.second;
-    return one.debt == 0ns && !one.congested_at && abs(now - one.lost_at) > 2 * kOneArrival;
+    return one.debt == 0ns && !one.congested_at && abs(now - one.seen_at) > 2 * kOneArrival;
   });
   return changed;
 }

@@ -24,9 +24,10 @@ class Congestion {
  private:
   struct Watched {
     PlantTime late_at;
-    PlantTime lost_at;  // any media, and the latest that it has been since that began
+    PlantTime seen_at;  // late, and the latest that it has been since that began
     Nanos worst{0};
     Nanos debt{0};
+    bool useless = false;  // its latest media
     bool congested = false;
     std::optional<PlantTime> congested_at;  // last, if lately
   };

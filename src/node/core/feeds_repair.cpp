@@ -149,7 +149,8 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   // The plane that it kept is losing packets. But lateness alone, on a host that is full, is no reason to add
   // to its load.
   if (held.shed && !is_overloaded() && !congestion_.is_late(now, held.flow) &&
-      (held.whole_to < passed || (congestion_.has(held.flow) && paths_.crowded().empty()))) {
+      (held.whole_to < passed || (congestion_.has(held.flow) && paths_.crowded().empty() &&
+                                  now - cadence.send_time(held.whole_to) > held.link_offset))) {
     restore(held);
     measure_paths(index);
   }
