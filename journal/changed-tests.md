@@ -359,3 +359,17 @@ These were made by that reader, and have had no second reading.
 | stricter: with `cpus`, a drill waits 15 s for the launch, not 60 | A plant on too few CPUs may never be all live at once, and the run seemed to hang. |
 | `swamped-node` gets its losses from a delay; `starved-node` is its first form | That form failed at first because the node's links timed out, which is mended. Both have the limits on other nodes. |
 | a node writes 34 ms ahead of stalls of 30 | It follows the design. |
+
+## The eleventh reading
+
+The seven looser changes to the independent check that the ninth reader made, by a model that had written none of them. It read the diffs against the promises, and ran no plant.
+
+| Change | Verdict |
+|---|---|
+| a take whose frame was not read, under a cancelled take that fired | Required. Its own frame must be unread, and the other take must be later and on air. `P2 settles` still holds the end. |
+| a cut that fits several takes of one source | Required: the ring is the same whichever fired. If a cancelled one did fire as well, nothing that played differs. |
+| a look-up that waited 1 s for its 503 | Required by the manual's limit. Only a GET with no outcome is spared, so no change is. |
+| a take that its node missed just before it died | Required, but **wider than needed, and tightened.** A take within 1 s of a node's start could be held to a restart minutes later. The output must now stop within 7 s of the take's frame, which is the longest that `died_about` allows. |
+| a rescheduled take skips a level that was retaken unseen | Required by P2's order. The code does not ask that it was rescheduled, but the later take must be due by the cut, which no take on its first frame can meet. |
+| a fault acts until every process was told | It corrects the record. Only `latest` grows, and only to a time that was measured. |
+| one clock's essences after its site's routers step | As strict as after that clock's own step: the limit is one sample, and two-clock routes are not spared. It rests on names that begin with the site, so elsewhere it excuses nothing. |

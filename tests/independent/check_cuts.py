@@ -8,6 +8,7 @@ from .record import ABSENT, CLOCK_SLACK, NEVER, SECOND, STARTING, Record, Run
 from .verdict import Verdict
 
 WITHDRAWN = ("cancelled", "failed")
+LONGEST_UNMENDED = 7 * SECOND  # from a missed frame to a death that `died_about` ties to it
 
 
 class Cuts:
@@ -169,7 +170,10 @@ class Cuts:
             return index
         later = range(max(index, 1), len(self.runs))
         restarts = (each for each in later if self.restarted(self.runs[each - 1], self.runs[each]))
-        return next(restarts, index) if died_about(self.record, self.name, due, due) else index
+        first = next(restarts, None)
+        if first is None or self.destination.due(self.runs[first - 1].last) > due + LONGEST_UNMENDED:
+            return index
+        return first if died_about(self.record, self.name, due, due) else index
 
     def check_applied(self, take: Take) -> None:
         index = self.index_of_start(take)
