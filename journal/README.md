@@ -38,6 +38,7 @@ Each page records a design decision: the problem, the options with their figures
 - [One state machine for a take](take-states.md)
 - [Stopping an all-or-nothing salvo, and what else a lock met](stopping-whole.md)
 - [Takes that are replaced, withdrawn or forced](withdrawn-takes.md)
+- [Handing a node over](hand-over.md)
 - [Takes beside other takes](takes-beside-takes.md)
 - [Counting capacity fast enough for a salvo](admission.md)
 - [The link offset that a route needs](readiness.md)

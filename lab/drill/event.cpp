@@ -13,8 +13,8 @@ namespace fabric::lab {
 namespace {
 
 constexpr std::string_view kCalls[] = {"salvo", "resend", "cancel", "request", "apply"};
-constexpr std::string_view kChanges[] = {"kill",  "power_loss", "restart",  "start",
-                                         "pause", "resume",     "save_disk"};
+constexpr std::string_view kChanges[] = {"kill",  "power_loss", "restart",   "start",
+                                         "pause", "resume",     "save_disk", "hand_over"};
 constexpr std::string_view kDisks[] = {"old", "empty", "corrupt"};
 
 std::optional<std::size_t> position(std::span<const std::string_view> words, std::string_view word) {
@@ -97,6 +97,12 @@ ProcessChange read_change(const Plant& plant, JsonFields& fields, ProcessChange:
     const auto found = position(kDisks, *disk);
     if (!found) throw std::invalid_argument("\"disk\" must be old, empty or corrupt");
     change.disk = static_cast<DiskChange>(*found + 1);
+  }
+  if (kind == ProcessChange::Kind::hand_over) {
+    change.successor_life = fields.time("kill_successor_after");
+    if (!std::ranges::all_of(change.targets,
+                             [&](ProcessId id) { return plant.processes[id].role == Role::node; }))
+      throw std::invalid_argument("only a node can hand over");
   }
   const auto has_disk = [&](ProcessId id) { return plant.processes[id].role == Role::registry; };
   if ((change.disk || kind == ProcessChange::Kind::save_disk) &&

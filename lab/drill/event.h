@@ -34,12 +34,13 @@ struct Expectation {
 };
 
 struct ProcessChange {
-  enum class Kind : std::uint8_t { kill, power_loss, restart, start, pause, resume, save_disk };
+  enum class Kind : std::uint8_t { kill, power_loss, restart, start, pause, resume, save_disk, hand_over };
 
   Kind kind = Kind::kill;
   std::vector<ProcessId> targets;
   std::optional<Nanos> duration;  // then it is started or resumed
   std::optional<DiskChange> disk;
+  std::optional<Nanos> successor_life;  // it is killed then, unless it has taken over
 };
 
 struct Event {

@@ -149,6 +149,8 @@ void Injuries::change(const ProcessChange& change) {
   for (const ProcessId process : change.targets) {
     if (change.kind == save_disk) {
       harness_.change_disk(process, DiskChange::save);
+    } else if (change.kind == hand_over) {  // which is no fault, and excuses nothing
+      if (!dead_[process]) harness_.hand_over(process, change.successor_life);
     } else if (change.kind == ProcessChange::Kind::start) {
       this->start(process, change.disk);
     } else if (change.kind == pause || change.kind == resume) {

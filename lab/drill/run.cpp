@@ -145,12 +145,14 @@ boost::json::object conduct(const Plant& plant, const Drill& drill, Script& scri
   injuries.finish();
   judge.note_host_stalls(harness.host_stalls());
   const std::vector<ProcessId> crashed = harness.crashed();
+  const HandOvers hand_overs = harness.hand_overs();
   const TrueTime end = harness.now();
   harness.halt();
   const Verdict verdict = judge.finish(end);
 
   boost::json::object report = report_findings(verdict, spent, script.length(), unasked);
   report["launch_s"] = launch ? boost::json::value(to_seconds(*launch)) : nullptr;
+  report["hand_overs"] = {{"done", hand_overs.done}, {"failed", hand_overs.failed}};
   if (!launch)
     add_violation(report, {"drill", "never_live", plant.name, 0, "not every destination went live"});
   for (const ProcessId id : crashed) {

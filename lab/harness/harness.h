@@ -55,6 +55,12 @@ class Harness {
   virtual void set_paused(ProcessId process, bool paused) = 0;
   virtual void change_disk(ProcessId replica, DiskChange change) = 0;  // but for `save`, while it is dead
 
+  // Starts a node's successor, and kills it after `life` unless it has taken over by then.
+  virtual void hand_over(ProcessId /*node*/, std::optional<Nanos> /*life*/) {
+    throw std::invalid_argument("this plant's nodes cannot be handed over");
+  }
+  virtual HandOvers hand_overs() const { return {}; }
+
   // The registry has accepted this edition, so processes start and stop as `fabric up` has them. It must
   // outlive the harness.
   virtual void take_edition(const Plant& /*edition*/) {

@@ -90,6 +90,13 @@ void PlantProcesses::start(ProcessId process) {
   if (child.pid == 0) child.pid = children_.start(name, child.argv, runtime::log_path(dir_, name));
 }
 
+pid_t PlantProcesses::start_successor(ProcessId node) {
+  const std::string& name = plant_.processes[node].name;
+  std::vector<std::string> argv = processes_[node].argv;
+  argv.emplace_back("--take-over");
+  return children_.start(name, argv, runtime::log_path(dir_, name));
+}
+
 void PlantProcesses::kill(ProcessId process) {
   Child& child = processes_[process];
   if (child.pid == 0) return;

@@ -26,6 +26,8 @@ class PlantProcesses {
   void forget(ProcessId process) { processes_[process].pid = 0; }  // it is removed, and ends by itself
   void start(ProcessId process);
   void kill(ProcessId process);
+  pid_t start_successor(ProcessId node);
+  void replace(ProcessId node, pid_t successor) { processes_[node].pid = successor; }
   void kill_all();  // without waiting
   void set_paused(ProcessId process, bool paused);
   void change_disk(ProcessId replica, DiskChange change);

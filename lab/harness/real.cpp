@@ -1,11 +1,13 @@
 #include <boost/json/serialize.hpp>
 #include <set>
 
+#include "app/launch/succession.h"
 #include "host/runtime/true_clock.h"
 #include "lab/harness/processes.h"
 #include "lab/harness/real_time.h"
 #include "lab/harness/real_weather.h"
 #include "lab/harness/stall_watch.h"
+#include "lab/harness/usage.h"
 
 namespace fabric::lab {
 namespace {
@@ -40,10 +42,14 @@ class RealPlant final : public RealTime {
 
   void start(ProcessId process) override {
     processes_.start(process);
-    weather_.follow(process, processes_.pid(process));
-    if (stalls_) stalls_->follow(processes_.pid(process));
-    tell(process);
+    follow(process);
   }
+
+  void hand_over(ProcessId node, std::optional<Nanos> life) override {
+    watch_hand_over(node, processes_.pid(node), processes_.start_successor(node),
+                    life ? now() + *life : TrueTime::max());
+  }
+  HandOvers hand_overs() const override { return hand_overs_; }
 
   // Only a simulation can drop unsynced writes: here the page cache survives.
   void kill(ProcessId process, bool /*power_loss*/) override {
@@ -121,7 +127,31 @@ class RealPlant final : public RealTime {
             });
   }
 
+  void follow(ProcessId process) {
+    weather_.follow(process, processes_.pid(process));
+    if (stalls_) stalls_->follow(processes_.pid(process));
+    tell(process);
+  }
+
+  // Only a successor that has taken over listens on the node's socket.
+  void watch_hand_over(ProcessId node, pid_t old, pid_t successor, TrueTime kill_at) {
+    if (launch::running_node(processes_.dir(), plant_.processes[node].name) == successor) {
+      ++hand_overs_.done;
+      if (processes_.pid(node) != old)
+        return void(::kill(successor, SIGKILL));  // the node was killed meanwhile
+      processes_.replace(node, successor);
+      told_[node] = {.life = told_[node].life + 1};
+      follow(node);
+    } else if (now() >= kill_at || usage_of(successor).peak_rss_mib == 0) {
+      ++hand_overs_.failed;
+      ::kill(successor, SIGKILL);
+    } else {
+      at(std::min(now() + 50ms, kill_at), [=, this] { watch_hand_over(node, old, successor, kill_at); });
+    }
+  }
+
   const Plant& plant_;
+  HandOvers hand_overs_;
   PlantProcesses processes_;
   std::vector<Fault> faults_;
   std::set<ProcessId> removed_;

@@ -48,6 +48,11 @@ class SimulatedPlant final : public Harness {
   void kill(ProcessId process, bool power_loss) override { world_.kill(process, power_loss); }
   void set_paused(ProcessId process, bool paused) override { world_.set_paused(process, paused); }
 
+  void hand_over(ProcessId node, std::optional<Nanos> life) override {
+    if (SimulatedProcess* process = world_.process(node)) process->start_successor(life);
+  }
+  HandOvers hand_overs() const override { return world_.hand_overs; }
+
   void change_disk(ProcessId replica, DiskChange change) override {
     log::MemoryStorage& disk = world_.disk(replica);
     if (change == DiskChange::save) saved_[replica] = disk;

@@ -72,6 +72,7 @@ class Author : Pen {
     }
     if (theme_.write != nullptr) theme_.write(*this);
     if (theme_.write == nullptr || (!theme_.alone && dice.chance(0.5))) add_faults();
+    if (dice.chance(0.1)) add_hand_over();
     return {name, plant,
             fmt::format(kDrill, theme_.name, name, seed_, (kBusy + longest) / 1ms / 1000.0, !theme_.alone,
                         events)};
@@ -90,6 +91,14 @@ class Author : Pen {
         dice.chance(0.7) ? add_any_step() : add_queue();
       }
     }
+  }
+
+  // The successor is ready about a second later.
+  void add_hand_over() {
+    begin("hand_over", fmt::format("at_ms = {}", roll(0, 1800)));
+    dice.chance(0.3) ? add(R"(target = "role:node")") : aim_at(kNodes);
+    if (dice.chance(0.1)) add("kill_successor_after_ms = {}", roll(500, 1500));
+    end();
   }
 
   std::string write_plant() {

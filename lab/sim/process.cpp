@@ -124,7 +124,7 @@ void SimulatedProcess::wake() {
 
 void SimulatedProcess::take_in(TrueTime now) {
   charge(cost::kWakeUp);
-  faults_.act_out(now, oscillator_, *role_.machine);
+  faults_.act_out(now, oscillator_, machine());
   const LocalTime local = oscillator_.read(now);
   const std::array inboxes{&quiet_, &live_, &waking_};
   const auto earliest = [&] { return std::ranges::min(inboxes, {}, &Inbox::next); };
@@ -136,17 +136,18 @@ void SimulatedProcess::take_in(TrueTime now) {
 void SimulatedProcess::poll(TrueTime now) {
   const LocalTime local = oscillator_.read(now);
   // Drift is nothing beside a timer's lateness, so the wait is not converted.
-  const Nanos wait = std::min(std::max(role_.machine->poll(local), local) - local, Nanos{1h});
+  const Nanos wait = std::min(std::max(machine().poll(local), local) - local, Nanos{1h});
   for (std::size_t i = 0; i < departures_.size(); ++i) {  // each may add another
     const Departure departure = departures_[i];
-    role_.machine->on_clock_sent(departure.port, departure.token, oscillator_.read(departure.at));
+    machine().on_clock_sent(departure.port, departure.token, oscillator_.read(departure.at));
   }
   departures_.clear();
   timer_ = now + wait + dice_.between(kEarliestTimer, kLatestTimer);
+  if (!successions_.empty() && !successions_.back().over) run_successor(now);
 }
 
 void SimulatedProcess::deliver(const Arrival& arrival, LocalTime now) {
-  Machine& machine = *role_.machine;
+  Machine& machine = this->machine();
   switch (arrival.kind) {
     case Arrival::Kind::trunk:
       charge((relays_ ? cost::kTrunkRelayed : cost::kTrunkPlayed).of(arrival.bytes.size()));
@@ -179,6 +180,7 @@ void SimulatedProcess::receive(Arrival arrival, bool wakes) {
 }
 
 void SimulatedProcess::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
+  if (!on_air_) return;
   assert(datagrams.bytes.size() <= kMaxBatchBytes && count_of(datagrams) <= kMaxBatchDatagrams);
   charge((captures_ ? cost::kTrunkCaptured : cost::kTrunkSent).of(datagrams.bytes.size()));
   const Port& end = ports_[port];
@@ -208,6 +210,7 @@ Nanos SimulatedProcess::stamp_noise() {
 }
 
 void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t token) {
+  if (!on_air_) return;
   charge(cost::kClock.each);
   if (token != 0) departures_.push_back({port, token, world_.now()});
   const Port& end = ports_[port];
@@ -225,6 +228,7 @@ void SimulatedProcess::send_clock(PortId port, Bytes message, std::uint32_t toke
 }
 
 void SimulatedProcess::send_control(ProcessId to, std::string message) {
+  if (!on_air_) return;
   charge(cost::kControlSent.of(message.size()));
   SimulatedProcess* peer = world_.process(to);
   if (peer == nullptr) return;
@@ -245,10 +249,13 @@ double SimulatedProcess::cpu_share() const { return world_.cpu_share(self_); }
 
 HostTime SimulatedProcess::host_time() { return faults_.host_time(world_.now(), {.disciplined = true}); }
 
-MutableBytes SimulatedProcess::map_ring(std::size_t size) { return world_.map_ring(self_, size); }
+MutableBytes SimulatedProcess::map_ring(std::size_t size) {
+  return on_air_ ? world_.map_ring(self_, size) : successions_.back().stand_ins.emplace_back(size);
+}
 
 MutableBytes SimulatedProcess::map_added_ring(DestinationId destination, std::size_t size) {
-  return world_.map_added_ring(self_, destination, size);
+  return on_air_ ? world_.map_added_ring(self_, destination, size)
+                 : successions_.back().stand_ins.emplace_back(size);
 }
 
 void SimulatedProcess::take_edition(const Plant& plant) {

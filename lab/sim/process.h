@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "app/roles/hand_over.h"
 #include "app/roles/roles.h"
 #include "host/faults/injector.h"
 #include "host/oscillator/oscillator.h"
@@ -17,6 +18,7 @@ class SimulatedProcess final : public Io {
   SimulatedProcess(Simulation& world, ProcessId self, std::uint64_t seed);
 
   void boot();
+  void start_successor(std::optional<Nanos> life);  // in succession.cpp
   void add_fault(const Fault& fault);
   void set_paused(bool paused);
   void stall_until(TrueTime time);
@@ -43,7 +45,7 @@ class SimulatedProcess final : public Io {
   void offload(std::function<void()> work, std::function<void(LocalTime)> done) override;
   void post(std::function<void(LocalTime)> task) override;
   std::uint64_t random() override { return dice_.next(); }
-  void listen_for_live(bool on) override { listening_ = on; }
+  void listen_for_live(bool on) override { listening_ = on_air_ ? on : listening_; }
   double cpu_share() const override;
   HostTime host_time() override;
   TrueTime true_time(LocalTime reading) const override { return oscillator_.when(reading); }
@@ -67,6 +69,20 @@ class SimulatedProcess final : public Io {
     TrueTime arrives;
   };
 
+  // Both nodes of a hand-over share this runtime, which is off air while it runs the one that is.
+  struct Succession {
+    std::vector<std::uint8_t> relay;
+    RunningRole other;  // the successor, and afterwards the node that it replaced
+    std::optional<Predecessor> predecessor;
+    std::optional<Successor> successor;
+    std::deque<std::vector<std::uint8_t>> stand_ins;  // for the rings
+    TrueTime killed_at = TrueTime::max();
+    bool passed = false;
+    bool over = false;
+  };
+
+  Machine& machine();
+  void run_successor(TrueTime now);
   void receive(Arrival arrival, bool wakes);
   void deliver(const Arrival& arrival, LocalTime now);
   void run_job();
@@ -98,6 +114,9 @@ class SimulatedProcess final : public Io {
   Inbox live_;
   Inbox waking_;
   bool listening_ = false;
+
+  bool on_air_ = true;
+  std::deque<Succession> successions_;  // all but the last are over
 
   RunningRole role_;  // before the tasks, which may refer to it and so must go first
   std::deque<Job> jobs_;

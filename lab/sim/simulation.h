@@ -13,6 +13,11 @@ namespace fabric::lab {
 // Given nothing if the process is dead, or dies before it answers.
 using OnResponse = std::function<void(std::optional<web::Response>)>;
 
+struct HandOvers {
+  std::size_t done = 0;
+  std::size_t failed = 0;
+};
+
 class Simulation {
  public:
   using StartRole = std::function<RunningRole(const Plant&, ProcessId, Io&, LocalTime, const RoleOptions&)>;
@@ -45,6 +50,8 @@ class Simulation {
   std::function<void(ProcessId node, Bytes ring)> on_ring;  // when it is first mapped
   std::function<void(DestinationId, Bytes ring)> on_added_ring;
   std::function<void(ProcessId node)> on_output;  // after each wake-up of a process with a ring
+
+  HandOvers hand_overs;
 
   // For the processes.
   const Plant& plant() const { return plant_; }

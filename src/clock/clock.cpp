@@ -172,7 +172,7 @@ void Clock::poll(LocalTime now) {
   if (measured_) leaps_.explain(custody_.through());
   const bool due = abs(now - updated_) >= kUpdatePeriod;
   if (due || news_) update(now, due);
-  asker_.ask(now, plant_time(now), neighbours_, leap(now) > 0ns);
+  asker_.ask(now, plant_time(now), neighbours_, leap(now) > 0ns || asks_often_);
   testify(now);
 }
 
@@ -194,7 +194,7 @@ std::optional<Nanos> Clock::until_due(LocalTime now, PlantTime time) const {
 }
 
 bool Clock::keeps_beat(LocalTime now) const {
-  if (asker_.duty() == Duty::source || !locked() || !measured_ || leap(now) > 0ns) return true;
+  if (asker_.duty() == Duty::source || !locked() || !measured_ || leap(now) > 0ns || asks_often_) return true;
   return std::ranges::any_of(neighbours_, [](const Neighbour& neighbour) {
     return neighbour.is_source() || neighbour.link().slipping() ||
            (neighbour.link().measuring() && !neighbour.link().ready());

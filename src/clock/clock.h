@@ -11,6 +11,7 @@
 #include "clock/dial.h"
 #include "clock/follower.h"
 #include "clock/leaps.h"
+#include "clock/legacy.h"
 #include "clock/peak_hold.h"
 #include "clock/rifts.h"
 #include "clock/stamp.h"
@@ -131,6 +132,12 @@ class Clock {
   // For the packets sent now.
   ClockStamp stamp(LocalTime now) const;
 
+  // For a hand-over. Once it is locked, the successor shows the old clock's time and takes its numbers.
+  // Returns whether those were its own already, and its stamps prove as much as the old clock's.
+  void ask_often(bool on) { asks_often_ = on; }  // so that a successor locks as soon as a new process would
+  clock::Legacy legacy(LocalTime now) const;
+  bool inherit(LocalTime now, const clock::Legacy& old);
+
   ClockState state(LocalTime now) const;
   void count(const CounterSink& sink) const;
 
@@ -187,6 +194,7 @@ class Clock {
   bool set_back_ = false;     // that step was plainly back
   bool measured_ = false;     // the dial was turned to a time that was measured in this run
   bool unchecked_ = false;
+  bool asks_often_ = false;
   bool news_ = false;
   bool alarm_ = false;
   clock::Advert announced_;

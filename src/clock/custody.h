@@ -29,6 +29,7 @@ class Custody {
 
   // Plant time has jumped, so the times that were confirmed before name other instants now.
   void renumber() { ++run_; }
+  void number_run(std::uint8_t run) { run_ = run; }
 
   bool running() const { return running_; }
   std::uint8_t run() const { return run_; }

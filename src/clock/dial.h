@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <span>
+#include <vector>
 
 #include "clock/estimate.h"
 
@@ -10,6 +12,13 @@ namespace fabric::clock {
 // It remembers its recent past, so that essences with different lags read the same time for one instant.
 class Dial {
  public:
+  // From `line.at` on: the line, plus `correction` made up evenly over `span`.
+  struct Leg {
+    Estimate<PlantTime> line;
+    double correction = 0;
+    double span = 1;
+  };
+
   // Until the first call it shows the oscillator. `target` is where it should be now. Returns whether it
   // jumped, which it does only if all of the target's interval is far away.
   bool turn_to(const Estimate<PlantTime>& target);
@@ -19,15 +28,11 @@ class Dial {
   LocalTime local_time(PlantTime time) const;
   std::uint64_t steps() const { return steps_; }
 
+  std::vector<Leg> legs() const;  // oldest first
+  void set_legs(std::span<const Leg> legs);
+
  private:
   static constexpr std::size_t kLegs = 64;
-
-  // From `line.at` on: the line, plus `correction` made up evenly over `span`.
-  struct Leg {
-    Estimate<PlantTime> line;
-    double correction = 0;
-    double span = 1;
-  };
 
   template <class Began>
   const Leg& leg_where(Began began) const;

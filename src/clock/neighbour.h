@@ -92,6 +92,13 @@ class Neighbour {
   // The latest advert, if it is fresh and is about the same oscillator as the link's measurements.
   const Advert* advert(LocalTime now) const;
 
+  // For a hand-over. A successor's own Syncs go nowhere, and must not count as having asked.
+  std::uint16_t sync_sequence() const { return sync_sequence_; }
+  void inherit_sync(std::uint16_t sequence, LocalTime sent) {
+    sync_sequence_ = sequence;
+    asked_ = sent;
+  }
+
  private:
   std::optional<LinkFilter::Verdict> on_sync(LocalTime now, const ptp::Message& message, LocalTime arrived);
   std::optional<LinkFilter::Verdict> measure(const std::optional<Crossing>& in);

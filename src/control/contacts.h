@@ -28,6 +28,8 @@ class Contacts {
 
   void take_edition(const Plant& plant);
 
+  void carry_on(const SteadyClock& predecessor) { clock_ = predecessor; }
+
   void report_stalls(const Stalls& stalls) { stalls_ = &stalls; }
 
   // Whether the grant shows that more time has passed than this clock saw, as when a step back hid a stall.

@@ -15,6 +15,10 @@ class SteadyClock {
  public:
   SteadyClock(std::uint64_t run, LocalTime now) : run_(run), last_(now) {}
 
+  // Carries on from the clock that issued this ticket at `now`.
+  SteadyClock(const pb::Ticket& ticket, LocalTime now)
+      : run_(ticket.run()), last_(now), time_(Nanos{ticket.time()}) {}
+
   SteadyTime at(LocalTime now) const { return time_ + std::max(now - last_, 0ns); }
   SteadyTime now() const { return time_; }
   Nanos uptime() const { return time_ - kStart; }

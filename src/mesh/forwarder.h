@@ -55,6 +55,7 @@ class Forwarder {
 
   void on_message(LocalTime now, PortId port, const wire::TrunkMessage& message);
   void drop_subscriptions(PortId port);
+  Bytes joined_by(PortId port) const { return downstreams_[port].joined.bytes(); }
 
   // A router joins a stream ahead of its neighbours, or keeps one that it has, for as long as they may take.
   void join_early(LocalTime now, StreamId stream, std::uint32_t first);

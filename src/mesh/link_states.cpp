@@ -295,17 +295,20 @@ PortMask LinkStates::poll(LocalTime now) {
   return silent & ~std::exchange(silent_, silent);
 }
 
+void LinkStates::describe(ProcessId origin, wire::LinkState& state) const {
+  state.set_origin(origin);
+  state.set_version(states_[origin].version);
+  state.set_down(states_[origin].down);
+  state.set_drained(states_[origin].drained);
+  state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
+}
+
 void LinkStates::flood() {
   constexpr std::size_t kStateBytes = 32;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     for (const auto& [origin, ports] : untold_) {
       if ((ports & ~closed_ & port_bit(port)) == 0) continue;
-      wire::LinkState& state = *message_.add_link_states();
-      state.set_origin(origin);
-      state.set_version(states_[origin].version);
-      state.set_down(states_[origin].down);
-      state.set_drained(states_[origin].drained);
-      state.set_strain(static_cast<std::uint32_t>(states_[origin].strain));
+      describe(origin, *message_.add_link_states());
       const bool full = (message_.link_states_size() + 1) * kStateBytes > trunks_.control_room(port);
       if (full) trunks_.send(port, Lane::live, message_);
     }

@@ -36,6 +36,7 @@ class LinkStates {
   void on_hello(LocalTime now, PortId port, const wire::Hello& hello);
   void on_link_state(PortId port, const wire::LinkState& state);
   void fill(LocalTime now, PortId port, wire::Hello& hello) const;
+  void list(wire::TrunkMessage& message) const;  // every process's state
 
   // Until this is called, a restarted router keeps what its neighbours remember of it.
   void set_drained(bool drained);
@@ -79,6 +80,7 @@ class LinkStates {
   void add_ports(LocalTime silent_at);
   void note_ports();
   void flood();
+  void describe(ProcessId origin, wire::LinkState& state) const;
 
   const Plant* plant_;
   ProcessId self_;

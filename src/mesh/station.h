@@ -86,6 +86,12 @@ class Station : public Machine {
   bool sends() const { return sends_; }  // or that is only a tick, which any wake-up before it stands for
 
   void await_middles(bool on) { clock_.await_middles(on); }
+  // For a hand-over.
+  void ask_often(bool on) { clock_.ask_often(on); }
+  void flush_live() { trunks_.flush_live(); }
+  std::string trunk_legacy(PortId port) const;
+  void inherit_trunk(LocalTime now, PortId port, const std::string& legacy);
+  bool inherit_clock(LocalTime now, const clock::Legacy& old) { return clock_.inherit(now, old); }
 
   const Streams& streams() const { return streams_; }
   const StrainGauge& gauge() const { return gauge_; }

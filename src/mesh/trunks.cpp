@@ -43,6 +43,10 @@ void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
 
 void Trunks::flush_live(PortId port, wire::Cue cue) { live_[port].packer_.flush(cue); }
 
+void Trunks::flush_live() {
+  for (TrunkQueue& queue : live_) queue.packer_.flush();
+}
+
 void Trunks::flush_backlog() {
   for (TrunkQueue& queue : backlog_) queue.packer_.flush();
 }

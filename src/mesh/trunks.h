@@ -54,6 +54,7 @@ class Trunks {
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
 
   void flush_live(PortId port, wire::Cue cue);  // which is sent even if nothing else is
+  void flush_live();                            // with no cue
   void flush_backlog();
   BigRuns& big() { return big_; }  // which those leave waiting
   void count(const CounterSink& sink) const;

@@ -88,7 +88,7 @@ clock_drill(leader-handover-root 45)
 clock_drill(leader-handover-wrap 40)
 clock_drill(leader-handover-holdover 940)
 
-foreach(name cut-off salvo-order salvo-late)
+foreach(name cut-off salvo-order salvo-late hand-over)
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${name} --simulate)
 endforeach()
 add_test(NAME drills.salvo-failover-worse COMMAND fabric-lab drill salvo-failover-worse --simulate)

@@ -10,6 +10,8 @@
 #include <fstream>
 #include <thread>
 
+#include "host/runtime/local_socket.h"
+
 namespace fabric::launch {
 namespace {
 
@@ -58,6 +60,11 @@ pid_t Children::start(const std::string& name, const std::vector<std::string>& a
   return pid;
 }
 
+void Children::adopt(const std::string& name, pid_t pid, const std::filesystem::path& log) {
+  running_.push_back(
+      {name, pid, log, std::filesystem::file_size(log), std::nullopt, runtime::watch_process(pid)});
+}
+
 void Children::dismiss(const std::string& name, std::chrono::seconds grace) {
   for (Child& child : running_) {
     if (child.name == name && !child.dismissed_by)
@@ -71,7 +78,9 @@ std::vector<Children::Ending> Children::reap() {
     int status = 0;
     if (child.dismissed_by && std::chrono::steady_clock::now() > *child.dismissed_by)
       kill(child.pid, SIGKILL);
-    if (waitpid(child.pid, &status, WNOHANG) == 0) return false;
+    const pid_t reaped = waitpid(child.pid, &status, WNOHANG);
+    if (reaped == 0 || (reaped < 0 && child.ended.get() >= 0 && !runtime::is_readable(child.ended.get())))
+      return false;
     if (child.dismissed_by) return true;
     const std::string how =
         WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : fmt::format("exit code {}", WEXITSTATUS(status));

@@ -24,6 +24,10 @@ class Children {
   pid_t start(const std::string& name, const std::vector<std::string>& argv,
               const std::filesystem::path& log);
 
+  // Looks after a process that took over from one of these. Unless it is a descendant, its exit code is not
+  // known.
+  void adopt(const std::string& name, pid_t pid, const std::filesystem::path& log);
+
   // It is expected to end by itself, and is killed if it has not after `grace`. Neither is reported.
   void dismiss(const std::string& name, std::chrono::seconds grace);
 
@@ -46,6 +50,7 @@ class Children {
     std::filesystem::path log;
     std::uintmax_t log_start = 0;
     std::optional<std::chrono::steady_clock::time_point> dismissed_by;
+    runtime::Descriptor ended{-1};  // of one that is adopted
   };
 
   std::vector<Child> running_;

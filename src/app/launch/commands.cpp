@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "app/launch/credentials_command.h"
+#include "app/launch/succession.h"
+#include "app/launch/succession_words.h"
 #include "app/launch/up.h"
 
 namespace fabric::launch {
@@ -44,6 +46,10 @@ void add_role(CLI::App& app, Role role, const std::string& description, int& exi
   command
       .add_option("--started", options->plant.started_ns, "When simulated drift began, in TAI nanoseconds")
       ->check(CLI::NonNegativeNumber);
+  if (role == Role::node) {
+    command.add_flag(std::string(words::kTakeOverFlag), options->take_over,
+                     "Take over from the process that now runs this node, with no frame lost");
+  }
   command.callback([options, &exit_code] { exit_code = run_process(*options); });
 }
 
@@ -59,10 +65,24 @@ void add_up(CLI::App& app, int& exit_code) {
   command.callback([options, &exit_code] { exit_code = run_up(*options); });
 }
 
+void add_restart(CLI::App& app) {
+  auto options = std::make_shared<RestartOptions>();
+  CLI::App& command =
+      *app.add_subcommand("restart", "Restart nodes of this host in turn, with no frame lost");
+  command.footer("Examples:\n  fabric restart studio1 --dir run\n  fabric restart --all --dir run");
+  CLI::App& which = *command.add_option_group("Nodes")->require_option(1);
+  which.add_option("nodes", options->nodes, "Their names in the plant file");
+  which.add_flag("--all")->description("Every node that is running from --dir");
+  command.add_option("--dir", options->dir, "The plant's folder on this host")->required();
+  command.add_flag("--json", options->json, "Print one JSON object a node");
+  command.callback([options] { restart_nodes(*options); });
+}
+
 }  // namespace
 
 void add_commands(CLI::App& app, int& exit_code) {
   add_up(app, exit_code);
+  add_restart(app);
   add_credentials(app);
   add_role(app, Role::registry, "Run one replica of the registry", exit_code);
   add_role(app, Role::router, "Run one router", exit_code);

@@ -7,7 +7,9 @@
 #include <sys/signalfd.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_future.hpp>
 #include <future>
 
 #include "app/launch/access.h"
@@ -16,6 +18,7 @@
 #include "app/launch/fault_endpoint.h"
 #include "app/launch/logging.h"
 #include "app/launch/signals.h"
+#include "app/launch/succession.h"
 #include "app/launch/urls.h"
 #include "app/roles/replica_role.h"
 #include "app/roles/roles.h"
@@ -111,9 +114,11 @@ void give_back_heap(const ProcessOptions& options) {
   runtime::trim_heap();
 }
 
-runtime::LoopOptions loop_options(const ProcessOptions& process, const Credentials& credentials) {
+runtime::LoopOptions loop_options(const ProcessOptions& process, const Credentials& credentials,
+                                  const std::optional<Inheritance>& inheritance) {
   const PlantOptions& options = process.plant;
-  const TrueTime start = options.started_ns != 0 ? TrueTime{Nanos{options.started_ns}} : runtime::true_now();
+  const std::int64_t started_ns = inheritance ? inheritance->started_ns() : options.started_ns;
+  const TrueTime start = started_ns != 0 ? TrueTime{Nanos{started_ns}} : runtime::true_now();
   return {options.dir, options.base_port, options.seed, start, credentials, process.free_cpu};
 }
 
@@ -131,8 +136,9 @@ std::optional<runtime::Pin> take_place(const ProcessOptions& options) {
 
 int run_process(ProcessOptions options) {
   const sigset_t stop_signals = block_stop_signals();
-  if (!console::outlast_crash(stop_signals)) return 0;
+  if (!options.take_over && !console::outlast_crash(stop_signals)) return 0;
   start_log(options.name, options.plant.json);
+  Origin origin;
   std::optional<runtime::LeanLoading> loading;
   if (options.role != Role::registry) loading.emplace();
   std::shared_ptr<Plant> first = starting_edition(options.plant, true);
@@ -150,13 +156,16 @@ int run_process(ProcessOptions options) {
   if (options.role == Role::registry) heap.emplace(plant);
   runtime::HugePages media_memory(options.reserve_mib << 20);
   runtime::adopt_time_anchor(options.plant.dir);
+  std::optional<Inheritance> inheritance;
+  if (options.take_over) inheritance.emplace(options, origin);
 
   if (options.real_time && !runtime::run_in_real_time(runtime::Urgency::control)) {
     spdlog::warn("real-time scheduling is not allowed, so other work on this host can delay media");
   }
   if (options.role == Role::registry) runtime::run_promptly();
   runtime::Worker worker("http");  // first, because the others may hold replies that refer to it
-  runtime::Loop loop(plant, self, loop_options(options, credentials));
+  const runtime::LoopOptions for_loop = loop_options(options, credentials, inheritance);
+  runtime::Loop loop(plant, self, for_loop);
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
   if (plant.edition.number() > 0) keep_edition(options.plant.dir, plant);
@@ -218,7 +227,19 @@ int run_process(ProcessOptions options) {
           return console::with_files(console::page_origins(edition, url_of), guarded);
         });
   }
-  const http::Server server(worker.context(), where, std::move(handler));
+  std::optional<http::Server> server;
+  std::optional<Door> door;
+  const auto open_doors = [&] {
+    server.emplace(worker.context(), where, handler);
+    if (options.role != Role::node) return;
+    door.emplace(Door::Surroundings{
+        options, origin, epoch_ns(for_loop.plant_start), loop, dynamic_cast<NodeRole&>(*role.machine),
+        worker.context(), [&] { return role.editions->latest(); },
+        [&] {
+          boost::asio::post(worker.context(), boost::asio::use_future([&] { server.reset(); })).wait_for(1s);
+        }});
+  };
+  if (!inheritance) open_doors();
   std::jthread advertiser;
   if (replica && plant.dns_sd.advertise)
     advertiser = dns_sd::advertise(
@@ -227,6 +248,11 @@ int run_process(ProcessOptions options) {
       worker.context(),
       runtime::checked(signalfd(-1, &stop_signals, SFD_CLOEXEC), "cannot watch for signals"));
   signals.async_wait(signals.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
+  boost::asio::posix::stream_descriptor guardian(worker.context());
+  if (inheritance && origin.guardian.get() >= 0) {
+    guardian.assign(fcntl(origin.guardian.get(), F_DUPFD_CLOEXEC, 0));
+    guardian.async_wait(guardian.wait_read, [&loop](boost::system::error_code) { loop.stop(); });
+  }
 
   spdlog::info("started, with HTTP on {}:{}", where.address, where.port);
   if (!replica) runtime::keep_heap_tight();  // a replica's large replies would fault their pages in each time
@@ -236,7 +262,19 @@ int run_process(ProcessOptions options) {
     media_memory.await_ready();
     loop.expect_big_pictures(*role.machine);
   }
+  if (inheritance) {
+    media_memory.await_ready();
+    if (const std::string failure = inheritance->take_over(loop, dynamic_cast<NodeRole&>(*role.machine));
+        !failure.empty()) {
+      runtime::run_in_turn();
+      worker.stop();
+      throw std::runtime_error("cannot take over: " + failure);
+    }
+    boost::asio::post(worker.context(), [&] { inheritance->once_web_port_is_free(open_doors); });
+  }
   loop.run(*role.machine, take_place(options));
+  // Giving its memory back takes a while, and others have media to move on this CPU.
+  runtime::run_in_turn();
   worker.stop();
   spdlog::info("stopped");
   return 0;

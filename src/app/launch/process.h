@@ -32,6 +32,7 @@ struct ProcessOptions {
   bool real_time = true;
   bool insist_on_real_time =
       false;                    // for a router in a plant of several hosts, if other work shares its CPUs
+  bool take_over = false;       // from the process that now runs this node
   std::optional<int> cpu;       // for the thread that moves media
   std::optional<int> free_cpu;  // which that thread leaves to the disk
   std::vector<int> spare_cpus;  // for all the others

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 
 #include <boost/json.hpp>
 #include <fstream>
@@ -14,6 +15,7 @@
 #include "app/launch/placement.h"
 #include "app/launch/readiness.h"
 #include "app/launch/signals.h"
+#include "app/launch/succession.h"
 #include "host/runtime/host_network.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/pin.h"
@@ -155,7 +157,9 @@ class Supervisor {
     const std::chrono::duration<double> limit{seconds};
     while ((seconds == 0 || std::chrono::steady_clock::now() - began < limit) && pause(kLookInterval)) {
       follow_edition();
-      for (const Children::Ending& ending : children_.reap()) report(ending);
+      for (const Children::Ending& ending : children_.reap()) {
+        if (!ending.clean || !follow_successor(ending.name)) report(ending);
+      }
     }
   }
 
@@ -172,6 +176,21 @@ class Supervisor {
  private:
   void report(const Children::Ending& ending) const {
     herald_.trouble("ended", ending.account, {{"process", ending.name}, {"clean", ending.clean}});
+  }
+
+  bool follow_successor(const std::string& name) try {
+    const std::optional<pid_t> pid = running_node(options_.dir, name);
+    if (!pid) return false;
+    children_.adopt(name, *pid, runtime::log_path(options_.dir, name));
+    for (json::value& each : listing_) {
+      if (each.at("name").as_string() == name) each.as_object()["pid"] = *pid;
+    }
+    write_listing();
+    herald_.news("handed_over", fmt::format("{} has handed over to process {}.", name, *pid),
+                 {{"process", name}, {"pid", *pid}});
+    return true;
+  } catch (const std::exception&) {
+    return false;
   }
 
   std::string url_of(ProcessId id) const { return layout_.url(*plant_, id, credentials_.has_value()); }
@@ -316,6 +335,7 @@ class Supervisor {
 
 int run_up(const UpOptions& options) {
   const std::shared_ptr<const Plant> plant = starting_edition(options.plant, !options.host.empty());
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // for the successors that nodes start
   Supervisor supervisor(plant, options);
   supervisor.start();
   if (supervisor.await_playing()) {

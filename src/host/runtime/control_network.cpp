@@ -11,6 +11,7 @@
 #include "host/runtime/control_connection.h"
 #include "host/runtime/gang.h"
 #include "host/runtime/priority.h"
+#include "host/runtime/tenure.h"
 #include "host/runtime/true_clock.h"
 #include "host/runtime/worker.h"
 #include "plant/record.h"
@@ -85,6 +86,12 @@ class ControlNetwork::Exchange {
     if (std::exchange(sending_, true)) return;
     lock.unlock();
     asio::post(worker_.context(), [this] { send_outbox(); });
+  }
+
+  void set_dialling(bool on) {
+    asio::post(worker_.context(), [this, on] {
+      if (!std::exchange(dialling_, on)) dial_replicas(0);
+    });
   }
 
   void count(const CounterSink& sink) const {
@@ -165,7 +172,7 @@ class ControlNetwork::Exchange {
   bool is_replica(ProcessId id) const { return plant_->processes[id].role == Role::registry; }
 
   void dial(ProcessId to) {
-    if (plant_->processes[to].removed) return;
+    if (plant_->processes[to].removed || !dialling_) return;
     connect(TcpSocket(asio::make_strand(worker_.context())), to)->dial(endpoint(to), greeting(self_, to));
   }
 
@@ -270,6 +277,7 @@ class ControlNetwork::Exchange {
   std::unordered_map<std::string, ProcessId> peers_;  // by greeting
   std::size_t ungreeted_ = 0;
   bool warned_ = false;
+  bool dialling_ = tenure::on_air();
   std::atomic<bool> lapses_ = false;
 
   std::mutex outbox_mutex_;
@@ -294,6 +302,8 @@ void ControlNetwork::take_edition(const Plant& plant, PortLayout layout) {
 }
 
 void ControlNetwork::send(ProcessId to, std::string message) { exchange_->send(to, std::move(message)); }
+
+void ControlNetwork::set_dialling(bool on) { exchange_->set_dialling(on); }
 
 void ControlNetwork::count(const CounterSink& sink) const { exchange_->count(sink); }
 

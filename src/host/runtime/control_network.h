@@ -27,6 +27,10 @@ class ControlNetwork {
   // For any thread. The message is dropped if there is no connection, or the peer is too far behind.
   void send(ProcessId to, std::string message);
 
+  // While it is off, no connection is made to a replica, which would drop that of the node's other process.
+  // It starts off in a process that is off air.
+  void set_dialling(bool on);
+
   void count(const CounterSink& sink) const;
 
  private:

@@ -67,6 +67,10 @@ EdgeSocket Edges::listen(const EdgePort& at) {
   socket.receive_batches();
   if (!batch_) batch_.emplace(kMaxReceiveBytes);
   if (error != 0) unjoined_[next_] = at;
+  // A group may be joined on each plane, and from more than one sender.
+  const std::uint64_t sender = at.source.empty() ? 0 : ntohl(Address(at.source, 0).host()) & 0x7FFF;
+  names_[next_] = address.key() << 16 | sender << 1 | static_cast<std::uint64_t>(at.plane);
+  named_[names_[next_]] = next_;
   sockets_.emplace(next_, std::move(socket));
   events_.resize(sockets_.size());
   return next_++;
@@ -88,9 +92,16 @@ void Edges::close(EdgeSocket socket) {
     senders_.erase(socket);
     return;
   }
+  leave(socket, true);  // closing would not do that while another process has it open
   closed_overflows_ += sockets_.at(socket).overflows();
   sockets_.erase(socket);
   unjoined_.erase(socket);
+  named_.erase(names_.extract(socket).mapped());
+}
+
+std::optional<EdgeSocket> Edges::socket_named(std::uint64_t name) const {
+  const auto found = named_.find(name);
+  return found == named_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Edges::send(EdgeSocket socket, const EdgeAddress& to, Datagrams datagrams) {

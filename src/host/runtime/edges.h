@@ -49,6 +49,10 @@ class Edges {
   bool sends_afar() const;
   void note_unresolved(std::vector<std::uint32_t> hosts);
 
+  // Of a socket that listens: the same in any process that has it.
+  std::uint64_t name_of(EdgeSocket socket) const { return names_.at(socket); }
+  std::optional<EdgeSocket> socket_named(std::uint64_t name) const;
+
   std::uint64_t overflows() const;
   void count(const CounterSink& sink, Outlet::Counts beside) const;
 
@@ -60,6 +64,8 @@ class Edges {
   Dscp dscp_;
   boost::container::flat_map<EdgeSocket, UdpSocket> sockets_;  // that listen
   boost::container::flat_map<EdgeSocket, Sender> senders_;
+  std::map<EdgeSocket, std::uint64_t> names_;
+  std::map<std::uint64_t, EdgeSocket> named_;
   std::map<EdgeSocket, EdgePort> unjoined_;  // until the host has their plane's address
   std::vector<std::uint32_t> unresolved_;    // at the last look
   std::vector<std::uint32_t> switched_off_;  // at the last two, since any host takes a moment to answer

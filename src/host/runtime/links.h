@@ -60,6 +60,8 @@ class Links {
   ChunkPool& pool() { return pool_; }
   void admit(std::size_t socket, const Received& received, const BufferHold& hold, DueQueue<Arrival>& queue);
 
+  std::span<security::Seal> seals() { return seals_; }  // by port, or none
+
   void tend(TrueTime now);  // about once a second
   std::uint64_t overflows() const;
 

@@ -93,7 +93,6 @@ LocalTime Loop::now() const { return oscillator_.read(true_now()); }
 
 void Loop::run(Machine& machine, const std::optional<Pin>& pin) {
   pin_ = pin;
-  machine_ = &machine;
   prctl(PR_SET_TIMERSLACK, 1);
   if (process_.role == Role::registry && sched_getscheduler(0) == SCHED_RR) precedence_.emplace();
   if (pin) understudy_.emplace(dir_, self_, process_count_, [&] { return step(machine, true); });
@@ -117,14 +116,16 @@ void Loop::stop() {
 }
 
 // Returns when to wake next.
-TrueTime Loop::step(Machine& machine, bool urgent) {
+TrueTime Loop::step(Machine& role, bool urgent) {
   const std::lock_guard stage(shards_.stage());
+  const std::shared_ptr<Machine> front = front_;
+  Machine& machine = *(machine_ = front ? front.get() : &role);
   if (process_.role == Role::node) shards_.await_jobs();
   ++wake_ups_;
   const std::uint64_t urgent_before = links_.urgent_events();
   const bool woke_for_live = links_.wakes_for_live();
   links_.receive(urgent);
-  if (links_.heard_big() || shards_.has_inputs()) shards_.receive_for(machine);
+  if (links_.heard_big() || shards_.has_inputs()) shards_.receive_for(role);
   const TrueTime woke = true_now();
   if (precedence_) precedence_->review(woke);
   faults_.act_out(woke, oscillator_, machine);
@@ -143,7 +144,7 @@ TrueTime Loop::step(Machine& machine, bool urgent) {
   links_.report_departures(oscillator_, machine);
   if (links_.wakes_for_live() != woke_for_live) watch_sockets();
   if (!running_) return later;
-  if (occupancy_.is_due(later)) post_load(later);
+  if (occupancy_.is_due(later) && tenure::on_air()) post_load(later);
   if (later >= tend_at_) tend_sockets(later);
   if (links_.urgent_events() != urgent_before) lull_.note(woke, true_now());
   return std::min({oscillator_.when(wanted), links_.wake_by(), std::max(links_.urgent_due(), lull_.until()),
@@ -155,7 +156,8 @@ void Loop::plan_sleep(TrueTime wanted, Sleep& plan) {
   plan.lulled = from < lull_.until() && !links_.may_overflow();
   plan.until = std::max(from, mailbox_.plan_sleep(plan.lulled ? std::min(wanted, lull_.until()) : wanted));
   plan.cpu_share = occupancy_.share();
-  plan.watched.assign(watched_.begin(), plan.lulled ? watched_.begin() + 1 : watched_.end());
+  plan.watched.assign(watched_.begin(),
+                      plan.lulled || !tenure::on_air() ? watched_.begin() + 1 : watched_.end());
 }
 
 // Returns whether an urgent socket may be readable.
@@ -173,18 +175,20 @@ bool Loop::sleep(Sleep& plan) {
   if (pin_) pin_->woke(woke, woke - plan.until, plan.cpu_share);
   const bool rung = ready > 0 && plan.watched.front().revents != 0;
   if (rung) mailbox_.silence_bell();
-  return plan.lulled || ready > (rung ? 1 : 0);
+  return plan.watched.size() == 1 || ready > (rung ? 1 : 0);
 }
 
 void Loop::send_trunk(PortId port, Lane lane, Datagrams datagrams) {
-  links_.send_trunk(port, lane, datagrams);
+  if (tenure::on_air()) links_.send_trunk(port, lane, datagrams);
 }
 
 void Loop::send_clock(PortId port, Bytes message, std::uint32_t token) {
-  links_.send_clock(port, message, token);
+  if (tenure::on_air()) links_.send_clock(port, message, token);
 }
 
-void Loop::send_control(ProcessId to, std::string message) { network_.send(to, std::move(message)); }
+void Loop::send_control(ProcessId to, std::string message) {
+  if (tenure::on_air()) network_.send(to, std::move(message));
+}
 
 EdgeSocket Loop::open_edge(const std::string& address, std::uint16_t port) {
   return edges_.open({address, port});
@@ -207,15 +211,13 @@ void Loop::send_edge(EdgeSocket socket, const EdgeAddress& to, Datagrams datagra
 }
 
 MutableBytes Loop::map_ring(std::size_t size) {
-  ring_ = open_ring(dir_, process_.name, size);
-  return ring_->bytes();
+  const std::lock_guard lock(added_rings_mutex_);
+  return open_ring_named(process_.name, size, ring_);
 }
 
 MutableBytes Loop::map_added_ring(DestinationId destination, std::size_t size) {
   const std::lock_guard lock(added_rings_mutex_);
-  std::unique_ptr<Mapping>& ring = added_rings_[destination];
-  if (!ring) ring = open_ring(dir_, added_ring_name(process_.name, destination), size);
-  return ring->bytes();
+  return open_ring_named(added_ring_name(process_.name, destination), size, added_rings_[destination]);
 }
 
 void Loop::drop_added_ring(DestinationId destination) {

@@ -20,6 +20,7 @@
 #include "host/runtime/pin.h"
 #include "host/runtime/precedence.h"
 #include "host/runtime/shards.h"
+#include "host/runtime/tenure.h"
 #include "host/runtime/understudy.h"
 #include "host/runtime/worker.h"
 #include "host/security/credentials.h"
@@ -51,6 +52,16 @@ class Loop final : public Io {
   // For any thread.
   void stop();
   bool disk_full() const { return disk_full_; }  // for work given to `offload`
+
+  // For a hand-over, in loop_hand_over.cpp. A loop that is made off air rehearses until it is put on air.
+  void rehearse(Machine& machine);
+  void interpose(std::shared_ptr<Machine> front) { front_ = std::move(front); }  // from the next turn
+  void set_on_air(bool on);
+  void stop_dialling() { network_.set_dialling(false); }
+  void drop_stand_ins();  // for any thread
+  std::string bequeath();
+  std::string inherit(const std::string& legacy);  // returns why it cannot, or nothing
+  const Edges& edges() const { return edges_; }
 
   FaultInjector& faults() { return faults_; }
 
@@ -109,12 +120,13 @@ class Loop final : public Io {
     std::vector<pollfd> watched;
   };
 
-  TrueTime step(Machine& machine, bool urgent);
+  TrueTime step(Machine& role, bool urgent);
   void plan_sleep(TrueTime wanted, Sleep& plan);
   bool sleep(Sleep& plan);
   void watch_sockets();
   void tend_sockets(TrueTime now);
   void post_load(TrueTime now);
+  MutableBytes open_ring_named(const std::string& name, std::size_t size, std::unique_ptr<Mapping>& ring);
 
   ProcessId self_;
   std::size_t process_count_;
@@ -139,6 +151,9 @@ class Loop final : public Io {
   std::unique_ptr<Mapping> ring_;
   std::mutex added_rings_mutex_;
   std::map<DestinationId, std::unique_ptr<Mapping>> added_rings_;
+  std::atomic<bool> rehearsing_ = !tenure::on_air();
+  std::map<std::string, std::unique_ptr<Mapping>> stand_ins_;  // for the rings, meanwhile
+  std::shared_ptr<Machine> front_;
   std::optional<Worker> disk_;
   std::optional<Worker> aside_;
   std::optional<Worker> forked_;

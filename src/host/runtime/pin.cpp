@@ -13,6 +13,12 @@ constexpr Nanos kFreeTime = 30ms;  // outlasts the work of a salvo
 constexpr double kCrowded = 0.58;
 constexpr double kRoomy = 0.48;
 
+cpu_set_t set_of(std::span<const int> cpus) {
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  return set;
+}
+
 }  // namespace
 
 std::vector<int> allowed_cpus() {
@@ -36,16 +42,16 @@ std::vector<pid_t> threads_of(pid_t process) {
 
 void keep_to(std::span<const int> cpus, pid_t process) {
   if (cpus.empty()) return;
-  cpu_set_t set{};
-  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  const cpu_set_t set = set_of(cpus);
   for (const pid_t thread : threads_of(process)) sched_setaffinity(thread, sizeof set, &set);
 }
 
-void keep_on(int cpu) {
-  cpu_set_t set{};
-  CPU_SET(cpu, &set);
+void keep_self_to(std::span<const int> cpus) {
+  const cpu_set_t set = set_of(cpus);
   sched_setaffinity(0, sizeof set, &set);
 }
+
+void keep_on(int cpu) { keep_self_to({&cpu, 1}); }
 
 void keep_off(int cpu) {
   cpu_set_t set{};

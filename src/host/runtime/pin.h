@@ -22,6 +22,7 @@ std::vector<pid_t> threads_of(pid_t process);
 void keep_to(std::span<const int> cpus, pid_t process = getpid());
 
 // For the calling thread alone.
+void keep_self_to(std::span<const int> cpus);
 void keep_on(int cpu);
 void keep_off(int cpu);
 

@@ -73,6 +73,13 @@ std::unique_ptr<Mapping> open_ring(const fs::path& dir, const std::string& node,
   return ring;
 }
 
+std::unique_ptr<Mapping> share_ring(const fs::path& dir, const std::string& node, std::size_t size) {
+  const fs::path link = ring_path(dir, node);
+  if (fs::file_size(link) != size)
+    throw std::runtime_error(fmt::format("cannot take over: {} would have another size", link.string()));
+  return open_shared(link, size);
+}
+
 void remove_ring(const fs::path& dir, const std::string& node) {
   remove_shared(ring_path(dir, node));
   std::error_code already_gone;

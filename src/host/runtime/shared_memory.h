@@ -19,6 +19,9 @@ void remove_shared(const std::filesystem::path& key);
 // A node's output ring, which the folder also links to for its readers.
 std::unique_ptr<Mapping> open_ring(const std::filesystem::path& dir, const std::string& node,
                                    std::size_t size);
+// The same, while another process writes to it. Throws if it has another size.
+std::unique_ptr<Mapping> share_ring(const std::filesystem::path& dir, const std::string& node,
+                                    std::size_t size);
 void remove_ring(const std::filesystem::path& dir, const std::string& node);
 
 }  // namespace fabric::runtime

@@ -8,6 +8,8 @@
 #include <limits>
 #include <utility>
 
+#include "host/runtime/tenure.h"
+
 namespace fabric::runtime {
 namespace {
 
@@ -118,6 +120,7 @@ void ReceiveBatch::prepare(std::size_t index) {
 }
 
 std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
+  if (!tenure::on_air()) return {};
   const std::size_t count = std::max(0, recvmmsg(socket, messages_.data(), kCount, flags, nullptr));
   for (std::size_t i = 0; i < count; ++i) {
     received_[i] = headers_[i].read(messages_[i].msg_hdr, messages_[i].msg_len);
@@ -127,7 +130,11 @@ std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
 }
 
 UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool twin)
-    : socket_(open_udp()), options_(options), shares_port_(twin) {
+    : options_(options), shares_port_(twin) {
+  const std::string name = address.text() + ' ' + options.interface;
+  if (!twin) socket_ = tenure::claim(name);
+  const bool inherited = socket_.get() >= 0;
+  if (!inherited) socket_ = open_udp();
   const int number = socket_.get();
   enlarge_buffer(number, SO_RCVBUF, SO_RCVBUFFORCE);
   enlarge_buffer(number, SO_SNDBUF, SO_SNDBUFFORCE);
@@ -139,7 +146,8 @@ UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool 
   set_option(number, IPPROTO_IP, IP_TOS, options.dscp << 2);
   set_option(number, IPPROTO_IP, IP_MULTICAST_TTL,
              kMulticastHops);  // it leaves by the interface of `address`
-  checked(use_interface(number, options.interface), "cannot use the interface " + options.interface);
+  if (!inherited)
+    checked(use_interface(number, options.interface), "cannot use the interface " + options.interface);
   if (options.may_be_absent) set_option(number, IPPROTO_IP, IP_FREEBIND, 1);
   if (options.reports_drops) {
     hear_errors(true);
@@ -148,8 +156,10 @@ UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool 
 
   if (twin) set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
   if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
-  checked(bind(number, address.generic(), sizeof(sockaddr_in)),
-          "cannot listen on UDP port " + address.text());
+  if (!inherited)
+    checked(bind(number, address.generic(), sizeof(sockaddr_in)),
+            "cannot listen on UDP port " + address.text());
+  if (!twin) tenure::note_bound(name, number);
 }
 
 UdpSocket UdpSocket::twin() const {
@@ -187,7 +197,10 @@ int UdpSocket::join(const Address& group, const Address& interface, const std::o
   const int result = source ? set_option(number, IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP,
                                          ip_mreq_source{name, own, source->raw().sin_addr})
                             : set_option(number, IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{name, own});
-  return result == 0 ? 0 : errno;
+  // An inherited socket is in the group already.
+  return result == 0 || errno == EADDRINUSE || (source && errno == EADDRNOTAVAIL && !tenure::on_air())
+             ? 0
+             : errno;
 }
 
 Address UdpSocket::address() const {
@@ -209,6 +222,7 @@ void UdpSocket::hear_errors(bool on) {
 }
 
 int UdpSocket::offer(const Address& to, Datagrams& datagrams) {
+  if (!tenure::on_air()) return 0;
   Bytes& rest = datagrams.bytes;
   const std::size_t segment = datagrams.segment == 0 ? rest.size() : datagrams.segment;
   if (offload_ && rest.size() > segment) {
@@ -228,6 +242,7 @@ int UdpSocket::offer(const Address& to, Datagrams& datagrams) {
 
 std::size_t UdpSocket::offer(std::span<const Outgoing> batches) {
   constexpr std::size_t kAtOnce = 64;
+  if (!tenure::on_air()) return batches.size();
   std::array<SendHeader, kAtOnce> headers;
   std::array<mmsghdr, kAtOnce> messages;
   std::size_t taken = 0;
@@ -250,6 +265,7 @@ int UdpSocket::offer_stamped(const Address& to, Bytes datagram) {
 }
 
 std::optional<Received> UdpSocket::receive(MutableBytes buffer) {
+  if (!tenure::on_air()) return std::nullopt;
   ReceiveHeader header;
   msghdr message = header.prepare(buffer);
   const ssize_t size = recvmsg(socket_.get(), &message, 0);

@@ -5,6 +5,8 @@
 #include <openssl/rand.h>
 
 #include <boost/endian/conversion.hpp>
+#include <istream>
+#include <ostream>
 
 #include "host/security/openssl.h"
 
@@ -84,6 +86,16 @@ Seal::Verdict Seal::open(std::size_t channel, Bytes datagram) {
   met_ = true;
   newest_[channel] = {echo, counter};
   return Verdict::fresh;
+}
+
+void Seal::save(std::ostream& out) const {
+  out << ' ' << first_counter_ << ' ' << next_counter_ << ' ' << echo_ << ' ' << met_;
+  for (const auto& [echo, counter] : newest_) out << ' ' << echo << ' ' << counter;
+}
+
+void Seal::restore(std::istream& in) {
+  in >> first_counter_ >> next_counter_ >> echo_ >> met_;
+  for (auto& [echo, counter] : newest_) in >> echo >> counter;
 }
 
 }  // namespace fabric::security

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <array>
+#include <iosfwd>
 #include <memory>
 #include <string>
 #include <vector>
@@ -36,6 +37,10 @@ class Seal {
 
   // The message is all but the last kBytes. The first few of each life are stale, until the ends have met.
   Verdict open(std::size_t channel, Bytes datagram);
+
+  // For a process that carries on in another's life.
+  void save(std::ostream& out) const;
+  void restore(std::istream& in);
 
  private:
   using Tag = std::array<std::uint8_t, 32>;

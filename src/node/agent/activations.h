@@ -17,6 +17,7 @@ class Activations {
   void send(LocalTime now, pb::Request request, SalvoCallback done);
   void on_answer(const pb::Answer& answer);
   void expire(LocalTime now);
+  bool empty() const { return calls_.empty(); }
 
  private:
   struct Call {

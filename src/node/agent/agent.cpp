@@ -212,13 +212,17 @@ bool Agent::enter_era(const pb::Push& push) {
     contacts_.report_by({});
     return false;
   }
+  begin_era(era);
+  return true;
+}
+
+void Agent::begin_era(Era era) {
   era_ = era;
   revision_ = sitting_ = 0;
   for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
   for (const auto& [key, setting] : std::exchange(settings_, {})) {
     if (watcher_ != nullptr) watcher_->on_setting(key);
   }
-  return true;
 }
 
 void Agent::keep(const pb::Setting& setting) {

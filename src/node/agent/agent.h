@@ -60,6 +60,13 @@ class Agent final : public Switcher {
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
   void watch(AgentWatcher& watcher) { watcher_ = &watcher; }
 
+  // For a hand-over, after a poll. The successor's playout must be at the old one's frames before it
+  // inherits.
+  bool awaits_answers() const { return !activations_.empty(); }
+  void bequeath(LocalTime now, pb::Legacy& out) const;
+  std::optional<DestinationId> plays_worse_than(const pb::Legacy& old) const;
+  void inherit(LocalTime now, const pb::Legacy& old);
+
  private:
   // All that a frame with no change touches.
   struct Line {
@@ -86,6 +93,7 @@ class Agent final : public Switcher {
   void on_hint(PlantTime now, const pb::Hint& hint);
   void on_push(PlantTime now, ProcessId from, const pb::Push& push);
   bool enter_era(const pb::Push& push);
+  void begin_era(Era era);
   void keep(const pb::Setting& setting);
   void refresh(std::size_t slot);
   void report_misses();

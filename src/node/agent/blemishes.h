@@ -8,6 +8,10 @@
 
 namespace fabric {
 
+namespace pb {
+class Legacy;
+}
+
 class Blemishes {
  public:
   explicit Blemishes(const Plant& plant) : plant_(&plant) {}
@@ -18,6 +22,9 @@ class Blemishes {
 
   // Adds the runs that have just ended. Each is repeated for a second, in case a report is lost.
   void report(PlantTime now, pb::Report& report);
+
+  void bequeath(pb::Legacy& out) const;
+  void inherit(const pb::Legacy& old);
 
  private:
   const Plant* plant_;

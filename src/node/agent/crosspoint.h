@@ -7,6 +7,10 @@
 
 namespace fabric {
 
+namespace pb {
+class OutputLegacy;
+}
+
 struct TakeCounts {
   std::uint64_t fired = 0;
   std::uint64_t missed = 0;
@@ -42,6 +46,10 @@ class Crosspoint {
   bool has_fired(std::size_t take) const { return is_over(runs_[take].state); }
   bool needs_new_frame() const;
   void report(pb::Report& report) const;  // in crosspoint_report.cpp
+
+  // In agent_legacy.cpp, which lists every field of a Run.
+  void bequeath(pb::OutputLegacy& out) const;
+  void inherit(const pb::OutputLegacy& old);
 
  private:
   // How one take has gone here.

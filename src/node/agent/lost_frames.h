@@ -9,6 +9,10 @@
 
 namespace fabric {
 
+namespace pb {
+class Legacy;
+}
+
 class LostFrames {
  public:
   // The frames from `first` up to `end`. Mark::none stands for frames that were skipped.
@@ -17,6 +21,9 @@ class LostFrames {
 
   // As of the frame that the destination output last. Empty unless it keeps losing frames.
   Losses review(DestinationId destination, Rate rate, FrameNumber latest);
+
+  void bequeath(pb::Legacy& out) const;
+  void inherit(const pb::Legacy& old);
 
  private:
   struct Run {

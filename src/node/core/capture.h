@@ -40,6 +40,20 @@ class Capture {
   bool capturing(FlowId flow) const;
   void set_present(FlowId flow, bool present);
 
+  // For a hand-over.
+  void follow_dial(LocalTime now) { shutter_.follow_dial(clock_.plant_time(now)); }
+  bool is_steady(LocalTime now) const {  // no instant that could still play was captured before a step back
+    return senders_.empty() ||
+           (running() && clock_.plant_time(now) >= std::max(doubted_until_, shutter_.passed()));
+  }
+  bool is_present(FlowId flow) const { return senders_[index_of(flow)].present; }
+  PacketNumber next_packet(FlowId flow) const { return senders_[index_of(flow)].next; }
+  void go_back(FlowId flow, PacketNumber next) {
+    Sender& sender = senders_[index_of(flow)];
+    sender.next = std::min(sender.next, next);
+    sender.due = sender.cadence.send_time(sender.next);
+  }
+
   // Each must outlive this.
   Input& input(FlowId flow) const { return *senders_[index_of(flow)].input; }
   void set_input(FlowId flow, Input& input) { senders_[index_of(flow)].input = &input; }

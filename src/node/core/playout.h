@@ -37,6 +37,13 @@ class Playout {
   FrameNumber next_frame(LocalTime now, DestinationId destination) const;
   void count(const CounterSink& sink) const;
 
+  // For a hand-over: give every destination its frame, and then resume. Rings are opened anew once on air.
+  void set_next_frame(DestinationId destination, FrameNumber next) {
+    outputs_[index_of_[destination]].next = next;
+  }
+  void resume();
+  void reopen_rings(const Plant& plant, ProcessId self);
+
  private:
   struct Output {
     DestinationId id;

@@ -65,7 +65,7 @@ struct RingWriter::Layout {
 };
 
 RingWriter::RingWriter(const Plant& plant, ProcessId self, Io& io)
-    : io_(io), next_added_(first_sizes(plant).destinations) {
+    : io_(&io), next_added_(first_sizes(plant).destinations) {
   std::vector<DestinationId> first = plant.processes[self].destinations;
   std::erase_if(first, [&](DestinationId id) { return id >= next_added_; });
   if (first.empty()) return;
@@ -92,7 +92,7 @@ void RingWriter::take_edition(const Plant& plant, ProcessId self) {
   for (const DestinationId id : plant.processes[self].destinations) {
     if (id < next_added_) continue;
     const Layout layout(plant, {id});
-    open(plant, layout, io_.map_added_ring(id, layout.size));
+    open(plant, layout, io_->map_added_ring(id, layout.size));
   }
   next_added_ = plant.destinations.size();
   if (plant.processes[self].destinations.empty()) return;

@@ -62,7 +62,7 @@ class RingWriter {
   void open(const Plant& plant, const Layout& layout, MutableBytes ring);
   static std::uint8_t* slot(const Place& place, std::uint32_t ahead = 0);
 
-  Io& io_;
+  Io* io_;
   std::span<RingEntry> first_entries_;
   DestinationId next_added_;  // the lowest id that may yet need a ring
   std::vector<Place> places_;

@@ -32,6 +32,11 @@ class Shutter {
   // which a reader can then work out exactly, whatever the clock did in between.
   TrueTime sample(SampleNumber sample);
 
+  // A successor's dial has been set to the old process's. A few microseconds of that are no step back.
+  void follow_dial(PlantTime now) {
+    if (now < passed_ && passed_ - now < 5us) passed_ = now;
+  }
+
   // For a clock that was far ahead, and has to capture the same instants anew.
   void rewind();
 

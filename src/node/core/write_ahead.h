@@ -23,6 +23,11 @@ class WriteAhead {
     used_ = std::min(used_, promised_);
   }
 
+  void inherit(Nanos used, Nanos promised) {
+    used_ = used;
+    promised_ = promised;
+  }
+
   Nanos used() const { return used_; }
   Nanos promised() const { return promised_; }  // never less
 

@@ -46,6 +46,12 @@ class Edges {
 
   void count(const CounterSink& sink) const;
 
+  // For a hand-over. Outputs with threads of their own cannot take part. The last returns whether every
+  // output has come to the old process's next packet.
+  bool has_threads() const;
+  void bequeath(PlantTime now, pb::Legacy& out) const;
+  bool take_up_sending(const pb::Legacy& old);
+
  private:
   struct SentLevel {
     DestinationId destination = 0;

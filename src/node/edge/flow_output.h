@@ -24,6 +24,9 @@ class FlowOutput final : public Tap {
 
   Paced* paced() const { return paced_.get(); }
 
+  const std::optional<Packetizer>& pictures() const { return packets_; }
+  std::optional<Packetizer>& pictures() { return packets_; }
+
   void take_edition(const Plant& plant, FlowId flow);  // its lag may have changed
   void set(Schedule<Legs> schedule);
   void take(PlantTime captured, wire::RtpHeader header, Bytes payload) override;

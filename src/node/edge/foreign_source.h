@@ -17,6 +17,8 @@ class ForeignSource {
   void on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
   void on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
 
+  LipSync& sync_of(const ForeignStream& stream);
+
  private:
   struct Member {
     std::unique_ptr<ForeignStream> stream;

@@ -13,6 +13,10 @@
 #include "node/edge/rtcp.h"
 #include "node/edge/survey.h"
 
+namespace fabric::pb {
+class InputLegacy;
+}
+
 namespace fabric::edge {
 
 // Content is filed by the sender's timestamps and mapped when it is pulled. ForeignSource decides the moves.
@@ -71,6 +75,10 @@ class ForeignStream final : public Input {
   bool has_stepped() const { return has_stepped_; }
   Nanos bridged() const { return time_of(bridged_); }  // all its steps together
 
+  // For a hand-over. The second returns whether it had the old process's place already.
+  void bequeath(PlantTime now, pb::InputLegacy& out) const;
+  bool inherit(PlantTime now, const pb::InputLegacy& old);
+
  private:
   // A timestamp this far from where its arrival puts it is of another timeline.
   static constexpr Nanos kFarJump = 1s;
@@ -98,6 +106,7 @@ class ForeignStream final : public Input {
   void take_report(PlantTime arrived, const Leg& leg, const SenderReport& report);
 
   std::optional<std::int64_t> index_of(FrameNumber frame) const;  // in the buffer
+  std::int64_t place_of(std::int64_t ticks) const;
   void locate(Piece& piece, const Leg& leg) const;
   std::int64_t off_grid(std::int64_t ticks) const;
   bool framed() const { return flow_.format.essence != Essence::audio; }

@@ -7,6 +7,10 @@
 #include "base/io/io.h"
 #include "node/edge/foreign_source.h"
 
+namespace fabric::pb {
+class Legacy;
+}
+
 namespace fabric::edge {
 
 class Inputs {
@@ -34,6 +38,10 @@ class Inputs {
   // To be called before each capture. Audio that has samples in hand is left in its socket until they run
   // out, so that one call reads many packets. It is read in time for any packet that came in time.
   void read_due(PlantTime now);
+
+  // For a hand-over. The second returns a flow that did not yet have the old process's place, if any.
+  void bequeath(PlantTime now, pb::Legacy& out) const;
+  std::optional<FlowId> inherit(PlantTime now, const pb::Legacy& old);
 
  private:
   struct Foreign {

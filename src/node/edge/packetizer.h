@@ -10,6 +10,10 @@
 #include "node/edge/shared_sound.h"
 #include "plant/plant.h"
 
+namespace fabric::pb {
+class StreamLegacy;
+}
+
 namespace fabric::edge {
 
 // From a timestamp's instant until its first packet is due.
@@ -47,6 +51,10 @@ class Packetizer {
   Pacer* pacer() { return pacer_ ? &*pacer_ : nullptr; }
 
   void expect(std::size_t packets) const;  // asks for the memory of the next few
+
+  // For a hand-over. The second returns whether it has come to the old process's next packet.
+  void bequeath(pb::StreamLegacy& out) const;
+  bool inherit(const pb::StreamLegacy& old);
 
  private:
   struct Frame {

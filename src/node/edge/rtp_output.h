@@ -29,6 +29,9 @@ class RtpOutput {
 
   Pacer& pacer() { return *packets_.pacer(); }  // of a picture
 
+  void bequeath(pb::StreamLegacy& out) const;
+  bool inherit(const pb::StreamLegacy& old);
+
  private:
   PlantTime next_turn() const;
   void send_next();

@@ -20,6 +20,7 @@ void crash() {
   std::vector<std::string> arguments;
   std::ifstream file("/proc/self/cmdline");
   for (std::string word; std::getline(file, word, '\0');) arguments.push_back(word);
+  std::erase(arguments, "--take-over");  // there will be nothing to take over from
   std::vector<char*> argv(arguments.size() + 1);
   std::ranges::transform(arguments, argv.begin(), [](std::string& word) { return word.data(); });
 

@@ -11,6 +11,9 @@ set_tests_properties(cli.Recovery PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fa
 add_test(NAME cli.Operations COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/operations.py)
 set_tests_properties(cli.Operations PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 
+add_test(NAME cli.HandOver COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.py)
+set_tests_properties(cli.HandOver PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300 RUN_SERIAL ON)
+
 add_test(NAME cli.Status COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/status.py)
 set_tests_properties(cli.Status PROPERTIES ENVIRONMENT FABRIC=$<TARGET_FILE:fabric> TIMEOUT 300)
 

@@ -1,0 +1,172 @@
+// The successor's side, and the command's.
+#include "app/launch/succession.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <boost/json.hpp>
+#include <csignal>
+#include <fstream>
+#include <iostream>
+#include <sstream>
+
+#include "app/launch/succession_words.h"
+#include "host/runtime/priority.h"
+#include "host/runtime/tenure.h"
+#include "web/http/server.h"
+
+namespace fabric::launch {
+namespace {
+
+constexpr Nanos kTimeToWelcome = 5s;
+constexpr Nanos kPortLook = 1ms;
+constexpr Nanos kWatchLook = 10ms;
+constexpr Nanos kTimeToRestart = words::kTimeToStart + 30s;
+
+runtime::LocalSocket knock(const std::filesystem::path& dir, const std::string& node) {
+  auto socket = runtime::LocalSocket::connect(words::doors(dir) / node);
+  if (!socket)
+    throw std::runtime_error(fmt::format("no node named \"{}\" is running from {}", node, dir.string()));
+  return std::move(*socket);
+}
+
+std::vector<std::string> running_nodes(const std::filesystem::path& dir) {
+  std::vector<std::string> nodes;
+  std::error_code no_folder;
+  for (const auto& door : std::filesystem::directory_iterator(words::doors(dir), no_folder)) {
+    if (running_node(dir, door.path().filename())) nodes.push_back(door.path().filename());
+  }
+  if (nodes.empty()) throw std::runtime_error(fmt::format("no node is running from {}", dir.string()));
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+}  // namespace
+
+HandOverHooks hooks_of(runtime::Loop& loop) {
+  return {.set_on_air = std::bind_front(&runtime::Loop::set_on_air, &loop),
+          .bequeath = std::bind_front(&runtime::Loop::bequeath, &loop),
+          .inherit = std::bind_front(&runtime::Loop::inherit, &loop),
+          .name_of = std::bind_front(&runtime::Edges::name_of, &loop.edges()),
+          .socket_named = std::bind_front(&runtime::Edges::socket_named, &loop.edges()),
+          .on_done = [&loop] { loop.interpose(nullptr); }};
+}
+
+Origin::Origin() : cpus(runtime::allowed_cpus()) {
+  std::ifstream line("/proc/self/cmdline");
+  for (std::string word; std::getline(line, word, '\0');) argv.push_back(word);
+  argv.front() = std::filesystem::read_symlink("/proc/self/exe");
+  if (std::ranges::count(argv, words::kTakeOverFlag) == 0) argv.emplace_back(words::kTakeOverFlag);
+  if (int signal = 0; prctl(PR_GET_PDEATHSIG, &signal) == 0 && signal != 0)
+    guardian = runtime::watch_process(getppid());
+}
+
+Inheritance::Inheritance(const ProcessOptions& options, Origin& origin)
+    : predecessor_(knock(options.plant.dir, options.name)) {
+  const runtime::Descriptor file(runtime::checked(memfd_create("relay", MFD_CLOEXEC), "cannot have memory"));
+  runtime::checked(fallocate(file.get(), 0, 0, words::kRelayBytes), "cannot have memory for the hand-over");
+  memory_ = std::make_unique<runtime::Mapping>(words::kRelayBytes, MAP_SHARED | MAP_POPULATE, file.get());
+  predecessor_->send(words::say(words::kSucceed, std::to_string(Relay::kVersion)), file.get());
+  std::vector<runtime::tenure::NamedSocket> sockets;
+  while (auto message = predecessor_->receive(kTimeToWelcome)) {
+    if (const auto cause = words::after(words::kRefused, message->text))
+      throw std::runtime_error("cannot take over: " + *cause);
+    if (const auto name = words::after(words::kSocket, message->text))
+      sockets.push_back({*name, std::move(message->file)});
+    if (message->text == words::kGuardian) origin.guardian = std::move(message->file);
+    if (const auto started = words::after(words::kWelcome, message->text)) {
+      started_ns_ = std::stoll(*started);
+      runtime::tenure::set_on_air(false);
+      runtime::tenure::bequest(std::move(sockets));
+      return;
+    }
+  }
+  throw std::runtime_error(
+      "cannot take over: the running node does not answer, or is handing over to another");
+}
+
+std::string Inheritance::take_over(runtime::Loop& loop, NodeRole& node) {
+  HandOverHooks hooks = hooks_of(loop);
+  hooks.on_passed = [&loop](FrameNumber frame) {
+    loop.aside([frame] { spdlog::info("took over in frame {}", frame.value); }, {});
+  };
+  hooks.on_failed = [this, &loop](const std::string& cause) {
+    failure_ = cause;
+    loop.stop();
+  };
+  hooks.on_done = [this, &loop] {
+    loop.interpose(nullptr);
+    // The relay is still being read in this turn.
+    loop.post([this, &loop](LocalTime) {
+      loop.aside(
+          [this, &loop] {
+            memory_.reset();
+            loop.drop_stand_ins();
+            runtime::tenure::bequest({});
+          },
+          {});
+    });
+  };
+  loop.aside([] {}, {});  // so that its thread is not started at the worst moment
+  loop.interpose(std::make_shared<Successor>(node, Relay(memory_->bytes()), std::move(hooks), loop.now()));
+  // If the old process dies, this one must let go of the node's ports, for its next start.
+  watcher_ = std::jthread([this, &loop](const std::stop_token& stop) {
+    runtime::run_in_turn();
+    while (!stop.stop_requested() && !runtime::tenure::on_air()) {
+      if (!runtime::is_readable(predecessor_->descriptor(), kWatchLook)) continue;
+      return loop.post([this, &loop](LocalTime) {
+        if (runtime::tenure::on_air() || !failure_.empty()) return;
+        failure_ = "the running node has ended, or called the hand-over off";
+        loop.stop();
+      });
+    }
+  });
+  loop.rehearse(node);
+  if (!runtime::tenure::on_air()) watcher_ = {};
+  return runtime::tenure::on_air() || !failure_.empty() ? failure_ : "it was stopped";
+}
+
+void Inheritance::once_web_port_is_free(const std::function<void()>& open) try {
+  watcher_ = {};
+  // It has given up the node, so it can only be in the way by now.
+  if (!runtime::is_readable(predecessor_->descriptor(), kTimeToWelcome)) kill(predecessor_->peer(), SIGKILL);
+  // A server that has been stopped keeps its port for a moment.
+  for (Nanos waited{0};; waited += kPortLook) try {
+      return open();
+    } catch (const http::ListenError&) {
+      if (waited > kTimeToWelcome) throw;
+      std::this_thread::sleep_for(kPortLook);
+    }
+} catch (const std::exception& error) {
+  spdlog::error("plays, but serves no API: {}", error.what());
+}
+
+std::optional<pid_t> running_node(const std::filesystem::path& dir, const std::string& node) {
+  const auto socket = runtime::LocalSocket::connect(words::doors(dir) / node);
+  return socket ? std::optional(socket->peer()) : std::nullopt;
+}
+
+void restart_nodes(const RestartOptions& options) {
+  for (const std::string& node : options.nodes.empty() ? running_nodes(options.dir) : options.nodes) {
+    const runtime::LocalSocket socket = knock(options.dir, node);
+    const runtime::Descriptor old = runtime::watch_process(socket.peer());
+    socket.send(words::kRestart);
+    const auto answer = socket.receive(kTimeToRestart);
+    if (!answer) throw std::runtime_error(fmt::format("{} gave no answer: see its log", node));
+    if (const auto cause = words::after(words::kRefused, answer->text))
+      throw std::runtime_error(fmt::format("{} plays on, and was not restarted: {}", node, *cause));
+    std::int64_t frame = 0;
+    pid_t pid = 0;
+    std::istringstream(words::after(words::kPassed, answer->text).value_or("")) >> frame >> pid;
+    runtime::is_readable(old.get(), kTimeToWelcome);
+    if (options.json) {
+      std::cout << boost::json::object{{"name", node}, {"frame", frame}, {"pid", pid}} << std::endl;
+    } else {
+      std::cout << fmt::format("{} handed over to process {} in frame {}.", node, pid, frame) << std::endl;
+    }
+  }
+}
+
+}  // namespace fabric::launch

@@ -1,0 +1,106 @@
+// What a node leaves to its successor, and how the successor takes it up.
+#include <fmt/format.h>
+
+#include "app/roles/node_role.h"
+#include "control/legacy.pb.h"
+
+namespace fabric {
+
+void NodeRole::bequeath_clock(LocalTime now, pb::ClockLegacy& out) const {
+  const clock::Legacy legacy = clock().legacy(now);
+  for (const clock::Dial::Leg& leg : legacy.legs) {
+    pb::ClockLegacy::Leg& to = *out.add_legs();
+    to.set_at(epoch_ns(leg.line.at));
+    to.set_value(epoch_ns(leg.line.value));
+    to.set_rate(leg.line.rate);
+    to.set_correction(leg.correction);
+    to.set_span(leg.span);
+  }
+  for (const clock::Legacy::Sync& sync : legacy.syncs) {
+    pb::ClockLegacy::Sync& to = *out.add_syncs();
+    to.set_sequence(sync.sequence);
+    to.set_sent(epoch_ns(sync.sent));
+  }
+  out.set_pass(legacy.pass);
+  out.set_run(legacy.run);
+  out.set_era(legacy.era);
+  if (legacy.bound) out.set_bound(legacy.bound->count());
+}
+
+bool NodeRole::inherit_clock(LocalTime now, const pb::ClockLegacy& old) {
+  clock::Legacy legacy{.pass = old.pass(),
+                       .run = static_cast<std::uint8_t>(old.run()),
+                       .era = static_cast<std::uint16_t>(old.era())};
+  if (old.has_bound()) legacy.bound = Nanos{old.bound()};
+  for (const pb::ClockLegacy::Leg& leg : old.legs()) {
+    legacy.legs.push_back({{LocalTime{Nanos{leg.at()}}, PlantTime{Nanos{leg.value()}}, leg.rate()},
+                           leg.correction(),
+                           leg.span()});
+  }
+  for (const pb::ClockLegacy::Sync& sync : old.syncs())
+    legacy.syncs.push_back({static_cast<std::uint16_t>(sync.sequence()), LocalTime{Nanos{sync.sent()}}});
+  const bool in_step = Station::inherit_clock(now, legacy);
+  capture_.follow_dial(now);
+  return in_step;
+}
+
+void NodeRole::bequeath(LocalTime now, pb::Legacy& out) const {
+  out.set_edition(plant_->edition.digests.back());
+  bequeath_clock(now, *out.mutable_clock());
+  for (PortId port = 0; port < plant_->processes[self_].ports.size(); ++port)
+    out.add_trunks(trunk_legacy(port));
+  for (const FlowId flow : plant_->processes[self_].flows) {
+    pb::SenderLegacy& sender = *out.add_senders();
+    sender.set_flow(flow);
+    sender.set_next_packet(capture_.next_packet(flow).value);
+    sender.set_present(capture_.is_present(flow));
+    sender.set_capturing(capture_.capturing(flow));
+  }
+  agent_.bequeath(now, out);
+  edges_.bequeath(clock().plant_time(now), out);
+  out.set_write_ahead_used(playout_.write_ahead().used().count());
+  out.set_write_ahead_promised(playout_.write_ahead().promised().count());
+}
+
+bool NodeRole::has_edition_of(const pb::Legacy& old) const {
+  return old.edition() == plant_->edition.digests.back();
+}
+
+std::string NodeRole::shortfall(const pb::Legacy& old) const {
+  if (edges_.has_threads()) return "an RTP output of 20,000 packets a second or more cannot be handed over";
+  if (const auto destination = agent_.plays_worse_than(old))
+    return fmt::format("\"{}\" would not play cleanly", plant_->destinations[*destination].name);
+  for (const pb::SenderLegacy& sender : old.senders()) {
+    if (sender.capturing() && sender.present() && !capture_.capturing(sender.flow()))
+      return fmt::format("\"{}\" would not be captured", plant_->source_of(sender.flow()).name);
+  }
+  return {};
+}
+
+std::string NodeRole::inherit(LocalTime now, const pb::Legacy& old) {
+  now_ = now;
+  for (int port = 0; port < old.trunks_size(); ++port) inherit_trunk(now, port, old.trunks(port));
+  for (const pb::SenderLegacy& sender : old.senders()) capture_.set_present(sender.flow(), sender.present());
+  const std::vector<DestinationId>& destinations = plant_->processes[self_].destinations;
+  for (int at = 0; at < old.outputs_size(); ++at)
+    playout_.set_next_frame(destinations[at], {old.outputs(at).next_frame()});
+  playout_.resume();
+  playout_.write_ahead().inherit(Nanos{old.write_ahead_used()}, Nanos{old.write_ahead_promised()});
+  agent_.inherit(now, old);
+  const std::optional<FlowId> misplaced = edges_.inputs().inherit(clock().plant_time(now), old);
+  return misplaced ? fmt::format("\"{}\" would slip", plant_->source_of(*misplaced).name) : "";
+}
+
+// What it has captured so far goes nowhere, but stays in its backlog and its own feeds.
+bool NodeRole::take_up_sending(LocalTime now, const pb::Legacy& old) {
+  const auto behind = [&](const pb::SenderLegacy& sender) {
+    return capture_.next_packet(sender.flow()).value < sender.next_packet();
+  };
+  if (std::ranges::any_of(old.senders(), behind)) capture_.poll(now);
+  flush_live();
+  for (const pb::SenderLegacy& sender : old.senders())
+    capture_.go_back(sender.flow(), {sender.next_packet()});
+  return edges_.take_up_sending(old);
+}
+
+}  // namespace fabric

@@ -1,0 +1,153 @@
+// An agent's state, for the process that takes over. The registry goes on hearing one run of the node.
+#include "control/codec.h"
+#include "control/legacy.pb.h"
+#include "node/agent/agent.h"
+
+namespace fabric {
+
+void Crosspoint::bequeath(pb::OutputLegacy& out) const {
+  const auto add = [](const Run& run, pb::RunLegacy& to) {
+    to.set_state(static_cast<std::uint32_t>(run.state));
+    to.set_short_of_media(run.short_of_media);
+    to.set_lacking(encode_flow(run.lacking));
+    if (run.starved_since) to.set_starved_since(run.starved_since->value);
+    to.set_named_at(epoch_ns(run.named_at));
+    to.set_heard_too_late(run.heard_too_late);
+    to.set_displaced(run.displaced);
+    to.set_missed_at(run.missed_at.value);
+    append_flows(*to.mutable_from(), run.from);
+    append_flows(*to.mutable_to(), run.to);
+    to.set_frame(run.frame.value);
+  };
+  encode(id_, timeline_, *out.mutable_timeline());
+  for (std::size_t i = 0; i < runs_.size(); ++i)
+    out.mutable_timeline()->mutable_takes(static_cast<int>(i))->set_late(timeline_.takes[i].late);
+  for (const Run& run : runs_) add(run, *out.add_runs());
+  for (const Run& run : dropped_) add(run, *out.add_dropped());
+  append_flows(*out.mutable_active(), active_);
+  out.set_started(started_.value);
+  out.set_starts(starts_.value);
+  out.set_lost_a_take(lost_a_take_);
+}
+
+// It keeps its hints, having heard the same ones.
+void Crosspoint::inherit(const pb::OutputLegacy& old) {
+  const auto read = [](const pb::RunLegacy& from) {
+    Run run;
+    run.state = static_cast<TakeState>(from.state());
+    run.short_of_media = from.short_of_media();
+    run.lacking = decode_flow(from.lacking());
+    if (from.has_starved_since()) run.starved_since = FrameNumber{from.starved_since()};
+    run.named_at = decode_time(from.named_at());
+    run.heard_too_late = from.heard_too_late();
+    run.displaced = from.displaced();
+    run.missed_at = {from.missed_at()};
+    run.from = decode_flows(from.from());
+    run.to = decode_flows(from.to());
+    run.frame = {from.frame()};
+    return run;
+  };
+  timeline_ = decode(old.timeline());
+  runs_.clear();
+  std::ranges::transform(old.runs(), std::back_inserter(runs_), read);
+  dropped_.clear();
+  std::ranges::transform(old.dropped(), std::back_inserter(dropped_), read);
+  const Flows active = decode_flows(old.active());
+  active_.assign(active.begin(), active.end());
+  cut_frame_ = kNever;
+  started_ = {old.started()};
+  starts_ = {old.starts()};
+  lost_a_take_ = old.lost_a_take();
+}
+
+void LostFrames::bequeath(pb::Legacy& out) const {
+  for (const auto& [destination, record] : records_) {
+    pb::LossLegacy& loss = *out.add_losses();
+    loss.set_destination(destination);
+    loss.set_mark(static_cast<std::uint32_t>(record.mark));
+    loss.set_level(record.level);
+    for (const Run& run : record.runs) {
+      pb::LossLegacy::Run& to = *loss.add_runs();
+      to.set_first(run.first.value);
+      to.set_end(run.end.value);
+      to.set_late(run.late);
+    }
+  }
+}
+
+void LostFrames::inherit(const pb::Legacy& old) {
+  records_.clear();
+  for (const pb::LossLegacy& loss : old.losses()) {
+    Record& record = records_[loss.destination()];
+    record.mark = static_cast<Mark>(loss.mark());
+    record.level = loss.level();
+    for (const pb::LossLegacy::Run& run : loss.runs())
+      record.runs.push_back({{run.first()}, {run.end()}, run.late()});
+  }
+}
+
+void Blemishes::bequeath(pb::Legacy& out) const {
+  for (const auto& [destination, run] : latest_) *out.add_blemishes() = run;
+}
+
+void Blemishes::inherit(const pb::Legacy& old) {
+  latest_.clear();
+  for (const pb::Blemish& run : old.blemishes()) latest_[run.destination()] = run;
+}
+
+void Agent::bequeath(LocalTime now, pb::Legacy& out) const {
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    const Line& line = lines_[slot];
+    pb::OutputLegacy& output = *out.add_outputs();
+    crosspoints_[slot].bequeath(output);
+    output.set_next_frame(media_.next_frame(crosspoints_[slot].id()).value);
+    output.set_last_frame(line.last_frame.value);
+    output.set_mark(static_cast<std::uint32_t>(line.mark));
+    output.set_marked_level(line.marked_level);
+    output.set_alignment(static_cast<std::uint32_t>(line.alignment));
+    output.set_has_played(line.has_played);
+  }
+  encode(era_, *out.mutable_era());
+  out.set_revision(revision_);
+  out.set_sitting(sitting_);
+  for (const auto& [key, setting] : settings_) *out.add_settings() = *setting;
+  SteadyClock steady = contacts_.clock();
+  steady.advance(now);
+  steady.issue(*out.mutable_steady());
+  out.set_report_number(report_number_);
+  blemishes_.bequeath(out);
+  lost_frames_.bequeath(out);
+}
+
+std::optional<DestinationId> Agent::plays_worse_than(const pb::Legacy& old) const {
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    if (lines_[slot].mark != Mark::none && old.outputs(static_cast<int>(slot)).mark() == 0)
+      return crosspoints_[slot].id();
+  }
+  return std::nullopt;
+}
+
+void Agent::inherit(LocalTime now, const pb::Legacy& old) {
+  contacts_.carry_on(SteadyClock(old.steady(), now));
+  if (decode(old.era()) != era_) begin_era(decode(old.era()));
+  revision_ = old.revision();
+  sitting_ = old.sitting();
+  for (const pb::Setting& setting : old.settings()) keep(setting);
+  report_number_ = old.report_number();
+  blemishes_.inherit(old);
+  lost_frames_.inherit(old);
+  for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
+    const pb::OutputLegacy& output = old.outputs(static_cast<int>(slot));
+    crosspoints_[slot].inherit(output);
+    Line& line = lines_[slot];
+    line.last_frame = {output.last_frame()};
+    line.mark = static_cast<Mark>(output.mark());
+    line.marked_level = output.marked_level();
+    line.alignment = static_cast<Alignment>(output.alignment());
+    line.has_played = output.has_played();
+    reported_[slot].changed = report_number_ + 1;  // the replicas hold the old process's observations
+    refresh(slot);
+  }
+}
+
+}  // namespace fabric

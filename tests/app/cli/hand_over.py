@@ -1,0 +1,176 @@
+"""`fabric restart`, on real processes. The drill `hand-over` judges the rings and the takes."""
+import json
+import os
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+from contextlib import suppress
+from itertools import pairwise
+from pathlib import Path
+from unittest import mock
+
+import running_plant
+from running_plant import FABRIC, RunningPlant, wait_until
+
+PLANT = """
+house_rate = 25
+formats.picture = {{ width = 16, height = 2 }}
+formats.sound = {{ channels = 1, encoding = "L16" }}
+registry = [{{ name = "registry" }}]
+router = [{{ name = "hub" }}]
+node = [{{ name = ["studio", "gallery"] }}]
+link = [{{ a = "hub", b = ["registry", "studio", "gallery"] }}]
+
+[[source]]
+name = "guest"
+node = "studio"
+input_buffer = "400ms"
+video = {{ format = "picture", input = {0} }}
+audio = {{ format = "sound", input = {1} }}
+
+[[destination]]
+name = "monitor"
+node = "gallery"
+link_offset = "400ms"
+route = "guest"
+video = {{ format = "picture", output = {2} }}
+audio = {{ format = "sound", output = {3} }}
+"""
+
+
+def is_running(pid):
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
+    return False
+
+
+def send_counts(ports, stopping):
+    """Every picture and every sample holds its own number, which is never that of black or silence."""
+    began, millisecond = time.monotonic(), 0
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+        while not stopping.wait(max(0, began + millisecond / 1000 - time.monotonic())):
+            samples = struct.pack(">48H", *(1 + (48 * millisecond + n) % 60_000 for n in range(48)))
+            header = struct.pack(">BBHII", 0x80, 97, millisecond % 65536, 48 * millisecond, 1)
+            out.sendto(header + samples, ("127.0.0.1", ports[1]))
+            if millisecond % 40 == 0:
+                frame = millisecond // 40
+                header = struct.pack(">BBHII7H", 0x80, 0xE0, frame, 3600 * frame, 2, 0, 32, 0, 0x8000, 32, 1, 0)
+                out.sendto(header + bytes([20 + frame % 200] * 64), ("127.0.0.1", ports[0]))
+            millisecond += 1
+
+
+def record(port, packets, stopping):
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as heard:
+        heard.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        heard.bind(("127.0.0.1", port))
+        heard.settimeout(0.1)
+        while not stopping.is_set():
+            with suppress(TimeoutError):
+                packets.append(heard.recvfrom(2000))
+
+
+class HandOver(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        base = running_plant.claim_ports(self.enterContext(socket.socket(socket.AF_UNIX)))
+        self.ports = [base + 2 * n for n in range(4)]
+        self.file = self.folder / "plant.toml"
+        self.file.write_text(PLANT.format(*self.ports))
+        self.stopping = threading.Event()
+
+    def start(self, *options):
+        self.in_background(send_counts, self.ports)
+        self.plant = RunningPlant(self.file, options=options)
+        self.addCleanup(self.plant.stop)
+
+    def in_background(self, work, *arguments):
+        thread = threading.Thread(target=work, args=(*arguments, self.stopping))
+        thread.start()
+        self.addCleanup(thread.join)
+        self.addCleanup(self.stopping.set)
+
+    def restart(self, *arguments):
+        return self.plant.fabric("restart", *arguments, "--dir", str(self.plant.dir))
+
+    def pid(self, name):
+        listed = json.loads((self.plant.dir / "plant.json").read_text())["processes"]
+        return next(each["pid"] for each in listed if each["name"] == name)
+
+    def test_plain_rtp_goes_in_and_out_unbroken_on_sealed_links(self):
+        secrets = self.folder / "secrets"
+        subprocess.run([FABRIC, "credentials", self.file, secrets], check=True, capture_output=True)
+        self.start("--credentials", str(secrets))
+        pictures, sounds = [], []
+        self.in_background(record, self.ports[2], pictures)
+        self.in_background(record, self.ports[3], sounds)
+        wait_until(lambda: len(sounds) > 1500 and all(any(each[0][12:]) for each in sounds[-1500:]), "it plays")
+        del pictures[:], sounds[:]
+        done = self.restart("--all")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertEqual(len(done.stdout.splitlines()), 2)
+        time.sleep(1.5)
+        self.stopping.set()
+        for packets in (pictures[:], sounds[:]):
+            self.assertEqual(len({(packet[8:12], sender) for packet, sender in packets}), 1)
+            numbers = [int.from_bytes(packet[2:4]) for packet, _ in packets]
+            self.assertEqual({(b - a) % 65536 for a, b in pairwise(numbers)}, {1})
+        frames = [packet[-1] for packet, _ in pictures if packet[1] & 0x80]
+        self.assertEqual({(b - a) % 200 for a, b in pairwise(frames)}, {1})
+        samples = [each for packet, _ in sounds for (each,) in struct.iter_unpack(">H", packet[12:])]
+        self.assertEqual({(b - a) % 60_000 for a, b in pairwise(samples)}, {1})
+
+    def test_the_successor_is_the_program_now_installed_and_belongs_to_up(self):
+        program = self.folder / "fabric"
+        shutil.copy(FABRIC, program)
+        manager = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        manager.bind(str(self.folder / "notify"))
+        manager.settimeout(10)
+        with mock.patch.object(running_plant, "FABRIC", str(program)):
+            with mock.patch.dict(os.environ, NOTIFY_SOCKET=str(self.folder / "notify")):
+                self.start()
+        first = self.pid("gallery")
+
+        program.unlink()
+        program.write_text("#!/bin/sh\nexit 1\n")
+        program.chmod(0o755)
+        failed = self.restart("gallery")
+        self.assertEqual(failed.returncode, 1)
+        self.assertIn("gallery plays on, and was not restarted: the successor ended", failed.stderr)
+        self.assertTrue(is_running(first))
+
+        program.unlink()
+        shutil.copy(FABRIC, program)
+        for _ in range(2):
+            done = self.restart("gallery", "--json")
+            self.assertEqual(done.returncode, 0, done.stderr)
+            successor = json.loads(done.stdout)["pid"]
+            self.assertEqual(manager.recv(100), b"MAINPID=%d" % successor)
+            wait_until(lambda: self.pid("gallery") == successor, "plant.json lists the successor")
+        self.assertFalse(is_running(first))
+        self.assertEqual(os.readlink(f"/proc/{successor}/exe"), str(program))
+        self.plant.get("/metrics", url=self.plant.processes["gallery"]["url"])
+        self.plant.wait_for("monitor", video="guest")
+        self.assertIn('no node named "hub" is running', self.restart("hub").stderr)
+
+        self.plant.up.kill()
+        wait_until(lambda: not is_running(successor), "the successor ends with `up`")
+
+    def test_a_successor_lets_go_if_the_node_dies_first(self):
+        self.start()
+        argv, log = self.plant.processes["gallery"]["argv"], self.folder / "successor.log"
+        with log.open("w") as output, subprocess.Popen([*argv, "--take-over"], stderr=output) as successor:
+            self.addCleanup(successor.kill)
+            wait_until(lambda: "started" in log.read_text(), "it rehearses")
+            os.kill(self.pid("gallery"), signal.SIGKILL)
+            self.assertEqual(successor.wait(10), 1)
+        self.assertIn("the running node has ended", log.read_text())
+
+
+if __name__ == "__main__":
+    unittest.main()
