@@ -155,6 +155,7 @@ std::vector<Answered> operate(const Setting& setting, const std::vector<lab::Tim
     panels.emplace_back(watch_node, std::cref(setting), number);
   on_start();
   std::vector<std::jthread> threads;
+  threads.reserve(rooms.size());
   const TrueTime start = true_now();
   for (Operators& room : rooms) threads.emplace_back(&Operators::run, &room, start);
   threads.clear();

@@ -64,7 +64,9 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
   const bool roomy = is_roomy(request);
   Plan plan = check_routes(request, Check::everything);
   plan.roomy = roomy;
-  plan.moving = checker_.is_moving() || (is_small(request.routes.size()) ? rush_.is_near(context_.steady()) : rush_.is_near_flood(context_.steady()));
+  plan.moving =
+      checker_.is_moving() || (is_small(request.routes.size()) ? rush_.is_near(context_.steady())
+                                                               : rush_.is_near_flood(context_.steady()));
   const auto accepted = std::ssize(plan.result.routes) -
                         std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state);
   const PlantTime now = context_.time();
