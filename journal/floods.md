@@ -44,7 +44,8 @@ The client that reads the whole list ran in real time, and in one run every writ
 | 30,000 with the fivefold surge | 15 | 13%, and 4 s to recover | 54, 1,624 | 102, 1,167 |
 
 The last round had 0.08% at 15,000, on another day, and the two builds were not run side by side on 32 cores. With the whole rig on 8 cores, which is too few,
-15,000 failed 18% before and 9 to 11% after. But 6,000 failed 0.14% before and 2.5% after, in one pair of runs, so light traffic on this plant may have got worse.
+15,000 failed 18% before and 9 to 11% after. At 6,000 it failed 0.14 to 3.2% before and 2.5 to 4.3% after, in three runs each.
+There the median big salvo rose from 69 to 120 ms to about 177, and the control thread did a fifth more. The cause is not known: the timing of big salvos and the rig both changed meanwhile.
 
 The model takes 30,000 with the surge, with no failure, a p99 of 70 ms for small salvos and 62 ms for the slowest big one. Its leader used 8 us a change over those 15 s.
 The real one used 30, on slower cores. A profile of the real replicas shows what the model leaves out. Two fifths of the main thread's time was in the kernel, most of it waking
