@@ -373,3 +373,34 @@ The seven looser changes to the independent check that the ninth reader made, by
 | a rescheduled take skips a level that was retaken unseen | Required by P2's order. The code does not ask that it was rescheduled, but the later take must be due by the cut, which no take on its first frame can meet. |
 | a fault acts until every process was told | It corrects the record. Only `latest` grows, and only to a time that was measured. |
 | one clock's essences after its site's routers step | As strict as after that clock's own step: the limit is one sample, and two-clock routes are not spared. It rests on names that begin with the site, so elsewhere it excuses nothing. |
+
+## The twelfth reading
+
+What had no second reading between 47a01bc2 and d3f7d5fe, by a model that had written none of it. It read the diffs against the promises, and changed none of these tests.
+
+### Too wide
+
+| Change | Verdict |
+|---|---|
+| ab62b7b2, judge: a plant has filled its CPUs at 45% of them | **Too wide.** The mark follows the product's own, and has moved with it from two thirds. It is an average over the run, and excuses `protection_not_restored` for the whole run, whether or not anything was late. So a real plant that leaves half its CPUs idle may show `single` for good and pass, though the design says that trouble's effects end with it. No frame is excused, and a false `both` is still accused. It should ask for load in the 5 s before the answer. Until then, simulated drills, lightly loaded real ones and the independent check's `--cpus` are what show that a plane returns. |
+| 66d78d38, judge: a fault on a shortest way of control excuses a last-moment cancel | Required by P2, since loss can hold a cancel up. An answer that says "stopped" is still accused, and the new test holds the time and the place. **Wider than needed:** the way from any replica counts, and between any two, not only those that this cancel used. |
+| 537d512f, independent: on a drawn plant, a refusal that names the link offset is not judged | Some leave is required, as the check cannot work out a drawn path. **Wider than needed:** a registry that refused every such take for that cause would pass, with a count in the report. Runs on its fixed plant still judge it. |
+| first-show.md sends its salvo until it is accepted | Right for a user, as a refused sheet switches nothing. The test still wants just three `cut` lines, so a second cut would fail it. **Wider than needed as a test:** it no longer shows that a salvo is accepted once its dry run was, and a needless refusal is hidden for up to 120 s. For a user, a misspelt name now repeats its error until interrupted. |
+
+### As strict, or required
+
+| Change | Verdict |
+|---|---|
+| `swamped-node` and `starved-node` | Together as strict as the first form: both limit losses away from the slow node to none. `starved-node` passes only between about 0.017 and 0.021 CPUs, by its author's notes, so it shows one point and no range. |
+| with `cpus`, a drill waits 15 s for the launch | No assertion changed. Judging begins sooner. |
+| b0e6320b: only a dead node of the same site excuses a miss | Stricter, as the ninth reading asked. |
+| the judge reads rings every 10 ms, not 4 | It still looks at them every 0.7 ms, and that is what times a frame. |
+| `PlaneTrust`: a new flow bears the doubt only of flows that share a link or its source's node | Required by "trouble stays small", and P6 holds: a leg over unknown links must prove itself, and doubt of a link outlasts its witness. Both are tested. |
+| 946b91db: after a source's 5 s silence a plane is trusted in 200 ms, not 1 s | Looser, and allowed: the silence was no evidence against the plane, and it must prove itself as a new leg does. Both sides are still asserted. |
+| the PTP test listens for 1.1 s, and a Sync is 282 bytes; the stamp's wrap follows its bits | As exact. Every kind of message must still be heard and decoded. |
+| the clock rig suspects only links on the way | It follows playout, and the limits on true misalignment are the same. |
+| the planted bug `clock-follows-steps` turns off three defences | Required for it to bite. It shows that the drill catches the fault, and no longer that each defence is needed. |
+| the host-clock tests ask no daemon | Required: they test a mock kernel, and a real daemon on the host would change the answer. |
+| a queue must grow to count as congestion; a node writes 34 ms ahead; a rush ends in 300 ms at 10,000 a second, and a flood in 2 s | They follow the design, and are as exact. A standing queue that arrives whole is now taken for a longer path. |
+| the strain gauge's shares | They were moved with the product's marks, three times. They pin the mechanism, and are no evidence that the marks are right. |
+| independent: a missed take is tied only to a restart within 7 s; blips of 3 ms; a router lost as clocks step | Stricter. |
