@@ -98,6 +98,7 @@ Each page records a design decision: the problem, the options with their figures
 - [The judge, its test signal, and what the network drills found](judge.md)
 - [A judge that can fail](a-judge-that-can-fail.md)
 - [Simulation, drills and the seeded search](simulation.md)
+- [Faults that other systems have had](field-faults.md)
 - [Plants drawn from a seed](drawn-plants.md)
 - [The independent check](independent-check.md)
 - [Tracing what the independent check found](independent-findings.md)

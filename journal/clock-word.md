@@ -72,7 +72,7 @@ and a Follow_Up for each frame makes 34,000. We are at 43,000, with 6,500 on the
 
 `experiments/clock-costs/run` undoes each saving in turn.
 
-Those are real processes on a lent 8-core machine: a quarter Larkspur on its first routes, which has all 48 routers and half the source nodes. There were three rounds of 3 s each, and no frame was marked in any.
+Those are real processes on an 8-core machine: a quarter Larkspur on its first routes, which has all 48 routers and half the source nodes. There were three rounds of 3 s each, and no frame was marked in any.
 
 | Undone | Sends a second | Wake-ups | Cores | CPU seconds that the host withheld, launch included |
 |---|---|---|---|---|

@@ -31,7 +31,7 @@ larger gain is indirect: a run of one flow's packets is as long as the time betw
 | a tick that locks on to its upstream's | little, as a rule | Not built. Nobody can say beforehand how long a route will take, so nobody knows which to hurry. |
 | **aligned slots, and hurrying the rest** | 1 ms | Phases come from the plant file, so a node can work out exactly what slots would cost a route. |
 
-Real processes on their first routes, 3 s a run, on a lent 8-core machine whose speed varied by a third from hour to hour. Its host withheld 0.1 to 2.1 CPU seconds in each
+Real processes on their first routes, 3 s a run, on an 8-core machine whose speed varied by a third from hour to hour. Its host withheld 0.1 to 2.1 CPU seconds in each
 run of about 10 s, launch included. `experiments/slots/run` repeats it. Every design here already carries runs, and hurries what its own timing cannot carry.
 
 | Design | Quarter Larkspur: cores, two runs | Wake-ups | Sends | A drawn plant of 37 processes: cores | Wake-ups | Sends |
