@@ -43,7 +43,8 @@ bool Raft::fits(const pb::Append& append) {
     const Index agreed = std::max(commit_, following_.matched);
     while (from - 1 > agreed && local_.term_at(from - 1) == local_.term_at(previous)) --from;
   }
-  following_.resend_from = from;
+  // One answer may serve several messages, and those that follow the first misfit cannot fit either.
+  if (following_.resend_from == 0 || from < following_.resend_from) following_.resend_from = from;
   following_.ack_due = true;
   return false;
 }

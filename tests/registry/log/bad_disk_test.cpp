@@ -128,6 +128,20 @@ TEST_F(BadDisk, AStaleTailIsNoCopyOfANewEntry) {
   EXPECT_EQ(cluster.discarded.size(), 5);
 }
 
+TEST_F(BadDisk, AStaleTailIsReplacedThoughWhatFollowsItComesInSeveralMessagesAtOnce) {
+  cluster.conditions.jitter = 0ns;
+  cluster.isolate(a);
+  ASSERT_TRUE(cluster.propose(a));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.leader().value_or(a) != a; }));
+  const Replica second = cluster.leader().value_or(a);
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(cluster.propose(second, 300'000));
+  cluster.run(100ms);
+  cluster.heal();
+  cluster.run(500ms);
+  EXPECT_EQ(cluster.state(a).size(), cluster.state(second).size());
+  expect_nothing_lost();
+}
+
 TEST_F(BadDisk, ALeaderWithAFullDiskStandsAsideAndComesBack) {
   cluster.disk(a).set_full(true);
   cluster.propose(a);
