@@ -35,8 +35,11 @@ void Congestion::note(PlantTime now, FlowId flow, Nanos late, Nanos slack) {
 }
 
 bool Congestion::review(PlantTime now) {
+  // A clock that was ahead made media look late, and would come to those times again.
+  const bool gone_back = reviewed_at_ - now > kOneArrival;
+  const bool forgotten = gone_back && !std::exchange(flows_, {}).empty();
   const Nanos elapsed = std::clamp(now - std::exchange(reviewed_at_, now), 0ns, kOneArrival);
-  bool changed = false;
+  bool changed = forgotten;
   const bool wary = std::exchange(any_lately_, false);
   for (auto& [id, one] : flows_) {
     const bool late = abs(now - one.late_at) < kOneArrival;

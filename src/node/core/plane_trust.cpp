@@ -21,9 +21,11 @@ void PlaneTrust::charge(PlantTime now, ProcessId origin, Plane plane, Watch& wat
   if (is_within(kMemory, std::exchange(watch.lost_at, now), now)) lossy_at_[{origin, plane}] = now;
 }
 
-bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) const {
+bool PlaneTrust::is_losing(PlantTime now, ProcessId origin, Plane plane) {
   const auto found = lossy_at_.find({origin, plane});
-  return found != lossy_at_.end() && is_within(kDoubt, found->second, now);
+  if (found == lossy_at_.end()) return false;
+  found->second = std::min(found->second, now);  // or a clock that has gone back would meet the loss again
+  return now - found->second < kDoubt;
 }
 
 bool PlaneTrust::is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest) {

@@ -29,7 +29,7 @@ class PlaneTrust {
   // One loss is an outage that is over, as when a router comes back. A second makes the plane lossy for every
   // flow from that node, since one flow has too few datagrams to show light loss soon.
   void charge(PlantTime now, ProcessId origin, Plane plane, Watch& watch, std::uint64_t packets);
-  bool is_losing(PlantTime now, ProcessId origin, Plane plane) const;
+  bool is_losing(PlantTime now, ProcessId origin, Plane plane);
 
   // Only of a leg that is delivering.
   bool is_proven(PlantTime now, Watch& watch, const Packing& packing, PacketNumber latest);

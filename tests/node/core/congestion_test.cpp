@@ -47,6 +47,17 @@ TEST_F(CongestionTest, AQueueConcernsOneFlowUntilASecondAfterItEnds) {
   EXPECT_FALSE(congestion.has(1));
 }
 
+TEST_F(CongestionTest, WhatAClockSawWhileItWasAheadDoesNotComeBack) {
+  now += 5s;
+  arrive(5s, 200ms, 10ms);
+  now -= 5s;
+  arrive(0ms, 2s);
+  for (int i = 0; i < 500; ++i) {
+    arrive(0ms, 10ms);
+    ASSERT_FALSE(congestion.has(1));
+  }
+}
+
 TEST_F(CongestionTest, ItsReturnIsCaughtWhileMediaStillPlaysButNotForEver) {
   arrive(17ms, 80ms, 2ms);
   arrive(0ms, 2s);
