@@ -404,3 +404,11 @@ What had no second reading between 47a01bc2 and d3f7d5fe, by a model that had wr
 | a queue must grow to count as congestion; a node writes 34 ms ahead; a rush ends in 300 ms at 10,000 a second, and a flood in 2 s | They follow the design, and are as exact. A standing queue that arrives whole is now taken for a longer path. |
 | the strain gauge's shares | They were moved with the product's marks, three times. They pin the mechanism, and are no evidence that the marks are right. |
 | independent: a missed take is tied only to a restart within 7 s; blips of 3 ms; a router lost as clocks step | Stricter. |
+
+## From the last searches
+
+This has had no second reading.
+
+| Change | Why |
+|---|---|
+| looser: a take is displaced by a withdrawn one that was sent at about the same time, if the ring shows that one cutting on the frame | In seed 602136 the second salvo left 0.4 ms before the first was answered, so the judge could not order them. P2 lets a withdrawn take fire and be put back. It must still cover every level, and a fault must still explain its firing. |

@@ -112,7 +112,10 @@ bool displaced(const Hearing& hearing, const Take& take) {
   Route left = take.flows;
   bool by_withdrawn = false;
   for (const Take* other : hearing.ledger.takes_for(id)) {
-    if (other->named.empty() || other->planned != take.planned || !take.precedes(*other)) continue;
+    if (other->named.empty() || other->planned != take.planned) continue;
+    // Of two that were under way at once, either may be the later. Then the other must be seen to have cut.
+    const bool won = other != &take && other->withdrawn() && other->fired == take.planned;
+    if (!take.precedes(*other) && (!won || other->precedes(take))) continue;
     if (other->withdrawn() &&
         !PutBacks(hearing, id).may_have_missed_withdrawal(*other, hearing.tapes[id].due(take.planned)))
       continue;

@@ -77,6 +77,7 @@ Crosspoint::Run Crosspoint::carry_over(Take& take, PlantTime now) const {
   }
   if (has_missed(run.state)) run.become(TakeState::accepted);
   run.short_of_media = run.displaced = false;
+  run.lacking = kNoFlow;
   run.named_at = now;
   run.heard_too_late = take.frame < media_.next_frame(id_);
   return run;
@@ -159,7 +160,7 @@ bool Crosspoint::fires_on(std::size_t take, FrameNumber frame) const {
 // The takes of one frame fire together or not at all.
 bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
   cut_ = active_;
-  bool ready = true;
+  FlowId lacking = kNoFlow;
   for (Run& run : runs_) run.short_of_media = run.short_of_media && has_missed(run.state);
   for (std::size_t level = 0; level < cut_.size(); ++level) {
     FlowId flow = timeline_.base[level];
@@ -181,10 +182,12 @@ bool Crosspoint::prepare_cut(FrameNumber frame, bool last_chance) {
     hold(flow, frame);  // held already, unless the node has stalled
     if (media_.complete(id_, flow, frame) || (last_chance && cuts_without(*setter, level))) continue;
     runs_[*setter].short_of_media = true;
-    runs_[*setter].lacking = flow;
-    ready = false;
+    runs_[*setter].lacking = lacking = flow;
   }
-  return ready;
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    if (!runs_[i].short_of_media && fires_on(i, frame)) runs_[i].lacking = lacking;
+  }
+  return lacking == kNoFlow;
 }
 
 // A take that was renamed onto this frame, or a repair, must not make the others miss and split their

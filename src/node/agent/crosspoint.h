@@ -56,7 +56,7 @@ class Crosspoint {
   struct Run {
     TakeState state = TakeState::accepted;
     bool short_of_media = false;  // when last asked for its present frame
-    FlowId lacking = kNoFlow;     // then one of the flows
+    FlowId lacking = kNoFlow;     // then one of the flows, or of another take that held that frame back
     std::optional<FrameNumber> starved_since;
     PlantTime named_at;           // when its present frame was heard of
     bool heard_too_late = false;  // that frame had been written

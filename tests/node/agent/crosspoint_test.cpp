@@ -132,6 +132,17 @@ TEST_F(Takes, OnOneFrameTheLaterEntryWins) {
   EXPECT_EQ(play_through(105), (Route{4, 3}));
 }
 
+TEST_F(Takes, OneThatMissesWithAnotherBlamesThatOnesMedia) {
+  absent = {5};
+  push({take(1, 105, {2, kKeep}), take(2, 105, {kKeep, 5})});
+  EXPECT_EQ(play_through(105), (Route{0, 1}));
+  ASSERT_EQ(misses().size(), 2);
+  for (const pb::TakeReport& each : misses()) {
+    EXPECT_EQ(each.miss().step(), pb::Miss::MEDIA);
+    EXPECT_EQ(each.miss().flow(), 5);
+  }
+}
+
 TEST_F(Takes, WithoutEveryEssenceItStaysWhollyOldAndNeverFiresLate) {
   absent = {3};
   const Take first = take(1, 105, {2, 3});
