@@ -15,6 +15,7 @@ import dates
 
 HERE = Path(__file__).resolve().parent
 LAUNCH_S = 32  # from the dates' check until the judged part
+WITNESS_S = 12  # to load the plant and open the rings, which for ten Larkspurs takes over 4 s
 STARVED = 0.2  # the share of its CPU time that a machine may lose to its host
 
 
@@ -88,7 +89,7 @@ def run(options: argparse.Namespace) -> None:
             up = subprocess.Popen([*launch, *common])
             witness += ["--dir", kept]
         try:
-            sleep_until(options.begin - 4)
+            sleep_until(options.begin - WITNESS_S)
             watching = subprocess.Popen(witness)
             sleep_until(options.begin)
             first = counters()

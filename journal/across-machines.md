@@ -88,3 +88,39 @@ in the next 2.5 s then lost frames. Lateness now counts only while it grows. Tha
 The second version judged all of a source node's flows together. With three core routers starved, the few flows that crossed a starved one in each plane would then take blue from all the rest,
 a quarter of which had a starved router in red. We read that from the code after a run lost 8% of its frames in calm; its counters were lost in its restarts. Each flow is now judged by itself.
 In that run most border routers also called themselves slow, which stopped any flow from moving. Only a router that can be avoided now does.
+
+## Faults at full load
+
+One Larkspur ran for 330 s on 43 machines (commit 66d78d3) while the faults below were caused in turn. Two core routers shared a machine, because one had been destroyed in a rehearsal.
+That machine and one more lost a third of their CPU time, and the build still judged a source node's flows together. **So the plant lost 8% of its frames before any fault, and the rows say little about each fault's own cost.**
+
+| Seconds | Fault | Clean frames | Big salvos failed | Singles failed; median, ms |
+|---|---|---|---|---|
+| 0 to 25 | none | 91.8% | 19 of 19 | 380 of 1,264; 75 |
+| 25 to 57 | each replica's power cut in turn, so the leader's too | 93.1% | 19 of 21 | 411 of 1,588; 90 |
+| 57 to 75 | all three cut at once, for 4 s | 94.5% | 13 of 14 | 381 of 905; 85 |
+| 75 to 93 | a core router's machine frozen for 4 s, then a replica's | 91.4% | 12 of 13 | 172 of 837; 85 |
+| 93 to 117 | a room's machine held to 700 Mbit/s for 14 s | 91.8% | 14 of 14 | 354 of 1,232; 68 |
+| 117 to 149 | a room cut off for 4 s both ways, then one way | 84.7% | 15 of 15 | 515 of 1,593; 92 |
+| 149 to 197 | a core router's machine and a replica's destroyed; the replica replaced at a new address | 92.4% | 22 of 26 | 384 of 2,316; 107 |
+| 197 to 272 | every router restarted in turn | 97.9% | 5 of 25 | 108 of 3,835; 50 |
+| 272 to 288 | the two first replicas restarted in turn | 99.4% | 0 of 4 | 4 of 622; 43 |
+| 288 to 330 | every node stopped and started in turn, with no hand-over | 96.6% | 13 of 14 | 93 of 2,160; 45 |
+
+No frame was misaligned, and no acknowledged change was lost or cut twice. The judge was not told of the faults or of the new edition, so it reported the mutes, the lost protection and the removed replica.
+The newcomer was a voter 12 s after it started. Restarts were to the same build.
+
+In the rehearsal no replica came back from its power cut. Our copy of the plant file had never been synced, and was empty. `fabric credentials` did not sync its files either, and now does.
+
+## Two hours
+
+A quarter Larkspur with match day's surges ran for 7,200 s on one 8-core machine (release 0.4.0, which was all that there was when it began). The judge called it inconclusive: the host stalled for 852 s.
+Of 810 million frames 99.69% were clean and none was misaligned, and 42 of 3,593 salvos failed.
+
+| MiB, after minutes | 1 | 30 | 60 | 90 | 110 |
+|---|---|---|---|---|---|
+| 48 routers | 703 | 710 | 708 | 757 | 732 |
+| nodes | 373 | 378 | 380 | 391 | 403 |
+| three replicas | 85 | 346 | 391 | 439 | 472 |
+
+The replicas' memory is not flat. Their whole records were full after about 35 minutes, but the run sent 154,000 salvos, and stubs are kept for 550,000. Whether those explain 1.4 MiB a minute was not checked.
