@@ -84,7 +84,8 @@ void Clock::on_message(LocalTime now, PortId port, Bytes message, LocalTime arri
   // One that was stamped before a step back would spoil the new measurement.
   if (arrived > now + tick_) return;
   if (const Advert* advert = ptp::advert_of(*parsed)) news_ = news_ || is_news(*advert);
-  if (const auto* heard = std::get_if<Testimonies>(&parsed->body)) {
+  const auto* heard = std::get_if<Testimonies>(&parsed->body);
+  if (heard != nullptr && !rifts_.is_stale(now - arrived)) {
     for (const Testimony& testimony : std::span(heard->held).first(heard->count))
       rifts_.hear(now, plant_time(now), testimony, port);
   }

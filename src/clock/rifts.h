@@ -22,6 +22,10 @@ class Rifts {
   // `port` is the one that it came by, if any.
   void hear(LocalTime now, PlantTime time, const Testimony& testimony, std::optional<PortId> port);
 
+  // Whether one that waited this long to be read would pass for news with clocks that have forgotten it. No
+  // frame that it speaks of can still play, and it has been repeated if it still holds.
+  bool is_stale(Nanos waited) const { return waited > memory_ - kTestimonyPeriod; }
+
   // Sends on what is new, and says whether there was any.
   bool relay(std::span<Neighbour> neighbours);
 
