@@ -335,7 +335,8 @@ class Grounds {
   const FaultLog& faults_ = hearing_.faults;
   const Salvo& salvo_ = *refused_.salvo;
   const Take* take_ = refused_.route ? &salvo_.takes[*refused_.route] : nullptr;
-  const Window window_ = refused_.window;
+  // A resend may be answered before the attempt that was decided.
+  const Window window_{refused_.status / 100 == 2 ? salvo_.due : refused_.window.from, refused_.window.until};
 };
 
 }  // namespace

@@ -28,8 +28,9 @@ FlowId played_before(const Hearing& hearing, const Take& undone, const Take& und
     const FlowId flow = tape.route(*run)[level];
     const bool chosen = undo.replaced ? is_recorded(hearing, undo, level, flow)
                                       : after != nullptr && tape.route(*after)[level] == flow;
-    // A take that never played has no one frame before which to look.
-    const bool meanwhile = undone.replaced && run->frame >= undone.planned;
+    // A take that had not played by the undo's frame has no one frame before which to look.
+    const bool unplayed = undone.replaced || undone.named.back() > undo.planned;
+    const bool meanwhile = unplayed && run->frame >= undone.planned;
     if (chosen || (!meanwhile && !may_have_strayed(hearing, *undo.destination, level, flow, run->frame)))
       return flow;
   }
