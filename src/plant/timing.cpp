@@ -77,7 +77,8 @@ std::int64_t trunk_bit_rate(const Format& format) {
                     format.samples_per_packet);
   }
   const std::size_t content = format.essence == Essence::data ? format.data_bytes : format.max_frame_bytes();
-  return a_second(wire::kRunLabelBytes * packets_per_frame(format) + content, format.rate.num, format.rate.den);
+  return a_second(wire::kRunLabelBytes * packets_per_frame(format) + content, format.rate.num,
+                  format.rate.den);
 }
 
 const Impairment& inbound(const Plant& plant, const Port& port) {

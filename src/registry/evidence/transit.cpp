@@ -74,6 +74,7 @@ Transit::Entry Transit::entry(ProcessId leader, std::span<const ProcessId> nodes
     for (const ProcessId node : nodes) onward = std::max(onward, between(replica, node).value_or(0ns));
     pushes.push_back(*there + (knows_alone ? 2 * timing::kDiskSync : committed) + onward);
   }
+  if (pushes.empty()) return {committed, committed};  // an edition has just removed that leader
   std::ranges::sort(pushes);
   if (pushes.size() < voters_ / 2 + 2) return {pushes[0], pushes[0]};  // one more failure would stop the log
   return {pushes[0], nodes.size() > 1 ? pushes[1] : std::min(pushes[1], pushes[0] + kWorthwhile)};

@@ -1,0 +1,22 @@
+#include "registry/evidence/transit.h"
+
+#include <gtest/gtest.h>
+
+#include "plant/load.h"
+
+namespace fabric::registry {
+namespace {
+
+// As when an edition has just removed the leader that a follower still knows.
+TEST(Transit, ALeaderThatReachesNoReplicaStillHasAnEntryTime) {
+  Plant plant = load_plant(FABRIC_SOURCE_DIR "/drills/plants/two-planes.toml", 1);
+  const ProcessId leader = plant.replicas.back();
+  plant.replicas.pop_back();
+  Paths paths(plant);
+  for (const Port& port : plant.processes[leader].ports) paths.set_link_up(port.link, false);
+  const ProcessId node = plant.process_ids.at("room1");
+  EXPECT_GT(Transit(plant, paths).entry(leader, std::span(&node, 1)).soonest, 0ns);
+}
+
+}  // namespace
+}  // namespace fabric::registry
