@@ -13,6 +13,7 @@ import unittest
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import running_plant
@@ -44,13 +45,13 @@ audio = {{ format = "sound", output = {3} }}
 """
 
 
-def is_running(pid):
+def is_running(pid: int) -> bool:
     with suppress(OSError):
         return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
     return False
 
 
-def send_counts(ports, stopping):
+def send_counts(ports: list[int], stopping: threading.Event) -> None:
     """Every picture and every sample holds its own number, which is never that of black or silence."""
     began, millisecond = time.monotonic(), 0
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
@@ -60,12 +61,13 @@ def send_counts(ports, stopping):
             out.sendto(header + samples, ("127.0.0.1", ports[1]))
             if millisecond % 40 == 0:
                 frame = millisecond // 40
-                header = struct.pack(">BBHII7H", 0x80, 0xE0, frame, 3600 * frame, 2, 0, 32, 0, 0x8000, 32, 1, 0)
+                rows = (0, 32, 0, 0x8000, 32, 1, 0)
+                header = struct.pack(">BBHII7H", 0x80, 0xE0, frame, 3600 * frame, 2, *rows)
                 out.sendto(header + bytes([20 + frame % 200] * 64), ("127.0.0.1", ports[0]))
             millisecond += 1
 
 
-def record(port, packets, stopping):
+def record(port: int, packets: list[Any], stopping: threading.Event) -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as heard:
         heard.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         heard.bind(("127.0.0.1", port))
@@ -76,7 +78,7 @@ def record(port, packets, stopping):
 
 
 class HandOver(unittest.TestCase):
-    def setUp(self):
+    def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         base = running_plant.claim_ports(self.enterContext(socket.socket(socket.AF_UNIX)))
         self.ports = [base + 2 * n for n in range(4)]
@@ -84,32 +86,33 @@ class HandOver(unittest.TestCase):
         self.file.write_text(PLANT.format(*self.ports))
         self.stopping = threading.Event()
 
-    def start(self, *options):
+    def start(self, *options: str) -> None:
         self.in_background(send_counts, self.ports)
         self.plant = RunningPlant(self.file, options=options)
         self.addCleanup(self.plant.stop)
 
-    def in_background(self, work, *arguments):
+    def in_background(self, work: Any, *arguments: Any) -> None:
         thread = threading.Thread(target=work, args=(*arguments, self.stopping))
         thread.start()
         self.addCleanup(thread.join)
         self.addCleanup(self.stopping.set)
 
-    def restart(self, *arguments):
+    def restart(self, *arguments: str) -> Any:
         return self.plant.fabric("restart", *arguments, "--dir", str(self.plant.dir))
 
-    def pid(self, name):
+    def pid(self, name: str) -> Any:
         listed = json.loads((self.plant.dir / "plant.json").read_text())["processes"]
         return next(each["pid"] for each in listed if each["name"] == name)
 
-    def test_plain_rtp_goes_in_and_out_unbroken_on_sealed_links(self):
+    def test_plain_rtp_goes_in_and_out_unbroken_on_sealed_links(self) -> None:
         secrets = self.folder / "secrets"
         subprocess.run([FABRIC, "credentials", self.file, secrets], check=True, capture_output=True)
         self.start("--credentials", str(secrets))
-        pictures, sounds = [], []
+        pictures: list[Any] = []
+        sounds: list[Any] = []
         self.in_background(record, self.ports[2], pictures)
         self.in_background(record, self.ports[3], sounds)
-        wait_until(lambda: len(sounds) > 1500 and all(any(each[0][12:]) for each in sounds[-1500:]), "it plays")
+        wait_until(lambda: sum(any(each[0][12:]) for each in sounds[-1500:]) == 1500, "it plays")
         del pictures[:], sounds[:]
         done = self.restart("--all")
         self.assertEqual(done.returncode, 0, done.stderr)
@@ -125,7 +128,7 @@ class HandOver(unittest.TestCase):
         samples = [each for packet, _ in sounds for (each,) in struct.iter_unpack(">H", packet[12:])]
         self.assertEqual({(b - a) % 60_000 for a, b in pairwise(samples)}, {1})
 
-    def test_the_successor_is_the_program_now_installed_and_belongs_to_up(self):
+    def test_the_successor_is_the_program_now_installed_and_belongs_to_up(self) -> None:
         program = self.folder / "fabric"
         shutil.copy(FABRIC, program)
         manager = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
@@ -161,7 +164,7 @@ class HandOver(unittest.TestCase):
         self.plant.up.kill()
         wait_until(lambda: not is_running(successor), "the successor ends with `up`")
 
-    def test_a_successor_lets_go_if_the_node_dies_first(self):
+    def test_a_successor_lets_go_if_the_node_dies_first(self) -> None:
         self.start()
         argv, log = self.plant.processes["gallery"]["argv"], self.folder / "successor.log"
         with log.open("w") as output, subprocess.Popen([*argv, "--take-over"], stderr=output) as successor:
