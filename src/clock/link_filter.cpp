@@ -30,6 +30,7 @@ constexpr std::size_t kMostSpoiled = 3;
 
 constexpr int kJumpCount = 8;
 constexpr Nanos kJumpSpan = 100ms;
+constexpr double kSlightlyLate = 2;  // in tolerances
 
 // A change in the round trip below this moves the offset by less than an undetectable step.
 constexpr double kDelayDeadband = 1500;
@@ -100,7 +101,7 @@ LinkFilter::Verdict LinkFilter::add(const Crossing& in, const Crossing& out) {
     const double late_in = excess_in(in);
     const double late_out = excess_out(out);
     if (std::abs(late_in) > tolerance_ || std::abs(late_out) > tolerance_)
-      return disagree(in, out, late_in, late_out);
+      return is_noise(in.here, late_in, late_out) ? Verdict::discarded : disagree(in, out, late_in, late_out);
     disagreement_ = std::max(disagreement_ - 1, 0);
   }
 
@@ -155,6 +156,14 @@ bool LinkFilter::is_blunted_by_its_past() const {
   const auto [low, usual] = low_and_usual({round_trips_.begin(), round_trips_.end()});
   const double above = low - floor_;
   return above > 2 * to_double(kAgreement) && usual - low < std::max(kDelayDeadband, above / 32);
+}
+
+// On a busy host most of one end's messages can be a little late for a while. Those that still agree show
+// that the path is as it was, and to measure afresh would leave the link without word for half a second.
+bool LinkFilter::is_noise(LocalTime now, double excess_in, double excess_out) const {
+  const auto [least, most] = std::minmax(excess_in, excess_out);
+  return std::abs(least) < tolerance_ / 2 && most < kSlightlyLate * tolerance_ && !slipping_ &&
+         abs(now - agreed_at_) < kJumpSpan;
 }
 
 LinkFilter::Verdict LinkFilter::disagree(const Crossing& in, const Crossing& out, double excess_in,

@@ -116,6 +116,7 @@ class LinkFilter {
   double longest_undelayed() const;
   double usual_round_trip() const;
 
+  bool is_noise(LocalTime now, double excess_in, double excess_out) const;
   Verdict disagree(const Crossing& in, const Crossing& out, double excess_in, double excess_out);
   Verdict conclude();
   void follow_shift(double by_in, double by_out);

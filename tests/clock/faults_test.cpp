@@ -16,6 +16,26 @@ class TwoPlanes : public testing::Test {
   Network network{two_planes()};
 };
 
+TEST_F(TwoPlanes, ALinkWhoseMessagesAreMostlyALittleLateIsNotMeasuredAfresh) {
+  network.way("west", "west-red").sluggish = 0.7;
+  const Tally tally = network.run(10s);
+  EXPECT_EQ(network.total("clock_link_jumps"), 0U);
+  EXPECT_EQ(tally.muted, 0U);
+  EXPECT_EQ(tally.out_of_bound, 0U);
+}
+
+TEST_F(TwoPlanes, AStepAmongMessagesThatAreALittleLateNeverLeaks) {
+  for (const Nanos size : {5us, -5us, 9us, -9us, 22us, -22us}) {
+    SCOPED_TRACE(size.count());
+    network.way("west", "west-red").sluggish = network.way("west", "west-blue").sluggish = 0.7;
+    EXPECT_EQ(network.run(300ms).leaked, 0U);
+    network["west"].step(network.now(), size);
+    EXPECT_EQ(network.run(300ms).leaked, 0U);
+    network.way("west", "west-red").sluggish = network.way("west", "west-blue").sluggish = 0;
+    expect_recovery(network);
+  }
+}
+
 class StepIn : public testing::TestWithParam<const char*> {};
 
 TEST_P(StepIn, NeverLeaksAtAnySizeOrPhase) {

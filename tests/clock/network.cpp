@@ -62,6 +62,7 @@ void Host::send_clock(PortId port, Bytes message, std::uint32_t token) {
   if (way.cut || !way.to->clock || dice_.chance(way.impairment.loss)) return;
   const Nanos jitter = dice_.between(0ns, way.impairment.jitter);
   Arrival arrival{left + way.impairment.delay + jitter + stamp_noise(), {message.begin(), message.end()}};
+  if (way.sluggish > 0 && dice_.chance(way.sluggish)) arrival.at += dice_.between(3us, 4500ns);
   if (way.ptp_aware) boost::endian::store_big_s64(&arrival.message[8], jitter.count() << 16);
   way.to->inboxes_[way.port].push_back(std::move(arrival));
 }

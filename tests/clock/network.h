@@ -23,6 +23,7 @@ class Host : public SilentIo {
     bool cut = false;
     Host* to = nullptr;
     PortId port = 0;
+    double sluggish = 0;  // the share of messages that take 3 to 4.5 us longer, as through cold caches
   };
 
   Host(const Plant& plant, ProcessId self, std::uint64_t seed);
