@@ -414,3 +414,4 @@ These have had no second reading.
 | looser: a take is displaced by a withdrawn one that was sent at about the same time, if the ring shows that one cutting on the frame | In seed 602136 the second salvo left 0.4 ms before the first was answered, so the judge could not order them. P2 lets a withdrawn take fire and be put back. It must still cover every level, and a fault must still explain its firing. |
 | looser: a logged refusal may have been decided at any time since its salvo was first sent | That was meant already. In seed 120093903 a resend was answered before the first attempt, which a lock had rightly refused. P1 says that a resend gets the first outcome. |
 | looser: an undo of a take that was renamed past it may cut to what played before that take's first frame | In seed 121050020 the judge expected a source that first played a second after the undo. The same already held for a take that never played. |
+| looser: for a level that an undo never played, the record says which of the possible sources it was to cut to | That held already for an undo that played no level. In seed 121067986 the judge took a later take's picture for the undo's. The source must still be one that the ring showed before. |

@@ -12,10 +12,10 @@ bool may_have_strayed(const Hearing& hearing, DestinationId id, std::size_t leve
   });
 }
 
-// Of an undo that never played, only the record says which of the two it was to cut to.
+// Of a level that an undo never played, only the record says which of the two it was to cut to.
 bool is_recorded(const Hearing& hearing, const Take& undo, std::size_t level, FlowId flow) {
   return std::ranges::any_of(hearing.ledger.as_run, [&](const AsRun& row) {
-    return row.take == &undo && !row.cut && row.levels[level].to == flow;
+    return row.take == &undo && (!row.cut || !row.levels[level].frame) && row.levels[level].to == flow;
   });
 }
 
@@ -26,8 +26,8 @@ FlowId played_before(const Hearing& hearing, const Take& undone, const Take& und
   for (auto run = tape.runs().rbegin(); run != tape.runs().rend(); ++run) {
     if (!run->route_known || run->frame >= undone.named.back()) continue;
     const FlowId flow = tape.route(*run)[level];
-    const bool chosen = undo.replaced ? is_recorded(hearing, undo, level, flow)
-                                      : after != nullptr && tape.route(*after)[level] == flow;
+    const bool chosen = is_recorded(hearing, undo, level, flow) ||
+                        (!undo.replaced && after != nullptr && tape.route(*after)[level] == flow);
     // A take that had not played by the undo's frame has no one frame before which to look.
     const bool unplayed = undone.replaced || undone.named.back() > undo.planned;
     const bool meanwhile = unplayed && run->frame >= undone.planned;
