@@ -415,3 +415,9 @@ These have had no second reading.
 | looser: a logged refusal may have been decided at any time since its salvo was first sent | That was meant already. In seed 120093903 a resend was answered before the first attempt, which a lock had rightly refused. P1 says that a resend gets the first outcome. |
 | looser: an undo of a take that was renamed past it may cut to what played before that take's first frame | In seed 121050020 the judge expected a source that first played a second after the undo. The same already held for a take that never played. |
 | looser: for a level that an undo never played, the record says which of the possible sources it was to cut to | That held already for an undo that played no level. In seed 121067986 the judge took a later take's picture for the undo's. The source must still be one that the ring showed before. |
+
+### Made by the twelfth reader, with no second reading
+
+| Change | Why |
+|---|---|
+| looser, independent: `from` may be `(unknown)` for a cut within one link offset and a frame of a restarted node's first routes | Since 7c55da05 such a node names no source there if an earlier run may have fired a withdrawn take, because its own first media need not have come. In two records it had come a frame before the cut, so **the node could have known, and the line says less than the truth.** It says nothing false: `to` and the frame are still held to the ring, and a wrong name is still accused. The better mend is for the node to note which levels it has played. |
