@@ -48,6 +48,37 @@ The search now draws faults within 25 ms of each other in 40% of its clock seeds
 
 Simulated calm `match-day`, `many-nodes-quarter` and six small drawn plants muted nothing, on builds from before the last four rows of the table above.
 
+## Mutes on a calm, real Larkspur
+
+Real `match-day` muted over 1,000 frames as `clock_unconfirmed` in some 12 s runs and none in others. The host had stalled for a few milliseconds in those runs, so we guessed that word
+waited a slot at each hop after a stall. That was wrong. We logged the word held for each muted frame, and every exchange that disagreed.
+
+In the first run that we traced, all 3,328 muted frames (warm-up included) lacked word of one source in one plane, for up to 0.6 s at a time, with an objection. A later run showed why. A busy source's Syncs
+take 3 to 5 us longer between their two kernel stamps for a while, just over the tolerance of 3 us. We suspect cold caches. Once eight more had disagreed than agreed, the link was judged
+rerouted and measured afresh, and it objected meanwhile. Any late wake-up then made the other plane's word thin, and thin word does not play against an objection. The simulator's noise has no such spells.
+
+Now an exchange that is only slightly late, in one direction, does not count toward measuring afresh while others still agree. It is discarded as before, so nothing more is confirmed.
+
+| Not done | Why |
+|---|---|
+| Widen the tolerance | It would hide larger steps. |
+| Measure afresh without objecting | The link would still be blind for 0.6 s, and its word would pass unchecked. |
+
+These are full Larkspur, seed 5, on 32 Zen 5 CPUs, with the logging built in. The builds were not run in turn, and the fault shows in only some runs, so the test is the firmer evidence.
+
+| Build | Seconds measured | `clock_unconfirmed` | Link ends measured afresh, warm-up included | CPU seconds that the host withheld |
+|---|---|---|---|---|
+| before | 12, 12, 18, 18 | 1,347, 0, 0, 0 | not logged, 0, 0, 4 | 1, 0, 0, 0 |
+| after | 18, 18, 18 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| after, with every router and node paused for 105, 105, 50 and 15 ms | 12 | 194, in six frames at the pauses | 0 | 0 |
+
+Outside the measured seconds, the fourth run before muted 3,627 frames, and the first run after muted 56 in two frames of its warm-up. The second run after had 250 late frames, with a core busy beforehand.
+In `clock_test`, a link with 70% of its messages one way 3 to 4.5 us late had three jumps in 10 s before, and has none. 1,500 fresh `clocks` seeds passed.
+
+A simulated quarter `stormy` is unchanged: 48, 56, 179 and 84 such mutes in 20 s, beside 1,700 to 2,300 late frames. In 339 of those 367, one plane's last word carried an objection and ended before the frame did,
+and the other's was not firm for both clocks. We take that for a late message just before a stall. To play those frames would be to guess that it was noise, so they stay muted.
+One real run muted 5,940 frames after a stall of 105 ms. It was not traced, and pausing the plant for as long did not repeat it.
+
 ## What is left
 
 A site that steps whole, with both sources and the destination in it, is still caught only by testimony. That needs 10 to 25 ms, which a tight link offset does not leave.
