@@ -407,7 +407,7 @@ What had no second reading between 47a01bc2 and d3f7d5fe, by a model that had wr
 
 ## From the last searches
 
-These have had no second reading.
+The twelfth reader read these afterwards, and its verdicts follow the table.
 
 | Change | Why |
 |---|---|
@@ -415,6 +415,9 @@ These have had no second reading.
 | looser: a logged refusal may have been decided at any time since its salvo was first sent | That was meant already. In seed 120093903 a resend was answered before the first attempt, which a lock had rightly refused. P1 says that a resend gets the first outcome. |
 | looser: an undo of a take that was renamed past it may cut to what played before that take's first frame | In seed 121050020 the judge expected a source that first played a second after the undo. The same already held for a take that never played. |
 | looser: for a level that an undo never played, the record says which of the possible sources it was to cut to | That held already for an undo that played no level. In seed 121067986 the judge took a later take's picture for the undo's. The source must still be one that the ring showed before. |
+
+All four are required. The first asks that the ring show the other take on that frame, and the second widens only the refusals that were logged.
+The last two still want a source that the ring had. **The third is wider than needed:** an undo may name any source that played between the two frames of the renamed take.
 
 ### Made by the twelfth reader, with no second reading
 
