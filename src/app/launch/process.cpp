@@ -103,7 +103,7 @@ void keep_what_is_needed(Plant& plant, ProcessId self) {
 // What is kept of a plant lies scattered among the remains of its loading, and holds their pages. A new
 // thread has an empty heap to copy it to.
 std::shared_ptr<Plant> packed(const Plant& plant) {
-  const auto copy = std::async(std::launch::async, [&] { return std::make_shared<Plant>(plant); }).get();
+  auto copy = std::async(std::launch::async, [&] { return std::make_shared<Plant>(plant); }).get();
   if (keep_alive(plant)) copy->edition.owner = copy;
   return copy;
 }

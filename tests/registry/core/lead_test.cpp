@@ -119,7 +119,7 @@ TEST_F(Lead, MediaThatIsAMomentLateStillCutsOnItsFrame) {
     sim.at(sim.now() + (answer->time - answer->asked) - (sim.now() - sent) + late - way,
            [this] { sim.set_paused(process("in"), false); });
     run(5s);
-    EXPECT_EQ(playing("mon1"), source + " " + source);
+    EXPECT_EQ(playing("mon1"), fmt::format("{0} {0}", source));
   }
   EXPECT_EQ(missed(), 0);
 }
