@@ -124,3 +124,24 @@ Of 810 million frames 99.69% were clean and none was misaligned, and 42 of 3,593
 | three replicas | 85 | 346 | 391 | 439 | 472 |
 
 The replicas' memory is not flat. Their whole records were full after about 35 minutes, but the run sent 154,000 salvos, and stubs are kept for 550,000. Whether those explain 1.4 MiB a minute was not checked.
+
+## Three fresh sets
+
+[The manual](../docs/scale.md#measured) has the runs of 400 s, on commit eb1d9f9. The three sets ran at the same time, and no machine was picked or left out. Release 0.3.0 ran on each just before, for only 40 s.
+
+| Set | Release | Clean frames | Salvos failed | Cores | A room's datagrams; task switches |
+|---|---|---|---|---|---|
+| 1 | 0.3.0 | no run: the run before still held the port for comparing dates | | | |
+| 2 | 0.3.0 | 99.21% | 7 of 20 | 22.5 | 17,900; 58,600 |
+| 2 | 0.5.0 | 99.96% | 8 of 199 | 18.3 | 10,200; 43,600 |
+| 3 | 0.3.0 | 95.11% | 20 of 20 | 24.9 | 19,000; 59,600 |
+| 3 | 0.5.0 | 97.82% | 95 of 200 | 19.7 | 10,600; 49,300 |
+
+The aim was 1% of salvos failed, 99.999% clean, and half of the datagrams and switches. It is missed on all four: datagrams are 0.57 of what they were, and switches 0.74 to 0.83.
+
+In the first set, 99% of the lost frames came in the second half, and most on the two machines whose dates had drifted by 13 and 9 ms. We take that for the measure's fault and not the plant's, and did not adjust for it.
+A run of that length needs dates that are steered throughout. Each run also ended with 60 to 168 findings of protection that had not returned, which we did not trace.
+
+Two Larkspurs failed (91.5% clean, on 77 cores). A room's machine took in 33,900 datagrams a second, three times as many as in one, and its round trips were 8.6 ms at the median.
+Routes between regions have less slack and are hurried, which is the likely cause. Five would need about 205 such machines and 200 Gbit/s, and ten 410, and were not tried.
+Ten with thinned media launched on 123 machines, but gave no record: a witness needed more than the 4 s that it was given to load the plant. It now has 12, and the run was not repeated.
