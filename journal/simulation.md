@@ -112,7 +112,7 @@ no link, excuses frames under loss, and is too short for the log to take a snaps
 
 ## 100,000 seeds of the widened search
 
-On commit ddeaaf3, seeds 70000000 to 70062499, 70075000 to 70087499 and 70100000 to 70124999. 48 failed, and none of them is mended.
+On commit ddeaaf3, seeds 70000000 to 70062499, 70075000 to 70087499 and 70100000 to 70124999. 48 failed, and none of them was mended then.
 
 | Kind | Count | Seeds |
 |---|---|---|
@@ -124,6 +124,52 @@ On commit ddeaaf3, seeds 70000000 to 70062499, 70075000 to 70087499 and 70100000
 | the history or the wanted route disputed, among several undos | 2 | 70001278, 70118674 |
 
 `fabric-lab search --first N --seeds 1 --keep DIR` writes each as a drill. We did not find out whether the product or the judge is wrong in the last two.
+
+## Three searches for 0.5.0
+
+Each was of 100,002 fresh seeds of all themes, on six 8-core machines, in about five minutes. No frame was misaligned in any.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 29a7d58b | 120000000 to 120100001 | 12 |
+| 27cf4eff | 121000000 to 121100001 | 8 |
+| 0baf83df | 122000000 to 122100001, in part | 8 |
+
+The machines were given back before three of the last six shares had been read to their ends. Those read cover at least 80,000 seeds.
+
+### Mended
+
+602136 and 77000180 are from earlier searches. Each cause has a drill in `tests/drills/found/`, but for 77000180, whose requests take 3 MB and which has a test of the log instead.
+
+| Seeds | Seen as | Where | Fault | Fix |
+|---|---|---|---|---|
+| 77000180 | `not_live` | log | A deposed leader with a stale last entry never caught up. Over 256 KiB was waiting, so two messages came together. Both misfit, and the one answer carried the second's complaint, which pointed past the stale entry. We first suspected a limit on the size of a message. | The answer names the earliest misfit. |
+| 120011521, 120015538, 120039273, 120062178, 120067591, 120089437 | `protection_not_restored` | node | In the two that we traced, a destination's clock stepped seconds ahead, so its media looked queued. Those notes were dated in the future, and it shed a plane again on coming to that time. | Notes of queues are dropped when the clock goes back. A plane's last loss had the same flaw, and is now never dated ahead. |
+| 121016745, 121021822 | muted | clock | In the first, a router came back from a pause of 2 s and spread the testimony that was waiting in its socket. The other clocks had closed and forgotten it. | Testimony that has waited that long is dropped. |
+| 602136 | a false reason | node | A take missed because another of its frame lacked media, and the record said that the node was held up. | It names that media. |
+| 602136 | `split_salvo` | judge | A take that was cancelled too late cut in place of another. The judge could not order the two. | See [changed tests](changed-tests.md#from-the-last-searches), as for the next two. |
+| 120093903 | `unfounded_refusal` | judge | A resend was answered before the attempt that a lock had refused. | It looks back to the first attempt. |
+| 121050020, 121067986 | `not_linearizable` | judge | It guessed the wrong source for an undo, after a rename past a later take. | It asks the record which of the possible sources it was. |
+
+### Open
+
+| Seeds | Seen as | What we know | Why it is left |
+|---|---|---|---|
+| 122029443 | `false_history` | A node restarted on a take that a lock then withdrew, and another take cut on the first frame of that. The record gives the withdrawn take's picture as what played before, and it never played. | Found too late to mend. |
+| 122057434 | `split_salvo` | A node restarted, and a take that had replaced this one there was withdrawn, so this one got a new frame. The judge may be wrong, as in 602136. | Not traced further. |
+| 122061866 | `split_salvo` | The leader's disk was slow, the entry came 229 ms late, and one node's clock stepped back 2 s. | Not traced further. |
+| 121071396 | `split_salvo` | A follower beside the leader died, and the third replica was 3.7 ms away. One node cut, and the other had only the leader's push, 4.6 ms behind time. We infer that the follower's push reached the first, and its acknowledgement never reached the leader. `Transit::entry` counts on the second soonest push, but both of the soonest rest on that follower. | Planning for the far replica adds its round trip to every salvo on such a plant. Writing acknowledgements before pushes would help against a crash, but not a power cut. Neither was tried. |
+| 121092920 | `split_salvo` | 0.65 s after a site's partition had healed, a salvo was accepted for a flow that had yet to come over a 175 ms link. The reason given was true. | The judge allows 1 s for mending, whatever the distance. The planner could have seen that the flow was missing. |
+| 120037121, 120072779, 121014869 | 1 to 3 frames muted | Two equally late messages were testified as a slip, while another link was dead or could not see. That left no part with most of the clocks. | Withdrawing the slip once the outward messages clear it would weaken what catches a site's step. |
+| 120010889, 120027593 | 1 and 5 frames muted | A link objected in the plane that had not confirmed the clock. In the second, that plane's router then paused, so the objection stood. | A late message may be a step. |
+| 120014345, 122042255 | 6 and 307 frames muted | In both, a site stepped and its links then queued. In the first, the bound stayed over 1 ms for 3 s. | Not traced further. |
+| 121071664, 122008717 | 1 frame of one clock marked | A source node was handed over during or just before a one-way queue. | Not traced. |
+| 122040455, 122098547 | 4 frames and 1 frame muted | The first had a blip of 9 us as a router died. The second came before any fault. | Not traced. |
+| 99007071, 122027758 | 1 frame late | A source node had restarted, and its links queued one way. The first is from an earlier search. | Not traced. |
+
+88001471, a mute of 2 frames from an earlier search, now passes. We did not find out which change did that.
+
+The misalignment when [a whole site steps](clock-word.md#what-is-left) is also left. It needs word to flow out from the core, which is a new protocol. No seed of these searches drew it.
 
 ## An earlier count of seeds and fuzzing
 
