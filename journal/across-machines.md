@@ -144,4 +144,4 @@ A run of that length needs dates that are steered throughout. Each run also ende
 
 Two Larkspurs failed (91.5% clean, on 77 cores). A room's machine took in 33,900 datagrams a second, three times as many as in one, and its round trips were 8.6 ms at the median.
 Routes between regions have less slack and are hurried, which is the likely cause. Five would need about 205 such machines and 200 Gbit/s, and ten 410, and were not tried.
-Ten with thinned media launched on 123 machines, but gave no record: a witness needed more than the 4 s that it was given to load the plant. It now has 12, and the run was not repeated.
+Ten with thinned media were started on 123 machines, but gave no record: a witness needed more than the 4 s that it was given to load the plant. It now has 12, and the run was not repeated.
