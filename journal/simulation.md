@@ -135,7 +135,7 @@ Each was of 100,002 fresh seeds of all themes, on six 8-core machines, in about 
 | 27cf4eff | 121000000 to 121100001 | 8 |
 | 0baf83df | 122000000 to 122100001, in part | 8 |
 
-The machines were given back before three of the last six shares had been read to their ends. Those read cover at least 80,000 seeds.
+The machines were given back before three of the last six shares had been read to their ends. We finished one of those elsewhere, so the results cover about 86,000 seeds.
 
 ### Mended
 
