@@ -419,8 +419,10 @@ The twelfth reader read these afterwards, and its verdicts follow the table.
 All four are required. The first asks that the ring show the other take on that frame, and the second widens only the refusals that were logged.
 The last two still want a source that the ring had. **The third is wider than needed:** an undo may name any source that played between the two frames of the renamed take.
 
-### Made by the twelfth reader, with no second reading
+### Made by the twelfth reader
 
 | Change | Why |
 |---|---|
 | looser, independent: `from` may be `(unknown)` for a cut within one link offset and a frame of a restarted node's first routes | Since 7c55da05 such a node names no source there if an earlier run may have fired a withdrawn take, because its own first media need not have come. In two records it had come a frame before the cut, so **the node could have known, and the line says less than the truth.** It says nothing false: `to` and the frame are still held to the ring, and a wrong name is still accused. The better mend is for the node to note which levels it has played. |
+
+It has had a second reading, and is kept: the window is tied to a restart and to a ring that showed nothing just before, and it allows only `(unknown)`.
