@@ -89,18 +89,19 @@ The runs took turns at the opening, drawn faults, `--drawn`, `--only overload`, 
 | eb1d9f98 | 61 | 11 | a replica aborted: 21008, 21101, 21105, 21203, 21204, 21304, 21309. `(unknown)`: 21205, 21208. One plane: 21013. Turning clocks: 21020. |
 | a draft of 0f8b875b, half of the runs replacing replicas | 18 | 1 | a lock: 22302 |
 | 0baf83df | 12 | 0 | |
+| 0baf83df, on a busy 32-core machine | 6 | 0 | |
 
 Four more runs of eb1d9f98 never started, because `fabric-lab` had not been copied beside `fabric`. Runs that had not ended at the last reading are not counted.
 
 | Finding | Sequence | State |
 |---|---|---|
-| A replica aborted, in 4 of 6 runs of `--only replace` and in 3 others | An edition removed the leader. A follower that still took it for the leader worked out a take's time from it, found no way to any replica, and read the first of no pushes. With that replica gone, three runs lost the quorum and stopped with an error, and 21203 also kept a removed voter. The cause was found by reading. | Mended in 0f8b875b. No replica has aborted since, in 11 runs of `--only replace` or any other. |
+| A replica aborted, in 4 of 6 runs of `--only replace` and in 3 others | An edition removed the leader. A follower that still took it for the leader worked out a take's time from it, found no way to any replica, and read the first of no pushes. With that replica gone, three runs lost the quorum and stopped with an error, and 21203 also kept a removed voter. The cause was found by reading. | Mended in 0f8b875b. No replica has aborted since, in 12 runs of `--only replace` or any other. |
 | The as-run log had `(unknown)` for a source that had just played | A node restarted, and cut within a link offset and a frame of its first routes. Since 7c55da05 it names no source there if a withdrawn take may have fired. Its media had come a frame sooner, so it could have known. One local run of the opening failed so too. | The manual gives that window and [the check allows it](changed-tests.md#the-twelfth-reading). All three records then pass. The node is unchanged. |
 | A lock left a take `accepted` | A node died, a take was accepted, and a lock met it. An override then replaced the take, and the node was back within the second that the leader waits. The take never aired and the as-run log says `unconfirmed`, but the manual says that it is cancelled. By reading, `close_takes` lets a take stand when its node says that it is over, even if that node cannot know. | **Open.** Seen once, in the opening. |
 | On one CPU the plant stayed on one plane, in 1 of 11 such runs | With no takes it used 62% to 65% or more of that CPU, and went between `full` and `overloaded` about every 2 s for the minute that the check waits. It showed `single`, which was true. The other ten got both planes back, as did every run on two CPUs that reached its end. | **Open.** Those are the manual's marks, but a third of the CPU was often unused. |
 | One clock's audio ended a frame up to 0.7 ms from where its picture's start puts it | Both routers and the nodes of one site stepped on a drawn plant, and for 1.7 s clocks in six other sites turned as well, presumably because the root was there. At each frame's start the essences were together to the nanosecond, and no two-clock route was misaligned. The check compares at the frame's start only in the site that stepped. | The statement was left as it is, so that seed still fails. That one site's step turns every other site's clocks is **open**. |
 
-The abort is the lesson. The opening replaces no replica, so `scripts/test` could not meet it here, and it came after the last time that the drawn faults were run.
+The abort is the lesson. The opening replaces no replica, so `scripts/test` could not meet it here, and the call came with d837585b, after the last time that the drawn faults were run.
 
 ### Upgrades and the AMWA suites
 
