@@ -4,29 +4,29 @@ The Musts and Goals are [those of 0.4](figures-0.4.md). This page has what was r
 "Start" is commit 8404864. Runs were on fresh virtual machines with 32 AMD EPYC cores that ran nothing else, one machine for each commit below, with Start in turn on the same one.
 The figures of 0.4.0 are from other hosts, so only the ratios to Start compare like with like.
 
-**A calm day is now faster than Start's and cheaper, and 16 or 12 CPUs carry it.** Failovers, 370 processes and changes a second still miss their Musts, and some are worse than in 0.4.0.
+**A calm day takes about three quarters of Start's cores, its salvos are 4 to 7 ms faster at the median, and 16 or 12 CPUs carry it.** The salvos' tail, a frozen leader, 370 processes and changes a second miss their Musts, and some figures are worse than 0.4.0's.
 
 ## Musts and Goals
 
-No row has the 1,000 salvos that a firm p99 needs, and a few salvos cannot show a failure rate of 1%.
+No row has the 1,000 salvos that a firm p99 needs, and a few salvos cannot show a failure rate of 1%. The calm rows are 0baf83d's four runs of 90 s. The rest have every run of both commits.
 
 | Measure | Must | Goal | 0.4.0 | Reached | Verdict |
 |---|---|---|---|---|---|
-| calm salvo p99 | 58 ms | 50 | 62.6 | 54.7 of 30; cold 54.7 of 8 | Must |
+| calm salvo p99 | 58 ms | 50 | 62.6 | 63.1 of 180, with one failed; it was among the 45 cold ones. On e1cdd3c, 54.7 of 30 | missed |
 | the same with standby | 45 ms | 38 | 49.0 | 38.6 of 12 | Must |
-| single p99, in the room; any | 35; 45 ms | 30; 38 | 33.4; 41.4 | 30.5; 38.6 | Must |
-| clean frames; worst destination | 99.999%; 99.9% | 100% | 100% | 99.9998%; 99.9% | Must |
-| 16 CPUs: salvos failed | 1%, p99 80 ms | none on 12 | 1 of 8 | 0 of 10, 68.9. On 12, 0 of 4, 68.5 | Must; Goal on only 4 salvos |
-| `stormy`: salvos failed, p99; clean | 1%, 100 ms; 99.9% | 0.1%, 80; 99.99% | 0 of 20, 97; 99.888% | 0 of 15, 68.7; 99.917% | Must |
+| single p99, in the room; any | 35; 45 ms | 30; 38 | 33.4; 41.4 | 30.7; 39.2. 8 of 17,757 failed | Must |
+| clean frames; worst destination | 99.999%; 99.9% | 100% | 100% | 99.9992%; 99.956% | Must when pooled; one run had 99.9968% |
+| 16 CPUs: salvos failed | 1%, p99 80 ms | none on 12 | 1 of 8 | 0 of 18, 68.9. On 12, 0 of 4, 68.5 | Must; Goal on only 4 salvos |
+| `stormy`: salvos failed, p99; clean | 1%, 100 ms; 99.9% | 0.1%, 80; 99.99% | 0 of 20, 97; 99.888% | 0 of 25, 68.7; 99.917% and 99.865%, or 99.896% pooled | Must for salvos; missed for frames |
 | `slow-machine`: losses away from the slow nodes | none | none | not shown | no take; 22 frames | missed for frames |
-| worst take, leader killed | 160 ms | 100 | 133 | 158, in 6 kills; 24 frames late | Must for time, but a broken promise |
-| worst take, leader frozen | 250 ms | 160 | 267 | 293; 187 with `patience_ms = 60`. 1 and 2 takes failed on their later frame too | missed |
-| drawn plants: failed; p99 over the floor | 0.1%; 2 frames | none; 1.5 | simulated only | 0 of 479; 1.95, 1.94 and 6.09, at a quarter of the size | met for failures; p99 missed on 1 of 3 |
-| Larkspur's cores over Start's | 0.75 | 0.6 | 0.89 | 0.76, 0.76, 0.87 in pairs | missed |
-| memory; launch | 3 GiB; 8 s | 2; 2 | 2.7; 1.5 | 2.5; 1.5 | Must; Goal |
+| worst take, leader killed | 160 ms | 100 | 133 | 158 and 133, in 6 kills each; 24 frames late in the first | Must for time, but a broken promise |
+| worst take, leader frozen | 250 ms | 160 | 267 | 293. With `patience_ms = 60`, 187, and 1,470 with 16 s withheld. In each run 1 or 2 takes failed on their later frame too | missed |
+| drawn plants: failed; p99 over the floor | 0.1%; 2 frames | none; 1.5 | simulated only | 0 of 623; 1.95 (twice), 1.94 and 6.09, at a quarter of the size | met for failures; p99 missed on 1 plant of 3 |
+| Larkspur's cores over Start's | 0.75 | 0.6 | 0.89 | 0.73 by medians; 0.69, 0.74, 0.77, 0.74 in pairs. On e1cdd3c's calmer host, 0.76, 0.76, 0.87 | Must on one host, missed on the other |
+| memory; launch | 3 GiB; 8 s | 2; 2 | 2.7; 1.5 | 2.6; 1.6 | Must; Goal |
 | 370 processes | 14 cores, 6 GiB, clean | 9, 4 | 28.4, 6.3, 89.7% | 27.7, 6.04, 99.17% | missed |
 | 1080p50 through a router | 32 on 4 cores | 64 on 8 | 24 on 8; bare loop 32 | 32 on 8; bare loop 44. Not run on 4 | not shown; Goal missed |
-| out of a node; into one | 16; 24 | 24; 32 | 16; 16 | no figure: see below | |
+| out of a node; into one | 16; 24 | 24; 32 | 16; 16 | 16; 24, with 32 not tried | Must |
 | changes a second, 0.1% failed, p99 80 ms | 30,000 | 60,000 | 15,000 | no rate met it: 1.28%, 0.59% and 1.33% failed at 6,000, 15,000 and 30,000 | missed |
 
 ## Every run
@@ -56,17 +56,35 @@ Takes are "failed/count: median, p99" in milliseconds, with a failed take as inf
 | e1cdd3c | `drawn-day` at 0.25, 8, 5112 | 0 | 0/4: 71.3, 73.7 | 0/78: 41.9, 65.8 | 0/102: 27.2, 46.1 | 100% | 4.70 | 1,760, 1,056 |
 | e1cdd3c | `drawn-day` at 0.25, 8, 5113 | 0 | 0/4: 213.0, 236.5 | 0/73: 154.8, 256.6 | 0/74: 130.8, 256.4 | 100% | 8.26 | 3,534, 2,120 |
 | e1cdd3c | 8 CPUs, 8, 5102 | 0 | 4/4 | 264/264 | 355/389 | 19.2%; 4.75% | 6.65 | 2,741, 1,571 |
+| Start | `match-day`, 20, 5201 | 4 | 0/10: 42.0, 58.0 | 3/676: 27.5, 54.5 | 2/906: 23.1, 43.9 | 100% | 15.92 | 2,970, 1,878 |
+| 0baf83d | `match-day`, 90, 5201 | 1 | 0/45: 42.7, 53.3 | 2/2,974: 27.1, 49.4 | 4/4,287: 21.5, 41.6 | 99.9968%; 99.956% | 10.92 | 2,618, 1,418 |
+| 0baf83d | 16 CPUs, 16, 5201 | 0 | 0/8: 41.5, 56.5 | 0/535: 29.2, 51.0 | 0/734: 20.9, 41.5 | 99.992%; 99.75% | 9.59 | 2,634, 1,464 |
+| Start | `match-day`, 20, 5202 | 1 | 0/10: 50.7, 54.8 | 0/670: 26.7, 50.5 | 0/935: 23.1, 38.5 | 100% | 14.80 | 2,966, 1,876 |
+| 0baf83d | `match-day`, 90, 5202 | 4 | 1/45: 45.3, infinite | 0/3,051: 25.9, 49.4 | 0/4,373: 21.2, 36.3 | 99.99997%; 99.978% | 10.92 | 2,616, 1,441 |
+| 0baf83d | `stormy`, 20, 5202 | 3 | 0/10: 58.4, 68.3 | 6/670: 44.8, 80.9 | 2/935: 38.3, 58.8 | 99.865%; 98.6% | 18.14 | 2,863, 1,691 |
+| Start | `match-day`, 20, 5203 | 0 | 0/10: 49.8, 56.6 | 0/679: 27.0, 51.4 | 0/1,076: 23.1, 36.1 | 100% | 13.50 | 2,971, 1,877 |
+| 0baf83d | `match-day`, 90, 5203 | 2 | 0/45: 44.2, 54.6 | 1/3,002: 26.4, 49.5 | 1/4,559: 21.0, 39.2 | 99.99993%; 99.978% | 10.43 | 2,574, 1,404 |
+| 0baf83d | `leader-killed`, 18, 5202 | 2 | 1/6: 77.1, infinite | 2/1,040: 27.5, 53.0 | 0/1,463: 22.6, 53.9 | 100% | 12.12 | 2,507, 1,335 |
+| 0baf83d | `leader-frozen`, `patience_ms = 60`, 18, 5202 | 16 | 1/6: 117.7, infinite | 29/1,040: 35.2, infinite | 49/1,464: 27.3, infinite | 99.29%; 96.9% | 13.30 | 2,811, 1,642 |
+| 0baf83d | `drawn-day` at 0.25, 8, 5111 | 0 | 0/4: 58.4, 72.5 | 0/71: 38.4, 59.8 | 0/69: 32.4, 52.9 | 99.997%; 99.58% | 5.76 | 2,346, 1,158 |
+| Start | `match-day`, 20, 5204 | 3 | 0/10: 46.6, 58.2 | 0/647: 27.8, 53.5 | 1/978: 22.8, 37.1 | 100% | 14.97 | 2,978, 1,888 |
+| 0baf83d | `match-day`, 90, 5204 | 2 | 0/45: 46.9, 57.5 | 3/2,995: 26.2, 50.2 | 3/4,538: 21.1, 40.1 | 100% | 11.08 | 2,591, 1,421 |
 
 Pooled over the three seeds, e1cdd3c failed none of 30 salvos (40.6, 54.7) and none of 3,078 singles (21.1, 38.6; in the room, p99 30.5).
 Start failed none either: salvos 47.4 and 56.9, singles 23.2 and 38.5, and in the room 33.2. Standby was `standby = "core-{red,blue}{1..3}"` on every source.
 
-The manual's router, relays and changes a second are single runs of e1cdd3c.
+Beside 0baf83d, Start failed none of 40 salvos (48.1, 58.2) and 3 of 3,895 singles (23.1, 39.2; in the room 33.4). Its runs were shorter, to save time, so they had less chance of a bad tail.
+
+The manual's router, relays and changes a second are single runs of e1cdd3c. Its nodes' pictures, and its second run at 6,000 changes a second, are 0baf83d's.
 
 ## What the runs showed that we did not trace
 
 - **Broken promises.** `leader-killed` had 24 of `lost_frames`, and `leader-frozen` with a patience of 60 ms had 1,037, all late frames. The judge itself stalled over another 250 frames of the first.
   Drawn plant 5111 had 3 of `protection_not_restored`, with no fault. On 8 CPUs there were 5,958 of `muted`, and the plant was never all live.
+  On 0baf83d, 5111 broke none, and the frozen leader with 16 s withheld had one `lost_frames` and one `protection_not_restored`.
 - **Changes a second are worse than 0.4.0's at low rates, and better at 30,000.** 613 of 48,000 takes missed at 6,000 a second, 712 of 120,000 at 15,000, and 3,179 of 240,000 at 30,000. In 0.4.0 it was 0.05%, 0.08% and 9.2%.
+  On 0baf83d and another host, 614 missed at 6,000. So nearly the same count points to the product or the workload, and not to the host.
 - **The heaviest relay case is worse**: 2,400 to 9,000 with packets of 1,164 bytes delivered 71.7%, against 99.6% in 0.4.0.
-- **`hd-node` gave no figure on e1cdd3c.** One step had 24 of `muted` and nearly no clean frame, and a broken promise makes the script drop the steps before it.
-- **Two-clock audio was muted under load** (`marked_clock_unconfirmed`): 61 frames on 16 CPUs, 47 on 12, 114 in `stormy` and 383 in `many-nodes`.
+- **`hd-node` gave no figure on e1cdd3c.** One step had 24 of `muted` and nearly no clean frame, and a broken promise makes the script drop the steps before it. Run a step at a time on 0baf83d, it was 24 flows out of a node that did this.
+- **Two-clock audio was muted under load** (`marked_clock_unconfirmed`): 61 frames on 16 CPUs, 47 on 12, 114 in `stormy` and 383 in `many-nodes`. After the fix in 0baf83d there were still 52 on 16 CPUs and 16 in `stormy`. No calm `match-day` of either commit had any.
+- **Calm runs lose a few frames that Start did not**: 1,282, 11, 28 and 0 late in 90 s, and 47 in one of e1cdd3c's. Start lost none in 140 s, and 0.4.0 none in 300.
