@@ -22,7 +22,7 @@ No row has the 1,000 salvos that a firm p99 needs, and a few salvos cannot show 
 | worst take, leader killed | 160 ms | 100 | 133 | 158 and 133, in 6 kills each; 24 frames late in the first | Must for time, but a broken promise |
 | worst take, leader frozen | 250 ms | 160 | 267 | 293. With `patience_ms = 60`, 187, and 1,470 with 16 s withheld. In each run 1 or 2 takes failed on their later frame too | missed |
 | drawn plants: failed; p99 over the floor | 0.1%; 2 frames | none; 1.5 | simulated only | 0 of 623; 1.95 (twice), 1.94 and 6.09, at a quarter of the size | met for failures; p99 missed on 1 plant of 3 |
-| Larkspur's cores over Start's | 0.75 | 0.6 | 0.89 | 0.73 by medians; 0.69, 0.74, 0.77, 0.74 in pairs. On e1cdd3c's calmer host, 0.76, 0.76, 0.87 | Must on one host, missed on the other |
+| Larkspur's cores over Start's | 0.75 | 0.6 | 0.89 | 0.73 by medians; 0.69, 0.74, 0.77, 0.74 in pairs. On e1cdd3c's calmer host, 0.76, 0.76, 0.87 | Must on one host; missed on the other, and on Zen 5 (below) |
 | memory; launch | 3 GiB; 8 s | 2; 2 | 2.7; 1.5 | 2.6; 1.6 | Must; Goal |
 | 370 processes | 14 cores, 6 GiB, clean | 9, 4 | 28.4, 6.3, 89.7% | 27.7, 6.04, 99.17% | missed |
 | 1080p50 through a router | 32 on 4 cores | 64 on 8 | 24 on 8; bare loop 32 | 32 on 8; bare loop 44. Not run on 4 | not shown; Goal missed |
@@ -88,3 +88,21 @@ The manual's router, relays and changes a second are single runs of e1cdd3c. Its
 - **`hd-node` gave no figure on e1cdd3c.** One step had 24 of `muted` and nearly no clean frame, and a broken promise makes the script drop the steps before it. Run a step at a time on 0baf83d, it was 24 flows out of a node that did this.
 - **Two-clock audio was muted under load** (`marked_clock_unconfirmed`): 61 frames on 16 CPUs, 47 on 12, 114 in `stormy` and 383 in `many-nodes`. After the fix in 0baf83d there were still 52 on 16 CPUs and 16 in `stormy`. No calm `match-day` of either commit had any.
 - **Calm runs lose a few frames that Start did not**: 1,282, 11, 28 and 0 late in 90 s, and 47 in one of e1cdd3c's. Start lost none in 140 s, and 0.4.0 none in 300.
+
+## Beside `baseline`, on Zen 5
+
+These are `match-day --seconds 10` on seeds 31 to 33, with the three commits in turn, on 32 Zen 5 CPUs that were otherwise idle. `baseline` is 10c16d8.
+
+| Commit | Seed | Withheld, s | Cores | `rss_mib` | Clean frames | Salvos failed, of 5 | Their median, slowest, ms | Singles failed |
+|---|---|---|---|---|---|---|---|---|
+| `baseline` | 31 | 4 | 15.5 | 5,160 | 89.2% | 4 | | 103 of 471 |
+| `baseline` | 32 | 1 | 13.3 | 4,908 | 99.25% | 0 | 49.6, 60.4 | 25 of 554 |
+| `baseline` | 33 | 5 | 14.4 | 5,382 | 96.96% | 3 | | 49 of 484 |
+| Start | 31 | 0 | 11.7 | 2,953 | 100% | 0 | 43.4, 58.8 | 0 |
+| Start | 32 | 3 | 13.5 | 2,982 | 100% | 0 | 53.3, 56.8 | 1 |
+| Start | 33 | 2 | 12.3 | 2,967 | 100% | 0 | 47.3, 50.2 | 0 |
+| 9e9b6f4 | 31 | 0 | 9.3 | 2,508 | 100% | 0 | 46.8, 55.9 | 0 |
+| 9e9b6f4 | 32 | 1 | 10.7 | 2,506 | 100% | 0 | 44.7, 52.7 | 0 |
+| 9e9b6f4 | 33 | 5 | 11.4 | 2,519 | 100% | 0 | 48.4, 57.0 | 0 |
+
+Here the cores are 0.79, 0.79 and 0.93 of Start's, which misses the Must, and the salvos are no faster. [Scale](../docs/scale.md) has the figures for separate machines.
