@@ -53,11 +53,14 @@ function(fabric_library name)
 endfunction()
 
 # fabric_test(NAME DEPENDENCY...): the GoogleTest program NAME_test, from this folder's .cpp files.
+# A test with KnownIssue in its name shows a bug that is still open, and is expected to fail.
 function(fabric_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   target_compile_definitions(${name}_test PRIVATE FABRIC_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  set(discovery ${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  gtest_discover_tests(${discovery} TEST_FILTER -*KnownIssue*)
+  gtest_discover_tests(${discovery} TEST_FILTER *KnownIssue* PROPERTIES WILL_FAIL ON)
 endfunction()
