@@ -639,7 +639,10 @@ components:
         force: {type: boolean, default: false}
         dry_run: {type: boolean, default: false}
         timecode: &timecode {type: string, description: "HH:MM:SS:FF in the plant's time zone, in place of frame"}
-        override: &override {type: boolean, default: false, description: "Goes through locks, on the record"}
+        override: &override
+          description: "Goes through locks, on the record: all of them, or those whose `since` is listed"
+          default: false
+          oneOf: [{type: boolean}, {type: array, items: {$ref: "#/components/schemas/Time"}}]
         routes:
           type: array
           minItems: 1
@@ -776,6 +779,7 @@ components:
         force: {type: boolean}
         dry_run: {type: boolean}
         override: *override
+        destinations: *names
     Lock:
       type: object
       additionalProperties: false

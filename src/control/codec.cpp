@@ -91,6 +91,7 @@ void encode(const SalvoRequest& request, pb::Request& out) {
   pb::Intent& intent = *out.mutable_intent();
   encode(request.intent, intent);
   intent.set_override_locks(request.override_locks);
+  intent.mutable_seen_locks()->Add(request.seen_locks.begin(), request.seen_locks.end());
   if (request.timecode) intent.set_timecode(*request.timecode);
   intent.set_fingerprint(request.fingerprint);
   for (const SettingChange& change : request.settings) encode(change, *out.add_settings());
@@ -124,6 +125,7 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .intent = decode(request.intent()),
                    .override_locks = request.intent().override_locks(),
                    .fingerprint = request.intent().fingerprint()};
+  out.seen_locks.assign(request.intent().seen_locks().begin(), request.intent().seen_locks().end());
   if (request.intent().has_timecode()) out.timecode = std::max<std::int64_t>(request.intent().timecode(), 0);
   if (request.has_frame()) out.frame = FrameNumber{request.frame()};
 
@@ -167,7 +169,8 @@ void encode(const SalvoResult& result, pb::Result& out) {
   out.set_require_all(result.require_all);
   FrameNumber before;
   for (const RouteResult& route : result.routes) {
-    if (route.state != TakeState::accepted || route.renamed || !route.reason.empty() || !route.name.empty()) {
+    if (route.state != TakeState::accepted || route.renamed || !route.reason.empty() || !route.name.empty() ||
+        (result.dry_run && !route.levels.empty())) {
       pb::Note& note = *out.add_notes();
       note.set_route(out.destinations_size());
       encode(route, note);

@@ -1,6 +1,7 @@
 // What is asked of the registry, and what it answers.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -51,6 +52,7 @@ struct SalvoRequest {
   std::vector<SettingChange> settings;
   Intent intent;
   bool override_locks = false;
+  std::vector<std::int64_t> seen_locks;  // if there are any, it overrides only locks made at these times
   std::optional<std::int64_t> timecode;  // frames since midnight, in place of `frame`
 
   // Stands for the request in telling a resend, where its routes or frame depend on when it is read.
@@ -58,6 +60,10 @@ struct SalvoRequest {
 
   std::string refusal;  // the registry's own, of the whole request
 };
+
+bool is_seen(const auto& seen_locks, std::int64_t since) {
+  return seen_locks.empty() || std::binary_search(seen_locks.begin(), seen_locks.end(), since);
+}
 
 enum class Outcome : std::uint8_t {
   accepted,   // durable, and at least one route was accepted; for a cancel, it was cancelled

@@ -64,9 +64,15 @@ Rank rank_needed(const web::Request& request) {
 
 bool is_registration(const web::Request& request) { return request.target.starts_with(kRegistration); }
 
+// Any page may read it, or the console could not tell another replica's refusal from its silence.
+web::Response refusal(int status, std::string_view cause) {
+  web::Response response = http::error_response(status, cause);
+  response.headers["access-control-allow-origin"] = "*";
+  return response;
+}
+
 web::Response ask_for_token() {
-  web::Response response =
-      http::error_response(401, "this plant needs one of its tokens: Authorization: Bearer TOKEN");
+  web::Response response = refusal(401, "this plant needs one of its tokens: Authorization: Bearer TOKEN");
   response.headers["www-authenticate"] = R"(Basic realm="fabric", Bearer realm="fabric")";
   return response;
 }
@@ -160,7 +166,7 @@ web::Handler with_tokens(security::Credentials credentials, web::Handler next) {
     if (!rank) return reply(web::Ready{ask_for_token()});
     if (const Rank needed = rank_needed(request); *rank < needed) {
       const auto cause = fmt::format("this needs the {} token", security::name_of(needed));
-      return reply(web::Ready{http::error_response(403, cause)});
+      return reply(web::Ready{refusal(403, cause)});
     }
     request.headers.erase("authorization");
     request.rank = security::name_of(*rank);

@@ -76,6 +76,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   encode(plan.result, *salvo.mutable_result());
   encode(request.intent, *salvo.mutable_intent());
   salvo.mutable_intent()->set_override_locks(request.override_locks);
+  salvo.mutable_intent()->mutable_seen_locks()->Add(request.seen_locks.begin(), request.seen_locks.end());
   salvo.set_content(content_digest(context_.plant, request));
   salvo.set_call(errand.call);
   salvo.set_force(request.force);

@@ -6,6 +6,7 @@
 #include "plant/describe.h"
 #include "plant/timing.h"
 #include "registry/planning/loans.h"
+#include "registry/planning/undo.h"
 #include "registry/planning/warnings.h"
 
 namespace fabric::registry {
@@ -104,6 +105,8 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
     }
     if (check == Check::shapes_and_paths) continue;
     warn_of_black(plant_, context_.state, route, result.reason);
+    if (request.dry_run && verb_of(request.intent) == Verb::undo)
+      result.levels = preview_undo(context_, route);
     under_way_.hold(route);
   }
   for (std::size_t i = 0; i < backfills.size(); ++i) plan.fetch[i] += admission.time_for(backfills[i]);
@@ -185,7 +188,7 @@ std::string Checker::check_lock(const SalvoRequest& request, const pb::Lock* loc
   }
   if (lock == nullptr) return {};
   route.locked = true;
-  if (!request.override_locks) return describe(*lock);
+  if (!request.override_locks || !is_seen(request.seen_locks, lock->since())) return describe(*lock);
   route.reason = "overrode: it is " + describe(*lock);
   return {};
 }

@@ -1,5 +1,7 @@
 #include "registry/planning/intents.h"
 
+#include <set>
+
 #include "registry/planning/undo.h"
 
 namespace fabric::registry {
@@ -15,6 +17,21 @@ std::shared_ptr<const SalvoRequest> refused(SalvoRequest request, std::string ca
   return std::make_shared<const SalvoRequest>(std::move(request));
 }
 
+// An undo that lists destinations touches no others, though it has since become able to.
+void skip_all_but(std::span<const RouteRequest> listed, std::vector<RouteRequest>& routes) {
+  std::set<std::pair<DestinationId, std::string_view>> asked;
+  const auto key_of = [](const RouteRequest& route) {
+    return std::pair(route.destination,
+                     route.destination == kNoDestination ? route.name : std::string_view());
+  };
+  for (const RouteRequest& route : listed) asked.insert(key_of(route));
+  for (RouteRequest& route : routes) {
+    if (asked.contains(key_of(route)) || !route.refusal.empty()) continue;
+    route.refusal = "skipped: it is not among the destinations that were asked for";
+    route.asked.clear();
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderWay& under_way,
@@ -25,6 +42,7 @@ std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderW
     SalvoRequest undo = *request;
     undo.routes.clear();
     undo.refusal = add_undo_routes(context, under_way, undo);
+    if (!request->routes.empty()) skip_all_but(request->routes, undo.routes);
     return std::make_shared<const SalvoRequest>(std::move(undo));
   }
   const auto* fire = std::get_if<ask::Fire>(&request->intent);

@@ -130,6 +130,14 @@ std::string add_undo_routes(const Context& context, const UnderWay& under_way, S
                                 : "";
 }
 
+std::vector<LevelChange> preview_undo(const Context& context, const RouteRequest& route) {
+  const FrameNumber now = first_due(context.plant.destinations[route.destination], context.time());
+  auto levels = level_changes(wanted_at(context.state.timeline(route.destination), now),
+                              Flows(route.flows.begin(), route.flows.end()));
+  for (LevelChange& change : levels) change.aired = false;
+  return levels;
+}
+
 bool awaits_report(const RouteRequest& route) { return route.refusal == kUnreported; }
 
 }  // namespace fabric::registry

@@ -12,4 +12,7 @@ std::string add_undo_routes(const Context& context, const UnderWay& under_way, S
 // Whether an undo skips this route only because its node has yet to say what played.
 bool awaits_report(const RouteRequest& route);
 
+// What one of those routes would change, for a dry run.
+std::vector<LevelChange> preview_undo(const Context& context, const RouteRequest& route);
+
 }  // namespace fabric::registry

@@ -30,6 +30,7 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
   }
   for (const SettingChange& change : request.settings) text.append(change.key).append(change.value);
   if (request.override_locks) text += "\noverride";
+  for (const std::int64_t since : request.seen_locks) text += fmt::format(" {}", since);
   return digest(text);
 }
 

@@ -89,7 +89,7 @@ bool State::pass_lock(const pb::Lock* held, const pb::Intent& intent, const Salv
                       RouteResult& route) {
   if (held == nullptr || held->owner() == user_of(result.who)) return true;
   route.locked = true;
-  if (!intent.override_locks()) {
+  if (!intent.override_locks() || !is_seen(intent.seen_locks(), held->since())) {
     route.state = TakeState::rejected;
     route.reason = describe(*held);
     return false;

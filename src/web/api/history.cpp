@@ -13,7 +13,8 @@ namespace {
 using registry::Record;
 
 constexpr std::size_t kMaxListed = 1'000;
-constexpr std::string_view kUndoKeys[] = {"id", "salvo", "require", "force", "dry_run", "override"};
+constexpr std::string_view kUndoKeys[] = {"id",      "salvo",    "require",     "force",
+                                          "dry_run", "override", "destinations"};
 
 struct Choice {
   Choice(const Call& call, const Names& all)
@@ -75,6 +76,8 @@ void undo(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, ask::Undo{}, kUndoKeys);
   if (const auto& salvo = body.members["salvo"]; !salvo.is_null())
     body.request.intent = ask::Undo{checked_id(Field(salvo, "salvo").name(), "\"salvo\"")};
+  if (const auto& listed = body.members["destinations"]; !listed.is_null())
+    body.request.routes = read_targets(listed, *front.names);
   front.submit(std::move(body.request), reply);
 }
 

@@ -17,28 +17,6 @@ void check_list(std::string_view key, const boost::json::value& value) {
   if (value.get_array().empty()) throw BadRequest(quote(key) + " is empty");
 }
 
-// Only the leader can tell whether a name that the plant file lacks is a third-party receiver's.
-std::vector<RouteRequest> read_lockable(const boost::json::value& list, const Names& names) {
-  check_list("destinations", list);
-  std::set<DestinationId> ids;
-  std::set<std::string> others;
-  for (const boost::json::value& each : list.get_array()) {
-    const std::string_view name = Field(each, "destinations").name();
-    if (const auto id = names.destinations().find(name)) {
-      ids.insert(*id);
-    } else {
-      others.emplace(name);
-    }
-  }
-  std::vector<RouteRequest> routes;
-  routes.reserve(ids.size() + others.size());
-  for (const DestinationId id : ids) routes.push_back({.destination = id});
-  for (const std::string& name : others)
-    routes.push_back(
-        {.refusal = names.destinations().unknown(name, routes.size() == ids.size()), .name = name});
-  return routes;
-}
-
 web::Response write_lock_reply(const SalvoResult& result, const Names& names) {
   if (result.refusal == Refusal::invalid && result.routes.empty())
     return http::error_response(400, result.reason);
@@ -47,7 +25,7 @@ web::Response write_lock_reply(const SalvoResult& result, const Names& names) {
 
 void lock(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, ask::Lock{}, kLockKeys);
-  body.request.routes = read_lockable(body.members["destinations"], *front.names);
+  body.request.routes = read_targets(body.members["destinations"], *front.names);
   const boost::json::value& given = body.members["reason"];
   const std::string_view reason = given.is_null() ? "" : Field(given, "reason").name();
   if (reason.empty()) throw BadRequest("a lock needs a \"reason\", for whoever meets it");
@@ -57,13 +35,13 @@ void lock(const Front& front, const Call& call, const web::Reply& reply) {
 
 void unlock(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, ask::Unlock{}, kUnlockKeys);
-  body.request.routes = read_lockable(body.members["destinations"], *front.names);
+  body.request.routes = read_targets(body.members["destinations"], *front.names);
   front.submit(std::move(body.request), reply, write_lock_reply);
 }
 
 void acknowledge(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, ask::Acknowledge{}, kAcknowledgeKeys);
-  body.request.routes = read_lockable(body.members["destinations"], *front.names);
+  body.request.routes = read_targets(body.members["destinations"], *front.names);
   front.submit(std::move(body.request), reply, write_lock_reply);
 }
 
@@ -90,6 +68,28 @@ web::Response write_overrides(const StatusSnapshot& status) {
 }
 
 }  // namespace
+
+// Only the leader can tell whether a name that the plant file lacks is a third-party receiver's.
+std::vector<RouteRequest> read_targets(const boost::json::value& list, const Names& names) {
+  check_list("destinations", list);
+  std::set<DestinationId> ids;
+  std::set<std::string> others;
+  for (const boost::json::value& each : list.get_array()) {
+    const std::string_view name = Field(each, "destinations").name();
+    if (const auto id = names.destinations().find(name)) {
+      ids.insert(*id);
+    } else {
+      others.emplace(name);
+    }
+  }
+  std::vector<RouteRequest> routes;
+  routes.reserve(ids.size() + others.size());
+  for (const DestinationId id : ids) routes.push_back({.destination = id});
+  for (const std::string& name : others)
+    routes.push_back(
+        {.refusal = names.destinations().unknown(name, routes.size() == ids.size()), .name = name});
+  return routes;
+}
 
 JsonText& write_lock(JsonText& json, const pb::Lock& lock) {
   json.key("owner").text(lock.owner()).key("reason").text(lock.reason());

@@ -22,6 +22,7 @@ JsonText& write_library(JsonText& json, const registry::Library& library, bool w
 bool is_open(const StatusSnapshot& status, const registry::Record& salvo);
 
 // A list of names. Throws BadRequest for one that is unknown.
+std::vector<RouteRequest> read_targets(const boost::json::value& list, const Names& names);  // with no flows
 std::vector<DestinationId> read_destinations(std::string_view key, const boost::json::value& value,
                                              const Names& names);
 

@@ -148,6 +148,20 @@ class Resolver {
   std::map<std::string, std::string> suggested_;
 };
 
+// A flag, or the `since` of each lock that may be overridden.
+void read_override(const json::value& value, SalvoRequest& request) {
+  const Field field(value, "override");
+  if (!value.is_array()) {
+    request.override_locks = field.flag();
+    return;
+  }
+  field.each([&](const Field& since) {
+    request.seen_locks.push_back(read_time_ns("override", std::string(since.name())));
+  });
+  std::ranges::sort(request.seen_locks);
+  request.override_locks = !request.seen_locks.empty();
+}
+
 void read_member(std::string_view key, const json::value& value, const Names& names, SalvoRequest& request) {
   if (value.is_null()) return;
   if (key == "id") request.id = checked_id(Field(value, key).name());
@@ -156,7 +170,7 @@ void read_member(std::string_view key, const json::value& value, const Names& na
   if (key == "force") request.force = Field(value, key).flag();
   if (key == "dry_run") request.dry_run = Field(value, key).flag();
   if (key == "routes") request.routes = read_routes(value, names);
-  if (key == "override") request.override_locks = Field(value, key).flag();
+  if (key == "override") read_override(value, request);
   if (key == "timecode") request.timecode = read_timecode(value, names.plant().house_rate);
 }
 

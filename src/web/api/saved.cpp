@@ -107,9 +107,27 @@ web::Response write_list(const StatusSnapshot& status) {
   return finish(write_library(json, *status.contents().library, false), status);
 }
 
+// Names are stored as they were typed, and shown as the plant spells them, so that a client can match them.
+std::string respelt(std::string_view stored, const Names& names) {
+  const Plant& plant = names.plant();
+  boost::json::value routes = parse_json(stored);
+  for (boost::json::value& route : routes.as_array()) {
+    if (!route.is_object()) continue;
+    for (auto& [key, name] : route.get_object()) {
+      if (!name.is_string()) continue;
+      if (key == "destination") {
+        if (const auto id = names.destinations().find(name.get_string())) name = plant.destinations[*id].name;
+      } else if (const auto id = names.sources().find(name.get_string())) {
+        name = plant.sources[*id].name;
+      }
+    }
+  }
+  return boost::json::serialize(routes);
+}
+
 void show_saved(const Front& front, const Call& call, const web::Reply& reply) {
   front.show(
-      [name = name_in(call)](const StatusSnapshot& status) {
+      [name = name_in(call), &names = *front.names](const StatusSnapshot& status) {
         const registry::Library& library = *status.contents().library;
         const pb::Saved* saved = library.find(name);
         if (saved == nullptr) {
@@ -117,8 +135,8 @@ void show_saved(const Front& front, const Call& call, const web::Reply& reply) {
                                     : http::error_response(503, "this replica has no quorum");
         }
         JsonText json;
-        return finish(write_saved(json.open('{'), *saved).key("routes").raw(saved->routes()).close('}'),
-                      status);
+        write_saved(json.open('{'), *saved).key("routes").raw(respelt(saved->routes(), names));
+        return finish(json.close('}'), status);
       },
       reply);
 }
