@@ -1,6 +1,7 @@
 import { useMemo, useState } from "react";
 import { networkAlarms, outputAlarms } from "./model/alarms";
 import { changed } from "./model/changes";
+import { Boundary } from "./parts/Boundary";
 import { Dialog } from "./parts/Dialog";
 import { Banners, Counts, HouseClock, Registry, StandingNotice } from "./parts/Header";
 import { useKeys, useSession } from "./parts/hooks";
@@ -96,7 +97,9 @@ export function App(): React.JSX.Element {
       <Banners />
       <StandingNotice />
       {/* These two hold nothing by number, so a change to the plant need not interrupt typing. */}
-      <View key={shown === "panel" || shown === "saved" ? shown : catalog.tag} alarms={alarms} />
+      <Boundary key={shown === "panel" || shown === "saved" ? shown : shown + catalog.tag}>
+        <View alarms={alarms} />
+      </Boundary>
       <footer className="bottom">
         <Registry />
         <p className="notice" role="status" title={notices.passing}>

@@ -6,6 +6,7 @@ import { complete, type Catalog } from "./model/plant";
 import { Replicas } from "./model/replicas";
 import { Session } from "./model/session";
 import { sleep } from "./model/time";
+import { ignoreBlindInput } from "./parts/blind";
 import { Dialog, type Field } from "./parts/Dialog";
 import { ignoreRepeats } from "./parts/gestures";
 import { SessionContext } from "./parts/hooks";
@@ -22,7 +23,9 @@ function askForToken(): Promise<void> {
     root.render(
       <Dialog key={Math.random()} title="Sign in" close={done} submit={submit}>
         <p>
-          {replicas.token ? "That is not one of this plant's tokens." : "This plant needs one of its tokens."}
+          {replicas.token
+            ? "That is not one of this plant's tokens. It may have been revoked."
+            : "This plant needs one of its tokens."}
         </p>
         <input name="token" type="password" aria-label="Token" required />
       </Dialog>,
@@ -30,26 +33,29 @@ function askForToken(): Promise<void> {
   });
 }
 
-async function readCatalog(): Promise<Catalog> {
+/** A page that is already drawn stays as it is meanwhile, with whatever is being typed in it. */
+async function readCatalog(drawn: boolean): Promise<Catalog> {
   for (;;) {
-    const answer = await replicas.ask<Catalog>("/console/catalog", { timeout: 10_000 });
+    const answer = await replicas.askAny<Catalog>("/console/catalog", { timeout: 10_000 });
     if (answer?.status === 200) return { ...answer.body, plant: complete(answer.body.plant) };
     if (answer?.status === 401) {
+      drawn = false;
       await askForToken();
     } else {
-      root.render(<p className="empty">Waiting for the plant: {answer?.body.error ?? "no answer"}.</p>);
-      replicas.moveOnFrom(replicas.current);
+      if (!drawn)
+        root.render(<p className="empty">Waiting for the plant: {answer?.body.error ?? "no answer"}.</p>);
       await sleep(500);
     }
   }
 }
 
 async function main(): Promise<void> {
-  addEventListener("hashchange", changed);
-  ignoreRepeats();
   const desk = new Desk(replicas);
+  addEventListener("hashchange", changed);
+  ignoreBlindInput((text) => desk.notices.tell(text));
+  ignoreRepeats();
+  let catalog = await readCatalog(false);
   for (;;) {
-    const catalog = await readCatalog();
     const session = new Session(catalog, desk);
     document.title = `${catalog.plant.name} · fabric`;
     root.render(
@@ -57,7 +63,10 @@ async function main(): Promise<void> {
         <App />
       </SessionContext.Provider>,
     );
-    await session.run();
+    const stop = session.start();
+    await session.feed.run();
+    catalog = await readCatalog(true);
+    stop();
   }
 }
 

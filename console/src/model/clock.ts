@@ -39,6 +39,11 @@ export class WallClock {
     return this.timecode(frameStart(frame, this.rate));
   }
 
+  /** Of the house frame that this instant falls in, as the as-run log gives it. */
+  ofFrameAt(time: number): string {
+    return this.ofFrame(frameAt(time + ROUNDING_MS, this.rate));
+  }
+
   /**
    * What to ask the registry for, given HH:MM:SS, HH:MM:SS:FF or +SECONDS. Throws for a time that is not in the
    * next twelve hours, which is more likely a slip than a plan for tomorrow.

@@ -7,8 +7,9 @@ export class Cue {
   force = false;
   overridden = ""; // names the locks that were in sight when Override was ticked
   sending = false;
+  checking = false;
 
-  set(fields: Partial<Pick<Cue, "at" | "force" | "overridden" | "sending">>): void {
+  set(fields: Partial<Pick<Cue, "at" | "force" | "overridden" | "sending" | "checking">>): void {
     Object.assign(this, fields);
     changed();
   }

@@ -10,7 +10,7 @@ const RETRY_MS = 80;
 
 export class Feed {
   snapshot?: Snapshot;
-  outdated = false; // the plant is no longer the one in the catalog
+  outdated = false; // the catalog is no longer this plant's, or no longer for this token
 
   constructor(
     private readonly catalog: Catalog,
@@ -32,10 +32,12 @@ export class Feed {
     return this.snapshot && this.snapshot.time + steady() - this.snapshot.asked;
   }
 
+  /** Resolves when the catalog must be read again. */
   async run(): Promise<void> {
-    while (!this.outdated) {
+    for (;;) {
       const url = this.replicas.current;
       const good = await this.refresh();
+      if (this.outdated) return;
       if (!good) this.replicas.moveOnFrom(url);
       await sleep(good ? PERIOD_MS : RETRY_MS);
     }
@@ -43,8 +45,10 @@ export class Feed {
 
   async refresh(): Promise<boolean> {
     const asked = steady();
-    const reply = await this.replicas.read<StateReply>("/console/state", { timeout: 1200 });
-    if (!reply) return false;
+    const answer = await this.replicas.ask<StateReply>("/console/state", { timeout: 1200 });
+    this.outdated ||= answer?.status === 401;
+    if (answer?.status !== 200) return false;
+    const reply = answer.body;
     if (reply.catalog !== this.catalog.tag) {
       this.outdated ||= reply.confirmed;
       changed();

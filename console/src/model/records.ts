@@ -19,6 +19,7 @@ export interface Lock {
   destination: string;
   owner: string;
   reason: string;
+  since: string; // names it, in an override
 }
 
 const KEPT = 100;

@@ -1,5 +1,8 @@
 // Requests to the registry, by way of whichever replica answers.
 import { Operator } from "./operator";
+import { sleep } from "./time";
+
+const STAGGER_MS = 500;
 
 export interface Answer<Body> {
   status: number;
@@ -61,6 +64,27 @@ export class Replicas {
     } catch {
       return undefined;
     }
+  }
+
+  /** Asks each in turn, without waiting long for any, and goes on to use the first that has the answer. */
+  async askAny<Body>(path: string, options?: Options): Promise<Answer<Body> | undefined> {
+    let best: Answer<Body> | undefined;
+    const isGood = () => best?.status === 200;
+    const tries: Promise<void>[] = [];
+    const good = new Promise<void>((done) => {
+      const ask = async (url: string, place: number) => {
+        await sleep(place * STAGGER_MS);
+        const answer = isGood() ? undefined : await this.ask<Body>(path, { ...options, url });
+        if (!answer || isGood()) return;
+        if (!best || answer.status < best.status) best = answer;
+        if (!isGood()) return;
+        this.current = url;
+        done();
+      };
+      tries.push(...this.all.map(ask));
+    });
+    await Promise.race([good, Promise.all(tries)]);
+    return best;
   }
 
   async read<Body>(path: string, options?: Options): Promise<Body | undefined> {

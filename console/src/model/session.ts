@@ -19,6 +19,12 @@ const TICK_MS = 100;
 const REDRAW_MS = 450;
 const OVERDUE_MS = 2500; // by then a cut has been reported, and the list of waiting salvos read again
 const NO_ROWS: Row[] = [];
+const NOT_SENT: Verdict = {
+  id: "",
+  outcome: "rejected",
+  routes: [],
+  reason: "the page is reading the plant anew, so nothing was sent; look, and try again",
+};
 
 export class Session {
   readonly plant: Plant;
@@ -66,8 +72,8 @@ export class Session {
     return this.plant.allow_faults && ["", "admin"].includes(this.catalog.rank);
   }
 
-  /** Resolves when the plant has changed, so that the catalog must be read again. */
-  async run(): Promise<void> {
+  /** Keeps the page current, until the returned function is called. */
+  start(): () => void {
     let drawn = { at: 0, rows: NO_ROWS, expiry: 0 };
     // Draws at once when evidence expires, and otherwise only often enough for countdowns.
     const tick = () => {
@@ -83,16 +89,17 @@ export class Session {
     const stopRecords = this.records.start();
     void this.network.run(() => this.feed.outdated);
     void this.watchForWithdrawals();
-    await this.feed.run();
-    stopRecords();
-    clearInterval(timer);
-    document.removeEventListener("visibilitychange", tick);
+    return () => {
+      stopRecords();
+      clearInterval(timer);
+      document.removeEventListener("visibilitychange", tick);
+    };
   }
 
   /** Tells the operator of anything but plain success. */
   async change(title: string, change: Change): Promise<Verdict> {
     this.tell("");
-    const verdict = await this.records.change(title, change);
+    const verdict = this.feed.outdated ? NOT_SENT : await this.records.change(title, change);
     const text = complaint(verdict) ?? warnings(verdict);
     const made = verdict.outcome !== "rejected" && !change.body?.dry_run;
     if (made && (change.body?.frame ?? change.body?.timecode)) this.desk.withdrawals.watch(verdict.id);

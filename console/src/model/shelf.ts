@@ -19,6 +19,12 @@ export class Shelf {
     changed();
   }
 
+  /** Whoever searches for another no longer means this one. */
+  unpick(): void {
+    this.picked = undefined;
+    changed();
+  }
+
   /** A second press would record a salvo that changes nothing, or cut what the first had only scheduled. */
   fired(name: string): void {
     if (this.picked?.name === name) this.picked.fired = true;

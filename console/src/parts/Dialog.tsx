@@ -1,4 +1,5 @@
-import { useEffect, useRef, useState, type FormEvent, type ReactNode } from "react";
+import { useLayoutEffect, useRef, useState, type FormEvent, type KeyboardEvent, type ReactNode } from "react";
+import { isField } from "./hooks";
 
 export type Field = (name: string) => string;
 
@@ -12,9 +13,14 @@ interface Props {
 
 export function Dialog({ title, close, submit, children }: Props): React.JSX.Element {
   const element = useRef<HTMLDialogElement>(null);
+  const closer = useRef<HTMLButtonElement>(null);
   const [sending, setSending] = useState(false);
   const [refusal, setRefusal] = useState<string>();
-  useEffect(() => element.current?.showModal(), []);
+  useLayoutEffect(() => {
+    // The browser would put the focus on a list that scrolls.
+    element.current?.showModal();
+    element.current?.querySelector<HTMLElement>("input, button")?.focus();
+  }, []);
 
   async function send(event: FormEvent<HTMLFormElement>): Promise<void> {
     event.preventDefault();
@@ -27,8 +33,13 @@ export function Dialog({ title, close, submit, children }: Props): React.JSX.Ele
     if (!refused && element.current) close();
   }
 
+  // Whoever types words at a button is not reading the dialog, so their Enter must not confirm it.
+  function press({ key, target }: KeyboardEvent): void {
+    if (/^\S$/.test(key) && !isField(target as Element)) closer.current?.focus();
+  }
+
   return (
-    <dialog ref={element} onClose={close} aria-label={title}>
+    <dialog ref={element} onClose={close} onKeyDown={press} aria-label={title}>
       <form onSubmit={(event) => void send(event)}>
         <h2>{title}</h2>
         {children}
@@ -43,7 +54,7 @@ export function Dialog({ title, close, submit, children }: Props): React.JSX.Ele
               {title}
             </button>
           )}
-          <button type="button" onClick={close}>
+          <button ref={closer} type="button" onClick={close}>
             Close
           </button>
         </footer>

@@ -10,18 +10,19 @@ export function Fates({ salvo }: { salvo: Summary }): React.JSX.Element {
   const wait = dueIn(salvo, feed.reckonedTime, plant.rate);
   const sent = records.find(salvo.id);
   const results = Object.entries(salvo.results).filter(([, amount]) => amount > 0);
-  if (wait > 0) return <span className="fate countdown">{countdown(wait)}</span>;
   if (results.length === 0)
     return (
       <span className={`fate ${salvo.outcome}`}>{sent && !sent.verdict ? "sending" : salvo.outcome}</span>
     );
   return (
     <>
-      {results.map(([result, amount]) => (
-        <span key={result} className={`fate ${result}`}>
-          {amount} {result}
-        </span>
-      ))}
+      {(wait === 0 || results.length > 1) &&
+        results.map(([result, amount]) => (
+          <span key={result} className={`fate ${result}`}>
+            {amount} {result}
+          </span>
+        ))}
+      {wait > 0 && <span className="fate countdown">{countdown(wait)}</span>}
       {salvo.renamed > 0 && <span className="fate missed">{salvo.renamed} rescheduled</span>}
     </>
   );

@@ -88,7 +88,7 @@ export function Faults(): React.JSX.Element {
       <FaultButton text="Cut a link" choose={() => cutLink(session, busiestLink(session))} />
       <FaultButton
         text="Step a clock"
-        choose={() => stepClock(session, session.plant.flows[0]?.node ?? -1)}
+        choose={() => stepClock(session, present(session.plant.flows)[0]?.node ?? -1)}
       />
     </>
   );

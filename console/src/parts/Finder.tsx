@@ -1,6 +1,6 @@
 // A search box and a filter by site, over sources or destinations.
 import { useMemo, useRef, useState, type KeyboardEvent, type RefObject } from "react";
-import { search, type Endpoint } from "../model/plant";
+import { present, search, type Endpoint } from "../model/plant";
 import { searchable } from "../model/words";
 
 export interface Finder<Item> {
@@ -11,11 +11,26 @@ export interface Finder<Item> {
   setQuery: (query: string) => void;
 }
 
-/** Enter in the box picks the item of exactly that name, or else the first found. */
+/** The item of exactly that name, or else the first found. With nothing typed, none is anybody's choice. */
+export function bestMatch<Item extends { name: string }>(found: Item[], query: string): Item | undefined {
+  const typed = query.trim();
+  if (!typed) return undefined;
+  return (
+    found.find(({ name }) => name.normalize() === typed.normalize()) ??
+    found.find(({ name }) => searchable(name) === searchable(typed)) ??
+    found[0]
+  );
+}
+
+export const isEnter = (event: KeyboardEvent): boolean =>
+  event.key === "Enter" && !event.ctrlKey && !event.metaKey;
+
+/** Enter in the box picks the best match, and Shift+Enter all that are found, where several can be picked. */
 export function useFinder<Item extends Endpoint>(
   noun: string,
   all: Item[],
-  pick?: (item: Item, event: KeyboardEvent) => void,
+  pick?: (item: Item) => void,
+  pickAll?: (items: Item[]) => void,
 ): Finder<Item> {
   const [query, setQuery] = useState("");
   const [site, setSite] = useState("");
@@ -25,14 +40,10 @@ export function useFinder<Item extends Endpoint>(
   const sites = useMemo(() => [...new Set(all.map((each) => each.site))].filter(Boolean), [all]);
 
   function press(event: KeyboardEvent): void {
-    const typed = query.trim();
-    // With nothing typed, the first in the list is nobody's choice.
-    if (event.key === "Enter" && !event.ctrlKey && !event.metaKey && (typed || event.shiftKey)) {
-      const best =
-        found.find(({ name }) => name.normalize() === typed.normalize()) ??
-        found.find(({ name }) => searchable(name) === searchable(typed)) ??
-        found[0];
-      if (best) pick?.(best, event);
+    if (isEnter(event)) {
+      const best = bestMatch(found, query);
+      if (event.shiftKey && pickAll && found.length > 0) pickAll(found);
+      else if (best) pick?.(best);
     }
     if (event.key !== "ArrowDown") return;
     event.preventDefault();
@@ -45,7 +56,7 @@ export function useFinder<Item extends Endpoint>(
         ref={input}
         type="search"
         aria-label={`Search ${noun}`}
-        placeholder={`Search ${all.length.toLocaleString("en")} ${noun}`}
+        placeholder={`Search ${present(all).length.toLocaleString("en")} ${noun}`}
         spellCheck={false}
         value={query}
         onChange={(event) => setQuery(event.target.value)}

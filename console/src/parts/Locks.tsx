@@ -8,6 +8,13 @@ import { useKeys, useSession } from "./hooks";
 
 export const lockText = ({ owner, reason }: Lock): string => `Locked by ${owner}: ${reason}`;
 
+/** Changes whenever any of these locks does. */
+export const markOf = (locks: Lock[]): string =>
+  locks.map((lock) => `${lock.destination} ${lock.since}`).join("\n");
+
+/** As the API takes it, so that it covers no lock that has been made since. */
+export const overrideOf = (locks: Lock[]): string[] => [...new Set(locks.map(({ since }) => since))];
+
 export function Padlock({ lock }: { lock?: Lock }): React.JSX.Element | undefined {
   return (
     lock && (
@@ -32,7 +39,10 @@ export function LockButton(): React.JSX.Element {
     ? `${asking.unlock ? "Unlock" : "Lock"} ${count(asking.destinations.length, "destination")}`
     : "";
   async function submit(field: Field): Promise<string | undefined> {
-    const body = { destinations: asking?.destinations, override: field("override") !== "" };
+    const body = {
+      destinations: asking?.destinations,
+      override: field("override") ? overrideOf(locks) : false,
+    };
     const verdict = await session.change(
       title,
       asking?.unlock
@@ -62,7 +72,7 @@ export function LockButton(): React.JSX.Element {
             <p key={text}>{text}</p>
           ))}
           {locks.length > 0 && (
-            <label>
+            <label key={markOf(locks)}>
               <input type="checkbox" name="override" /> Override others' locks, which goes on record
             </label>
           )}

@@ -19,10 +19,12 @@ export function SaveDialog({ title, contents, editing, close, saved }: Props): R
 
   async function save(field: Field): Promise<string | undefined> {
     const name = field("name").normalize();
+    if (/^\.{0,2}$/.test(name)) return "A name cannot be blank, or just one or two dots.";
     const path = apiPath("saved", name);
     // Naming the revision keeps this from overwriting anything that the operator has not seen.
     const replaced = [field("replace") ? other : undefined, editing].find((each) => each?.name === name);
-    const revision = replaced?.revision ?? 0;
+    const isDeleted = replaced && (await session.replicas.ask(path))?.status === 404;
+    const revision = isDeleted ? 0 : (replaced?.revision ?? 0);
     const body = { ...contents, description: field("description"), revision };
     const verdict = await session.change(`Save ${name}`, { method: "PUT", path, body });
     if (verdict.outcome === "accepted") {

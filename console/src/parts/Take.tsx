@@ -6,7 +6,7 @@ import type { Change, Verdict } from "../model/salvos";
 import type { Session } from "../model/session";
 import { count } from "../model/words";
 import { useKeys, useSession } from "./hooks";
-import { lockText } from "./Locks";
+import { markOf, overrideOf } from "./Locks";
 
 interface Props {
   verb: string;
@@ -53,20 +53,28 @@ export function Take(props: Props): React.JSX.Element {
   const session = useSession();
   const time = useRef<HTMLInputElement>(null);
   const locks = destinations.flatMap((name) => session.records.lock(name) ?? []);
-  const inSight = locks.map((lock) => `${lock.destination} ${lockText(lock)}`).join("\n");
+  const inSight = markOf(locks);
   const override = locks.length > 0 && cue.overridden === inSight;
   const ready = destinations.length > 0 && session.mayTake && !cue.sending;
 
   async function send(dry_run: boolean): Promise<void> {
-    const when = ready && (dry_run || !held) && timed(session, cue.at.trim());
+    if (cue.sending && !dry_run) session.tell("That press did nothing: the one before has no answer yet.");
+    const when = ready && (dry_run ? !cue.checking : !held) && timed(session, cue.at.trim());
     if (!when) return;
-    cue.set({ sending: true });
-    const body = { ...change.body, ...when, dry_run, force: cue.force, override };
+    const busy = dry_run ? "checking" : "sending";
+    cue.set({ [busy]: true });
+    const body = {
+      ...change.body,
+      ...when,
+      dry_run,
+      force: cue.force,
+      override: override && overrideOf(locks),
+    };
     const verdict = await session.change(title, { ...change, body });
     const accepted = verdict.outcome === "accepted";
     const findings = verdict.routes.filter((route) => route.reason).length;
     heard(verdict, accepted && !dry_run);
-    cue.set({ sending: false });
+    cue.set({ [busy]: false });
     if (accepted && dry_run)
       session.tell(`Checked ${count(verdict.routes.length, "route")}: ${count(findings, "finding")}.`);
   }
@@ -105,7 +113,7 @@ export function Take(props: Props): React.JSX.Element {
           value={cue.at}
           onChange={(event) => cue.set({ at: event.target.value })}
         />
-        <button disabled={!ready} onClick={() => void send(true)}>
+        <button disabled={!ready || cue.checking} onClick={() => void send(true)}>
           Check
         </button>
       </div>

@@ -1,6 +1,7 @@
 // Undo shows what it would do before it does it, since it changes what is on air.
 import { useState } from "react";
-import { apiPath, type Verdict } from "../model/salvos";
+import { destinationNamed } from "../model/plant";
+import { apiPath, describeLevels, type Verdict } from "../model/salvos";
 import { Dialog } from "./Dialog";
 import { count, listed } from "../model/words";
 import { useKeys, useSession } from "./hooks";
@@ -19,6 +20,8 @@ export function UndoButton(): React.JSX.Element {
 
   const skipped = trial?.routes.filter((route) => route.state === "rejected") ?? [];
   const undone = trial?.routes.filter((route) => route.state !== "rejected") ?? [];
+  const destinations = undone.map((route) => route.destination);
+  const levelsOf = (name: string) => destinationNamed(session.plant, name)?.levels.length ?? 0;
   return (
     <>
       <button disabled={!session.mayTake} onClick={() => void tryOut()}>
@@ -28,12 +31,18 @@ export function UndoButton(): React.JSX.Element {
         <Dialog
           title="Undo"
           close={() => setTrial(undefined)}
-          submit={() => void session.change("Undo", { path, body: { salvo: trial.subject } })}
+          submit={() => void session.change("Undo", { path, body: { salvo: trial.subject, destinations } })}
         >
           <p>
-            This puts back {count(undone.length, "destination")} of your last salvo:{" "}
-            {listed(undone.map((route) => route.destination))}.
+            This puts back {count(undone.length, "destination")} of your last salvo: {listed(destinations)}.
           </p>
+          <ul className="undone">
+            {undone.map(({ destination, levels = [] }) => (
+              <li key={destination}>
+                <b>{destination}</b> {describeLevels(levels, levelsOf(destination))}
+              </li>
+            ))}
+          </ul>
           {skipped.length > 0 && (
             <p className="warn">
               It skips {skipped.length}, such as {skipped[0]?.destination}: {skipped[0]?.reason}.

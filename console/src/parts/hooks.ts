@@ -44,13 +44,15 @@ export function useSize(): [RefObject<HTMLDivElement>, number, number] {
   return [element, ...size];
 }
 
+export const isField = (element: Element): boolean => element.matches("input:not([type=checkbox]), select");
+
 /** Keys are such as "d" or "Ctrl+Enter". A plain character does nothing while the operator is typing. */
 export function useKeys(actions: Partial<Record<string, () => void>>): void {
   useEffect(() => {
     const press = (event: KeyboardEvent) => {
       if (event.repeat || event.altKey || document.querySelector("dialog[open]")) return;
       const control = event.ctrlKey || event.metaKey;
-      const typing = (event.target as Element).matches("input:not([type=checkbox]), select");
+      const typing = isField(event.target as Element);
       if (typing && event.key === "Escape") (event.target as HTMLElement).blur();
       if (typing && !(control && event.key === "Enter")) return;
       const key = event.key.length === 1 ? event.key.toLowerCase() : event.key; // Caps Lock may be on

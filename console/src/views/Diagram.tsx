@@ -77,8 +77,10 @@ export function Diagram({ lit, chosen, choose }: Props): React.JSX.Element {
             </g>
           );
         })}
-        {plant.processes.map(({ name, role }, id) => {
-          const status = network.vitals(id) ? "live" : "stale";
+        {plant.processes.map(({ name, role, links }, id) => {
+          const own = links.flatMap((link) => states[link] ?? []);
+          const isolated = own.length > 0 && own.every(({ state }) => state === "down");
+          const status = !network.vitals(id) ? "stale" : isolated ? "marked" : "live";
           const { x, y } = centre(id);
           return (
             <g
@@ -86,7 +88,7 @@ export function Diagram({ lit, chosen, choose }: Props): React.JSX.Element {
               className={classes("process", role, onPath.has(id) && "lit")}
               transform={`translate(${x - half.x} ${y})`}
             >
-              <title>{`${name}, a ${role}`}</title>
+              <title>{`${name}, a ${role}${isolated ? ": all its links are down" : ""}`}</title>
               <rect y={-half.y} width={2 * half.x} height={2 * half.y} rx={role === "router" ? half.y : 3} />
               <path
                 className={`shape ${status}`}

@@ -17,10 +17,11 @@ function Destinations({ done }: { done: () => void }): React.JSX.Element {
   const session = useSession();
   const { plant, preset } = session;
   const anchor = useRef<Destination>();
-  const finder = useFinder("destinations", plant.destinations, (best, event) => {
-    preset.select(event.shiftKey ? finder.found : [best]);
+  const choose = (destinations: Destination[]) => {
+    preset.select(destinations);
     done();
-  });
+  };
+  const finder = useFinder("destinations", plant.destinations, (best) => choose([best]), choose);
   const watch = () =>
     preset.selected.size > 0
       ? session.monitor([...preset.selected].slice(0, MOST_MONITORS))

@@ -59,7 +59,7 @@ function RouteRow({ route, asked }: { route: RouteResult; asked?: Route }): Reac
         <span className={`fate ${route.result}`}>{route.result}</span>{" "}
         {route.renamed && <span className="fate missed">rescheduled</span>}
       </span>
-      <time title={`Its own frame ${route.frame ?? ""}`}>{due && clock.timecode(due)}</time>
+      <time title={`Its own frame ${route.frame ?? ""}`}>{due && clock.ofFrameAt(due)}</time>
       <span>{status && <Badge status={status} />}</span>
       <span title={change}>{change}</span>
       <span title={why}>{why}</span>
@@ -94,7 +94,7 @@ function Details({ id }: { id: string }): React.JSX.Element {
       )}
       <dl className="facts">
         <div>
-          <dt>Cuts at</dt>
+          <dt>{salvo?.results.waiting ? "Cuts at" : salvo?.results.cut ? "Cut at" : "Named for"}</dt>
           <dd className="large">{salvo?.frame ? clock.ofFrame(salvo.frame) : "—"}</dd>
         </div>
         {Object.entries(facts).map(([name, fact]) =>

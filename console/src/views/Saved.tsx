@@ -4,6 +4,7 @@ import type { Route } from "../model/preset";
 import { apiPath, type Named, type Verdict } from "../model/salvos";
 import type { Picked } from "../model/shelf";
 import { Dialog } from "../parts/Dialog";
+import { bestMatch, isEnter } from "../parts/Finder";
 import { Grid } from "../parts/Grid";
 import { count, searchable } from "../model/words";
 import { usePoll, useSession } from "../parts/hooks";
@@ -97,6 +98,9 @@ export function Saved(): React.JSX.Element {
   useEffect(() => () => shelf.leave(), [shelf]);
   const [saving, setSaving] = useState(false);
   const all = list.last ?? [];
+  const found = all.filter(({ name, description }) =>
+    searchable(`${name} ${description}`).includes(searchable(query)),
+  );
   const named = all.find(({ name }) => name === picked?.name);
   const selected = [...preset.selected].map(({ name }) => name);
   const scope = selected.length > 0 ? `the ${selected.length} selected` : "every destination";
@@ -110,14 +114,19 @@ export function Saved(): React.JSX.Element {
             aria-label="Search named salvos"
             placeholder="Search"
             value={query}
-            onChange={(event) => setQuery(event.target.value)}
+            onChange={(event) => {
+              setQuery(event.target.value);
+              shelf.unpick();
+            }}
+            onKeyDown={(event) => {
+              const best = isEnter(event) && bestMatch(found, query);
+              if (best) shelf.pick(best);
+            }}
           />
         </header>
         <Grid
           label="Named salvos"
-          items={all.filter(({ name, description }) =>
-            searchable(`${name} ${description}`).includes(searchable(query)),
-          )}
+          items={found}
           height={48}
           empty="None here. Save a preset from the panel, or the current routes below."
           selected={(each) => each === named}

@@ -119,6 +119,8 @@ class FastPictures(WithConsole):
         self.open("multiviewer")
         clock = named(".monitor", "mon1") + " time"
         read = """
+        // The page asks for every fourth frame, until something puts it out of step.
+        for (const until = performance.now() + 50; performance.now() < until; );
         const time = document.querySelector(arguments[0]);
         return time && [time.dataset.frame, time.textContent];
         """

@@ -1,0 +1,48 @@
+// Drops input that was given blind: while the page was covered, or to a field that has gone from under the
+// typing. Otherwise the rest of a word would act as shortcuts, and a click on the cover as a take.
+import { isField } from "./hooks";
+
+const PAUSE_MS = 2000; // without a key, after which the operator has looked at the screen again
+
+let coverFalls = Infinity;
+let lastCover = { from: Infinity, until: Infinity };
+
+/** Says when, by performance.now(), the cover will next fall. If it had fallen, it is lifted now. */
+export function expectCover(at: number): void {
+  const now = performance.now();
+  if (coverFalls < now) lastCover = { from: coverFalls, until: now };
+  coverFalls = at;
+}
+
+// A stopped page hears of an event only afterwards, so it goes by the event's own time.
+const wasCovered = ({ timeStamp }: Event): boolean =>
+  timeStamp >= coverFalls || (timeStamp >= lastCover.from && timeStamp <= lastCover.until);
+
+export function ignoreBlindInput(tell: (text: string) => void): void {
+  let typing: { at: number; field?: Element } | undefined; // it has no field once it is being dropped
+  const drop = (event: Event, text: string) => {
+    event.preventDefault();
+    event.stopImmediatePropagation();
+    tell(text);
+  };
+  const press = (event: KeyboardEvent) => {
+    const at = event.timeStamp;
+    const astray = typing && at - typing.at < PAUSE_MS && !typing.field?.isConnected;
+    if (wasCovered(event) || (astray && event.key !== "Escape")) {
+      typing = { at };
+      drop(
+        event,
+        "The page changed or stopped as you typed, so it ignores your keys. Press Escape to go on.",
+      );
+      return;
+    }
+    const field = event.target as Element;
+    typing = isField(field) && !["Enter", "Escape", "Tab"].includes(event.key) ? { at, field } : undefined;
+  };
+  const click = (event: MouseEvent) => {
+    if (wasCovered(event)) drop(event, "The page had stopped, so it ignored your click.");
+    else typing = undefined;
+  };
+  addEventListener("keydown", press, { capture: true });
+  addEventListener("click", click, { capture: true });
+}
