@@ -167,11 +167,37 @@ bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
   } else if (entry.has_salvo() && !holds_catalog && entry.ByteSizeLong() > log::kMaxEntryBytes) {
     make_void(entry, "the salvo, with the reasons for its rejected routes, is too large to record");
   }
-  auto on_fate = [this, start = context_.steady(), settled = std::move(settled)](LocalTime, log::Fate fate) {
+  auto on_fate = [this, start = context_.steady(), number = ++proposals_](LocalTime, log::Fate fate) {
+    const auto unsettled = unsettled_.extract(number);
+    if (!unsettled) return;
     if (fate == log::Fate::committed) frames_.note_commit(start);
-    settled();
+    unsettled.mapped()();
   };
-  return context_.log->propose(context_.now, entry.SerializeAsString(), std::move(on_fate)).has_value();
+  if (!context_.log->propose(context_.now, entry.SerializeAsString(), std::move(on_fate))) return false;
+  unsettled_.emplace(proposals_, std::move(settled));
+  return true;
+}
+
+// It leads again only once it has applied all that came before, so it needs these guards no longer.
+void Leader::on_deposed() {
+  swept_ = false;
+  for (const auto& [number, settled] : std::exchange(unsettled_, {})) settled();
+}
+
+// A log of 0.5.0 may hold a take of a source that had just been removed. No node accepts its timeline.
+void Leader::fail_impossible_takes() {
+  if (!active() || std::exchange(swept_, true)) return;
+  const auto is_removed = [&](FlowId flow) { return is_flow(flow) && context_.plant.flows[flow].removed; };
+  std::map<SalvoKey, pb::Entry> entries;
+  for (const DestinationId id : context_.state.busy().all()) {
+    for (const Take& take : context_.state.timeline(id).takes) {
+      if (std::ranges::any_of(take.flows, is_removed)) entries[take.key].mutable_amend()->add_failed(id);
+    }
+  }
+  for (auto& [key, entry] : entries) {
+    entry.mutable_amend()->set_key(key);
+    if (!propose(entry, [] {})) swept_ = false;
+  }
 }
 
 }  // namespace fabric::registry

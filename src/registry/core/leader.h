@@ -41,9 +41,11 @@ class Leader {
   void store_catalog();
 
   void poll();
+  void on_deposed();
 
-  // Calls `settled` once the entry is applied or lost. False if it was refused. A request whose entry is too
-  // large, or would not apply, is recorded as rejected.
+  // Calls `settled` once the entry is applied or the lead is lost, however long that takes: so whatever is
+  // planned is planned on every entry before it. False if it was refused. A request whose entry is too large,
+  // or would not apply, is recorded as rejected.
   bool propose(pb::Entry& entry, std::function<void()> settled);
   bool propose_salvo(const Errand& errand, Plan plan, bool repair, std::function<void()> settled = {});
 
@@ -56,6 +58,7 @@ class Leader {
  private:
   bool in_sitting() const;
   void follow_quorum();
+  void fail_impossible_takes();
   void work_off_queue();
   void take_up(const Errand& errand);
   void consider_salvo(Errand errand, SalvoKey key);
@@ -75,10 +78,13 @@ class Leader {
   FrameNamer& frames_;
   Planner& planner_;
   Courier& courier_;
+  std::map<std::uint64_t, std::function<void()>> unsettled_;  // in the order of proposing
+  std::uint64_t proposals_ = 0;
   std::map<SalvoKey, std::shared_ptr<const Plan>> proposed_;
   std::map<std::uint64_t, SalvoKey> proposed_cancels_;  // by call
   std::deque<std::uint64_t> recent_cancels_;
   bool catalog_proposed_ = false;
+  bool swept_ = false;  // for impossible takes, since it began to lead
   std::deque<Errand> queue_;
   std::size_t work_ = 0;  // in routes, since the log was last polled
 

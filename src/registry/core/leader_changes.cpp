@@ -65,6 +65,7 @@ void Leader::judge_again(const Errand& errand) {
 void Leader::poll() {
   follow_quorum();
   if (hold_is_over_) end_hold();
+  fail_impossible_takes();
   work_off_queue();
   work_ = 0;
 }

@@ -211,7 +211,8 @@ bool Replica::begin_leaving() {
 
 // One that was away may not know today's leader, and so cannot learn of the edition from the log.
 void Replica::on_offer(const std::string& record) {
-  if (dismissed_ || !adopt || (!leaving_ && context.log->has_quorum(context.now, timing::kLease))) return;
+  const bool in_touch = context.log->leading() || context.log->has_quorum(context.now, timing::kLease);
+  if (dismissed_ || !adopt || (!leaving_ && in_touch)) return;
   dismissed_ = leaving_;
   adopt(context.now, record);
 }

@@ -71,7 +71,7 @@ void Replica::restore(LocalTime /*now*/, log::Index /*index*/, std::span<const s
 
 void Replica::on_leading(LocalTime /*now*/, bool leading) {
   spdlog::info("this replica {}", leading ? "leads" : "no longer leads");
-  if (leading) desk.on_leading();
+  leading ? desk.on_leading() : leader_.on_deposed();
   poll_again_ = true;
 }
 

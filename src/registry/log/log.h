@@ -52,7 +52,7 @@ class Application {
 enum class Fate : std::uint8_t {
   committed,  // told just after Application::apply
   discarded,  // will never be applied
-  unknown,    // may still be applied
+  unknown,    // a snapshot or a new epoch has replaced the log, and may hold it
 };
 
 using OnFate = std::function<void(LocalTime now, Fate fate)>;

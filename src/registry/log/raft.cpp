@@ -190,7 +190,7 @@ std::optional<Index> Raft::propose(LocalTime now, std::string data, OnFate on_fa
     for (std::string& part : cut_into_parts(data)) local_.append(term(), std::move(part));
   }
   const Index index = local_.last();
-  if (on_fate) waiters_.add_proposal(term(), index, now_ + timing_.fate, std::move(on_fate));
+  if (on_fate) waiters_.add_proposal(term(), index, std::move(on_fate));
   return index;
 }
 

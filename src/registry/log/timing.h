@@ -20,7 +20,6 @@ struct Timing {
         retry(heartbeat + 2 * trip),
         resign(2 * election + retry + heartbeat),
         read(400ms + 10 * trip),
-        fate(2s + 10 * trip),
         absent(1s + 10 * trip) {}
 
   Nanos heartbeat;
@@ -28,7 +27,6 @@ struct Timing {
   Nanos retry;     // between rounds of pre-votes, and between one in line and the next
   Nanos resign;    // a leader that no majority answers steps down
   Nanos read;      // a read fails
-  Nanos fate;      // a proposal's fate is called unknown
   Nanos absent;    // a silent replica is called awaited
   Nanos greeting = 500ms;  // followers keep each other's nonces fresh, which saves an election a round
   Nanos stuck_disk = 1s;

@@ -2,8 +2,8 @@
 
 namespace fabric::log {
 
-void Waiters::add_proposal(Term term, Index index, LocalTime deadline, OnFate on_fate) {
-  proposals_.push_back({term, index, deadline, std::move(on_fate)});
+void Waiters::add_proposal(Term term, Index index, OnFate on_fate) {
+  proposals_.push_back({term, index, std::move(on_fate)});
 }
 
 void Waiters::end_proposal(LocalTime now, Fate fate) {
@@ -50,13 +50,11 @@ bool Waiters::answer_reads(LocalTime now, Index applied) {
 }
 
 void Waiters::expire(LocalTime now, LocalTime steady) {
-  while (!proposals_.empty() && proposals_.front().deadline <= steady) end_proposal(now, Fate::unknown);
   while (!reads_.empty() && reads_.front().deadline <= steady) end_read(now, false);
 }
 
 LocalTime Waiters::next_deadline() const {
-  return std::min(proposals_.empty() ? LocalTime::max() : proposals_.front().deadline,
-                  reads_.empty() ? LocalTime::max() : reads_.front().deadline);
+  return reads_.empty() ? LocalTime::max() : reads_.front().deadline;
 }
 
 }  // namespace fabric::log

@@ -10,7 +10,7 @@ namespace fabric::log {
 // In each call `now` is passed on to the callbacks, and `steady` is compared with deadlines.
 class Waiters {
  public:
-  void add_proposal(Term term, Index index, LocalTime deadline, OnFate on_fate);
+  void add_proposal(Term term, Index index, OnFate on_fate);
   void on_applied(LocalTime now, Term term, Index index);
 
   // The entries awaited may be inside a snapshot, so nobody can tell.
@@ -30,7 +30,6 @@ class Waiters {
   struct Proposal {
     Term term = 0;
     Index index = 0;
-    LocalTime deadline;
     OnFate on_fate;
   };
   struct Read {
