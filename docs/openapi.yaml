@@ -326,7 +326,7 @@ paths:
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
         - {name: who, in: query, description: A name from a From header, schema: {type: string}}
-        - {name: waiting, in: query, description: Only those with a route yet to cut, schema: {type: boolean}}
+        - {name: waiting, in: query, description: "Only those with a route yet to cut: up to the limit, those that are due first", schema: {type: boolean}}
       responses:
         "200":
           description: As this replica has it

@@ -143,6 +143,8 @@ std::vector<std::string> expand_braces(std::string_view pattern) {
   for (std::size_t open = 0; (open = pattern.find('{')) != std::string_view::npos;) {
     const std::size_t close = pattern.find('}', open);
     if (close == std::string_view::npos) throw std::invalid_argument("a { is not closed");
+    if (pattern.find('{', open + 1) < close)
+      throw std::invalid_argument("braces cannot be nested; write the patterns as an array");
     const std::vector<std::string> endings = choices(pattern.substr(open + 1, close - open - 1));
     check_count(names.size() * endings.size());
     std::vector<std::string> longer;

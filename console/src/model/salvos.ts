@@ -31,8 +31,9 @@ interface Entry {
 
 export interface LevelChange {
   level: string;
-  from: string | null;
+  from?: string | null; // absent if nobody knows
   to: string | null;
+  frame: number | null; // the first on which it played
 }
 
 export interface Verdict extends Entry {
@@ -102,6 +103,8 @@ export const newId = (): string => `console-${crypto.getRandomValues(new BigUint
 type Reply = Answer<Partial<Verdict>> | undefined;
 
 const isVerdict = (reply: Reply): boolean => reply !== undefined && reply.status < 500;
+// Only a replica can know that it did nothing. A proxy may have passed the request on.
+const isTurnedAway = (reply: Reply): boolean => reply?.status === 503 && reply.body.outcome !== undefined;
 const isAcceptance = (reply: Reply): boolean => isVerdict(reply) && reply?.body.outcome === "accepted";
 
 /** Asks the next replica as well if the first is slow. An acceptance is the whole truth; other replies need both. */
@@ -133,14 +136,14 @@ export async function deliver(
         ? replicas.ask<Partial<Verdict>>(`${path}?id=${id}`, { method, url })
         : replicas.ask<Partial<Verdict>>(path, { method, url, body: { ...body, id } }),
     );
-    mayAct ||= others.some((other) => !isVerdict(other) && other?.status !== 503);
+    mayAct ||= others.some((other) => !isVerdict(other) && !isTurnedAway(other));
     reason = answer?.body.error ?? answer?.body.reason ?? reason;
     if (answer && answer.status < 500) {
       if (mayAct && !answer.body.outcome) break;
       return { id, outcome: "rejected", routes: [], reason: answer.body.error, ...answer.body };
     }
     // A refusal speaks only of its own sending, and an earlier one may yet commit.
-    mayAct ||= answer?.status !== 503;
+    mayAct ||= !isTurnedAway(answer);
     replicas.moveOnFrom(url);
     await sleep(100);
   }
@@ -172,7 +175,9 @@ export function warnings({ routes }: Verdict): string | undefined {
 
 /** "cam1 → cam2" if every level of the destination does the same, and otherwise "A cam1 → cam3 · D …". */
 export function describeLevels(levels: LevelChange[], all: number): string {
-  const step = ({ from, to }: LevelChange) => `${from ?? "—"} → ${to ?? "—"}`;
+  const anyPlayed = levels.some(({ frame }) => frame !== null);
+  const step = ({ from = "(unknown)", to, frame }: LevelChange) =>
+    anyPlayed && frame === null ? "not seen to play" : `${from ?? "—"} → ${to ?? "—"}`;
   const steps = [...new Set(levels.map(step))];
   if (steps.length === 1 && levels.length === all) return steps.join();
   const letters = (text: string) =>

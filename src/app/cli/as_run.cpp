@@ -40,10 +40,9 @@ std::string to_csv(std::vector<Cells> table) {
 
 struct AsRunCommand {
   void declare(CLI::App& app) {
-    app.add_option("destination", destination, "Only this one's")->check(not_empty);
-    app.add_option("--who", user, "Only this user's")->check(not_empty);
-    app.add_option("--since", since, "From this time of day (19:45:10), or this long ago (90s, 5m, 2h)")
-        ->check(not_empty);
+    app.add_option("destination", destination, "Only this one's");
+    app.add_option("--who", user, "Only this user's");
+    app.add_option("--since", since, "From this time of day (19:45:10), or this long ago (90s, 5m, 2h)");
     app.add_option("--limit", limit, "The latest so many lines (50; with --csv or --since, 100000)")
         ->check(CLI::Range(1, kMostLines).description(""));
     declare_options(app, client);

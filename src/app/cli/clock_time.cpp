@@ -46,7 +46,7 @@ std::string past_time(Replicas& replicas, const std::string& option, const std::
   static const std::regex kPlantTime(R"(\d{9,10}(:\d{1,9})?)");
   if (std::regex_match(given, kPlantTime)) return given;
   const auto nanoseconds = [](double seconds) { return std::llround(seconds * 1e9); };
-  std::int64_t time = api::read_time_ns("time", text_of(replicas.read("/api/v1/plant").body, "time"));
+  std::int64_t time = epoch_ns(replicas.start().time);
   if (std::smatch parts; std::regex_match(given, parts, kTimeOfDay)) {
     const std::int64_t of_day =
         nanoseconds((std::stod(parts[1]) * 60 + std::stod(parts[2])) * 60 + std::stod(parts[3]));

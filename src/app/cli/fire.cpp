@@ -21,11 +21,24 @@ std::string new_id() {
 }
 
 std::int64_t frame_after(Replicas& replicas, double seconds) {
-  const json::value plant = replicas.read("/api/v1/plant").body;
-  const json::value& rate = plant.at("rate");
-  const double frames =
-      seconds * rate.at("numerator").to_number<double>() / rate.at("denominator").to_number<double>();
-  return plant.at("frame").to_number<std::int64_t>() + std::llround(frames);
+  const auto [time, rate] = replicas.start();
+  return frame_at(time, rate).value +
+         std::llround(seconds * static_cast<double>(rate.num) / static_cast<double>(rate.den));
+}
+
+// Each run of a command with --in names another frame. So a resend is made with the one on record, and the
+// registry then compares the rest.
+std::optional<json::value> frame_on_record(Replicas& replicas, const Answer& refused, const std::string& id) {
+  if (text_of(refused.body, "refusal") != "id_reused") return std::nullopt;
+  try {
+    const Answer recorded = replicas.ask("GET", "/api/v1/salvos/" + percent_encoded(id));
+    if (recorded.status >= 500) throw Failure(Exit::unknown, text_of(recorded.body, "reason"));
+    if (text_of(recorded.body, "frame").empty()) return std::nullopt;
+    return recorded.body.at("frame");
+  } catch (const Failure& failure) {
+    throw Failure(Exit::unknown,
+                  fmt::format("the id is on record, but could not be looked up: {}", failure.what()));
+  }
 }
 
 // One replica's refusal says nothing of an earlier copy that another may still hold.
@@ -136,6 +149,12 @@ Answer ask_change(Replicas& replicas, const std::string& method, std::string tar
 
   try {
     Answer answer = replicas.ask(method, target, in_query ? "" : json::serialize(salvo));
+    if (auto frame =
+            options.delay_s ? frame_on_record(replicas, answer, text_of(salvo, "id")) : std::nullopt) {
+      salvo["frame"] = std::move(*frame);
+      answer = replicas.ask(method, target, json::serialize(salvo));
+      answer.in_doubt |= answer.status >= 500;  // it is on record, whatever this replica can do now
+    }
     // Only this command can have put a new id on record.
     if (fresh && text_of(answer.body, "outcome") == "accepted") answer.body.as_object().erase("resent");
     return answer;

@@ -11,6 +11,8 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr int kMostSalvos = 1000;
+
 std::string describe_results(const json::value& salvo) {
   Cells parts;
   for (const auto& [result, count] : salvo.at("results").as_object())
@@ -53,17 +55,20 @@ void print_salvo(const json::value& salvo) {
 struct ShowHistory {
   void declare(CLI::App& app) {
     app.add_option("id", id, "Show what became of each route of this one");
-    app.add_option("--limit", limit, "How many (20)")->check(CLI::Range(1, 1000).description(""));
+    app.add_option("--limit", limit, "How many (20; with --waiting, 1000)")
+        ->check(CLI::Range(1, kMostSalvos).description(""));
     app.add_option("--who", user, "Only this user's");
     app.add_flag("--waiting", waiting, "Only those that are scheduled, or not yet seen to cut");
     declare_options(app, client);
   }
 
   Exit run() const {
-    std::string target = fmt::format("/api/v1/history?limit={}&waiting={}", limit, waiting);
+    const int most = limit.value_or(waiting ? kMostSalvos : 20);
+    std::string target = fmt::format("/api/v1/history?limit={}&waiting={}", most, waiting);
     if (!user.empty()) target += "&who=" + percent_encoded(user);
     if (!id.empty()) target = "/api/v1/history/" + percent_encoded(id);
-    const json::value answer = Replicas(client).read_confirmed(target);
+    const json::value answer =
+        Replicas(client).read_confirmed(target, id.empty() ? Exit::error : Exit::not_found);
     if (client.json) {
       print_json(answer);
     } else if (answer.is_array()) {
@@ -71,11 +76,13 @@ struct ShowHistory {
     } else {
       print_salvo(answer);
     }
+    if (waiting && answer.is_array() && std::ssize(answer.get_array()) == most)
+      std::cerr << "These are the " << most << " that are due first. More may be waiting.\n";
     return Exit::ok;
   }
 
   std::string id;
-  int limit = 20;
+  std::optional<int> limit;
   std::string user;
   bool waiting = false;
   ClientOptions client;
@@ -83,7 +90,7 @@ struct ShowHistory {
 
 struct Undo {
   void declare(CLI::App& app) {
-    app.add_option("salvo", salvo, "The id of one of your salvos (your last by default)")->check(not_empty);
+    app.add_option("salvo", salvo, "The id of one of your salvos (your last by default)");
     declare_route_options(app, options);
   }
 

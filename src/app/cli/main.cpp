@@ -4,6 +4,7 @@
 #include "app/cli/command.h"
 #include "app/cli/print.h"
 #include "app/launch/commands.h"
+#include "app/launch/logging.h"
 #include "control/version.h"
 #include "plant/names.h"
 #include "plant/plant.h"
@@ -59,7 +60,10 @@ int main(int argc, char** argv) {
   fabric::launch::add_commands(app, exit_code);
   Commands commands(app, exit_code);
   // A plant's process would hold the other commands' code and options for as long as it ran.
-  if (argc == 1 || std::ranges::count(fabric::kRoleNames, argv[1]) == 0) add_clients(commands);
+  if (argc == 1 || std::ranges::count(fabric::kRoleNames, argv[1]) == 0) {
+    add_clients(commands);
+    fabric::launch::start_log("command", false);  // standard output is for the answer
+  }
   app.footer(kFooter);  // last, or every command would inherit it
 
   if (argc == 1) {

@@ -4,12 +4,19 @@
 
 namespace fabric::cli {
 
-std::string not_empty(const std::string& value) { return value.empty() ? "it is empty" : ""; }
+void refuse_empty_values(CLI::App& command) {
+  const auto not_empty = [](const std::string& value) -> std::string {
+    return value.empty() ? "it is empty" : "";
+  };
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() > 0 && !option->check_lname("description"))
+      option->transform(CLI::Validator(not_empty, ""));  // which, unlike a check, comes before the others
+  }
+}
 
 void declare_options(CLI::App& app, ClientOptions& options) {
   auto* dir = app.add_option("--dir", options.dir, "The folder given to `fabric up` (or FABRIC_DIR)")
-                  ->type_name("DIR")
-                  ->check(not_empty);
+                  ->type_name("DIR");
   app.add_option("--url", options.urls, "Replicas' addresses, separated by commas (or FABRIC_URL)")
       ->type_name("URL")
       ->delimiter(',')
@@ -27,16 +34,13 @@ void declare_options(CLI::App& app, ClientOptions& options) {
 }
 
 void declare_options(CLI::App& app, FireOptions& options) {
-  auto* frame = app.add_option("--frame", options.frame, "Cut on this house frame, counted from the epoch")
-                    ->check(not_empty);
+  auto* frame = app.add_option("--frame", options.frame, "Cut on this house frame, counted from the epoch");
   auto* in = app.add_option("--in", options.delay_s, "Cut this long from now")
                  ->type_name("SECONDS")
-                 ->check(not_empty)
                  ->check(CLI::Range(0.0, 1e7).description(""))
                  ->excludes(frame);
   app.add_option("--timecode", options.timecode, "Cut when the clock reads this, in the plant's time zone")
       ->type_name("HH:MM:SS:FF")
-      ->check(not_empty)
       ->excludes(frame, in);
   declare_route_options(app, options);
 }
@@ -51,8 +55,7 @@ void declare_route_options(CLI::App& app, FireOptions& options) {
 }
 
 void declare_edit_options(CLI::App& app, FireOptions& options) {
-  app.add_option("--id", options.id, "Sending the same id again never acts twice (a new one by default)")
-      ->check(not_empty);
+  app.add_option("--id", options.id, "Sending the same id again never acts twice (a new one by default)");
   declare_options(app, options.client);
 }
 

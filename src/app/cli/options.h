@@ -7,10 +7,6 @@
 
 namespace fabric::cli {
 
-// For a value whose absence has a meaning. An unset shell variable must not turn a scheduled take into one
-// now.
-std::string not_empty(const std::string& value);
-
 void declare_options(CLI::App& app, ClientOptions& options);
 void declare_options(CLI::App& app, FireOptions& options);
 void declare_route_options(CLI::App& app, FireOptions& options);  // all but when to cut

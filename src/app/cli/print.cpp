@@ -73,13 +73,22 @@ std::string describe_change(const boost::json::value& route) {
   if (levels == nullptr) return {};
   boost::json::object from;
   boost::json::object to;
+  Cells unplayed;  // where none has played, the route's state says so
+  const auto has_played = [](const boost::json::value& each) { return !each.at("frame").is_null(); };
+  const bool any_played = std::ranges::any_of(levels->as_array(), has_played);
   for (const boost::json::value& each : levels->as_array()) {
-    from[each.at("level").as_string()] = each.at("from");
-    to[each.at("level").as_string()] = each.at("to");
+    const std::string level = text_of(each, "level");
+    if (any_played && !has_played(each)) {
+      unplayed.push_back(level);
+      continue;
+    }
+    from[level] = each.as_object().contains("from") ? each.at("from") : "(unknown)";
+    to[level] = each.at("to");
   }
   Cells names;
   for (const auto& level : to) names.emplace_back(level.key());
-  return fmt::format("{} -> {} ({})", describe_route(from), describe_route(to), fmt::join(names, ", "));
+  return fmt::format("{} -> {} ({}){}{}", describe_route(from), describe_route(to), fmt::join(names, ", "),
+                     unplayed.empty() ? "" : "; not seen to play: ", fmt::join(unplayed, ", "));
 }
 
 Exit print_list(const ClientOptions& client, const std::string& target, const Cells& members) {

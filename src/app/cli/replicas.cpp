@@ -12,6 +12,7 @@
 #include "app/cli/print.h"
 #include "host/security/credentials.h"
 #include "plant/units.h"
+#include "web/api/field.h"
 #include "web/api/json_text.h"
 
 namespace fabric::cli {
@@ -28,12 +29,35 @@ constexpr milliseconds kPause{50};
 // By then the other replicas are replacing a leader that has frozen. Asking too soon costs only a request.
 constexpr milliseconds kHurriedPatience{60};
 
+// A read is cheap to repeat, but the list of a big plant takes a working replica this long.
+constexpr milliseconds kReadPatience{300};
+
+// Null if it is not JSON, as from a proxy, or is cut short.
+boost::json::value json_in(const web::Response& response) {
+  boost::json::error_code not_json;
+  return boost::json::parse(response.body, not_json);
+}
+
+bool has_outcome(const boost::json::value& body) {
+  return body.is_object() && body.get_object().contains("outcome");
+}
+
+bool says_try_again(const web::Response& response) {
+  return response.status == 429 || response.status == 503;
+}
+
+// Only a replica can know that it did nothing. A proxy may have passed the request on.
 bool is_turned_away(const http::Result& result) {
-  return result.response && (result.response->status == 429 || result.response->status == 503);
+  return result.response && says_try_again(*result.response) &&
+         (result.response->headers.contains(web::kOwnError) || has_outcome(json_in(*result.response)));
 }
 
 bool is_verdict(const http::Result& result) {
-  return result.response && result.response->status < 500 && !is_turned_away(result);
+  if (!result.response || result.response->status >= 500 || says_try_again(*result.response)) return false;
+  const web::Response& response = *result.response;
+  if (response.status < 300) return !json_in(response).is_null();
+  constexpr int kTimeouts[] = {408, 499};
+  return response.headers.contains(web::kOwnError) || std::ranges::count(kTimeouts, response.status) == 0;
 }
 
 bool may_act(const http::Result& result) {
@@ -42,8 +66,7 @@ bool may_act(const http::Result& result) {
 
 bool is_acceptance(const std::optional<http::Result>& result) {
   if (!result || !result->response || result->response->status >= 300) return false;
-  boost::json::error_code not_json;
-  const boost::json::value body = boost::json::parse(result->response->body, not_json);
+  const boost::json::value body = json_in(*result->response);
   return body.is_object() && text_of(body, "outcome") == "accepted";
 }
 
@@ -91,9 +114,12 @@ http::Access find_access(const ClientOptions& options) {
                                           : security::read_secret(options.token_file)};
 }
 
-boost::json::value unless_error(boost::json::value body, int status) {
+boost::json::value unless_error(boost::json::value body, int status, Exit if_absent = Exit::error) {
   if (!body.is_object() || !body.get_object().contains("error")) return body;
-  throw Failure(status >= 500 ? Exit::unreachable : Exit::error, text_of(body, "error"));
+  throw Failure(status >= 500   ? Exit::unreachable
+                : status == 404 ? if_absent
+                                : Exit::error,
+                text_of(body, "error"));
 }
 
 }  // namespace
@@ -115,6 +141,7 @@ Replicas::Awaited Replicas::begin(std::size_t replica, web::Request request, mil
   const auto done = [awaited, &problem = replicas_[replica].problem](http::Result result) {
     if (result.response) learn_time_zone(result.response->headers["fabric-time-zone"]);
     problem = result.response ? fmt::format("status {}", result.response->status) : result.error;
+    if (result.response && result.response->status < 300) problem += ", but not a replica's whole answer";
     *awaited = std::move(result);
   };
   context_.restart();
@@ -184,9 +211,7 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
       reached |= result.sent;
       in_doubt |= may_act(result) && method != "GET";
       if (!result.response) continue;
-      boost::json::error_code not_json;  // as from a proxy
-      boost::json::value answer = boost::json::parse(result.response->body, not_json);
-      if (answer.is_object() && answer.get_object().contains("outcome"))
+      if (boost::json::value answer = json_in(*result.response); has_outcome(answer))
         last = Answer{result.response->status, std::move(answer)};
     }
     if (reached) std::this_thread::sleep_for(kPause);
@@ -199,7 +224,9 @@ Answer Replicas::ask(const std::string& method, const std::string& target, const
 boost::json::value Replicas::ask_once(const std::string& method, const std::string& target,
                                       const std::string& body) {
   const http::Result result = attempt({method, target, body}, timeout_);
-  if (!result.response) throw Failure(result.sent ? Exit::unknown : Exit::unreachable, problems());
+  const bool is_own = result.response && result.response->headers.contains(web::kOwnError);
+  if (!is_own && !is_verdict(result))
+    throw Failure(result.sent ? Exit::unknown : Exit::unreachable, problems());
   return unless_error(body_of(*result.response), result.response->status);
 }
 
@@ -209,22 +236,58 @@ std::vector<std::string> Replicas::urls() const {
   return list;
 }
 
-Replicas::Reading Replicas::read(const std::string& target) {
-  std::optional<Reading> unconfirmed;
-  for (std::size_t tried = 0; tried < replicas_.size(); ++tried, pass_on()) {
-    http::Result result = attempt({"GET", target}, std::min(timeout_, kLastPatience));
-    if (!result.response || result.response->status >= 500) continue;
-    Reading reading{unless_error(body_of(*result.response), result.response->status),
-                    result.response->headers["fabric-confirmed"] == "true"};
-    if (reading.confirmed) return reading;
-    unconfirmed = std::move(reading);
+// Asks each replica once, and the next as well whenever one is slow. Sets `reached` if any took the request.
+std::optional<Replicas::Reading> Replicas::read_round(const std::string& target, Steady::time_point deadline,
+                                                      Exit if_absent, bool& reached) {
+  const std::size_t first = current_;
+  std::vector<Awaited> asked;  // each is emptied once it has been read
+  std::optional<Reading> best;
+  const auto began = Steady::now();
+  for (auto next_at = began;;) {
+    const auto now = Steady::now();
+    const bool waiting = std::ranges::any_of(asked, [](const Awaited& each) { return each != nullptr; });
+    const bool more = asked.size() < replicas_.size() && now < deadline;
+    if (more && (!waiting || now >= next_at)) {
+      asked.push_back(begin((first + asked.size()) % replicas_.size(), {"GET", target},
+                            std::chrono::ceil<milliseconds>(deadline - now)));
+      next_at = now + kReadPatience;
+    } else if (!waiting || (best && now >= began + kLastPatience)) {
+      return best;
+    }
+    context_.run_one_for(kPause);
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      if (!asked[i] || !*asked[i]) continue;
+      http::Result result = finish(std::exchange(asked[i], nullptr));
+      reached |= result.sent;
+      if (!result.response || result.response->status >= 500 || says_try_again(*result.response)) continue;
+      current_ = (first + i) % replicas_.size();
+      best = {unless_error(body_of(*result.response), result.response->status, if_absent),
+              result.response->headers["fabric-confirmed"] == "true"};
+      if (best->confirmed) return best;
+    }
   }
-  if (!unconfirmed) throw Failure(Exit::unreachable, problems());
-  return std::move(*unconfirmed);
 }
 
-boost::json::value Replicas::read_confirmed(const std::string& target) {
-  Reading reading = read(target);
+Replicas::Reading Replicas::read(const std::string& target, Exit if_absent) {
+  const auto deadline = Steady::now() + timeout_;
+  for (bool reached = true; std::exchange(reached, false) && Steady::now() < deadline;) {
+    if (auto reading = read_round(target, deadline, if_absent, reached)) return std::move(*reading);
+    std::this_thread::sleep_for(kPause);
+  }
+  throw Failure(Exit::unreachable, problems());
+}
+
+Replicas::Start Replicas::start() {
+  const boost::json::value plant = read("/api/v1/plant").body;
+  const Nanos since = Steady::now() - started_;
+  if (text_of(plant, "time").empty()) throw Failure(Exit::unreachable, "no replica knows the time yet");
+  const boost::json::value& rate = plant.at("rate");
+  return {PlantTime{Nanos{api::read_time_ns("time", text_of(plant, "time"))} - since},
+          {rate.at("numerator").to_number<std::int64_t>(), rate.at("denominator").to_number<std::int64_t>()}};
+}
+
+boost::json::value Replicas::read_confirmed(const std::string& target, Exit if_absent) {
+  Reading reading = read(target, if_absent);
   if (!reading.confirmed)
     throw Failure(Exit::unreachable, "no replica has a quorum, so what they hold may be out of date");
   return std::move(reading.body);

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "app/cli/exit.h"
+#include "base/time/rate.h"
 #include "web/http/client.h"
 
 namespace fabric::cli {
@@ -46,15 +48,23 @@ class Replicas {
 
   std::vector<std::string> urls() const;
 
-  // Tries each replica once, and prefers one that has a quorum. `confirmed` says whether it had.
+  // Tries until time runs out, and prefers a replica that has a quorum. `confirmed` says whether it had.
   struct Reading {
     boost::json::value body;
     bool confirmed = false;
   };
-  Reading read(const std::string& target);
+  Reading read(const std::string& target, Exit if_absent = Exit::error);
+
+  // The plant's time when this was made. A time that the operator gives counts from then, however long the
+  // replicas take to answer.
+  struct Start {
+    PlantTime time;
+    Rate house_rate;
+  };
+  Start start();
 
   // Throws Failure if no replica has a quorum.
-  boost::json::value read_confirmed(const std::string& target);
+  boost::json::value read_confirmed(const std::string& target, Exit if_absent = Exit::error);
 
   // Listens to one replica's stream until `on_body` says to stop, and turns to the next replica. Returns what
   // went wrong, if it ended for any other reason. A replica whose stream broke off is tried once more first,
@@ -76,6 +86,8 @@ class Replicas {
   http::Result finish(const Awaited& awaited);
   http::Result attempt(web::Request request, std::chrono::milliseconds timeout);
   http::Result attempt_two(const web::Request& request, std::chrono::milliseconds timeout, bool& in_doubt);
+  std::optional<Reading> read_round(const std::string& target, std::chrono::steady_clock::time_point deadline,
+                                    Exit if_absent, bool& reached);
   boost::json::value body_of(const web::Response& response) const;
   Answer verdict_in(const web::Response& response, bool in_doubt) const;
   void pass_on() { current_ = (current_ + 1) % replicas_.size(); }
@@ -85,6 +97,7 @@ class Replicas {
   std::vector<Replica> replicas_;
   std::size_t current_ = 0;
   std::chrono::milliseconds timeout_;
+  std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   bool hurried_ = false;
 };
 

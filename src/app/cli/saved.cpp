@@ -11,6 +11,12 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr const char* kAll = "(all)";  // what --current is given when it names no destination
+
+// What a file holds as a request to fire, or as `saved --json` printed it. The registry checks the rest.
+constexpr std::string_view kNotSaved[] = {"id",   "frame", "timecode", "force", "dry_run", "override",
+                                          "name", "count", "revision", "who",   "time"};
+
 struct Named {
   void declare_name(CLI::App& app) { app.add_option("name", name, "The saved salvo's name")->required(); }
   std::string path() const { return "/api/v1/saved/" + percent_encoded(name); }
@@ -27,28 +33,29 @@ struct Save : Named {
         app.add_option("--current", destinations, "The current routes: all, or those of these destinations")
             ->type_name("[DESTINATION...]")
             ->expected(0, CLI::detail::expected_max_vector_size)
+            ->default_str(kAll)
             ->excludes(from);
     app.add_option("--description", description, "What it is for");
     app.add_option("--require", options.require, "any: a bad route is rejected alone (all by default)")
         ->check(CLI::IsMember({"all", "any"}));
-    app.add_option("--revision", revision, "Only if it is still at this revision; 0 if it must be new")
-        ->check(not_empty);
+    app.add_option("--revision", revision, "Only if it is still at this revision; 0 if it must be new");
     declare_edit_options(app, options);
   }
 
   Exit run() {
     if (file.empty() && current->count() == 0) throw Failure(Exit::usage, "name a file, or give --current");
+    if (std::ranges::count(destinations, "") != 0) throw Failure(Exit::usage, "--current: a name is empty");
     json::object request;
     SalvoFile given;
     if (!file.empty()) {
       given = read_salvo_file(file);
-      for (const char* key : {"routes", "require", "description"}) {
-        if (const json::value* value = given.salvo.if_contains(key)) request[key] = *value;
+      for (const auto& [key, value] : given.salvo) {
+        if (std::ranges::count(kNotSaved, std::string_view(key)) == 0) request[key] = value;
       }
     } else {
-      std::erase(destinations, "");
-      request["current"] =
-          destinations.empty() ? json::value(true) : json::array(destinations.begin(), destinations.end());
+      request["current"] = destinations == Cells{kAll}
+                               ? json::value(true)
+                               : json::array(destinations.begin(), destinations.end());
     }
     if (description) request["description"] = *description;
     if (revision) request["revision"] = *revision;

@@ -8,13 +8,11 @@ namespace {
 struct Take {
   void declare(CLI::App& app) {
     app.add_option("destination", destination, "The destination to switch")->required();
-    app.add_option("source,--source", sources["source"], "The source for every level, or (none)")
-        ->check(not_empty);
+    app.add_option("source,--source", sources["source"], "The source for every level, or (none)");
     for (const std::string_view name : kLevelNames) {
       const std::string level(name);
       auto* option = app.add_option("--" + level, sources[level], "The source for " + level + " alone")
-                         ->type_name("SOURCE")
-                         ->check(not_empty);
+                         ->type_name("SOURCE");
       if (level == "audio2") option->description("The same for further audio levels, up to --audio16");
       if (level > "audio" && level < "data" && level != "audio2") option->group("");
     }

@@ -81,7 +81,7 @@ struct Watch {
     for (std::size_t end = 0; (end = unread.find('\n', searched)) != std::string::npos; searched = 0) {
       const std::string line = unread.substr(0, end);
       unread.erase(0, end + 1);
-      if (line.starts_with("id: ")) last_id = line.substr(4);
+      if (line.starts_with("id: ")) next_id = line.substr(4);
       if (line.starts_with("event: ")) event = line.substr(7);
       if (line.starts_with("data: ") && !on_event(line.substr(6))) return false;
     }
@@ -90,6 +90,7 @@ struct Watch {
 
   bool on_event(const std::string& data) {
     if (event == "reset") {
+      last_id.clear();  // or a stream that broke now would be resumed, with the rest of the state unsent
       for (auto& [name, known] : shown) known.listed = false;
     }
     if (event == "destinations") {
@@ -97,6 +98,7 @@ struct Watch {
       for (const json::value& row : rows.as_array()) show_change(row);
     }
     if (event != "tick") return true;
+    last_id = next_id;
     drop_unlisted();
     if (std::exchange(lost, false)) {
       for (auto& [name, known] : shown) show_change(json::value(known.row));
@@ -147,7 +149,7 @@ struct Watch {
   ClientOptions client;
   Steady::time_point start;
   std::map<std::string, Known> shown;
-  std::string unread, event, last_id;
+  std::string unread, event, next_id, last_id;
   bool lost = false;
 };
 

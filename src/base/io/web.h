@@ -35,6 +35,9 @@ class Stream {
 
 inline constexpr int kWebSocket = 101;
 
+// The header that tells a process's own errors from a proxy's, which may follow a request that was passed on.
+inline constexpr const char* kOwnError = "fabric-error";
+
 struct Response {
   int status = 200;
   std::string body;

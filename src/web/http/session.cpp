@@ -275,6 +275,7 @@ class Session : public Connection {
     response_.keep_alive(keep_alive_);
     if (keep_alive_ && request_.version() < 11) response_.set(beast::http::field::connection, "keep-alive");
     set_headers(response_, response.headers);
+    if (response.status >= 400) response_.set(web::kOwnError, "true");
     if (response.status != 204 && response.status != 304) {
       response_.set(beast::http::field::content_type, response.content_type);
       response_.set("x-content-type-options", "nosniff");

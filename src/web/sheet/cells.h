@@ -14,10 +14,11 @@ struct Table {
   bool open_quote = false;  // the text ended inside a quoted cell, on the row after these
 };
 
-// Cells are trimmed, and lose the apostrophe that write_cell gave them.
+// Cells are trimmed, and lose the apostrophes that write_cell gave them.
 Table split_cells(std::string_view text, char separator);
 
-// Quoted, and with an apostrophe before anything that a spreadsheet would evaluate.
+// Quoted, and with an apostrophe before anything that a spreadsheet would evaluate. Text that begins or ends
+// with a space gets one at each end.
 std::string write_cell(std::string_view text);
 
 }  // namespace fabric::sheet

@@ -75,12 +75,29 @@ json::object read_route(const Row& keys, const Row& row, std::size_t index) {
   return route;
 }
 
-Sheet read_table(const Table& table, std::size_t header) {
+// A stray quotation mark opens a cell that runs on to the next one, some rows below. The last line of that
+// cell then has the columns that come before it.
+void check_for_swallowed_rows(const Row& row, std::size_t columns, char separator, std::size_t index) {
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    const std::size_t last_line = row[column].find_last_of("\r\n");
+    if (last_line == std::string::npos) continue;
+    const std::size_t before = column > 0 ? column : columns - 1;
+    const std::string_view lines = std::string_view(row[column]).substr(column > 0 ? last_line : 0);
+    if (std::cmp_greater_equal(std::ranges::count(lines, separator), before)) {
+      fail(index, fmt::format("a quotation mark in column {} takes in the lines below, which look like rows; "
+                              "remove it, or put that note on one line",
+                              column + 1));
+    }
+  }
+}
+
+Sheet read_table(const Table& table, std::size_t header, char separator) {
   if (table.open_quote) fail(table.rows.size(), "a quotation mark is never closed");
   const Row keys = checked_keys(table.rows[header], header);
   Sheet sheet;
   for (std::size_t index = header + 1; index < table.rows.size(); ++index) {
     if (table.rows[index] == table.rows[header]) continue;
+    check_for_swallowed_rows(table.rows[index], keys.size(), separator, index);
     json::object route = read_route(keys, table.rows[index], index);
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");
@@ -110,7 +127,7 @@ Sheet read_sheet(std::string_view bytes) {
   for (const char separator : kSeparators) {
     const Table table = split_cells(api::without_byte_order_mark(*text), separator);
     const auto header = std::ranges::find_if(table.rows, is_header);
-    if (header != table.rows.end()) return read_table(table, header - table.rows.begin());
+    if (header != table.rows.end()) return read_table(table, header - table.rows.begin(), separator);
   }
   throw SheetError(
       "no row is a header: one must have \"destination\", and \"source\", \"video\", \"audio\" or \"data\"");

@@ -143,6 +143,18 @@ TEST_F(Failover, ReadsFromAReplicaThatHasAQuorum) {
   EXPECT_EQ(Replicas(options.client).read("/").body, 2);
 }
 
+TEST_F(Failover, CallsAnAnswerThatIsCutShortUnknown) {
+  add_replica({.status = 201, .body = R"({"id": "a", "outco)"});
+  options.client.timeout_s = 0.3;
+  EXPECT_EQ(take(), Exit::unknown);
+}
+
+TEST(Print, SaysWhichLevelsDidNotPlayAndWhatIsNotKnown) {
+  EXPECT_EQ(describe_change(api::parse_json(R"({"levels": [{"level": "video", "to": "b", "frame": 7},
+                                                {"level": "audio", "from": "a", "to": "b", "frame": null}]})")),
+            "(unknown) -> b (video); not seen to play: audio");
+}
+
 TEST(Print, KeepsTextFromDrivingTheTerminal) { EXPECT_EQ(printable("a\x1B[2J\rb é"), "a?[2J?b é"); }
 
 TEST(Print, KeepsACellOnItsRow) {

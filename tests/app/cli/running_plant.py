@@ -156,7 +156,11 @@ class RunningPlant:
             destination = self.get(f"/api/v1/destinations/{name}")
             return bool(destination["status"] == "live" and sources.items() <= destination["active"].items())
 
-        wait_until(plays, f"{name} plays {sources}")
+        try:
+            wait_until(plays, f"{name} plays {sources}")
+        except AssertionError as error:
+            error.add_note(self.fabric("why", name).stdout + self.fabric("history").stdout)
+            raise
 
     def fabric(self, *arguments: str, stdin: str = "") -> "subprocess.CompletedProcess[str]":
         environment = {key: value for key, value in os.environ.items() if key != "FABRIC_URL"}

@@ -233,8 +233,8 @@ class Revoked(WithConsole):
         self.page.driver.get(self.plant.url)
         self.sign_in()
         self.preset("mon1", "cam2")
-        revoke = [FABRIC, "credentials", str(PLANT_FILE), str(self.secrets), "--replace", "operator", "--revoke"]
-        subprocess.run(revoke, check=True, capture_output=True)
+        revoke = ["--replace", "operator", "--revoke"]
+        subprocess.run([FABRIC, "credentials", PLANT_FILE, self.secrets, *revoke], check=True)
         self.page.see("dialog[open]", "revoked")
         ask = "return fetch(arguments[0] + '/console/state').then((reply) => reply.status)"
         self.assertEqual(self.page.run(ask, self.plant.processes["reg2"]["url"]), 401)

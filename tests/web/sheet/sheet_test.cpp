@@ -68,6 +68,29 @@ TEST(Sheet, NamesTheCause) {
   }
 }
 
+TEST(Sheet, ReadsEveryRowWhateverQuotationMarksItsNotesHave) {
+  for (const std::string note : {R"("A" camera)", R"("A"B)", R"("A" "B" C)", R"(the "A")", R"("A" to 55")"}) {
+    const std::string text = "\"Final\" order\ndestination,source,notes\nmon1,cam1," + note +
+                             "\nmon2,cam2,wide\nmon3,cam3,55\"\nmon4,cam4,\n";
+    EXPECT_EQ(read_sheet(text).rows, (std::vector<std::size_t>{3, 4, 5, 6})) << note;
+  }
+}
+
+TEST(Sheet, RefusesANoteThatHasSwallowedRows) {
+  for (const char* text : {"destination,source,notes\nmon1,cam1,\"A camera\nmon2,cam2\nmon3,cam3,55\"\n",
+                           "notes,destination,source\n\"A camera,mon1,cam1\n55\",mon2,cam2\n"}) {
+    EXPECT_THAT([&] { read_sheet(text); },
+                testing::ThrowsMessage<SheetError>(HasSubstr("row 2: a quotation")));
+  }
+}
+
+TEST(Sheet, ReadsItsOwnExportOfNamesWithSpacesAtTheirEnds) {
+  for (const std::string name : {"VT 1 ", " VT", " =1", "' a '", "'a'", "'=a'", " ", "a\xC2\xA0"}) {
+    const json::array routes = {{{"destination", name}, {"source", name}}};
+    EXPECT_EQ(read_sheet(write_sheet(routes)).routes, routes) << name;
+  }
+}
+
 TEST(Sheet, ExportsNoFormulaAndReadsItsOwnExport) {
   for (const std::string name : {"=1+1", "+a", "-a", "@SUM(A1)", "'=a", "'a", "a;=b", "a\",=b", "caméra"}) {
     const json::array routes = {{{"destination", name}, {"video", name}, {"data", nullptr}},
@@ -76,7 +99,7 @@ TEST(Sheet, ExportsNoFormulaAndReadsItsOwnExport) {
     EXPECT_THAT(text, testing::Not(testing::ContainsRegex("(\n|[^\"],|[^\"]\",)\"?[-=+@]"))) << name;
     EXPECT_EQ(read_sheet(text).routes, routes) << text;
   }
-  EXPECT_EQ(write_cell(" =1"), "\"' =1\"");
+  EXPECT_EQ(write_cell(" =1"), "\"' =1'\"");
 }
 
 }  // namespace
