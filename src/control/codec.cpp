@@ -6,21 +6,6 @@ namespace {
 constexpr std::uint32_t encode_destination(DestinationId destination) { return destination + 1; }
 constexpr DestinationId decode_destination(std::uint32_t wire) { return wire - 1; }
 
-void encode(const Take& take, pb::Take& out) {
-  out.set_key(take.key);
-  out.set_entry(take.entry);
-  out.set_place(take.place.value);
-  out.set_delay(take.frame - take.place);
-  out.set_named_by(take.named_by - take.entry);
-  append_flows(*out.mutable_flows(), take.flows);
-  out.set_force(take.force);
-  out.set_repair(take.repair);
-  out.set_immediate(take.immediate);
-  out.set_renames(take.renames);
-  out.set_closing(take.closing);
-  out.set_awaited(take.awaited);
-}
-
 Take decode(const pb::Take& take) {
   const FrameNumber place = decode_frame(take.place());
   return {.key = take.key(),
@@ -222,19 +207,39 @@ SalvoResult decode(const pb::Result& result) {
   return out;
 }
 
-void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {
+void encode(const Take& take, pb::Take& out) {
+  out.set_key(take.key);
+  out.set_entry(take.entry);
+  out.set_place(take.place.value);
+  out.set_delay(take.frame - take.place);
+  out.set_named_by(take.named_by - take.entry);
+  append_flows(*out.mutable_flows(), take.flows);
+  out.set_force(take.force);
+  out.set_repair(take.repair);
+  out.set_immediate(take.immediate);
+  out.set_renames(take.renames);
+  out.set_closing(take.closing);
+  out.set_awaited(take.awaited);
+}
+
+void encode(const Withdrawal& withdrawal, pb::Withdrawal& out) {
+  out.set_key(withdrawal.key);
+  out.set_due(epoch_ns(withdrawal.due));
+  out.set_entry(withdrawal.entry);
+}
+
+void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {
   out.set_destination(destination);
   out.set_revision(timeline.revision);
   append_flows(*out.mutable_base(), timeline.base);
-  for (const Take& take : timeline.takes) encode(take, *out.add_takes());
   out.set_failed(timeline.failed);
   out.set_cut(epoch_ns(timeline.cut));
-  for (const Withdrawal& withdrawal : timeline.withdrawn) {
-    pb::Withdrawal& each = *out.add_withdrawn();
-    each.set_key(withdrawal.key);
-    each.set_due(epoch_ns(withdrawal.due));
-    each.set_entry(withdrawal.entry);
-  }
+}
+
+void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& out) {
+  encode_base(destination, timeline, out);
+  for (const Take& take : timeline.takes) encode(take, *out.add_takes());
+  for (const Withdrawal& withdrawal : timeline.withdrawn) encode(withdrawal, *out.add_withdrawn());
 }
 
 Timeline decode(const pb::Timeline& timeline) {
@@ -242,6 +247,7 @@ Timeline decode(const pb::Timeline& timeline) {
                .base = decode_flows(timeline.base()),
                .failed = timeline.failed(),
                .cut = decode_time(timeline.cut())};
+  out.takes.reserve(timeline.takes_size());
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));
   for (const pb::Withdrawal& each : timeline.withdrawn())
     out.withdrawn.push_back({each.key(), decode_time(each.due()), each.entry()});

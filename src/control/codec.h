@@ -51,6 +51,9 @@ std::optional<SalvoRequest> decode(const pb::Request& request);
 void encode(const SalvoResult& result, pb::Result& out);
 SalvoResult decode(const pb::Result& result);
 
+void encode(const Take& take, pb::Take& out);
+void encode(const Withdrawal& withdrawal, pb::Withdrawal& out);
+void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeline& out);  // all but those
 void encode(DestinationId destination, const Timeline& timeline, pb::Timeline& out);
 Timeline decode(const pb::Timeline& timeline);
 

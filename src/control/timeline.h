@@ -1,4 +1,4 @@
-// What one destination is to play, and when. The registry keeps it, and pushes it whole to the node.
+// What one destination is to play, and when. The registry keeps it, and pushes it to the node.
 #pragma once
 
 #include <algorithm>
@@ -72,6 +72,12 @@ struct Timeline {
   const Take* find(Revision entry) const {
     const auto take = std::ranges::find(takes, entry, &Take::entry);
     return take == takes.end() ? nullptr : &*take;
+  }
+  // Quick, if the take's place is `likely`.
+  const Take* find(Revision entry, FrameNumber likely) const {
+    auto take = std::ranges::lower_bound(takes, likely, {}, &Take::place);
+    while (take != takes.end() && take->place == likely && take->entry != entry) ++take;
+    return take != takes.end() && take->entry == entry ? &*take : find(entry);
   }
   const Withdrawal* find_withdrawn(SalvoKey key) const {
     const auto found = std::ranges::find(withdrawn, key, &Withdrawal::key);

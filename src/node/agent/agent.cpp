@@ -18,11 +18,12 @@ Agent::Agent(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Med
 }
 
 void Agent::take_edition(const Plant& plant) {
-  for (std::uint32_t slot : std::exchange(to_refresh_, {})) refresh(slot);
+  refresh_put_off();
   for (std::size_t slot = 0; slot < crosspoints_.size(); ++slot) {
     if (!plant.destinations[crosspoints_[slot].id()].removed) continue;
     crosspoints_[slot].release_all();
     needing_new_frame_ -= lines_[slot].needs_new_frame ? 1 : 0;
+    awaiting_vouching_ -= lines_[slot].awaits_vouching ? 1 : 0;
   }
   arrivals_.forget_flows();
   plant_ = &plant;
@@ -92,7 +93,7 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
     return;
   }
   crosspoints_[slot].played(frame.frame);
-  to_refresh_.push_back(slot);  // later, since playout may still be using what this would release
+  refresh_later(slot);  // later, since playout may still be using what this would release
 }
 
 void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) {
@@ -108,13 +109,14 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
   } else if (control->has_answer()) {
     activations_.on_answer(control->answer());
   } else if (control->has_probe()) {
-    contacts_.report_by({});
+    hurry_report({});
   } else if (control->has_head_start()) {
     if (on_head_start) on_head_start(now, control->head_start());
   } else if (control->has_hint() && clock_.locked()) {
     on_hint(clock_.plant_time(now), control->hint());
   } else if (control->has_push() && clock_.locked()) {
-    on_push(clock_.plant_time(now), from, control->push());
+    pushes_.add(from, control->push());
+    take_in_pushes(now);
   }
 }
 
@@ -149,7 +151,13 @@ void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
     rest = rest.subspan(flows.size());
     if (!is_sound(destination, flows)) continue;  // the leader will reject this route
     crosspoints_[slots_[destination]].hint(hint.key(), flows, now, not_before, decode_time(hint.overdue()));
-    refresh(slots_[destination]);
+    work_ += kWorkForATake * crosspoint(destination).in_sight();
+    if (work_ < kWorkInATurn) {
+      refresh(slots_[destination]);
+    } else {
+      lines_[slots_[destination]].attention = {};
+      refresh_later(slots_[destination]);
+    }
     if (first_word)
       arrivals_.await(destination, flows, first_due(plant_->destinations[destination], not_before));
   }
@@ -172,64 +180,16 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
   if (watcher_ != nullptr) watcher_->on_loans();
 }
 
-void Agent::on_push(PlantTime now, ProcessId from, const pb::Push& push) {
-  if (!enter_era(push)) return;
-  // One entry's push may be old news from a replica that is catching up, and is no route to start on.
-  if (revision_ == 0 && push.since() > 0) return contacts_.report_by({});
-  const bool first_word = arrivals_.on_push(now, from, push);
-  for (const pb::Timeline& message : push.timelines()) {
-    const DestinationId destination = message.destination();
-    Timeline timeline = decode(message);
-    const auto sound_take = [&](const Take& take) { return is_sound(destination, take.flows); };
-    if (!is_mine(destination) || !is_sound(destination, timeline.base) ||
-        std::ranges::count(timeline.base, kKeepFlow) != 0 ||
-        !std::ranges::all_of(timeline.takes, sound_take)) {
-      ++malformed_;
-      return;
-    }
-    if (!timeline.withdrawn.empty()) contacts_.report_by({});  // a cancel's answer waits for that
-    crosspoints_[slots_[destination]].update(std::move(timeline), now);
-    refresh(slots_[destination]);
-    for (const Take& take : crosspoint(destination).timeline().takes) {
-      if (first_word && take.key == push.salvo()) arrivals_.await(destination, take.flows, take.frame);
-    }
-  }
-  for (const pb::Setting& setting : push.settings()) keep(setting);
-  if (push.since() <= revision_) {
-    if (push.revision() > revision_)
-      std::tie(revision_, sitting_) = std::pair(push.revision(), push.sitting());
-  } else {
-    contacts_.report_by({});  // a push was lost, and the report will fetch it
-  }
+void Agent::refresh_later(std::uint32_t slot) {
+  if (!std::exchange(lines_[slot].put_off, true)) to_refresh_.push_back(slot);
 }
 
-// A new era starts with a push of everything, and an old epoch never comes back.
-bool Agent::enter_era(const pb::Push& push) {
-  const Era era = decode(push.era());
-  if (era == era_) return true;
-  if (shuns(era_, era)) return false;
-  if (push.since() != 0) {
-    contacts_.report_by({});
-    return false;
+void Agent::refresh_put_off() {
+  for (const std::uint32_t slot : to_refresh_) {
+    lines_[slot].put_off = false;
+    refresh(slot);
   }
-  begin_era(era);
-  return true;
-}
-
-void Agent::begin_era(Era era) {
-  era_ = era;
-  revision_ = sitting_ = 0;
-  for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
-  for (const auto& [key, setting] : std::exchange(settings_, {})) {
-    if (watcher_ != nullptr) watcher_->on_setting(key);
-  }
-}
-
-void Agent::keep(const pb::Setting& setting) {
-  SettingPtr& kept = settings_[setting.key()];
-  if (kept && kept->revision() >= setting.revision()) return;
-  kept = std::make_shared<const pb::Setting>(setting);
-  if (watcher_ != nullptr) watcher_->on_setting(setting.key());
+  to_refresh_.clear();
 }
 
 void Agent::refresh(std::size_t slot) {
@@ -238,6 +198,7 @@ void Agent::refresh(std::size_t slot) {
   crosspoint.adjust_holds();
   line.route = crosspoint.active();
   line.attention = crosspoint.attention();
+  follow_vouching(slot);
   if (watcher_ != nullptr) watcher_->on_takes(crosspoint.id());
   if (line.needs_new_frame == crosspoint.needs_new_frame()) return;
   line.needs_new_frame = !line.needs_new_frame;
@@ -252,31 +213,23 @@ void Agent::refresh(std::size_t slot) {
 // Misses come when the plant is busiest, so their reports must not add much to its load.
 void Agent::report_misses() {
   missed_at_ = contacts_.clock().now();
-  contacts_.report_by(reported_at_ + timing::kMissRepeat / 2);
+  hurry_report(reported_at_ + timing::kMissRepeat / 2);
 }
 
+void Agent::hurry_report(SteadyTime time) { contacts_.report_by(std::max(time, rested_at_)); }
+
 LocalTime Agent::poll(LocalTime now) {
-  for (std::uint32_t slot : to_refresh_) refresh(slot);
-  to_refresh_.clear();
+  refresh_put_off();
+  take_in_pushes(now);
+  work_ = 0;
   activations_.expire(now);
   if (!locked_ && clock_.locked()) {
     locked_ = true;
     contacts_.report_by({});
   }
 
-  std::optional<pb::Report> common;
-  const LocalTime next = contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
-    if (!common) common = survey(now);
-    message.mutable_report()->MergeFrom(*common);
-    add_observations(replica.report_number, *message.mutable_report());
-    arrivals_.report(replica.report_number, *message.mutable_report());
-    channel_.send(replica.id, message);
-    if (needing_new_frame_ > 0) reported_at_ = contacts_.clock().now();
-  });
-  if (!common || needing_new_frame_ == 0 || !has_lease(now)) return next;
-  const Nanos pause = std::max(timing::kMissRepeat, (contacts_.clock().now() - missed_at_) / 2);
-  contacts_.report_by(contacts_.clock().now() + pause);
-  return std::min(next, now + pause);
+  const LocalTime next = send_reports(now);
+  return pushes_.empty() ? next : now;
 }
 
 void Agent::submit(LocalTime now, const SalvoRequest& request, SalvoCallback done) {

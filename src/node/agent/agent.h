@@ -9,6 +9,7 @@
 #include "node/agent/blemishes.h"
 #include "node/agent/crosspoint.h"
 #include "node/agent/lost_frames.h"
+#include "node/agent/pushes.h"
 
 namespace fabric {
 
@@ -68,6 +69,10 @@ class Agent final : public Switcher {
   void inherit(LocalTime now, const pb::Legacy& old);
 
  private:
+  // Between two rounds of playout, in bytes of timelines: a millisecond or two.
+  static constexpr std::size_t kWorkInATurn = 96'000;
+  static constexpr std::size_t kWorkForATake = 8;  // that is in sight or withdrawn
+
   // All that a frame with no change touches.
   struct Line {
     FrameNumber attention = Crosspoint::kNever;
@@ -78,6 +83,8 @@ class Agent final : public Switcher {
     Alignment alignment = Alignment::none;
     bool needs_new_frame = false;
     bool has_played = false;  // a frame with no mark
+    bool awaits_vouching = false;
+    bool put_off = false;  // it is to be refreshed
   };
   struct Reported {
     Observation observation;
@@ -91,13 +98,25 @@ class Agent final : public Switcher {
   bool is_sound(DestinationId destination, const Flows& flows) const;
   void on_grant(LocalTime now, ProcessId from, const pb::Grant& grant);
   void on_hint(PlantTime now, const pb::Hint& hint);
-  void on_push(PlantTime now, ProcessId from, const pb::Push& push);
+  void refresh(std::size_t slot);
+  void refresh_later(std::uint32_t slot);
+  void refresh_put_off();
+  void report_misses();
+  void hurry_report(SteadyTime time);
+
+  // In agent_pushes.cpp.
+  void take_in_pushes(LocalTime now);
+  bool take_in(PlantTime now, Pushes::Waiting& waiting);
+  bool take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting& waiting);
+  void finish(const Pushes::Waiting& waiting);
+  Revision taking_in();
+  void follow_vouching(std::size_t slot);
   bool enter_era(const pb::Push& push);
   void begin_era(Era era);
   void keep(const pb::Setting& setting);
-  void refresh(std::size_t slot);
-  void report_misses();
 
+  // In agent_report.cpp.
+  LocalTime send_reports(LocalTime now);
   pb::Report survey(LocalTime now);
   void note_losses(const Line& line, const OutputFrame& frame, bool late);
   Observation observe(std::size_t slot, PlantTime now);
@@ -122,6 +141,12 @@ class Agent final : public Switcher {
   std::size_t needing_new_frame_ = 0;
   SteadyTime missed_at_;    // the latest of those
   SteadyTime reported_at_;  // the last report of one
+  SteadyTime rested_at_;    // from the last report
+
+  Pushes pushes_;
+  std::size_t work_ = 0;  // in this turn
+  std::ptrdiff_t awaiting_vouching_ = 0;
+  bool wants_whole_ = false;
 
   SettingsByKey settings_;
   std::vector<FlowId> lent_;

@@ -20,7 +20,7 @@ void Crosspoint::bequeath(pb::OutputLegacy& out) const {
     to.set_frame(run.frame.value);
   };
   encode(id_, timeline_, *out.mutable_timeline());
-  for (std::size_t i = 0; i < runs_.size(); ++i)
+  for (std::size_t i = 0; i < timeline_.takes.size(); ++i)
     out.mutable_timeline()->mutable_takes(static_cast<int>(i))->set_late(timeline_.takes[i].late);
   for (const Run& run : runs_) add(run, *out.add_runs());
   for (const Run& run : dropped_) add(run, *out.add_dropped());
@@ -58,6 +58,7 @@ void Crosspoint::inherit(const pb::OutputLegacy& old) {
   started_ = {old.started()};
   starts_ = {old.starts()};
   lost_a_take_ = old.lost_a_take();
+  awaits_vouching_ = std::ranges::any_of(timeline_.takes, &Take::late);
 }
 
 void LostFrames::bequeath(pb::Legacy& out) const {
@@ -131,6 +132,7 @@ void Agent::inherit(LocalTime now, const pb::Legacy& old) {
   contacts_.carry_on(SteadyClock(old.steady(), now));
   if (decode(old.era()) != era_) begin_era(decode(old.era()));
   revision_ = old.revision();
+  pushes_.begin_again();  // what it has taken in of one is about to be overwritten
   sitting_ = old.sitting();
   for (const pb::Setting& setting : old.settings()) keep(setting);
   report_number_ = old.report_number();

@@ -5,6 +5,32 @@
 
 namespace fabric {
 
+// Returns when the next is due.
+LocalTime Agent::send_reports(LocalTime now) {
+  constexpr Nanos kRestPerTake = 2us;  // so that long reports take about a tenth of its time at most
+  std::optional<pb::Report> common;
+  google::protobuf::RepeatedPtrField<pb::TakeReport> takes;  // lent to each message, since they may be many
+  const LocalTime next = contacts_.poll(now, [&](const Contacts::Replica& replica, pb::Control& message) {
+    pb::Report& report = *message.mutable_report();
+    if (!common) {
+      common = survey(now);
+      takes.Swap(common->mutable_takes());
+      rested_at_ = contacts_.clock().now() + kRestPerTake * takes.size();
+    }
+    report.MergeFrom(*common);
+    add_observations(replica.report_number, report);
+    arrivals_.report(replica.report_number, report);
+    takes.Swap(report.mutable_takes());
+    channel_.send(replica.id, message);
+    takes.Swap(report.mutable_takes());
+    if (needing_new_frame_ > 0) reported_at_ = contacts_.clock().now();
+  });
+  if (!common || needing_new_frame_ == 0 || !has_lease(now)) return next;
+  const Nanos pause = std::max(timing::kMissRepeat, (contacts_.clock().now() - missed_at_) / 2);
+  hurry_report(contacts_.clock().now() + pause);
+  return std::min(next, now + pause);
+}
+
 // The part of a report that is the same for every replica.
 pb::Report Agent::survey(LocalTime now) {
   pb::Report report;
@@ -13,6 +39,8 @@ pb::Report Agent::survey(LocalTime now) {
   encode(era_, *report.mutable_era());
   report.set_revision(revision_);
   report.set_sitting(sitting_);
+  report.set_taking_in(taking_in());
+  report.set_wants_whole(wants_whole_);
   if (!locked_) return report;
 
   const PlantTime time = clock_.plant_time(now);

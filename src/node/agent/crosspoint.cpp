@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "base/io/sabotage.h"
+#include "control/abridge.h"
 #include "control/timing.h"
 
 namespace fabric {
@@ -10,10 +11,13 @@ namespace {
 
 constexpr std::size_t kMaxHints = 8;
 
-const Take* find_same(const Timeline& timeline, const Take& take) {
-  // Entry numbers alone may repeat after a forced recovery.
-  const Take* same = timeline.find(take.entry);
-  return same != nullptr && same->key == take.key && same->place == take.place ? same : nullptr;
+using Levels = std::bitset<kMaxLevels>;
+
+Levels levels_of(const Take& take) {
+  Levels levels;
+  for (std::size_t level = 0; level < take.flows.size(); ++level)
+    levels[level] = take.flows[level] != kKeepFlow;
+  return levels;
 }
 
 }  // namespace
@@ -26,17 +30,27 @@ Crosspoint::Crosspoint(DestinationId id, const Destination& spec, MediaAccess& m
       prefetch_frames_(timing::prefetch(spec.link_offset) / frame_period(spec.rate) + 1) {}
 
 void Crosspoint::update(Timeline timeline, PlantTime now) {
-  if (timeline.revision <= timeline_.revision) return accept_vouching(timeline);
+  if (timeline.revision <= timeline_.revision) return;
 
   const FrameNumber next = media_.next_frame(id_);
   if (active_.empty()) started_ = next;
-  decltype(runs_) runs;
+  // A clock that goes back takes none out of sight.
+  FrameNumber horizon = next + prefetch_frames_;
+  if (!runs_.empty()) horizon = std::max(horizon, timeline_.takes[runs_.size() - 1].place);
+  std::size_t in_sight = 0;
+  awaits_vouching_ = false;
   for (Take& take : timeline.takes) {
-    runs.push_back(carry_over(take, now));
+    if (take.place <= horizon || take.frame != take.place) in_sight = &take - timeline.takes.data() + 1;
+    if (const Take* known = take.late ? find_same(take) : nullptr;
+        known != nullptr && known->frame == take.frame)
+      take.late = known->late;
+    awaits_vouching_ = awaits_vouching_ || take.late;
     std::erase_if(hints_, [&](const Hint& hint) { return hint.key == take.key; });
   }
-  std::vector<Run> dropped;
-  for (const Withdrawal& withdrawal : timeline.withdrawn) dropped.push_back(drop(withdrawal));
+  std::vector<Run> dropped = drop(timeline.withdrawn);
+  decltype(runs_) runs;
+  runs.reserve(in_sight);
+  for (std::size_t i = 0; i < in_sight; ++i) runs.push_back(carry_over(timeline.takes[i], now));
   timeline_ = std::move(timeline);
   runs_ = std::move(runs);
   dropped_ = std::move(dropped);
@@ -68,13 +82,24 @@ void Crosspoint::start(FrameNumber next) {
   active_.assign(first.begin(), first.end());
 }
 
-Crosspoint::Run Crosspoint::carry_over(Take& take, PlantTime now) const {
-  const Take* known = find_same(timeline_, take);
-  Run run = known != nullptr ? runs_[known - timeline_.takes.data()] : Run{};
-  if (known != nullptr && known->frame == take.frame) {
-    take.late = take.late && known->late;
-    return run;
-  }
+// Nothing happens to a take until its flows are to be fetched, so a long schedule costs a frame nothing.
+void Crosspoint::look_ahead(FrameNumber frame) {
+  while (runs_.size() < timeline_.takes.size() &&
+         timeline_.takes[runs_.size()].place - prefetch_frames_ <= frame)
+    runs_.emplace_back();
+}
+
+const Take* Crosspoint::find_same(const Take& take) const {
+  // Entry numbers alone may repeat after a forced recovery.
+  const Take* same = timeline_.find(take.entry, take.place);
+  return same != nullptr && same->key == take.key && same->place == take.place ? same : nullptr;
+}
+
+Crosspoint::Run Crosspoint::carry_over(const Take& take, PlantTime now) {
+  const Take* known = find_same(take);
+  const std::size_t was = known != nullptr ? known - timeline_.takes.data() : runs_.size();
+  Run run = was < runs_.size() ? std::move(runs_[was]) : Run{};
+  if (known != nullptr && known->frame == take.frame) return run;
   if (has_missed(run.state)) run.become(TakeState::accepted);
   run.short_of_media = run.displaced = false;
   run.lacking = kNoFlow;
@@ -83,11 +108,23 @@ Crosspoint::Run Crosspoint::carry_over(Take& take, PlantTime now) const {
   return run;
 }
 
+// Those that it knows come first, in the order that they had.
+std::vector<Crosspoint::Run> Crosspoint::drop(std::span<const Withdrawal> withdrawals) {
+  std::vector<Run> dropped;
+  dropped.reserve(withdrawals.size());
+  auto next = timeline_.withdrawn.begin();
+  for (const Withdrawal& withdrawal : withdrawals) {
+    next = std::ranges::find(next, timeline_.withdrawn.end(), withdrawal.key, &Withdrawal::key);
+    dropped.push_back(next == timeline_.withdrawn.end()
+                          ? drop(withdrawal)
+                          : std::move(dropped_[next - timeline_.withdrawn.begin()]));
+  }
+  return dropped;
+}
+
 Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) const {
-  if (const Withdrawal* known = timeline_.find_withdrawn(withdrawal.key))
-    return dropped_[known - timeline_.withdrawn.data()];
-  const std::size_t take =
-      std::ranges::find(timeline_.takes, withdrawal.key, &Take::key) - timeline_.takes.begin();
+  const std::span in_sight(timeline_.takes.data(), runs_.size());
+  const std::size_t take = std::ranges::find(in_sight, withdrawal.key, &Take::key) - in_sight.begin();
   const bool held = take < runs_.size();
   Run run = held ? runs_[take] : Run{};
   const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
@@ -96,12 +133,10 @@ Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) const {
   return run;
 }
 
-// A timely push wins, whichever comes first.
-void Crosspoint::accept_vouching(const Timeline& older) {
-  for (Take& take : timeline_.takes) {
-    const Take* same = find_same(older, take);
-    if (same != nullptr && same->frame == take.frame && !same->late) take.late = false;
-  }
+void Crosspoint::accept_vouching(const pb::Timeline& older) {
+  if (!awaits_vouching_) return;
+  fabric::accept_vouching(older, timeline_);
+  awaits_vouching_ = std::ranges::any_of(timeline_.takes, &Take::late);
 }
 
 void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue) {
@@ -127,6 +162,7 @@ void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_be
 
 RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
   if (active_.empty()) return {};
+  look_ahead(frame);
   bool wait = std::ranges::any_of(
       hints_, [&](const Hint& hint) { return hint.from <= frame && frame <= hint.wait_until; });
   bool cuts = false;
@@ -143,6 +179,7 @@ RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
 
 // A source that has made a take miss once is not waited for again.
 bool Crosspoint::awaits_take(FrameNumber frame) {
+  look_ahead(frame);
   for (std::size_t i = 0; !active_.empty() && i < runs_.size(); ++i) {
     if (fires_on(i, frame) && !runs_[i].starved_since) return !prepare_cut(frame, true);
   }
@@ -217,6 +254,7 @@ Nanos Crosspoint::starved(std::size_t take) const {
 }
 
 void Crosspoint::played(FrameNumber frame) {
+  look_ahead(frame);
   if (frame == cut_frame_) note_cut(frame);
   for (Run& run : runs_) {
     if (run.state == TakeState::resumed) run.frame = std::min(run.frame, frame);
@@ -238,7 +276,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
   // A repair is credited only with the changes that no take of this frame accounts for.
   std::stable_partition(firing.begin(), firing.end(),
                         [&](std::size_t i) { return !timeline_.takes[i].repair; });
-  std::bitset<kMaxLevels> credited;
+  Levels credited;
   for (const std::size_t i : firing) {
     Run& run = runs_[i];
     run.from = run.to = own_levels(i);
@@ -276,18 +314,25 @@ bool Crosspoint::is_inherited(std::size_t level) const {
   return active_[level] != timeline_.base[level];  // by one that has since been withdrawn
 }
 
+// From the last take to the first, keeping what `superseded` would work out afresh for each.
 void Crosspoint::note_misses(FrameNumber next) {
-  for (std::size_t i = 0; i < runs_.size(); ++i) {
+  Levels fired;   // set by later takes that have
+  Levels passed;  // by those, or by ones that were first named for a frame before `next`
+  for (std::size_t i = runs_.size(); i-- > 0;) {
+    const Take& take = timeline_.takes[i];
     Run& run = runs_[i];
-    if (has_fired(i)) continue;
-    if (timeline_.takes[i].frame < next && superseded(i)) {
-      run.become(unplayed(i));
-      continue;
+    const Levels own = levels_of(take);
+    const auto is_left_nothing = [&](Levels later) {
+      return take.repair ? !astray() : (own & ~later).none();
+    };
+    if (!has_fired(i) && take.frame < next && is_left_nothing(fired)) run.become(unplayed(i));
+    if (take.frame < next && run.state == TakeState::accepted) miss(i);
+    if (has_missed(run.state)) {
+      const TakeState missing = is_left_nothing(passed) ? TakeState::overtaken : TakeState::missed;
+      if (run.state != missing) run.become(missing);
     }
-    if (timeline_.takes[i].frame < next && run.state == TakeState::accepted) miss(i);
-    if (!has_missed(run.state)) continue;
-    const TakeState missing = superseded(i, next) ? TakeState::overtaken : TakeState::missed;
-    if (run.state != missing) run.become(missing);
+    if (has_fired(i)) fired |= own;
+    if (has_fired(i) || take.place < next) passed |= own;
   }
 }
 
@@ -307,7 +352,7 @@ TakeState Crosspoint::unplayed(std::size_t take) const {
 // `before`. One that has not fired may yet fail, and then this one is wanted after all.
 Flows Crosspoint::own_levels(std::size_t take, FrameNumber before) const {
   Flows left = timeline_.takes[take].flows;
-  for (std::size_t later = take + 1; later < runs_.size(); ++later) {
+  for (std::size_t later = take + 1; later < runs_.size() && !keeps_all(left); ++later) {
     if (has_fired(later) || timeline_.takes[later].place < before)
       strike_out(left, timeline_.takes[later].flows);
   }
@@ -330,6 +375,7 @@ bool Crosspoint::astray() const { return !std::ranges::equal(active_, expected()
 
 void Crosspoint::adjust_holds() {
   const FrameNumber next = media_.next_frame(id_);
+  look_ahead(next);
   for (Hold& held : holds_) held.needed = false;
   const auto hold_all = [&](const auto& flows, FrameNumber from) {
     for (FlowId flow : flows) hold(flow, std::max(from, next));
@@ -371,7 +417,7 @@ FrameNumber Crosspoint::attention() const {
   if (!hints_.empty() || is_resuming()) return {};
   const FrameNumber next = media_.next_frame(id_);
   FrameNumber soonest = kNever;
-  for (std::size_t i = 0; i < runs_.size(); ++i) {
+  for (std::size_t i = 0; i < std::min(runs_.size() + 1, timeline_.takes.size()); ++i) {
     if (has_fired(i)) continue;
     const Take& take = timeline_.takes[i];
     const FrameNumber prefetch = take.place - prefetch_frames_;

@@ -26,6 +26,7 @@ class Crosspoint {
   Crosspoint(DestinationId id, const Destination& spec, MediaAccess& media, TakeCounts& counts);
 
   void update(Timeline timeline, PlantTime now = {});
+  void accept_vouching(const pb::Timeline& older);  // a timely push wins, whichever comes first
   void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {});
   void forget_revision() { timeline_.revision = 0; }
 
@@ -43,7 +44,9 @@ class Crosspoint {
   DestinationId id() const { return id_; }
   const Route* active() const { return active_.empty() ? nullptr : &active_; }
   const Timeline& timeline() const { return timeline_; }
-  bool has_fired(std::size_t take) const { return is_over(runs_[take].state); }
+  bool has_fired(std::size_t take) const { return take < runs_.size() && is_over(runs_[take].state); }
+  bool awaits_vouching() const { return awaits_vouching_; }
+  std::size_t in_sight() const { return runs_.size(); }  // takes: its other work does not grow with the rest
   bool needs_new_frame() const;
   void report(pb::Report& report) const;  // in crosspoint_report.cpp
 
@@ -84,14 +87,16 @@ class Crosspoint {
     bool needed = false;
   };
 
-  Run carry_over(Take& take, PlantTime now) const;
+  const Take* find_same(const Take& take) const;
+  Run carry_over(const Take& take, PlantTime now);
+  std::vector<Run> drop(std::span<const Withdrawal> withdrawals);
   Run drop(const Withdrawal& withdrawal) const;
   void start(FrameNumber next);
   void note_cut(FrameNumber frame);
   bool is_resuming() const;
   bool is_inherited(std::size_t level) const;
   bool predates_start(std::size_t take) const { return timeline_.takes[take].place < started_; }
-  void accept_vouching(const Timeline& older);
+  void look_ahead(FrameNumber frame);
   bool fires_on(std::size_t take, FrameNumber frame) const;
   bool prepare_cut(FrameNumber frame, bool last_chance);
   bool leave_out_starved();
@@ -115,7 +120,7 @@ class Crosspoint {
   std::int64_t prefetch_frames_;
 
   Timeline timeline_;
-  boost::container::small_vector<Run, 1> runs_;  // one a take
+  boost::container::small_vector<Run, 1> runs_;  // one for each take, as far as those in sight
   std::vector<Run> dropped_;                     // one a withdrawal
   std::vector<Hint> hints_;
   std::vector<Hold> holds_;
@@ -123,8 +128,9 @@ class Crosspoint {
   Route cut_;  // as chosen for `cut_frame_`
   FrameNumber cut_frame_ = kNever;
   bool lost_a_take_ = false;
-  FrameNumber started_;  // an earlier run of this node may have output the frames before it
-  FrameNumber starts_;   // the first frame that its first route is fetched for
+  bool awaits_vouching_ = false;  // some take is marked late
+  FrameNumber started_;           // an earlier run of this node may have output the frames before it
+  FrameNumber starts_;            // the first frame that its first route is fetched for
 };
 
 }  // namespace fabric

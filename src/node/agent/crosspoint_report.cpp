@@ -17,6 +17,9 @@ bool as_foretold(const Take& take, const Flows& before, const Flows& from, const
 }  // namespace
 
 void Crosspoint::report(pb::Report& report) const {
+  const auto leave_open = [&](FrameNumber frame) {
+    report.set_decided_through(std::min(report.decided_through(), epoch_ns(due_at(spec_, frame)) - 1));
+  };
   Flows before = timeline_.base;
   for (std::size_t i = 0; i < runs_.size(); ++i) {
     const Take& take = timeline_.takes[i];
@@ -33,8 +36,7 @@ void Crosspoint::report(pb::Report& report) const {
     }
     const bool undecided =
         run.state == TakeState::accepted || (run.state == TakeState::resumed && run.frame == kNever);
-    if (undecided)
-      report.set_decided_through(std::min(report.decided_through(), epoch_ns(due_at(spec_, take.frame)) - 1));
+    if (undecided) leave_open(take.frame);
     // A replica that has yet to apply a take's new frame would read silence as a cut on the old one.
     if (plain || (undecided && take.frame == take.place)) continue;
     pb::TakeReport& word = add_word(take.key, undecided ? Run{} : run, report);
@@ -42,6 +44,7 @@ void Crosspoint::report(pb::Report& report) const {
     if (run.state == TakeState::missed && run.short_of_media) word.set_starved(starved(i).count());
     if (run.state == TakeState::missed) explain_miss(i, *word.mutable_miss());
   }
+  if (runs_.size() < timeline_.takes.size()) leave_open(timeline_.takes[runs_.size()].place);
   for (std::size_t i = 0; i < dropped_.size(); ++i) {
     if (dropped_[i].state != TakeState::cancelled) add_word(timeline_.withdrawn[i].key, dropped_[i], report);
   }

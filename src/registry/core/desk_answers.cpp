@@ -94,6 +94,7 @@ bool Desk::awaits_nodes(const Stopping& stopping) const {
     return std::ranges::any_of(record->result.routes, std::bind_front(&Desk::is_unheard, this));
   std::set<std::string_view> wholes;
   return std::ranges::any_of(record->result.stopped, [&](const Stoppage& each) {
+    if (each.state == TakeState::cancelled) return false;
     if (each.whole && !wholes.insert(each.salvo).second) return false;
     const auto salvo = context_.state.history().record(digest(each.salvo));
     if (!salvo || each.place >= salvo->result.routes.size()) return false;

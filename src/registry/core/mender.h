@@ -17,6 +17,7 @@ class Mender {
  private:
   static constexpr Nanos kProbeRepeat = 10ms;
   static constexpr int kMaxReportsAtOnce = 2'000;  // in one entry
+  static constexpr std::size_t kConfirmationsAtOnce = 4'096;
 
   static constexpr std::size_t kMostAmending = 32;  // salvos, at once
 
@@ -56,7 +57,8 @@ class Mender {
   SteadyTime next_probe_;
   SteadyTime next_look_;  // at misses
   std::set<SalvoKey> amending_;
-  std::set<SalvoKey> confirming_;
+  std::set<DestinationId> confirming_;
+  std::size_t confirmations_ = 0;  // for those
   bool repairing_ = false;
   int settling_ = 0;  // entries
   DestinationId settle_from_ = 0;

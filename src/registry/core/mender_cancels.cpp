@@ -70,28 +70,46 @@ bool Mender::may_be_recalled(SalvoKey key) const {
   return salvo && salvo->result.require_all;
 }
 
+// Each destination's withdrawals are confirmed in their order, and one entry serves many salvos.
 void Mender::confirm_cancels() {
-  std::map<SalvoKey, pb::Entry> entries;
-  for (DestinationId id : context_.state.in_doubt()) {
-    for (const Withdrawal& withdrawal : context_.state.timeline(id).withdrawn) {
-      const NodeWord word = context_.evidence.takes().of(context_.plant, context_.era(), id, withdrawal);
-      if (word.state == TakeState::withdrawn || confirming_.contains(withdrawal.key)) continue;
-      pb::AmendEntry& amend = *entries[withdrawal.key].mutable_amend();
-      amend.set_key(withdrawal.key);
-      if (word.report != nullptr && amend.confirmed_size() >= kMaxReportsAtOnce) continue;
+  if (confirmations_ >= kConfirmationsAtOnce) return;
+  const auto word_of = [&](DestinationId id, const Withdrawal& withdrawal) {
+    return context_.evidence.takes().of(context_.plant, context_.era(), id, withdrawal);
+  };
+  std::vector<DestinationId> heard;
+  for (const DestinationId id : context_.state.in_doubt()) {
+    if (!confirming_.contains(id) &&
+        word_of(id, context_.state.timeline(id).withdrawn.front()).state != TakeState::withdrawn)
+      heard.push_back(id);
+  }
+  if (heard.empty()) return;
+
+  pb::Entry entry;
+  pb::AmendEntry& amend = *entry.mutable_amend();
+  const std::size_t share = std::max<std::size_t>(kConfirmationsAtOnce / heard.size(), 1);
+  int reports = 0;
+  for (const DestinationId id : heard) {
+    const std::span withdrawn(context_.state.timeline(id).withdrawn);
+    for (const Withdrawal& withdrawal : withdrawn.first(std::min(share, withdrawn.size()))) {
+      const NodeWord word = word_of(id, withdrawal);
+      if (word.state == TakeState::withdrawn || (word.report != nullptr && ++reports > kMaxReportsAtOnce))
+        break;
       pb::TakeReport& report = *amend.add_confirmed();
       if (word.report != nullptr) report = *word.report;
       report.set_destination(id);
+      report.set_key(withdrawal.key);
       report.set_state(static_cast<std::uint32_t>(word.state));
     }
   }
-  for (auto& [key, entry] : entries) {
-    const auto again = [this, salvo = key] {
-      confirming_.erase(salvo);
-      news_ = true;
-    };
-    if (leader_.propose(entry, again)) confirming_.insert(key);
-  }
+  const std::size_t count = amend.confirmed_size();
+  const auto again = [this, heard, count] {
+    for (const DestinationId id : heard) confirming_.erase(id);
+    confirmations_ -= count;
+    news_ = true;
+  };
+  if (!leader_.propose(entry, again)) return;
+  confirming_.insert(heard.begin(), heard.end());
+  confirmations_ += count;
 }
 
 }  // namespace fabric::registry

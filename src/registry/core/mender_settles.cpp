@@ -54,19 +54,18 @@ std::span<const Take> Mender::finished_takes(DestinationId id) const {
   const Timeline& timeline = context_.state.timeline(id);
   const auto& takes = timeline.takes;
   if (under_way_.is_locking(id)) return {takes.data(), 0};
+  PlantTime first_withdrawn = PlantTime::max();
+  for (const Withdrawal& each : timeline.withdrawn) first_withdrawn = std::min(first_withdrawn, each.due);
   auto end = std::ranges::find_if(takes, [&](const Take& take) {
-    const auto came_before = [&](const Withdrawal& each) {
-      return each.due <= due_at(destination, take.frame);
-    };
     // A node whose clock is ahead fires early, while a take may still be placed before that one.
     return due_at(destination, take.place) > context_.time() || !is_over(word_on(id, take).state) ||
            may_be_recalled(take.key) || amending_.contains(take.key) ||
-           std::ranges::any_of(timeline.withdrawn, came_before);
+           first_withdrawn <= due_at(destination, take.frame);
   });
   for (auto take = end; take != takes.begin();) {
     if (has_aired(word_on(id, *--take).state)) continue;
     Flows left = take->flows;
-    for (auto later = take + 1; later != end; ++later) strike_out(left, later->flows);
+    for (auto later = take + 1; later != end && !keeps_all(left); ++later) strike_out(left, later->flows);
     if (!keeps_all(left) || under_way_.is_locking_any())
       end = take;  // a lock elsewhere may stop a whole salvo
   }

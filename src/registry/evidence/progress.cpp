@@ -6,7 +6,7 @@ namespace fabric {
 
 const Take* StatusSnapshot::find_take(const registry::Record& salvo, const RouteResult& route) const {
   if (!is_pending(route.state) || route.destination >= contents_.timelines.size()) return nullptr;
-  return contents_.timelines[route.destination]->find(salvo.entry);
+  return contents_.timelines[route.destination]->find(salvo.entry, route.frame);
 }
 
 registry::NodeWord StatusSnapshot::word_on(DestinationId destination, const Take& take) const {

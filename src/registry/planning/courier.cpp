@@ -3,6 +3,7 @@
 #include <boost/container/flat_set.hpp>
 
 #include "base/io/sabotage.h"
+#include "control/abridge.h"
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
@@ -154,8 +155,9 @@ void Courier::push(const pb::Entry& applied, const std::vector<DestinationId>& c
       waiting_.push_back(node);
       gathered.since = std::exchange(revisions_[node], revision);
       gathered.heading = heading;
+      gathered.entries = 1;
     }
-    revisions_[node] = revision;
+    if (std::exchange(revisions_[node], revision) != revision) ++gathered.entries;
     gathered.destinations.push_back(destination);
   }
   if (!gathers) send_gathered();
@@ -183,6 +185,11 @@ void Courier::send_gathered() {
     Gathered& gathered = gathered_[node];
     std::erase_if(gathered.destinations,
                   [&](DestinationId id) { return context_.plant.destinations[id].removed; });
+    if (gathered.entries > 1) {
+      std::ranges::sort(gathered.destinations);
+      gathered.destinations.erase(std::unique(gathered.destinations.begin(), gathered.destinations.end()),
+                                  gathered.destinations.end());
+    }
     for (const DestinationId id : gathered.destinations) context_.state.expect_takes(id);
     if (context_.in_service()) send(node, gathered.since, gathered.destinations, gathered.heading);
     gathered.destinations.clear();
@@ -191,7 +198,9 @@ void Courier::send_gathered() {
 }
 
 void Courier::catch_up(ProcessId node, const pb::Report& report) {
-  const Revision has = decode(report.era()) == context_.era() ? report.revision() : 0;
+  const Revision has =
+      decode(report.era()) == context_.era() ? std::max(report.revision(), report.taking_in()) : 0;
+  wants_whole_[node] = report.wants_whole();
   if (!report.locked() || has >= revisions_[node]) return;
   std::vector<DestinationId> lacking;
   for (DestinationId destination : context_.plant.processes[node].destinations) {
@@ -210,12 +219,13 @@ void Courier::send(ProcessId node, Revision since, std::span<const DestinationId
   push.set_since(since);
   push.set_revision(revisions_[node]);
   push.set_sitting(context_.sittings.of(revisions_[node]));
+  Pooled<pb::Timeline> timeline;
   for (DestinationId destination : destinations) {
-    const Timeline& timeline = context_.state.timeline(destination);
-    pb::Timeline& out = *push.add_timelines();
-    encode(destination, timeline, out);
-    for (int i = 0; i < out.takes_size(); ++i)
-      out.mutable_takes(i)->set_late(is_late(destination, timeline.takes[i]));
+    timeline->Clear();
+    abridge(
+        destination, context_.state.timeline(destination), wants_whole_[node] ? 0 : since,
+        [&](const Take& take) { return is_late(destination, take); }, *timeline);
+    timeline->SerializeToString(push.add_timelines());
   }
   if (const auto& settings = settings_of(node); settings.revision > since) {
     for (const auto& [key, setting] : settings.by_key) {

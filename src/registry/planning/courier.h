@@ -16,6 +16,7 @@ class Courier {
   void take_edition() {
     revisions_.resize(context_.plant.processes.size());
     gathered_.resize(context_.plant.processes.size());
+    wants_whole_.resize(context_.plant.processes.size());
   }
 
   // Sends the edition that this replica runs, to a process that runs an earlier one.
@@ -44,6 +45,7 @@ class Courier {
   // One node's next push. Its node times only the first salvo in it.
   struct Gathered {
     Revision since = 0;
+    int entries = 0;
     pb::Push heading;
     std::vector<DestinationId> destinations;
   };
@@ -63,6 +65,7 @@ class Courier {
   std::vector<ProcessId> waiting_;  // the nodes that have any
   SteadyTime send_by_ = SteadyTime::max();
   std::vector<Revision> revisions_;  // by node: of the last entry that changed one of its timelines
+  std::vector<bool> wants_whole_;    // by node: it could not fill out an abridged one
 
   std::deque<std::pair<SalvoKey, PlantTime>> hinted_;  // lately by the leader, and by when they had left
 

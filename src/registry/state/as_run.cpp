@@ -23,10 +23,15 @@ void note_airing(RouteResult& route, const pb::TakeReport& report) {
 }  // namespace
 
 std::vector<LevelChange> foresee(const Timeline& timeline, const Take& take) {
-  Flows before = timeline.base;
-  for (const Take* earlier = timeline.takes.data(); earlier != &take; ++earlier)
-    overlay(before, earlier->flows);
-  return level_changes(before, take.flows);
+  std::vector<LevelChange> levels = level_changes(timeline.base, take.flows);
+  for (LevelChange& change : levels) {
+    for (const Take* earlier = &take; earlier != timeline.takes.data();) {
+      if ((--earlier)->flows[change.level] == kKeepFlow) continue;
+      change.from = earlier->flows[change.level];
+      break;
+    }
+  }
+  return levels;
 }
 
 std::vector<LevelChange> level_changes(const Flows& before, const Flows& flows) {

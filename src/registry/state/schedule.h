@@ -44,6 +44,9 @@ class Schedule {
   bool holds(DestinationId destination, Revision entry) const {
     return destination < size() && (*this)[destination].find(entry) != nullptr;
   }
+  const Take* find(const RouteResult& route, Revision entry) const {
+    return route.destination < size() ? (*this)[route.destination].find(entry, route.frame) : nullptr;
+  }
   const Timelines& timelines() const { return timelines_; }
   Timelines freeze() { return timelines_.freeze(); }
   const DestinationSet& busy() const { return busy_; }                   // those with takes

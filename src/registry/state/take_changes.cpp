@@ -29,7 +29,8 @@ NodeWord word_in(const pb::TakeReport& report) {
 
 Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   if (entry.renamed_size() != entry.frames_size()) throw FormatError();
-  for (const pb::TakeReport& report : entry.confirmed()) confirm(entry.key(), report);
+  for (const pb::TakeReport& report : entry.confirmed())
+    confirm(report.key() != 0 ? report.key() : entry.key(), report);
   Record* record = drafts_.record(entry.key());
   if (record == nullptr) return commit();
   for (RouteResult& route : record->result.routes) fail_if_undelivered(entry, route);
@@ -37,7 +38,7 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   const auto amend = [&](DestinationId destination, auto change) {
     RouteResult* route = drafts_.take(record->key, destination);
     const auto apply = [&](Timeline& timeline, auto take) { change(*route, timeline, take); };
-    if (route != nullptr && is_pending(route->state)) change_take(destination, record->entry, apply);
+    if (route != nullptr && is_pending(route->state)) change_take(*route, record->entry, apply);
   };
   for (int i = 0; i < entry.renamed_size(); ++i) {
     amend(entry.renamed(i), [&](RouteResult& route, Timeline& timeline, auto take) {
@@ -74,9 +75,11 @@ void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
   if (!schedule_.in_doubt().contains(destination) ||
       !may_become(Holder::log, TakeState::withdrawn, word.state))
     return;
-  if (schedule_[destination].find_withdrawn(key) == nullptr) return;
+  const Withdrawal* withdrawal = schedule_[destination].find_withdrawn(key);
+  if (withdrawal == nullptr) return;
+  const std::ptrdiff_t at = withdrawal - schedule_[destination].withdrawn.data();
   schedule_.edit(destination, [&](Timeline& timeline) {
-    std::erase_if(timeline.withdrawn, [&](const Withdrawal& each) { return each.key == key; });
+    timeline.withdrawn.erase(timeline.withdrawn.begin() + at);
     timeline.revision = revision_;
   });
   changed_.push_back(destination);
@@ -190,7 +193,17 @@ void TakeChanges::rebase(const std::map<DestinationId, Flows>& routes, PlantTime
 }
 
 Changed TakeChanges::commit() {
-  for (Record* drafted : drafts_.finish()) {
+  std::ranges::sort(changed_);
+  changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
+  for (const DestinationId destination : changed_) {
+    if (!has_gaps_) break;
+    schedule_.edit(destination, [](Timeline& timeline) {
+      const auto gaps = std::ranges::remove(timeline.takes, kGap, &Take::entry);
+      timeline.takes.erase(gaps.begin(), gaps.end());
+    });
+  }
+  const std::vector<Record*> records = drafts_.finish();
+  for (Record* drafted : records) {
     Record& record = *drafted;
     const SalvoKey key = record.key;
     std::erase_if(record.closed_by, [&, salvo = key](const auto& each) {
@@ -202,8 +215,8 @@ Changed TakeChanges::commit() {
     } else {
       closing_.insert(key);
     }
-    update_locks(record);
   }
+  update_locks(records);
   return std::exchange(changed_, {});
 }
 

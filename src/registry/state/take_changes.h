@@ -27,6 +27,9 @@ class TakeChanges {
   Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);
 
  private:
+  // The entry of a take that has been withdrawn, until `commit` closes all the gaps in its timeline at once.
+  static constexpr Revision kGap = 0;
+
   using Waiting = std::map<SalvoKey, std::map<std::pair<DestinationId, std::string>, std::uint32_t>>;
 
   void confirm(SalvoKey key, const pb::TakeReport& report);
@@ -41,17 +44,19 @@ class TakeChanges {
   void withdraw_closing(const pb::AmendEntry& entry, Record& record);
   std::string cause_for_all(const RouteResult& stopped, const std::string& cause) const;
   void drop_settings_if_void(const Record& record);
-  void update_locks(const Record& salvo);
+  void update_locks(std::span<Record* const> salvos);
 
   // Calls `change(timeline, take)` if the timeline has a take from `entry`. Its node is then to be told.
   template <class Change>
-  void change_take(DestinationId destination, Revision entry, Change change) {
-    if (!schedule_.holds(destination, entry)) return;
-    schedule_.edit(destination, [&](Timeline& timeline) {
-      change(timeline, std::ranges::find(timeline.takes, entry, &Take::entry));
+  void change_take(const RouteResult& route, Revision entry, Change change) {
+    const Take* take = schedule_.find(route, entry);
+    if (take == nullptr) return;
+    const std::ptrdiff_t at = take - schedule_[route.destination].takes.data();
+    schedule_.edit(route.destination, [&](Timeline& timeline) {
+      change(timeline, timeline.takes.begin() + at);
       timeline.revision = revision_;
     });
-    changed_.push_back(destination);
+    changed_.push_back(route.destination);
   }
 
   Schedule& schedule_;
@@ -61,6 +66,7 @@ class TakeChanges {
   Revision revision_;
   Drafts drafts_{history_};
   Changed changed_;
+  bool has_gaps_ = false;
 };
 
 }  // namespace fabric::registry

@@ -24,12 +24,16 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
     return destination < plant.destinations.size() && plant.destinations[destination].node == from;
   };
   OfNode said{decode(report.era()), report.revision(), decode_time(report.decided_through())};
-  said.takes.reserve(report.takes_size());
+  std::vector<const pb::TakeReport*> in_order;
   for (const pb::TakeReport& take : report.takes()) {
     if (!its_own(take.destination())) continue;
     if (!is_well_formed(plant, take)) return;  // leaving it out would say that it cut
-    said.takes[{take.destination(), take.key()}] = take;
+    in_order.push_back(&take);
   }
+  const auto which = [](const pb::TakeReport* take) { return std::pair(take->destination(), take->key()); };
+  std::ranges::sort(in_order, {}, which);
+  said.takes.reserve(in_order.size());
+  for (const pb::TakeReport* take : in_order) said.takes.emplace_hint(said.takes.end(), which(take), *take);
   for (const pb::Stray& stray : report.strays()) {
     if (its_own(stray.destination())) said.strays.push_back(stray);
   }

@@ -20,25 +20,50 @@ std::optional<TakeState> worst_doubt(const SalvoResult& salvo) {
   return std::nullopt;
 }
 
-// Brings what a lock says of one salvo up to date. A take that ended by itself is no news.
-void follow_salvo(SalvoResult& lock, const SalvoResult& salvo) {
-  const auto doubt = worst_doubt(salvo);
-  const bool partly_aired = has_partly_aired(salvo);
-  const bool goes_on = std::ranges::any_of(salvo.routes, stands, &RouteResult::state);
-  for (Stoppage& each : lock.stopped) {
-    if (each.salvo != salvo.id || each.place >= salvo.routes.size()) continue;
-    each.state = salvo.routes[each.place].state;
-    each.whole = each.whole && !partly_aired && each.state != TakeState::accepted &&
-                 !(goes_on && is_called_off(each.state));
-    if (each.whole && doubt && each.state == TakeState::cancelled) each.state = *doubt;
+// What a lock says of the salvos that it met, as they now stand.
+class Following {
+ public:
+  void add(const SalvoResult& salvo) {
+    salvos_[salvo.id] = {&salvo, worst_doubt(salvo), has_partly_aired(salvo),
+                         std::ranges::any_of(salvo.routes, stands, &RouteResult::state)};
   }
-  std::erase_if(lock.stopped, [&](const Stoppage& each) {
-    if (each.salvo != salvo.id || each.place >= salvo.routes.size()) return false;
-    if (is_one_of(each.state, {TakeState::cut, TakeState::accepted}))
-      return salvo.time < lock.asked && !salvo.routes[each.place].renamed;
-    return is_one_of(each.state, {TakeState::replaced, TakeState::unknown, TakeState::failed});
-  });
-}
+
+  // A take that ended by itself is no news.
+  void update(SalvoResult& lock) const {
+    for (Stoppage& each : lock.stopped) {
+      const Salvo* salvo = find(each);
+      if (salvo == nullptr) continue;
+      each.state = salvo->result->routes[each.place].state;
+      each.whole = each.whole && !salvo->partly_aired && each.state != TakeState::accepted &&
+                   !(salvo->goes_on && is_called_off(each.state));
+      if (each.whole && salvo->doubt && each.state == TakeState::cancelled) each.state = *salvo->doubt;
+    }
+    std::erase_if(lock.stopped, [&](const Stoppage& each) {
+      const bool went_on = is_one_of(each.state, {TakeState::cut, TakeState::accepted});
+      if (!went_on && !is_one_of(each.state, {TakeState::replaced, TakeState::unknown, TakeState::failed}))
+        return false;
+      const Salvo* salvo = find(each);
+      return salvo != nullptr &&
+             (!went_on || (salvo->result->time < lock.asked && !salvo->result->routes[each.place].renamed));
+    });
+  }
+
+ private:
+  struct Salvo {
+    const SalvoResult* result = nullptr;
+    std::optional<TakeState> doubt;
+    bool partly_aired = false;
+    bool goes_on = false;
+  };
+
+  const Salvo* find(const Stoppage& stoppage) const {
+    const auto found = salvos_.find(stoppage.salvo);
+    return found != salvos_.end() && stoppage.place < found->second.result->routes.size() ? &found->second
+                                                                                          : nullptr;
+  }
+
+  boost::unordered_flat_map<std::string_view, Salvo> salvos_;  // by id
+};
 
 }  // namespace
 
@@ -78,13 +103,14 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   const PlantTime from = decode_time(entry.binds_from());
   const PlantTime relays_from =
       result.asked + 2 * timing::kRelayLead;  // a device may hold a nearer one already
+  Following following;
   for (const auto& [key, locked] : find_waiting(entry, result)) {
     Record* record = drafts_.record(key);
     if (record == nullptr) continue;
     SalvoResult& salvo = record->result;
     const auto is_near = [&](const RouteResult& route) {
       if (route.destination == kNoDestination) return salvo.time < relays_from;
-      const Take* take = schedule_[route.destination].find(record->entry);
+      const Take* take = schedule_.find(route, record->entry);
       return salvo.time < from || (take != nullptr && take->immediate);
     };
     const bool whole =
@@ -112,12 +138,11 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
     }
     record->closes_whole = record->closes_whole || under_way;
     record->locks.push_back(digest(result.id));
-    follow_salvo(result, salvo);
+    following.add(salvo);
     drop_settings_if_void(*record);
   }
+  following.update(result);
   std::ranges::stable_sort(result.stopped, {}, &Stoppage::route);
-  std::ranges::sort(changed_);
-  changed_.erase(std::unique(changed_.begin(), changed_.end()), changed_.end());
   return commit();
 }
 
@@ -170,9 +195,11 @@ void TakeChanges::withdraw(const Record& record, RouteResult& route, const std::
     route.reason = cause;
     route.levels = foresee(timeline, *take);
     timeline.withdrawn.push_back({record.key, schedule_.due(route.destination, take->place), revision_});
-    timeline.takes.erase(take);
+    take->entry = kGap;
+    std::ranges::fill(take->flows, kKeepFlow);
+    has_gaps_ = true;
   };
-  change_take(route.destination, record.entry, remove);
+  change_take(route, record.entry, remove);
 }
 
 void TakeChanges::drop_settings_if_void(const Record& record) {
@@ -180,14 +207,14 @@ void TakeChanges::drop_settings_if_void(const Record& record) {
     settings_.cancel(record.key, revision_);
 }
 
-void TakeChanges::update_locks(const Record& salvo) {
-  for (const SalvoKey key : salvo.locks) {
-    const auto found = history_.record(key);
-    if (!found) continue;
-    Record lock = *found;
-    follow_salvo(lock.result, salvo.result);
-    history_.put(std::move(lock));
+void TakeChanges::update_locks(std::span<Record* const> salvos) {
+  std::map<SalvoKey, Following> locks;
+  for (const Record* salvo : salvos) {
+    for (const SalvoKey key : salvo->locks) {
+      if (history_.record(key)) locks[key].add(salvo->result);
+    }
   }
+  for (const auto& [key, following] : locks) following.update(history_.edit(key)->result);
 }
 
 }  // namespace fabric::registry

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "control/abridge.h"
 #include "control/codec.h"
 
 namespace fabric {
@@ -34,7 +35,11 @@ class Takes : public testing::Test, private MediaAccess {
   }
 
   void push(std::initializer_list<Take> takes, Revision revision = 0) {
-    crosspoint.update({.revision = revision != 0 ? revision : ++revision_, .base = {0, 1}, .takes = takes});
+    Timeline timeline{.revision = revision != 0 ? revision : ++revision_, .base = {0, 1}, .takes = takes};
+    pb::Timeline message;
+    abridge(0, timeline, 0, &Take::late, message);
+    timeline.revision > crosspoint.timeline().revision ? crosspoint.update(timeline)
+                                                       : crosspoint.accept_vouching(message);
     crosspoint.adjust_holds();
   }
 

@@ -1,0 +1,126 @@
+// How a node takes in what the replicas push.
+#include "control/abridge.h"
+#include "control/codec.h"
+#include "node/agent/agent.h"
+
+namespace fabric {
+
+void Agent::take_in_pushes(LocalTime now) {
+  while (!pushes_.empty() && work_ < kWorkInATurn) {
+    if (!clock_.locked() || take_in(clock_.plant_time(now), pushes_.front())) pushes_.pop_front();
+  }
+}
+
+// Returns whether it is done with the push.
+bool Agent::take_in(PlantTime now, Pushes::Waiting& waiting) {
+  const pb::Push& push = waiting.push;
+  if (!std::exchange(waiting.begun, true)) {
+    if (!enter_era(push)) return true;
+    // One entry's push may be old news from a replica that is catching up, and is no route to start on.
+    if (revision_ == 0 && push.since() > 0) {
+      contacts_.report_by({});
+      return true;
+    }
+    waiting.first_word = arrivals_.on_push(now, waiting.from, push);
+    // Another replica's copy can only vouch for a frame.
+    if (push.revision() <= revision_ && awaiting_vouching_ == 0) return true;
+  } else {
+    waiting.first_word = false;  // another salvo's hint may have come since
+  }
+  for (Pooled<pb::Timeline> message; waiting.taken < push.timelines_size(); ++waiting.taken) {
+    if (work_ >= kWorkInATurn) return false;
+    work_ += push.timelines(waiting.taken).size();
+    if (!message.parse(push.timelines(waiting.taken)) || !take_in(now, *message, waiting)) {
+      ++malformed_;
+      return true;
+    }
+  }
+  finish(waiting);
+  return true;
+}
+
+// Returns whether the timeline was sound.
+bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting& waiting) {
+  const DestinationId destination = message.destination();
+  if (!is_mine(destination)) return false;
+  const std::uint32_t slot = slots_[destination];
+  Crosspoint& crosspoint = crosspoints_[slot];
+  waiting.withdraws = waiting.withdraws || !message.withdrawn().empty();
+  if (message.revision() <= crosspoint.timeline().revision) {
+    crosspoint.accept_vouching(message);
+    follow_vouching(slot);
+  } else if (std::optional<Timeline> timeline = fill_out(message, crosspoint.timeline())) {
+    const auto sound_take = [&](const pb::Take& take) {
+      return is_sound(destination, decode_flows(take.flows()));
+    };
+    if (!is_sound(destination, timeline->base) || std::ranges::count(timeline->base, kKeepFlow) != 0 ||
+        !std::ranges::all_of(message.takes(), sound_take))
+      return false;
+    crosspoint.update(std::move(*timeline), now);
+    refresh(slot);
+    work_ += kWorkForATake * (crosspoint.in_sight() + crosspoint.timeline().withdrawn.size());
+  } else {
+    waiting.incomplete = true;
+  }
+  if (!waiting.first_word) return true;
+  const auto& takes = crosspoint.timeline().takes;
+  if (const auto take = std::ranges::find(takes, waiting.push.salvo(), &Take::key); take != takes.end())
+    arrivals_.await(destination, take->flows, take->frame);
+  return true;
+}
+
+void Agent::finish(const Pushes::Waiting& waiting) {
+  const pb::Push& push = waiting.push;
+  for (const pb::Setting& setting : push.settings()) keep(setting);
+  const bool follows = push.since() <= revision_;
+  if (follows && push.revision() > revision_) {
+    wants_whole_ = waiting.incomplete;
+    if (!waiting.incomplete) std::tie(revision_, sitting_) = std::pair(push.revision(), push.sitting());
+  }
+  // The report fetches what it lacks, and a cancel's answer waits for it.
+  if (!follows || waiting.incomplete || waiting.withdraws) hurry_report({});
+}
+
+// The revision that it will have once it is done with the push in hand.
+Revision Agent::taking_in() {
+  if (pushes_.empty()) return 0;
+  const Pushes::Waiting& waiting = pushes_.front();
+  return waiting.begun && !waiting.incomplete && waiting.push.since() <= revision_ ? waiting.push.revision()
+                                                                                   : 0;
+}
+
+void Agent::follow_vouching(std::size_t slot) {
+  const bool awaits = crosspoints_[slot].awaits_vouching();
+  if (std::exchange(lines_[slot].awaits_vouching, awaits) != awaits) awaiting_vouching_ += awaits ? 1 : -1;
+}
+
+// A new era starts with a push of everything, and an old epoch never comes back.
+bool Agent::enter_era(const pb::Push& push) {
+  const Era era = decode(push.era());
+  if (era == era_) return true;
+  if (shuns(era_, era)) return false;
+  if (push.since() != 0) {
+    contacts_.report_by({});
+    return false;
+  }
+  begin_era(era);
+  return true;
+}
+
+void Agent::begin_era(Era era) {
+  era_ = era;
+  revision_ = sitting_ = 0;
+  for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
+  for (const auto& [key, setting] : std::exchange(settings_, {})) {
+    if (watcher_ != nullptr) watcher_->on_setting(key);
+  }
+}
+
+void Agent::keep(const pb::Setting& setting) {
+  SettingPtr& kept = settings_[setting.key()];
+  if (kept && kept->revision() >= setting.revision()) return;
+  kept = std::make_shared<const pb::Setting>(setting);
+  if (watcher_ != nullptr) watcher_->on_setting(setting.key());
+}
+
+}  // namespace fabric
