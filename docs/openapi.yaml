@@ -445,6 +445,24 @@ paths:
                 dry_run: {type: boolean}
                 force: {type: boolean, description: "Remove destinations that are routed, and sources that IS-05 sends"}
       responses: *change
+  /api/v1/admin/plant/lineage:
+    get:
+      operationId: getLineage
+      summary: Which edition this replica runs, for a host to compare with its own
+      responses:
+        "200":
+          description: With or without a quorum. Times are TAI nanoseconds
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [digests, made_ns, recovered_ns, confirmed_ns]
+                properties:
+                  digests: {type: array, items: {type: string}, description: "Of each edition's file, from the first"}
+                  made_ns: {type: integer}
+                  recovered_ns: {type: integer, description: "Of the last forced recovery or restore, up to 5 s early"}
+                  confirmed_ns: {type: [integer, "null"], description: When a quorum confirmed the edition}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/log:
     get:
       operationId: showLog
@@ -599,6 +617,9 @@ components:
         last_term: {type: integer}
         voters: {type: array, items: {type: string}, description: The replicas that vote. A newcomer does once it has caught up}
         awaited: {type: array, items: {type: string}}
+        replicas:
+          type: array
+          items: {type: object, required: [name, url], properties: {name: {type: string}, url: {type: string}}}
         disk: {type: string, description: "What is wrong with its disk, if anything"}
     Backup:
       type: object

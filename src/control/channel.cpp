@@ -1,17 +1,12 @@
 #include "control/channel.h"
 
 #include "control/catalog.h"
-#include "plant/seeded.h"
 
 namespace fabric {
 
-Channel::Channel(Io& io, const Plant& plant) : io_(io), tags_{first_catalog_digest(plant)} {
-  take_edition(plant);
-}
+Channel::Channel(Io& io, const Plant& plant)
+    : io_(io), pedigree_(plant.edition, first_catalog_digest(plant)) {}
 
-void Channel::take_edition(const Plant& plant) {
-  while (tags_.size() <= plant.edition.number())
-    tags_.push_back(mix(tags_.back(), plant.edition.digests[tags_.size()]));
-}
+void Channel::take_edition(const Plant& plant) { pedigree_.take_edition(plant.edition); }
 
 }  // namespace fabric

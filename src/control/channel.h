@@ -7,6 +7,7 @@
 
 #include "base/io/io.h"
 #include "control/control.pb.h"
+#include "plant/pedigree.h"
 
 namespace fabric {
 
@@ -35,21 +36,29 @@ class Channel {
   void take_edition(const Plant& plant);
 
   void send(ProcessId to, pb::Control& message) {
-    message.set_plant(tags_.back());
-    if (tags_.size() > 1) message.set_plant_before(tags_[tags_.size() - 2]);
+    message.set_plant(pedigree_.latest());
+    if (pedigree_.number() > 0) {
+      message.set_plant_before(pedigree_.of(pedigree_.number() - 1));
+      message.set_first_plant(pedigree_.of(0));
+    }
     io_.send_control(to, message.SerializeAsString());
+  }
+
+  // Whether the sender was started from the same file. That is enough for what holds no ids but processes'.
+  bool same_origin(const pb::Control& message) const {
+    return (message.first_plant() != 0 ? message.first_plant() : message.plant()) == pedigree_.of(0);
   }
 
   // Ids mean the same in every edition of a plant, so takes go on while one spreads. A message from the next
   // edition may hold ids past the ends of the tables.
   bool same_plant(const pb::Control& message) const {
-    return message.plant() == tags_.back() || message.plant_before() == tags_.back() ||
-           std::ranges::count(tags_, message.plant()) != 0;
+    return message.plant() == pedigree_.latest() || message.plant_before() == pedigree_.latest() ||
+           pedigree_.has(message.plant());
   }
 
  private:
   Io& io_;
-  std::vector<std::uint64_t> tags_;  // one for each edition so far
+  Pedigree pedigree_;
 };
 
 }  // namespace fabric

@@ -1,18 +1,31 @@
 #include "control/heartbeat.h"
 
-#include "control/channel.h"
 #include "control/timing.h"
 
 namespace fabric {
 
 Heartbeat::Heartbeat(const Plant& plant, ProcessId self, Io& io, LocalTime now)
-    : io_(io), contacts_(plant, self, io.random(), timing::kHeartbeatPeriod, now) {}
+    : plant_(&plant),
+      channel_(io, plant),
+      contacts_(plant, self, io.random(), timing::kHeartbeatPeriod, now) {}
+
+void Heartbeat::take_edition(const Plant& plant) {
+  plant_ = &plant;
+  channel_.take_edition(plant);
+  contacts_.take_edition(plant);
+}
 
 void Heartbeat::on_control(LocalTime now, ProcessId from, std::string_view message) {
   Pooled<pb::Control> control;
-  if (!control.parse(message)) return;
+  if (!control.parse(message) || !channel_.same_origin(*control)) return;
   if (control->has_probe()) contacts_.report_by({});
   if (control->has_edition() && on_edition) on_edition(control->edition());
+  if (control->ask_holdings().edition()) {
+    pb::Control answer;
+    answer.mutable_holdings()->set_edition(plant_->edition.record);
+    channel_.send(from, answer);
+  }
+  if (!channel_.same_plant(*control)) return;
   if (control->has_head_start() && on_head_start) on_head_start(now, control->head_start());
   if (control->has_standby() && on_standby) on_standby(now, control->standby());
   if (!control->has_grant()) return;
@@ -30,7 +43,8 @@ LocalTime Heartbeat::poll(LocalTime now) {
     message.mutable_report()->set_locked(locked_);
     message.mutable_report()->set_emptied(emptied_);
     message.mutable_report()->set_standby(standby_);
-    io_.send_control(replica.id, message.SerializeAsString());
+    if (add_to_report) add_to_report(*message.mutable_report());
+    channel_.send(replica.id, message);
   });
 }
 

@@ -1,7 +1,7 @@
 // Tells the replicas that a process is alive.
 #pragma once
 
-#include "base/io/io.h"
+#include "control/channel.h"
 #include "control/contacts.h"
 
 namespace fabric {
@@ -11,11 +11,13 @@ class Heartbeat {
  public:
   Heartbeat(const Plant& plant, ProcessId self, Io& io, LocalTime now);
 
-  void take_edition(const Plant& plant) { contacts_.take_edition(plant); }
+  void take_edition(const Plant& plant);
   std::function<void(const std::string& record)> on_edition;  // when a replica offers a later one
   std::function<void(LocalTime now, const pb::HeadStart&)> on_head_start;
 
   std::function<void(LocalTime now, const pb::Standby&)> on_standby;
+
+  std::function<void(pb::Report&)> add_to_report;
 
   void report_stalls(const Stalls& stalls) { contacts_.report_stalls(stalls); }
 
@@ -31,7 +33,8 @@ class Heartbeat {
   void set_standby(std::uint64_t digest);
 
  private:
-  Io& io_;
+  const Plant* plant_;
+  Channel channel_;
   Contacts contacts_;
   bool locked_ = false;
   std::optional<bool> drained_;

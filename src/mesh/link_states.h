@@ -31,6 +31,11 @@ class LinkStates {
   // Clock messages cross every link often enough to show that it is up, so a settled link needs few hellos.
   void heard_clock(LocalTime now, PortId port);
 
+  // The neighbour runs another plant. Its link is down, and it is soon told so.
+  void heard_stranger(LocalTime now, PortId port) {
+    neighbours_[port].silent_at = std::min(neighbours_[port].silent_at, now);
+  }
+
   // Ask once in each kHelloInterval. With `news`, others have something to put in it.
   bool hello_due(LocalTime now, PortId port, bool news);
   void on_hello(LocalTime now, PortId port, const wire::Hello& hello);

@@ -69,6 +69,7 @@ void Station::take_edition(LocalTime now, const Plant& plant) {
 }
 
 void Station::on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) {
+  if (trunks_.kinship().is_stranger(port)) return;
   link_states_.heard_clock(now, port);
   clock_.on_message(now, port, message, arrived);
   if (const auto round_trip = clock_.take_round_trip(port)) queues_.note(now, port, *round_trip);
@@ -83,9 +84,22 @@ void Station::on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool ins
   clock_.set_rank(now, priority, insist);
 }
 
+// Until a neighbour has shown that it runs this plant, only its control messages are read.
+void Station::await_kin(LocalTime now, PortId port, Datagrams datagrams) {
+  wire::for_each_datagram(datagrams, [&](wire::TrunkKind kind, Bytes body) {
+    if (kind == wire::TrunkKind::control && !on_trunk_control(now, port, body)) ++datagrams_malformed_;
+  });
+  if (!trunks_.kinship().is_stranger(port)) link_states_.heard(now, port);
+}
+
 bool Station::on_trunk_control(LocalTime now, PortId port, Bytes body) {
   if (link_states_.closed(port)) return true;
   if (!message_.ParseFromArray(body.data(), static_cast<int>(body.size()))) return false;
+  if (!trunks_.kinship().hear(port, message_)) {
+    ++from_other_plant_;
+    link_states_.heard_stranger(now, port);
+    return true;
+  }
   if (message_.has_hello()) {
     link_states_.on_hello(now, port, message_.hello());
     slots_.on_hello(now, port, message_.hello());
@@ -186,6 +200,7 @@ void Station::watch_links(LocalTime now) {
 
 void Station::count(const CounterSink& sink) const {
   sink("datagrams_malformed", datagrams_malformed_);
+  sink("datagrams_from_other_plant", from_other_plant_);
   gauge_.count(sink);
   clock_.count(sink);
   trunks_.count(sink);

@@ -44,6 +44,9 @@ class Station : public Machine {
   // `expect`, so that the tables it needs can be fetched while the other labels are read.
   template <class Expect, class Media>
   void receive(LocalTime now, PortId port, Datagrams datagrams, Expect expect, Media media) {
+    if (!is_kin(port)) [[unlikely]] {
+      return await_kin(now, port, datagrams);
+    }
     link_states_.heard(now, port);
     constexpr std::ptrdiff_t kRunsAtOnce = 64;
     const std::size_t longest = datagrams.segment == 0 ? datagrams.bytes.size() : datagrams.segment;
@@ -52,7 +55,7 @@ class Station : public Machine {
     bool live = true;
     const auto hand_over = [&] {
       end = joins_.drop_tails(now, port, {runs_.data(), end}, live);
-      if (end != runs_.data()) media(std::span(runs_.data(), end), live);
+      if (end != runs_.data() && is_kin(port)) media(std::span(runs_.data(), end), live);
       end = runs_.data();
     };
     while (const std::size_t size = wire::read_train(datagrams, streams_.count(), *end)) {
@@ -77,6 +80,8 @@ class Station : public Machine {
     });
     hand_over();
   }
+
+  bool is_kin(PortId port) const { return trunks_.kinship().is_kin(port); }
 
   // Lets go of what a burst has pushed out of the backlog, without waiting for the tick.
   void forget_early(LocalTime now);
@@ -103,6 +108,7 @@ class Station : public Machine {
   Forwarder& forwarder() { return forwarder_; }
 
  private:
+  void await_kin(LocalTime now, PortId port, Datagrams datagrams);
   bool on_trunk_control(LocalTime now, PortId port, Bytes body);
   void on_cue(LocalTime now, PortId port, wire::Cue cue);
   void set_pace(const Plant& plant);
@@ -137,6 +143,7 @@ class Station : public Machine {
   wire::TrunkMessage message_;
   Table<Run> runs_;
   std::uint64_t datagrams_malformed_ = 0;
+  std::uint64_t from_other_plant_ = 0;
 };
 
 }  // namespace fabric

@@ -12,6 +12,7 @@ void LinkStates::list(wire::TrunkMessage& message) const {
 std::string Station::trunk_legacy(PortId port) const {
   wire::TrunkMessage message;
   if (port == 0) link_states_.list(message);
+  message.set_shunned(!is_kin(port));
   const Bytes joined = forwarder_.joined_by(port);
   message.mutable_hello()->set_byte_count(joined.size());
   message.mutable_hello()->mutable_joined()->assign(joined.begin(), joined.end());
@@ -20,6 +21,7 @@ std::string Station::trunk_legacy(PortId port) const {
 
 void Station::inherit_trunk(LocalTime now, PortId port, const std::string& legacy) {
   if (!message_.ParseFromString(legacy)) return;
+  if (!message_.shunned()) trunks_.kinship().vouch_for(port);
   for (const wire::LinkState& state : message_.link_states()) link_states_.on_link_state(port, state);
   message_.set_sequence(std::numeric_limits<std::uint64_t>::max());  // nothing has overtaken it
   forwarder_.on_message(now, port, message_);

@@ -13,11 +13,12 @@ TrunkQueue::TrunkQueue(Io& io, BigRuns& big, const BigRuns::Way& way)
 
 // Sequence numbers start from the time, which outruns any count that an earlier run reached.
 Trunks::Trunks(const Plant& plant, ProcessId self, Io& io, LocalTime now)
-    : io_(io), big_(io), sequence_(epoch_ns(now)) {
+    : io_(io), big_(io), kinship_(plant.edition), sequence_(epoch_ns(now)) {
   take_edition(plant, self);
 }
 
 void Trunks::take_edition(const Plant& plant, ProcessId self) {
+  kinship_.take_edition(plant.edition);
   for (const Port& port : std::span(plant.processes[self].ports).subspan(port_count())) {
     datagram_bytes_.push_back(std::min(plant.links[port.link].mtu - wire::kIpAndUdpBytes, kMaxBatchBytes));
     BigRuns::Way way{static_cast<PortId>(port_count()), static_cast<std::uint16_t>(datagram_bytes_.back())};
@@ -29,11 +30,12 @@ void Trunks::take_edition(const Plant& plant, ProcessId self) {
 
 std::size_t Trunks::control_room(PortId port) const {
   constexpr std::size_t kFixedFields = 64;
-  return datagram_bytes_[port] - wire::kControlSpare - kFixedFields;
+  return datagram_bytes_[port] - wire::kControlSpare - kFixedFields - Kinship::kBytes;
 }
 
 void Trunks::send(PortId port, Lane lane, wire::TrunkMessage& message) {
   message.set_sequence(++sequence_);
+  kinship_.sign(port, message);
   control_.resize(wire::kKindBytes + message.ByteSizeLong());
   control_[0] = static_cast<std::uint8_t>(wire::TrunkKind::control);
   message.SerializeWithCachedSizesToArray(&control_[wire::kKindBytes]);

@@ -4,6 +4,7 @@
 #include "base/io/counters.h"
 #include "base/wire/trunk.pb.h"
 #include "mesh/big_runs.h"
+#include "mesh/kinship.h"
 #include "mesh/run_packer.h"
 #include "mesh/streams.h"
 
@@ -50,7 +51,10 @@ class Trunks {
   // How much of a control message's size is free for its lists.
   std::size_t control_room(PortId port) const;
 
-  // Numbers the message, sends it, and clears it for reuse.
+  Kinship& kinship() { return kinship_; }
+  const Kinship& kinship() const { return kinship_; }
+
+  // Numbers and signs the message, sends it, and clears it for reuse.
   void send(PortId port, Lane lane, wire::TrunkMessage& message);
 
   void flush_live(PortId port, wire::Cue cue);  // which is sent even if nothing else is
@@ -62,6 +66,7 @@ class Trunks {
  private:
   Io& io_;
   BigRuns big_;
+  Kinship kinship_;
   std::vector<TrunkQueue> live_;
   std::vector<TrunkQueue> backlog_;
   std::vector<std::size_t> datagram_bytes_;

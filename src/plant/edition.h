@@ -51,6 +51,8 @@ struct Edition {
   std::vector<std::uint64_t> digests;             // of what each edition's file says, up to this one
   std::map<std::string, std::uint64_t> settings;  // a digest of each top-level key that holds a plain value
 
+  std::optional<std::uint64_t> started_with;  // the digest of the file that this one was resumed for
+
   // Set once they can no longer be worked out: in a later edition, or one that is pruned.
   std::optional<std::uint64_t> first_catalog;
   std::optional<std::uint32_t> first_fingerprint;

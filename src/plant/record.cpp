@@ -16,6 +16,12 @@ void require(bool sound) {
   if (!sound) throw PlantError("the record of the plant's edition is damaged");
 }
 
+Record parsed_or_empty(std::string_view bytes) {
+  Record record;
+  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) record.Clear();
+  return record;
+}
+
 void write_ids(const Numbering::Ids& ids, Record::Ids& out) {
   out.set_rows(ids.rows);
   for (std::size_t at = 0, end = 0; at < ids.of.size(); at = end) {
@@ -163,9 +169,18 @@ std::shared_ptr<Plant> read_record(std::string_view bytes, std::uint64_t seed) {
 }
 
 std::vector<std::uint64_t> digests_in(std::string_view bytes) {
-  Record record;
-  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};
+  const Record record = parsed_or_empty(bytes);
   return {record.digests().begin(), record.digests().end()};
+}
+
+PlantTime made_in(std::string_view bytes) { return PlantTime{Nanos{parsed_or_empty(bytes).made()}}; }
+
+bool keeps_process(std::string_view bytes, ProcessId process) {
+  const Record::Ids runs = parsed_or_empty(bytes).processes();
+  for (int run = 0; run < std::min(runs.firsts_size(), runs.lengths_size()); ++run) {
+    if (process - runs.firsts(run) < runs.lengths(run)) return true;
+  }
+  return false;
 }
 
 bool follows(std::span<const std::uint64_t> digests, const Edition& edition) {

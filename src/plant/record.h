@@ -30,6 +30,10 @@ std::shared_ptr<Plant> read_record(std::string_view record, std::uint64_t seed);
 // As Edition::digests. Empty if it is not a record.
 std::vector<std::uint64_t> digests_in(std::string_view record);
 
+// Of a later edition.
+PlantTime made_in(std::string_view record);
+bool keeps_process(std::string_view record, ProcessId process);
+
 // Whether an edition with these digests was made from `edition`, in one step or more.
 bool follows(std::span<const std::uint64_t> digests, const Edition& edition);
 

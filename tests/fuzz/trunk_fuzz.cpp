@@ -59,9 +59,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   test::SilentIo io;
   LocalTime now{1'800'000'000s};
   Target target(plant, io, now);
+  // A control message counts only if it is signed, and media only after one that was.
+  wire::TrunkMessage signature;
+  Kinship(plant.edition).sign(0, signature);
+  const std::string sign = signature.SerializeAsString();
+  std::vector<std::uint8_t> greeting{static_cast<std::uint8_t>(wire::TrunkKind::control)};
+  greeting.insert(greeting.end(), sign.begin(), sign.end());
+  for (PortId port = 0; port < 3; ++port) target.on_trunk(now, port, {greeting, greeting.size()}, {});
   for (Bytes rest(data, size); rest.size() > 2; now += 5ms) {
     const Bytes datagram = rest.subspan(2, std::min<std::size_t>(rest[1], rest.size() - 2));
     const auto copy = std::make_shared<std::vector<std::uint8_t>>(datagram.begin(), datagram.end());
+    if (datagram.size() > 1 && datagram[0] == greeting[0])
+      copy->insert(copy->begin() + 1, sign.begin(), sign.end());
     target.on_trunk(now, rest[0] % 3, {*copy, copy->size()}, copy);
     target.poll(now);
     rest = rest.subspan(2 + datagram.size());

@@ -3,7 +3,9 @@
 
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
+#include <deque>
 #include <iostream>
+#include <set>
 
 #include "app/cli/files.h"
 #include "app/cli/options.h"
@@ -21,28 +23,42 @@ struct Surveyed {
 
   auto rank() const {
     const auto number = [this](const char* key) { return log.at(key).to_number<std::uint64_t>(); };
-    return std::tuple(quorum, !log.as_object().contains("disk"), number("epoch"), number("last_term"),
-                      number("last"));
+    return std::tuple(quorum, number("epoch"), quorum ? 0 : number("last_term"), quorum ? 0 : number("last"),
+                      !log.as_object().contains("disk"), number("last_term"), number("last"));
   }
 };
 
-// The replica to start the epoch: one with a quorum, or else the most advanced that answers.
+struct Candidate {
+  std::string url;
+  std::string name;  // if another replica has given it
+};
+
+// The replica to start the epoch: one with a quorum, or else the most advanced that answers. The options may
+// name only some, as --dir does on one of several hosts, so each is asked where the others are.
 Surveyed choose_replica(const ClientOptions& options) {
   std::optional<Surveyed> best;
   std::vector<Cells> rows{{"REPLICA", "EPOCH", "LAST ENTRY", "LEADER", "AWAITS", "DISK"}};
   std::string problems;
-  for (const std::string& url : Replicas(options).urls()) {
+  std::deque<Candidate> candidates;
+  for (const std::string& url : Replicas(options).urls()) candidates.push_back({url});
+  std::set<std::string> asked;  // by name and by address
+  for (; !candidates.empty(); candidates.pop_front()) {
+    const auto& [url, name] = candidates.front();
+    if (asked.contains(name) || !asked.insert(url).second) continue;
     Surveyed replica{options};
     replica.client.urls = {url};
     try {
       replica.log = Replicas(replica.client).read("/api/v1/admin/log").body;
     } catch (const Failure& failure) {
-      if (failure.exit != Exit::unreachable) throw;
+      if (failure.exit != Exit::unreachable && name.empty()) throw;
       problems += fmt::format("\n  {}", url);
       rows.push_back({url, "no answer", "", "", "", ""});
       continue;
     }
     const json::value& log = replica.log;
+    if (!asked.insert(text_of(log, "name")).second) continue;
+    for (const json::value& other : log.at("replicas").as_array())
+      candidates.push_back({text_of(other, "url"), text_of(other, "name")});
     replica.quorum = log.at("serving").as_bool() && !log.at("leader").is_null();
     rows.push_back({text_of(log, "name"), text_of(log, "epoch"), text_of(log, "last"), text_of(log, "leader"),
                     fmt::to_string(fmt::join(json::value_to<Cells>(log.at("awaited")), ",")),

@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -65,11 +66,16 @@ void Children::adopt(const std::string& name, pid_t pid, const std::filesystem::
       {name, pid, log, std::filesystem::file_size(log), std::nullopt, runtime::watch_process(pid)});
 }
 
-void Children::dismiss(const std::string& name, std::chrono::seconds grace) {
+void Children::dismiss(const std::string& name, std::optional<std::chrono::seconds> grace) {
+  const auto by =
+      grace ? std::chrono::steady_clock::now() + *grace : std::chrono::steady_clock::time_point::max();
   for (Child& child : running_) {
-    if (child.name == name && !child.dismissed_by)
-      child.dismissed_by = std::chrono::steady_clock::now() + grace;
+    if (child.name == name) child.dismissed_by = std::min(by, child.dismissed_by.value_or(by));
   }
+}
+
+bool Children::runs(const std::string& name) const {
+  return std::ranges::count(running_, name, &Child::name) != 0;
 }
 
 std::vector<Children::Ending> Children::reap() {
@@ -86,7 +92,7 @@ std::vector<Children::Ending> Children::reap() {
         WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : fmt::format("exit code {}", WEXITSTATUS(status));
     endings.push_back({fmt::format("{} ended ({}); {} ends: {}", child.name, how, child.log.string(),
                                    last_line(child.log, child.log_start)),
-                       status == 0, child.name});
+                       status == 0, child.name, WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL});
     return true;
   });
   return endings;

@@ -29,12 +29,15 @@ class Children {
   void adopt(const std::string& name, pid_t pid, const std::filesystem::path& log);
 
   // It is expected to end by itself, and is killed if it has not after `grace`. Neither is reported.
-  void dismiss(const std::string& name, std::chrono::seconds grace);
+  void dismiss(const std::string& name, std::optional<std::chrono::seconds> grace);
+
+  bool runs(const std::string& name) const;
 
   struct Ending {
     std::string account;  // who ended, how, and its last words
     bool clean = false;
     std::string name;
+    bool killed = false;
   };
 
   // Those that have ended since the last call.

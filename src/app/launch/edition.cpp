@@ -4,15 +4,15 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
-#include <boost/algorithm/hex.hpp>
-#include <boost/json.hpp>
+#include <set>
 
+#include "app/launch/lookout.h"
 #include "host/runtime/layout.h"
 #include "host/runtime/shared_memory.h"
 #include "host/runtime/system.h"
 #include "host/security/durable_file.h"
+#include "host/store/store.h"
 #include "plant/change.h"
-#include "web/api/plant_text.h"
 
 namespace fabric::launch {
 namespace {
@@ -21,20 +21,18 @@ namespace fs = std::filesystem;
 using runtime::checked;
 using runtime::Descriptor;
 
-constexpr auto kTimeToAnswer = 500ms;
 constexpr auto kTimeToJoin = 10s;
 
 Descriptor open_file(const fs::path& file, int flags) {
   return Descriptor(checked(open(file.c_str(), flags | O_CLOEXEC, 0644), "cannot open " + file.string()));
 }
 
-// Empty if the replica gives none.
-std::string ask_for_record(const std::string& url, const http::Access& access,
-                           std::chrono::milliseconds timeout) {
-  const http::Result result = http::BlockingClient(url, access).send({"GET", api::kPlantFilePath}, timeout);
-  if (!result.response || result.response->status != 200) return {};
-  return boost::algorithm::unhex(
-      value_to<std::string>(boost::json::parse(result.response->body).at("record")));
+// Every process on the host writes these at about the same moment.
+Descriptor lock_edition(const fs::path& dir) {
+  fs::create_directories(dir);
+  Descriptor lock = open_file(dir / "edition.lock", O_RDWR | O_CREAT);
+  checked(flock(lock.get(), LOCK_EX), "cannot lock " + edition_path(dir).string());
+  return lock;
 }
 
 }  // namespace
@@ -43,16 +41,18 @@ std::string read_kept_edition(const fs::path& dir) {
   return fs::exists(edition_path(dir)) ? read_text_file(edition_path(dir)) : "";
 }
 
-// Every process on the host does this at about the same moment.
 void keep_edition(const fs::path& dir, const Plant& plant, bool replace) {
-  fs::create_directories(dir);
-  const Descriptor lock = open_file(dir / "edition.lock", O_RDWR | O_CREAT);
-  checked(flock(lock.get(), LOCK_EX), "cannot lock " + edition_path(dir).string());
+  const Descriptor lock = lock_edition(dir);
   if (!replace) {
     const std::vector<std::uint64_t> kept = digests_in(read_kept_edition(dir));
     if (kept == plant.edition.digests || follows(kept, plant.edition)) return;
   }
   security::write_durably(edition_path(dir), record_of(plant), fs::perms{0644});
+}
+
+void keep_restart(const fs::path& dir, PlantTime time) {
+  const Descriptor lock = lock_edition(dir);
+  security::write_durably(restart_path(dir), fmt::format("{}\n", epoch_ns(time)), fs::perms{0644});
 }
 
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
@@ -68,14 +68,19 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
     const std::vector<std::uint64_t> digests = digests_in(record);
     return digests.size() > 1 && std::ranges::count(digests, file->edition.digests.front()) != 0;
   };
-  if (includes_file(kept)) return read_record(kept, options.seed);
+  const auto resume = [&](const std::string& record) {
+    std::shared_ptr<Plant> plant = read_record(record, options.seed);
+    plant->edition.started_with = file->edition.digests.front();
+    return plant;
+  };
+  if (includes_file(kept)) return resume(kept);
   if (!ask && options.join.empty()) return file;
 
   const Credentials credentials = credentials_for(*file, {}, options.credentials);
-  const http::Access access = access_as(security::Rank::admin, credentials);
   if (!options.join.empty()) {
-    const std::string record = ask_for_record(options.join, access, kTimeToJoin);
-    if (includes_file(record)) return read_record(record, options.seed);
+    const std::string record =
+        ask_for_record(options.join, access_as(security::Rank::admin, credentials), kTimeToJoin);
+    if (includes_file(record)) return resume(record);
     if (digests_in(record) == file->edition.digests) return file;
     throw PlantError(
         record.empty()
@@ -83,13 +88,35 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
             : fmt::format("cannot join: the plant at {} has never run {}; apply it first", options.join,
                           options.plant_file.string()));
   }
-  const runtime::PortLayout layout(*file, options.base_port);
-  for (const ProcessId replica : file->replicas) {
-    const std::string record =
-        ask_for_record(layout.url(*file, replica, credentials.has_value()), access, kTimeToAnswer);
-    if (includes_file(record)) return read_record(record, options.seed);
+  const std::string record = Lookout(*file, options, credentials).look_ahead(*file);
+  return record.empty() ? file : resume(record);
+}
+
+void check_no_log_is_left(const fs::path& dir, const Plant& plant, const std::vector<ProcessId>& starting) {
+  const auto has_log = [&](const std::string& name) { return store::has_log(runtime::data_path(dir, name)); };
+  const auto empty = std::ranges::find_if(starting, [&](ProcessId id) {
+    return plant.processes[id].role == Role::registry && !has_log(plant.processes[id].name);
+  });
+  if (plant.edition.number() > 0 || empty == starting.end()) return;
+  std::set<std::string> left;
+  std::size_t in_use = 0;
+  std::error_code no_folder;
+  for (const auto& folder : fs::directory_iterator(runtime::data_path(dir, ""), no_folder)) {
+    const std::string name = folder.path().filename();
+    if (!has_log(name)) continue;
+    const auto id = plant.process_ids.find(name);
+    if (id != plant.process_ids.end() && plant.processes[id->second].role == Role::registry) {
+      ++in_use;
+    } else {
+      left.insert(name);
+    }
   }
-  return file;
+  if (left.size() <= in_use) return;
+  throw PlantError(fmt::format(
+      "\"{}\" would start empty, while {} holds the routes of a replica that the plant file no longer names. "
+      "Rename that folder to {} to keep them, or move it out of {} to do without",
+      plant.processes[*empty].name, runtime::data_path(dir, *left.begin()).string(),
+      runtime::data_path(dir, plant.processes[*empty].name).string(), runtime::data_path(dir, "").string()));
 }
 
 void remove_rings(const fs::path& dir, const Plant& plant, ProcessId node) {

@@ -7,6 +7,7 @@
 namespace fabric::launch {
 
 inline std::filesystem::path edition_path(const std::filesystem::path& dir) { return dir / "edition"; }
+inline std::filesystem::path restart_path(const std::filesystem::path& dir) { return dir / "edition.since"; }
 
 // The record of the latest edition that this host knows of. Empty if there is none.
 std::string read_kept_edition(const std::filesystem::path& dir);
@@ -14,9 +15,16 @@ std::string read_kept_edition(const std::filesystem::path& dir);
 // Durably. Without `replace`, a record of the same edition or a later one is left as it is.
 void keep_edition(const std::filesystem::path& dir, const Plant& plant, bool replace = false);
 
+void keep_restart(const std::filesystem::path& dir, PlantTime time);  // for last_restart
+
 // The plant file, unless it is one of the editions of a plant that has been changed: then that plant's
 // latest. The host's folder may know of one, and with `ask` so may a running replica.
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask);
+
+// A log is found by its replica's name. Throws if a file with other names would leave most of this host's
+// unused.
+void check_no_log_is_left(const std::filesystem::path& dir, const Plant& plant,
+                          const std::vector<ProcessId>& starting);
 
 // The node's own, and those of the destinations that later editions gave it.
 void remove_rings(const std::filesystem::path& dir, const Plant& plant, ProcessId node);

@@ -10,6 +10,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_future.hpp>
+#include <condition_variable>
 #include <future>
 
 #include "app/launch/access.h"
@@ -17,8 +18,10 @@
 #include "app/launch/estimate.h"
 #include "app/launch/fault_endpoint.h"
 #include "app/launch/logging.h"
+#include "app/launch/lookout.h"
 #include "app/launch/signals.h"
 #include "app/launch/succession.h"
+#include "app/launch/succession_words.h"
 #include "app/launch/urls.h"
 #include "app/roles/replica_role.h"
 #include "app/roles/roles.h"
@@ -32,6 +35,7 @@
 #include "host/store/store.h"
 #include "plant/names.h"
 #include "plant/prune.h"
+#include "plant/record.h"
 #include "plant/timing.h"
 #include "web/console/console.h"
 #include "web/console/crash.h"
@@ -132,19 +136,48 @@ std::optional<runtime::Pin> take_place(const ProcessOptions& options) {
   return pin;
 }
 
-}  // namespace
+// Calls `move` with the record of an edition to start again on.
+std::jthread look_out(Lookout lookout, const editions::Editions& editions,
+                      std::function<void(const std::string&)> move) {
+  return std::jthread(
+      [lookout = std::move(lookout), &editions, move = std::move(move)](const std::stop_token& stop) mutable {
+        runtime::run_in_turn();
+        std::mutex mutex;
+        std::unique_lock lock(mutex);
+        for (std::condition_variable_any never; !stop.stop_requested();
+             never.wait_for(lock, stop, lookout.pause(), [] { return false; })) {
+          try {
+            if (const std::string record = lookout.look(*editions.latest()); !record.empty())
+              return move(record);
+          } catch (const std::exception& error) {
+            spdlog::warn("cannot check the plant's edition: {}", error.what());
+          }
+        }
+      });
+}
 
-int run_process(ProcessOptions options) {
+[[noreturn]] void start_again(Origin origin) {
+  std::erase(origin.argv, words::kTakeOverFlag);
+  if (std::ranges::count(origin.argv, "--as-kept") == 0) origin.argv.emplace_back("--as-kept");
+  std::vector<char*> argv(origin.argv.size() + 1);
+  std::ranges::transform(origin.argv, argv.begin(), [](std::string& word) { return word.data(); });
+  runtime::keep_to(origin.cpus);
+  execv(argv[0], argv.data());
+  throw std::system_error(errno, std::generic_category(), "cannot start " + origin.argv[0] + " again");
+}
+
+// Returns whether it stopped in order to start again, on the edition that the folder now holds.
+bool run_until_stopped(ProcessOptions options, Origin& origin) {
   const sigset_t stop_signals = block_stop_signals();
-  if (!options.take_over && !console::outlast_crash(stop_signals)) return 0;
+  if (!options.take_over && !console::outlast_crash(stop_signals)) return false;
   start_log(options.name, options.plant.json);
-  Origin origin;
   std::optional<runtime::LeanLoading> loading;
   if (options.role != Role::registry) loading.emplace();
   std::shared_ptr<Plant> first = starting_edition(options.plant, true);
   const ProcessId self = find_self(*first, options);
   const Credentials credentials = credentials_for(*first, {self}, options.plant.credentials);
   if (credentials) check_certificate(*credentials, first->processes[self]);
+  check_no_log_is_left(options.plant.dir, *first, {self});
   if (routes_between_hosts(*first, self) && !options.insist_on_real_time) options.real_time = false;
   keep_what_is_needed(*first, self);
   if (loading) first = packed(*first);
@@ -168,7 +201,7 @@ int run_process(ProcessOptions options) {
   runtime::Loop loop(plant, self, for_loop);
   std::optional<Disk> disk;
   if (options.role == Role::registry) disk.emplace(runtime::data_path(options.plant.dir, options.name), loop);
-  if (plant.edition.number() > 0) keep_edition(options.plant.dir, plant);
+  if (!options.take_over) keep_edition(options.plant.dir, plant);
   Urls urls(plant, options.plant.base_port, credentials.has_value());
   const auto url_of = [&](ProcessId id) { return urls.of(id); };
   const std::vector<std::string> consoles = console::page_origins(plant, url_of);
@@ -194,6 +227,7 @@ int run_process(ProcessOptions options) {
               loop.stop();
             });
           },
+      .last_restart = [&] { return last_restart(options.plant.dir); },
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
   const RunningRole role =
@@ -272,11 +306,29 @@ int run_process(ProcessOptions options) {
     }
     boost::asio::post(worker.context(), [&] { inheritance->once_web_port_is_free(open_doors); });
   }
+  std::atomic<bool> moves = false;
+  const auto move = [&](const std::string& record) {
+    spdlog::warn("the plant runs another edition than this process, which starts again on that one");
+    keep_edition(options.plant.dir, *read_record(record, options.plant.seed), true);
+    moves = true;
+    loop.stop();
+  };
+  std::jthread lookout;  // `up` has its own
+  if (origin.guardian.get() < 0)
+    lookout = look_out({plant, options.plant, credentials}, *role.editions, move);
   loop.run(*role.machine, take_place(options));
   // Giving its memory back takes a while, and others have media to move on this CPU.
   runtime::run_in_turn();
   worker.stop();
   spdlog::info("stopped");
+  return moves;
+}
+
+}  // namespace
+
+int run_process(ProcessOptions options) {
+  Origin origin;
+  if (run_until_stopped(std::move(options), origin)) start_again(std::move(origin));
   return 0;
 }
 

@@ -32,6 +32,13 @@ runtime::LocalSocket knock(const std::filesystem::path& dir, const std::string& 
   return std::move(*socket);
 }
 
+std::vector<std::string> command_line_of(const std::string& process) {
+  std::vector<std::string> argv;
+  std::ifstream line(fmt::format("/proc/{}/cmdline", process));
+  for (std::string word; std::getline(line, word, '\0');) argv.push_back(word);
+  return argv;
+}
+
 std::vector<std::string> running_nodes(const std::filesystem::path& dir) {
   std::vector<std::string> nodes;
   std::error_code no_folder;
@@ -54,9 +61,7 @@ HandOverHooks hooks_of(runtime::Loop& loop) {
           .on_done = [&loop] { loop.interpose(nullptr); }};
 }
 
-Origin::Origin() : cpus(runtime::allowed_cpus()) {
-  std::ifstream line("/proc/self/cmdline");
-  for (std::string word; std::getline(line, word, '\0');) argv.push_back(word);
+Origin::Origin() : argv(command_line_of("self")), cpus(runtime::allowed_cpus()) {
   argv.front() = std::filesystem::read_symlink("/proc/self/exe");
   if (std::ranges::count(argv, words::kTakeOverFlag) == 0) argv.emplace_back(words::kTakeOverFlag);
   if (int signal = 0; prctl(PR_GET_PDEATHSIG, &signal) == 0 && signal != 0)
@@ -146,6 +151,13 @@ void Inheritance::once_web_port_is_free(const std::function<void()>& open) try {
 std::optional<pid_t> running_node(const std::filesystem::path& dir, const std::string& node) {
   const auto socket = runtime::LocalSocket::connect(words::doors(dir) / node);
   return socket ? std::optional(socket->peer()) : std::nullopt;
+}
+
+std::optional<pid_t> running_successor(const std::filesystem::path& dir, const std::string& node) {
+  const std::optional<pid_t> pid = running_node(dir, node);
+  return pid && std::ranges::count(command_line_of(std::to_string(*pid)), words::kTakeOverFlag) != 0
+             ? pid
+             : std::nullopt;
 }
 
 void restart_nodes(const RestartOptions& options) {

@@ -82,6 +82,9 @@ class Door {
 // The process that now runs that node on this host, if any.
 std::optional<pid_t> running_node(const std::filesystem::path& dir, const std::string& node);
 
+// The same, if it got there by taking over.
+std::optional<pid_t> running_successor(const std::filesystem::path& dir, const std::string& node);
+
 struct RestartOptions {
   std::vector<std::string> nodes;  // none: all on this host
   std::filesystem::path dir;

@@ -12,6 +12,7 @@
 #include "app/launch/children.h"
 #include "app/launch/edition.h"
 #include "app/launch/logging.h"
+#include "app/launch/lookout.h"
 #include "app/launch/placement.h"
 #include "app/launch/readiness.h"
 #include "app/launch/signals.h"
@@ -32,6 +33,7 @@ using runtime::true_now;
 
 constexpr auto kLookInterval = 100ms;
 constexpr auto kTimeToTell = 10s;
+constexpr auto kTimeToSucceed = 1s;
 constexpr auto kTimeToLeave = 5s;  // for a process that is removed
 
 fs::path listing_path(const PlantOptions& options) { return options.dir / "plant.json"; }
@@ -45,9 +47,9 @@ PlantOptions pinned(PlantOptions options) {
   return options;
 }
 
-std::vector<std::string> argv_of(const Process& process, const PlantOptions& options) {
-  std::vector<std::string> argv{fs::read_symlink("/proc/self/exe"), std::string(name_of(process.role)),
-                                options.plant_file};
+std::vector<std::string> argv_of(const fs::path& program, const Process& process,
+                                 const PlantOptions& options) {
+  std::vector<std::string> argv{program, std::string(name_of(process.role)), options.plant_file};
   const auto add = [&](const char* flag, const auto& value) {
     argv.insert(argv.end(), {flag, fmt::to_string(value)});
   };
@@ -92,8 +94,9 @@ void write_whole(const fs::path& file, const json::value& contents) {
 
 class Supervisor {
  public:
-  Supervisor(std::shared_ptr<const Plant> plant, const UpOptions& options)
-      : plant_(std::move(plant)),
+  Supervisor(fs::path program, std::shared_ptr<const Plant> plant, const UpOptions& options)
+      : program_(std::move(program)),
+        plant_(std::move(plant)),
         options_(pinned(options.plant)),
         host_(options.host),
         here_(processes_on(*plant_, options.host)),
@@ -103,6 +106,7 @@ class Supervisor {
         janitor_([this] { tidy(); }) {}
 
   void start() {
+    check_no_log_is_left(options_.dir, *plant_, here_);
     tidy();
     for (const ProcessId id : here_) runtime::check_ports_free(*plant_, layout_, id);
     runtime::save_time_anchor(options_.dir);
@@ -114,20 +118,25 @@ class Supervisor {
     free_cpu_ = cpu_to_leave_free(*plant_, here_, runtime::allowed_cpus());
     check_room();
     for (const ProcessId id : here_) start(id);
+    unheard_ = here_;
     if (plant_->edition.number() > 0) tell_edition();
   }
 
-  // False if asked to stop first.
+  // False if asked to stop first, or if it must start again.
   bool await_playing() {
     Patience patience(true_now(), spans_hosts_);
     const Nanos interval = spans_hosts_ ? readiness_interval(*plant_) : kLookInterval;
     const std::size_t turns_to_tell = kTimeToTell / interval + 1;
-    for (std::size_t turn = here_.front(); pause(interval); ++turn) {
+    for (std::size_t turn = here_.front(); pause(interval) && !is_astray(); ++turn) {
       follow_edition();
+      if (spans_hosts_) std::erase_if(unheard_, std::bind_front(&Supervisor::answers, this));
       const ProcessId replica = plant_->replicas[turn % plant_->replicas.size()];
       const Readiness readiness =
           ask_readiness(*plant_, url_of(replica), access_as(security::Rank::viewer, credentials_));
-      for (const Children::Ending& ending : children_.reap()) throw std::runtime_error(ending.account);
+      for (const Children::Ending& ending : reap()) {
+        if (is_failed_start(ending)) throw std::runtime_error(ending.account);
+        report(ending);
+      }
       if (readiness.stage == Readiness::playing) return true;
       if ((turn + 1 - here_.front()) % turns_to_tell == 0)
         herald_.trouble("waiting", "Waiting: " + readiness.awaited);
@@ -155,13 +164,15 @@ class Supervisor {
   void watch(double seconds) {
     const auto began = std::chrono::steady_clock::now();
     const std::chrono::duration<double> limit{seconds};
-    while ((seconds == 0 || std::chrono::steady_clock::now() - began < limit) && pause(kLookInterval)) {
+    while ((seconds == 0 || std::chrono::steady_clock::now() - began < limit) && pause(kLookInterval) &&
+           !is_astray()) {
       follow_edition();
-      for (const Children::Ending& ending : children_.reap()) {
-        if (!ending.clean || !follow_successor(ending.name)) report(ending);
-      }
+      for (const Children::Ending& ending : reap()) report(ending);
     }
   }
+
+  // The edition to start again on, once it has stopped for that.
+  const std::shared_ptr<const Plant>& right_edition() const { return right_edition_; }
 
   // Whether all that still ran stopped cleanly.
   bool stop() {
@@ -178,14 +189,68 @@ class Supervisor {
     herald_.trouble("ended", ending.account, {{"process", ending.name}, {"clean", ending.clean}});
   }
 
+  bool answers(ProcessId id) const {
+    http::BlockingClient client(url_of(id), access_as(security::Rank::viewer, credentials_));
+    return client.send({"GET", "/healthz"}, 1s).response.has_value();
+  }
+
+  // This host may be on air for hours while it waits for another.
+  bool is_failed_start(const Children::Ending& ending) const {
+    if (!spans_hosts_) return true;
+    return !ending.clean && !ending.killed && std::ranges::any_of(unheard_, [&](ProcessId id) {
+      return plant_->processes[id].name == ending.name;
+    });
+  }
+
+  // Those that have ended for good. The door of a node's successor may open a moment after the node has gone.
+  std::vector<Children::Ending> reap() {
+    std::vector<Children::Ending> endings = children_.reap();
+    std::erase_if(endings, [&](const Children::Ending& ending) {
+      const auto id = plant_->process_ids.find(ending.name);
+      if (id == plant_->process_ids.end()) return ending.clean;
+      if (plant_->processes[id->second].role != Role::node) return false;
+      if (ending.clean || ending.killed)
+        awaiting_successor_.emplace_back(ending, true_now() + kTimeToSucceed);
+      return ending.clean || ending.killed;
+    });
+    std::erase_if(awaiting_successor_, [&](const auto& each) {
+      if (follow_successor(each.first.name)) return true;
+      if (true_now() <= each.second) return false;
+      endings.push_back(each.first);
+      return true;
+    });
+    if (start_added()) update_listing();
+    return endings;
+  }
+
+  // Only a host of a larger plant can have missed a change.
+  bool is_astray() try {
+    if (!spans_hosts_ || true_now() < next_look_) return false;
+    const std::string record = lookout_.look(*plant_);
+    next_look_ = true_now() + std::max(lookout_.pause(), readiness_interval(*plant_));
+    if (record.empty()) return false;
+    right_edition_ = read_record(record, options_.seed);
+    herald_.trouble("astray",
+                    "The plant runs another edition than this host, which starts again on that one.");
+    return true;
+  } catch (const std::exception& error) {
+    cannot_follow(error);
+    return false;
+  }
+
+  void cannot_follow(const std::exception& error) {
+    if (std::exchange(last_failure_, error.what()) != error.what())
+      herald_.trouble("behind", fmt::format("Cannot follow the plant's changes: {}", error.what()), {});
+  }
+
   bool follow_successor(const std::string& name) try {
-    const std::optional<pid_t> pid = running_node(options_.dir, name);
+    const std::optional<pid_t> pid = running_successor(options_.dir, name);
     if (!pid) return false;
     children_.adopt(name, *pid, runtime::log_path(options_.dir, name));
     for (json::value& each : listing_) {
       if (each.at("name").as_string() == name) each.as_object()["pid"] = *pid;
     }
-    write_listing();
+    update_listing();
     herald_.news("handed_over", fmt::format("{} has handed over to process {}.", name, *pid),
                  {{"process", name}, {"pid", *pid}});
     return true;
@@ -200,6 +265,12 @@ class Supervisor {
                 json::object{{"processes", listing_}, {"spare_cpus", json::value_from(spare_cpus_)}});
   }
 
+  void update_listing() try {
+    if (announced_) write_listing();
+  } catch (const std::exception& error) {
+    cannot_follow(error);
+  }
+
   // Its processes keep each edition in the folder. No failure here may end the plant.
   void follow_edition() try {
     const fs::file_time_type written = fs::last_write_time(edition_path(options_.dir));
@@ -207,8 +278,7 @@ class Supervisor {
     const std::string record = read_kept_edition(options_.dir);
     if (follows(digests_in(record), plant_->edition)) take_up(read_record(record, options_.seed));
   } catch (const std::exception& error) {
-    if (std::exchange(last_failure_, error.what()) != error.what())
-      herald_.trouble("behind", fmt::format("Cannot follow the plant's changes: {}", error.what()), {});
+    cannot_follow(error);
   }
 
   void take_up(std::shared_ptr<const Plant> next) {
@@ -218,17 +288,36 @@ class Supervisor {
     estimate_ = estimate(*plant_);
     for (const ProcessId id : processes.removed) {
       const std::string& name = before->processes[id].name;
-      children_.dismiss(name, kTimeToLeave);
+      // A replica stays for as long as the others need its vote.
+      const bool votes = before->processes[id].role == Role::registry;
+      children_.dismiss(name, votes ? std::nullopt : std::optional(kTimeToLeave));
+      std::erase(to_start_, id);
       listing_.erase(
           std::remove_if(listing_.begin(), listing_.end(),
                          [&](const json::value& each) { return each.at("name").as_string() == name; }),
           listing_.end());
     }
     for (const ProcessId id : processes.added) {
-      if (host_.empty() || plant_->processes[id].host == host_) start(id);
+      if (!host_.empty() && plant_->processes[id].host != host_) continue;
+      children_.dismiss(plant_->processes[id].name, kTimeToLeave);
+      to_start_.push_back(id);
     }
-    if (announced_) write_listing();
+    start_added();
+    update_listing();
     tell_edition();
+  }
+
+  // Returns whether it started any.
+  bool start_added() {
+    return std::erase_if(to_start_, [&](ProcessId id) {
+             if (children_.runs(plant_->processes[id].name)) return false;
+             try {
+               start(id);
+             } catch (const std::exception& error) {
+               cannot_follow(error);
+             }
+             return true;
+           }) > 0;
   }
 
   void tell_edition() const {
@@ -270,7 +359,7 @@ class Supervisor {
 
   void start(ProcessId id) {
     const Process& process = plant_->processes[id];
-    std::vector<std::string> argv = argv_of(process, options_);
+    std::vector<std::string> argv = argv_of(program_, process, options_);
     if (const auto mib = static_cast<int>(estimate_.memory[id] / (1 << 20)); mib > 0) {
       argv.insert(argv.end(), {"--reserve-mib", std::to_string(mib)});
     }
@@ -309,6 +398,7 @@ class Supervisor {
   }
 
   const sigset_t stop_signals_ = block_stop_signals();
+  fs::path program_;
   std::shared_ptr<const Plant> plant_;
   PlantOptions options_;
   Herald herald_{options_.json};
@@ -319,6 +409,12 @@ class Supervisor {
   bool announced_ = false;
   std::vector<ProcessId> here_;
   Credentials credentials_;
+  Lookout lookout_{*plant_, options_, credentials_};
+  TrueTime next_look_;
+  std::shared_ptr<const Plant> right_edition_;
+  std::vector<std::pair<Children::Ending, TrueTime>> awaiting_successor_;
+  std::vector<ProcessId> unheard_;   // of those that it began with: they have yet to answer
+  std::vector<ProcessId> to_start_;  // once their forerunners of the same name have gone
   runtime::PortLayout layout_;
   runtime::Descriptor lock_;
   Janitor janitor_;
@@ -334,15 +430,21 @@ class Supervisor {
 }  // namespace
 
 int run_up(const UpOptions& options) {
-  const std::shared_ptr<const Plant> plant = starting_edition(options.plant, !options.host.empty());
+  // Now, for the link names no file once a later release has taken its place.
+  const fs::path program = fs::read_symlink("/proc/self/exe");
+  std::shared_ptr<const Plant> plant = starting_edition(options.plant, !options.host.empty());
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // for the successors that nodes start
-  Supervisor supervisor(plant, options);
-  supervisor.start();
-  if (supervisor.await_playing()) {
-    supervisor.announce();
-    supervisor.watch(options.seconds);
+  while (true) {
+    Supervisor supervisor(program, plant, options);
+    supervisor.start();
+    if (supervisor.await_playing()) {
+      supervisor.announce();
+      supervisor.watch(options.seconds);
+    }
+    const bool clean = supervisor.stop();
+    plant = supervisor.right_edition();
+    if (!plant) return clean ? 0 : 1;
   }
-  return supervisor.stop() ? 0 : 1;
 }
 
 }  // namespace fabric::launch

@@ -39,14 +39,16 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
   role.machine = std::move(machine);
   role.editions->follow_with({.take_up = std::bind_front(&Station::take_edition, &replica)});
   replica.registry().on_edition(std::bind_front(&Editions::adopt, role.editions.get()));
+  replica.registry().learn_restarts(options.hooks.last_restart);
   replica.registry().on_restored(options.hooks.tidy);
   editions::rejudge_changes(replica.registry(), io, now);
   const auto worker = std::make_shared<api::Background>();
   role.worker = worker;
   const auto make = [self, &io, &replica, threads = options.web_context != nullptr, hooks = options.hooks,
-                     in_background = worker->poster()](const Plant& edition) {
+                     url_of = options.url_of, in_background = worker->poster()](const Plant& edition) {
     api::ProcessView view = view_of(edition, self, io, replica);
     view.threads = threads;
+    view.url_of = url_of;
     view.in_background = in_background;
     api::Router routes =
         api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {

@@ -26,7 +26,7 @@ void RouterRole::take_edition(LocalTime now, const Plant& plant) {
 
 // A stream is taken only from the neighbour that it was asked of, so no packet can circle.
 void RouterRole::on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) {
-  const bool kept = forwarder().take_in(now, port, datagrams, hold);
+  const bool kept = is_kin(port) && forwarder().take_in(now, port, datagrams, hold);
   const auto expect = [&](StreamId stream) {
     joins().expect(stream);
     forwarder().expect(stream);

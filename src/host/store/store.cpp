@@ -233,6 +233,8 @@ class Store final : public log::Storage {
 
 }  // namespace
 
+bool has_log(const std::filesystem::path& folder) { return exists(folder / kFile); }
+
 std::unique_ptr<log::Storage> open(const fs::path& folder) {
   try {
     return std::make_unique<Store>(folder);

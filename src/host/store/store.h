@@ -12,4 +12,6 @@ namespace fabric::store {
 // later version wrote it. Corrupt files are set aside, and the replica starts empty and catches up.
 std::unique_ptr<log::Storage> open(const std::filesystem::path& folder);
 
+bool has_log(const std::filesystem::path& folder);
+
 }  // namespace fabric::store

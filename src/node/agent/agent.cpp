@@ -100,6 +100,10 @@ void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) 
   Pooled<pb::Control> control;
   if (!control.parse(message) || std::ranges::count(plant_->replicas, from) == 0) {
     ++malformed_;
+  } else if (!channel_.same_origin(*control)) {
+    ++other_plant_;
+  } else if (control->has_ask_holdings()) {
+    send_holdings(from, control->ask_holdings());
   } else if (control->has_edition()) {
     if (on_edition) on_edition(control->edition());
   } else if (!channel_.same_plant(*control)) {

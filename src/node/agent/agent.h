@@ -117,6 +117,8 @@ class Agent final : public Switcher {
 
   // In agent_report.cpp.
   LocalTime send_reports(LocalTime now);
+  void send_holdings(ProcessId to, const pb::AskHoldings& asked);
+  Revision settings_revision() const;
   pb::Report survey(LocalTime now);
   void note_losses(const Line& line, const OutputFrame& frame, bool late);
   Observation observe(std::size_t slot, PlantTime now);

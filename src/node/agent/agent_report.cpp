@@ -31,6 +31,22 @@ LocalTime Agent::send_reports(LocalTime now) {
   return std::min(next, now + pause);
 }
 
+Revision Agent::settings_revision() const {
+  Revision last = 0;
+  for (const auto& [key, setting] : settings_) last = std::max(last, setting->revision());
+  return last;
+}
+
+void Agent::send_holdings(ProcessId to, const pb::AskHoldings& asked) {
+  pb::Control message;
+  pb::Holdings& holdings = *message.mutable_holdings();
+  if (asked.edition()) holdings.set_edition(plant_->edition.record);
+  encode(era_, *holdings.mutable_era());
+  holdings.set_settings_revision(settings_revision());
+  for (const auto& [key, setting] : settings_) *holdings.add_settings() = *setting;
+  channel_.send(to, message);
+}
+
 // The part of a report that is the same for every replica.
 pb::Report Agent::survey(LocalTime now) {
   pb::Report report;
@@ -41,6 +57,7 @@ pb::Report Agent::survey(LocalTime now) {
   report.set_sitting(sitting_);
   report.set_taking_in(taking_in());
   report.set_wants_whole(wants_whole_);
+  report.set_settings_revision(settings_revision());
   if (!locked_) return report;
 
   const PlantTime time = clock_.plant_time(now);

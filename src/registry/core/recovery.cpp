@@ -3,6 +3,7 @@
 #include "control/catalog.h"
 #include "control/codec.h"
 #include "control/timing.h"
+#include "registry/core/adoption.h"
 #include "registry/state/soundness.h"
 
 namespace fabric::registry {
@@ -25,28 +26,17 @@ FrameNumber last_due(const Context& context, DestinationId id) {
   return first_due(context.plant.destinations[id], context.time()) - 1;
 }
 
-// A node that has seen entries which are lost here plays their routes. Recovery must not switch it back.
-void adopt_what_plays(Context& context, State& state) {
-  const Observations seen = context.evidence.freeze_observations();
-  const Era era{state.lineage(), context.log->status().epoch};
-  std::map<DestinationId, Flows> playing;
-  for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
-    const Testimony& said = context.evidence.of(context.plant.destinations[id].node);
-    const bool ahead = said.era == era ? said.revision > state.revision() : shuns(said.era, era);
-    if (ahead && !seen[id]->active.empty()) playing[id] = seen[id]->active;
-  }
-  state.rebase(playing, context.time());
-}
-
 // Entries not known to be committed count too: any of them may have been acknowledged.
 State salvage(Context& context) {
   State state;
   state.restore(pieces_of(context.state));
+  Adoption adoption(context, state);
   for (const auto& bytes : context.log->unapplied()) {
     pb::Entry entry;
     if (!entry.ParseFromString(*bytes)) throw FormatError();
     void_if_flawed(entry, state);
     state.apply(entry);
+    adoption.compare(state);
   }
   if (state.catalog_digest() != context.catalog) {
     pb::Entry entry = new_entry();
@@ -54,7 +44,7 @@ State salvage(Context& context) {
     entry.mutable_catalog()->set_lineage(context.io.random() | 1U);
     state.apply(entry);
   }
-  adopt_what_plays(context, state);
+  adoption.apply_to(state);
   return state;
 }
 
@@ -105,7 +95,7 @@ void replace_settings(State& state, const std::vector<pb::Setting>& restored) {
 }
 
 Salvaged wanted_routes(const Context& context, const State& state) {
-  Salvaged held;
+  Salvaged held{.settings = state.settings().all()};
   for (DestinationId id = 0; id < context.plant.destinations.size(); ++id) {
     const Flows flows = wanted_at(state.timeline(id), last_due(context, id));
     held.routes.emplace_back(flows.begin(), flows.end());

@@ -26,6 +26,10 @@ void Registry::on_edition(std::function<void(LocalTime now, const std::string& r
   replica_->adopt = std::move(adopt);
 }
 
+void Registry::learn_restarts(std::function<PlantTime()> last_restart) {
+  replica_->last_restart = std::move(last_restart);
+}
+
 void Registry::take_edition(const Plant& plant) { replica_->take_edition(plant); }
 
 void Registry::on_control(LocalTime now, ProcessId from, std::string_view message) {
@@ -90,6 +94,8 @@ Annals Registry::annals() { return replica_->chronicle.freeze(); }
 
 log::Log& Registry::log() { return *replica_->context.log; }
 bool Registry::nodes_are_estranged() const { return registry::nodes_are_estranged(replica_->context); }
+bool Registry::is_gleaning() const { return replica_->is_gleaning(); }
+std::optional<ProcessId> Registry::fuller_replica() const { return replica_->fuller_replica(); }
 
 Salvaged Registry::held_routes(LocalTime now) {
   replica_->wake(now);

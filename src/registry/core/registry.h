@@ -33,6 +33,9 @@ class Registry {
   void on_edition(std::function<void(LocalTime now, const std::string& record)> adopt);
   void take_edition(const Plant& plant);
 
+  // When the plant was last known to run its first edition. Those made before that have ended.
+  void learn_restarts(std::function<PlantTime()> last_restart);
+
   // Run off the machine's thread after a snapshot has replaced the state. For a moment the replica held both,
   // and the allocator would keep those pages for good.
   void on_restored(std::function<void()> tidy);
@@ -66,6 +69,8 @@ class Registry {
   // For forced recovery and restore, as in recovery.h. `done` is told whether the new epoch is on disk yet.
   log::Log& log();
   bool nodes_are_estranged() const;
+  bool is_gleaning() const;                         // it has yet to fetch some of what the nodes hold
+  std::optional<ProcessId> fuller_replica() const;  // that it hears
   registry::Salvaged held_routes(LocalTime now);
   void start_epoch(LocalTime now, const registry::Restored* restored, std::function<void(bool)> done);
 

@@ -53,6 +53,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
     message.set_log(std::move(bytes));
     context.channel.send(to, message);
   });
+  heartbeat_.add_to_report = std::bind_front(&Replica::add_log_end, this);
 }
 
 // With every link up, so that all replicas find the same.
@@ -69,6 +70,7 @@ void Replica::take_edition(const Plant& plant) {
   context.catalog = catalog_digest(make_catalog(plant));
   context.channel.take_edition(plant);
   context.evidence.take_edition();
+  context.gleanings.take_edition();
   context.reservations.take_edition();
   chronicle.take_edition();
   heartbeat_.take_edition(plant);
@@ -178,7 +180,7 @@ void Replica::follow_edition() {
   };
   leaving_ = is_behind() && begin_leaving();
   if (is_behind() && !leaving_) adopt(context.now, context.state.catalog().edition());
-  behind_ = is_behind();
+  behind_ = is_behind() || runs_lost_edition();
 }
 
 void Replica::leave_service() {

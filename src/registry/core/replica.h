@@ -30,6 +30,9 @@ class Replica final : public log::Application {
   LocalTime poll();
   std::shared_ptr<const StatusSnapshot> status(bool confirmed, PlantTime asked);
 
+  bool is_gleaning() const;  // what the nodes hold, of which a forced recovery would lose some
+  std::optional<ProcessId> fuller_replica() const;
+
   void apply(LocalTime now, const log::Committed& committed) override;
   log::SnapshotPieces snapshot() override;
   void restore(LocalTime now, log::Index index, std::span<const std::string> pieces) override;
@@ -38,6 +41,7 @@ class Replica final : public log::Application {
 
   Plant own_plant;
   std::function<void(LocalTime now, const std::string& record)> adopt;
+  std::function<PlantTime()> last_restart;
   std::function<void()> tidy;
   Context context;
   Chronicle chronicle;
@@ -55,7 +59,13 @@ class Replica final : public log::Application {
   bool begin_leaving();
   void on_offer(const std::string& record);
 
-  bool is_heartbeat(ProcessId from, const pb::Control& message) const;
+  void glean(ProcessId from, const pb::Report& report);
+  void on_holdings(ProcessId from, const pb::Holdings& holdings);
+  bool runs_lost_edition() const;
+  void add_log_end(pb::Report& report) const;
+
+  bool is_understood(ProcessId from, const pb::Control& message) const;
+  void ignore(ProcessId from);
   void on_report(ProcessId from, const pb::Report& report);
   bool has_lost(Era era, Revision revision, SittingId sitting) const;
   void check_history(ProcessId node);
@@ -88,6 +98,8 @@ class Replica final : public log::Application {
   bool dismissed_ = false;
   std::uint64_t catalog_tried_ = 0;
   SteadyTime next_try_;
+  SteadyTime next_ask_;  // for a later edition
+  std::optional<SteadyTime> gleaned_at_;
   PlantTime dated_;  // for the chronicle: it stands still while the time is lost
   bool in_service_ = false;
   bool poll_again_ = false;

@@ -14,6 +14,8 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     ++context.counts.malformed;
   } else if (bytes.empty() && (replica || context.log->has_vote(from))) {
     context.log->on_hang_up(context.now, from);
+  } else if (!context.channel.same_origin(*message)) {
+    if (!bytes.empty()) ignore(from);
   } else if (message->has_log() && (replica || context.log->has_vote(from))) {
     context.log->on_message(context.now, from, message->log());
   } else if (context.plant.processes[from].removed) {
@@ -22,14 +24,16 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     on_offer(message->edition());
   } else if (message->has_annex() && replica) {
     if (context.annex != nullptr) context.annex->on_message(message->annex());
-  } else if (message->has_grant()) {
+  } else if (message->has_grant() || message->has_ask_holdings()) {
     heartbeat_.on_control(context.now, from, bytes);
-  } else if (!is_heartbeat(from, *message) && !context.channel.same_plant(*message)) {
-    if (context.counts.other_plant++ == 0) {
-      spdlog::warn("\"{}\" runs from another plant file, and is ignored", context.plant.processes[from].name);
-    }
+  } else if (message->has_holdings()) {
+    on_holdings(from, message->holdings());
+  } else if (!is_understood(from, *message)) {
+    if (message->has_report()) glean(from, message->report());
+    ignore(from);
   } else if (message->has_report()) {
     on_report(from, message->report());
+    glean(from, message->report());
   } else if (message->has_request()) {
     on_request(from, message->request());
   } else if (message->has_hint() && replica) {
@@ -37,9 +41,15 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
   }
 }
 
-// It holds no ids, so it need not say which plant file they are from.
-bool Replica::is_heartbeat(ProcessId from, const pb::Control& message) const {
-  return message.has_report() && context.plant.processes[from].role != Role::node;
+// A heartbeat holds no ids, so it may be from any later edition.
+bool Replica::is_understood(ProcessId from, const pb::Control& message) const {
+  return context.channel.same_plant(message) || (context.plant.processes[from].role != Role::node &&
+                                                 message.report().edition() > own_plant.edition.number() + 1);
+}
+
+void Replica::ignore(ProcessId from) {
+  if (context.counts.other_plant++ == 0)
+    spdlog::warn("\"{}\" runs from another plant file, and is ignored", context.plant.processes[from].name);
 }
 
 void Replica::on_report(ProcessId from, const pb::Report& report) {

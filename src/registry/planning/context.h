@@ -5,6 +5,7 @@
 #include "control/channel.h"
 #include "registry/evidence/annex.h"
 #include "registry/evidence/evidence.h"
+#include "registry/evidence/gleanings.h"
 #include "registry/evidence/lateness.h"
 #include "registry/evidence/sittings.h"
 #include "registry/evidence/transit.h"
@@ -58,6 +59,7 @@ struct Context {
   Annex* annex = nullptr;
   Rejudge rejudge;
   Sittings sittings;
+  Gleanings gleanings;
   Lateness lateness{plant};
   Standby standby;
 

@@ -1,7 +1,7 @@
 // What a restore puts in place of the registry's state.
 #pragma once
 
-#include "plant/plant.h"
+#include "control/setting.h"
 #include "registry/state/library.h"
 #include "registry/state/locks.h"
 
@@ -13,6 +13,7 @@ using Locks = std::map<DestinationId, std::shared_ptr<const pb::Lock>>;
 struct Salvaged {
   std::vector<Route> routes;  // by destination
   Locks locks;
+  std::vector<SettingPtr> settings;
 };
 
 struct Restored {

@@ -97,7 +97,7 @@ Backup read_backup(std::string_view body, const Names& names) {
 void write_differences(JsonText& json, const Names& names, const StatusSnapshot& status,
                        const std::vector<Route>& routes, const registry::Locks& locks) {
   json.open('[');
-  for (DestinationId id = 0; id < routes.size(); ++id) {
+  for (const DestinationId id : present(names.plant().destinations)) {
     const Destination& destination = names.plant().destinations[id];
     const auto now = status.destination(id).active;
     const bool known = status.process(destination.node).alive;
@@ -116,7 +116,8 @@ void write_differences(JsonText& json, const Names& names, const StatusSnapshot&
   json.close(']');
 }
 
-void write_log(JsonText& json, const Plant& plant, const log::Status& log) {
+void write_log(JsonText& json, const Plant& plant, const log::Status& log,
+               const std::function<std::string(ProcessId)>& url_of) {
   const auto name = [&](log::Replica id) -> std::string {
     return id < plant.processes.size() ? plant.processes[id].name : "(added)";
   };
@@ -141,6 +142,10 @@ void write_log(JsonText& json, const Plant& plant, const log::Status& log) {
   for (const log::Replica id : log.voters) json.text(name(id));
   json.close(']').key("awaited").open('[');
   for (const log::Replica id : log.awaited) json.text(name(id));
+  json.close(']').key("replicas").open('[');
+  for (const ProcessId id : plant.replicas) {
+    if (url_of) json.open('{').key("name").text(name(id)).key("url").text(url_of(id)).close('}');
+  }
   json.close(']');
   if (!log.disk_error.empty() || !log.damage.empty()) {
     json.key("disk").text(log.disk_error.empty() ? log.damage : log.disk_error);

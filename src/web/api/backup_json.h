@@ -30,6 +30,7 @@ Backup read_backup(std::string_view body, const Names& names);
 void write_differences(JsonText& json, const Names& names, const StatusSnapshot& status,
                        const std::vector<Route>& routes, const registry::Locks& locks);
 
-void write_log(JsonText& json, const Plant& plant, const log::Status& log);
+void write_log(JsonText& json, const Plant& plant, const log::Status& log,
+               const std::function<std::string(ProcessId)>& url_of);
 
 }  // namespace fabric::api

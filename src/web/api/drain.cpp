@@ -24,6 +24,8 @@ void judge(const Front& front, ProcessId process, const web::Reply& reply, const
   front.with_status([front, process, reply, then](auto status) {
     if (!status->confirmed())
       return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
+    if (front.registry.nodes_are_estranged())
+      return reply(web::Ready{http::error_response(409, kRoutesAreLost)});
     front.in_background([names = front.names, process, then, status, annals = front.registry.annals()] {
       const auto links_up = annals.values_at(registry::Topic::link, PlantTime::max());
       then(*status, diagnosis::judge_drain(names->plant(), *status, links_up, process));

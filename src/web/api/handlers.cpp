@@ -213,7 +213,7 @@ Router replica_routes(const ProcessView& process, Registry& registry,
                                 add_why_route, add_events_route, add_drain_routes})
     add_routes(router, front);
   if (add_more) add_more(router, front);
-  add_recovery_routes(router, process.io, registry, {replica, &replica->names()});
+  add_recovery_routes(router, process, registry, {replica, &replica->names()});
   return router;
 }
 

@@ -25,6 +25,7 @@ struct ProcessView {
   bool threads = false;                                 // may be started; a simulation allows none
   std::optional<Background::Post>
       in_background;  // to a worker that outlasts these routes, in place of their own
+  std::function<std::string(ProcessId)> url_of;  // may be unset
 };
 
 // /metrics, /healthz and /readyz.

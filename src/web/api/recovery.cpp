@@ -4,7 +4,9 @@
 
 #include "control/timeline.h"
 #include "registry/core/registry.h"
+#include "registry/planning/context.h"
 #include "web/api/backup_json.h"
+#include "web/api/front.h"
 #include "web/api/json_text.h"
 #include "web/api/salvo_json.h"
 #include "web/api/settings_json.h"
@@ -31,13 +33,13 @@ struct Plan {
 
 class Recovery : public std::enable_shared_from_this<Recovery> {
  public:
-  Recovery(Io& io, Registry& registry, std::shared_ptr<const Names> names)
-      : io_(io), registry_(registry), names_(std::move(names)) {}
+  Recovery(const ProcessView& process, Registry& registry, std::shared_ptr<const Names> names)
+      : io_(process.io), url_of_(process.url_of), registry_(registry), names_(std::move(names)) {}
 
   void show_log(const Call&, web::Reply reply) {
     io_.post([self = shared_from_this(), reply = std::move(reply)](LocalTime) {
       JsonText json;
-      write_log(json, self->names_->plant(), self->registry_.log().status());
+      write_log(json, self->names_->plant(), self->registry_.log().status(), self->url_of_);
       reply(web::Ready{json.finish()});
     });
   }
@@ -48,6 +50,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return reply(
             web::Ready{http::error_response(503, "it has no quorum, so its routes may be out of date")});
       }
+      if (self->registry_.nodes_are_estranged())
+        return reply(web::Ready{http::error_response(409, kRoutesAreLost)});
       reply([self, status = std::move(status), settings = self->all_settings()] {
         return write_backup(*self->names_, *status, settings);
       });
@@ -97,6 +101,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return "it does not know plant time; it needs a link to a running router";
     if (!plan.backup && plan.status->confirmed() && !registry_.nodes_are_estranged())
       return "it has a quorum, so there is nothing to recover";
+    if (const auto fuller = registry_.fuller_replica(); fuller && !plan.status->confirmed()) {
+      return fmt::format(
+          "\"{}\" has a fuller log, which this would destroy: ask that replica, or stop it first",
+          names_->plant().processes[*fuller].name);
+    }
     if (!plan.confirm) return {};
     if (*plan.confirm != std::to_string(plan.before.epoch)) {
       return fmt::format("\"confirm\" must be its present epoch, {}; look at the differences again",
@@ -111,13 +120,18 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return self->write_plan(*plan, after, outcome).finish(status);
       });
     };
+    if (registry_.is_gleaning() ||
+        registry_.wake(now).plant.edition.number() != names_->plant().edition.number()) {
+      return plan->reply(
+          web::Ready{http::error_response(503, "it is still learning what the nodes hold; ask again")});
+    }
     if (const std::string cause = objection(*plan); !cause.empty()) {
       return plan->reply(web::Ready{http::error_response(409, cause)});
     }
     registry::Salvaged held = registry_.held_routes(now);
     plan->routes = std::move(held.routes);
     plan->locks = std::move(held.locks);
-    plan->settings = all_settings();
+    plan->settings = std::move(held.settings);
     if (plan->backup) lay_backup_over(*plan);
     if (!plan->confirm) return answer("preview", 200);
     if (plan->backup) plan->backup->rest.routes = plan->routes;
@@ -160,7 +174,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   JsonText write_plan(const Plan& plan, const log::Status& log, std::string_view outcome) const {
     JsonText json;
     json.open('{').key("outcome").plain(outcome);
-    write_log(json.key("log"), names_->plant(), log);
+    write_log(json.key("log"), names_->plant(), log, url_of_);
     json.key("may_lose").open('[');
     if (plan.backup) {
       json.text(
@@ -186,15 +200,16 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Io& io_;
+  std::function<std::string(ProcessId)> url_of_;
   Registry& registry_;
   std::shared_ptr<const Names> names_;
 };
 
 }  // namespace
 
-void add_recovery_routes(Router& router, Io& io, Registry& registry,
+void add_recovery_routes(Router& router, const ProcessView& process, Registry& registry,
                          const std::shared_ptr<const Names>& names) {
-  const auto recovery = std::make_shared<Recovery>(io, registry, names);
+  const auto recovery = std::make_shared<Recovery>(process, registry, names);
   router.add({"GET", "/api/v1/admin/log"}, std::bind_front(&Recovery::show_log, recovery));
   router.add({"GET", "/api/v1/admin/backup"}, std::bind_front(&Recovery::back_up, recovery));
   router.add({"POST", "/api/v1/admin/recover", {"confirm"}}, std::bind_front(&Recovery::recover, recovery));

@@ -6,7 +6,7 @@
 
 namespace fabric::api {
 
-void add_recovery_routes(Router& router, Io& io, Registry& registry,
+void add_recovery_routes(Router& router, const ProcessView& process, Registry& registry,
                          const std::shared_ptr<const Names>& names);
 
 }  // namespace fabric::api

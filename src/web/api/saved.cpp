@@ -56,8 +56,10 @@ void save_current(const Front& front, SalvoRequest request, std::vector<Destinat
     std::get<ask::Save>(request.intent).routes = json.close(']').take();
     front.submit(std::move(request), reply);
   };
-  front.with_status([post = front.in_background, save = std::move(save)](auto status) mutable {
-    post(std::bind_front(std::move(save), std::move(status)));
+  front.with_status([front, reply, save = std::move(save)](auto status) mutable {
+    if (front.registry.nodes_are_estranged())
+      return reply(web::Ready{http::error_response(409, kRoutesAreLost)});
+    front.in_background(std::bind_front(std::move(save), std::move(status)));
   });
 }
 

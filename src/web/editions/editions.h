@@ -14,10 +14,11 @@ namespace fabric::editions {
 
 // What a runtime adds to each change. Any may be unset.
 struct Hooks {
-  std::function<void(Plant&)> finish;      // before anything else sees the edition
-  std::function<void(const Plant&)> keep;  // off the machine's thread, once it is known to be in the log
-  std::function<void()> tidy;              // off it too, once the edition before is let go
-  std::function<void()> on_removed;        // this process is no longer in the plant
+  std::function<void(Plant&)> finish;       // before anything else sees the edition
+  std::function<void(const Plant&)> keep;   // off the machine's thread, once it is known to be in the log
+  std::function<void()> tidy;               // off it too, once the edition before is let go
+  std::function<void()> on_removed;         // this process is no longer in the plant
+  std::function<PlantTime()> last_restart;  // as for Registry::learn_restarts
 
   // For a replica, off its thread: why the processes of `next` could not run, or nothing.
   std::function<std::string(const Plant& running, const Plant& next)> vet;

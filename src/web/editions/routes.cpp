@@ -5,7 +5,9 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "control/timing.h"
 #include "plant/record.h"
+#include "registry/core/recovery.h"
 #include "web/api/field.h"
 #include "web/api/plant_text.h"
 #include "web/api/words.h"
@@ -105,6 +107,8 @@ void change(const Front& front, const Hooks& hooks, const Call& call, const web:
       return reply(web::Ready{http::error_response(503, "the plant has just been changed; ask again")});
     if (!status->confirmed())
       return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
+    if (front.registry.nodes_are_estranged())
+      return reply(web::Ready{http::error_response(409, api::kRoutesAreLost)});
     front.in_background([front, hooks, order, reply, now = situation(front, status)] {
       try {
         decide(front, order.request, *now.status,
@@ -122,6 +126,32 @@ web::Response write_file(const Plant& plant) {
   json.open('{').key("edition").number(plant.edition.number()).key("file_name").text(text.file_name);
   json.key("toml").text(text.toml).key("files").raw(serialize(api::files_of(text)));
   return json.key("record").plain(boost::algorithm::hex(record_of(plant))).close('}').finish();
+}
+
+// `confirmed_at` is unset unless a quorum confirms that this is the edition in the log.
+web::Response write_lineage(const Edition& edition, std::uint64_t epoch,
+                            std::optional<PlantTime> confirmed_at) {
+  JsonText json;
+  json.open('{').key("digests").open('[');
+  for (const std::uint64_t digest : edition.digests) json.plain(fmt::format("{:016x}", digest));
+  json.close(']').key("made_ns").number(epoch_ns(edition.made));
+  json.key("recovered_ns").number(epoch_ns(registry::start_of_epoch(epoch))).key("confirmed_ns");
+  confirmed_at ? json.number(epoch_ns(*confirmed_at)) : json.null();
+  return json.close('}').finish();
+}
+
+// A process that starts waits for this, so a replica that has no quorum answers at once.
+void show_lineage(const Front& front, const Call& /*call*/, const web::Reply& reply) {
+  front.io.post([front, reply](LocalTime now) {
+    const registry::Context& context = front.registry.wake(now);
+    const auto answer = [&context, reply](bool confirmed) {
+      confirmed = confirmed && !registry::nodes_are_estranged(context);
+      reply(web::Ready{write_lineage(context.plant.edition, context.log->epoch(),
+                                     confirmed ? std::optional(context.time()) : std::nullopt)});
+    };
+    context.in_service() && context.log->has_quorum(now, timing::kLease) ? front.registry.confirm(answer)
+                                                                         : answer(false);
+  });
 }
 
 void write_ids(JsonText& json, std::string_view key, const auto& table) {
@@ -158,6 +188,7 @@ void add_routes(api::Router& router, const Front& front, const Hooks& hooks) {
   router.add({"GET", api::kPlantFilePath}, [&plant](const Call&, const web::Reply& reply) {
     reply([&plant] { return write_file(plant); });
   });
+  front.add(router, {"GET", api::kLineagePath}, show_lineage);
   router.add({"GET", "/api/v1/plant/edition"}, [front, &plant](const Call&, const web::Reply& reply) {
     front.show(std::bind_front(write_edition, std::cref(plant)), reply);
   });

@@ -44,6 +44,8 @@ class Rig {
   // Sees each control message as it arrives, and drops it by returning false.
   std::function<bool(ProcessId from, ProcessId to, std::string_view message)> tap;
 
+  std::map<ProcessId, const Plant*> other_files;  // which those processes start with, in place of `plant`
+
   void start(Nanos settle = 3s) {
     for (ProcessId id = 0; id < plant.processes.size(); ++id) sim.start(id);
     run(settle);
@@ -154,7 +156,8 @@ class Rig {
 
   RunningRole start_tapped(const Plant& of, ProcessId self, Io& io, LocalTime now,
                            const RoleOptions& options) {
-    RunningRole started = start_role(of, self, io, now, options);
+    RunningRole started =
+        start_role(other_files.contains(self) ? *other_files.at(self) : of, self, io, now, options);
     running_[self] = {static_cast<Station*>(started.machine.get()), &io};
     started.machine = std::make_unique<Tapped>(*this, self, std::move(started.machine));
     return started;

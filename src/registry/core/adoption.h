@@ -1,0 +1,36 @@
+// A node that has followed entries which are lost here plays their routes and keeps to their settings. A
+// forced recovery takes those over, so that no output switches back.
+#pragma once
+
+#include "registry/planning/context.h"
+
+namespace fabric::registry {
+
+// Revisions cannot tell which nodes those are, since entries that never committed are counted too. So each
+// node is compared with this log as it stood at the node's own revision.
+class Adoption {
+ public:
+  // `state` holds only what is known to be committed.
+  Adoption(Context& context, const State& state);
+
+  void compare(const State& state);  // after each further entry
+
+  // Once `state` has the plant's catalog.
+  void apply_to(State& state) const;
+
+ private:
+  struct Differences {
+    std::set<DestinationId> destinations;
+    std::set<std::string> settings;
+  };
+
+  bool explains(const State& state, DestinationId id) const;
+  void adopt_settings(const State& state, ProcessId node, const Differences* only, Settings& all) const;
+
+  const Context& context_;
+  Observations seen_;
+  std::multimap<Revision, ProcessId> awaited_;
+  std::map<ProcessId, Differences> compared_;  // a node that is not here is ahead of the whole log
+};
+
+}  // namespace fabric::registry

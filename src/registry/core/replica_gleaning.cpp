@@ -1,0 +1,95 @@
+// Fetching from other processes what this replica's log may have lost, so that a forced recovery can keep it.
+#include <spdlog/spdlog.h>
+
+#include "control/codec.h"
+#include "control/timing.h"
+#include "plant/record.h"
+#include "registry/core/replica.h"
+
+namespace fabric::registry {
+namespace {
+
+// A process may be ahead of a sound registry for a moment: while an edition spreads, or until one that has
+// resumed an edition which a restart had ended finds that out.
+constexpr Nanos kTimeAhead = 5s;
+
+constexpr Nanos kTimeToGlean = 3s;
+constexpr Nanos kTimeToReportAgain = 3 * timing::kReportPeriod;
+
+}  // namespace
+
+void Replica::glean(ProcessId from, const pb::Report& report) {
+  context.gleanings.hear(context.steady(), from, report, own_plant.edition.number());
+  const Gleanings::Of& of = context.gleanings.of(from);
+  if (of.has_settings() && !of.ahead_since) return;
+  const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
+                     shuns(decode(report.era()), context.era());
+  const bool edition = of.ahead_since && !leaving_ && context.steady() >= next_ask_ &&
+                       (needy || (context.log->leading() && context.steady() - *of.ahead_since > kTimeAhead));
+  if (!edition && (!needy || of.has_settings())) return;
+  if (edition) next_ask_ = context.steady() + timing::kReportPeriod;  // it may be large
+  pb::Control message;
+  message.mutable_ask_holdings()->set_edition(edition);
+  context.channel.send(from, message);
+}
+
+// Only an edition that the log has committed is ever run, so one that a process offers is the plant's, unless
+// a recovery or a restart has since done without it. A replica that it removes may still be needed to vote.
+void Replica::on_holdings(ProcessId from, const pb::Holdings& holdings) {
+  context.gleanings.hear(from, holdings);
+  const std::string& record = holdings.edition();
+  if (!adopt || leaving_ || !follows(digests_in(record), own_plant.edition)) return;
+  const PlantTime made = made_in(record);
+  if (!keeps_process(record, context.self) || made < start_of_epoch(context.log->epoch()) ||
+      (!context.gleanings.of(from).has_routes && last_restart && made < last_restart())) {
+    next_ask_ = context.steady() + kTimeAhead;
+    return;
+  }
+  spdlog::info("\"{}\" runs a later edition than this replica's log holds", own_plant.processes[from].name);
+  adopt(context.now, record);
+  gleaned_at_ = context.steady();
+}
+
+// This replica's edition was made in a history that a forced recovery has replaced.
+bool Replica::runs_lost_edition() const {
+  const Edition& own = own_plant.edition;
+  if (own.number() == 0 || context.same_plant()) return false;
+  const std::vector<std::uint64_t> stored = digests_in(context.state.catalog().edition());
+  const bool same_origin = stored.empty() ? context.state.catalog_digest() == own.first_catalog
+                                          : stored.front() == own.digests.front();
+  if (!same_origin) return false;
+  const bool parted = std::ranges::mismatch(stored, own.digests).in1 != stored.end();
+  return parted || own.made < start_of_epoch(context.log->epoch());
+}
+
+bool Replica::is_gleaning() const {
+  const auto recent = [&](SteadyTime time, Nanos age) { return context.steady() - time < age; };
+  if (gleaned_at_ && recent(*gleaned_at_, kTimeToReportAgain)) return true;
+  const bool has_quorum = context.log->has_quorum(context.now, timing::kLease);
+  return std::ranges::any_of(context.gleanings.all(), [&](const auto& each) {
+    const auto& [process, of] = each;
+    return recent(of.heard, timing::kContact) && (!has_quorum || context.is_estranged(process)) &&
+           (!of.has_settings() || (of.ahead_since && recent(*of.ahead_since, kTimeToGlean)));
+  });
+}
+
+std::optional<ProcessId> Replica::fuller_replica() const {
+  const log::Status own = context.log->status();
+  Gleanings::LogEnd fullest{own.epoch, own.last_term, own.last};
+  std::optional<ProcessId> found;
+  for (const auto& [process, of] : context.gleanings.all()) {
+    if (context.steady() - of.heard <= timing::kEvidenceAge && of.log_end > fullest)
+      std::tie(found, fullest) = std::pair(process, of.log_end);
+  }
+  return found;
+}
+
+void Replica::add_log_end(pb::Report& report) const {
+  const log::Status own = context.log->status();
+  pb::LogEnd& end = *report.mutable_log_end();
+  end.set_epoch(own.epoch);
+  end.set_term(own.last_term);
+  end.set_index(own.last);
+}
+
+}  // namespace fabric::registry

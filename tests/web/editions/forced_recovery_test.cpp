@@ -1,0 +1,175 @@
+// Forced recoveries on a replica that lacks some of what the nodes hold, in virtual time.
+#include "tests/web/editions/apply.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+class ForcedRecovery : public Apply {
+ protected:
+  void lose_survivor() {
+    sim.kill(survivor, true);
+    run(2s);
+  }
+
+  void lose_the_others() {
+    for (const ProcessId id : {first, second}) sim.kill(id, true);
+    sim.start(survivor);
+    run(4s);
+  }
+
+  void lose_every_disk() {
+    for (const ProcessId id : plant.replicas) {
+      sim.kill(id, true);
+      sim.disk(id).erase();
+    }
+    start(5s);
+  }
+
+  std::string change(ProcessId via, const Edits& edits, json::object body = {}) {
+    const std::string said = verdict(await(order(via, edits, std::move(body))));
+    run(1s);
+    return said;
+  }
+
+  void cut(ProcessId via, const char* destination, const char* source) {
+    const json::value reply = await(take(via, destination, source));
+    ASSERT_EQ(reply.at("outcome"), "accepted") << reply;
+    run(1s);
+    EXPECT_EQ(seen_by(via, destination), source);
+  }
+
+  std::string seen_by(ProcessId via, const std::string& destination) {
+    const json::value row = await(send(via, "GET", "/api/v1/destinations/" + destination));
+    return row.at("status") == "live" ? row.at("active").at("video").as_string().c_str() : serialize(row);
+  }
+
+  json::value preview(ProcessId via) { return await(send(via, "POST", "/api/v1/admin/recover")); }
+
+  // It must say beforehand that no output changes.
+  void recover() {
+    const json::value plan = preview(survivor);
+    ASSERT_EQ(verdict(plan), "\"preview\"");
+    EXPECT_EQ(plan.at("differences"), json::array());
+    const std::string target = "/api/v1/admin/recover?confirm=" + serialize(plan.at("log").at("epoch"));
+    ASSERT_EQ(verdict(await(send(survivor, "POST", target))), "\"accepted\"");
+    run(3s);
+  }
+
+  std::string setting(const std::string& key) {
+    const SettingPtr held = find_setting(agent(process("out1")).settings(), key);
+    return held && held->values_size() > 0 ? held->values().rbegin()->content() : "";
+  }
+
+  const ProcessId first = process("reg1");
+  const ProcessId second = process("reg2");
+  const ProcessId survivor = process("reg3");
+};
+
+TEST_F(ForcedRecovery, KeepsASourceThatMissedChangesAdded) {
+  lose_survivor();
+  change(first, {kMoreMonitors});
+  change(first, {kMoreMonitors, kMoreCameras});
+  cut(first, "mon1", "cam0");
+  lose_the_others();
+  recover();
+  EXPECT_EQ(seen_by(survivor, "mon1"), "cam0");
+  cut(survivor, "mon0", "cam0");
+}
+
+TEST_F(ForcedRecovery, TakesCutAfterAMissedRemoval) {
+  lose_survivor();
+  EXPECT_EQ(change(first, {kFewerMonitors}, {{"force", true}}), "\"accepted\"");
+  lose_the_others();
+  recover();
+  cut(survivor, "mon2", "cam2");
+}
+
+TEST_F(ForcedRecovery, TheNextChangeFollowsTheMissedOne) {
+  lose_survivor();
+  change(first, {kMoreCameras});
+  lose_the_others();
+  recover();
+  start(4s);
+  EXPECT_EQ(change(survivor, {kMoreCameras, kMoreMonitors}), "\"accepted\"");
+  cut(survivor, "mon0", "cam2");
+}
+
+TEST_F(ForcedRecovery, KeepsWhatPlaysThoughTheSurvivorHoldsMoreEntriesThanTheNode) {
+  const ProcessId leads = leader();
+  on(leads, [&](LocalTime now) { registry(leads).log().transfer(now, survivor); });
+  run(1s);
+  ASSERT_EQ(leader(), survivor);
+  tap = [&](ProcessId from, ProcessId to, std::string_view) {
+    return (from != survivor || to > survivor) && (to != survivor || from > survivor);
+  };
+  for (int i = 0; i < 12; ++i) take(survivor, "far1", "cam1");  // which never commit
+  run(2s);
+  cut(first, "mon1", "cam2");
+  lose_the_others();
+  recover();
+  EXPECT_EQ(seen_by(survivor, "mon1"), "cam2");
+}
+
+TEST_F(ForcedRecovery, KeepsAnAcknowledgedTakeThatItsNodeHasNotReceived) {
+  tap = [&](ProcessId, ProcessId to, std::string_view bytes) {
+    Pooled<pb::Control> message;
+    return to != process("out1") || !message.parse(bytes) || !message->has_push();
+  };
+  submit({.id = "later", .frame = frame_in(12s), .routes = {route("mon1", "cam2")}});
+  run(100ms);
+  lose_survivor();
+  lose_the_others();
+  tap = {};
+  recover();
+  run(5s);
+  EXPECT_EQ(seen_by(survivor, "mon1"), "cam2");
+}
+
+TEST_F(ForcedRecovery, KeepsTheSettingsThatNodesHold) {
+  submit({.id = "old", .settings = {{"out1", "changed", "old"}, {"out1", "kept", "old"}}});
+  lose_survivor();
+  submit(first, {.id = "new", .settings = {{"out1", "changed", "new"}, {"out1", "added", "new"}}});
+  submit(first, {.id = "lost", .frame = frame_in(60s), .settings = {{"out1", "kept", "never"}}});
+  run(1s);
+  lose_the_others();
+  recover();
+  EXPECT_EQ(setting("changed"), "new");
+  EXPECT_EQ(setting("added"), "new");
+  EXPECT_EQ(setting("kept"), "old");
+}
+
+TEST_F(ForcedRecovery, IsRefusedByAReplicaThatHearsOfAFullerLog) {
+  lose_survivor();
+  cut(first, "mon1", "cam2");
+  sim.kill(first, true);
+  sim.start(survivor);
+  run(4s);
+  EXPECT_THAT(verdict(preview(survivor)), HasSubstr("reg2\\\" has a fuller log"));
+  EXPECT_EQ(verdict(preview(second)), "\"preview\"");
+}
+
+TEST_F(ForcedRecovery, AnEmptyRegistryJudgesAndCopiesNothingUntilThen) {
+  change(first, {kMoreMonitors});
+  cut(first, "mon1", "cam4");
+  lose_every_disk();
+  EXPECT_THAT(change(first, {kMoreMonitors, kFewerCameras}), HasSubstr("fabric recover"));
+  for (const char* target : {"/api/v1/admin/backup", "/api/v1/nodes/in/drain"})
+    EXPECT_THAT(serialize(await(send(first, "GET", target))), HasSubstr("fabric recover")) << target;
+  const json::object save{{"id", "save"}, {"current", true}};
+  EXPECT_THAT(serialize(await(send(first, "PUT", "/api/v1/saved/now", save))), HasSubstr("fabric recover"));
+  recover();
+  EXPECT_EQ(seen_by(survivor, "mon1"), "cam4");
+  cut(survivor, "mon0", "cam2");
+}
+
+TEST_F(ForcedRecovery, APreviewListsNoRemovedDestination) {
+  change(first, {kFewerMonitors}, {{"force", true}});
+  lose_the_others();
+  run(2s);
+  EXPECT_EQ(preview(survivor).at("differences"), json::array());
+}
+
+}  // namespace
+}  // namespace fabric::test
