@@ -64,6 +64,14 @@ std::uint64_t Database::number(std::string_view sql) {
   return rows.next() ? rows.number(0) : 0;
 }
 
+bool Database::forbids_writing() {
+  constexpr sqlite3_int64 kWriteVersionAt = 18;
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, &file);
+  unsigned char version = 0;
+  return file->pMethods->xRead(file, &version, 1, kWriteVersionAt) == SQLITE_OK && version > 2;
+}
+
 // Its result is of no use: it fails if SQLite has already rolled back, as it may on a full disk.
 void Database::roll_back() { sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr); }
 

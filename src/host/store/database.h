@@ -43,6 +43,7 @@ class Database {
   Rows query(std::string_view sql, std::initializer_list<Value> values = {});
   void run(std::string_view sql, std::initializer_list<Value> values = {}) { query(sql, values).next(); }
   std::uint64_t number(std::string_view sql);
+  bool forbids_writing();  // by its header, which SQLite never writes so
   void roll_back();
 
   // Lengthens the write-ahead file, if the disk has room.

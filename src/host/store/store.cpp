@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 
@@ -18,6 +19,15 @@ using log::StorageError;
 constexpr std::uint64_t kFormat = 1;
 constexpr std::string_view kFile = "log.sqlite";
 constexpr std::string_view kSetAside = "corrupt.sqlite";
+
+// The file's `application_id`, from the first write after a corrupt log until the replica has caught up.
+constexpr std::uint64_t kDamaged = 1819243380;
+constexpr std::string_view kMarkDamaged = "PRAGMA application_id = 1819243380";
+
+// No checksum covers the format's number, so no later format may be one flipped bit from this one.
+bool is_later_format(std::uint64_t format) {
+  return format > kFormat && format < 256 && !std::has_single_bit(format ^ kFormat);
+}
 
 // What a snapshot has replaced goes a little at a time, so that no one write is slow.
 constexpr std::uint64_t kTrimPerWrite = 32;
@@ -86,7 +96,8 @@ class Store final : public log::Storage {
 
   log::Stored load() override {
     log::Stored stored;
-    if (!read_head() && fs::exists(folder_ / kSetAside)) {
+    unmarked_damage_ = !read_head() && fs::exists(folder_ / kSetAside);
+    if (unmarked_damage_ || database_->number("PRAGMA application_id") == kDamaged) {
       stored.damage =
           fmt::format("the log was corrupt{} and is set aside as {}", cause_, (folder_ / kSetAside).string());
     }
@@ -106,7 +117,10 @@ class Store final : public log::Storage {
       const Head head = write_head(batch);
       if (batch.seal || untidy_) trim(batch, head);
       write_entries(batch);
+      if (unmarked_damage_) database_->run(kMarkDamaged);
+      if (batch.mended) database_->run("PRAGMA application_id = 0");
       database_->run("COMMIT");
+      unmarked_damage_ = false;
       head_ = head;
     } catch (const StorageError&) {
       database_->roll_back();
@@ -122,9 +136,11 @@ class Store final : public log::Storage {
     database_ = std::make_unique<Database>(folder_ / kFile);
     for (const std::string_view setting : kSettings) database_->run(setting);
     const std::uint64_t format = database_->number("PRAGMA user_version");
-    if (format > kFormat) {
+    if (is_later_format(format)) {
       throw StorageError(fmt::format("it has format {}, and this version reads up to {}", format, kFormat));
     }
+    if (format > kFormat) throw Corrupt("its format's number is damaged");
+    if (database_->forbids_writing()) throw Corrupt("its header is damaged");
     if (format != 0) return;
     for (const std::string_view step : kSchema) database_->run(step);
   }
@@ -229,6 +245,7 @@ class Store final : public log::Storage {
   bool untidy_ = true;             // something may be left to trim
   std::size_t bytes_written_ = 0;  // since the last checkpoint made here
   std::string cause_;
+  bool unmarked_damage_ = false;
 };
 
 }  // namespace

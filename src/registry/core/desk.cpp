@@ -93,9 +93,12 @@ void Desk::cancel(std::string id, std::string who, SalvoCallback done) {
 }
 
 void Desk::lookup(std::string id, SalvoCallback done) {
-  confirm(timing::kRequestLife, [this, id = std::move(id), done = std::move(done)](bool confirmed) {
+  const SalvoKey key = digest(id);
+  auto answer = [this, id = std::move(id), done = std::move(done)](bool confirmed) {
     done(confirmed ? with_levels(id) : no_answer(id));
-  });
+  };
+  begin_confirming(
+      {.deadline = context_.steady() + timing::kRequestLife, .done = std::move(answer), .sought = key});
 }
 
 // Any replica that is current knows all that the leader would judge by.
@@ -280,20 +283,29 @@ void Desk::on_leading() {
 }
 
 void Desk::confirm(Nanos patience, std::function<void(bool)> done, LocalTime dated) {
-  if (confirming_ + unconfirmed_.size() >= kMaxWaiting) return done(false);
-  ask_quorum({context_.steady() + patience, std::move(done), dated});
+  begin_confirming({context_.steady() + patience, std::move(done), dated});
+}
+
+void Desk::begin_confirming(Confirmation confirmation) {
+  if (confirming_ + unconfirmed_.size() >= kMaxWaiting) return confirmation.done(false);
+  ask_quorum(std::move(confirmation));
 }
 
 void Desk::ask_quorum(Confirmation confirmation) {
   if (context_.steady() >= confirmation.deadline || is_cut_off()) return confirmation.done(false);
   ++confirming_;
-  context_.log->read(context_.now, [this, confirmation = std::move(confirmation)](LocalTime, bool current) {
+  const bool missing = confirmation.sought && !context_.state.history().knows(*confirmation.sought);
+  const bool held = missing && waiting_.contains(*confirmation.sought);
+  auto on_read = [this, held, confirmation = std::move(confirmation)](LocalTime, bool current) {
     --confirming_;
+    current = current && (!held || context_.state.history().knows(*confirmation.sought));
     if (current && context_.in_service() && context_.clock.leap(confirmation.dated) == 0ns)
       return confirmation.done(true);
     next_confirmation_ = context_.steady() + kRetry;
     unconfirmed_.push_back(confirmation);
-  });
+  };
+  missing ? context_.log->read_thoroughly(context_.now, std::move(on_read))
+          : context_.log->read(context_.now, std::move(on_read));
 }
 
 }  // namespace fabric::registry

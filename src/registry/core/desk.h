@@ -49,6 +49,8 @@ class Desk {
     SteadyTime deadline;
     std::function<void(bool)> done;
     LocalTime dated;
+    std::optional<SalvoKey>
+        sought;  // if that is not on record, nothing that was sent so far may put it there
   };
 
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
@@ -56,6 +58,7 @@ class Desk {
   void give_up(SalvoKey key, const Waiting& waiting, const char* cause);
   void survey();
   void dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done);
+  void begin_confirming(Confirmation confirmation);
   void ask_quorum(Confirmation confirmation);
   void confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Nanos patience, SalvoCallback done);
   bool is_full() const;

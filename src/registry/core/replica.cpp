@@ -23,6 +23,17 @@ Plant with_shared_flows(Plant plant) {
   return plant;
 }
 
+// What cannot be read is reported when it is applied.
+std::uint64_t lineage_in_snapshot(std::span<const std::string> pieces) {
+  pb::Piece head;
+  return !pieces.empty() && head.ParseFromString(pieces.front()) ? head.lineage() : 0;
+}
+
+std::uint64_t lineage_in_entry(std::string_view data) {
+  Pooled<pb::Entry> entry;
+  return entry.parse(data) ? entry->catalog().lineage() : 0;
+}
+
 }  // namespace
 
 Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock, const Paths& paths,
@@ -47,6 +58,7 @@ Replica::Replica(const Plant& plant, ProcessId self, Io& io, const Clock& clock,
                              .roster = plant.replicas,
                              .round_trip = round_trip(),
                              .origin = plant.edition.digests.empty() ? 0 : plant.edition.digests.front(),
+                             .lineage = log::LineageReader{lineage_in_snapshot, lineage_in_entry},
                              .snapshot_pause = kSnapshotPause};
   context.log = log::make_raft(options, io, storage, *this, [this](log::Replica to, std::string bytes) {
     pb::Control message;
@@ -108,6 +120,7 @@ LocalTime Replica::poll() {
   courier_.poll();
   leader_.poll();
   hand_over_if_unfit();
+  warn_of_strangers();
   heartbeat_.set_locked(context.knows_time());
   LocalTime next = heartbeat_.poll(context.now);
   const SteadyTime soonest =

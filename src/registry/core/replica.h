@@ -54,6 +54,7 @@ class Replica final : public log::Application {
   void leave_service();
   void follow_service();
   void hand_over_if_unfit();
+  void warn_of_strangers();
   bool may_lead(ProcessId replica) const;
   Nanos round_trip() const;
   bool begin_leaving();
@@ -89,6 +90,7 @@ class Replica final : public log::Application {
   Loans loans_;
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
+  SteadyTime next_warning_;
   const Stalls* stalls_ = nullptr;
   SteadyTime next_stalls_;
   std::optional<SteadyTime> tidy_at_;

@@ -3,6 +3,7 @@
 
 #include "control/codec.h"
 #include "registry/core/replica.h"
+#include "registry/core/strangers.h"
 #include "registry/state/soundness.h"
 
 namespace fabric::registry {
@@ -78,6 +79,13 @@ void Replica::on_leading(LocalTime /*now*/, bool leading) {
 void Replica::on_serving(LocalTime /*now*/, bool /*serving*/) {
   leave_service();
   poll_again_ = true;
+}
+
+void Replica::warn_of_strangers() {
+  if (context.steady() < next_warning_) return;
+  const std::string trouble = describe_strangers(context.plant, context.log->status());
+  if (!trouble.empty()) spdlog::error("{}", trouble);
+  next_warning_ = context.steady() + (trouble.empty() ? 1s : 60s);
 }
 
 void Replica::publish_library() {

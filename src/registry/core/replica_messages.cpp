@@ -66,7 +66,8 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   } else {
     ++context.counts.stale_reports;
   }
-  const bool has_quorum = in_service_ && context.log->has_quorum(context.now, timing::kQuorumAge);
+  const bool has_quorum =
+      in_service_ && context.log->keeps_up() && context.log->has_quorum(context.now, timing::kQuorumAge);
   answer.mutable_grant()->set_lease(has_quorum);
   if (context.plant.processes[from].role == Role::router) {
     answer.mutable_grant()->set_drained(context.is_drained(from));

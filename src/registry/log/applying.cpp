@@ -19,6 +19,7 @@ bool Raft::deliver(LocalTime now) {
   bool told = false;
   while (deliver_one(now)) told = true;
   if (serving()) told |= waiters_.answer_reads(now, applied_);
+  if (serving()) told |= thorough_.answer_reads(now, applied_);
   snapshot_if_due();
   delivering_ = false;
   return told;
@@ -37,8 +38,8 @@ bool Raft::deliver_one(LocalTime now) {
     applied_epoch_ = local_.ballot().epoch;
     parts_ = {};
     waiters_.unconfirm_reads();
-    const bool seated = !snapshot->pieces.empty() && decode_seats(snapshot->pieces.front());
-    application_.restore(now, applied_, std::span(snapshot->pieces).subspan(seated ? 1 : 0));
+    thorough_.unconfirm_reads();
+    application_.restore(now, applied_, state_in(*snapshot));
     waiters_.forget_proposals(now);
   } else if (applied_ < commit_) {
     assert(commit_ <= local_.last());

@@ -28,6 +28,7 @@ class Feed {
   void on_ack(const pb::Ack& ack, Stamp echo);
 
   Index synced() const { return synced_; }
+  Index sent_through() const { return snapshot_ ? snapshot_->index : next_ - 1; }  // or being sent
 
  private:
   struct Flight {

@@ -14,10 +14,11 @@ bool Raft::follow(Peer& from, const pb::Message& message) {
     ++malformed_;
     return false;
   }
+  const bool was_awaited = !from.notice && std::exchange(following_.awaits_until, std::nullopt);
   // Only a leader that hears us is any use: one that can only send is replaced as fast as a dead one.
-  if (message.echo() > from.echo || !following_.heard) {
+  if (message.echo() > from.echo || !following_.heard || was_awaited) {
     if (message.echo() > from.echo) pulse_.note_answer(age_of(message.echo()));
-    from.echo = message.echo();
+    from.echo = was_awaited ? std::max(from.echo, message.echo()) : message.echo();
     following_.heard = now_;
     role_ = Role::follower;
     leader_ = from.id;
@@ -31,6 +32,26 @@ bool Raft::follow(Peer& from, const pb::Message& message) {
   const bool ack_after_sync = syncing || !entries_of(append).empty();
   if (!ack_after_sync || now_ - following_.acked_at >= timing_.heartbeat) following_.ack_due = true;
   return true;
+}
+
+// On a slow link the leader seems silent until the message is through. This replica does not stand meanwhile,
+// and goes on answering. But it is no more loyal for that, in case the leader has failed.
+void Raft::on_notice(Peer& from, const pb::Message& message) {
+  if (message.stamp() != from.stamp) return;
+  from.notice = {message.stamp(), now_};
+  following_.awaits_until = now_ + pulse_.time_for(message.notice());
+  deadline_ = std::max(deadline_, *following_.awaits_until + timing_.election);
+}
+
+// Whatever the term is by now, so that the next notice gets patience enough.
+void Raft::time_noticed(Peer& from, Stamp stamp, std::size_t bytes) {
+  if (!from.notice || stamp <= from.notice->stamp) return;
+  pulse_.note_transfer(bytes, now_ - from.notice->came);
+  from.notice.reset();
+}
+
+void Raft::note_committed(Index index) {
+  if (!following_.owed || following_.owed->first <= commit_) following_.owed = {index, now_};
 }
 
 // Whether the entry before these is ours too. If not, asks for an earlier start.
@@ -51,7 +72,8 @@ bool Raft::fits(const pb::Append& append) {
 
 void Raft::on_append(const pb::Message& message) {
   const pb::Append& append = message.append();
-  if (!unproven_) confirm(std::min(append.confirmed(), message.echo()), append.read_index());
+  if (!unproven_) confirm(std::min(append.confirmed(), message.echo()), append.read_index(), append.last());
+  note_committed(append.commit());
   if (append.paired()) following_.paired = std::max(following_.paired, append.read_index());
   following_.leader_synced = std::max(following_.leader_synced, append.read_index());
   if (!fits(append)) return;
@@ -73,6 +95,7 @@ void Raft::on_append(const pb::Message& message) {
 
 void Raft::on_install(const pb::Install& install) {
   const Index index = install.index();
+  note_committed(index);
   following_.leader_synced = std::max(following_.leader_synced, index);
   if (index <= std::max(commit_, following_.matched) ||
       (index <= local_.last() && local_.term_at(index) == install.term())) {
@@ -126,6 +149,8 @@ void Raft::learn_commit() {
 void Raft::acknowledge() {
   if (!following_.leader) return;
   const Index synced = on_both_disks();
+  const bool awaiting = following_.awaits_until && now_ < *following_.awaits_until;
+  if (awaiting && now_ - following_.acked_at >= timing_.heartbeat) following_.ack_due = true;
   if (!following_.ack_due && !reading_ && synced <= following_.acked) return;
   Peer& leader = peer(*following_.leader);
   pb::Message message = message_to(leader);
@@ -137,6 +162,8 @@ void Raft::acknowledge() {
   ack.set_snapshot_pieces(following_.incoming.pieces.size());
   ack.set_reading(std::exchange(reading_, false));
   ack.set_drag_us(pulse_.drag(now_) / 1us);
+  ack.set_stuck(is_stuck());
+  ack.set_awaiting(awaiting);
   send(leader, message);
   following_.acked = synced;
   following_.acked_at = now_;

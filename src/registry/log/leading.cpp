@@ -8,6 +8,8 @@ namespace fabric::log {
 namespace {
 
 constexpr std::size_t kMostQuestions = 256;
+constexpr std::size_t kNoticedBytes = 16U << 10U;
+constexpr std::size_t kMostSparedBytes = 128U << 20U;
 
 // A handover holds takes up for three round trips, so the gain must be clear and the lead must have settled.
 constexpr Nanos kHarmlessDrag = 1ms;
@@ -36,7 +38,7 @@ void Raft::lead(Mandate mandate) {
 bool Raft::hears(Replica id) const {
   if (role_ != Role::leader || id == self_) return role_ == Role::leader;
   const auto found = peers_.find(id);
-  return found != peers_.end() && found->second.proven_synced != 0 &&
+  return found != peers_.end() && found->second.proven_synced != 0 && !found->second.stuck &&
          now_ - found->second.answered < timing_.election;
 }
 
@@ -60,11 +62,14 @@ void Raft::on_ack(Peer& from, const pb::Message& message) {
     from.questions.push_back({message.stamp(), stamp_, ack.reading()});
     reading_ = reading_ || ack.reading();
   }
+  const bool latest = message.stamp() == from.stamp;
+  const bool answers = message.echo() > from.echo || (latest && ack.awaiting());
+  if (latest) from.stuck = ack.stuck();
   if (message.echo() > from.echo) {
     from.echo = message.echo();
     pulse_.note_answer(age_of(from.echo));
-    if (!message.unproven() || from.vouched || (founding_ && from.voted)) from.answered = now_;
   }
+  if (answers && (!message.unproven() || from.vouched || (founding_ && from.voted))) from.answered = now_;
   if (!message.unproven()) {
     from.proven_echo = std::max(from.proven_echo, message.echo());
     from.proven_synced = std::max(from.proven_synced, ack.synced());
@@ -87,7 +92,7 @@ void Raft::advance() {
     return;
   }
   deadline_ = std::max(deadline_, agreed(&Pupil::answered, now_) + timing_.resign);
-  confirm(agreed(&Pupil::proven_echo, stamp_), read_index());
+  confirm(agreed(&Pupil::proven_echo, stamp_), read_index(), local_.last());
   const Index held = agreed(&Pupil::proven_synced, local_.synced());
   // An earlier term's entry that a majority holds can still be overwritten, until one of this term follows
   // it.
@@ -143,24 +148,41 @@ bool Raft::has_news(Peer& to) {
 }
 
 void Raft::feed(Peer& to) {
+  pb::Message notice = message_to(to);
   pb::Message message = message_to(to);
   to.feed.fill(local_, sendable(), message);
   if (message.has_append()) {
     pb::Append& append = *message.mutable_append();
     append.set_commit(commit_);
     append.set_read_index(read_index());
+    append.set_last(local_.last());
     append.set_paired(pairs_with(to));
     append.set_confirmed(append.paired() ? to.stamp : to.confirmed);
     if (to.vouched && to.unproven) append.set_proven_at(to.witness);
     append.set_take_over(successor_ == to.id && to.feed.synced() == local_.last());
   }
+  notice.set_notice(message.ByteSizeLong());
+  if (notice.notice() > kNoticedBytes) send(to, notice);
   send(to, message);
   to.told_commit = commit_;
   to.heartbeat_at = now_ + timing_.heartbeat;
 }
 
+// A follower that is being sent a snapshot needs the entries after it, or it would need another, for ever.
+void Raft::spare_entries() {
+  Index after = local_.last();
+  for (const auto& [id, to] : peers_) {
+    const Index sent = to.feed.sent_through();
+    if (role_ == Role::leader && takes_part(id) && to.heard && now_ - *to.heard < timing_.absent &&
+        !to.stuck && sent >= local_.base() && sent < after &&
+        local_.bytes_between(sent, local_.last()) < kMostSparedBytes)
+      after = sent;
+  }
+  local_.spare_after(after < local_.last() ? std::optional(after) : std::nullopt);
+}
+
 LocalTime Raft::poll_leader() {
-  const bool stuck = (leading() || successor_) && local_.writing_for(now_) > timing_.stuck_disk;
+  const bool stuck = (leading() || successor_) && is_stuck();
   const bool lost_voter =
       founding_ && !seats().all([&](Replica id) { return id == self_ || peer(id).voted; });
   if (!alone_ && (now_ >= deadline_ || stuck || lost_voter)) {

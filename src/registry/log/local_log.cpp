@@ -80,7 +80,13 @@ void LocalLog::build_snapshot(Index index, SnapshotPieces pieces) {
   io_.aside(std::move(make), [build = build_](LocalTime) { build->made = true; });
 }
 
-bool LocalLog::changed() const { return dirty_from_ || !ballot_synced() || (build_ && build_->complete()); }
+bool LocalLog::changed() const {
+  return dirty_from_ || mended_ || !ballot_synced() || (build_ && build_->complete());
+}
+
+void LocalLog::mend() {
+  if (!std::exchange(damage_, {}).empty()) mended_ = true;
+}
 
 // The entries since the snapshot before stay in memory, so a follower that lags a little needs none.
 void LocalLog::seal(Batch& batch) {
@@ -94,8 +100,8 @@ void LocalLog::seal(Batch& batch) {
 // A few at a time, since freeing them all would hold up a take.
 void LocalLog::trim() {
   constexpr Index kAtOnce = 256;
-  if (keep_after_ <= base_) return;
-  const Index base = std::min(keep_after_, base_ + kAtOnce);
+  const Index base = std::min({keep_after_, spared_after_.value_or(keep_after_), base_ + kAtOnce});
+  if (base <= base_) return;
   base_term_ = term_at(base);
   base_offset_ = offset(base);
   entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(base - base_));
@@ -103,7 +109,7 @@ void LocalLog::trim() {
 }
 
 Batch LocalLog::gather() {
-  Batch batch;
+  Batch batch{.mended = std::exchange(mended_, false)};
   if (!ballot_synced()) batch.ballot = ballot_;
   if (std::exchange(replaced_, false)) {
     for (const std::string& piece : snapshot_->pieces) batch.staged.push_back({batch.staged.size(), piece});

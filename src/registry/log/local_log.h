@@ -35,6 +35,7 @@ class LocalLog {
 
   Index append(Term term, std::string data);
   void drop_from(Index index);
+  void spare_after(std::optional<Index> index) { spared_after_ = index; }  // though a snapshot covers them
 
   const std::shared_ptr<const Snapshot>& snapshot() const { return snapshot_; }
   void replace_all(Snapshot snapshot);
@@ -49,6 +50,7 @@ class LocalLog {
   Nanos writing_for(LocalTime now) const { return job_ ? now - job_started_ : 0ns; }
   const std::string& error() const { return error_; }
   const std::string& damage() const { return damage_; }
+  void mend();  // forgets the damage, on disk too
   void report(const CounterSink& sink) const;
 
  private:
@@ -91,6 +93,7 @@ class LocalLog {
   std::deque<Held> entries_;
   std::map<Index, Seats> seats_;
   Index keep_after_ = 0;  // where the base is moving to
+  std::optional<Index> spared_after_;
   Index base_ = 0;
   Term base_term_ = 0;
   std::uint64_t base_offset_ = 0;
@@ -107,6 +110,7 @@ class LocalLog {
   std::optional<LocalTime> retry_at_;
   std::string error_;
   std::string damage_;
+  bool mended_ = false;  // since the last batch was gathered
   std::uint64_t writes_ = 0;
   std::uint64_t failed_writes_ = 0;
   std::uint64_t snapshots_ = 0;

@@ -69,11 +69,12 @@ struct Status {
   Index applied = 0;
   Index last = 0;
   Term last_term = 0;
-  Roster voters;                 // during a change, the old ones too
-  std::vector<Replica> awaited;  // while there is no leader: the replicas that are silent
-  bool alone = false;            // after a forced recovery, until another replica has caught up
-  std::string disk_error;        // why writes fail, while they do
-  std::string damage;            // why the disk was emptied at this start, until the replica has caught up
+  Roster voters;                   // during a change, the old ones too
+  std::vector<Replica> awaited;    // while there is no leader: the replicas that are silent, or strangers
+  std::vector<Replica> strangers;  // their logs are of another lineage, so they are ignored
+  bool alone = false;              // after a forced recovery, until another replica has caught up
+  std::string disk_error;          // why writes fail, while they do
+  std::string damage;              // why the disk was emptied at this start, until the replica has caught up
 };
 
 class Log {
@@ -105,14 +106,20 @@ class Log {
   // or with false if no quorum confirms that in time. Reads share their round trips.
   virtual void read(LocalTime now, OnRead on_read) = 0;
 
+  // The same, but it also waits until every entry that a leader has appended is applied, or never can be.
+  virtual void read_thoroughly(LocalTime now, OnRead on_read) = 0;
+
+  // False while writes fail, and on a follower whose disk hangs or that has fallen behind.
+  virtual bool keeps_up() const = 0;
+
   // Whether this replica serves, and a quorum has answered something that it sent `within` this long.
   virtual bool has_quorum(LocalTime now, Nanos within) const = 0;
 
   // Hands leadership over, to the most advanced follower by default. False if this replica does not lead.
   virtual bool transfer(LocalTime now, std::optional<Replica> to = {}) = 0;
 
-  // Only a leader knows: whether a replica has caught up and answers, and one that would lead clearly better,
-  // because this one's host or disk keeps holding it up.
+  // Only a leader knows: whether a replica has caught up, answers and stores, and one that would lead clearly
+  // better, because this one's host or disk keeps holding it up.
   virtual bool hears(Replica id) const = 0;
   virtual std::optional<Replica> swifter() const = 0;
 
@@ -129,11 +136,18 @@ class Log {
   virtual std::optional<Replica> leader() const = 0;
   virtual Epoch epoch() const = 0;  // (epoch, index) orders all entries ever applied
   virtual Index applied() const = 0;
+  virtual Index synced() const = 0;
   virtual Status status() const = 0;
   virtual void report(const CounterSink& sink) const = 0;
 };
 
 inline constexpr std::size_t kMaxEntryBytes = 8U << 20U;
+
+// Where the application keeps its lineage. Each gives 0 if there is none.
+struct LineageReader {
+  std::function<std::uint64_t(std::span<const std::string> pieces)> in_snapshot;
+  std::function<std::uint64_t(std::string_view entry)> in_entry;
+};
 
 struct Options {
   Replica self = 0;
@@ -142,6 +156,7 @@ struct Options {
 
   // What the replicas' numbers refer to. Voters that were stored under another origin are ignored.
   std::uint64_t origin = 0;
+  std::optional<LineageReader> lineage;  // without it, all logs are taken to be of one
 
   // A snapshot is taken after this many entries or bytes, and at most twice as much is kept.
   std::size_t snapshot_entries = 20'000;

@@ -19,7 +19,7 @@ Stored MemoryStorage::load() {
 
 void MemoryStorage::write(const Batch& batch) {
   if (full_) throw StorageError("the disk is full");
-  disk_.damage.clear();
+  if (batch.mended) disk_.damage.clear();
   if (batch.ballot) disk_.ballot = *batch.ballot;
   for (const auto& piece : batch.staged) {
     disk_.staged.resize(piece.number);

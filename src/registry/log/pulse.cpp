@@ -12,6 +12,12 @@ constexpr Nanos kDragWindow = 2s;
 constexpr Nanos kDragRemembered = 60s;
 constexpr Nanos kLongestDelay = 60ms;  // so that no one stall makes a replica slow
 
+// Patience with a large message allows for a link of 10 Mbit/s, or by measurement for one down to 100 kbit/s.
+constexpr Nanos kLeastPerByte = 800ns;
+constexpr Nanos kMostPerByte = 80us;
+constexpr std::size_t kWorthTiming = 16U << 10U;
+constexpr std::size_t kLargestMessage = 16U << 20U;
+
 }  // namespace
 
 Timing Pulse::timing(LocalTime now) {
@@ -35,6 +41,15 @@ void Pulse::note_silence(LocalTime now, Nanos silence) {
 // It follows the quickest answers, and takes 22 slow ones to double.
 void Pulse::note_answer(Nanos after) {
   trip_ = std::clamp(after - heartbeat(), declared_, trip_ + trip_ / 32);
+}
+
+void Pulse::note_transfer(std::size_t bytes, Nanos took) {
+  if (bytes >= kWorthTiming) per_byte_ = took / static_cast<std::int64_t>(bytes);
+}
+
+Nanos Pulse::time_for(std::size_t bytes) const {
+  return std::clamp(2 * per_byte_, kLeastPerByte, kMostPerByte) *
+         static_cast<std::int64_t>(std::min(bytes, kLargestMessage));
 }
 
 void Pulse::note_delay(LocalTime now, Nanos delay) {

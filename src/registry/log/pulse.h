@@ -20,6 +20,10 @@ class Pulse {
   // One of our messages was answered after this long, which may include the wait for a heartbeat.
   void note_answer(Nanos after);
 
+  // A message came this long after its notice.
+  void note_transfer(std::size_t bytes, Nanos took);
+  Nanos time_for(std::size_t bytes) const;  // at most
+
   // This replica was held up for this long, by its host or its disk.
   void note_delay(LocalTime now, Nanos delay);
   void note_late_wake(LocalTime now, Nanos lateness);
@@ -39,6 +43,7 @@ class Pulse {
   Nanos trip_{};
   std::array<Nanos, 2> silences_{};  // the longest of this period, and of the one before
   LocalTime period_ends_;
+  Nanos per_byte_{};
   Nanos drag_{};
   LocalTime dragged_;
   Nanos remembered_{};

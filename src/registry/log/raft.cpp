@@ -42,6 +42,7 @@ Raft::Raft(const Options& options, Io& io, Storage& storage, Application& applic
       application_(application),
       send_(std::move(send)),
       local_(io, storage, [this](LocalTime now) { on_written(now); }),
+      lineage_(options.lineage),
       nonce_(io.random() | 1U),
       unproven_(!SABOTAGED("trust-disk")),
       commit_(local_.base()),
@@ -76,6 +77,7 @@ void Raft::on_message(LocalTime now, Replica from, std::string_view bytes) {
   }
   // A replica that cannot write keeps silent, as if it were down.
   if (!local_.error().empty() || !local_.epoch_synced()) return;
+  time_noticed(peer(from), message.stamp(), bytes.size());
   if (admit(peer(from), message)) dispatch(peer(from), message);
   deliver(now);
 }
@@ -89,6 +91,12 @@ bool Raft::admit(Peer& from, const pb::Message& message) {
     from.nonce = message.nonce();
     from.feed = Feed(local_.synced() + 1);
   }
+  if (!is_kin(message)) {
+    from.stranger = message.lineage() != 0;
+    highest_epoch_ = std::max(highest_epoch_, message.epoch());
+    return false;
+  }
+  from.stranger = false;
   if (message.epoch() > local_.ballot().epoch) join_epoch(message);
   const bool same_epoch = message.epoch() == local_.ballot().epoch;
   if (same_epoch && message.term() > term()) enter_term({message.epoch(), message.term()});
@@ -118,6 +126,9 @@ void Raft::dispatch(Peer& from, const pb::Message& message) {
     case pb::Message::kInstall:
       if (follow(from, message)) on_install(message.install());
       return;
+    case pb::Message::kNotice:
+      if (follow(from, message)) on_notice(from, message);
+      return;
     case pb::Message::kAck:
       return on_ack(from, message);
     case pb::Message::BODY_NOT_SET:
@@ -125,20 +136,37 @@ void Raft::dispatch(Peer& from, const pb::Message& message) {
   }
 }
 
-// Histories of different epochs cannot be compared, so ours goes.
-void Raft::join_epoch(const pb::Message& message) {
-  enter_term({message.epoch(), message.term()});
+// Only a forced recovery that is under way may replace a log of another lineage. An empty replica may have
+// its epoch from a stranger.
+bool Raft::is_kin(const pb::Message& message) {
+  const Lineage own = lineage_.of(local_, commit_);
+  const bool later = message.epoch() > local_.ballot().epoch;
+  if (own.firm) return message.lineage() == own.id || (later ? message.forced() : message.lineage() == 0);
+  // A log that ended before its lineage was firm holds nothing of worth, but its terms could mislead.
+  if (message.lineage() != 0 && !std::exchange(lineage_compared_, true) && unproven_ &&
+      role_ != Role::leader && !following_.leader && local_.last() != 0 && own.id != message.lineage())
+    start_empty();
+  return true;
+}
+
+void Raft::start_empty() {
   local_.replace_all({});
   commit_ = 0;
   restore_due_ = true;
   unproven_ = true;
+}
+
+// Histories of different epochs cannot be compared, so ours goes.
+void Raft::join_epoch(const pb::Message& message) {
+  enter_term({message.epoch(), message.term()});
+  start_empty();
   for (auto& [id, other] : peers_) other.unproven = true;
 }
 
 Epoch Raft::start_epoch(LocalTime now, Epoch at_least, std::optional<std::vector<std::string>> state) {
   tick(now);
   // Each replica has numbers of its own, so two recoveries at once cannot share an epoch.
-  Epoch epoch = std::max(local_.ballot().epoch + 1, at_least);
+  Epoch epoch = std::max({local_.ballot().epoch + 1, highest_epoch_ + 1, at_least});
   const Roster& roster = roster_.voters;
   const Epoch place = std::ranges::find(roster, self_) - roster.begin();
   while (epoch % roster.size() != place % roster.size()) ++epoch;
@@ -164,13 +192,22 @@ pb::Message Raft::message_to(Peer& to) {
   message.set_echo(to.stamp);
   message.set_unproven(unproven_);
   message.set_damaged(unproven_ && !local_.damage().empty());
+  if (const Lineage own = lineage_.of(local_, commit_); own.firm) message.set_lineage(own.id);
+  message.set_forced(alone_ && roster_.voters.size() > 1);
   return message;
 }
 
 // A proven majority was in this term after `echo`, so no later term had begun.
-void Raft::confirm(Stamp echo, Index read_index) {
+void Raft::confirm(Stamp echo, Index read_index, Index last) {
   quorum_stamp_ = std::max(quorum_stamp_, echo);
   waiters_.confirm_reads(echo, read_index);
+  thorough_.confirm_reads(echo, last);
+}
+
+bool Raft::keeps_up() const {
+  const auto& owed = following_.owed;
+  const bool behind = owed && commit_ < owed->first && now_ - owed->second > timing_.absent;
+  return local_.error().empty() && (role_ == Role::leader || (!is_stuck() && !behind));
 }
 
 bool Raft::has_quorum(LocalTime now, Nanos within) const {
@@ -194,10 +231,13 @@ std::optional<Index> Raft::propose(LocalTime now, std::string data, OnFate on_fa
   return index;
 }
 
-void Raft::read(LocalTime now, OnRead on_read) {
+void Raft::read(LocalTime now, OnRead on_read) { add_read(waiters_, now, std::move(on_read)); }
+void Raft::read_thoroughly(LocalTime now, OnRead on_read) { add_read(thorough_, now, std::move(on_read)); }
+
+void Raft::add_read(Waiters& to, LocalTime now, OnRead on_read) {
   tick(now);
-  if (waiters_.reads() >= kMaxWaitingReads) return on_read(now, false);
-  waiters_.add_read(stamp_, now_ + timing_.read, std::move(on_read));
+  if (to.reads() >= kMaxWaitingReads) return on_read(now, false);
+  to.add_read(stamp_, now_ + timing_.read, std::move(on_read));
   reading_ = true;
 }
 
@@ -230,9 +270,11 @@ LocalTime Raft::poll(LocalTime now) {
     deadline_ = now_ + (single ? 0ns : timing_.retry + jitter(timing_.retry));
   }
   waiters_.expire(now, now_);
+  thorough_.expire(now, now_);
+  if (!unproven_) local_.mend();
   if (alone_) {
     reading_ = false;
-    confirm(next_stamp(), read_index());
+    confirm(next_stamp(), read_index(), local_.last());
   }
   deliver(now);
   LocalTime wake = now_ + timing_.absent;
@@ -247,7 +289,8 @@ LocalTime Raft::poll(LocalTime now) {
   if (!single) wake = std::min(wake, now_ + timing_.heartbeat * 5 / 4);
   // A change of role just now is told at once, and what the application does about it goes out next.
   if (deliver(now)) wake = now_;
-  wake_by_ = std::min({wake, local_.flush(now_), waiters_.next_deadline()});
+  spare_entries();
+  wake_by_ = std::min({wake, local_.flush(now_), waiters_.next_deadline(), thorough_.next_deadline()});
   return wake_by_ - steps_;
 }
 
@@ -277,6 +320,7 @@ Status Raft::status() const {
   for (const auto& [id, other] : peers_) {
     const bool silent = !other.heard || now_ - *other.heard > timing_.absent;
     if (!leader_ && silent && seats().has(id)) status.awaited.push_back(id);
+    if (other.stranger && !other.hung_up) status.strangers.push_back(id);
   }
   return status;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "registry/log/feed.h"
+#include "registry/log/lineage.h"
 #include "registry/log/parts.h"
 #include "registry/log/pulse.h"
 #include "registry/log/waiters.h"
@@ -20,6 +21,8 @@ class Raft final : public Log {
   LocalTime poll(LocalTime now) override;
   std::optional<Index> propose(LocalTime now, std::string data, OnFate on_fate) override;
   void read(LocalTime now, OnRead on_read) override;
+  void read_thoroughly(LocalTime now, OnRead on_read) override;
+  bool keeps_up() const override;
   bool has_quorum(LocalTime now, Nanos within) const override;
   bool transfer(LocalTime now, std::optional<Replica> to) override;
   bool hears(Replica id) const override;
@@ -32,6 +35,7 @@ class Raft final : public Log {
   std::optional<Replica> leader() const override { return leader_; }
   Epoch epoch() const override { return applied_epoch_; }
   Index applied() const override { return applied_; }
+  Index synced() const override { return local_.synced(); }
   Status status() const override;
   void report(const CounterSink& sink) const override;
 
@@ -58,9 +62,16 @@ class Raft final : public Log {
     Index witness = 0;     // an entry appended since its start
     bool vouched = false;  // holding `witness` is enough to prove it
     Nanos drag{};
+    bool stuck = false;
     std::deque<Question> questions;
     Stamp confirmed = 0;
     Index told_commit = 0;
+  };
+
+  // Of a large message.
+  struct Notice {
+    Stamp stamp = 0;
+    LocalTime came;
   };
 
   // Another replica, since the start that `nonce` names.
@@ -74,6 +85,8 @@ class Raft final : public Log {
     bool hung_up = false;
     bool unproven = true;
     bool damaged = false;
+    bool stranger = false;
+    std::optional<Notice> notice;
     bool voted = false;
     bool voted_proven = false;
     std::optional<std::pair<pb::Canvass, LocalTime>> canvass;  // that came while we still trusted the leader
@@ -89,11 +102,15 @@ class Raft final : public Log {
   void greet_peers();
   bool admit(Peer& from, const pb::Message& message);
   void dispatch(Peer& from, const pb::Message& message);
+  bool is_kin(const pb::Message& message);
   void join_epoch(const pb::Message& message);
+  void start_empty();
   Stamp next_stamp() { return stamp_ = std::max(stamp_ + 1, static_cast<Stamp>(epoch_ns(now_))); }
   pb::Message message_to(Peer& to);
   void send(const Peer& to, const pb::Message& message) { send_(to.id, message.SerializeAsString()); }
-  void confirm(Stamp echo, Index read_index);
+  void add_read(Waiters& to, LocalTime now, OnRead on_read);
+  void confirm(Stamp echo, Index read_index, Index last);
+  bool is_stuck() const { return local_.writing_for(now_) > timing_.stuck_disk; }
   void on_written(LocalTime now);
 
   // applying.cpp
@@ -130,6 +147,7 @@ class Raft final : public Log {
   LocalTime poll_leader();
   Index sendable() const;
   void feed(Peer& to);
+  void spare_entries();
   Index read_index() const { return std::max(local_.synced(), ready_at_); }
 
   // seating.cpp
@@ -142,6 +160,9 @@ class Raft final : public Log {
 
   // following.cpp
   bool follow(Peer& from, const pb::Message& message);
+  void on_notice(Peer& from, const pb::Message& message);
+  void time_noticed(Peer& from, Stamp stamp, std::size_t bytes);
+  void note_committed(Index index);
   void on_append(const pb::Message& message);
   bool fits(const pb::Append& append);
   void on_install(const pb::Install& install);
@@ -159,7 +180,11 @@ class Raft final : public Log {
   Application& application_;
   Send send_;
   LocalLog local_;
+  LineageWatch lineage_;
+  bool lineage_compared_ = false;
+  Epoch highest_epoch_ = 0;  // of those that it has heard of and not joined
   Waiters waiters_;
+  Waiters thorough_;  // reads alone, so that they hold up no others
   std::map<Replica, Peer> peers_;
 
   LocalTime now_;  // never goes back, though the oscillator may
@@ -185,6 +210,7 @@ class Raft final : public Log {
 
   // While leading.
   Index ready_at_ = 0;
+  Index roster_at_ = 0;  // the last entry when the roster was set
   LocalTime led_since_;
   bool alone_ = false;
   bool founding_ = false;  // elected only by everyone's vote, and not all hold its first entry yet
@@ -204,6 +230,8 @@ class Raft final : public Log {
     Index proven_at = 0;
     LocalTime acked_at;
     bool ack_due = false;
+    std::optional<LocalTime> awaits_until;            // a message of which it had notice
+    std::optional<std::pair<Index, LocalTime>> owed;  // an entry that was committed by then, and is not here
     Snapshot incoming;
     std::size_t incoming_bytes = 0;
   } following_;

@@ -11,6 +11,7 @@ const Seats& Raft::seats() const {
 
 void Raft::set_roster(Roster roster, Nanos round_trip) {
   roster_.voters = std::move(roster);
+  roster_at_ = local_.last();
   pulse_.declare(round_trip);
 }
 
@@ -96,7 +97,11 @@ void Raft::reseat() {
     next.before = now.voters;
     // One voter would trust its own disk, however old.
     if (next.voters == next.before || next.voters.size() < 2) return;
-    if (!next.most([&](Replica id) { return hears(id); })) return;
+    // A disk that has failed shows it only at its next write.
+    const auto stores = [&](Replica id) {
+      return id == self_ || (hears(id) && peer(id).proven_synced >= std::min(roster_at_, commit_));
+    };
+    if (!next.most(stores)) return;
   }
   local_.append(term(), encode(next));
 }

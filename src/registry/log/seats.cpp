@@ -24,4 +24,9 @@ std::optional<Seats> decode_seats(std::string_view data) {
                in.committed()};
 }
 
+std::span<const std::string> state_in(const Snapshot& snapshot) {
+  const bool seated = !snapshot.pieces.empty() && decode_seats(snapshot.pieces.front());
+  return std::span(snapshot.pieces).subspan(seated ? 1 : 0);
+}
+
 }  // namespace fabric::log

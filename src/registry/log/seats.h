@@ -51,4 +51,7 @@ inline bool is_own(std::string_view data) { return data.empty() || data.front() 
 std::string encode(const Seats& seats);
 std::optional<Seats> decode_seats(std::string_view data);
 
+// The application's pieces.
+std::span<const std::string> state_in(const Snapshot& snapshot);
+
 }  // namespace fabric::log

@@ -37,7 +37,7 @@ struct Stored {
   Ballot ballot;
   Snapshot snapshot;
   std::vector<Entry> entries;  // from snapshot.index + 1
-  std::string damage;          // why the disk was emptied, if it was corrupt; told until the next write
+  std::string damage;          // why the disk was emptied, if it was corrupt; told until a write has `mended`
 };
 
 // One atomic change, in the order of the fields.
@@ -59,6 +59,7 @@ struct Batch {
   std::optional<Seal> seal;
   Index first = 0;  // unless 0, the entries from here on are replaced by `entries`
   std::vector<Entry> entries;
+  bool mended = false;  // the replica has caught up since its disk was emptied
 };
 
 class StorageError : public std::runtime_error {

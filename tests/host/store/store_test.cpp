@@ -110,13 +110,32 @@ TEST_F(Store, RefusesALaterFormatAndLeavesItAlone) {
   EXPECT_EQ(open(folder)->load().entries.size(), 3);
 }
 
-TEST_F(Store, ReportsDamageUntilTheNextWrite) {
+TEST_F(Store, ReportsDamageUntilItIsMended) {
   fs::create_directories(folder);
   std::ofstream(file) << std::string(5000, 'x');
   EXPECT_THAT(open(folder)->load().damage, HasSubstr("not a database"));
   EXPECT_THAT(open(folder)->load().damage, HasSubstr("corrupt.sqlite"));
   open(folder)->write(sample());
+  EXPECT_THAT(open(folder)->load().damage, HasSubstr("corrupt.sqlite"));
+  open(folder)->write({.mended = true});
   EXPECT_EQ(open(folder)->load().damage, "");
+}
+
+TEST_F(Store, SetsAsideAFileWhoseHeaderHasAFlippedBit) {
+  for (const int offset : {18, 60, 61, 62, 63}) {
+    for (int bit = offset == 18 ? 2 : 0; bit < 8; ++bit) {
+      fs::remove_all(folder);
+      open(folder)->write(sample());
+      {
+        std::fstream bytes(file, std::ios::in | std::ios::out | std::ios::binary);
+        const int was = bytes.seekg(offset).get();
+        bytes.seekp(offset).put(static_cast<char>(was ^ (1 << bit)));
+      }
+      const auto store = open(folder);
+      EXPECT_THAT(store->load().damage, HasSubstr("corrupt.sqlite")) << offset << " " << bit;
+      store->write(sample());
+    }
+  }
 }
 
 // It may miss the end of the log, which is an old disk, but it never returns what was not written.

@@ -121,6 +121,10 @@ void Cluster::send(Replica from, Replica to, const std::string& message) {
   const auto arrive = [this, from, message](Process& process) {
     process.log->on_message(now_, from, message);
   };
+  if (const auto slow = per_byte.find(to); slow != per_byte.end()) {
+    busy_until_[to] = std::max(busy_until_[to], now_) + slow->second * std::ssize(message);
+    return at(busy_until_[to] + conditions.delay, to, arrive);
+  }
   at(now_ + conditions.delay + up_to(conditions.jitter), to, arrive);
   if (chance(conditions.stragglers)) at(now_ + up_to(1s), to, arrive);
 }

@@ -61,6 +61,7 @@ class Cluster {
   std::vector<std::string> violations(Replica id);
 
   Conditions conditions;
+  std::map<Replica, Nanos> per_byte;  // of the way to a replica, on which messages then wait their turn
   std::function<bool(Replica from, Replica to, const std::string& message)> lose;
   std::set<std::string> acknowledged;
   std::set<std::string> discarded;
@@ -91,6 +92,7 @@ class Cluster {
   std::vector<std::unique_ptr<Process>> processes_;
   std::set<std::pair<Replica, Replica>> cuts_;
   std::map<Replica, Nanos> slow_disks_;
+  std::map<Replica, LocalTime> busy_until_;  // the ways that have `per_byte`
   std::uint64_t serial_ = 0;
 
   std::map<Epoch, std::map<std::size_t, std::string>> truth_;  // by position in the state

@@ -1,0 +1,18 @@
+#include "registry/core/strangers.h"
+
+#include <fmt/format.h>
+
+namespace fabric::registry {
+
+std::string describe_strangers(const Plant& plant, const log::Status& log) {
+  if (log.strangers.empty()) return {};
+  std::vector<std::string_view> names;
+  for (const log::Replica id : log.strangers) names.emplace_back(plant.processes[id].name);
+  return fmt::format(
+      "this replica's log and that of \"{}\" come from different lives of the plant, so they ignore each "
+      "other; "
+      "stop each replica whose log is not wanted, move its data folder away, and start it again",
+      fmt::join(names, "\" and \""));
+}
+
+}  // namespace fabric::registry

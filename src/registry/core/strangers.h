@@ -1,0 +1,12 @@
+// Replicas whose logs come from different lives of the plant.
+#pragma once
+
+#include "plant/plant.h"
+#include "registry/log/log.h"
+
+namespace fabric::registry {
+
+// Who they are and what to do about it, or nothing.
+std::string describe_strangers(const Plant& plant, const log::Status& log);
+
+}  // namespace fabric::registry
