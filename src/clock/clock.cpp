@@ -46,7 +46,8 @@ Clock::Clock(const Plant& plant, ProcessId self, Io& io, LocalTime now)
       asker_(plant, self, follower_.ranking(), assumed_),
       witness_(self, assumed_, io),
       rifts_(plant, self, follower_.ranking()),
-      custody_(static_cast<std::uint8_t>(io.random())),
+      pass_(static_cast<unsigned>(io.random())),
+      custody_(static_cast<std::uint8_t>(pass_)),
       recent_bounds_(assumed_.longest_lag + 2 * kUpdatePeriod),
       latest_(now) {
   neighbours_.reserve(plant.processes[self].ports.size());
@@ -363,8 +364,7 @@ Nanos Clock::stamped_bound(LocalTime now) const {
 
 ClockStamp Clock::stamp(LocalTime now) const {
   const Timescale& timescale = follower_.timescale();
-  return ClockStamp::of({.clock = self_,
-                         .pass = pass_,
+  return ClockStamp::of({.pass = pass_,
                          .run = custody_.run(),
                          .era = timescale.era.id,
                          .previous_era = timescale.era.previous,

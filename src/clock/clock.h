@@ -98,9 +98,8 @@ class Clock {
 
   // Whether word has come, since that frame began, that a link on the way from either had slipped by its end.
   bool suspects(ProcessId a, ProcessId b, PlantTime start, PlantTime end) const {
-    return !rifts_.empty() && a != b &&
-           (rifts_.heard_lately_from(a, local_time(start), end) ||
-            rifts_.heard_lately_from(b, local_time(start), end));
+    return !rifts_.empty() && (rifts_.heard_lately_from(a, local_time(start), end) ||
+                               rifts_.heard_lately_from(b, local_time(start), end));
   }
 
   // Whether testimony about that frame may still be on its way: it is too soon for any, or a link has just
@@ -177,6 +176,9 @@ class Clock {
   clock::Asker asker_;
   clock::Witness witness_;
   clock::Rifts rifts_;
+  // Changes whenever plant time is seen to go back, or is made to jump. The first is drawn, since nothing
+  // says that this process keeps the time that the one before it did.
+  unsigned pass_;
   clock::Custody custody_;
   clock::Blips blips_;
   clock::Dial dial_;
@@ -188,8 +190,7 @@ class Clock {
   LocalTime adrift_until_;  // other links may not have joined the clocks around this one
   Nanos output_lead_{0};
   std::optional<std::pair<LocalTime, Nanos>> leapt_;  // when, and how far
-  unsigned pass_ = 0;         // changes whenever plant time is seen to go back, or is made to jump
-  bool stepped_ = false;      // and the time has not been measured since
+  bool stepped_ = false;                              // and the time has not been measured since
   bool leapt_short_ = false;  // that step was ahead, by too little to hold the media before a link showed it
   bool set_back_ = false;     // that step was plainly back
   bool measured_ = false;     // the dial was turned to a time that was measured in this run

@@ -20,7 +20,7 @@ constexpr unsigned kBudget =
 // The first eight bytes of a stamp.
 struct Claim {
   bool assumed;
-  unsigned clock;  // with its pass
+  unsigned pass;
   unsigned run;
   unsigned era;
   unsigned previous_era;
@@ -31,15 +31,17 @@ struct Claim {
     const auto field = [bits](int shift, unsigned mask) {
       return static_cast<unsigned>(bits >> shift) & mask;
     };
-    return {field(63, 1) != 0,   field(48, 0x7FFF), field(44, 15), field(30, kEraMask),
-            field(16, kEraMask), field(8, 255),     field(0, 255)};
+    return {field(63, 1) != 0,   field(48, ClockStamp::kPassMask),
+            field(44, 15),       field(30, kEraMask),
+            field(16, kEraMask), field(8, 255),
+            field(0, 255)};
   }
 
   std::uint64_t bits() const {
     const auto field = [](unsigned value, int shift) { return std::uint64_t{value} << shift; };
-    return field(assumed, 63) | field(clock & 0x7FFF, 48) | field(run & 15, 44) | field(era & kEraMask, 30) |
-           field(previous_era & kEraMask, 16) | field(std::min(bound, kNoBound), 8) |
-           std::min(bridge, kNoBound);
+    return field(assumed, 63) | field(pass & ClockStamp::kPassMask, 48) | field(run & 15, 44) |
+           field(era & kEraMask, 30) | field(previous_era & kEraMask, 16) |
+           field(std::min(bound, kNoBound), 8) | std::min(bridge, kNoBound);
   }
 
   unsigned bound_from(unsigned some_era) const {
@@ -85,7 +87,7 @@ constexpr Nanos kLedgerLag = 50ms;
 
 ClockStamp ClockStamp::of(const Fields& fields) {
   const Claim claim{false,
-                    fields.pass * (kClockMask + 1) + fields.clock,
+                    fields.pass,
                     fields.run,
                     fields.era,
                     fields.previous_era,
@@ -139,7 +141,7 @@ ClockStamp ClockStamp::as_assumed() const {
 void StampSpan::merge(std::uint64_t claim) {
   Claim held = Claim::of(claim_);
   const Claim added = Claim::of(claim);
-  if (held.clock != added.clock) sources_ = Sources::several;
+  if (held.pass != added.pass) sources_ = Sources::several;
   if (added.era == held.era || added.run != held.run) {
     held = held.with(added);
   } else {
@@ -152,9 +154,9 @@ void StampSpan::merge(std::uint64_t claim) {
 ClockLedger::ClockLedger(const Plant& plant) : clocks_(plant.processes.size()) {}
 
 // Stamps come late and out of order. One with no bound may be from a clock that is far out.
-void ClockLedger::note_news(const ClockStamp& stamp, Plane plane) {
-  if (stamp.clock() >= clocks_.size() || !stamp.bounded()) return;
-  Record& record = clocks_[stamp.clock()];
+void ClockLedger::note_news(ProcessId node, const ClockStamp& stamp, Plane plane) {
+  if (node >= clocks_.size() || !stamp.bounded()) return;
+  Record& record = clocks_[node];
   const auto by = static_cast<std::size_t>(plane);
   record.objected[by] = stamp.has(ClockStamp::objected) ? now_ : 0;
   if (stamp.has(ClockStamp::void_)) return;
@@ -197,7 +199,7 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
 ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime start, PlantTime end) const {
   if (span.clock() >= clocks_.size()) return {};
   const Record& record = clocks_[span.clock()];
-  const unsigned run = Claim::of(span.claim_).run;
+  const unsigned run = ClockStamp::run_of(span.claim_);
   const Words& words = record.runs[run % record.runs.size()];
   if (words.run != run) return {};
   // Both times were rounded down, so only a later unit is sure to be later.

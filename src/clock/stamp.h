@@ -12,10 +12,10 @@
 
 namespace fabric {
 
-// Part of each label on a trunk: the clock's identity, timescale, bound and confirmed-through time.
+// Part of each label on a trunk: the pass, timescale, bound and confirmed-through time of its flow's node.
 //
-//   bits:  1        3     12     4    14   14            8      8       2       3      19
-//          assumed  pass  clock  run  era  previous era  bound  bridge  breaks  flaws  confirmed through
+//   bits:  1        15    4    14   14            8      8       2       3      19
+//          assumed  pass  run  era  previous era  bound  bridge  breaks  flaws  confirmed through
 //
 // The last three fields are the word: how far the clock is confirmed against every link that the stamp has
 // crossed.
@@ -23,7 +23,7 @@ struct ClockStamp {
   static constexpr std::size_t kBytes = 11;
   static constexpr Nanos kBoundUnit = 100ns;
   static constexpr unsigned kNoBound = 255;
-  static constexpr unsigned kClockMask = 0xFFF;
+  static constexpr unsigned kPassMask = 0x7FFF;
   static constexpr int kTimeShift = 16;  // confirmed-through counts units of 65.5 us, and wraps
 
   static constexpr int kTimeBits = 19;
@@ -67,8 +67,7 @@ struct ClockStamp {
   };
 
   struct Fields {
-    ProcessId clock = 0;
-    unsigned pass = 0;  // changes when the clock jumps, which makes it another clock to a receiver
+    unsigned pass = 0;  // changes at a restart or a jump, which makes it another clock to a receiver
     unsigned run = 0;   // changes whenever confirmation breaks off
     unsigned era = 0;   // the root's term, which `bound` counts from
     unsigned previous_era = 0;
@@ -106,8 +105,10 @@ struct ClockStamp {
   bool has(Flaw flaw) const { return (bytes[8] >> (kTimeBits - 16) & flaw) != 0; }
   bool bounded() const { return bytes[6] != kNoBound; }
   bool assumed() const { return (bytes[0] & 0x80) != 0; }
-  std::uint16_t clock() const { return (claim() >> 48) & kClockMask; }
-  std::uint8_t run() const { return bytes[2] >> 4; }
+  unsigned run() const { return run_of(claim()); }
+
+  // With the pass above it, since runs of different passes have nothing to do with each other.
+  static unsigned run_of(std::uint64_t claim) { return claim << 1 >> 45; }
 
   static std::int32_t lead(std::uint32_t time, std::uint32_t other) {
     return static_cast<std::int32_t>((time - other) << (32 - kTimeBits)) >> (32 - kTimeBits);
@@ -117,6 +118,9 @@ struct ClockStamp {
 // The stamps on the packets of one frame of one essence, summed up. Small and trivially copyable.
 class StampSpan {
  public:
+  StampSpan() = default;
+  explicit StampSpan(ProcessId node) : clock_(node) {}
+
   void add(const ClockStamp& stamp) {
     const std::uint64_t claim = stamp.claim();
     if (sources_ == Sources::none) {
@@ -130,8 +134,13 @@ class StampSpan {
   // For an essence whose capture is over before the frame's end, so that it needs no later confirmation.
   void captured_by(PlantTime time) { captured_by_ = time; }
 
-  // Of the first packet.
-  ProcessId clock() const { return (claim_ >> 48) & ClockStamp::kClockMask; }
+  ProcessId clock() const { return clock_; }
+
+  // Whether every packet of both is from one pass of one node's clock.
+  bool shares_clock(const StampSpan& other) const {
+    return sources_ == Sources::one && other.sources_ == Sources::one && clock_ == other.clock_ &&
+           (claim_ ^ other.claim_) << 1 >> 49 == 0;
+  }
 
  private:
   friend class ClockLedger;
@@ -142,6 +151,7 @@ class StampSpan {
   std::uint64_t claim_ = 0;                 // as in a stamp, and true of every packet in the first one's era
   std::optional<std::uint64_t> other_era_;  // and of the rest
   PlantTime captured_by_ = PlantTime::max();
+  ProcessId clock_ = 0;
   Sources sources_ = Sources::none;
 };
 
@@ -167,25 +177,25 @@ class ClockLedger {
   void advance(PlantTime now) { now_ = epoch_ns(now) >> ClockStamp::kTimeShift; }
 
   // Fetches what note() will write.
-  void expect(const ClockStamp& stamp) const {
-    if (stamp.clock() >= clocks_.size()) return;
-    const Record& record = clocks_[stamp.clock()];
+  void expect(ProcessId node, const ClockStamp& stamp) const {
+    if (node >= clocks_.size()) return;
+    const Record& record = clocks_[node];
     __builtin_prefetch(&record.objected, 1);
     __builtin_prefetch(&record.runs[stamp.run() % record.runs.size()].any, 1);
   }
 
   // Call for every run, repeats too. Those of one clock come together, and mostly say the same.
-  void note(const ClockStamp& stamp, Plane plane) {
-    if (ClockStamp& last = last_[static_cast<int>(plane)]; stamp != last) note_news(last = stamp, plane);
+  // A stamp must be under 17 s old, or its time would be taken for one to come.
+  void note(ProcessId node, const ClockStamp& stamp, Plane plane) {
+    auto& [last_node, last] = last_[static_cast<int>(plane)];
+    if (stamp != last || node != last_node) note_news(last_node = node, last = stamp, plane);
   }
 
   // `a` and `b` cover media captured by `end`. With `a` for both, it tells proven from assumed.
   // With `suspect`, a link on the way from either slipped at about that time.
   Agreement judge(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
                   bool suspect = false) const {
-    const bool one_clock = a.sources_ == StampSpan::Sources::one && b.sources_ == StampSpan::Sources::one &&
-                           (a.claim_ ^ b.claim_) << 1 >> 49 == 0;
-    if (!one_clock) return judge_two_clocks(a, b, start, end, suspect);
+    if (!a.shares_clock(b)) return judge_two_clocks(a, b, start, end, suspect);
     return (a.claim_ | b.claim_) >> 63 != 0 ? Agreement::assumed : Agreement::proven;
   }
 
@@ -212,14 +222,14 @@ class ClockLedger {
     bool objected = false;
   };
 
-  void note_news(const ClockStamp& stamp, Plane plane);
+  void note_news(ProcessId node, const ClockStamp& stamp, Plane plane);
   Agreement judge_two_clocks(const StampSpan& a, const StampSpan& b, PlantTime start, PlantTime end,
                              bool suspect) const;
   Standing standing(const StampSpan& span, PlantTime start, PlantTime end) const;
 
   std::int64_t now_ = 0;
   std::vector<Record> clocks_;
-  std::array<ClockStamp, 2> last_;
+  std::array<std::pair<ProcessId, ClockStamp>, 2> last_;
 };
 
 }  // namespace fabric

@@ -134,7 +134,7 @@ void Network::send_media(ProcessId node) {
     capture.span.add(stamp);
     capture.bound = std::max(capture.bound, clock.bound(host.local()));
   };
-  add(frames_[frame][node]);
+  add(frames_[frame].try_emplace(node, Capture{StampSpan(node)}).first->second);
 
   const auto before = frames_.find(frame - 1);
   if (before == frames_.end() || !before->second.contains(node) || before->second[node].ends) return;
@@ -159,7 +159,7 @@ void Network::send_word(ProcessId node, ClockStamp stamp, Plane plane) {
     if (!host.clock) return;
     if (back.peer != observer) host.clock->gate_in(host.local(), back.peer_port).pass(stamp.bytes);
   }
-  ledger_.note(stamp, plane);
+  ledger_.note(node, stamp, plane);
 }
 
 void Network::judge(FrameNumber frame, const std::map<ProcessId, Capture>& captures, Tally& tally) const {

@@ -5,14 +5,17 @@
 namespace fabric {
 namespace {
 
-using Fields = ClockStamp::Fields;
 using enum Agreement;
+
+struct Fields : ClockStamp::Fields {
+  ProcessId clock = 0;
+};
 
 constexpr Nanos kWrap{std::int64_t{1} << (ClockStamp::kTimeBits + ClockStamp::kTimeShift)};
 constexpr PlantTime kEnd{1'800'000'000s};
 
 Fields good(ProcessId clock, Nanos bound = 5us) {
-  return {.clock = clock, .era = 7, .previous_era = 6, .bound = bound, .bridge = 1s, .confirmed = kEnd + 1ms};
+  return {{.era = 7, .previous_era = 6, .bound = bound, .bridge = 1s, .confirmed = kEnd + 1ms}, clock};
 }
 
 Fields next_era(Fields fields, unsigned era, Nanos bridge) {
@@ -27,10 +30,10 @@ class Ledger : public testing::Test {
   Ledger() { ledger.advance(kEnd); }
 
   StampSpan span(std::initializer_list<Fields> packets) {
-    StampSpan all;
+    StampSpan all(packets.size() > 0 ? packets.begin()->clock : 0);
     for (const Fields& fields : packets) {
       all.add(ClockStamp::of(fields));
-      ledger.note(ClockStamp::of(fields), Plane::red);
+      ledger.note(fields.clock, ClockStamp::of(fields), Plane::red);
     }
     return all;
   }
@@ -45,7 +48,7 @@ class Ledger : public testing::Test {
 
 TEST_F(Ledger, ALockedSendersBoundCountsOnItsOwnNodeAndAcrossClocks) {
   const auto locked = [](Nanos bound) {
-    StampSpan one;
+    StampSpan one(1);
     one.add(ClockStamp::of(good(1)).widened(bound));
     return one;
   };
@@ -57,12 +60,12 @@ TEST_F(Ledger, ALockedSendersBoundCountsOnItsOwnNodeAndAcrossClocks) {
 }
 
 TEST_F(Ledger, OneClockNeedsNoBound) {
-  EXPECT_EQ(judge(span({{.clock = 1, .bound = 1s}}), span({{.clock = 1, .run = 3, .era = 9}})), proven);
+  EXPECT_EQ(judge(span({{{.bound = 1s}, 1}}), span({{{.run = 3, .era = 9}, 1}})), proven);
 }
 
 TEST_F(Ledger, AClockThatHasJumpedIsAnotherClock) {
-  const Fields before{.clock = 1, .bound = 1s};
-  const Fields after{.clock = 1, .pass = 1, .bound = 1s};
+  const Fields before{{.bound = 1s}, 1};
+  const Fields after{{.pass = 1, .bound = 1s}, 1};
   EXPECT_EQ(judge(span({before}), span({after})), too_wide);
   EXPECT_EQ(judge(span({before}), span({before, after})), too_wide);
   EXPECT_EQ(judge(span({after}), span({after})), proven);
@@ -97,6 +100,16 @@ TEST_F(Ledger, ALaterRunConfirmsNothingOfAnEarlier) {
   span({after});
   EXPECT_EQ(judge(span({good(0)}), audio), unconfirmed);
   EXPECT_EQ(judge(span({good(0)}), span({before, after})), too_wide);
+}
+
+TEST_F(Ledger, ARestartedProcessConfirmsNothingOfTheOneBefore) {
+  Fields before = good(1);
+  before.confirmed = kEnd - 5ms;
+  Fields after = good(1);
+  after.pass = 0x1238;
+  const StampSpan audio = span({before});
+  span({after});
+  EXPECT_EQ(judge(span({good(0)}), audio), unconfirmed);
 }
 
 TEST_F(Ledger, ErasMeetOnlyByABridge) {
@@ -152,13 +165,13 @@ class Words : public Ledger {
     ClockStamp stamp = ClockStamp::of(good(clock));
     spans.at(clock).add(stamp);
     for (const Gate& gate : gates) gate.pass(stamp.bytes);
-    ledger.note(stamp, plane);
+    ledger.note(clock, stamp, plane);
   }
   bool plays(bool suspect = false) const {
     return ledger.judge(spans[0], spans[1], kEnd - 20ms, kEnd, suspect) == proven;
   }
 
-  std::array<StampSpan, 2> spans;
+  std::array<StampSpan, 2> spans{StampSpan(0), StampSpan(1)};
 };
 
 TEST_F(Words, GoNoFurtherThanTheLeastCheckedLink) {
@@ -218,7 +231,9 @@ TEST_F(Ledger, AForeignStreamIsNeverProven) {
 TEST_F(Ledger, NothingIsProvenOfAnUnknownClockOrOfNoPackets) {
   EXPECT_EQ(judge(span({good(0)}), span({good(999)})), unconfirmed);
   EXPECT_EQ(judge(span({good(0)}), span({})), unconfirmed);
-  EXPECT_EQ(judge(span({good(0)}), span({good(0), good(1)})), too_wide);
+  Fields restarted = good(0);
+  restarted.pass = 0x4000;
+  EXPECT_EQ(judge(span({good(0)}), span({good(0), restarted})), too_wide);
 }
 
 }  // namespace

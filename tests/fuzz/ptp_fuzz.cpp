@@ -41,12 +41,13 @@ void carry(Side& from, Side& to, LocalTime now, Bytes edits) {
 void try_stamps(const Plant& plant, Bytes input, PlantTime now) {
   ClockLedger ledger(plant);
   ledger.advance(now);
-  std::array<StampSpan, 2> spans;
+  std::array spans{StampSpan(0), StampSpan(1)};
   for (; input.size() >= ClockStamp::kBytes; input = input.subspan(ClockStamp::kBytes)) {
     ClockStamp stamp;
     std::copy_n(input.begin(), ClockStamp::kBytes, stamp.bytes.begin());
-    ledger.note(stamp, kPlanes[stamp.bytes.back() % 2]);
-    spans[stamp.clock() % 2].add(stamp);
+    const ProcessId node = stamp.bytes[1] % 4;
+    ledger.note(node, stamp, kPlanes[stamp.bytes.back() % 2]);
+    spans[node % 2].add(stamp);
     assert(ledger.judge(spans[0], spans[1], now, now) == ledger.judge(spans[1], spans[0], now, now));
   }
 }

@@ -32,7 +32,7 @@ class Target final : public Station {
     const auto take = [&](std::span<const Run> runs, bool live) {
       for (const Run& run : runs) {
         live ? forwarder().forward_live(run) : forwarder().forward_backlog(now, run, hold);
-        ledger_.note({run.stamp}, streams_.plane(run.stream));
+        ledger_.note(run.stream % 4, {run.stamp}, streams_.plane(run.stream));
         feeds_[streams_.flow(run.stream)].store(run);
       }
     };

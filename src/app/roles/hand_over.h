@@ -49,8 +49,8 @@ class NodeFront : public Machine {
   void on_control(LocalTime now, ProcessId from, std::string_view message) override {
     node_.on_control(now, from, message);
   }
-  void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) override {
-    node_.on_edge(arrived, socket, packet);
+  void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from) override {
+    node_.on_edge(arrived, socket, packet, from);
   }
   void on_signal_fault(FlowId flow, bool present) override { node_.on_signal_fault(flow, present); }
   void on_clock_rank_fault(LocalTime now, std::uint8_t priority, bool insist) override {
@@ -81,7 +81,7 @@ class Predecessor final : public NodeFront {
   void on_clock(LocalTime now, PortId port, Bytes message, LocalTime arrived) override;
   void on_clock_sent(PortId port, std::uint32_t token, LocalTime left) override;
   void on_control(LocalTime now, ProcessId from, std::string_view message) override;
-  void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) override;
+  void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from) override;
   LocalTime poll(LocalTime now) override;
 
  private:

@@ -72,8 +72,8 @@ void NodeRole::on_control(LocalTime now, ProcessId from, std::string_view messag
   agent_.on_control(now, from, message);
 }
 
-void NodeRole::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) {
-  if (clock().locked()) edges_.on_packet(clock().plant_time(arrived), socket, packet);
+void NodeRole::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from) {
+  if (clock().locked()) edges_.on_packet(clock().plant_time(arrived), socket, packet, from);
 }
 
 LocalTime NodeRole::work(LocalTime now, bool tick) {

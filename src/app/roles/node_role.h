@@ -27,7 +27,7 @@ class NodeRole final : public Station, private MediaAccess {
   void take_edition(LocalTime now, const Plant& plant) override;
   void on_trunk(LocalTime now, PortId port, Datagrams datagrams, const BufferHold& hold) override;
   void on_control(LocalTime now, ProcessId from, std::string_view message) override;
-  void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) override;
+  void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from) override;
   void on_signal_fault(FlowId flow, bool present) override { capture_.set_present(flow, present); }
   void count(const CounterSink& sink) const override;
 

@@ -53,9 +53,10 @@ void Predecessor::on_control(LocalTime now, ProcessId from, std::string_view mes
     node_.on_control(now, from, message);
 }
 
-void Predecessor::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) {
-  if (copy({.kind = Relay::Kind::edge, .stamp = arrived, .from = hooks_.name_of(socket)}, packet))
-    node_.on_edge(arrived, socket, packet);
+void Predecessor::on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from) {
+  if (copy({.kind = Relay::Kind::edge, .stamp = arrived, .from = hooks_.name_of(socket), .number = from},
+           packet))
+    node_.on_edge(arrived, socket, packet, from);
 }
 
 LocalTime Predecessor::poll(LocalTime now) {

@@ -35,7 +35,7 @@ class Relay {
     LocalTime now;
     LocalTime stamp;
     std::uint64_t from = 0;    // a port, process or socket
-    std::uint64_t number = 0;  // a segment's size, a token, or which offer
+    std::uint64_t number = 0;  // a segment's size, a token, a sender, or which offer
   };
 
   enum class Successor : std::uint32_t { starting, rehearsing, ready, failed };

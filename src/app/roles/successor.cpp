@@ -72,7 +72,8 @@ void Successor::replay(LocalTime now, const Relay::Record& record, Bytes bytes) 
     case Relay::Kind::control:
       return node_.on_control(then, from, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
     case Relay::Kind::edge:
-      if (const auto socket = hooks_.socket_named(record.from)) node_.on_edge(record.stamp, *socket, bytes);
+      if (const auto socket = hooks_.socket_named(record.from))
+        node_.on_edge(record.stamp, *socket, bytes, record.number);
       return;
     case Relay::Kind::polled:
       if (rehearsing) wake_ = node_.poll(then);

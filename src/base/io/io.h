@@ -33,6 +33,7 @@ inline constexpr std::size_t kMaxBatchDatagrams = 64;
 using BufferHold = std::shared_ptr<const void>;
 
 using EdgeSocket = std::uint32_t;
+using EdgePeer = std::uint64_t;  // stands for the address and port that a packet came from
 
 struct EdgeBatch {
   const EdgeAddress* to = nullptr;
@@ -198,7 +199,7 @@ class Machine {
   virtual void on_control(LocalTime /*now*/, ProcessId /*from*/, std::string_view /*message*/) {}
 
   // Edge packets wait for the next wake-up too.
-  virtual void on_edge(LocalTime /*arrived*/, EdgeSocket /*socket*/, Bytes /*packet*/) {}
+  virtual void on_edge(LocalTime /*arrived*/, EdgeSocket /*socket*/, Bytes /*packet*/, EdgePeer /*from*/) {}
 
   // Injected faults that only the machine can act out.
   virtual void on_signal_fault(FlowId /*flow*/, bool /*present*/) {}

@@ -189,7 +189,7 @@ void Edges::hand_over(EdgeSocket socket, std::span<const Received> packets, cons
     Bytes rest = packet.bytes;
     do {
       const Bytes one = rest.first(std::min(rest.size(), packet.segment));
-      machine.on_edge(arrived, socket, one);
+      machine.on_edge(arrived, socket, one, packet.from.key());
       rest = rest.subspan(one.size());
     } while (!rest.empty());
   }

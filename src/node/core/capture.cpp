@@ -20,7 +20,8 @@ static_assert(std::is_same_v<decltype(ClockStamp::bytes), wire::RunStamp>);
 
 Capture::Capture(const Plant& plant, ProcessId self, Io& io, const Clock& clock, Forwarder& forwarder,
                  Feeds& feeds, const InputOf& input_of)
-    : io_(io),
+    : self_(self),
+      io_(io),
       clock_(clock),
       forwarder_(forwarder),
       feeds_(feeds),
@@ -72,6 +73,7 @@ void Capture::watch(LocalTime now) {
   } else if (time < shutter_.passed()) {
     doubted_until_ = shutter_.passed() + retention_;
   }
+  timed_from_ = std::min(timed_from_, time);
   shutter_.advance(time);
 }
 
@@ -81,7 +83,7 @@ ClockStamp Capture::read_clock(LocalTime now) {
   for (const Plane plane : kPlanes) {
     ClockStamp passed = stamp;
     (gates_[static_cast<int>(plane)] = clock_.gate_out(now, plane)).pass(passed.bytes);
-    feeds_.ledger().note(passed, plane);  // for this node's own destinations
+    feeds_.ledger().note(self_, passed, plane);  // for this node's own destinations
   }
   return stamp;
 }
@@ -131,6 +133,9 @@ void Capture::send_due(LocalTime now, Sender& sender, const ClockStamp& stamp) {
     packets_skipped_ += next - sender.next;
     sender.next = next;
   }
+  if (packing.capture_time(packing.unit_of(sender.next)) < timed_from_)
+    sender.next =
+        std::max(sender.next, std::min(end, packing.first_at(timed_from_) + packing.packets_per_unit()));
   if (!sender.present) sender.next = std::max(sender.next, end);
   while (sender.next < end) {
     if (big && packing.unit_of(sender.next) != sender.picture_frame && sender.input->stands_alone()) {

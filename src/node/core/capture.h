@@ -41,7 +41,10 @@ class Capture {
   void set_present(FlowId flow, bool present);
 
   // For a hand-over.
-  void follow_dial(LocalTime now) { shutter_.follow_dial(clock_.plant_time(now)); }
+  void follow_dial(LocalTime now) {
+    shutter_.follow_dial(clock_.plant_time(now));
+    timed_from_ = {};
+  }
   bool is_steady(LocalTime now) const {  // no instant that could still play was captured before a step back
     return senders_.empty() ||
            (running() && clock_.plant_time(now) >= std::max(doubted_until_, shutter_.passed()));
@@ -100,6 +103,7 @@ class Capture {
   void send(Sender& sender, const Run& run);
   std::size_t index_of(FlowId flow) const;
 
+  ProcessId self_;
   Io& io_;
   const Clock& clock_;
   Forwarder& forwarder_;
@@ -113,7 +117,8 @@ class Capture {
   std::vector<Shot> big_shots_;  // their senders wait for them
   bool any_big_ = false;
   PlantTime polled_;
-  std::array<ClockStamp::Gate, 2> gates_;  // by plane, as of then
+  std::array<ClockStamp::Gate, 2> gates_;    // by plane, as of then
+  PlantTime timed_from_ = PlantTime::max();  // nothing from before the clock had the time is sent
   PlantTime doubted_until_;  // media that was captured before the clock went back may still be unsent
   std::uint64_t packets_sent_ = 0;
   std::uint64_t packets_skipped_ = 0;

@@ -214,7 +214,7 @@ Mark Feed::check(const FrameParts& parts, StampSpan& stamps) const {
   if (parts.first < oldest()) return Mark::missing;
   if (next_missing(parts.first) < parts.end)
     return next_present(parts.first, parts.end) == parts.end ? Mark::missing : Mark::incomplete;
-  stamps = {};
+  stamps = StampSpan(stamps.clock());
   for (PacketNumber next = parts.first; next < parts.end;) {
     const Stretch& stretch = stretch_from(next);
     stamps.add(stretch.stamp);

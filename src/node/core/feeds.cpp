@@ -33,12 +33,12 @@ void Feeds::receive(std::span<const Run> runs, bool live) {
   if (!runs.empty() && runs.front().big) return receive_big(runs, live);
   const auto index_of = [&](const Run& run) { return index_[streams_.flow(run.stream)]; };
   const auto expect_store = [&](const Run& run) {
-    if (index_of(run) != kNotHeld) lines_[index_of(run)].feed.expect_store(run);
+    if (index_of(run) == kNotHeld) return;
+    const Line& line = lines_[index_of(run)];
+    line.feed.expect_store(run);
+    ledger_.expect(line.node, stamp_of(run));
   };
-  for (const Run& run : runs) {
-    expect_feed(streams_.flow(run.stream));
-    ledger_.expect({run.stamp});
-  }
+  for (const Run& run : runs) expect_feed(streams_.flow(run.stream));
   for (std::size_t at = 0; at < std::min(kLead, runs.size()); ++at) expect_store(runs[at]);
   for (std::size_t at = 0; at < runs.size(); ++at) {
     if (at + kLead < runs.size()) expect_store(runs[at + kLead]);
@@ -67,9 +67,11 @@ void Feeds::receive_big(std::span<const Run> runs, bool live) {
 
 inline void Feeds::note_delivery(std::size_t index, const Run& run, bool live) {
   const Plane plane = streams_.plane(run.stream);
-  ledger_.note(stamp_of(run), plane);
-  PacketNumber& delivered = lines_[index].delivered[static_cast<int>(plane)];
-  const PacketNumber first = lines_[index].feed.number_of(run.first);
+  Line& line = lines_[index];
+  PacketNumber& delivered = line.delivered[static_cast<int>(plane)];
+  const PacketNumber first = line.feed.number_of(run.first);
+  // A run that is past use may have waited for so long that the time in its stamp has wrapped.
+  if (first + run.count > line.feed.oldest()) ledger_.note(line.node, stamp_of(run), plane);
   if (live && first == delivered + 1) [[likely]] {
     delivered = delivered + run.count;
   } else {
@@ -162,7 +164,7 @@ const Packing& Feeds::packing_for(const Flow& flow) {
 
 void Feeds::open(FlowId flow, const Cadence& cadence, Nanos retention, PacketNumber first) {
   index_[flow] = lines_.size();
-  lines_.push_back({Feed(cadence.packing(), retention, first)});
+  lines_.push_back({Feed(cadence.packing(), retention, first), plant_->flows[flow].node});
   held_.push_back({.flow = flow, .cadence = cadence, .wanted_from = first, .whole_to = first});
   check_at_.emplace_back();
 }

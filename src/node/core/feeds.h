@@ -34,6 +34,7 @@ class Feeds {
   }
   Feed* find(FlowId flow) { return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed; }
   Protection protection(LocalTime now, const Destination& destination, FlowId flow) const;
+  ProcessId node_of(FlowId flow) const { return lines_[index_[flow]].node; }  // of one that is held
   ClockLedger& ledger() { return ledger_; }
 
   void expect(StreamId stream) const { prefetch(&index_[streams_.flow(stream)], 1); }
@@ -65,6 +66,7 @@ class Feeds {
   // All that a healthy flow's runs touch.
   struct alignas(kCacheLine) Line {
     Feed feed;
+    ProcessId node;                         // that captures it
     std::array<PacketNumber, 2> delivered;  // each plane's latest live packet
     Nanos overdue_after{0};                 // from the start of a packet's time
     bool planes_meet = false;               // at a router, whose loss would take both

@@ -294,6 +294,7 @@ bool Playout::gather(LocalTime now, Group& group, const Settled& settled, bool l
     level.mark = Mark::missing;
     if (part.feed != nullptr && fits(part.feed->packing().format(), group.formats[i])) {
       part.packets = parts_of(group, i, *part.feed);
+      part.stamps = StampSpan(feeds_.node_of(level.flow));
       level.mark = part.feed->check(part.packets, part.stamps);
       if (level.mark != Mark::none && !last_chance)
         feeds_.miss(now, level.flow, part.packets.end, group.end, group.link_offset);
@@ -331,9 +332,10 @@ Alignment Playout::align(const Group& group, bool last_chance) {
 // A stamp speaks for a clock against the routers that it has passed. Steps that they all share are heard of
 // beside the media.
 Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const {
-  const Agreement agreement = feeds_.ledger().judge(
-      a, b, group.start, group.end, clock_.suspects(a.clock(), b.clock(), group.start, group.end));
-  if (a.clock() == b.clock() || agreement == Agreement::too_wide) return agreement;
+  const bool one_clock = a.shares_clock(b);
+  const bool suspect = !one_clock && clock_.suspects(a.clock(), b.clock(), group.start, group.end);
+  const Agreement agreement = feeds_.ledger().judge(a, b, group.start, group.end, suspect);
+  if (one_clock || agreement == Agreement::too_wide) return agreement;
   told_by_ = std::max(told_by_, clock_.told_by(a.clock(), b.clock(), group.end));
   if (clock_.parted(a.clock(), b.clock(), group.start, group.end)) {
     // Until the frame is due, the slip may still turn out to be a change of path.

@@ -49,6 +49,7 @@ class SampleBuffer final : public Buffer {
     prefetch<true>(&bytes_[at], expected(at, 16ms));
   }
 
+  void drop_from(std::int64_t index) override { held_.drop_from(index); }
   void clear() override { held_.clear(); }
 
  private:

@@ -30,6 +30,9 @@ class Buffer {
   virtual void expect_fetch() const {}
   virtual void expect_store() const {}
 
+  // Takes back the sound from that sample on.
+  virtual void drop_from(std::int64_t /*index*/) {}
+
   virtual void clear() = 0;
 };
 

@@ -65,6 +65,11 @@ class Coverage {
     return dropped;
   }
 
+  void drop_from(std::int64_t index) {
+    runs_.erase(std::ranges::lower_bound(runs_, index, {}, &Run::first), runs_.end());
+    if (!runs_.empty()) runs_.back().end = std::min(runs_.back().end, index);
+  }
+
   void clear() { runs_.clear(); }
 
  private:

@@ -16,7 +16,9 @@ class DataFrames {
  public:
   Buffer::Stored store(std::int64_t index, const wire::RtpHeader& header, const wire::AncPayload& anc,
                        std::int64_t frames_kept, std::size_t most_bytes) {
-    frames_.erase(frames_.begin(), frames_.upper_bound(index - frames_kept));
+    // The last that is too old stays, since it tells where the next began.
+    if (const auto kept = frames_.upper_bound(index - frames_kept); kept != frames_.begin())
+      frames_.erase(frames_.begin(), std::prev(kept));
     if (!frames_.empty() && index <= frames_.rbegin()->first - frames_kept) return Buffer::Stored::repeated;
     Frame& frame = frames_[index];
     const auto place = std::ranges::find_if(
@@ -25,6 +27,7 @@ class DataFrames {
     if (wire::kAncHeaderBytes + frame.bytes.size() + anc.packets.size() > most_bytes ||
         frame.count + anc.count > 255 || frame.parts.size() > 255) {
       frame.overfull = true;
+      if (frame.parts.size() <= 255) frame.parts.insert(place, {header.sequence, header.marker, anc.field});
       return Buffer::Stored::malformed;
     }
     std::ptrdiff_t at = 0;
@@ -44,7 +47,7 @@ class DataFrames {
     const std::size_t size = wire::kAncHeaderBytes + frame.bytes.size();
     if (size > out.size() || frame.overfull || !frame.parts.back().marker) return 0;
     if (gap(frame.parts.front(), frame.parts.back()) + 2 != std::ssize(frame.parts)) return 0;
-    if (may_lack_start(found) || may_lack_second_field(found)) return 0;
+    if (may_lack_start(found) || may_lack_second_field(found) || may_hold_next(found)) return 0;
     wire::write_anc_header(out.data(), frame.count, frame.bytes.size());
     std::ranges::copy(frame.bytes, out.begin() + wire::kAncHeaderBytes);
     return size;
@@ -62,6 +65,8 @@ class DataFrames {
     std::vector<std::uint8_t> bytes;
     int count = 0;
     bool overfull = false;
+
+    std::ptrdiff_t ends() const { return std::ranges::count(parts, true, &Part::marker); }
   };
   using Frames = std::map<std::int64_t, Frame>;
 
@@ -69,16 +74,22 @@ class DataFrames {
     return wrapped_lead(after.sequence, before.sequence) - 1;
   }
 
-  // The packets that are missing before it must all be accounted for by the frames before it.
+  // A sender may have nothing for a frame or a field, so only a marker is sure to be owed before it. One
+  // that is owed and not missing is in this frame, by an odd timestamp.
   bool may_lack_start(Frames::const_iterator frame) const {
     const Part& first = frame->second.parts.front();
-    if (frame == frames_.begin()) return first.field == AncField::second;
-    const auto& [index, before] = *std::prev(frame);
-    const Part& last = before.parts.back();
-    if (first.field == AncField::second) return gap(last, first) != 0;
-    const std::int64_t fewest = (frame->first - index - 1) * (two_fields_ ? 2 : 1) + (last.marker ? 0 : 1) +
-                                (two_fields_ && last.field == AncField::first ? 1 : 0);
-    return gap(last, first) > fewest;
+    if (frame == frames_.begin()) return first.field == AncField::second || is_short(frame->second);
+    const Frame& before = std::prev(frame)->second;
+    const int missing = gap(before.parts.back(), first);
+    if (before.parts.back().marker) return missing != 0;
+    return missing != 1 || before.ends() > 0 || first.field == AncField::second;
+  }
+
+  // Nothing says where the first that is heard began, but that others have more packets.
+  bool is_short(const Frame& frame) const {
+    return std::ranges::any_of(frames_, [&](const auto& other) {
+      return !other.second.overfull && other.second.parts.size() > frame.parts.size();
+    });
   }
 
   // A first field ends with a marker too, and some senders have nothing for the second.
@@ -87,6 +98,13 @@ class DataFrames {
     if (last.field != AncField::first) return false;
     const auto after = std::next(frame);
     return after == frames_.end() ? two_fields_ : gap(last, after->second.parts.front()) != 0;
+  }
+
+  // It has two ends where the frame before had one, and the frame after has nothing.
+  bool may_hold_next(Frames::const_iterator frame) const {
+    const auto after = std::next(frame);
+    return frame != frames_.begin() && after != frames_.end() && after->first > frame->first + 1 &&
+           frame->second.ends() > std::prev(frame)->second.ends() && !two_fields_;
   }
 
   Frames frames_;
@@ -101,7 +119,7 @@ class DataBuffer final : public Buffer {
 
   Stored store(std::int64_t ticks, const wire::RtpPacket& packet) override {
     const std::optional<wire::AncPayload> anc = wire::parse_anc(packet.payload);
-    if (!anc || wire::kAncHeaderBytes + anc->packets.size() > format_.data_bytes) return Stored::malformed;
+    if (!anc) return Stored::malformed;
     if (senders_[0].ssrc != packet.header.ssrc) std::swap(senders_[0], senders_[1]);
     if (senders_[0].ssrc != packet.header.ssrc) senders_[0] = {packet.header.ssrc};
     return senders_[0].frames.store(frame_index(format_, ticks), packet.header, *anc, frames_kept_,

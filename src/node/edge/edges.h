@@ -30,8 +30,8 @@ class Edges {
   // Made when first needed, and valid until the flow is removed.
   edge::FlowOutput& flow_output(const Plant& plant, FlowId flow);
 
-  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
-    inputs_.on_packet(arrived, socket, packet);
+  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from = 0) {
+    inputs_.on_packet(arrived, socket, packet, from);
   }
 
   // Takes every frame that the node outputs, and notes the levels that are to be sent.

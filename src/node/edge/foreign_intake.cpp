@@ -23,17 +23,35 @@ bool is_second_field(const Format& format, Bytes payload) {
          wire::RowHeader(&payload[wire::kSequenceBytes]).second_field;
 }
 
+// Where a packet's rows lie in their picture. They are sent in order, one field after the other.
+struct Rows {
+  double along = 0;
+  bool reach_end = false;  // of their field
+};
+
+Rows rows_of(const Format& format, Bytes payload) {
+  const std::uint32_t field_rows = format.interlaced ? format.height / 2 : format.height;
+  std::optional<Rows> rows;
+  wire::each_row_header(payload, [&](const wire::RowHeader& header) {
+    const double row = header.row + (header.second_field ? field_rows : 0);
+    if (!rows) rows = {(row + header.pixel / static_cast<double>(format.width)) / format.height};
+    rows->reach_end = header.row + 1U >= field_rows &&
+                      header.pixel + header.length / format.group_bytes() * 2 >= format.width;
+  });
+  return rows.value_or(Rows{});
+}
+
 }  // namespace
 
-ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes) {
+ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes,
+                                           EdgePeer from) {
   ++counts_.received;
-  std::optional<Piece> piece = read(arrived, legs_[leg_index], bytes);
+  std::optional<Piece> piece = read(arrived, legs_[leg_index], bytes, from);
   // Legs that share a socket are told apart by what they carry.
   if (piece && legs_.size() > 1 && legs_[0].address.port == legs_[1].address.port) {
-    const wire::RtpHeader& header = piece->packet.header;
-    const bool first = header.payload_type == legs_[0].address.payload_type &&
-                       legs_[0].ssrc.value_or(header.ssrc) == header.ssrc;
-    piece = read(arrived, legs_[leg_index = first ? 0 : 1], bytes);
+    const bool first = piece->packet.header.payload_type == legs_[0].address.payload_type &&
+                       legs_[0].sender.value_or(piece->sender) == piece->sender;
+    piece = read(arrived, legs_[leg_index = first ? 0 : 1], bytes, from);
   }
   Leg& leg = legs_[leg_index];
   if (!piece || piece->packet.header.payload_type != leg.address.payload_type) {
@@ -42,34 +60,60 @@ ForeignStream::Event ForeignStream::on_rtp(PlantTime arrived, std::size_t leg_in
       troubles_.note(arrived, InputFault::wrong_type, piece->packet.header.payload_type);
     return Event::none;
   }
-  const std::uint32_t ssrc = piece->packet.header.ssrc;
-  const bool stranger = active(arrived) && leg.ssrc.value_or(ssrc) != ssrc;
-  if (!stranger && !surveys_[leg_index].check(arrived, piece->packet, troubles_)) {
+  const Identity sender = piece->sender;
+  const bool stranger = active(arrived) && leg.sender.value_or(sender) != sender;
+  if (!stranger && !has_right_format(leg_index, *piece)) {
     ++counts_.malformed;
     return Event::none;
   }
   if (flow_.locked_within && !keeps_plant_time(*piece)) return Event::none;
 
   if (running_ && may_join(leg, *piece)) {
-    join(leg, ssrc);
+    join(leg, sender);
     locate(*piece, leg);
   }
+  const bool own = running_ && leg.sender == sender;
   const bool confirms = confirms_stray(leg, *piece);
-  if (running_ && leg.ssrc == ssrc && !confirms && !is_step(*piece)) return follow(leg, *piece);
+  if (own && !confirms && active(arrived) && leg.sequence.belies(piece->place)) {
+    ++counts_.stray;
+    return Event::none;
+  }
+  const bool fits = own && !is_step(*piece);
+  if (fits && (!active(arrived) || (!confirms && !is_leap(*piece)))) return follow(leg, *piece);
   if (!active(arrived)) return start(leg, *piece) ? Event::started : Event::none;
-  if (const Event event = confirms ? take_stray(leg, *piece) : Event::none; event != Event::none)
-    return event;
+  if (const auto event = confirms ? take_stray(leg, *piece) : std::nullopt) return *event;
   ++counts_.stray;
-  leg.stray.assign(bytes.begin(), bytes.end());
-  leg.strayed = arrived;
+  Leg::Stray& stray = leg.stray_of(sender);
+  stray.bytes.assign(bytes.begin(), bytes.end());
+  stray.arrived = arrived;
+  stray.from = from;
   return Event::none;
 }
 
-std::optional<ForeignStream::Piece> ForeignStream::read(PlantTime arrived, const Leg& leg,
-                                                        Bytes bytes) const {
+// Only the next packet shows how wide a packet of sound was, and by then it is in the buffer.
+bool ForeignStream::has_right_format(std::size_t leg_index, const Piece& piece) {
+  Survey& survey = surveys_[leg_index];
+  const bool passes = survey.check(piece.arrived, piece.packet, troubles_);
+  if (!running_ || legs_[leg_index].sender != piece.sender) return passes;
+  if (survey.last_width() == Survey::Width::wrong) {
+    buffer_->drop_from(surveyed_to_);
+    return false;
+  }
+  if (survey.last_width() == Survey::Width::right && piece.jump == 0 && is_plausible(piece))
+    surveyed_to_ = std::max(surveyed_to_, piece.place.ticks);
+  return passes;
+}
+
+std::optional<ForeignStream::Piece> ForeignStream::read(PlantTime arrived, const Leg& leg, Bytes bytes,
+                                                        EdgePeer from) const {
   const std::optional<wire::RtpPacket> packet = wire::parse_rtp(bytes);
   if (!packet) return std::nullopt;
-  Piece piece{arrived, *packet, is_second_field(flow_.format, packet->payload)};
+  Piece piece{arrived, *packet, {packet->header.ssrc, from}, is_second_field(flow_.format, packet->payload)};
+  // Some senders set the marker on other packets than a picture's last.
+  const Rows rows =
+      flow_.format.essence == Essence::video ? rows_of(flow_.format, packet->payload) : Rows{0, true};
+  piece.ends_field = packet->header.marker && rows.reach_end;
+  piece.place.along = rows.along;
   piece.packet.header.timestamp -= leg.address.epoch_timestamp;
   locate(piece, leg);
   return piece;
@@ -79,13 +123,15 @@ void ForeignStream::locate(Piece& piece, const Leg& leg) const {
   const Format& format = flow_.format;
   const wire::RtpHeader& header = piece.packet.header;
   const std::int64_t ticks = unwrap(header.timestamp - leg.first_timestamp, RtpTicks{last_ticks_}).value;
-  piece.place = {header.sequence, ticks};
+  piece.place.sequence = header.sequence;
+  piece.place.ticks = ticks;
+  piece.place.marker = header.marker;
   if (framed()) {
     piece.place.next =
         frame_ticks(FrameNumber{frame_index(format, ticks - phase_ticks_) + 1}, format.rate).value +
         phase_ticks_;
     piece.place.open =
-        format.essence == Essence::data || !header.marker || (format.interlaced && !piece.second_field);
+        format.essence == Essence::data || !piece.ends_field || (format.interlaced && !piece.second_field);
   } else {
     piece.place.next =
         ticks + static_cast<std::int64_t>(piece.packet.payload.size() / format.instant_bytes());
@@ -120,17 +166,18 @@ bool ForeignStream::keeps_plant_time(const Piece& piece) {
 bool ForeignStream::may_join(const Leg& leg, const Piece& piece) const {
   if (legs_.size() == 1) return false;
   const Leg& other = legs_[&leg == legs_.data() ? 1 : 0];
-  const std::uint32_t ssrc = piece.packet.header.ssrc;
-  if (leg.ssrc == ssrc && (leg.first_timestamp == first_timestamp_ || !is_step(piece))) return false;
-  if (leg.ssrc && leg.ssrc != ssrc && !leg.dead) return false;
-  if (!other.ssrc || other.dead) return false;
+  if (leg.sender == piece.sender && (leg.first_timestamp == first_timestamp_ || !is_step(piece)))
+    return false;
+  if (leg.sender && leg.sender != piece.sender && !leg.dead) return false;
+  if (!other.sender || other.dead) return false;
   Piece joined = piece;
   locate(joined, {.first_timestamp = first_timestamp_});
-  return abs(joined.punctual_origin - arrival_origin_) < (other.ssrc == ssrc ? kFarJump : patience());
+  return abs(joined.punctual_origin - arrival_origin_) <
+         (other.has_ssrc(piece.sender.ssrc) ? kFarJump : patience());
 }
 
-void ForeignStream::join(Leg& leg, std::uint32_t ssrc) {
-  if (std::exchange(leg.ssrc, ssrc) != ssrc) likeness_ = {};
+void ForeignStream::join(Leg& leg, const Identity& sender) {
+  if (std::exchange(leg.sender, sender) != sender) likeness_ = {};
   leg.first_timestamp = first_timestamp_;
   leg.sequence = Sequence(framed() ? ticks_in(frame()) : 0, flow_.format.essence == Essence::data);
 }
@@ -138,8 +185,9 @@ void ForeignStream::join(Leg& leg, std::uint32_t ssrc) {
 // The old stream must have stopped on every leg, so a second sender takes nothing over.
 bool ForeignStream::may_restart(const Leg& leg, const Piece& piece) const {
   return std::ranges::all_of(legs_, [&](const Leg& each) {
-    const bool moved_on = each.ssrc == piece.packet.header.ssrc && (&each == &leg || !each.stray.empty());
-    return moved_on || !each.ssrc || piece.arrived - each.heard > patience();
+    const bool moved_on = &each == &leg ? each.sender == piece.sender
+                                        : each.has_ssrc(piece.sender.ssrc) && !each.stray.bytes.empty();
+    return moved_on || !each.sender || piece.arrived - each.heard > patience();
   });
 }
 
@@ -149,16 +197,16 @@ bool ForeignStream::start(Leg& leg, Piece piece) {
     return false;
   }
   const wire::RtpHeader& header = piece.packet.header;
-  const bool steps = active(piece.arrived) && leg.ssrc == header.ssrc;
+  const bool steps = active(piece.arrived) && leg.sender == piece.sender;
   const bool announced = last_heard_ && last_heard_->report.ssrc == header.ssrc &&
-                         (leg.ssrc != header.ssrc || last_heard_->arrived > last_arrival_);
+                         (!leg.has_ssrc(header.ssrc) || last_heard_->arrived > last_arrival_);
   // A locked picture counts from the plant's nearest frame, and any other from its own first.
   const std::int64_t stamped = on_plant_time(header.timestamp, piece.arrived).value;
   phase_ticks_ = flow_.locked_within && framed() ? off_grid(stamped) : 0;
   first_timestamp_ = header.timestamp - static_cast<std::uint32_t>(phase_ticks_);
   if (std::abs(phase_ticks_) <= 1) phase_ticks_ = 0;
   buffer_->clear();
-  last_ticks_ = bridged_ = last_step_ = 0;
+  last_ticks_ = surveyed_to_ = bridged_ = last_step_ = 0;
   withheld_.reset();
   drifted_ = {};
   window_ = {};
@@ -166,7 +214,7 @@ bool ForeignStream::start(Leg& leg, Piece piece) {
   read_by_ = {};
   has_stepped_ = false;
   for (Leg& each : legs_) each = {each.address};
-  join(leg, header.ssrc);
+  join(leg, piece.sender);
   locate(piece, leg);
   started_ = disturbed_ = piece.arrived;
   arrival_origin_ = piece.punctual_origin;
@@ -230,7 +278,7 @@ bool ForeignStream::take(Leg& leg, const Piece& piece) {
   last_ticks_ = place.ticks;
   leg.used = last_arrival_ = piece.arrived;
   window_.any_packet = std::min(window_.any_packet, piece.punctual_origin);
-  if (piece.packet.header.marker && framed())
+  if (piece.ends_field && framed())
     window_.last_packet = std::min(window_.last_packet, piece.punctual_origin);
   return true;
 }

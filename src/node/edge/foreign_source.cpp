@@ -23,8 +23,9 @@ ForeignStream& ForeignSource::add(const Flow& flow) {
   return *members_.emplace_back(Member{std::make_unique<ForeignStream>(flow, counts_)}).stream;
 }
 
-void ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet) {
-  const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet);
+void ForeignSource::on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet,
+                           EdgePeer from) {
+  const ForeignStream::Event event = stream.on_rtp(arrived, leg, packet, from);
   const bool started = event == ForeignStream::Event::started;
   if (event != ForeignStream::Event::none) align(arrived, started ? &stream : nullptr);
   if (abs(arrived - window_began_) < kWindow) return;

@@ -14,7 +14,7 @@ class ForeignSource {
 
   ForeignStream& add(const Flow& flow);  // in the order of the source's levels
 
-  void on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
+  void on_rtp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet, EdgePeer from);
   void on_rtcp(PlantTime arrived, ForeignStream& stream, std::size_t leg, Bytes packet);
 
   LipSync& sync_of(const ForeignStream& stream);

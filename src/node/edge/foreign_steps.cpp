@@ -32,29 +32,43 @@ bool ForeignStream::is_step(const Piece& piece) const {
          (jump < 0ns || earliness > jump / 2);
 }
 
+// A pause or an overlap, unless the packet is odd. Data may have nothing more to send for long.
+bool ForeignStream::is_leap(const Piece& piece) const {
+  if (!framed()) return std::abs(piece.jump) > 1;
+  return flow_.format.essence == Essence::video && time_of(piece.jump) > frame() / 2;
+}
+
 // Two packets in a row must agree before they change anything.
-bool ForeignStream::confirms_stray(const Leg& leg, const Piece& piece) const {
-  const std::optional<Piece> stray = leg.stray.empty() ? std::nullopt : read(leg.strayed, leg, leg.stray);
-  if (!stray || stray->packet.header.ssrc != piece.packet.header.ssrc) return false;
+bool ForeignStream::confirms_stray(Leg& leg, const Piece& piece) const {
+  const Leg::Stray& held = leg.stray_of(piece.sender);
+  const std::optional<Piece> stray =
+      held.bytes.empty() ? std::nullopt : read(held.arrived, leg, held.bytes, held.from);
+  if (!stray || stray->sender != piece.sender) return false;
   if (wrapped_lead(piece.place.sequence, stray->place.sequence) != 1) return false;
   const std::int64_t advance = wrapped_lead(piece.packet.header.timestamp, stray->packet.header.timestamp);
   const auto near = [&](std::int64_t ticks) { return abs(time_of(advance - ticks)) <= kRounding; };
   // A stranger need only be sending. A step of the stream's own must be kept to.
-  if (leg.ssrc != piece.packet.header.ssrc || !is_plausible(piece)) return abs(time_of(advance)) < kFarJump;
+  if (leg.sender != piece.sender || !is_plausible(piece)) return abs(time_of(advance)) < kFarJump;
   if (!framed()) return near(stray->place.next - stray->place.ticks);
-  return advance == 0 ||
-         (stray->packet.header.marker && (near(ticks_in(frame())) || near(ticks_in(frame() / 2))));
+  if (advance == 0) return !stray->ends_field || piece.second_field;
+  return stray->ends_field && (near(ticks_in(frame())) || near(ticks_in(frame() / 2)));
 }
 
-ForeignStream::Event ForeignStream::take_stray(Leg& leg, Piece confirming) {
-  const std::vector<std::uint8_t> bytes = std::exchange(leg.stray, {});
-  const std::optional<Piece> stray = read(leg.strayed, leg, bytes);
-  if (!stray || stray->second_field) return Event::none;
-  const bool bridged = leg.ssrc == stray->packet.header.ssrc && bridge(leg, *stray);
-  if (!bridged && !(may_restart(leg, confirming) && start(leg, *stray))) return Event::none;
+std::optional<ForeignStream::Event> ForeignStream::take_stray(Leg& leg, Piece confirming) {
+  const Leg::Stray held = std::exchange(leg.stray_of(confirming.sender), {});
+  const std::optional<Piece> stray = read(held.arrived, leg, held.bytes, held.from);
+  if (!stray || stray->second_field) return std::nullopt;
+  const bool own = leg.sender == stray->sender;
+  Event event = Event::stepped;
+  if (own && !is_step(*stray)) {
+    event = follow(leg, *stray);
+  } else if (!own || !bridge(leg, *stray)) {
+    if (!may_restart(leg, confirming) || !start(leg, *stray)) return std::nullopt;
+    event = Event::started;
+  }
   locate(confirming, leg);
-  if (!is_step(confirming)) follow(leg, confirming);
-  return bridged ? Event::stepped : Event::started;
+  const Event next = is_step(confirming) ? Event::none : follow(leg, confirming);
+  return event != Event::none ? event : next;
 }
 
 bool ForeignStream::bridge(Leg& leg, const Piece& piece) {
@@ -83,7 +97,8 @@ void ForeignStream::note_step(PlantTime now) {
 }
 
 ForeignStream::Event ForeignStream::follow(Leg& leg, Piece piece) {
-  leg.stray.clear();
+  leg.stray.bytes.clear();
+  leg.stranger.bytes.clear();
   // Some senders round each timestamp of sound by itself.
   if (!framed() && !flow_.locked_within && std::abs(piece.jump) == 1) {
     piece.place.next -= piece.jump;

@@ -81,7 +81,7 @@ void ForeignStream::on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes byte
   if (!report) return;
   ++counts_.reports;
   last_heard_ = Heard{*report, arrived};
-  if (running_ && report->ssrc == legs_[leg_index].ssrc) take_report(arrived, legs_[leg_index], *report);
+  if (running_ && legs_[leg_index].has_ssrc(report->ssrc)) take_report(arrived, legs_[leg_index], *report);
 }
 
 void ForeignStream::take_report(PlantTime arrived, const Leg& leg, const SenderReport& report) {

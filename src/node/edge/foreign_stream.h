@@ -32,7 +32,7 @@ class ForeignStream final : public Input {
   // Forgets the stream, to take another, or the same one with another input buffer.
   void reset(const Flow& flow, const Binding& binding);
 
-  Event on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes);
+  Event on_rtp(PlantTime arrived, std::size_t leg_index, Bytes bytes, EdgePeer from);
   void on_rtcp(PlantTime arrived, std::size_t leg_index, Bytes bytes);
 
   bool picture(FrameNumber frame, TrueTime /*captured*/, MutableBytes out) override {
@@ -68,6 +68,7 @@ class ForeignStream final : public Input {
 
   // The instant of the first timestamp, if timestamps count from the epoch, as ST 2110's do.
   PlantTime stamped_origin() const;
+  std::uint32_t first_timestamp() const { return first_timestamp_; }
   const ReportedClock& reported() const { return reported_; }
 
   PlantTime started() const { return started_; }
@@ -85,14 +86,16 @@ class ForeignStream final : public Input {
 
   struct Piece;  // a packet, with what the stream makes of it
 
-  std::optional<Piece> read(PlantTime arrived, const Leg& leg, Bytes bytes) const;
+  std::optional<Piece> read(PlantTime arrived, const Leg& leg, Bytes bytes, EdgePeer from) const;
+  bool has_right_format(std::size_t leg_index, const Piece& piece);
   bool keeps_plant_time(const Piece& piece);
   bool may_join(const Leg& leg, const Piece& piece) const;
-  void join(Leg& leg, std::uint32_t ssrc);
+  void join(Leg& leg, const Identity& sender);
   bool is_step(const Piece& piece) const;
   bool is_plausible(const Piece& piece) const;
-  bool confirms_stray(const Leg& leg, const Piece& piece) const;
-  Event take_stray(Leg& leg, Piece confirming);
+  bool is_leap(const Piece& piece) const;
+  bool confirms_stray(Leg& leg, const Piece& piece) const;
+  std::optional<Event> take_stray(Leg& leg, Piece confirming);
   bool may_bridge(std::int64_t jump) const { return !flow_.locked_within || jump < 0 || bridged_ < 0; }
   bool bridge(Leg& leg, const Piece& piece);
   bool may_restart(const Leg& leg, const Piece& piece) const;
@@ -127,6 +130,7 @@ class ForeignStream final : public Input {
   bool running_ = false;
   std::uint32_t first_timestamp_ = 0;
   std::int64_t last_ticks_ = 0;
+  std::int64_t surveyed_to_ = 0;  // the sound before this has been seen to be of the right width
   PlantTime last_arrival_;
   PlantTime arrival_origin_;  // the origin that would make the lateness zero
   Nanos spread_{0};
@@ -176,7 +180,9 @@ class ForeignStream final : public Input {
 struct ForeignStream::Piece {
   PlantTime arrived;
   wire::RtpPacket packet;  // less the leg's offset from the epoch
+  Identity sender;
   bool second_field = false;
+  bool ends_field = false;  // of a picture or data
 
   Place place;
   std::int64_t jump = 0;

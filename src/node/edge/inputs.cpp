@@ -160,7 +160,7 @@ void Inputs::read_due(PlantTime now) {
 }
 
 // Streams that share a socket each hear their own payload type, and any that none of them has.
-void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
+void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from) {
   const auto [first, end] = listeners_.equal_range(socket);
   const auto is_for = [&](const auto& each) {
     const std::optional<wire::RtpPacket> parts = wire::parse_rtp(packet);
@@ -173,7 +173,7 @@ void Inputs::on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet) {
     if (rtcp || is_rtcp(packet)) {  // some senders use one port for both (RFC 5761)
       foreign->source->on_rtcp(arrived, *foreign->stream, leg, packet);
     } else if (!claimed || is_for(*each)) {
-      foreign->source->on_rtp(arrived, *foreign->stream, leg, packet);
+      foreign->source->on_rtp(arrived, *foreign->stream, leg, packet, from);
     }
   }
 }

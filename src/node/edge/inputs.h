@@ -33,7 +33,7 @@ class Inputs {
   // Throws as bind would, and changes nothing.
   void probe(const Binding& binding);
 
-  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet);
+  void on_packet(PlantTime arrived, EdgeSocket socket, Bytes packet, EdgePeer from);
 
   // To be called before each capture. Audio that has samples in hand is left in its socket until they run
   // out, so that one call reads many packets. It is read in time for any packet that came in time.

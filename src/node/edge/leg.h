@@ -20,14 +20,29 @@ struct LegAddress {
 // Where a stream is heard. Its legs all feed one buffer, which keeps the first copy of everything.
 using Binding = std::vector<LegAddress>;
 
+// Two senders may have one SSRC (RFC 3550, 8.2).
+struct Identity {
+  std::uint32_t ssrc = 0;
+  EdgePeer peer = 0;
+
+  bool operator==(const Identity&) const = default;
+};
+
 struct Leg {
   LegAddress address;
 
-  std::optional<std::uint32_t> ssrc;
+  std::optional<Identity> sender;
   std::uint32_t first_timestamp = 0;  // the stream's, until one leg has stepped and the other has yet to
   Sequence sequence;
-  std::vector<std::uint8_t> stray;  // its last packet, if that did not belong
-  PlantTime strayed;
+
+  // A packet that changes nothing until the next agrees with it.
+  struct Stray {
+    std::vector<std::uint8_t> bytes;  // empty for none
+    PlantTime arrived;
+    EdgePeer from = 0;
+  };
+  Stray stray;     // its sender's last, if that did not belong
+  Stray stranger;  // any other's last
 
   PlantTime heard;
   PlantTime used;                  // when it last brought the first copy of something
@@ -35,6 +50,9 @@ struct Leg {
   bool dead = false;               // that has gone on for longer than the input buffer
   PlantTime failed;                // when it last lost a packet, or brought one late
   PlantTime settled;               // when its losses were last counted
+
+  bool has_ssrc(std::uint32_t ssrc) const { return sender && sender->ssrc == ssrc; }
+  Stray& stray_of(const Identity& who) { return sender == who ? stray : stranger; }
 
   // Whether it alone would not have carried the stream.
   bool weak(PlantTime now) const { return dead || abs(now - failed) < kTroubleLasts; }

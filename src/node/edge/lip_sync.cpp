@@ -12,6 +12,7 @@ constexpr Nanos kNearPlantTime = 45s;  // so UTC will do
 // the buffers cannot hold are marked. Random timestamps pass for the plant's once in five million starts.
 constexpr Nanos kMostApartByEpoch = 10s;
 constexpr Nanos kMostApartByReports = 2s;
+constexpr Nanos kMostApartByCommonEpoch = 2s;  // random ones pass for that once in 1,500
 
 // The 90 kHz and 48 kHz timestamps of one clock differ by a multiple of this, however often they have
 // wrapped.
@@ -46,7 +47,10 @@ LipSync::Evidence LipSync::best_evidence(const ForeignStream& stream, const Fore
     if (abs(parted(stream, leader, reported)) < kMostApartByReports) return {Basis::reports, reported};
   }
   const Nanos wraps = scale_floor((apart + kCommonWrap / 2).count(), 1, kCommonWrap.count()) * kCommonWrap;
-  if (!two_clocks_ && abs(apart - wraps) < holdable(stream.flow()) + stream.flow().input_buffer / 2)
+  const Nanos buffered = holdable(stream.flow()) + stream.flow().input_buffer / 2;
+  // Streams that begin with one number were given it, and do not count from any instant.
+  const bool given = stream.first_timestamp() == leader.first_timestamp();
+  if (!two_clocks_ && abs(apart - wraps) < std::max(buffered, given ? 0ns : kMostApartByCommonEpoch))
     return {Basis::common_epoch, stamped + wraps + 1us};  // the wraps are rounded
   return {Basis::arrival, stream.origin() + parted(stream, leader, stream.origin())};
 }

@@ -16,9 +16,31 @@ bool Sequence::accounts_for(const Place& place) const {
 }
 
 std::int64_t Sequence::jump(const Place& place) const {
-  if (!newest_ || (!is_next(place.sequence) && accounts_for(place))) return 0;
-  if (newest_->open && place.ticks >= newest_->ticks && place.ticks < newest_->next) return 0;
+  if (!newest_) return 0;
+  const bool begins_picture = frame_ticks_ != 0 && !uneven_ && place.along == 0;
+  if (!is_next(place.sequence) && (begins_picture ? accounts_for_rows(place) : accounts_for(place))) return 0;
+  const bool same_frame =
+      place.next == newest_->next || (place.ticks >= newest_->ticks && place.ticks < newest_->next);
+  if (newest_->open && same_frame) return 0;
+  // The leap was one odd packet, if the next is in order without it.
+  if (before_leap_ && place.next >= before_leap_->next && place.ticks < newest_->ticks) return 0;
   return place.ticks - newest_->next;
+}
+
+bool Sequence::belies(const Place& place) const {
+  if (!newest_ || frame_ticks_ == 0 || place.next == newest_->next) return false;
+  if (uneven_) return is_next(place.sequence) && !newest_->marker;
+  return place.along != 0 && (is_next(place.sequence) || !accounts_for_rows(place));
+}
+
+// Rows place a packet within its picture, so a timestamp that is one frame out shows.
+bool Sequence::accounts_for_rows(const Place& place) const {
+  const Place from = newest_.value_or(place);
+  const auto frame = static_cast<double>(frame_ticks_);
+  const double ticks = static_cast<double>(place.next - from.next) + (place.along - from.along) * frame;
+  const double unexplained = std::remainder(lead(place.sequence) - ticks * packets_per_tick_, 65'536);
+  return packets_per_tick_ == 0 ||
+         std::abs(unexplained) <= (frame / 2 + std::abs(ticks) / 8) * packets_per_tick_;
 }
 
 void Sequence::add(const Place& place) {
@@ -42,6 +64,9 @@ void Sequence::add(const Place& place) {
     packets_per_tick_ =
         static_cast<double>(number - first_number_) / static_cast<double>(place.ticks - first_ticks_);
   if (frame_ticks_ == 0 && newest_) uneven_ |= place.next - place.ticks != newest_->next - newest_->ticks;
+  const bool leaps =
+      frame_ticks_ != 0 && uneven_ && newest_ && place.ticks - newest_->next > frame_ticks_ / 2;
+  before_leap_ = leaps ? newest_ : std::nullopt;
   newest_ = place;
   number_ = number;
 }

@@ -14,6 +14,8 @@ struct Place {
   std::int64_t ticks = 0;
   std::int64_t next = 0;  // where the next packet of sound, or the next frame, should begin
   bool open = false;      // more of its frame may follow
+  bool marker = false;
+  double along = 0;  // the share of its picture that comes before it
 };
 
 class Sequence {
@@ -26,6 +28,10 @@ class Sequence {
   // How far a packet's timestamp is from where the leg had got to. It is 0 where the sequence number accounts
   // for that, as after loss, reordering or a repeat.
   std::int64_t jump(const Place& place) const;
+
+  // Whether it is part of one frame, with the timestamp of another. A sender steps only between frames.
+  bool belies(const Place& place) const;
+
   bool is_next(std::uint16_t sequence) const { return newest_ && lead(sequence) == 1; }
 
   void add(const Place& place);
@@ -38,11 +44,13 @@ class Sequence {
   int lead(std::uint16_t sequence) const {
     return wrapped_lead(sequence, static_cast<std::uint16_t>(number_));
   }
+  bool accounts_for_rows(const Place& place) const;
   bool accounts_for(const Place& place) const;
 
   std::int64_t frame_ticks_ = 0;
   std::optional<Place> newest_;
-  std::int64_t number_ = 0;  // its sequence number, unwrapped
+  std::optional<Place> before_leap_;  // if the newest of data left frames out
+  std::int64_t number_ = 0;           // its sequence number, unwrapped
 
   // The pace is measured from here.
   std::int64_t first_number_ = 0;

@@ -15,6 +15,10 @@ class Survey {
   // for what would otherwise play wrongly: sound of another width or rate, and pictures of another rate.
   bool check(PlantTime now, const wire::RtpPacket& packet, Troubles& troubles);
 
+  // What that packet showed of the width of the one before it.
+  enum class Width : std::uint8_t { unknown, right, wrong };
+  Width last_width() const { return last_width_; }
+
  private:
   // How many times in a row one value has been seen.
   struct Streak {
@@ -49,6 +53,7 @@ class Survey {
   wire::RtpHeader last_;
   std::size_t last_bytes_ = 0;
   std::int64_t instant_bytes_ = 0;  // of sound, once it is sure
+  Width last_width_ = Width::unknown;
   Streak shapes_;
   Streak rates_;
   std::int64_t wrong_rate_ = 0;  // once it is sure: a picture's period in ticks, or sound's rate in Hz

@@ -42,7 +42,7 @@ class Recorder final : public Machine {
   void on_control(LocalTime now, ProcessId from, std::string_view message) override {
     note(Event::control, from, bytes_of(std::string(message)), now);
   }
-  void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet) override {
+  void on_edge(LocalTime arrived, EdgeSocket socket, Bytes packet, EdgePeer) override {
     note(Event::edge, socket, packet, arrived);
   }
   LocalTime poll(LocalTime now) override { return now + 1ms; }

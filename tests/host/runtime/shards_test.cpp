@@ -42,7 +42,7 @@ class Sorter final : public Machine {
       });
     });
   }
-  void on_edge(LocalTime, EdgeSocket, Bytes packet) override {
+  void on_edge(LocalTime, EdgeSocket, Bytes packet, EdgePeer) override {
     EXPECT_EQ(wire::get32(packet.data()), plain++);
   }
   void on_clock(LocalTime, PortId, Bytes, LocalTime) override {}

@@ -37,6 +37,7 @@ struct Stretch {
   std::uint16_t renumbered = 0;  // added to its sequence numbers
   EdgeSocket socket = 0;         // if not the essence's own
   int payload_type = 0;          // likewise
+  EdgePeer peer = 0;
 };
 
 struct Played {
@@ -131,6 +132,7 @@ class Studio : public EdgeBench {
 
   Format sent_format;
   std::multimap<PlantTime, std::pair<EdgeSocket, Packet>> arrivals;
+  std::map<EdgePeer, decltype(arrivals)> elsewhere;  // from other addresses
   PlantTime now;
 
  private:
@@ -145,14 +147,24 @@ class Studio : public EdgeBench {
     const EdgeSocket socket = stretch.socket != 0         ? stretch.socket
                               : essence == Essence::video ? kVideo
                                                           : kAudio;
-    arrivals.insert({time + stretch.delay, {socket, rtp_packet(header, payload)}});
+    auto& queue = stretch.peer == 0 ? arrivals : elsewhere[stretch.peer];
+    queue.insert({time + stretch.delay, {socket, rtp_packet(header, payload)}});
   }
 
   void deliver(PlantTime time) {
     now = time;
-    for (auto next = arrivals.begin(); next != arrivals.end() && next->first <= now;
-         next = arrivals.erase(next))
-      edges.on_packet(next->first, next->second.first, next->second.second);
+    for (;;) {
+      const auto due = [](const auto& queue) {
+        return queue.empty() ? PlantTime::max() : queue.begin()->first;
+      };
+      std::pair<EdgePeer, decltype(arrivals)*> first{0, &arrivals};
+      for (auto& [peer, queue] : elsewhere) {
+        if (due(queue) < due(*first.second)) first = {peer, &queue};
+      }
+      if (due(*first.second) > now) return;
+      const auto next = first.second->extract(first.second->begin());
+      edges.on_packet(next.key(), next.mapped().first, next.mapped().second, first.first);
+    }
   }
 
   FrameNumber next_ = frame_at(kBegin, plant.house_rate);

@@ -1,0 +1,213 @@
+// One odd packet, a second sender or a change of format must change nothing that plays unmarked.
+#include "tests/node/edge/scripted_sender.h"
+
+namespace fabric::scripted {
+namespace {
+
+constexpr const char* kLockedSource = ", locked_within = '2us'";
+
+// The packet that comes `skipped` after the first on that socket from `time` on.
+auto packet_after(Studio& studio, EdgeSocket socket, Nanos time, int skipped) {
+  auto packet = studio.arrivals.lower_bound(kBegin + time);
+  while (packet->second.first != socket || skipped-- > 0) ++packet;
+  return packet;
+}
+
+void restamp(Packet& packet, std::int64_t by) { wire::put32(&packet[4], wire::get32(&packet[4]) + by); }
+
+// All that follows `time` comes later, as if a queue had filled.
+void delay_from(Studio& studio, Nanos time, Nanos by) {
+  for (auto& [at, sent] : std::exchange(studio.arrivals, {}))
+    studio.arrivals.insert({at + (at >= kBegin + time ? by : 0ns), std::move(sent)});
+}
+
+void expect_costs_at_most(Studio& studio, std::int64_t frames) {
+  studio.play(1s);
+  const std::vector<Played> played = studio.play(4s);
+  expect_nothing_wrong(played);
+  EXPECT_LE(marked(played), frames);
+}
+
+TEST(OddPacket, OfAPictureLeavesLipSyncAlone) {
+  for (const std::int64_t ticks : {-7200, -3600, -1800, -900, -1, 1, 900, 1800, 2700, 3600, 7200, 10'800}) {
+    for (int variant = 0; variant < 96 && !HasFailure(); ++variant) {
+      SCOPED_TRACE(testing::Message() << ticks << " ticks, variant " << variant);
+      Studio studio(variant / 4 % 2 == 0 ? "" : kLockedSource, "25",
+                    variant / 8 % 2 == 0 ? "" : ", interlaced = true");
+      studio.both({.until = 4s});
+      const int part = 4 + variant % 4;
+      restamp(packet_after(studio, Studio::kVideo, 1987ms, part)->second.second, ticks);
+      if (const int lost = variant / 16 % 3 - 1; lost != 0)
+        studio.arrivals.erase(packet_after(studio, Studio::kVideo, 1987ms, part + lost));
+      if (variant / 48 == 1) delay_from(studio, 1987ms, 45ms);
+      expect_costs_at_most(studio, 3);
+    }
+  }
+}
+
+TEST(OddPacket, OfSoundLeavesLipSyncAlone) {
+  for (const std::int64_t samples : {-1920, -240, -48, -24, -5, 5, 24, 48, 96, 240, 1920}) {
+    for (int variant = 0; variant < 24 && !HasFailure(); ++variant) {
+      SCOPED_TRACE(testing::Message() << samples << " samples, variant " << variant);
+      Studio studio(variant / 6 % 2 == 0 ? "" : kLockedSource);
+      studio.both({.until = 4s});
+      restamp(packet_after(studio, Studio::kAudio, 2023ms, variant % 6)->second.second, samples);
+      if (variant / 12 == 1) delay_from(studio, 2s, 45ms);
+      expect_costs_at_most(studio, 2);
+    }
+  }
+}
+
+TEST(Marker, InsideAPictureCostsNothing) {
+  for (const char* picture : {"", ", interlaced = true"}) {
+    for (int part = 0; part <= 4; ++part) {
+      SCOPED_TRACE(part);
+      Studio studio("", "25", picture);
+      studio.both({.until = 4s});
+      packet_after(studio, Studio::kVideo, 1987ms, part)->second.second[1] |= 0x80;
+      for (auto& [time, sent] : studio.arrivals) {
+        if (part == 4 && sent.first == Studio::kVideo) sent.second[1] |= 0x80;
+      }
+      expect_costs_at_most(studio, 0);
+    }
+  }
+}
+
+TEST(SecondSender, WithTheSameSsrcIsIgnoredUntilTheFirstStops) {
+  for (const std::uint16_t renumbered : {0, 1234}) {
+    Studio studio;
+    studio.both({.until = 4s, .delay = 2ms});
+    // It has the same timestamps on other content, and comes sooner.
+    studio.both({.from = 500ms, .until = 9s, .clock = 1s, .delay = 1s, .renumbered = renumbered, .peer = 2});
+    studio.play(1s);
+    const std::vector<Played> first = studio.play(3900ms);
+    expect_nothing_wrong(first);
+    EXPECT_EQ(marked(first), 0);
+    expect_nothing_wrong(studio.play(6s));
+    const std::vector<Played> second = studio.play(8s);
+    expect_nothing_wrong(second);
+    EXPECT_EQ(marked(second), 0);
+  }
+}
+
+TEST(SecondSender, DoesNotHideAStepOfTheFirst) {
+  Studio studio;
+  studio.both({.until = 2s});
+  studio.both({.from = 2s, .until = 4s, .clock = -500ms});
+  studio.both({.from = 500ms, .until = 4s, .delay = 300us, .ssrc = 2, .peer = 2});
+  expect_costs_at_most(studio, 5);
+}
+
+TEST(WrongSound, IsTakenBackOnceTheNextPacketShowsIt) {
+  for (const std::size_t words : {24, 96, 192}) {
+    for (Nanos at = 2021ms; at < 2029ms; at += 1ms) {
+      for (const Nanos lasts : {1ms, 2ms, 500ms}) {
+        SCOPED_TRACE(testing::Message() << words << " words at " << at / 1ms << " ms for " << lasts / 1ms);
+        Studio studio;
+        studio.video({.until = 4s});
+        studio.audio({.until = at});
+        studio.audio({.from = at, .until = at + lasts}, words);
+        for (auto& [time, sent] : studio.arrivals) {
+          if (sent.first == Studio::kAudio && time > kBegin + at) sent.second[12] ^= 0xFF;
+        }
+        studio.audio({.from = at + lasts, .until = 4s});
+        expect_costs_at_most(studio, lasts / 40ms + 2);
+      }
+    }
+  }
+}
+
+// Sends frames of data whose ancillary packets hold their frame's number, and plays them.
+class DataSender : public EdgeBench {
+ public:
+  void send(std::uint32_t frame, bool last, std::int64_t wrong_ticks = 0) {
+    Packet payload{0, 0, 0, 12, 1, 0, 0, 0, 0x7F, 0xFF, 0xFF, 0, 0x98, 0x26, 0x08, 0x00, 0, 0, 0, 0};
+    payload.back() = frame;
+    play_until(frame);
+    edges.on_packet(
+        kBegin + frame * 40ms, kData,
+        rtp_packet({last, 98, ++sequence, static_cast<std::uint32_t>(frame * 3600 + wrong_ticks)}, payload));
+  }
+
+  // Each frame that plays must have all its packets, and no others.
+  void play_until(std::uint32_t end) {
+    for (; next_ + 3 <= end; ++next_) {
+      Packet out(kMaxDataBytes);
+      out.resize(edges.input(2)->data(frame_at(kBegin + 120ms, {25, 1}) + next_, {}, out));
+      if (out.empty()) continue;
+      ++played;
+      ASSERT_EQ(out.size(), 8 + 12 * parts) << "frame " << next_;
+      for (std::size_t at = 19; at < out.size(); at += 12) EXPECT_EQ(out[at], next_);
+    }
+  }
+
+  std::size_t parts = 3;
+  std::uint16_t sequence = 0;
+  int played = 0;
+
+ private:
+  std::uint32_t next_ = 0;
+};
+
+TEST(Data, ThatLacksItsFirstPacketAfterAnOutageIsNotPlayed) {
+  for (const std::uint32_t from : {0, 20}) {
+    for (const std::uint32_t frames : {0, 1, 5, 22, 60}) {
+      if (from == 0 && frames > 0) continue;
+      SCOPED_TRACE(testing::Message() << frames << " frames from " << from);
+      DataSender sender;
+      for (std::uint32_t packet = 0; packet < 3 * 100; ++packet) {
+        const bool lost = packet >= 3 * from && packet <= 3 * (from + frames);
+        lost ? void(++sender.sequence) : sender.send(packet / 3, packet % 3 == 2);
+      }
+      sender.play_until(103);
+      EXPECT_EQ(sender.played, 99 - frames);
+    }
+  }
+}
+
+TEST(Data, ThatLacksItsFirstPacketAfterAFrameWithNoneIsNotPlayed) {
+  DataSender sender;
+  for (std::uint32_t packet = 0; packet < 3 * 20; ++packet)
+    packet == 30 ? void(++sender.sequence) : sender.send(packet / 3 * 2, packet % 3 == 2);
+  sender.play_until(43);
+  EXPECT_EQ(sender.played, 19);
+}
+
+TEST(OddPacket, OfDataPlaysInNoOtherFrame) {
+  for (const std::size_t parts : {1, 3}) {
+    for (const std::int64_t ticks : {-7200, -3600, 3600, 7200}) {
+      for (std::size_t odd = 0; odd < parts; ++odd) {
+        SCOPED_TRACE(testing::Message() << "part " << odd << " of " << parts << ", " << ticks << " ticks");
+        DataSender sender;
+        sender.parts = parts;
+        for (std::size_t packet = 0; packet < parts * 40; ++packet)
+          sender.send(packet / parts, packet % parts == parts - 1, packet == 20 * parts + odd ? ticks : 0);
+        sender.play_until(43);
+        EXPECT_GE(sender.played, 37);
+      }
+    }
+  }
+}
+
+TEST(LipSync, APictureFromAFreeRunningClockThatIsTooLateToHoldMutesItsSound) {
+  for (const Nanos late : {350ms, 400ms, 700ms, 1900ms}) {
+    Studio studio;
+    studio.video({.clock = -1'799'000'000s, .delay = late});
+    studio.audio({.clock = -1'799'000'000s});
+    expect_nothing_wrong(studio.play(5s));
+    const Played last = studio.play(5500ms).back();
+    EXPECT_TRUE(last.picture);
+    EXPECT_EQ(studio.trouble(1).fault, last.sound ? InputFault::none : InputFault::early);
+  }
+}
+
+// These packets are those of a sender whose picture is on time, so no receiver can tell.
+TEST(LipSync, KnownIssueALatePictureWithUnrelatedTimestampsAndNoReportsIsNotSeen) {
+  Studio studio;
+  studio.video({.offset = 0x1234'5678, .delay = 400ms});
+  studio.audio({});
+  expect_nothing_wrong(studio.play(5s));
+}
+
+}  // namespace
+}  // namespace fabric::scripted
