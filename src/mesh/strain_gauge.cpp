@@ -13,8 +13,9 @@ constexpr Nanos kLateTurn = 3ms;   // an idle host wakes a process sooner
 constexpr Nanos kLongStall = 8ms;  // one that a receiver notices
 constexpr Nanos kOneTurn = 30ms;   // a pause of any length counts for no more, so it sets off nothing
 constexpr Nanos kFullDebt = 100ms;
-constexpr Nanos kStartingUp = 2s;  // page faults and first joins say nothing of the host
-constexpr Nanos kLoading = 1s;     // but CPUs that are still full after this are too few
+constexpr Nanos kLongestTurn = 250ms;  // of a swamped process, whose turns grow longer and longer
+constexpr Nanos kStartingUp = 2s;      // page faults and first joins say nothing of the host
+constexpr Nanos kLoading = 1s;         // but CPUs that are still full after this are too few
 constexpr Nanos kStallPeriod = 5s;
 
 constexpr int kSlowPercent = 4;  // of the time, in long stalls
@@ -107,8 +108,10 @@ void StrainGauge::note(Nanos late, Nanos elapsed) {
   const bool brimming =
       (lasting_share() > full_at_ + kBrim || recent_share_ > kSaturated) && age_ < late_at_ + kLately;
   overloaded_.note(age_, late > kLateTurn || brimming ? elapsed : -2 * elapsed);
-  const Nanos behind = std::max(elapsed, std::min(late, kFullDebt));  // its turns grow longer and longer
-  swamped_.note(age_, late > kLateTurn && overloaded_.on ? behind / kSheddingTakes : -elapsed);
+  const Nanos behind = std::max(elapsed, std::min(late, kLongestTurn));
+  // One that has skipped frames is on time for a few turns, which must not undo a long spell of late ones.
+  const Nanos relief = swamped_.on || !overloaded_.on ? elapsed : 2 * elapsed / kSheddingTakes;
+  swamped_.note(age_, late > kLateTurn && overloaded_.on ? behind / kSheddingTakes : -relief);
   slow_.note(age_, (late > kLongStall ? lost : 0ns) - elapsed * kSlowPercent / 100);
 
   if (age_ >= period_began_ + kStallPeriod) {

@@ -123,6 +123,15 @@ TEST_F(Gauge, OnlyAnOverloadThatSheddingDoesNotEndSwampsIt) {
   EXPECT_LT(run_until(Strain::none, 0ms), 2s);
 }
 
+TEST_F(Gauge, TheTurnsOnTimeAfterEachSkipDoNotHideThatItIsSwamped) {
+  run_until(Strain::overloaded, 5ms);
+  for (int skip = 0; skip < 4; ++skip) {
+    turn(200ms);
+    run(32ms, 0ms);
+  }
+  EXPECT_EQ(worst, Strain::swamped);
+}
+
 TEST_F(Gauge, AnOverloadEndsAtOnceWhenItsCpusHaveRoomForBothPlanes) {
   share = 0.9;
   run(1s, 0ms);
