@@ -10,8 +10,9 @@ AudioDelay::AudioDelay(Input& input, const Format& format)
     : input_(input), line_(make_buffer(format, kMaxAudioDelay + 2 * kLongestPacket)) {}
 
 bool AudioDelay::samples(SampleNumber first, TrueTime captured, MutableBytes out) {
-  const std::int64_t* delay = value_at(schedule_, sample_time(first));
-  delay_ = delay == nullptr ? 0 : *delay;
+  // Capture may be behind the oldest value that the registry still keeps.
+  if (const std::int64_t* delay = value_at(schedule_, sample_time(first))) delay_ = *delay;
+  if (schedule_.empty()) delay_ = 0;
   const bool present = input_.samples(first, captured, out);
   if (present) line_->store(first.value, {.payload = out});
   if (line_->fetch(first.value - delay_, out) > 0) return true;

@@ -57,6 +57,13 @@ void replace_routes(const Context& context, State& state, const std::vector<Rout
   for (const DestinationId id : state.busy().all()) {
     for (const Take& take : state.timeline(id).takes) scheduled.insert(take.key);
   }
+  const History::Records& records = state.history().records();
+  for (std::size_t at = records.first(); at < records.end(); ++at) {
+    const SalvoResult& salvo = records[at]->result;
+    if (salvo.time > context.time() + timing::kRelayLead &&
+        std::ranges::count(salvo.routes, TakeState::relayed, &RouteResult::state) != 0)
+      scheduled.insert(records[at]->key);
+  }
   for (const SalvoKey key : scheduled) {
     pb::Entry entry = new_entry();
     entry.mutable_cancel()->set_key(key);
@@ -133,7 +140,9 @@ void start_epoch(Context& context, const Restored* restored) {
   // An empty disk knows no earlier epoch, and a node that does may be out of reach; the time exceeds both.
   auto at_least = static_cast<log::Epoch>(context.time().time_since_epoch() / 1s);
   for (const Testimony& said : context.evidence.all()) at_least = std::max(at_least, said.era.epoch + 1);
-  context.log->start_epoch(context.now, at_least, pieces_of(state));
+  std::vector<std::string> pieces = pieces_of(state);
+  if (context.annex != nullptr) std::ranges::move(context.annex->salvage(state), std::back_inserter(pieces));
+  context.log->start_epoch(context.now, at_least, std::move(pieces));
 }
 
 }  // namespace fabric::registry

@@ -10,8 +10,9 @@ namespace fabric::registry {
 struct Relay {
   std::string refusal;
   PlantTime earliest;
-  std::string order;  // recorded in the salvo's entry
-  std::string id;     // of the receiver
+  std::string order;      // recorded in the salvo's entry
+  std::string id;         // of the receiver
+  FlowId flow = kNoFlow;  // if the source is one of the plant's
 };
 
 // Everything is called on the machine's thread.
@@ -31,7 +32,14 @@ class Annex {
   virtual void count(const CounterSink& sink) const = 0;
 
   // Nothing if the annex does not know the route's destination either.
-  virtual std::optional<Relay> check(const RouteRequest& route) const = 0;
+  virtual std::optional<Relay> check(const RouteRequest& route, bool force) const = 0;
+
+  // Returns why the receiver `route.name` is to be left alone, or else fills in the route.
+  virtual std::string undo(SalvoKey salvo, RouteRequest& route) const = 0;
+
+  // For a new epoch that starts from `state`: its pieces for the takes that still wait.
+  virtual std::vector<std::string> salvage(const State& state) const = 0;
+
   virtual std::optional<pb::ThirdPartyTarget> find_target(const std::string& name) const = 0;
   virtual ListThirdParties freeze_destinations() = 0;
 };

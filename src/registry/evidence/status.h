@@ -64,6 +64,7 @@ struct ThirdParty {
   std::string wanted;
   std::string active;
   std::string alarm;
+  std::vector<FlowId> awaited;  // by its takes that have yet to cut; kNoFlow if not the plant's
   const pb::Lock* lock = nullptr;
 };
 

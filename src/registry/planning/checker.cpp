@@ -6,6 +6,7 @@
 #include "plant/describe.h"
 #include "plant/timing.h"
 #include "registry/planning/loans.h"
+#include "registry/planning/sources.h"
 #include "registry/planning/undo.h"
 #include "registry/planning/warnings.h"
 
@@ -95,6 +96,7 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
     if (refusal.empty())
       refusal = check_lock(request, context_.state.timeline(route.destination).lock.get(), plan, result);
     if (refusal.empty() && with_evidence) refusal = check_spares(request, place);
+    if (refusal.empty() && with_evidence) refusal = check_saved_spares(context_, request.intent, route);
     if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
     if (refusal.empty() && !(roughly && passes_roughly(route, flows, plan.fetch[place], result.reason)))
       refusal = check_network(request, route, plan.fetch[place], backfills[place], result.reason);
@@ -134,12 +136,15 @@ Nanos Checker::time_to_move(const Destination& destination, const Route& route) 
 
 bool Checker::check_relay(const SalvoRequest& request, const RouteRequest& route, Plan& plan,
                           RouteResult& result) const {
-  auto relay = context_.annex != nullptr ? context_.annex->check(route) : std::nullopt;
+  auto relay = context_.annex != nullptr ? context_.annex->check(route, request.force) : std::nullopt;
   if (!relay) return false;
   if (relay->refusal.empty() && !plan.receivers.insert(relay->id).second) relay->refusal = kListedTwice;
   if (relay->refusal.empty())
     relay->refusal =
         check_lock(request, find_lock(*context_.state.third_party_locks(), relay->id), plan, result);
+  std::string warning;
+  if (relay->refusal.empty() && is_flow(relay->flow))
+    relay->refusal = check_source(context_, relay->flow, request.force, warning);
   if (!relay->refusal.empty()) {
     result.state = TakeState::rejected;
     result.reason = std::move(relay->refusal);
@@ -152,7 +157,7 @@ bool Checker::check_relay(const SalvoRequest& request, const RouteRequest& route
     target.set_id(relay->id);
     result.reason += "; ";
   }
-  result.reason += kUnverifiable;
+  result.reason.append(warning).append(warning.empty() ? "" : "; ").append(kUnverifiable);
   plan.orders.push_back(std::move(relay->order));
   plan.relayable = std::max(plan.relayable, relay->earliest);
   return true;
@@ -222,7 +227,7 @@ std::string Checker::check_spares(const SalvoRequest& request, std::size_t route
 bool Checker::is_past_taking(DestinationId destination) const {
   if (context_.transit.paths().strain(plant_.destinations[destination].node) != Strain::swamped) return false;
   const Observation& seen = *context_.evidence.observation(destination);
-  const auto is_absent = [&](FlowId flow) { return is_flow(flow) && !absence(flow).empty(); };
+  const auto is_absent = [&](FlowId flow) { return is_flow(flow) && !absence(context_, flow).empty(); };
   return (seen.losses.frames > 0 || seen.mark > Mark::no_routes_yet) &&
          std::ranges::none_of(seen.active, is_absent);
 }
@@ -246,26 +251,9 @@ std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan&
   if (context_.is_estranged(node)) return std::string(kEstranged);
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
-    const ProcessId sender = plant_.flows[flow].node;
-    if (!force && context_.is_drained(sender))
-      return fmt::format("{} comes from \"{}\", which is drained", describe_flow(plant_, flow),
-                         plant_.processes[sender].name);
-    std::string cause = absence(flow);
-    if (cause.empty()) continue;
-    if (!force) return cause;
-    warning = std::move(cause);
+    if (std::string cause = check_source(context_, flow, force, warning); !cause.empty()) return cause;
   }
   return {};
-}
-
-std::string Checker::absence(FlowId flow) const {
-  const Evidence& evidence = context_.evidence;
-  const ProcessId sender = plant_.flows[flow].node;
-  const bool gone = evidence.silent_for(sender, timing::kProcessAge);
-  const bool reported =
-      evidence.age(sender) <= timing::kEvidenceAge && evidence.of(sender).reports_absent(flow);
-  if (!gone && !reported) return {};
-  return fmt::format("{} is absent{}", describe_flow(plant_, flow), gone ? ": its node is stale" : "");
 }
 
 // A spare input may be given its stream by the same salvo, so what it carries now says nothing.
@@ -273,7 +261,7 @@ std::uint32_t Checker::expected_levels(const RouteRequest& route) {
   std::uint32_t levels = 0;
   for (std::size_t level = 0; level < route.flows.size(); ++level) {
     const FlowId flow = route.flows[level];
-    if (is_flow(flow) && !plant_.flows[flow].spare && absence(flow).empty() &&
+    if (is_flow(flow) && !plant_.flows[flow].spare && absence(context_, flow).empty() &&
         context_.reservations.admission().fetch_time(route.destination, flow))
       levels |= 1U << level;
   }

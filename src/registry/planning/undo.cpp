@@ -1,6 +1,8 @@
 #include "registry/planning/undo.h"
 
 #include "control/digest.h"
+#include "plant/describe.h"
+#include "registry/planning/sources.h"
 #include "registry/state/as_run.h"
 
 namespace fabric::registry {
@@ -81,10 +83,17 @@ std::string undo_route(const Context& context, const Record& undone, const Route
     if (same ? sets_level(context.state, undone, cut, level) : last.before[level] != last.after[level])
       route.flows[level] = last.before[level];
   }
+  for (const FlowId flow : route.flows) {
+    if (has_new_stream(context, flow, undone.entry, undone.result.time))
+      return fmt::format("skipped: {} has been given another stream since",
+                         describe_flow(context.plant, flow));
+  }
   return {};
 }
 
-bool can_undo(const RouteResult& route) { return stands(route.state) && route.destination != kNoDestination; }
+bool can_undo(const RouteResult& route) {
+  return stands(route.state) && (route.destination != kNoDestination || route.state == TakeState::relayed);
+}
 
 bool changed_routes(const Record& salvo) {
   return !is_edit(salvo.result.verb) && std::ranges::any_of(salvo.result.routes, can_undo);
@@ -121,6 +130,12 @@ std::string add_undo_routes(const Context& context, const UnderWay& under_way, S
   for (const RouteResult& cut : record->result.routes) {
     if (is_edit(record->result.verb) || !can_undo(cut)) continue;
     RouteRequest& route = request.routes.emplace_back();
+    if (cut.state == TakeState::relayed) {
+      route.name = cut.name;
+      route.refusal = context.annex != nullptr ? context.annex->undo(record->key, route)
+                                               : "skipped: it is a third party's";
+      continue;
+    }
     route.destination = cut.destination;
     route.flows.assign(context.plant.destinations[cut.destination].levels.size(), kKeepFlow);
     route.refusal = under_way.is_changing(cut.destination) ? "skipped: another salvo is changing it"

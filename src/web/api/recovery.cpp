@@ -169,6 +169,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       if (after && !(after->contains(id) && after->at(id)->owner() == lock->owner()))
         json.text("the lock on " + describe_lock(id, *lock));
     }
+    for (const auto& [id, held] : *plan.status->contents().third_party_locks) {
+      const pb::Lock* restored = registry::find_lock(plan.backup->rest.third_party_locks, id);
+      if (after && (restored == nullptr || restored->owner() != held->lock().owner()))
+        json.text(fmt::format("the lock on {}: {}", held->name(), registry::describe(held->lock())));
+    }
   }
 
   JsonText write_plan(const Plan& plan, const log::Status& log, std::string_view outcome) const {

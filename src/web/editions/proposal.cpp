@@ -38,6 +38,17 @@ std::string sender_in_use(const Plant& running, const Plant& next, const Situati
   return {};
 }
 
+std::string awaited_by_third_party(const Plant& running, const Plant& next, const Situation& now) {
+  for (const ThirdParty& receiver : now.status->third_parties()) {
+    for (const FlowId flow : receiver.awaited) {
+      if (flow < next.flows.size() && next.flows[flow].removed)
+        return fmt::format(R"("{}" is in a scheduled take for "{}")", running.source_of(flow).name,
+                           receiver.name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Proposal propose(const Plant& running, const Situation& now, const PlantText& text, bool force,
@@ -60,6 +71,7 @@ Proposal propose(const Plant& running, const Situation& now, const PlantText& te
       registry::removals_in_use(before, after, now.status->contents().timelines, force);
   const diagnosis::Harm harm = diagnosis::judge_change(running, *next, *now.status, now.links_up);
   object(use.cause);
+  object(awaited_by_third_party(running, *next, now));
   if (!force) object(sender_in_use(running, *next, now));
   object(harm.objection);
   if (hooks.vet) object(hooks.vet(running, *next));

@@ -48,6 +48,7 @@ struct Client::Origin {
       : context(context),
         tls(url.scheme() == "https" ? security::web_client_tls(access.authority_file) : nullptr),
         token(access.current_token ? access.current_token : [fixed = access.token] { return fixed; }),
+        may_send(access.may_send),
         reply_bytes(access.reply_bytes),
         host(url.host_address()),
         port(url.has_port() ? url.port()
@@ -74,6 +75,7 @@ struct Client::Origin {
   asio::io_context& context;
   const security::Tls tls;
   const std::function<std::string()> token;
+  const std::function<bool()> may_send;
   const std::size_t reply_bytes;
   const std::string host;
   const std::string port;
@@ -151,6 +153,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void write() {
+    if (origin_->may_send && !origin_->may_send()) return fail("the request was held back");
     sent_ = true;
     beast::http::async_write(socket_, request_, then([this](std::size_t) { read_header(); }));
   }

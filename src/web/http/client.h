@@ -29,6 +29,7 @@ struct Access {
   std::string token;                     // sent only over TLS
   std::size_t reply_bytes = 256 << 20;   // a longer body is an error
   std::function<std::string()> current_token;  // in place of `token`, for one that may be replaced
+  std::function<bool()> may_send;              // if set, it is asked just before each request leaves
 };
 
 // For a server that is not the plant's own.

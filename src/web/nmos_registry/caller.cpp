@@ -15,7 +15,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr auto kTimeout = 700ms;
 constexpr std::size_t kMaxSdpBytes = 64 << 10;
 constexpr std::size_t kMaxQuotedBytes = 200;
 constexpr int kLocked = 423;
@@ -56,39 +55,41 @@ web::Request patch(const json::object& body) {
 
 }  // namespace
 
-void Caller::call(const std::string& api, const stored::Order& order, Done done) {
-  boost::asio::post(worker_.context(), [this, api, order, done = std::move(done)] {
-    if (order.sender().empty()) return activate(api, order, "", done);
-    order.own_sender() ? start_sender(api, order, done) : fetch_sdp(api, order, done);
-  });
+void Caller::call(const std::string& api, const stored::Order& order, Nanos patience, Done done) {
+  boost::asio::post(worker_.context(),
+                    [this, errand = Errand{api, order, Steady::now() + patience, std::move(done)}] {
+                      if (errand.order.sender().empty()) return activate(errand, "");
+                      errand.order.own_sender() ? start_sender(errand) : fetch_sdp(errand);
+                    });
 }
 
 // The plant's senders put out no plain RTP until they are enabled. One that already does is left as it is.
-void Caller::start_sender(const std::string& api, const stored::Order& order, const Done& done) {
-  const std::string sender = order.manifest().substr(0, order.manifest().rfind('/'));
-  const auto go_on = [this, api, order, done](const http::Result& result) {
-    succeeded(result) ? fetch_sdp(api, order, done) : done(failure_of("the source's node", result));
+void Caller::start_sender(const Errand& errand) {
+  const std::string sender = errand.order.manifest().substr(0, errand.order.manifest().rfind('/'));
+  const auto go_on = [this, errand](const http::Result& result) {
+    succeeded(result) ? fetch_sdp(errand) : errand.done(failure_of("the source's node", result));
   };
-  send(sender + "/active", {.method = "GET"}, true, [this, sender, go_on](const http::Result& result) {
-    if (!succeeded(result) || member(result, "master_enable") == true) return go_on(result);
-    send(sender + "/staged",
-         patch({{"master_enable", true}, {"activation", json::object{{"mode", "activate_immediate"}}}}), true,
-         go_on);
-  });
-}
-
-void Caller::fetch_sdp(const std::string& api, const stored::Order& order, const Done& done) {
-  send(order.manifest(), {.method = "GET"}, order.own_sender(),
-       [this, api, order, done](const http::Result& result) {
-         if (!result.response || !succeeded(result))
-           return done(failure_of("asked for its SDP, the sender", result));
-         if (!is_sdp(result.response->body)) return done({"the sender's manifest is not SDP"});
-         activate(api, order, result.response->body, done);
+  send(errand, sender + "/active", {.method = "GET"}, true,
+       [this, errand, sender, go_on](const http::Result& result) {
+         if (!succeeded(result) || member(result, "master_enable") == true) return go_on(result);
+         send(errand, sender + "/staged",
+              patch({{"master_enable", true}, {"activation", json::object{{"mode", "activate_immediate"}}}}),
+              true, go_on);
        });
 }
 
-void Caller::activate(const std::string& api, const stored::Order& order, const std::string& sdp,
-                      const Done& done) {
+void Caller::fetch_sdp(const Errand& errand) {
+  send(errand, errand.order.manifest(), {.method = "GET"}, errand.order.own_sender(),
+       [this, errand](const http::Result& result) {
+         if (!result.response || !succeeded(result))
+           return errand.done(failure_of("asked for its SDP, the sender", result));
+         if (!is_sdp(result.response->body)) return errand.done({"the sender's manifest is not SDP"});
+         activate(errand, result.response->body);
+       });
+}
+
+void Caller::activate(const Errand& errand, const std::string& sdp) {
+  const stored::Order& order = errand.order;
   json::object body{{"master_enable", !sdp.empty()}, {"sender_id", nullptr}};
   body["activation"] = {{"mode", "activate_scheduled_absolute"},
                         {"requested_time", tai_text(PlantTime{Nanos{order.time()}})}};
@@ -96,28 +97,36 @@ void Caller::activate(const std::string& api, const stored::Order& order, const 
     body["sender_id"] = order.sender();
     body["transport_file"] = {{"data", sdp}, {"type", "application/sdp"}};
   }
-  const std::string staged = fmt::format("{}single/receivers/{}/staged", api, order.receiver());
-  send(staged, patch(body), false, [this, staged, done](const http::Result& result) {
-    if (succeeded(result)) return done({});
-    const Called failed = failure_of("the receiver", result);
-    if (!result.response || result.response->status != kLocked) return done(failed);
+  const std::string staged = fmt::format("{}single/receivers/{}/staged", errand.api, order.receiver());
+  send(errand, staged, patch(body), false, [this, errand, staged](const http::Result& result) {
+    if (succeeded(result)) return errand.done({});
+    Called failed = failure_of("the receiver", result);
+    failed.may_have_it = !result.response && result.sent;
+    if (!result.response || result.response->status != kLocked) return errand.done(failed);
     // The lock has no owner. It may be a former leader's, and in any case the salvo is the later word.
-    send(staged, patch({{"activation", json::object{{"mode", nullptr}}}}), false,
-         [done, failed](const http::Result&) { done(failed); });
+    send(errand, staged, patch({{"activation", json::object{{"mode", nullptr}}}}), false,
+         [done = errand.done, failed](const http::Result&) { done(failed); });
   });
 }
 
-void Caller::send(const std::string& href, web::Request request, bool own,
+void Caller::send(const Errand& errand, const std::string& href, web::Request request, bool own,
                   std::function<void(http::Result)> done) {
+  http::Access access = own ? own_access_ : http::kStranger;
+  if (request.method == "PATCH") {
+    access.may_send = [this, deadline = errand.deadline] {
+      return Steady::now() < std::min(allowed_until_.load(), deadline);
+    };
+  }
   std::optional<http::Client> client;
   try {
     const boost::urls::url_view url = boost::urls::parse_absolute_uri(href).value();
     request.target = url.encoded_path().empty() ? "/" : std::string(url.encoded_target());
-    client.emplace(worker_.context(), std::string(url.encoded_origin()), own ? own_access_ : http::kStranger);
+    client.emplace(worker_.context(), std::string(url.encoded_origin()), access);
   } catch (const std::exception& error) {
     return done({.error = error.what()});
   }
-  client->send(std::move(request), std::move(done), kTimeout);
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(errand.deadline - Steady::now());
+  client->send(std::move(request), std::move(done), std::max(left, 1ms));
 }
 
 }  // namespace fabric::nmos

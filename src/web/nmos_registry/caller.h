@@ -1,6 +1,9 @@
 // Calls a third-party receiver's Connection API, on a thread of its own.
 #pragma once
 
+#include <atomic>
+
+#include "base/time/instant.h"
 #include "host/runtime/worker.h"
 #include "web/http/client.h"
 #include "web/nmos_registry/ledger.pb.h"
@@ -10,6 +13,7 @@ namespace fabric::nmos {
 struct Called {
   std::string failure;  // or nothing
   bool worth_repeating = false;
+  bool may_have_it = false;  // the receiver was sent the take, and did not answer
 };
 
 // It calls whatever it is given, and follows no redirect. Its user checks the addresses.
@@ -20,16 +24,30 @@ class Caller {
   explicit Caller(http::Access own_access) : own_access_(std::move(own_access)) {}
   ~Caller() { worker_.stop(); }
 
-  // Fetches the sender's SDP, and schedules it on the receiver. `api` ends in a slash.
-  void call(const std::string& api, const stored::Order& order, Done done);
+  // No PATCH leaves after this, so a leader that was paused cannot undo what its successor has done.
+  void allow_for(Nanos time) { allowed_until_ = Steady::now() + time; }
+
+  // Fetches the sender's SDP, and schedules it on the receiver, all within `patience`. `api` ends in a slash.
+  void call(const std::string& api, const stored::Order& order, Nanos patience, Done done);
 
  private:
-  void start_sender(const std::string& api, const stored::Order& order, const Done& done);
-  void fetch_sdp(const std::string& api, const stored::Order& order, const Done& done);
-  void activate(const std::string& api, const stored::Order& order, const std::string& sdp, const Done& done);
-  void send(const std::string& href, web::Request request, bool own, std::function<void(http::Result)> done);
+  using Steady = std::chrono::steady_clock;
+
+  struct Errand {
+    std::string api;
+    stored::Order order;
+    Steady::time_point deadline;
+    Done done;
+  };
+
+  void start_sender(const Errand& errand);
+  void fetch_sdp(const Errand& errand);
+  void activate(const Errand& errand, const std::string& sdp);
+  void send(const Errand& errand, const std::string& href, web::Request request, bool own,
+            std::function<void(http::Result)> done);
 
   const http::Access own_access_;
+  std::atomic<Steady::time_point> allowed_until_;
   runtime::Worker worker_{"nmos-calls"};
 };
 

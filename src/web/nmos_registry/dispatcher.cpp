@@ -1,5 +1,7 @@
 #include "web/nmos_registry/dispatcher.h"
 
+#include <boost/url/parse.hpp>
+
 #include "control/timing.h"
 #include "web/nmos_registry/third_parties.h"
 
@@ -7,75 +9,158 @@ namespace fabric::nmos {
 namespace {
 
 constexpr Nanos kLook = 20ms;
-constexpr Nanos kGiveUp = 2s;  // after its instant: a take must not fire when nobody expects it any more
-constexpr std::size_t kMaxCalls = 128;
+constexpr Nanos kLastAnswer = 1s;        // after its instant
+constexpr Nanos kGiveUp = 2s;            // likewise: a take must not fire when nobody expects it any more
+constexpr Nanos kLeastPatience = 700ms;  // for a call that starts late, as after a change of leader
 
-PlantTime time_of(const stored::Order& order) { return PlantTime{Nanos{order.time()}}; }
+// Together they are shorter than an election and a successor's delivery of a newer take.
+constexpr Nanos kHeardQuorum = 200ms;
+constexpr Nanos kAllowed = 100ms;
+
+// Devices that hang may use up the shared calls, but never another's own.
+constexpr std::size_t kOwnCalls = 8;
+constexpr std::size_t kCallsEach = 128;
+constexpr std::size_t kSharedCalls = 384;
+constexpr std::size_t kMaxCalls = 768;
+
+std::string server_of(const std::string& href) {
+  const auto url = boost::urls::parse_absolute_uri(href);
+  return url ? std::string(url->encoded_origin()) : "";
+}
 
 }  // namespace
 
 SteadyTime Dispatcher::poll() {
-  if (ledger_.awaiting_orders().empty() || !context_.log->leading() || !context_.in_service())
-    return SteadyTime::max();
-  if (context_.steady() < next_look_) return next_look_;
+  const std::set<std::string>& awaiting = ledger_.awaiting_orders();
+  if (context_.steady() < next_look_ && !awaiting.empty()) return next_look_;
   next_look_ = context_.steady() + kLook;
-  for (const std::string& id : ledger_.awaiting_orders()) {
-    if (calls_ < kMaxCalls && !busy_.contains(id)) consider(*ledger_.find(id));
-  }
+  const bool leads = context_.log->leading() && context_.in_service();
+  std::erase_if(attempts_, [&](const auto& each) {
+    return !each.second.busy && (!context_.log->leading() || !awaiting.contains(each.first));
+  });
+  if (awaiting.empty() || !leads) return SteadyTime::max();
+  if (!context_.log->has_quorum(context_.now, kHeardQuorum + context_.transit.longest_round_trip()))
+    return next_look_;
+  if (!caller_) caller_ = std::make_unique<Caller>(own_access_);
+  caller_->allow_for(kAllowed);
+  for (const std::string& id : awaiting) consider(*ledger_.find_or_departed(id));
   return next_look_;
 }
 
 void Dispatcher::consider(const stored::Resource& receiver) {
-  const stored::Order& order = receiver.routing().waiting(0);
+  const stored::Routing& routing = receiver.routing();
+  const stored::Order& order = routing.waiting(0);
   const PlantTime now = context_.time();
-  if (now + timing::kRelayLead < time_of(order) || now < time_of(receiver.routing().delivered()) + kLook)
-    return;
-  busy_.insert(receiver.id());
+  const PlantTime held = time_of(routing.delivered());
+  const bool overtaken = time_of(order) < held;
+  if (now + timing::kRelayLead < time_of(order) || (!overtaken && now < held + kLook)) return;
+  Attempt& attempt = attempts_[receiver.id()];
+  if (attempt.busy) return;
+  if (attempt.salvo != order.salvo()) begin(receiver, attempt);
+  if (attempt.outcome) return record(order, attempt);
+
+  const bool shares_frame = routing.waiting_size() > 1 && routing.waiting(1).time() == order.time();
+  if (!attempt.may_have_it && (overtaken || shares_frame))
+    return conclude(order, attempt, "it never played, since a later take has its place", true);
+  if ((attempt.may_have_it || now > time_of(order) + kGiveUp) && has_cut(order))
+    return conclude(order, attempt, "");
   if (now > time_of(order) + kGiveUp)
-    return record(order, "the receiver was not known to have the take in time");
+    return conclude(order, attempt, "the receiver was not known to have the take in time");
+  const std::string obstacle = obstacle_to(context_, ledger_, order);
+  if (obstacle.empty()) return call(receiver, attempt);
+  if (now > time_of(order) + kLastAnswer) conclude(order, attempt, obstacle);
+}
+
+// A former leader may have recorded its failure in the salvo, and stopped before it had told the ledger.
+void Dispatcher::begin(const stored::Resource& receiver, Attempt& attempt) const {
+  const stored::Order& order = receiver.routing().waiting(0);
+  const stored::Order& last = receiver.routing().delivered();
+  attempt = {.salvo = order.salvo(), .followed = last.salvo() != 0 && last.sender() == receiver.peer()};
+  const RouteResult* route = route_of(context_.state, order);
+  if (route == nullptr || route->state == TakeState::relayed) return;
+  attempt.outcome.emplace().set_failure(route->reason);
+  attempt.on_record = true;
+}
+
+void Dispatcher::call(const stored::Resource& receiver, Attempt& attempt) {
+  const stored::Order& order = receiver.routing().waiting(0);
 
   // The device may have registered other addresses, or the plant file changed, since the take was accepted.
   const std::string api = connection_api(context_.plant, ledger_, receiver);
   if (api.empty() ||
       !(order.own_sender() || order.sender().empty() || may_call(context_.plant, order.manifest())))
-    return record(order, "an address is no longer within allowed_networks");
+    return conclude(order, attempt, "an address is no longer within allowed_networks");
 
-  if (!caller_) caller_ = std::make_unique<Caller>(own_access_);
+  const std::string servers = server_of(api) + ' ' + server_of(order.manifest());
+  const auto known = calls_to_.find(servers);
+  const std::size_t open = known == calls_to_.end() ? 0 : known->second;
+  if (open >= kCallsEach || calls_ >= (open < kOwnCalls ? kMaxCalls : kSharedCalls)) return;
   ++calls_;
-  caller_->call(api, order, [this, order](Called called) {
-    on_machine_([this, order, called = std::move(called)] { on_called(order, called); });
+  ++calls_to_[servers];
+  attempt.busy = true;
+  const Nanos patience = std::max(time_of(order) + kLastAnswer - context_.time(), kLeastPatience);
+  caller_->call(api, order, patience, [this, order, servers](Called called) {
+    on_machine_([this, order, servers, called = std::move(called)] {
+      --calls_;
+      if (!called.worth_repeating && calls_to_[servers] >= kOwnCalls) look_again();  // others may be waiting
+      if (--calls_to_[servers] == 0) calls_to_.erase(servers);
+      on_called(order, called);
+    });
   });
 }
 
 void Dispatcher::on_called(const stored::Order& order, const Called& called) {
-  if (calls_-- == kMaxCalls) look_again();
-  if (called.worth_repeating && context_.time() < time_of(order) + kGiveUp / 2) {
-    busy_.erase(order.receiver());
-  } else {
-    record(order, called.failure);
-  }
+  Attempt& attempt = attempts_.at(order.receiver());
+  attempt.busy = false;
+  attempt.may_have_it = attempt.may_have_it || called.may_have_it;
+  if (called.failure.empty() || (attempt.may_have_it && has_cut(order))) return conclude(order, attempt, "");
+  if (!context_.log->leading() || (called.worth_repeating && context_.time() < time_of(order) + kLastAnswer))
+    return;
+  conclude(order, attempt, called.failure + (called.may_have_it ? "; it may have cut all the same" : ""));
+}
+
+// By what the device has registered, which stands in for an answer that never came.
+bool Dispatcher::has_cut(const stored::Order& order) const {
+  const Record receiver = ledger_.find(order.receiver());
+  return receiver && !order.sender().empty() && receiver->peer() == order.sender() &&
+         context_.time() >= time_of(order);
+}
+
+void Dispatcher::conclude(const stored::Order& order, Attempt& attempt, const std::string& failure,
+                          bool needless) {
+  ++(failure.empty() ? delivered_ : failed_);
+  stored::Delivery& outcome = attempt.outcome.emplace();
+  outcome.set_failure(failure);
+  outcome.set_needless(needless);
+  outcome.set_followed(attempt.followed);
+  attempt.on_record = failure.empty();
+  record(order, attempt);
 }
 
 // The salvo's own record changes first: if this replica stops in between, the next leader finishes the work.
-void Dispatcher::record(const stored::Order& order, const std::string& failure) {
-  if (!failure.empty()) {
+// A step that fails is repeated at the next look.
+void Dispatcher::record(const stored::Order& order, Attempt& attempt) {
+  attempt.busy = true;
+  if (!attempt.on_record) {
     pb::Entry entry;
     entry.set_format(registry::kStoredFormat);
     entry.mutable_amend()->set_key(order.salvo());
     pb::Note& note = *entry.mutable_amend()->add_undelivered();
     note.set_name(order.name());
-    note.set_reason(failure);
-    if (!context_.log->propose(context_.now, entry.SerializeAsString())) {
-      busy_.erase(order.receiver());
-      return;
-    }
+    note.set_reason(attempt.outcome->failure());
+    const auto on_fate = [this, &attempt](LocalTime, log::Fate fate) {
+      attempt.busy = false;
+      attempt.on_record = fate == log::Fate::committed;
+      look_again();
+    };
+    if (!context_.log->propose(context_.now, entry.SerializeAsString(), on_fate)) attempt.busy = false;
+    return;
   }
-  ++(failure.empty() ? delivered_ : failed_);
   stored::Change change;
-  change.mutable_delivery()->set_receiver(order.receiver());
-  change.mutable_delivery()->set_salvo(order.salvo());
-  change.mutable_delivery()->set_failure(failure);
-  outbox_.submit(std::move(change), [this, id = order.receiver()](const Verdict&) { busy_.erase(id); });
+  stored::Delivery& delivery = *change.mutable_delivery() = *attempt.outcome;
+  delivery.set_receiver(order.receiver());
+  delivery.set_salvo(order.salvo());
+  outbox_.submit(std::move(change), [&attempt](const Verdict&) { attempt.busy = false; });
 }
 
 void Dispatcher::count(const CounterSink& sink) const {

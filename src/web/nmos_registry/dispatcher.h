@@ -24,16 +24,32 @@ class Dispatcher {
   void count(const CounterSink& sink) const;
 
  private:
+  // What this replica has done about a receiver's first waiting take.
+  struct Attempt {
+    SalvoKey salvo = 0;
+    bool busy = false;         // with a call, or with the log
+    bool followed = false;     // as in a Delivery
+    bool may_have_it = false;  // as in Called
+    std::optional<stored::Delivery> outcome;
+    bool on_record = false;  // the salvo's record agrees with the outcome
+  };
+
   void consider(const stored::Resource& receiver);
+  void begin(const stored::Resource& receiver, Attempt& attempt) const;
+  void call(const stored::Resource& receiver, Attempt& attempt);
   void on_called(const stored::Order& order, const Called& called);
-  void record(const stored::Order& order, const std::string& failure);
+  bool has_cut(const stored::Order& order) const;
+  void conclude(const stored::Order& order, Attempt& attempt, const std::string& failure,
+                bool needless = false);
+  void record(const stored::Order& order, Attempt& attempt);
 
   registry::Context& context_;
   const Ledger& ledger_;
   Outbox& outbox_;
   const http::Access own_access_;
   const OnMachine on_machine_;
-  std::set<std::string> busy_;  // receivers
+  std::map<std::string, Attempt> attempts_;      // by receiver
+  std::map<std::string, std::size_t> calls_to_;  // by the servers that a call depends on
   std::size_t calls_ = 0;
   SteadyTime next_look_;
   std::uint64_t delivered_ = 0;

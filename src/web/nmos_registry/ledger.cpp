@@ -70,7 +70,7 @@ Verdict Ledger::apply(stored::Change& change, Stamp time) {
     case stored::Change::kPut:
       return put(std::move(*change.mutable_put()), time);
     case stored::Change::kRemove:
-      return remove(change.remove());
+      return remove(change.remove(), change.keeps_orders());
     case stored::Change::kDescribe:
       describe(change.describe(), time);
       return {};
@@ -116,6 +116,10 @@ Verdict Ledger::put(stored::Resource resource, Stamp time) {
     return {507, fmt::format("the registry holds {} resources and {} bytes at most", limits_.resources,
                              limits_.bytes)};
   }
+  if (const auto back = departed_.find(resource.id()); back != departed_.end() && kind == Kind::receiver) {
+    *resource.mutable_routing() = back->second->routing();
+    departed_.erase(back);
+  }
   resource.set_updated(take_stamps(time, 1));
   resource.set_created(held ? held->created() : resource.updated());
   const auto record = std::make_shared<const stored::Resource>(std::move(resource));
@@ -125,7 +129,7 @@ Verdict Ledger::put(stored::Resource resource, Stamp time) {
   return {held ? 200 : 201, "", record};
 }
 
-Verdict Ledger::remove(const stored::Resource& named) {
+Verdict Ledger::remove(const stored::Resource& named, bool keeps_orders) {
   Verdict found = look_up(kind_of(named), named.minor(), named.id());
   if (found.status != 200) return found;
   const Record& held = found.record;
@@ -135,7 +139,45 @@ Verdict Ledger::remove(const stored::Resource& named) {
     for (const std::string& child : places_.at(family[i]->id()).children) family.push_back(find(child));
   }
   std::for_each(family.rbegin(), family.rend(), [this](const Record& record) { erase(record); });
+  for (const Record& record : family) {
+    if (keeps_orders && kind_of(*record) == Kind::receiver) keep_departed(*record);
+  }
   return {204};
+}
+
+// For as long as it has takes waiting.
+void Ledger::keep_departed(const stored::Resource& receiver) {
+  if (receiver.routing().waiting().empty()) {
+    departed_.erase(receiver.id());
+    awaiting_orders_.erase(receiver.id());
+    return;
+  }
+  auto kept = std::make_shared<stored::Resource>();
+  kept->set_kind(static_cast<std::uint32_t>(Kind::receiver));
+  kept->set_id(receiver.id());
+  kept->set_label(receiver.label());
+  kept->set_essence(receiver.essence());
+  *kept->mutable_routing() = receiver.routing();
+  awaiting_orders_.insert(receiver.id());
+  departed_[receiver.id()] = std::move(kept);
+}
+
+std::vector<Record> Ledger::departed() const {
+  std::vector<Record> receivers;
+  receivers.reserve(departed_.size());
+  for (const auto& [id, receiver] : departed_) receivers.push_back(receiver);
+  return receivers;
+}
+
+Record Ledger::find_or_departed(const std::string& id) const {
+  const auto gone = departed_.find(id);
+  return gone == departed_.end() ? find(id) : gone->second;
+}
+
+Ledger Ledger::orders_alone() const {
+  Ledger left([](const Record&, bool) {}, limits_);
+  for (const std::string& id : awaiting_orders_) left.keep_departed(*find_or_departed(id));
+  return left;
 }
 
 void Ledger::describe(std::uint64_t description, Stamp time) {
@@ -189,6 +231,13 @@ void Ledger::clear_alarm(const std::string& receiver) {
 }
 
 void Ledger::add_order(const stored::Order& order) {
+  if (order.outlasts() && !find_or_departed(order.receiver())) {
+    stored::Resource gone;
+    gone.set_id(order.receiver());
+    gone.set_label(order.name());
+    *gone.mutable_routing()->add_waiting() = order;
+    return keep_departed(gone);
+  }
   change_routing(order.receiver(), [&](stored::Routing& routing) {
     auto& waiting = *routing.mutable_waiting();
     // On one frame the later take wins. Logs of 0.3.0 can repeat a receiver within one salvo.
@@ -213,19 +262,22 @@ void Ledger::deliver(const stored::Delivery& delivery) {
   change_routing(delivery.receiver(), [&](stored::Routing& routing) {
     auto order = take_order(routing, delivery.salvo());
     if (!order) return;
-    routing.set_alarm(delivery.failure());
-    if (delivery.failure().empty()) *routing.mutable_delivered() = std::move(*order);
+    if (!delivery.needless()) routing.set_alarm(delivery.failure());
+    if (!delivery.failure().empty()) return;
+    routing.clear_before();
+    if (delivery.followed()) *routing.mutable_before() = routing.delivered();
+    *routing.mutable_delivered() = std::move(*order);
   });
 }
 
 // Queries do not show routing, so this takes no stamp.
 void Ledger::change_routing(const std::string& receiver,
                             const std::function<void(stored::Routing&)>& change) {
-  const Record held = find(receiver);
+  const Record held = find_or_departed(receiver);
   if (!held) return;
   auto changed = std::make_shared<stored::Resource>(*held);
   change(*changed->mutable_routing());
-  store(changed);
+  departed_.contains(receiver) ? keep_departed(*changed) : store(changed);
 }
 
 Record Ledger::find(const std::string& id) const {
@@ -295,7 +347,7 @@ void Ledger::tally(const stored::Resource& resource, bool held) {
     if (resource.routing().waiting_size() > 0) awaiting_orders_.insert(resource.id());
   } else {
     labels_.erase({kind, resource.label(), resource.id()});
-    awaiting_orders_.erase(resource.id());
+    if (!departed_.contains(resource.id())) awaiting_orders_.erase(resource.id());
   }
 }
 

@@ -69,6 +69,7 @@ class Ledger {
   Contents freeze();
   log::SnapshotPieces snapshot();
   void restore(std::span<const std::string> pieces);
+  Ledger orders_alone() const;  // as if every device had left
 
   const stored::Head& head() const { return contents_.head; }
   std::size_t size() const { return places_.size(); }
@@ -90,6 +91,10 @@ class Ledger {
 
   const std::set<std::string>& awaiting_orders() const { return awaiting_orders_; }
 
+  // Receivers that have left while takes wait for them. Each has only its id, label, essence and routing.
+  std::vector<Record> departed() const;
+  Record find_or_departed(const std::string& id) const;
+
  private:
   struct Place {
     std::size_t slot = 0;
@@ -99,7 +104,8 @@ class Ledger {
   bool is_new(const stored::Batch& batch);
   Verdict apply(stored::Change& change, Stamp time);
   Verdict put(stored::Resource resource, Stamp time);
-  Verdict remove(const stored::Resource& named);
+  Verdict remove(const stored::Resource& named, bool keeps_orders);
+  void keep_departed(const stored::Resource& receiver);
   void describe(std::uint64_t description, Stamp time);
   void note_absence(const stored::Absence& news, Stamp time);
   void keep_sender(stored::OwnSender sender);
@@ -118,6 +124,7 @@ class Ledger {
   std::vector<std::size_t> gaps_;
   std::set<std::tuple<Kind, std::string, std::string>> labels_;  // and ids
   std::set<std::string> awaiting_orders_;
+  std::map<std::string, Record> departed_;
   std::size_t bytes_ = 0;
 };
 

@@ -9,6 +9,7 @@ constexpr std::size_t kPieceBytes = 64'000;
 
 struct Writer {
   Ledger::Contents left;
+  std::vector<Record> departed;
   bool begun = false;
 
   std::optional<std::string> operator()() {
@@ -29,6 +30,8 @@ struct Writer {
       *piece.add_resources() = *record;
       bytes += record->json().size();
     }
+    for (; !departed.empty() && bytes < kPieceBytes; departed.pop_back())
+      bytes += (*piece.add_departed() = *departed.back()).ByteSizeLong();
     if (bytes == 0 && !piece.has_head()) return std::nullopt;
     pb::Piece outer;
     outer.set_annex(piece.SerializeAsString());
@@ -43,7 +46,7 @@ Ledger::Contents Ledger::freeze() {
           contents_.senders.freeze()};
 }
 
-log::SnapshotPieces Ledger::snapshot() { return Writer{freeze()}; }
+log::SnapshotPieces Ledger::snapshot() { return Writer{freeze(), departed()}; }
 
 void Ledger::restore(std::span<const std::string> pieces) {
   *this = Ledger(on_change_, limits_);
@@ -54,6 +57,7 @@ void Ledger::restore(std::span<const std::string> pieces) {
     if (piece.has_head()) contents_.head = piece.head();
     for (const Stamp stamp : piece.switched()) contents_.switched.push_back(stamp);
     for (const stored::OwnSender& sender : piece.senders()) keep_sender(sender);
+    for (const stored::Resource& receiver : piece.departed()) keep_departed(receiver);
     for (stored::Resource& resource : *piece.mutable_resources()) {
       if (resource.kind() >= kKinds.size()) throw registry::FormatError();
       store(std::make_shared<const stored::Resource>(std::move(resource)));

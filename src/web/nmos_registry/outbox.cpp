@@ -18,6 +18,7 @@ void send_gossip(registry::Context& context, ProcessId to, const stored::Gossip&
 }
 
 void Outbox::submit(stored::Change change, OnVerdict done) {
+  change.set_keeps_orders(change.has_remove());
   const std::size_t bytes = change.ByteSizeLong() + sizeof(Waiting);
   if (bytes + 2 * kBatchBytes > log::kMaxEntryBytes) return done({413, "the change is too large to record"});
   if (!is_sound(change)) return done({400, "the change cannot be applied"});

@@ -34,7 +34,9 @@ Subscription subscription_of(const Resources& resources, const Switched& switche
   const pb::Connection input = nmos_node::latest_connection(
       is_flow(flow) ? find_setting(switched.settings, input_key(plant, flow)) : nullptr);
   for (const pb::Setting::Value& value : own->values()) {
-    if (std::ranges::count(switched.timeline.takes, value.salvo(), &Take::key) != 0) continue;
+    if (std::ranges::count(switched.timeline.takes, value.salvo(), &Take::key) != 0 ||
+        version(value.time()) > switched.timeline.cut)
+      continue;
     const pb::Connection connection = nmos_node::connection_of(value);
     if (nmos_node::still_holds(resources, node, connection, flow, input))
       shown = {connection.enabled(), connection.peer()};
@@ -43,6 +45,19 @@ Subscription subscription_of(const Resources& resources, const Switched& switche
 }
 
 }  // namespace
+
+stored::OwnSender sender_at(FlowId flow, const pb::Setting& setting, PlantTime time) {
+  stored::OwnSender sender;
+  sender.set_flow(flow);
+  for (const pb::Setting::Value& value : setting.values()) {
+    if (version(value.time()) > time) break;
+    const pb::Connection connection = nmos_node::connection_of(value);
+    sender.set_active(connection.enabled());
+    sender.set_peer(connection.peer());
+    sender.set_version(value.time());
+  }
+  return sender;
+}
 
 Switched switch_of(const Plant& plant, DestinationId destination, const Timeline& timeline,
                    const registry::Settings& settings, Stamp stamp) {
@@ -93,7 +108,11 @@ void OwnResources::list(const Ledger::Contents& ledger, const registry::Timeline
     if (id < ledger.senders.size() && ledger.senders[id]) {
       list_sender(*ledger.senders[id], sink);
     } else {
-      add(Kind::sender, *first + id, resources_.sender(id, {}, {}));
+      // The ledger forgets its senders whenever the plant is described.
+      const SettingsByKey& all = settings.of(plant.processes[plant.flows[id].node].name).by_key;
+      const SettingPtr own = all.empty() ? nullptr : find_setting(all, nmos_node::sender_key(plant, id));
+      list_sender(sender_at(id, own ? *own : pb::Setting::default_instance(), version(ledger.head.clock())),
+                  sink);
     }
   }
   receivers_before_.clear();

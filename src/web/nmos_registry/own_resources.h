@@ -23,6 +23,9 @@ Switched switch_of(const Plant& plant, DestinationId destination, const Timeline
 // A digest of what the resources show beyond the registry's catalog.
 std::uint64_t description_of(const Resources& resources);
 
+// By the activation that is in force at `time`. Its version is 0 if there is none.
+stored::OwnSender sender_at(FlowId flow, const pb::Setting& setting, PlantTime time);
+
 class OwnResources {
  public:
   explicit OwnResources(Resources resources) : resources_(std::move(resources)) {}

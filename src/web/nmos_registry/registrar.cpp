@@ -10,6 +10,16 @@ namespace {
 constexpr Nanos kRound = 100ms;  // of gossip and collection
 constexpr Nanos kDeaf = 1s;      // longer than an election
 
+void add_orders(Ledger& ledger, const pb::SalvoEntry& salvo) {
+  for (const std::string& bytes : salvo.orders()) {
+    stored::Order order;
+    if (!order.ParseFromString(bytes)) throw registry::FormatError();
+    order.set_salvo(digest(salvo.result().id()));
+    order.set_time(salvo.result().time());
+    ledger.add_order(order);
+  }
+}
+
 }  // namespace
 
 Registrar::Registrar(Registry& registry, LocalTime now, UrlOf url_of, http::Access own_access)
@@ -192,22 +202,13 @@ void Registrar::apply_acknowledgement(const pb::SalvoEntry& salvo) {
 
 void Registrar::apply_orders(const pb::SalvoEntry& salvo) {
   if (!decides_its_id(salvo)) return;
-  const SalvoKey key = digest(salvo.result().id());
-  for (const std::string& bytes : salvo.orders()) {
-    stored::Order order;
-    if (!order.ParseFromString(bytes)) throw registry::FormatError();
-    order.set_salvo(key);
-    order.set_time(salvo.result().time());
-    ledger_.add_order(order);
-  }
+  add_orders(ledger_, salvo);
   dispatcher_.look_again();
 }
 
 bool Registrar::is_cancelled(const stored::Order& order) const {
-  const auto record = context_.state.history().record(order.salvo());
-  return record && std::ranges::any_of(record->result.routes, [&](const RouteResult& route) {
-           return route.state == TakeState::cancelled && route.name == order.name();
-         });
+  const RouteResult* route = route_of(context_.state, order);
+  return route != nullptr && route->state == TakeState::cancelled;
 }
 
 void Registrar::restore(std::span<const std::string> pieces) {
@@ -290,12 +291,34 @@ void Registrar::count(const CounterSink& sink) const {
   dispatcher_.count(sink);
 }
 
-std::optional<registry::Relay> Registrar::check(const RouteRequest& route) const {
-  return check_order(ledger_, resources_, route, context_.time());
+std::optional<registry::Relay> Registrar::check(const RouteRequest& route, bool force) const {
+  return check_order(ledger_, resources_, route, force, context_.time());
+}
+
+std::string Registrar::undo(SalvoKey salvo, RouteRequest& route) const {
+  return undo_order(ledger_, resources_, salvo, route, context_.time());
+}
+
+std::vector<std::string> Registrar::salvage(const registry::State& state) const {
+  Ledger left = ledger_.orders_alone();
+  for (const auto& bytes : context_.log->unapplied()) {
+    if (pb::Entry entry; entry.ParseFromString(*bytes)) add_orders(left, entry.salvo());
+  }
+  left.drop_orders([&](const stored::Order& order) {
+    const RouteResult* route = route_of(state, order);
+    return route == nullptr || route->state != TakeState::relayed;
+  });
+  std::vector<std::string> pieces;
+  for (const log::SnapshotPieces next = left.snapshot(); auto piece = next();)
+    pieces.push_back(std::move(*piece));
+  return pieces;
 }
 
 std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& name) const {
-  const Record receiver = ledger_.named(Kind::receiver, name);
+  Record receiver = ledger_.named(Kind::receiver, name);
+  for (const Record& gone : receiver ? std::vector<Record>() : ledger_.departed()) {
+    if (gone->id() == name || gone->label() == name) receiver = gone;
+  }
   if (!receiver) return std::nullopt;
   pb::ThirdPartyTarget target;
   target.set_id(receiver->id());
@@ -311,10 +334,10 @@ std::optional<pb::ThirdPartyTarget> Registrar::find_target(const std::string& na
 }
 
 ListThirdParties Registrar::freeze_destinations() {
-  if (ledger_.size() == 0) return nullptr;
+  if (ledger_.size() == 0 && ledger_.awaiting_orders().empty()) return nullptr;
   return [&plant = *context_.shared_plant, edition = keep_alive(context_.plant),
-          records = ledger_.freeze().records,
-          now = context_.time()] { return list_receivers(plant, records, now); };
+          records = ledger_.freeze().records, departed = ledger_.departed(),
+          now = context_.time()] { return list_receivers(plant, records, departed, now); };
 }
 
 }  // namespace fabric::nmos

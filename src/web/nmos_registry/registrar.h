@@ -35,7 +35,9 @@ class Registrar final : public registry::Annex {
   void on_message(std::string_view message) override;
   SteadyTime poll() override;
   void count(const CounterSink& sink) const override;
-  std::optional<registry::Relay> check(const RouteRequest& route) const override;
+  std::optional<registry::Relay> check(const RouteRequest& route, bool force) const override;
+  std::string undo(SalvoKey salvo, RouteRequest& route) const override;
+  std::vector<std::string> salvage(const registry::State& state) const override;
   std::optional<pb::ThirdPartyTarget> find_target(const std::string& name) const override;
   ListThirdParties freeze_destinations() override;
 

@@ -1,6 +1,7 @@
 #include "web/nmos_registry/sender_watch.h"
 
 #include "web/nmos_node/keys.h"
+#include "web/nmos_registry/own_resources.h"
 
 namespace fabric::nmos {
 namespace {
@@ -23,20 +24,13 @@ void SenderWatch::poll() {
 }
 
 void SenderWatch::consider(FlowId flow, const pb::Setting& setting) {
-  const pb::Setting::Value* latest = nullptr;
   for (const pb::Setting::Value& value : setting.values()) {
     const PlantTime time{Nanos{value.time()}};
-    if (time <= context_.time()) latest = &value;
     if (time > context_.time()) next_look_ = std::min(next_look_, time);
   }
-  if (latest == nullptr || ledger_.sender_version(flow) == latest->time()) return;
-  const pb::Connection connection = nmos_node::connection_of(*latest);
   stored::Change change;
-  stored::OwnSender& sender = *change.mutable_sender();
-  sender.set_flow(flow);
-  sender.set_active(connection.enabled());
-  sender.set_peer(connection.peer());
-  sender.set_version(latest->time());
+  const stored::OwnSender& sender = *change.mutable_sender() = sender_at(flow, setting, context_.time());
+  if (sender.version() == 0 || ledger_.sender_version(flow) == sender.version()) return;
   outbox_.submit(std::move(change), [](const Verdict&) {});
 }
 

@@ -8,6 +8,7 @@
 
 #include "control/timing.h"
 #include "plant/networks.h"
+#include "registry/planning/sources.h"
 
 namespace fabric::nmos {
 namespace {
@@ -46,25 +47,29 @@ void check_media_type(const stored::Resource& receiver, std::string_view offered
       fmt::format("\"{}\" sends {}, but the receiver takes {}", source, offered, fmt::join(taken, ", ")));
 }
 
-// "cam1" stands for its first flow of that essence, and "cam1:audio2" for that level.
-bool choose_own_sender(const Resources& resources, const stored::Resource& receiver, stored::Order& order) {
-  const std::string& essence = receiver.essence();
-  const Plant& plant = resources.plant();
-  const std::string& name = order.source();
+// "cam1" stands for its first flow of that essence, and "cam1:audio2" for that level. Nothing if the plant
+// has no such source, and kNoFlow if that has no such flow.
+std::optional<FlowId> own_flow(const Plant& plant, const std::string& name, const std::string& essence) {
   const std::size_t colon = plant.source_ids.contains(name) ? std::string::npos : name.rfind(':');
   const auto source = plant.source_ids.find(name.substr(0, colon));
-  if (source == plant.source_ids.end()) return false;
+  if (source == plant.source_ids.end()) return std::nullopt;
   for (const FlowId flow : plant.sources[source->second].flows) {
     const std::string& level = plant.flows[flow].level;
-    if (!level.starts_with(essence) || (colon != std::string::npos && level != name.substr(colon + 1)))
-      continue;
-    check_media_type(receiver, media_type(plant.flows[flow].format), name);
-    order.set_sender(resources.sender_id(flow));
-    order.set_manifest(resources.manifest_href(flow));
-    order.set_own_sender(true);
-    return true;
+    if (level.starts_with(essence) && (colon == std::string::npos || level == name.substr(colon + 1)))
+      return flow;
   }
-  throw Refused(fmt::format("\"{}\" sends no {}", name, essence));
+  return kNoFlow;
+}
+
+bool choose_own_sender(const Resources& resources, const stored::Resource& receiver, stored::Order& order) {
+  const auto flow = own_flow(resources.plant(), order.source(), receiver.essence());
+  if (!flow) return false;
+  if (*flow == kNoFlow) throw Refused(fmt::format("\"{}\" sends no {}", order.source(), receiver.essence()));
+  check_media_type(receiver, media_type(resources.plant().flows[*flow].format), order.source());
+  order.set_sender(resources.sender_id(*flow));
+  order.set_manifest(resources.manifest_href(*flow));
+  order.set_own_sender(true);
+  return true;
 }
 
 void choose_registered_sender(const Plant& plant, const Ledger& ledger, const stored::Resource& receiver,
@@ -83,18 +88,19 @@ void choose_registered_sender(const Plant& plant, const Ledger& ledger, const st
   order.set_manifest(sender->hrefs(0));
 }
 
-// A device holds one scheduled activation, so a take must follow any that it may have been handed.
+// A device holds one scheduled activation, so a take must follow any that it may be handed before this one is
+// stored. Each is handed over once the one before has cut.
 PlantTime earliest_for(const stored::Routing& routing, PlantTime now) {
-  PlantTime free = std::max(now, PlantTime{Nanos{routing.delivered().time()}});
+  PlantTime free = std::max(now, time_of(routing.delivered()));
   for (const stored::Order& order : routing.waiting()) {
-    const PlantTime time{Nanos{order.time()}};
-    if (time < free + timing::kRelayLead + kDeliveryTime) free = std::max(free, time);
+    if (std::max(free, time_of(order) - timing::kRelayLead) < now + kDeliveryTime)
+      free = std::max(free, time_of(order));
   }
   return free + kDeliveryTime;
 }
 
-registry::Relay make_order(const Ledger& ledger, const Resources& resources, const stored::Resource& receiver,
-                           const RouteRequest& route, PlantTime now) {
+stored::Order make_order(const Ledger& ledger, const Resources& resources, const stored::Resource& receiver,
+                         const RouteRequest& route) {
   if (!receiver.rtp()) throw Refused("the receiver does not take RTP");
   if (connection_api(resources.plant(), ledger, receiver).empty())
     throw Refused("its device has no IS-05 Connection API at an address within allowed_networks");
@@ -103,12 +109,32 @@ registry::Relay make_order(const Ledger& ledger, const Resources& resources, con
   stored::Order order;
   order.set_receiver(receiver.id());
   order.set_name(route.name);
+  order.set_outlasts(true);
   order.set_source(wanted_source(route.asked, receiver.essence()));
   if (!order.source().empty() && !choose_own_sender(resources, receiver, order))
     choose_registered_sender(resources.plant(), ledger, receiver, order);
-  return {.earliest = earliest_for(receiver.routing(), now),
-          .order = order.SerializeAsString(),
-          .id = receiver.id()};
+  return order;
+}
+
+ThirdParty row_of(const Plant& plant, const stored::Resource& receiver, bool unique_label, PlantTime now) {
+  const stored::Routing& routing = receiver.routing();
+  const std::string& label = receiver.label();
+  const bool obeys = receiver.peer() == routing.delivered().sender();
+  ThirdParty row{.name = !label.empty() && unique_label && !plant.destination_ids.contains(label)
+                             ? label
+                             : receiver.id(),
+                 .id = receiver.id(),
+                 .level = receiver.essence(),
+                 .wanted = routing.delivered().source(),
+                 .active = obeys ? routing.delivered().source() : receiver.peer(),
+                 .alarm = routing.alarm()};
+  for (const stored::Order& order : routing.waiting()) {
+    if (time_of(order) <= now + kDeliveryTime) row.wanted = order.source();
+    row.awaited.push_back(flow_of(plant, order, receiver.essence()));
+  }
+  if (time_of(routing.delivered()) > now)
+    row.awaited.push_back(flow_of(plant, routing.delivered(), receiver.essence()));
+  return row;
 }
 
 }  // namespace
@@ -128,17 +154,71 @@ std::string connection_api(const Plant& plant, const Ledger& ledger, const store
   return "";
 }
 
+FlowId flow_of(const Plant& plant, const stored::Order& order, const std::string& essence) {
+  return order.own_sender() ? own_flow(plant, order.source(), essence).value_or(kNoFlow) : kNoFlow;
+}
+
+const RouteResult* route_of(const registry::State& state, const stored::Order& order) {
+  const auto record = state.history().record(order.salvo());
+  if (!record) return nullptr;
+  const auto route = std::ranges::find_if(record->result.routes, [&](const RouteResult& each) {
+    return each.name == order.name() && each.state != TakeState::rejected;
+  });
+  return route == record->result.routes.end() ? nullptr : &*route;
+}
+
+std::string obstacle_to(const registry::Context& context, const Ledger& ledger, const stored::Order& order) {
+  const Record receiver = ledger.find(order.receiver());
+  if (!receiver || kind_of(*receiver) != Kind::receiver) return "the receiver is no longer registered";
+  const FlowId flow = flow_of(context.plant, order, receiver->essence());
+  return flow == kNoFlow || order.forced() || !order.outlasts() ? "" : registry::absence(context, flow);
+}
+
 std::optional<registry::Relay> check_order(const Ledger& ledger, const Resources& resources,
-                                           const RouteRequest& route, PlantTime now) try {
+                                           const RouteRequest& route, bool force, PlantTime now) try {
   const Record receiver = ledger.named(Kind::receiver, route.name);
   if (!receiver) return std::nullopt;
-  return make_order(ledger, resources, *receiver, route, now);
+  stored::Order order = make_order(ledger, resources, *receiver, route);
+  order.set_forced(force);
+  return registry::Relay{.earliest = earliest_for(receiver->routing(), now),
+                         .order = order.SerializeAsString(),
+                         .id = receiver->id(),
+                         .flow = flow_of(resources.plant(), order, receiver->essence())};
 } catch (const Refused& refused) {
   return registry::Relay{.refusal = refused.what()};
 }
 
+// Only on the device's word, since another controller may have switched it before the take, or since.
+std::string undo_order(const Ledger& ledger, const Resources& resources, SalvoKey salvo, RouteRequest& route,
+                       PlantTime now) try {
+  const Record receiver = ledger.named(Kind::receiver, route.name);
+  if (!receiver) return "skipped: it is no longer registered under that name";
+  const stored::Routing& routing = receiver->routing();
+  const stored::Order& last = routing.delivered();
+  const auto& waiting = routing.waiting();
+  if (std::ranges::count(waiting, salvo, &stored::Order::salvo) != 0 ||
+      (last.salvo() == salvo && time_of(last) > now))
+    return "skipped: its take has not fired yet";
+  if (last.salvo() != salvo || (!waiting.empty() && time_of(waiting[0]) < now + 2 * kDeliveryTime))
+    return "skipped: changed since";
+  if (receiver->peer() != last.sender()) return "skipped: its device does not say that it plays that take";
+  if (!routing.has_before())
+    return "skipped: nobody can say what it played before; take the source that you want";
+  const std::string& source = routing.before().source();
+  const RouteRequest back{
+      .name = route.name,
+      .asked =
+          json::serialize(json::object{{"source", source.empty() ? json::value() : json::value(source)}})};
+  if (make_order(ledger, resources, *receiver, back).sender() != routing.before().sender())
+    return fmt::format("skipped: \"{}\" is now the name of another sender", source);
+  route.asked = back.asked;
+  return {};
+} catch (const Refused& refused) {
+  return fmt::format("skipped: {}", refused.what());
+}
+
 std::vector<ThirdParty> list_receivers(const Plant& plant, const registry::Paged<Record>& records,
-                                       PlantTime now) {
+                                       std::span<const Record> departed, PlantTime now) {
   std::unordered_map<std::string_view, const stored::Resource*> by_id;
   std::unordered_map<std::string_view, int> labels;
   std::vector<const stored::Resource*> receivers;
@@ -153,21 +233,13 @@ std::vector<ThirdParty> list_receivers(const Plant& plant, const registry::Paged
 
   std::vector<ThirdParty> rows;
   for (const stored::Resource* receiver : receivers) {
-    const std::string& label = receiver->label();
-    const stored::Routing& routing = receiver->routing();
-    const stored::Order* wanted = &routing.delivered();
-    for (const stored::Order& order : routing.waiting()) {
-      if (PlantTime{Nanos{order.time()}} <= now + kDeliveryTime) wanted = &order;
-    }
-    const bool nameable = !label.empty() && labels[label] == 1 && !plant.destination_ids.contains(label);
-    rows.push_back({.name = nameable ? label : receiver->id(),
-                    .id = receiver->id(),
-                    .node = by_id.at(by_id.at(receiver->parent())->parent())->label(),
-                    .level = receiver->essence(),
-                    .wanted = wanted->source(),
-                    .active = receiver->peer() == routing.delivered().sender() ? routing.delivered().source()
-                                                                               : receiver->peer(),
-                    .alarm = routing.alarm()});
+    rows.push_back(row_of(plant, *receiver, labels[receiver->label()] == 1, now));
+    rows.back().node = by_id.at(by_id.at(receiver->parent())->parent())->label();
+  }
+  for (const Record& receiver : departed) {
+    rows.push_back(row_of(plant, *receiver, labels[receiver->label()]++ == 0, now));
+    rows.back().active.clear();
+    rows.back().alarm = "it is no longer registered, and has a take waiting";
   }
   return rows;
 }

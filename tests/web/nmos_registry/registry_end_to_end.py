@@ -210,7 +210,7 @@ class Failover(WithRegistry):
         self.assertEqual((again, headers_again["X-Paging-Since"]), (page, headers["X-Paging-Since"]))
 
 
-class Receivers(WithRegistry):
+class WithBox(WithRegistry):
     def setUp(self) -> None:
         super().setUp()
         self.box = self.serve("127.0.0.1")
@@ -238,6 +238,14 @@ class Receivers(WithRegistry):
         wait_until(lambda: route()["state"] == "failed", "the take fails")
         return route()["reason"]
 
+    def lock(self, *names: str, action: str = "locks", who: str = "ada", **more: Any) -> Any:
+        body = {"id": str(uuid.uuid4()), "destinations": names, **more}
+        if action == "locks":
+            body["reason"] = "on air"
+        return self.plant.call("POST", f"/api/v1/{action}", body, {"From": who})
+
+
+class Receivers(WithBox):
     def test_a_salvo_schedules_it_and_it_is_never_live(self) -> None:
         self.box.refusals = [423]
         salvo = self.take("mic")
@@ -293,12 +301,6 @@ class Receivers(WithRegistry):
         self.kill_leader()
         wait_until(lambda: self.box.patches(self.speaker), "the new leader hands it over")
         self.assertEqual(self.box.patches(self.speaker)[0]["activation"]["requested_time"], kept["time"])
-
-    def lock(self, *names: str, action: str = "locks", who: str = "ada", **more: Any) -> Any:
-        body = {"id": str(uuid.uuid4()), "destinations": names, **more}
-        if action == "locks":
-            body["reason"] = "on air"
-        return self.plant.call("POST", f"/api/v1/{action}", body, {"From": who})
 
     def test_a_lock_stops_takes_by_either_name_and_outlasts_the_registration(self) -> None:
         status, reply = self.lock("mon1", "speakr")

@@ -1,0 +1,57 @@
+// A spare input is only a place, so what remembers one must not air another stream that it has been given.
+#include <gmock/gmock.h>
+
+#include "tests/registry/core/rig.h"
+
+namespace fabric::test {
+namespace {
+
+class SpareStreams : public testing::Test, protected Rig {
+ protected:
+  SpareStreams()
+      : Rig(R"(
+    source = [{ name = "cam1" }, { name = "spare", node = "out1", spare = true }]
+    destination = [{ name = "mon{1..2}", node = "out1", route = "cam1" }]
+  )") {
+    start();
+    connect("mon1", "one");
+  }
+
+  void connect(const std::string& destination, const std::string& stream) {
+    const RouteRequest to = route(destination, "spare");
+    submit({.id = stream,
+            .force = true,
+            .routes = {to},
+            .settings = {{"out1", input_key(plant, to.flows[0]), stream, 0}}});
+    run(2s);
+  }
+
+  RouteResult try_to(const Intent& intent, std::vector<RouteRequest> routes = {}) {
+    return submit(
+               {.force = true, .dry_run = true, .who = "ada", .routes = std::move(routes), .intent = intent})
+        ->routes.at(0);
+  }
+};
+
+TEST_F(SpareStreams, AnUndoSkipsOneThatHasAnotherStream) {
+  submit({.id = "mistake", .who = "ada", .routes = {route("mon1", "cam1")}});
+  run(2s);
+  EXPECT_EQ(try_to(ask::Undo{"mistake"}).state, TakeState::accepted);
+  connect("mon2", "two");
+  const RouteResult undone = try_to(ask::Undo{"mistake"});
+  EXPECT_EQ(undone.state, TakeState::rejected);
+  EXPECT_THAT(undone.reason, testing::HasSubstr("another stream"));
+}
+
+TEST_F(SpareStreams, ASavedSalvoIsRefusedOneThatHasAnotherStream) {
+  submit({.id = "save", .intent = ask::Save{.name = "show", .routes = "[]", .count = 1}});
+  const ask::Fire fire{.name = "show", .revision = registry(follower()).library()->find("show")->revision()};
+  EXPECT_EQ(try_to(fire, {route("mon1", "spare")}).state, TakeState::accepted);
+  connect("mon2", "two");
+  const RouteResult fired = try_to(fire, {route("mon1", "spare")});
+  EXPECT_EQ(fired.state, TakeState::rejected);
+  EXPECT_THAT(fired.reason, testing::HasSubstr("another stream"));
+}
+
+}  // namespace
+}  // namespace fabric::test
