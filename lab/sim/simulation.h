@@ -42,6 +42,11 @@ class Simulation {
   void request(ProcessId to, web::Request request, OnResponse done);
   log::MemoryStorage& disk(ProcessId process) { return hosts_[process].disk; }
 
+  // With no process running, before they start with a file whose rings have other sizes.
+  void forget_rings() {
+    for (Host& host : hosts_) host.ring.clear();
+  }
+
   // From now on work takes time (costs.h), on a CPU of the process's own unless it is squeezed.
   void charge_for_work() { work_costs_time_ = true; }
   bool work_costs_time() const { return work_costs_time_; }

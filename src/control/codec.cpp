@@ -34,6 +34,7 @@ void encode(const RouteResult& route, pb::Note& note) {
       note.add_levels(number);
   }
   if (has_aired(route.state)) note.set_aired_after(route.aired_from - route.frame);
+  note.set_aired_at(epoch_ns(route.aired_at));
 }
 
 void decode(const pb::Note& note, RouteResult& route) {
@@ -48,6 +49,7 @@ void decode(const pb::Note& note, RouteResult& route) {
     route.levels.push_back(
         {numbers[i], decode_flow(numbers[i + 1]), decode_flow(numbers[i + 2]), numbers[i + 3] != 0});
   if (has_aired(route.state)) route.aired_from = route.frame + decode_frame(note.aired_after()).value;
+  route.aired_at = decode_time(note.aired_at());
 }
 
 }  // namespace

@@ -107,6 +107,7 @@ struct RouteResult {
   // The record has these once the take has left its timeline. Until then they are read from that.
   std::vector<LevelChange> levels;
   FrameNumber aired_from;  // if any level aired
+  PlantTime aired_at;  // when that frame was due, if its destination's rate or link offset has changed since
 };
 
 // A take that a route of a lock found waiting.

@@ -20,12 +20,32 @@ inline SettingPtr find_setting(const SettingsByKey& settings, std::string_view k
   return found == settings.end() ? nullptr : found->second;
 }
 
+// Why these flows of one node must not stop, by its settings, or nothing.
+using SenderOnAir = std::string (*)(const Plant&, std::span<const FlowId>, const SettingsByKey&,
+                                    PlantTime now);
+
 // The setting that gives a spare input its stream holds at once and outlasts a cancel: from then on any
 // destination may be routed to that spare, and must not find its earlier stream there.
 inline bool is_input(const pb::Setting& setting) { return setting.key().starts_with("input "); }
 
+// The keys of the settings that a source, one of its levels, or a destination's level may have.
+namespace setting_key {
+
+inline std::string delay(const std::string& source) { return "delay " + source; }
+inline std::string input(const std::string& source, const std::string& level) {
+  return "input " + level + ' ' + source;
+}
+inline std::string sender(const std::string& source, const std::string& level) {
+  return "sender " + level + ' ' + source;
+}
+inline std::string receiver(const std::string& destination, const std::string& level) {
+  return "receiver " + level + ' ' + destination;
+}
+
+}  // namespace setting_key
+
 inline std::string input_key(const Plant& plant, FlowId flow) {
-  return "input " + plant.flows[flow].level + ' ' + plant.source_of(flow).name;
+  return setting_key::input(plant.source_of(flow).name, plant.flows[flow].level);
 }
 
 }  // namespace fabric

@@ -5,6 +5,7 @@
 #include <bit>
 #include <fstream>
 
+#include "plant/key_depth.h"
 #include "plant/networks.h"
 #include "plant/sections.h"
 #include "plant/text.h"
@@ -19,6 +20,7 @@ constexpr std::string_view kSections[] = {"lists", "formats", "defaults", "regis
                                           "node",  "link",    "source",   "destination", "audience"};
 
 toml::table parse_toml(std::string_view text, std::string_view file_name) {
+  plant_file::check_key_depth(text, file_name);
   try {
     return toml::parse(text, file_name);
   } catch (const toml::parse_error& error) {

@@ -34,6 +34,15 @@ void print_changes(const json::value& answer) {
     std::cout << "Warning: " << printable(warning.as_string()) << '\n';
 }
 
+// The answer to this command's own second sending lists no changes.
+void keep_changes(const json::value& rehearsed, json::object& answer) {
+  const json::value* changes = answer.if_contains("changes");
+  if (changes == nullptr || !changes->as_array().empty() || answer.contains("resent") ||
+      answer.at("outcome") != "accepted" || text_of(rehearsed, "subject") != text_of(answer, "subject"))
+    return;
+  for (const char* key : {"changes", "warnings", "unprotected"}) answer[key] = rehearsed.at(key);
+}
+
 struct Apply {
   void declare(CLI::App& app) {
     app.add_option("plant", file, "The edited plant file")->required();
@@ -48,18 +57,28 @@ struct Apply {
     const json::object order = read_order();
     Replicas replicas(options.client);
     Answer answer = rehearse(replicas, order);
-    if (!options.dry_run) answer = ask_change(replicas, "POST", api::kPlantFilePath, order, options);
+    if (!options.dry_run) {
+      const json::value rehearsed =
+          std::exchange(answer, ask_change(replicas, "POST", api::kPlantFilePath, order, options)).body;
+      keep_changes(rehearsed, answer.body.as_object());
+    }
     const bool accepted = text_of(answer.body, "outcome") == "accepted";
     if (!accepted && (answer.in_doubt || text_of(answer.body, "refusal") != "invalid"))
       return report_salvo(answer, options.client.json);
 
     json::array behind;
-    if (accepted && !options.dry_run && !no_wait) {
-      behind = await_processes(replicas, answer.body.at("edition").as_int64());
-      answer.body.as_object()["behind"] = behind;
-    }
+    std::string unseen;  // why it is not known whether any are
+    if (accepted && !options.dry_run && !no_wait) try {
+        behind = await_processes(replicas, answer.body.at("edition").as_int64());
+        answer.body.as_object()["behind"] = behind;
+      } catch (const std::exception& error) {
+        unseen = error.what();
+      }
     options.client.json ? print_json(answer.body) : print(answer.body, accepted, behind);
-    return !accepted ? Exit::rejected : behind.empty() ? Exit::ok : Exit::unhealthy;
+    if (!unseen.empty())
+      std::cerr << "The change is made, but whether every process has taken it up is not known: " << unseen
+                << '\n';
+    return !accepted ? Exit::rejected : behind.empty() && unseen.empty() ? Exit::ok : Exit::unhealthy;
   }
 
   json::object read_order() const {
@@ -85,8 +104,9 @@ struct Apply {
     for (bool first = true;; first = false) {
       json::value now = replicas.ask("GET", "/api/v1/plant/edition").body;
       const json::array& behind = now.at("behind").as_array();
-      if ((behind.empty() && now.at("edition").as_int64() >= edition) || Steady::now() > deadline)
-        return behind;
+      const bool current = now.at("edition").as_int64() >= edition;
+      if (current && (behind.empty() || Steady::now() > deadline)) return behind;
+      if (Steady::now() > deadline) throw std::runtime_error("the replica that answers has not");
       if (first && !options.client.json) std::cerr << "Waiting for every process to take it up...\n";
       std::this_thread::sleep_for(kAskAgainAfter);
     }
@@ -100,6 +120,9 @@ struct Apply {
                 << printable(text_of(answer, "reason")) << '\n';
     } else if (options.dry_run) {
       std::cout << "It would do no harm, and the plant would run edition " << edition << ".\n";
+    } else if (answer.as_object().contains("resent")) {
+      std::cout << "That id was already on record, so nothing has changed now. It was for: "
+                << printable(text_of(answer, "subject")) << ". The plant runs edition " << edition << ".\n";
     } else {
       std::cout << "The plant runs edition " << edition << ".\n";
     }

@@ -41,17 +41,25 @@ struct Drain {
     if (text_of(answer.body, "outcome") != "accepted")
       return report_salvo(answer, common.options.client.json);
 
-    // Judged afresh each time, so a take or a failure meanwhile is not overlooked.
+    json::value now = await_drained(replicas);
+    now.as_object()["unprotected"] = foreseen;
+    return report(now, "is drained, and may be stopped", Exit::unhealthy);
+  }
+
+  // Judged afresh each time, so a take or a failure meanwhile is not overlooked.
+  json::value await_drained(Replicas& replicas) const try {
     std::cerr << "Moving flows and leadership away from " << printable(common.name) << "...\n";
     const auto deadline = Steady::now() + std::chrono::duration<double>(common.options.client.timeout_s);
     json::value now = state(replicas);
     for (; now.at("drain") != "drained"; now = state(replicas)) {
-      if (Steady::now() > deadline)
-        throw Failure(Exit::unknown, "it is not drained yet; run this again to go on waiting");
+      if (Steady::now() > deadline) throw std::runtime_error("it is not drained yet");
       std::this_thread::sleep_for(kLookInterval);
     }
-    now.as_object()["unprotected"] = foreseen;
-    return report(now, "is drained, and may be stopped", Exit::unhealthy);
+    return now;
+  } catch (const std::exception& error) {
+    throw Failure(
+        Exit::unknown,
+        fmt::format("the drain has begun, and running this again goes on waiting for it: {}", error.what()));
   }
 
   json::value state(Replicas& replicas) const { return replicas.ask("GET", common.path("/drain")).body; }

@@ -1,13 +1,17 @@
+#include <fmt/format.h>
+
 #include <iostream>
 
 #include "app/cli/options.h"
 #include "app/cli/print.h"
+#include "registry/evidence/estranged.h"
 #include "web/sheet/sheet.h"
 
 namespace fabric::cli {
 namespace {
 
 namespace json = boost::json;
+using registry::kEstranged;
 
 json::object as_salvo(const json::array& destinations) {
   json::array routes;
@@ -33,6 +37,10 @@ struct Export {
     if (!confirmed)
       throw Failure(Exit::unreachable, "no replica has a quorum, so the current routes are not known");
     if (body.as_array().empty()) throw Failure(Exit::error, "no destination matches");
+    for (const json::value& destination : body.as_array()) {
+      if (text_of(destination, "reason") == kEstranged)
+        throw Failure(Exit::error, fmt::format("{}: {}", text_of(destination, "name"), kEstranged));
+    }
     if (client.json) {
       print_json(as_salvo(body.as_array()));
     } else {

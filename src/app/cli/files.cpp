@@ -30,8 +30,13 @@ std::string read_file(const std::filesystem::path& file) {
   return text;
 }
 
-void replace_file(const std::string& file, std::string_view text) {
-  const std::string what = "cannot write " + file;
+void replace_file(const std::string& name, std::string_view text) {
+  const std::string what = "cannot write " + name;
+  const std::filesystem::file_status found = std::filesystem::status(name);  // throws at a loop of links
+  if (exists(found) && !is_regular_file(found)) throw std::runtime_error(what + ": it is not a plain file");
+  std::filesystem::path target = name;
+  while (is_symlink(target)) target = target.parent_path() / read_symlink(target);
+  const std::string file = target;
   std::string partial = file + ".XXXXXX";
   const runtime::Descriptor draft(runtime::checked(::mkstemp(partial.data()), what));
   try {

@@ -8,7 +8,8 @@ namespace fabric::cli {
 // "-" is standard input. Throws, with the file's name and the cause.
 std::string read_file(const std::filesystem::path& file);
 
-// Durably, and for this user alone. An earlier file of that name survives any failure to write.
-void replace_file(const std::string& file, std::string_view text);
+// Durably, and for this user alone. An earlier file of that name survives any failure to write. A
+// symbolic link is followed, and stays.
+void replace_file(const std::string& name, std::string_view text);
 
 }  // namespace fabric::cli

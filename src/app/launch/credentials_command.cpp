@@ -27,6 +27,7 @@ std::string change_credentials(const Plant& plant, const CredentialsOptions& opt
   if (options.revoke && !options.renew && options.replaced.contains("authority"))
     throw std::invalid_argument(
         "revoking the old authority needs a certificate from the new one: add --renew");
+  if (options.revoke && !options.renew) security::check_revocable(options.folder);
   std::string done;
   if (options.replaced.contains("authority")) {
     security::replace_authority(options.folder);

@@ -6,6 +6,7 @@
 #include "web/api/handlers.h"
 #include "web/editions/rejudge.h"
 #include "web/editions/routes.h"
+#include "web/editions/senders.h"
 #include "web/nmos/web.h"
 #include "web/nmos_node/node.h"
 #include "web/nmos_node/settings_api.h"
@@ -49,6 +50,7 @@ void start_replica(const Plant& plant, ProcessId self, Io& io, LocalTime now, co
     api::ProcessView view = view_of(edition, self, io, replica);
     view.threads = threads;
     view.url_of = url_of;
+    view.sender_on_air = editions::sender_on_air;
     view.in_background = in_background;
     api::Router routes =
         api::replica_routes(view, replica.registry(), [&](api::Router& router, const api::Front& front) {

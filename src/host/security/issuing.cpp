@@ -76,6 +76,8 @@ void replace_token(const fs::path& folder, Rank rank) {
   write_private(file, new_secret());
 }
 
+void check_revocable(const fs::path& folder) { newest_authority(folder / kAuthority, folder / kCertificate); }
+
 void revoke_replaced(const fs::path& folder) {
   write_private(folder / kAuthority, newest_authority(folder / kAuthority, folder / kCertificate));
   write_private(folder / kReplacedTokens, "");

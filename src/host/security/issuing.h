@@ -17,5 +17,6 @@ void replace_token(const std::filesystem::path& folder, Rank rank);
 
 // Throws, with nothing changed, if the certificate is still from a replaced authority.
 void revoke_replaced(const std::filesystem::path& folder);
+void check_revocable(const std::filesystem::path& folder);  // throws if that would, and changes nothing
 
 }  // namespace fabric::security

@@ -152,6 +152,7 @@ void Leader::store_catalog() {
   if (!context_.log->leading() || context_.same_plant() || catalog_proposed_) return;
   pb::Entry entry;
   entry.mutable_catalog()->set_catalog(make_catalog(context_.plant).SerializeAsString());
+  entry.mutable_catalog()->set_thorough(true);
   entry.mutable_catalog()->set_lineage(context_.io.random() | 1U);
   catalog_proposed_ = propose(entry, [this] { catalog_proposed_ = false; });
 }

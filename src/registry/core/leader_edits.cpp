@@ -80,6 +80,7 @@ void Leader::propose_edit(const Errand& errand, SalvoKey key) {
   salvo.set_content(content_digest(context_.plant, request));
   salvo.set_call(errand.call);
   salvo.set_force(request.force);
+  salvo.set_clears_settings(verb_of(request.intent) == Verb::new_edition);
   // A lock may cancel a whole salvo, which can concern any node.
   salvo.set_binds_from(
       epoch_ns(frames_.earliest_setting() + kWriteAhead + timing::noise(context_.state.busy().size())));

@@ -41,6 +41,7 @@ State salvage(Context& context) {
   if (state.catalog_digest() != context.catalog) {
     pb::Entry entry = new_entry();
     entry.mutable_catalog()->set_catalog(make_catalog(context.plant).SerializeAsString());
+    entry.mutable_catalog()->set_thorough(true);
     entry.mutable_catalog()->set_lineage(context.io.random() | 1U);
     state.apply(entry);
   }
@@ -89,7 +90,11 @@ void record_overrides(const Context& context, State& state, const Restored& rest
   encode(ask::Unlock{}, *entry.mutable_salvo()->mutable_intent());
   entry.mutable_salvo()->mutable_intent()->set_override_locks(true);
   state.apply(entry);
-  for (const auto& [id, lock] : before) state.set_lock(id, lock);
+  for (const auto& [id, lock] : before) {
+    // Its owner may unlock it with no override, but not cut through it.
+    if (lock && lock->owner() == user_of(result.who)) state.note_override(result, {.destination = id}, *lock);
+    state.set_lock(id, lock);
+  }
 }
 
 void replace_settings(State& state, const std::vector<pb::Setting>& restored) {

@@ -13,7 +13,7 @@ namespace {
 // resumed an edition which a restart had ended finds that out.
 constexpr Nanos kTimeAhead = 5s;
 
-constexpr Nanos kTimeToGlean = 3s;
+constexpr Nanos kTimeToGlean = kTimeAhead + 2s;
 constexpr Nanos kTimeToReportAgain = 3 * timing::kReportPeriod;
 
 }  // namespace
@@ -24,8 +24,9 @@ void Replica::glean(ProcessId from, const pb::Report& report) {
   if (of.has_settings() && !of.ahead_since) return;
   const bool needy = !context.log->has_quorum(context.now, timing::kLease) || context.is_estranged(from) ||
                      shuns(decode(report.era()), context.era());
+  const bool lasts = of.ahead_since && context.steady() - *of.ahead_since > kTimeAhead;
   const bool edition = of.ahead_since && !leaving_ && context.steady() >= next_ask_ &&
-                       (needy || (context.log->leading() && context.steady() - *of.ahead_since > kTimeAhead));
+                       (needy ? of.has_routes || lasts : lasts && context.log->leading());
   if (!edition && (!needy || of.has_settings())) return;
   if (edition) next_ask_ = context.steady() + timing::kReportPeriod;  // it may be large
   pb::Control message;

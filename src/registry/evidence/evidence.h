@@ -3,15 +3,13 @@
 
 #include "control/observation.h"
 #include "control/steady.h"
+#include "registry/evidence/estranged.h"
 #include "registry/state/paged.h"
 #include "registry/state/take_reports.h"
 
 namespace fabric::registry {
 
 using Observations = Paged<std::shared_ptr<const Observation>>;
-
-inline constexpr std::string_view kEstranged =
-    "its node plays routes that this registry has lost; see `fabric recover`";
 
 // One process's latest report.
 struct Testimony {

@@ -76,7 +76,8 @@ std::string undo_route(const Context& context, const Record& undone, const Route
   if (!last.certain) return std::string(kUnreported);
   // Either guess could put a source on air that was not there.
   if (std::ranges::count(last.before, kKeepFlow) != 0)
-    return "skipped: its node restarted, so nobody can say what played before; take the source that you want";
+    return "skipped: its node restarted, so nobody can say what played before, or that has left the plant; "
+           "take the source that you want";
   // If it changed nothing, it is repeated. Setting other levels too could beat a take on the same frame.
   const bool same = last.before == last.after;
   for (std::uint32_t level = 0; level < last.before.size(); ++level) {

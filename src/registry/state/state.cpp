@@ -45,11 +45,15 @@ Changed State::apply_catalog(const pb::CatalogEntry& entry, PlantTime made) {
   Schedule next;
   next.set_catalog(entry.catalog());
   const auto before = schedule_.catalog();
-  const Translation translation(*before, *next.catalog());
+  const Translation translation(*before, *next.catalog(), entry.thorough());
   takes().abandon_removed(translation.removed_destinations(),
                           made == PlantTime{} ? PlantTime::max() : made + timing::kContact);
 
   const Schedule old = std::exchange(schedule_, std::move(next));
+  if (entry.thorough()) {
+    clear_settings(*before, false);
+    forget_drains();
+  }
   Changed changed;
   for (int id = 0; id < catalog().destinations_size(); ++id) {
     const DestinationId was = translation.old_destination(id);

@@ -29,6 +29,7 @@ class State {
   // Outside the log, for a new epoch's first state: `routes` play, and only takes scheduled for later stay.
   void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now) { takes().rebase(routes, now); }
 
+  void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
   void set_lock(DestinationId destination, std::shared_ptr<const pb::Lock> lock);
   void set_locks(ThirdPartyLocks locks) {
     third_party_locks_ = std::make_shared<const ThirdPartyLocks>(std::move(locks));
@@ -80,10 +81,11 @@ class State {
   std::string apply_undrain(const ask::Undrain& undrain);
   std::string apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry, Changed& changed);
 
+  void clear_settings(const pb::Catalog& before, bool ids_stay);
+  void forget_drains();  // of processes that are gone
   void forget_removed(const pb::Catalog& before, const std::vector<DestinationId>& destinations);
   bool pass_lock(const pb::Lock* held, const pb::Intent& intent, const SalvoResult& result,
                  RouteResult& route);
-  void note_override(const SalvoResult& by, const RouteResult& route, const pb::Lock& lock);
 
   HistoryLimits limits_;
   Revision revision_ = 0;

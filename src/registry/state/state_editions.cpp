@@ -18,6 +18,33 @@ std::vector<std::uint32_t> newly_removed(const CatalogItems& before, const Catal
   return ids;
 }
 
+using SettingOwners = std::set<std::tuple<std::string, std::string, int>>;  // node, key and, if it counts, id
+
+// A source that is replaced keeps its audio delay, but none of its streams.
+SettingOwners owners_of(const Settings& settings, const pb::Catalog& catalog, bool by_id) {
+  SettingOwners owners;
+  const auto visit = [&](const CatalogItems& items, bool are_sources) {
+    for (int id = 0; id < items.size(); ++id) {
+      const std::string& name = items[id].name();
+      if (name.empty() || std::cmp_greater_equal(items[id].node(), catalog.processes_size())) continue;
+      const std::string& node = catalog.processes(static_cast<int>(items[id].node()));
+      const SettingsByKey& held = settings.of(node).by_key;
+      const auto note = [&](const std::string& key, int owner) {
+        if (held.contains(key)) owners.emplace(node, key, by_id ? owner : 0);
+      };
+      if (held.empty()) continue;
+      if (are_sources) note(setting_key::delay(name), 0);
+      for (const pb::Catalog::Level& level : catalog.shapes(static_cast<int>(items[id].shape())).levels()) {
+        note((are_sources ? setting_key::sender : setting_key::receiver)(name, level.name()), id);
+        if (are_sources) note(setting_key::input(name, level.name()), id);
+      }
+    }
+  };
+  visit(catalog.sources(), true);
+  visit(catalog.destinations(), false);
+  return owners;
+}
+
 }  // namespace
 
 std::string State::apply_edition(const ask::NewEdition& edition, const pb::SalvoEntry& entry,
@@ -45,12 +72,35 @@ std::string State::apply_edition(const ask::NewEdition& edition, const pb::Salvo
     schedule_.append({.revision = revision_, .base = decode_flows(after.destinations(id).flows())});
     changed.push_back(id);
   }
-  // A drain that was judged on the plant before is void.
-  Drains drains{revision_, drains_->names};
-  std::erase_if(drains.names,
-                [&](const std::string& name) { return std::ranges::count(after.processes(), name) == 0; });
-  drains_ = std::make_shared<const Drains>(std::move(drains));
+  if (entry.clears_settings()) clear_settings(*before, true);
+  forget_drains();
   return {};
+}
+
+// A drain that was judged on the plant before is void.
+void State::forget_drains() {
+  Drains drains{revision_, drains_->names};
+  std::erase_if(drains.names, [&](const std::string& name) {
+    return std::ranges::count(catalog().processes(), name) == 0;
+  });
+  drains_ = std::make_shared<const Drains>(std::move(drains));
+}
+
+// Settings go by name, and a later thing of the same name must not find them. Those of a thing that is added
+// may have come from a backup.
+void State::clear_settings(const pb::Catalog& before, bool ids_stay) {
+  if (settings_.nodes().empty()) return;
+  const SettingOwners was = owners_of(settings_, before, ids_stay);
+  const SettingOwners is = owners_of(settings_, catalog(), ids_stay);
+  SettingOwners changed;
+  std::ranges::set_symmetric_difference(was, is, std::inserter(changed, changed.end()));
+  for (const auto& [node, key, id] : changed) {
+    pb::Setting cleared;
+    cleared.set_node(node);
+    cleared.set_key(key);
+    cleared.set_revision(revision_);
+    settings_.put(std::move(cleared));
+  }
 }
 
 // The history keeps their names.

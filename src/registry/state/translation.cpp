@@ -28,10 +28,13 @@ std::uint32_t former(SalvoResult& salvo, const std::string& name) {
   return kFormer + place;
 }
 
+PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
+  return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
+}
+
 // The first frame of the new shape that is due no sooner than `frame` was.
 FrameNumber convert(FrameNumber frame, const pb::Catalog::Shape& from, const pb::Catalog::Shape& to) {
-  const PlantTime due = frame_due(frame, {from.rate_num(), from.rate_den()}, Nanos{from.link_offset()});
-  return first_frame_due(due, {to.rate_num(), to.rate_den()}, Nanos{to.link_offset()});
+  return first_frame_due(due_in(from, frame), {to.rate_num(), to.rate_den()}, Nanos{to.link_offset()});
 }
 
 }  // namespace
@@ -50,9 +53,10 @@ bool is_consistent(const pb::Catalog& catalog) {
          std::ranges::all_of(catalog.destinations(), has_rate);
 }
 
-Translation::Translation(const pb::Catalog& before, const pb::Catalog& after)
+Translation::Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough)
     : before_(before),
       after_(after),
+      thorough_(thorough),
       old_destinations_(after.destinations_size(), kNoDestination),
       new_destinations_(before.destinations_size(), kNoDestination) {
   const auto positions = by_name(before.destinations());
@@ -85,8 +89,8 @@ void Translation::match_flows() {
   }
 }
 
-Flows Translation::translate(const Flows& flows, const Shape& from, const Shape& to,
-                             FlowId on_new_level) const {
+Flows Translation::translate(const Flows& flows, const Shape& from, const Shape& to, FlowId on_new_level,
+                             FlowId if_gone) const {
   Flows out(to.levels_size(), on_new_level);
   for (int i = 0; i < to.levels_size(); ++i) {
     const auto level = find_level(from, to.levels(i).name());
@@ -98,6 +102,7 @@ Flows Translation::translate(const Flows& flows, const Shape& from, const Shape&
     const std::uint64_t format = to.levels(i).format();
     const bool unchanged = next.same_format && format == from.levels(*level).format();
     out[i] = unchanged || next.format == format ? next.flow : kNoFlow;
+    if (out[i] == kNoFlow) out[i] = if_gone;
   }
   return out;
 }
@@ -107,7 +112,8 @@ Timeline Translation::translate(const Timeline& timeline, DestinationId new_dest
   const Shape& to = after_.shapes(after_.destinations(new_destination).shape());
   Timeline out = timeline;
   out.base = translate(timeline.base, from, to, kNoFlow);
-  if (out.last_salvo != 0) out.before_last = translate(timeline.before_last, from, to, kNoFlow);
+  if (out.last_salvo != 0)
+    out.before_last = translate(timeline.before_last, from, to, kNoFlow, thorough_ ? kKeepFlow : kNoFlow);
   for (Take& take : out.takes) {
     take.flows = translate(take.flows, from, to, kKeepFlow);
     take.place = convert(take.place, from, to);
@@ -132,6 +138,11 @@ void Translation::translate(Record& record) const {
     } else if (route.frame != FrameNumber{}) {
       const Shape& from = before_.shapes(was.shape());
       const Shape& to = after_.shapes(after_.destinations(now).shape());
+      if (thorough_ && has_aired(route.state)) {
+        if (route.aired_at == PlantTime{} && due_in(from, route.aired_from) != due_in(to, route.aired_from))
+          route.aired_at = due_in(from, route.aired_from);
+        continue;
+      }
       route.frame = convert(route.frame, from, to);
       if (has_aired(route.state)) route.aired_from = convert(route.aired_from, from, to);
     }

@@ -12,7 +12,9 @@ bool is_consistent(const pb::Catalog& catalog);
 // A level whose flow is gone, or no longer fits it, becomes unrouted. Both catalogs must outlive this.
 class Translation {
  public:
-  Translation(const pb::Catalog& before, const pb::Catalog& after);
+  // If it is `thorough`, what has played keeps its frames and times, and an undo knows that a flow is gone.
+  // The entries of earlier releases are not.
+  Translation(const pb::Catalog& before, const pb::Catalog& after, bool thorough = false);
 
   // kNoDestination for one that is new.
   DestinationId old_destination(DestinationId destination) const { return old_destinations_[destination]; }
@@ -36,10 +38,12 @@ class Translation {
 
   void match_flows();
   FlowId translate_played(SalvoResult& salvo, FlowId flow, const std::string& level) const;
-  Flows translate(const Flows& flows, const Shape& from, const Shape& to, FlowId on_new_level) const;
+  Flows translate(const Flows& flows, const Shape& from, const Shape& to, FlowId on_new_level,
+                  FlowId if_gone = kNoFlow) const;
 
   const pb::Catalog& before_;
   const pb::Catalog& after_;
+  bool thorough_;
   std::vector<DestinationId> old_destinations_;
   std::vector<DestinationId> new_destinations_;
   std::unordered_map<FlowId, Successor> flows_;

@@ -49,8 +49,11 @@ class AsRunLog {
                                [&](const ThirdParty& row) { return row.name == *name_ || row.id == *name_; });
   }
 
-  PlantTime output_time(const SalvoResult& salvo, DestinationId id, FrameNumber frame) const {
-    return id == kNoDestination ? salvo.time : due_at(names_->plant().destinations[id], frame);
+  PlantTime output_time(const SalvoResult& salvo, const RouteResult& route, FrameNumber frame) const {
+    if (route.aired_at != PlantTime{}) return route.aired_at;
+    return route.destination == kNoDestination
+               ? salvo.time
+               : due_at(names_->plant().destinations[route.destination], frame);
   }
 
   std::vector<Listed> choose(const registry::History::Records& records) const {
@@ -64,7 +67,7 @@ class AsRunLog {
             (destination_ == kNoDestination || route.destination != destination_))
           continue;
         const PlantTime time =
-            output_time(salvo, route.destination, has_aired(route.state) ? route.aired_from : route.frame);
+            output_time(salvo, route, has_aired(route.state) ? route.aired_from : route.frame);
         if (time >= since_) takes.push_back({time, records[at].get(), &route});
       }
     }
@@ -86,7 +89,7 @@ class AsRunLog {
         name->empty() ? json.key(key).null() : json.key(key).text(*name);
       const FrameNumber frame = run.frame.value_or(route.frame);
       frame.value == 0 ? json.key("frame").null() : json.key("frame").number(frame.value);
-      write_time(json, output_time(salvo, route.destination, frame));
+      write_time(json, output_time(salvo, route, frame));
       const bool beaten = has_aired(route.state) && !run.level.empty() && !run.frame;
       // A node that restarted cannot tell whether the take had played on a level that it did not resume.
       const Progress if_beaten =

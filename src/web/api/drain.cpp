@@ -26,10 +26,18 @@ void judge(const Front& front, ProcessId process, const web::Reply& reply, const
       return reply(web::Ready{http::error_response(503, "this replica has no quorum")});
     if (front.registry.nodes_are_estranged())
       return reply(web::Ready{http::error_response(409, kRoutesAreLost)});
-    front.in_background([names = front.names, process, then, status, annals = front.registry.annals()] {
-      const auto links_up = annals.values_at(registry::Topic::link, PlantTime::max());
-      then(*status, diagnosis::judge_drain(names->plant(), *status, links_up, process));
-    });
+    const Plant& plant = front.names->plant();
+    const std::string sending = front.sender_on_air == nullptr || !status->process(process).alive
+                                    ? ""
+                                    : front.sender_on_air(plant, plant.processes[process].flows,
+                                                          front.registry.settings(process), status->time());
+    front.in_background(
+        [names = front.names, process, then, status, sending, annals = front.registry.annals()] {
+          const auto links_up = annals.values_at(registry::Topic::link, PlantTime::max());
+          diagnosis::Harm harm = diagnosis::judge_drain(names->plant(), *status, links_up, process);
+          if (harm.objection.empty()) harm.objection = sending;
+          then(*status, harm);
+        });
   });
 }
 

@@ -18,6 +18,7 @@ struct Front {
   Registry& registry;
   std::shared_ptr<const Names> names;
   Background::Post in_background;
+  SenderOnAir sender_on_air = nullptr;
 
   // `use` runs on the machine's thread.
   void with_status(StatusCallback use) const;

@@ -203,7 +203,8 @@ Router replica_routes(const ProcessView& process, Registry& registry,
   const Front front{process.io,
                     registry,
                     {replica, &replica->names()},
-                    process.threads ? process.in_background.value_or(worker->poster()) : Background::Post{}};
+                    process.threads ? process.in_background.value_or(worker->poster()) : Background::Post{},
+                    process.sender_on_air};
   const auto sdp = [](const Front& asked, const Call& call, const web::Reply& reply) {
     reply(web::Ready{destination_sdp(call, *asked.names)});
   };

@@ -3,6 +3,7 @@
 
 #include "base/io/counters.h"
 #include "base/io/io.h"
+#include "control/setting.h"
 #include "web/api/background.h"
 #include "web/api/router.h"
 
@@ -26,6 +27,7 @@ struct ProcessView {
   std::optional<Background::Post>
       in_background;  // to a worker that outlasts these routes, in place of their own
   std::function<std::string(ProcessId)> url_of;  // may be unset
+  SenderOnAir sender_on_air = nullptr;
 };
 
 // /metrics, /healthz and /readyz.

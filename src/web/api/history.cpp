@@ -34,7 +34,7 @@ struct Choice {
     // A salvo that outwaits the history's limit is moved to its end, so the order there is not the log's.
     const auto last = chosen.begin() + static_cast<std::ptrdiff_t>(std::min(limit, chosen.size()));
     if (only_open) {
-      const auto due = [](const Record* salvo) { return std::pair(salvo->result.frame, salvo->entry); };
+      const auto due = [](const Record* salvo) { return std::pair(salvo->result.time, salvo->entry); };
       std::ranges::nth_element(chosen, last, {}, due);
     }
     std::ranges::partial_sort(chosen.begin(), last, only_open ? last : chosen.end(), std::greater(),

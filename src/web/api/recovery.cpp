@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "control/timeline.h"
 #include "registry/core/registry.h"
 #include "registry/planning/context.h"
 #include "web/api/backup_json.h"
 #include "web/api/front.h"
 #include "web/api/json_text.h"
+#include "web/api/restoring.h"
 #include "web/api/salvo_json.h"
 #include "web/api/settings_json.h"
 #include "web/http/error.h"
@@ -129,45 +129,22 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return plan->reply(web::Ready{http::error_response(409, cause)});
     }
     registry::Salvaged held = registry_.held_routes(now);
-    plan->routes = std::move(held.routes);
+    if (plan->backup)
+      lay_backup_over(names_->plant(), held, plan->status->time(), plan->override_locks, *plan->backup);
+    plan->routes = plan->backup ? plan->backup->rest.routes : held.routes;
     plan->locks = std::move(held.locks);
     plan->settings = std::move(held.settings);
-    if (plan->backup) lay_backup_over(*plan);
     if (!plan->confirm) return answer("preview", 200);
-    if (plan->backup) plan->backup->rest.routes = plan->routes;
     registry_.start_epoch(now, plan->backup ? &plan->backup->rest : nullptr, [answer](bool durable) {
       answer(durable ? "accepted" : "unknown", durable ? 201 : 504);
     });
-  }
-
-  std::string describe_lock(DestinationId id, const pb::Lock& lock) const {
-    return fmt::format("{}: {}", names_->plant().destinations[id].name, registry::describe(lock));
-  }
-
-  // A locked destination that the backup would cut keeps its route and its lock, unless that is overridden.
-  void lay_backup_over(Plan& plan) const {
-    Backup& backup = *plan.backup;
-    for (const RouteRequest& route : backup.routes) {
-      const DestinationId id = route.destination;
-      Route after = plan.routes[id];
-      overlay(after, route.flows);
-      if (const auto lock = plan.locks.find(id); lock != plan.locks.end() && after != plan.routes[id]) {
-        if (!plan.override_locks) {
-          backup.skipped.push_back(describe_lock(id, *lock->second) + "; only an override cuts it");
-          if (backup.rest.locks) (*backup.rest.locks)[id] = lock->second;
-          continue;
-        }
-        if (std::ranges::count(backup.rest.overridden, id) == 0) backup.rest.overridden.push_back(id);
-      }
-      plan.routes[id] = std::move(after);
-    }
   }
 
   void write_lifted_locks(JsonText& json, const Plan& plan) const {
     const auto& after = plan.backup->rest.locks;
     for (const auto& [id, lock] : plan.locks) {
       if (after && !(after->contains(id) && after->at(id)->owner() == lock->owner()))
-        json.text("the lock on " + describe_lock(id, *lock));
+        json.text("the lock on " + describe_lock(names_->plant(), id, *lock));
     }
     for (const auto& [id, held] : *plan.status->contents().third_party_locks) {
       const pb::Lock* restored = registry::find_lock(plan.backup->rest.third_party_locks, id);

@@ -16,6 +16,11 @@ int http_status(const SalvoResult& result, SalvoVerb verb) {
   return result.refusal == Refusal::id_reused || verb == SalvoVerb::cancel ? 409 : 200;
 }
 
+// By its time, for a restart may have changed the house rate since.
+FrameNumber house_frame(const SalvoResult& result, const Plant& plant) {
+  return result.time == PlantTime{} ? result.frame : frame_at(result.time, plant.house_rate);
+}
+
 std::string explain(const Stoppage& each) {
   if (!is_called_off(each.state) && each.state != TakeState::closing)
     return fmt::format("salvo \"{}\" was already under way, and still cuts", each.salvo);
@@ -65,7 +70,9 @@ JsonText& write_destination_of(JsonText& json, const RouteResult& route, const N
 JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t place, const RouteResult& route,
                       const Names& names) {
   write_destination_of(json, route, names).key("state").plain(word(route.state)).key("frame");
-  route.state == TakeState::rejected || route.frame.value == 0 ? json.null() : json.number(route.frame.value);
+  const FrameNumber frame =
+      route.state == TakeState::relayed ? house_frame(salvo, names.plant()) : route.frame;
+  route.state == TakeState::rejected || route.frame.value == 0 ? json.null() : json.number(frame.value);
   if (route.renamed) json.key("renamed").flag(true);
   const std::span stopped(std::ranges::lower_bound(salvo.stopped, place, {}, &Stoppage::route),
                           std::ranges::upper_bound(salvo.stopped, place, {}, &Stoppage::route));
@@ -86,9 +93,10 @@ JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& 
   if (result.frame.value == 0) {
     json.key("frame").null().key("time").null().key("time_ns").null();
   } else {
-    json.key("frame").number(result.frame.value).key("time").plain(time_text(result.time));
+    const FrameNumber frame = house_frame(result, plant);
+    json.key("frame").number(frame.value).key("time").plain(time_text(result.time));
     json.key("time_ns").number(epoch_ns(result.time));
-    json.key("timecode").plain(timecode_text(plant.time_zone.time_of_day(result.frame, plant.house_rate)));
+    json.key("timecode").plain(timecode_text(plant.time_zone.time_of_day(frame, plant.house_rate)));
   }
   if (result.dry_run) json.key("dry_run").flag(true);
   if (result.resent) json.key("resent").flag(true);

@@ -5,11 +5,10 @@
 #include "clock/assumptions.h"
 #include "control/catalog.h"
 #include "plant/change.h"
-#include "plant/describe.h"
 #include "registry/admission/reach.h"
 #include "registry/diagnosis/change.h"
 #include "registry/state/removals.h"
-#include "web/nmos_node/keys.h"
+#include "web/editions/senders.h"
 
 namespace fabric::editions {
 namespace {
@@ -26,14 +25,13 @@ std::vector<std::string> restart_causes(const Plant& running, const Plant& next)
   return causes;
 }
 
-// Such a stream leaves the fabric without passing any destination.
 std::string sender_in_use(const Plant& running, const Plant& next, const Situation& now) {
   for (const FlowId flow : delta(running.flows, next.flows).removed) {
     const auto settings = now.settings.find(running.flows[flow].node);
     if (settings == now.settings.end()) continue;
-    if (nmos_node::latest_connection(find_setting(settings->second, nmos_node::sender_key(running, flow)))
-            .enabled())
-      return fmt::format("{} is in use: its IS-05 sender is enabled", describe_flow(running, flow));
+    if (std::string cause = sender_on_air(running, {&flow, 1}, settings->second, now.status->time());
+        !cause.empty())
+      return cause;
   }
   return {};
 }

@@ -81,7 +81,16 @@ void decide(const Front& front, SalvoRequest request, const StatusSnapshot& stat
   };
   if (!request.dry_run) {
     return front.io.post(
-        [&registry = front.registry, request, done](LocalTime now) { registry.submit(now, request, done); });
+        [&registry = front.registry, names = front.names, request, done, reply](LocalTime now) {
+          // What the file would change now says nothing of what its first sending did.
+          registry.submit(now, request,
+                          [&running = registry.wake(now).plant, names, done, reply](const auto& result) {
+                            if (!result->resent && result->refusal != Refusal::id_reused) return done(result);
+                            reply([names, result, edition = running.edition.number()] {
+                              return write_outcome(*result, {.edition = edition}, *names);
+                            });
+                          });
+        });
   }
   SalvoResult result{.id = request.id, .outcome = Outcome::accepted, .reason = objection};
   result.dry_run = true;

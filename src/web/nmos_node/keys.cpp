@@ -1,7 +1,5 @@
 #include "web/nmos_node/keys.h"
 
-#include <fmt/format.h>
-
 #include <charconv>
 
 #include "plant/describe.h"
@@ -11,14 +9,16 @@ namespace fabric::nmos_node {
 
 std::string receiver_key(const Plant& plant, nmos::ReceiverRef receiver) {
   const Destination& destination = plant.destinations[receiver.destination];
-  return fmt::format("receiver {} {}", destination.levels[receiver.level].name, destination.name);
+  return setting_key::receiver(destination.name, destination.levels[receiver.level].name);
 }
 
 std::string sender_key(const Plant& plant, FlowId flow) {
-  return fmt::format("sender {} {}", plant.flows[flow].level, plant.source_of(flow).name);
+  return setting_key::sender(plant.source_of(flow).name, plant.flows[flow].level);
 }
 
-std::string delay_key(const Plant& plant, SourceId source) { return "delay " + plant.sources[source].name; }
+std::string delay_key(const Plant& plant, SourceId source) {
+  return setting_key::delay(plant.sources[source].name);
+}
 
 pb::Connection connection_of(const pb::Setting::Value& value) {
   pb::Connection connection;
@@ -35,6 +35,14 @@ std::int64_t delay_of(const pb::Setting::Value& value) {
 pb::Connection latest_connection(const SettingPtr& setting) {
   return setting && setting->values_size() > 0 ? connection_of(*setting->values().rbegin())
                                                : pb::Connection{};
+}
+
+bool is_or_will_be_enabled(const SettingPtr& setting, PlantTime now) {
+  for (int at = setting ? setting->values_size() : 0; at-- > 0;) {
+    if (connection_of(setting->values(at)).enabled()) return true;
+    if (setting->values(at).time() <= epoch_ns(now)) break;
+  }
+  return false;
 }
 
 FlowId flow_of(const Plant& plant, const pb::Connection& connection) {

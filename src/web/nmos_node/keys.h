@@ -21,6 +21,8 @@ std::int64_t delay_of(const pb::Setting::Value& value);
 // The newest value, which is the only one that counts for a spare input.
 pb::Connection latest_connection(const SettingPtr& setting);
 
+bool is_or_will_be_enabled(const SettingPtr& setting, PlantTime now);
+
 // The flow that a receiver's activation plays, or kNoFlow.
 FlowId flow_of(const Plant& plant, const pb::Connection& connection);
 

@@ -1,0 +1,138 @@
+#include "web/api/restoring.h"
+
+#include <fmt/format.h>
+
+#include "control/timeline.h"
+
+namespace fabric::api {
+namespace {
+
+using SettingName = std::pair<std::string, std::string>;  // its node and key
+
+class Restoring {
+ public:
+  Restoring(const Plant& plant, const registry::Salvaged& held, PlantTime now, Backup& backup)
+      : plant_(plant), held_(held), backup_(backup) {
+    for (const SettingPtr& setting : held.settings) {
+      for (const pb::Setting::Value& value : setting->values()) {
+        if (is_input(*setting) || value.time() <= epoch_ns(now))
+          in_force_[{setting->node(), setting->key()}] = &value;
+      }
+    }
+    for (const RouteRequest& route : backup.routes)
+      overlay(restored_.try_emplace(route.destination, held.routes[route.destination]).first->second,
+              route.flows);
+    if (backup.rest.settings) find_changing_spares(*backup.rest.settings);
+  }
+
+  void respect_locks(bool override_locks) {
+    for (const auto& [id, lock] : held_.locks) {
+      const auto route = restored_.find(id);
+      if (route == restored_.end() ||
+          (route->second == held_.routes[id] && !first_of(changing_, route->second)))
+        continue;
+      if (override_locks) {
+        backup_.rest.overridden.push_back(id);
+        continue;
+      }
+      backup_.skipped.push_back(describe_lock(plant_, id, *lock) + "; only an override cuts it");
+      if (backup_.rest.locks) (*backup_.rest.locks)[id] = lock;
+      restored_.erase(route);
+    }
+  }
+
+  // A route to a spare input that must keep its present stream would play the wrong one, so it is left too.
+  void leave_the_rest() {
+    std::vector<DestinationId> left = present(plant_.destinations);
+    std::erase_if(left, [&](DestinationId id) { return restored_.contains(id); });
+    while (!left.empty()) {
+      for (const DestinationId id : std::exchange(left, {})) leave(id);
+      for (const auto& [id, route] : restored_) {
+        const std::optional<FlowId> spare = first_of(pinned_, route);
+        if (!spare) continue;
+        left.push_back(id);
+        backup_.skipped.push_back(
+            fmt::format("{}: \"{}\" holds another stream, for a destination that is left as it plays",
+                        plant_.destinations[id].name, plant_.source_of(*spare).name));
+      }
+      for (const DestinationId id : left) restored_.erase(id);
+    }
+  }
+
+  void finish() {
+    backup_.rest.routes = held_.routes;
+    for (const auto& [id, route] : restored_) backup_.rest.routes[id] = route;
+    std::erase_if(backup_.rest.overridden, [&](DestinationId id) { return !restored_.contains(id); });
+    if (!backup_.rest.settings) return;
+    std::vector<pb::Setting>& settings = *backup_.rest.settings;
+    std::erase_if(settings, [&](const pb::Setting& each) {
+      return kept_.contains({each.node(), each.key()});
+    });
+    for (const SettingName& name : kept_) {
+      if (!in_force_.contains(name)) continue;
+      pb::Setting& setting = settings.emplace_back();
+      setting.set_node(name.first);
+      setting.set_key(name.second);
+      *setting.add_values() = *in_force_.at(name);
+    }
+  }
+
+ private:
+  static std::optional<FlowId> first_of(const std::set<FlowId>& flows, const Route& route) {
+    const auto found = std::ranges::find_if(route, [&](FlowId flow) { return flows.contains(flow); });
+    return found == route.end() ? std::nullopt : std::optional(*found);
+  }
+
+  SettingName input_of(FlowId flow) const {
+    return {plant_.processes[plant_.flows[flow].node].name, input_key(plant_, flow)};
+  }
+
+  void find_changing_spares(const std::vector<pb::Setting>& settings) {
+    std::map<SettingName, std::string_view> backed_up;
+    for (const pb::Setting& setting : settings)
+      backed_up[{setting.node(), setting.key()}] = setting.values(0).content();
+    for (const FlowId flow : present(plant_.flows)) {
+      if (!plant_.flows[flow].spare) continue;
+      const auto now = in_force_.find(input_of(flow));
+      if (backed_up[input_of(flow)] != (now == in_force_.end() ? std::string_view() : now->second->content()))
+        changing_.insert(flow);
+    }
+  }
+
+  void leave(DestinationId id) {
+    const Destination& destination = plant_.destinations[id];
+    for (const Level& level : destination.levels)
+      kept_.emplace(plant_.processes[destination.node].name,
+                    setting_key::receiver(destination.name, level.name));
+    for (const FlowId flow : held_.routes[id]) {
+      if (!changing_.contains(flow)) continue;
+      pinned_.insert(flow);
+      kept_.insert(input_of(flow));
+    }
+  }
+
+  const Plant& plant_;
+  const registry::Salvaged& held_;
+  Backup& backup_;
+  std::map<SettingName, const pb::Setting::Value*> in_force_;
+  std::map<DestinationId, Route> restored_;
+  std::set<FlowId> changing_;  // spare inputs to which the backup gives another stream
+  std::set<FlowId> pinned_;    // those of them that keep theirs all the same
+  std::set<SettingName> kept_;
+};
+
+}  // namespace
+
+std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& lock) {
+  return fmt::format("{}: {}", plant.destinations[id].name, registry::describe(lock));
+}
+
+void lay_backup_over(const Plant& plant, const registry::Salvaged& held, PlantTime now, bool override_locks,
+                     Backup& backup) {
+  Restoring restoring(plant, held, now, backup);
+  restoring.respect_locks(override_locks);
+  restoring.leave_the_rest();
+  restoring.finish();
+}
+
+}  // namespace fabric::api

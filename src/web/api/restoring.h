@@ -1,0 +1,16 @@
+// What a restore would put in place of the routes and settings that the registry holds.
+#pragma once
+
+#include "web/api/backup_json.h"
+
+namespace fabric::api {
+
+std::string describe_lock(const Plant& plant, DestinationId id, const pb::Lock& lock);
+
+// Sets `backup.rest.routes`. A destination that the backup does not fit, or would cut through a lock, is left
+// whole: it keeps its route, its lock, its IS-05 parameters and the streams of the spare inputs that it
+// plays.
+void lay_backup_over(const Plant& plant, const registry::Salvaged& held, PlantTime now, bool override_locks,
+                     Backup& backup);
+
+}  // namespace fabric::api

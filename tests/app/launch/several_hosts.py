@@ -1,0 +1,319 @@
+"""Hosts with folders of their own, and processes that run without `up`, when not all have the same file."""
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any, Optional
+from urllib.request import urlopen
+
+from running_plant import FABRIC, PATIENCE_S, claim_ports, wait_until
+
+PLANT = """
+name = "show"
+house_rate = 25
+defaults.process.host = "main"
+formats.small = { width = 32, height = 18 }
+registry = [{ name = "r1" }, { name = "r2" }, { name = "r3" }]
+router = [{ name = "hub" }]
+node = [{ name = "in" }, { name = "out" }]
+link = [{ a = "hub", b = "{r1,r2,r3,in,out}" }]
+source = [{ name = "cam{1..2}", node = "in", video = "small" }]
+destination = [{ name = "mon{1..2}", node = "out", video = "small", route = "cam1", link_offset = "200ms" }]
+"""
+ROLES = {"r1": "registry", "r2": "registry", "r3": "registry", "hub": "router", "in": "node", "out": "node"}
+
+
+def on_host(host: str, *names: str, text: str = PLANT) -> str:
+    for name in names:
+        text = text.replace(f'{{ name = "{name}" }}', f'{{ name = "{name}", host = "{host}" }}')
+    return text
+
+
+def with_cam0(text: str) -> str:
+    return text.replace("cam{1..2}", "cam{0..2}")
+
+
+class Hosts(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+        self.file = self.folder / "plant.toml"
+        claim = socket.socket(socket.AF_UNIX)
+        self.addCleanup(claim.close)
+        self.port = claim_ports(claim)
+        self.program = FABRIC
+        self.running: dict[str, "subprocess.Popen[bytes]"] = {}
+        self.addCleanup(self.stop_all)
+
+    def launch(self, key: str, host: str, command: str, *options: str) -> None:
+        where = ["--dir", str(self.folder / host), "--base-port", str(self.port)]
+        with (self.folder / f"{key}.out").open("w") as out:
+            argv = [self.program, command, str(self.file), *where, *options]
+            self.running[key] = subprocess.Popen(argv, stdout=out, stderr=out)
+
+    def up(self, *hosts: str) -> None:
+        for host in hosts:
+            self.launch(host, host, "up", "--host", host)
+
+    def alone(self, host: str, *names: str) -> None:
+        for name in names:
+            self.launch(name, host, ROLES[name], "--name", name)
+
+    def stop(self, *keys: str) -> None:
+        for key in keys:
+            self.running[key].terminate()
+        for key in keys:
+            self.running.pop(key).wait()
+
+    def stop_all(self) -> None:
+        self.stop(*self.running)
+        for link in self.folder.rglob("*"):  # to the shared memory of processes that ran without `up`
+            if link.is_symlink() and link.exists() and link.resolve().name.startswith("fabric-"):
+                link.resolve().unlink()
+
+    def said(self, key: str) -> str:
+        return (self.folder / f"{key}.out").read_text()
+
+    def url(self, name: str = "r1") -> str:
+        return f"http://127.0.0.1:{self.port + 3 * list(ROLES).index(name)}"
+
+    def get(self, target: str, name: str = "r1") -> Any:
+        try:
+            with urlopen(self.url(name) + target, timeout=PATIENCE_S) as reply:
+                return json.load(reply)
+        except OSError:
+            return {}
+
+    def listed(self, host: str = "main") -> dict[str, Any]:
+        listing = self.folder / host / "plant.json"
+        wait_until(listing.exists, f"{host} plays")
+        return {each["name"]: each for each in json.loads(listing.read_text())["processes"]}
+
+    def fabric(self, *words: str, via: str = "r1") -> "subprocess.CompletedProcess[str]":
+        where = [] if "--dir" in words else ["--url", self.url(via)]
+        return subprocess.run([FABRIC, *words, *where], text=True, capture_output=True, timeout=PATIENCE_S)
+
+    def must(self, *words: str) -> None:
+        """A busy machine may rightly refuse for a moment."""
+        wait_until(lambda: self.fabric(*words).returncode == 0, f"`{' '.join(words)}` succeeds")
+
+    def apply(self, text: str, *options: str) -> None:
+        self.file.write_text(text)
+        self.must("apply", str(self.file), "--no-wait", *options)
+
+    def await_live(self, destination: str, source: str) -> None:
+        def is_live() -> bool:
+            row = self.get(f"/api/v1/destinations/{destination}")
+            return bool(row.get("status") == "live" and row["active"]["video"] == source)
+
+        wait_until(is_live, f"{destination} plays {source}")
+
+    def start(self, text: str, *hosts: str) -> None:
+        self.file.write_text(text)
+        self.up(*hosts)
+        self.await_live("mon1", "cam1")
+
+    def edition_of(self, name: str) -> Optional[int]:
+        edition: Optional[int] = self.get("/api/v1/admin/plant", name).get("edition")
+        return edition
+
+    def pid_of(self, name: str) -> int:
+        up = self.running["main"].pid
+        children = Path(f"/proc/{up}/task/{up}/children").read_text().split()
+        word = f"\0{name}\0".encode()
+        return next(int(pid) for pid in children if word in Path(f"/proc/{pid}/cmdline").read_bytes())
+
+    def answers(self, name: str) -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.port + 3 * list(ROLES).index(name))) == 0
+
+
+class MissedChange(Hosts):
+    def miss_a_change(self, name: str) -> None:
+        text = on_host("away", name)
+        self.start(text, "main", "away")
+        self.stop("away")
+        self.apply(with_cam0(text))
+        wait_until(lambda: self.edition_of("r1") == 1, "the change is made")
+        wait_until(lambda: b"cam{0..2}" in (self.folder / "main/edition").read_bytes(), "it is kept")
+        self.stop("main")
+
+    def test_a_host_joins_though_it_starts_before_the_replicas(self) -> None:
+        self.miss_a_change("in")
+        self.up("away")
+        wait_until(lambda: self.answers("in"), "it has started on the file")
+        self.up("main")
+        self.must("take", "mon1", "cam0")
+        self.await_live("mon1", "cam0")
+        self.assertIn("starts again", self.said("away"))
+
+    def test_so_does_a_process_that_runs_without_up(self) -> None:
+        self.miss_a_change("in")
+        self.alone("away", "in")
+        wait_until(lambda: self.answers("in"), "it has started on the file")
+        self.up("main")
+        self.must("take", "mon1", "cam0")
+        self.await_live("mon1", "cam0")
+        self.assertIsNone(self.running["in"].poll())
+
+    def test_so_does_a_replica_without_which_there_is_no_quorum(self) -> None:
+        self.miss_a_change("r3")
+        self.up("away")
+        wait_until(lambda: self.edition_of("r3") == 0, "it has started on the file")
+        self.alone("main", "r1", "hub", "in", "out")
+        wait_until(lambda: self.edition_of("r3") == 1, "it runs the plant's edition")
+
+
+class Restarts(Hosts):
+    def restart_alone(self, text: str) -> None:
+        self.stop(*self.running)
+        self.file.write_text(text)
+        self.alone("main", *ROLES)
+        self.await_live("mon1", "cam1")
+
+    def test_an_edition_that_a_restart_has_ended_stays_ended(self) -> None:
+        self.restart_alone(PLANT)
+        self.apply(PLANT.replace("mon{1..2}", "mon1"), "--force")
+        wait_until(lambda: self.get("/api/v1/plant/edition").get("behind") == [], "all have taken it up")
+        self.restart_alone(with_cam0(PLANT))
+        self.must("lock", "mon2", "--reason", "on air")
+        self.restart_alone(PLANT)
+        self.assertEqual(self.edition_of("r1"), 0)
+        self.assertEqual([lock["destination"] for lock in self.get("/api/v1/locks")], ["mon2"])
+
+    def test_so_it_does_on_a_host_that_was_off_during_that_restart(self) -> None:
+        text = on_host("away", "out")
+        self.start(text, "main", "away")
+        self.apply(text.replace("mon{1..2}", "mon1"), "--force")
+        wait_until(lambda: b'"mon1"' in (self.folder / "away/edition").read_bytes(), "it is kept")
+        self.stop("main", "away")
+        self.file.write_text(with_cam0(text))
+        self.up("main")
+        self.must("lock", "mon2", "--reason", "on air")
+        self.stop("main")
+        self.start(text, "away", "main")
+        self.await_live("mon2", "cam1")
+        self.assertEqual(self.edition_of("r1"), 0)
+
+    def test_a_file_that_renames_the_replicas_is_refused_until_a_log_follows(self) -> None:
+        self.start(PLANT.replace(', { name = "r2" }, { name = "r3" }', "").replace("r2,r3,", ""), "main")
+        self.must("take", "mon2", "cam2")
+        self.stop("main")
+        self.file.write_text(PLANT.replace("r1", "first"))
+        self.up("main")
+        self.assertEqual(self.running["main"].wait(PATIENCE_S), 1)
+        self.assertIn("Rename that folder", self.said("main"))
+        (self.folder / "main/data/r1").rename(self.folder / "main/data/first")
+        self.up("main")
+        self.await_live("mon2", "cam2")
+
+
+class Supervising(Hosts):
+    def test_a_host_that_waits_for_another_outlives_the_end_of_a_process(self) -> None:
+        text = PLANT.replace('{ name = "out" }]', '{ name = "out" }, { name = "booth", host = "off" }]')
+        self.start(text.replace("in,out}", "in,out,booth}"), "main")
+        self.must("restart", "in", "--dir", str(self.folder / "main"))
+        wait_until(lambda: "has handed over" in self.said("main"), "`up` follows the successor")
+        os.kill(self.pid_of("r3"), signal.SIGKILL)
+        wait_until(lambda: "r3 ended" in self.said("main"), "`up` tells of it")
+        self.must("take", "mon1", "cam2")
+        self.await_live("mon1", "cam2")
+
+    def test_a_process_is_added_after_the_program_was_replaced(self) -> None:
+        self.program = shutil.copy(FABRIC, str(self.folder / "fabric"))
+        self.start(PLANT, "main")
+        os.replace(shutil.copy(FABRIC, self.folder / "later"), self.program)
+        text = PLANT.replace('{ name = "out" }]', '{ name = "out" }, { name = "van" }]')
+        self.apply(text.replace("in,out}", "in,out,van}"))
+        wait_until(lambda: "van" in self.listed(), "`up` has started it")
+        self.assertEqual(self.listed()["van"]["argv"][0], self.program)
+
+    def test_a_replica_that_comes_back_waits_for_its_forerunner(self) -> None:
+        self.start(PLANT, "main")
+        forerunner = self.listed()["r3"]["pid"]
+        self.apply(PLANT.replace("r3", "r4"))
+        wait_until(lambda: self.get("/api/v1/admin/log")["voters"] == ["r1", "r2", "r4"], "r4 votes")
+        if Path(f"/proc/{forerunner}").exists():
+            os.kill(forerunner, signal.SIGSTOP)
+        self.apply(PLANT)
+        wait_until(lambda: self.get("/api/v1/admin/log")["voters"] == ["r1", "r2", "r3"], "r3 votes")
+
+
+class Commands(Hosts):
+    def test_recover_finds_a_fuller_replica_on_another_host(self) -> None:
+        self.start(on_host("b", "r3", text=on_host("a", "r2")), "main", "a", "b")
+        self.stop("b")
+        self.must("lock", "mon1", "--reason", "on air")
+        self.stop("a")
+        os.kill(self.pid_of("r1"), signal.SIGKILL)
+        self.up("a", "b")
+        wait_until(lambda: self.answers("r2") and self.answers("r3"), "both have started")
+        wait_until(lambda: self.fabric("recover", "--confirm", via="r3").returncode == 0, "it recovers")
+        wait_until(lambda: self.get("/api/v1/locks", "r2"), "the lock is kept")
+
+    def test_apply_says_that_it_has_acted_though_its_replica_then_leaves(self) -> None:
+        self.start(PLANT, "main")
+        self.listed()
+        self.file.write_text(on_host("off", "r4", text=PLANT.replace("r3", "r4")))
+        codes: list[int] = []
+
+        def is_made() -> bool:
+            codes.append(self.fabric("apply", str(self.file), "--timeout", "20", via="r3").returncode)
+            return self.edition_of("r1") == 1
+
+        wait_until(is_made, "the change is made")
+        self.assertIn(codes[-1], (5, 8))
+
+    def test_a_resent_apply_says_that_it_is_old(self) -> None:
+        self.start(PLANT, "main")
+        self.listed()
+        self.apply(with_cam0(PLANT), "--id", "once")
+        self.apply(PLANT)
+        self.file.write_text(with_cam0(PLANT))
+        wait_until(lambda: self.edition_of("r1") == 2, "it has gone back")
+        again = self.fabric("apply", str(self.file), "--id", "once", "--no-wait")
+        self.assertEqual(again.returncode, 0, again.stderr)
+        self.assertRegex(again.stdout, "^That id was already on record.*runs edition 2")
+
+    def test_an_empty_registry_exports_nothing(self) -> None:
+        self.file.write_text(PLANT)
+        self.alone("main", *ROLES)
+        self.await_live("mon1", "cam1")
+        self.stop("r1", "r2", "r3")
+        shutil.rmtree(self.folder / "main/data")
+        self.alone("main", "r1", "r2", "r3")
+        wait_until(lambda: "fabric recover" in self.fabric("export").stderr, "it refuses")
+
+    def test_a_backup_follows_a_link_and_replaces_only_plain_files(self) -> None:
+        self.start(PLANT, "main")
+        link, pipe = self.folder / "latest", self.folder / "pipe"
+        link.symlink_to("monday.json")
+        self.must("backup", str(link))
+        self.assertTrue(link.is_symlink())
+        self.assertIn("routes", json.loads((self.folder / "monday.json").read_text()))
+        os.mkfifo(pipe)
+        wait_until(lambda: "not a plain file" in self.fabric("backup", str(pipe)).stderr, "it refuses")
+        self.assertTrue(pipe.is_fifo())
+
+    def test_a_revocation_that_fails_changes_no_file(self) -> None:
+        self.file.write_text(PLANT)
+        keys = self.folder / "keys"
+
+        def credentials(*options: str) -> int:
+            argv = [FABRIC, "credentials", str(self.file), str(keys), *options]
+            return subprocess.run(argv, capture_output=True).returncode
+
+        self.assertEqual((credentials(), credentials("--replace", "authority")), (0, 0))
+        before = {file: file.read_bytes() for file in keys.iterdir()}
+        self.assertEqual(credentials("--replace", "operator", "--revoke"), 1)
+        self.assertEqual({file: file.read_bytes() for file in keys.iterdir()}, before)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,124 @@
+// What restores, drains and changes to the plant do about nodes' settings, in virtual time.
+#include "tests/web/editions/apply.h"
+#include "web/nmos_node/connection.pb.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kEnds = R"(
+  source = [{ name = "cam1" }, { name = "guest", node = "out2" }, { name = "spare{1..2}", node = "out1", spare = true }]
+  destination = [{ name = "mon{1..3}", node = "out1", route = "cam1" }]
+)";
+
+class NodeSettings : public Apply {
+ protected:
+  NodeSettings() : Apply(kEnds) {}
+
+  void connect(const std::string& destination, const std::string& spare, const std::string& stream) {
+    const SalvoRequest request{
+        .id = std::to_string(++ids_),
+        .force = true,
+        .routes = {route(destination, spare)},
+        .settings = {{"out1", setting_key::input(spare, "audio"), connection(false, stream)},
+                     {"out1", setting_key::receiver(destination, "audio"), connection(false, stream)}}};
+    ASSERT_EQ(submit(request)->outcome, Outcome::accepted);
+    run(3s);
+  }
+
+  void lock(const char* destination) {
+    await(send(leader(), "POST", "/api/v1/locks",
+               json::object{{"id", "lock"}, {"destinations", {destination}}, {"reason", "on air"}}));
+  }
+
+  json::value restore(const json::value& backup, const std::string& more = "") {
+    const json::value plan = await(send(leader(), "POST", "/api/v1/admin/restore?confirm=0" + more, backup));
+    EXPECT_EQ(verdict(plan), "\"accepted\"");
+    run(3s);
+    return plan;
+  }
+
+  void set(const std::string& node, const std::string& key, const std::string& value,
+           std::optional<FrameNumber> frame = {}) {
+    ASSERT_EQ(
+        submit({.id = std::to_string(++ids_), .frame = frame, .settings = {{node, key, value}}})->outcome,
+        Outcome::accepted);
+    run(1s);
+  }
+
+  std::string held(const std::string& node, const std::string& key) {
+    const SettingPtr setting = find_setting(agent(process(node)).settings(), key);
+    return setting && setting->values_size() > 0 ? setting->values().rbegin()->content() : "";
+  }
+
+  // Of a stream that names no address, and so goes nowhere.
+  static std::string connection(bool enabled, const std::string& peer = "") {
+    pb::Connection made;
+    made.set_enabled(enabled);
+    made.set_peer(peer);
+    return made.SerializeAsString();
+  }
+};
+
+TEST_F(NodeSettings, ANodeIsNotDrainedWhileItsSenderIsOnAir) {
+  const auto objection = [&] { return serialize(get("/api/v1/nodes/out2/drain")); };
+  const std::string key = setting_key::sender("guest", "audio");
+  EXPECT_THAT(objection(), HasSubstr("\"possible\":true"));
+  set("out2", key, connection(true));
+  EXPECT_THAT(objection(), HasSubstr("its IS-05 sender is enabled"));
+  set("out2", key, connection(false), frame_in(5s));
+  EXPECT_THAT(objection(), HasSubstr("its IS-05 sender is enabled"));
+  run(5s);
+  EXPECT_THAT(objection(), HasSubstr("\"possible\":true"));
+}
+
+TEST_F(NodeSettings, ARestoreLeavesALockedDestinationItsStream) {
+  connect("mon1", "spare1", "A");
+  const json::value backup = get("/api/v1/admin/backup");
+  connect("mon1", "spare2", "B");
+  lock("mon1");
+  EXPECT_THAT(serialize(restore(backup).at("skipped")), HasSubstr("mon1: locked"));
+  EXPECT_EQ(playing("mon1"), "spare2 spare2");
+  EXPECT_EQ(held("out1", setting_key::input("spare2", "audio")), connection(false, "B"));
+  EXPECT_EQ(held("out1", setting_key::receiver("mon1", "audio")), connection(false, "B"));
+}
+
+TEST_F(NodeSettings, ARestoreTakesAnotherStreamOnTheSameSpareForACut) {
+  connect("mon1", "spare1", "A");
+  connect("mon2", "spare1", "A");
+  const json::value backup = get("/api/v1/admin/backup");
+  await(take(leader(), "mon2", "cam1"));
+  connect("mon1", "spare1", "B");
+  lock("mon1");
+  EXPECT_THAT(serialize(restore(backup).at("skipped")),
+              testing::AllOf(HasSubstr("mon1: locked"), HasSubstr("mon2: ")));
+  EXPECT_EQ(held("out1", setting_key::input("spare1", "audio")), connection(false, "B"));
+  EXPECT_EQ(playing("mon2"), "cam1 cam1");
+}
+
+TEST_F(NodeSettings, AnOverridingRestoreReplacesTheStreamAndRecordsThat) {
+  connect("mon1", "spare1", "A");
+  const json::value backup = get("/api/v1/admin/backup");
+  connect("mon1", "spare1", "B");
+  lock("mon1");
+  EXPECT_EQ(restore(backup, "&override=true").at("skipped"), json::array());
+  EXPECT_EQ(held("out1", setting_key::input("spare1", "audio")), connection(false, "A"));
+  EXPECT_EQ(status(leader())->contents().overrides.size(), 1);
+}
+
+TEST_F(NodeSettings, ASourceThatIsAddedAgainHasNoneOfItsOldSettings) {
+  set("out2", setting_key::sender("guest", "audio"), connection(true));
+  set("out2", setting_key::delay("guest"), "480");
+  set("in", setting_key::delay("cam1"), "480");
+  ASSERT_EQ(apply({{R"({ name = "guest", node = "out2" }, )", ""}}, {{"force", true}}), "\"accepted\"");
+  run(1s);
+  ASSERT_EQ(apply({}), "\"accepted\"");
+  run(1s);
+  EXPECT_EQ(held("out2", setting_key::sender("guest", "audio")), "");
+  EXPECT_EQ(held("out2", setting_key::delay("guest")), "");
+  EXPECT_EQ(held("in", setting_key::delay("cam1")), "480");
+}
+
+}  // namespace
+}  // namespace fabric::test
