@@ -57,6 +57,7 @@ class Agent final : public Switcher {
   const Route* active(DestinationId destination) const { return lines_[slots_[destination]].route; }
   const Crosspoint& crosspoint(DestinationId destination) const { return crosspoints_[slots_[destination]]; }
 
+  bool is_informed() const { return revision_ > 0; }  // of its routes and settings
   const SettingsByKey& settings() const { return settings_; }
   const std::vector<FlowId>& lent() const { return lent_; }  // spare inputs that other nodes are routed to
   void watch(AgentWatcher& watcher) { watcher_ = &watcher; }

@@ -23,12 +23,23 @@ struct Item : PatchOutcome {
   Choice choice;
   SalvoKey salvo = 0;
   std::size_t route = 0;
-  bool locks = false;  // it has made its end busy
+  bool locks = false;     // it has made its end busy
+  bool recorded = false;  // the mirror has held its record
   std::optional<std::multimap<FlowId, edge::Binding>::iterator> claim;
 
   bool failed() const { return code >= 400; }
   bool activates() const { return !failed() && !patched.activation.mode.empty(); }
   void fail(int status, std::string cause) { std::tie(code, error) = std::pair(status, std::move(cause)); }
+
+  // A later take may replace it, and its record go, while the rest of its bulk is still awaited.
+  void watch() {
+    recorded = recorded || end->has_record(salvo);
+    if (end->active.salvo == salvo) played = end->active;
+  }
+  bool waits() const { return end->pending && end->pending->salvo == salvo; }
+
+  // An immediate activation is answered once it plays.
+  bool has_arrived() const { return failed() || (recorded && (!waits() || patched.activation.scheduled())); }
 };
 using Items = std::vector<Item*>;
 
@@ -123,33 +134,27 @@ class Job : public std::enable_shared_from_this<Job> {
     service_.submit(std::move(salvo.order), [self = shared_from_this(), items,
                                              patience = kPatience + salvo.lead()](const Result& result) {
       for (Item* item : items) fail_with(*result, *item);
-      const SalvoKey key = digest(result->id);
-      for (Item* item : items) item->salvo = key;
+      for (Item* item : items) item->salvo = digest(result->id);
       self->service_.await(
-          [items, key] { return std::ranges::all_of(items, std::bind_front(has_arrived, key)); }, patience,
-          [self, items, key] { self->conclude(items, key); });
+          [items] {
+            std::ranges::for_each(items, &Item::watch);
+            return std::ranges::all_of(items, &Item::has_arrived);
+          },
+          patience, [self, items] { self->conclude(items); });
     });
   }
 
-  // An immediate activation is answered once it plays.
-  static bool has_arrived(SalvoKey key, const Item* item) {
-    const End& end = *item->end;
-    const bool waits = end.pending && end.pending->salvo == key;
-    return item->failed() || (end.has_record(key) && (!waits || item->patched.activation.scheduled()));
-  }
-
-  void conclude(const Items& items, SalvoKey key) {
+  void conclude(const Items& items) {
     for (Item* item : items) {
       if (item->failed()) continue;
-      const End& end = *item->end;
-      if (!has_arrived(key, item)) {
+      if (!item->has_arrived()) {
         item->fail(504, "the registry has accepted it, but it has not yet taken effect here");
-      } else if (end.active.salvo != key && !(end.pending && end.pending->salvo == key)) {
-        item->fail(500, "it did not take effect: its source went absent, or a later salvo replaced it");
+      } else if (!item->played && !item->waits()) {
+        item->fail(500,
+                   "it did not take effect: its source went absent, or a lock or a later salvo stopped it");
       } else {
         item->code = item->patched.activation.scheduled() ? 202 : 200;
-        item->activated = end.active.salvo == key;
-        stage(*item, key);
+        if (item->waits() || item->end->active.salvo == item->salvo) stage(*item, item->salvo);
       }
     }
     finish_step();

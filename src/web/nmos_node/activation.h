@@ -14,7 +14,7 @@ struct PatchOutcome {
   int code = 200;
   std::string error;
   const End* end = nullptr;
-  bool activated = false;  // just now, so the reply shows how
+  std::optional<Record> played;  // the activation, if it has been in force already
 };
 
 // Activations for one instant become one salvo, and those of one destination fire together or not at all. A

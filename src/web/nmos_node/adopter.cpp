@@ -27,9 +27,17 @@ bool Adopter::has_work(const Plant& plant, ProcessId self) {
       plant.sources, [self](const Source& source) { return source.node == self && !source.sender.empty(); });
 }
 
+// Nothing once the plant file names another sender.
+const pb::Connection& Adopter::kept_by(const Source& source, FlowId flow) {
+  const pb::Connection& input = service_.mirror().input(flow);
+  const bool stands =
+      source.sender == kAnySender || input.sought().empty() || input.sought() == source.sender;
+  return stands ? input : pb::Connection::default_instance();
+}
+
 std::string Adopter::group_of(const Source& source) {
   for (const FlowId flow : source.flows) {
-    if (const std::string& group = service_.mirror().input(flow).group(); !group.empty()) return group;
+    if (const std::string& group = kept_by(source, flow).group(); !group.empty()) return group;
   }
   return "";
 }
@@ -43,7 +51,7 @@ bool Adopter::is_released_but_routed(const Source& source) {
 }
 
 void Adopter::on_round(const SenderWatch::Senders& senders) {
-  if (submitting_ || !service_.mirror().current()) return;
+  if (submitting_) return;
   std::erase_if(manifests_,
                 [&](const auto& each) { return !each.second.fetching && !senders.contains(each.first); });
   std::set<std::string> held;  // the groups that a source has, or asks for by name
@@ -71,10 +79,9 @@ void Adopter::fill(const Source& source, const SenderWatch::Senders& senders, st
   if (any && own.empty() && is_released_but_routed(source)) return;
   std::map<std::string, Group> groups;
   for (const auto& [id, sender] : senders) {
-    const bool open = own.empty() ? !held.contains(sender.group) : sender.group == own;
-    if (any ? open : is_named(sender, source.sender)) groups[sender.group].push_back(&sender);
+    const bool open = own.empty() ? !any || !held.contains(sender.group) : sender.group == own;
+    if (open && (any || is_named(sender, source.sender))) groups[sender.group].push_back(&sender);
   }
-  if (groups.contains(own)) std::erase_if(groups, [&](const auto& each) { return each.first != own; });
   for (const auto& [name, group] : groups) {
     if (!take(source, group, order)) continue;
     held.insert(name);
@@ -82,7 +89,8 @@ void Adopter::fill(const Source& source, const SenderWatch::Senders& senders, st
   }
 }
 
-// A level keeps the sender that it has. The others are dealt out in the order of their roles.
+// A level keeps the sender that it has, or the one that has taken over its role. The other senders are dealt
+// out to the empty levels, in the order of their roles.
 bool Adopter::take(const Source& source, Group group, Order& order) {
   const auto known = [&](const RegisteredSender* sender) { return sdp_of(*sender) != nullptr; };
   if (std::cmp_less(std::ranges::count_if(group, known), group.size())) return false;
@@ -94,8 +102,10 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
   for (const bool keeping : {true, false}) {
     for (const FlowId flow : source.flows) {
       for (auto sender = group.begin(); sender != group.end() && !chosen.contains(flow);) {
-        const pb::Connection& now = mirror.input(flow);
-        const bool eligible = !keeping || now.peer() == (*sender)->id;
+        const pb::Connection& now = kept_by(source, flow);
+        const bool succeeds = !now.role().empty() && now.role() == (*sender)->role &&
+                              std::ranges::count(group, now.peer(), &RegisteredSender::id) == 0;
+        const bool eligible = keeping ? now.peer() == (*sender)->id || succeeds : now.peer().empty();
         const auto connection =
             eligible ? connection_to(**sender, mirror.plant().flows[flow].format) : std::nullopt;
         if (connection) chosen[flow] = *connection;
@@ -106,7 +116,8 @@ bool Adopter::take(const Source& source, Group group, Order& order) {
   for (const RegisteredSender* left : group)
     complain(*left,
              fmt::format("it fits no free level of {}; {}", source.name, manifests_[left->id].refusal));
-  for (const auto& [flow, connection] : chosen) {
+  for (auto& [flow, connection] : chosen) {
+    connection.set_sought(source.sender);
     if (std::string value = connection.SerializeAsString(); value != mirror.input(flow).SerializeAsString())
       order.request.settings.push_back(
           {mirror.node().name, input_key(mirror.plant(), flow), std::move(value)});
@@ -123,6 +134,7 @@ std::optional<pb::Connection> Adopter::connection_to(const RegisteredSender& sen
   connection.set_peer(sender.id);
   connection.set_label(sender.label.size() > kMaxLabelBytes ? sender.id : sender.label);
   connection.set_group(sender.group);
+  connection.set_role(sender.role.substr(0, kMaxLabelBytes));
   check_networks(service_.plant(), connection);
   return connection;
 } catch (const api::BadRequest& error) {

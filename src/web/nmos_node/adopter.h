@@ -31,6 +31,7 @@ class Adopter {
   std::optional<pb::Connection> connection_to(const RegisteredSender& sender, const Format& format);
   const std::string* sdp_of(const RegisteredSender& sender);
   void complain(const RegisteredSender& sender, const std::string& cause);
+  const pb::Connection& kept_by(const Source& source, FlowId flow);
   std::string group_of(const Source& source);
   bool is_released_but_routed(const Source& source);
 

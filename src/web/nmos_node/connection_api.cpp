@@ -31,7 +31,7 @@ void list_ends(Kind kind, Service& service, const Call& /*call*/, const web::Rep
 web::Response single_reply(const Mirror& mirror, const PatchOutcome& outcome) {
   if (outcome.code >= 400) return nmos::error_response(outcome.code, outcome.error);
   json::object staged = staged_json(mirror, *outcome.end);
-  if (outcome.activated) staged["activation"] = activation_json(outcome.end->active);
+  if (outcome.played) staged["activation"] = activation_json(*outcome.played);
   return nmos::json_response(staged, outcome.code);
 }
 
@@ -90,10 +90,11 @@ web::Response parts_of(const Mirror& /*mirror*/, const End& end) {
 void add_kind(api::Router& router, Service& service, const std::string& root, Kind kind) {
   const std::string all = fmt::format("{}/single/{}", root, nmos::plural(kind));
   const auto show = [&](const std::string& part, auto build) {
-    router.add({"GET", all + "/{id}" + part},
-               with_mirror(service, [kind, build](Service& of, const Call& call, const web::Reply& reply) {
-                 reply(web::Ready{build(of.mirror(), of.mirror().find(kind, call.arguments.at("id")))});
-               }));
+    router.add(
+        {"GET", all + "/{id}" + part},
+        with_connections(service, [kind, build](Service& of, const Call& call, const web::Reply& reply) {
+          reply(web::Ready{build(of.mirror(), of.mirror().find(kind, call.arguments.at("id")))});
+        }));
   };
   const auto show_json = [&](const std::string& part, auto build) {
     show(part,
@@ -106,9 +107,9 @@ void add_kind(api::Router& router, Service& service, const std::string& root, Ki
   show_json("/active", active_json);
   show_json("/transporttype", [](const Mirror&, const End&) { return "urn:x-nmos:transport:rtp"; });
   if (kind == Kind::sender) show("/transportfile", transport_file);
-  router.add({"PATCH", all + "/{id}/staged"}, with_mirror(service, std::bind_front(patch_one, kind)));
+  router.add({"PATCH", all + "/{id}/staged"}, with_connections(service, std::bind_front(patch_one, kind)));
   router.add({"POST", fmt::format("{}/bulk/{}", root, nmos::plural(kind))},
-             with_mirror(service, std::bind_front(patch_many, kind)));
+             with_connections(service, std::bind_front(patch_many, kind)));
 }
 
 }  // namespace

@@ -74,6 +74,11 @@ json::object active_json(const Mirror& mirror, const End& end) {
 json::object staged_json(const Mirror& mirror, const End& end) {
   const Record& latest = end.pending ? *end.pending : end.active;
   json::object document = end.staged ? *end.staged : connection_json(mirror, end, latest.connection);
+  // The plant file may have given it other legs since it was patched.
+  json::array& legs = document["transport_params"].get_array();
+  while (legs.size() < end.legs)
+    legs.push_back(leg_json(mirror, end, legs.size(), latest.connection.legs(static_cast<int>(legs.size()))));
+  legs.resize(end.legs);
   const bool scheduled = end.pending && end.pending->connection.mode() != kImmediate;
   document["activation"] = scheduled ? activation_json(*end.pending) : activation_json({});
   return document;

@@ -39,6 +39,13 @@ std::vector<std::pair<Kind, std::string>> Mirror::take_edition(nmos::Resources r
   }
   std::erase_if(input_keys_, [&](const auto& each) { return plant().flows[each.second].removed; });
   senders_.clear();
+  for (End& end : ends_) {
+    if (end.removed) continue;
+    end.legs = count_legs(end);
+    fit_legs(end, end.active.connection);
+    if (end.pending) fit_legs(end, end.pending->connection);
+    for (Record& record : end.records) fit_legs(end, record.connection);
+  }
   add_ends(before.plant().flows.size(), before.plant().destinations.size());
   return gone;
 }
@@ -49,8 +56,7 @@ void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
     add({.id = resources_.sender_id(flow),
          .key = sender_key(plant(), flow),
          .flow = flow,
-         .format = plant().flows[flow].format,
-         .legs = resources_.sender_legs(flow).size()});
+         .format = plant().flows[flow].format});
     if (plant().flows[flow].spare) input_keys_[input_key(plant(), flow)] = flow;
   }
   for (const DestinationId id : node().destinations) {
@@ -62,8 +68,7 @@ void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
            .key = receiver_key(plant(), {id, level}),
            .receiver = {id, level},
            .flow = destination.first_route[level],
-           .format = destination.levels[level].format,
-           .legs = resources_.receiver_legs(id).size()});
+           .format = destination.levels[level].format});
       by_destination_.emplace(id, &ends_.back());
     }
   }
@@ -71,8 +76,26 @@ void Mirror::add_ends(std::size_t known_flows, std::size_t known_destinations) {
 
 void Mirror::add(End end) {
   End& kept = ends_.emplace_back(std::move(end));
+  kept.legs = count_legs(kept);
   kept.active = made_up(kept);
   by_id_[kept.id] = by_key_[kept.key] = &kept;
+}
+
+std::size_t Mirror::count_legs(const End& end) const {
+  return (end.is_sender() ? resources_.sender_legs(end.flow)
+                          : resources_.receiver_legs(end.receiver.destination))
+      .size();
+}
+
+// The plant file may have given it other legs since the activation.
+void Mirror::fit_legs(const End& end, pb::Connection& connection) const {
+  auto& legs = *connection.mutable_legs();
+  while (std::cmp_greater(legs.size(), end.legs)) legs.RemoveLast();
+  while (std::cmp_less(legs.size(), end.legs)) {
+    pb::Connection::Leg added = usual_leg(end, legs.size());
+    added.set_enabled(connection.mode().empty());  // one that IS-05 did not ask for has all its legs
+    legs.Add(std::move(added));
+  }
 }
 
 std::vector<const End*> Mirror::apply(const Update& update) {
@@ -97,6 +120,7 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
   if (const auto spare = input_keys_.find(key); spare != input_keys_.end()) {
     if (setting) inputs_[spare->second] = latest_connection(setting);
     if (!setting) inputs_.erase(spare->second);
+    if (plays(spare->second)) touch_receivers_of(spare->second, touched);
   }
   const auto found = by_key_.find(key);
   if (found == by_key_.end()) return;
@@ -106,15 +130,14 @@ void Mirror::take_setting(const std::string& key, const SettingPtr& setting, std
   if (!setting) return;
   for (const pb::Setting::Value& value : setting->values()) {
     Record record{value.salvo(), decode_time(value.time()), connection_of(value)};
-    // The plant file may have given it other legs since.
-    auto& legs = *record.connection.mutable_legs();
-    while (std::cmp_greater(legs.size(), end.legs)) legs.RemoveLast();
-    while (std::cmp_less(legs.size(), end.legs)) {
-      pb::Connection::Leg added = usual_leg(end, legs.size());
-      added.set_enabled(false);
-      legs.Add(std::move(added));
-    }
+    fit_legs(end, record.connection);
     end.records.push_back(std::move(record));
+  }
+}
+
+void Mirror::touch_receivers_of(FlowId flow, std::set<End*>& touched) {
+  for (const auto& [destination, end] : by_destination_) {
+    if (end->flow == flow) touched.insert(end);
   }
 }
 
@@ -133,7 +156,8 @@ bool Mirror::judge(End& end, PlantTime now) {
     if (end.is_sender() ? record.time > now : take != view.takes.end() && !take->fired) {
       end.pending = record;
     } else if (end.is_sender() ||
-               still_holds(resources_, node(), record.connection, end.flow, input(end.flow))) {
+               (record.time <= view.cut &&
+                still_holds(resources_, node(), record.connection, end.flow, input(end.flow)))) {
       latest = &record;
     }
   }

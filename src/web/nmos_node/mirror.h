@@ -83,6 +83,9 @@ class Mirror {
  private:
   void add_ends(std::size_t known_flows, std::size_t known_destinations);
   void add(End end);
+  std::size_t count_legs(const End& end) const;
+  void fit_legs(const End& end, pb::Connection& connection) const;
+  void touch_receivers_of(FlowId flow, std::set<End*>& touched);
   void take_setting(const std::string& key, const SettingPtr& setting, std::set<End*>& touched);
   bool judge(End& end, PlantTime now);
   Record made_up(const End& end);

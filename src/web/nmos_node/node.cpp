@@ -21,7 +21,7 @@ struct Parts {
 
 template <class Task>
 void start(Service& service, Task& task) {
-  boost::asio::post(service.surroundings().context, [&] { service.when_ready([&] { task.start(); }); });
+  boost::asio::post(service.surroundings().context, [&] { service.when_current([&] { task.start(); }); });
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ using api::BadRequest;
 using api::Call;
 using nmos::Kind;
 
+constexpr Nanos kStarting = 2s;  // how long a read waits for a node that has just started
+
 void show_all(Kind kind, Service& service, const Call& /*call*/, const web::Reply& reply) {
   api::JsonText text;
   if (kind != Kind::node) text.open('[');
@@ -75,19 +77,37 @@ void put_target(Service& service, const Call& call, const web::Reply& reply) {
       });
 }
 
+void run(const MirrorAction& action, Service& service, const Call& call, const web::Reply& reply) try {
+  action(service, call, reply);
+} catch (const BadRequest& error) {
+  reply(web::Ready{nmos::error_response(error.status, error.what())});
+}
+
 }  // namespace
 
-api::Action with_mirror(Service& service,
-                        std::function<void(Service&, const Call&, const web::Reply&)> action) {
+api::Action with_mirror(Service& service, MirrorAction action) {
   return [&service, action = std::move(action)](const Call& call, web::Reply reply) {
-    service.when_ready([&service, action, call, reply = std::move(reply)] {
-      try {
-        action(service, call, reply);
-      } catch (const BadRequest& error) {
-        reply(web::Ready{nmos::error_response(error.status, error.what())});
-      }
-    });
+    service.when_ready(
+        [&service, action, call, reply = std::move(reply)] { run(action, service, call, reply); });
   };
+}
+
+// A change does not wait, since its time counts from when it was asked for.
+api::Action with_connections(Service& service, MirrorAction action) {
+  const auto if_current = [action = std::move(action)](Service& of, const Call& call,
+                                                       const web::Reply& reply) {
+    if (!of.mirror().current())
+      throw BadRequest(
+          "this node has had no contact with the registry since it started, so it does not know its "
+          "connections",
+          503);
+    action(of, call, reply);
+  };
+  return with_mirror(service, [if_current](Service& of, const Call& call, const web::Reply& reply) {
+    if (of.mirror().current() || call.request.method != "GET") return if_current(of, call, reply);
+    of.await([&of] { return of.mirror().current(); }, kStarting,
+             [if_current, &of, call, reply] { run(if_current, of, call, reply); });
+  });
 }
 
 void add_node_api(api::Router& router, Service& service) {
@@ -96,11 +116,12 @@ void add_node_api(api::Router& router, Service& service) {
   nmos::add_listing(router, root, {"self", "devices", "sources", "flows", "senders", "receivers"});
   for (const Kind kind : nmos::kKinds) {
     const std::string all = fmt::format("{}/{}", root, kind == Kind::node ? "self" : nmos::plural(kind));
-    router.add({"GET", all}, with_mirror(service, std::bind_front(show_all, kind)));
+    const auto with = kind == Kind::sender || kind == Kind::receiver ? with_connections : with_mirror;
+    router.add({"GET", all}, with(service, std::bind_front(show_all, kind)));
     if (kind != Kind::node)
-      router.add({"GET", all + "/{id}"}, with_mirror(service, std::bind_front(show_one, kind)));
+      router.add({"GET", all + "/{id}"}, with(service, std::bind_front(show_one, kind)));
   }
-  router.add({"PUT", root + "/receivers/{id}/target"}, with_mirror(service, put_target));
+  router.add({"PUT", root + "/receivers/{id}/target"}, with_connections(service, put_target));
 }
 
 }  // namespace fabric::nmos_node

@@ -67,10 +67,10 @@ void Panel::poll(LocalTime now) {
   if (time >= next_binding_) bind_spares(time);
   for (; !coming_.empty() && coming_.begin()->first <= time; coming_.erase(coming_.begin()))
     changed_settings_.insert(coming_.begin()->second);
-  if (!current_ && agent_.has_lease(now)) {
-    if (!first_lease_) first_lease_ = now;
-    current_ = now - *first_lease_ > kCatchUp;
-    publish_due_ = publish_due_ || current_;
+  if (!current_ && clock_.locked()) {
+    if (!first_lease_ && agent_.has_lease(now)) first_lease_ = now;
+    const bool has_nothing = node_->destinations.empty() && first_lease_ && now - *first_lease_ > kCatchUp;
+    if (agent_.is_informed() || has_nothing) current_ = publish_due_ = true;
   }
   if (publish_ && (publish_due_ || !changed_settings_.empty() || !changed_destinations_.empty()))
     publish(time);
@@ -185,6 +185,9 @@ void Panel::publish(PlantTime now) {
 
 void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
   SalvoRequest& request = order.request;
+  if (order.after && (!clock_.locked() || clock_.has_lost_time(now)))
+    return done(bare_result(request.id, Outcome::rejected, Refusal::unavailable,
+                            "this node does not know the time yet"));
   for (const Order::Probe& probe : order.probes) {
     try {
       edges_.inputs().probe(probe.binding);
@@ -192,7 +195,7 @@ void Panel::submit(LocalTime now, Order order, const SalvoCallback& done) {
       request.routes[probe.route].refusal = error.what();
     }
   }
-  if (order.after && clock_.locked())
+  if (order.after)
     order.at =
         frame_start(frame_at(clock_.plant_time(now) + *order.after, plant_->house_rate), plant_->house_rate);
   if (order.at) request.frame = frame_at(*order.at - 1ns, plant_->house_rate) + 1;

@@ -29,7 +29,7 @@ struct DestinationView {
 struct Update {
   PlantTime now;
   std::uint16_t source_port = 0;
-  bool current = false;  // the node has had a lease for long enough to have been sent its settings
+  bool current = false;  // the node has the time, and its stored settings and routes; this stays true
   std::vector<DestinationView> destinations;
   SettingsByKey settings;              // null where one is gone
   std::vector<FlowId> lent;            // always all of them
@@ -44,10 +44,10 @@ struct Order {
   };
 
   SalvoRequest request;
-  std::optional<PlantTime> at;  // the first frame that starts then or later
+  std::optional<PlantTime> at;  // the first frame that starts then or later, and that can be made
   std::optional<Nanos> after;   // the frame in which this time runs out
-  bool or_at_once = true;       // if that time is past, or too near
-  std::vector<Probe> probes;    // a route is refused if its ports cannot be had
+  bool or_at_once = true;
+  std::vector<Probe> probes;  // a route is refused if its ports cannot be had
 };
 
 class Panel final : private AgentWatcher {

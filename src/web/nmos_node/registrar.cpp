@@ -25,10 +25,11 @@ Registrar::Registrar(Service& service) : service_(service), timer_(service.surro
 void Registrar::start() {
   service_.on_change(std::bind_front(&Registrar::on_change, this));
   service_.on_edition([this](const auto& gone) {
+    removed_.insert(removed_.end(), gone.begin(), gone.end());
     if (!registered_) return;
     gone_.insert(gone_.end(), gone.begin(), gone.end());
     list_all();
-    if (!sending_ && client_) send_next(200);
+    if (!sending_ && is_attached()) send_next(200);
   });
   on_found({});
   if (!service_.plant().dns_sd.browse) return;
@@ -44,7 +45,7 @@ void Registrar::on_change(const End& end) {
   if (!registered_) return;
   // A restore can turn a version back, which a registry takes only from a node that starts again.
   if (end.version < versions_[&end]) return register_node();
-  if (!sending_ && client_) send_next(200);
+  if (!sending_ && is_attached()) send_next(200);
 }
 
 // A registry that works is kept, even when a better one turns up.
@@ -88,6 +89,7 @@ void Registrar::on_node(int status) {
   }
   registered_ = true;
   deleted_ = false;
+  told_ = registered_with_ = url_;
   fixed_.clear();
   versions_.clear();
   gone_.clear();
@@ -114,6 +116,8 @@ void Registrar::on_deleted(int /*status*/) { register_node(); }
 // Whatever was on its way has had this answer.
 void Registrar::send_next(int status) {
   if (status / 100 != 2) spdlog::warn("the NMOS registry refuses a resource with {}", status);
+  if (status / 100 != 2 && registered_with_ != url_)
+    return register_node();  // as for a version that is older
   if (sending_ && on_its_way_ == nullptr) fixed_.pop_front();
   on_its_way_ = nullptr;
   std::erase_if(changed_, [](const End* end) { return end->removed; });
@@ -135,8 +139,14 @@ void Registrar::beat() {
   call({"POST", "/health/nodes/" + mirror.resources().node_id(mirror.self())}, &Registrar::on_beat);
 }
 
+// A registry that knows the node may share the last one's store, or hold what it was told long ago.
 void Registrar::on_beat(int status) {
   if (status != 200) return register_node();
+  if (std::exchange(told_, url_) != url_) {
+    gone_ = removed_;
+    fixed_.clear();
+    list_all();
+  }
   if (!sending_) send_next(status);
 }
 

@@ -30,6 +30,7 @@ class Registrar {
   void on_beat(int status);
   void on_change(const End& end);
   void on_found(const std::vector<std::string>& urls);
+  bool is_attached() const { return client_ && told_ == url_; }
   void fail_over();
   void move_on(Nanos pause);
   void after(Nanos time, void (Registrar::*step)());
@@ -38,6 +39,8 @@ class Registrar {
   std::vector<std::string> registries_;  // best first
   std::set<std::string> tried_;          // each has its turn before any has a second
   std::string url_;                      // empty while there is none
+  std::string registered_with_;          // the last that was sent the node itself
+  std::string told_;                     // the last that was sent everything under it
   std::optional<http::Client> client_;
   std::size_t failures_ = 0;  // in a row
   std::uint64_t round_ = 0;   // replies to an earlier one are ignored
@@ -47,6 +50,7 @@ class Registrar {
   bool deleted_ = false;                                          // its record from an earlier run
   std::deque<std::pair<nmos::Kind, boost::json::object>> fixed_;  // still to be sent, parents first
   std::deque<std::pair<nmos::Kind, std::string>> gone_;           // still to be deleted
+  std::deque<std::pair<nmos::Kind, std::string>> removed_;        // by any edition since the start
   std::set<const End*> changed_;
   const End* on_its_way_ = nullptr;
   std::map<const End*, PlantTime> versions_;  // as last sent

@@ -6,9 +6,14 @@
 
 namespace fabric::nmos_node {
 
-// An action that runs once the service has its mirror. It may throw BadRequest.
-api::Action with_mirror(Service& service,
-                        std::function<void(Service&, const api::Call&, const web::Reply&)> action);
+using MirrorAction =
+    std::function<void(Service&, const api::Call&, const web::Reply&)>;  // may throw BadRequest
+
+// For what the plant file alone decides. It runs once the service has its mirror.
+api::Action with_mirror(Service& service, MirrorAction action);
+
+// For what shows or changes a connection. A node that does not know what is stored answers 503.
+api::Action with_connections(Service& service, MirrorAction action);
 
 void add_node_api(api::Router& router, Service& service);
 void add_connection_api(api::Router& router, Service& service);

@@ -46,9 +46,16 @@ RegisteredSender read_sender(const json::object& given) {
 
 SenderWatch::SenderWatch(Service& service, std::function<void(const Senders&)> on_round)
     : service_(service), on_round_(std::move(on_round)), timer_(service.surroundings().context) {
-  const Surroundings& with = service.surroundings();
-  for (const ProcessId replica : service.plant().replicas)
+  list_replicas();
+  service.on_edition([this](const auto& /*gone*/) { list_replicas(); });
+}
+
+void SenderWatch::list_replicas() {
+  const Surroundings& with = service_.surroundings();
+  replicas_.clear();
+  for (const ProcessId replica : service_.plant().replicas)
     replicas_.emplace_back(with.context, with.resources.url_of(replica), with.access);
+  current_ %= replicas_.size();
 }
 
 void SenderWatch::ask() {

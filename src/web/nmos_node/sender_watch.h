@@ -29,6 +29,7 @@ class SenderWatch {
   void scan_now() { hurried_ = true; }
 
  private:
+  void list_replicas();
   void ask();
   bool read_page(const web::Response& page);
   void rest();

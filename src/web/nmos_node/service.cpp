@@ -24,11 +24,16 @@ void Service::when_ready(std::function<void()> task) {
   });
 }
 
+void Service::when_current(std::function<void()> task) {
+  when_ready(
+      [this, task = std::move(task)] { mirror_->current() ? task() : until_current_.push_back(task); });
+}
+
 void Service::take_edition(const Plant& edition) {
   with_.resources = with_.resources.of_edition(edition);
   std::vector<std::pair<nmos::Kind, std::string>> gone;
   if (mirror_) gone = mirror_->take_edition(with_.resources);
-  for (const OnEdition& listener : edition_listeners_) listener(gone);
+  for (const OnEdition& listener : std::vector(edition_listeners_)) listener(gone);  // one may add another
 }
 
 void Service::on_update(const Update& update) {
@@ -38,6 +43,9 @@ void Service::on_update(const Update& update) {
     if (listener_) listener_(*end);
   }
   for (const auto& task : std::exchange(early_, {})) task();
+  if (mirror_->current()) {
+    for (const auto& task : std::exchange(until_current_, {})) task();
+  }
   for (Waiter& waiter : waiters_) {
     if (waiter.condition()) waiter.timer.cancel();
   }

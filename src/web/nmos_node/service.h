@@ -29,6 +29,7 @@ class Service {
 
   // Runs `task` once there is a mirror. The first call asks for one.
   void when_ready(std::function<void()> task);
+  void when_current(std::function<void()> task);  // and it shows what is stored, which may never be
   Mirror& mirror() { return *mirror_; }
   void on_change(std::function<void(const End&)> listener) { listener_ = std::move(listener); }
 
@@ -63,6 +64,7 @@ class Service {
   Surroundings with_;
   std::unique_ptr<Mirror> mirror_;
   std::vector<std::function<void()>> early_;
+  std::vector<std::function<void()>> until_current_;
   std::function<void(const End&)> listener_;
   std::vector<OnEdition> edition_listeners_;
   std::list<Waiter> waiters_;

@@ -24,7 +24,7 @@ Fit fit_of(Service& service, FlowId flow, const edge::Binding& binding, std::opt
   const SourceId id = mirror.plant().flow_sources[flow];
   const Source& source = mirror.plant().sources[id];
   const bool same = binding_of(mirror.input(flow), mirror.node()) == binding;
-  if (!source.sender.empty() || mirror.plays(flow)) return same ? Fit::running : Fit::none;
+  if (mirror.plays(flow)) return same ? Fit::running : Fit::none;
   if (mirror.awaits(flow)) return same ? Fit::coming : Fit::none;
   if (id == beside) return Fit::beside;
   return std::ranges::all_of(source.flows, std::bind_front(is_free, std::ref(service)))
@@ -53,6 +53,7 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
   Fit best = Fit::none;
   for (const FlowId flow : service.mirror().node().flows) {
     if (!plant.flows[flow].spare || !can_feed(plant.flows[flow].format, format)) continue;
+    if (!plant.source_of(flow).sender.empty()) continue;  // it may be given another stream at any time
     const Fit fit = fit_of(service, flow, *choice.binding, beside);
     if (fit < best) std::tie(best, choice.flow) = std::pair(fit, flow);
   }
@@ -64,6 +65,9 @@ Choice choose_spare(Service& service, const End& receiver, pb::Connection& conne
         500);
   }
   choice.running = best == Fit::running;
+  const pb::Connection& input = service.mirror().input(choice.flow);
+  choice.stored = choice.running || (binding_of(input, service.mirror().node()) == choice.binding &&
+                                     input.peer() == connection.peer());
   return choice;
 }
 

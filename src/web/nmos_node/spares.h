@@ -9,6 +9,7 @@ struct Choice {
   FlowId flow = kNoFlow;
   std::optional<edge::Binding> binding;  // of a foreign stream
   bool running = false;                  // the spare has that stream already, and will keep it
+  bool stored = false;                   // its input names that stream already, though it may not be running
 };
 
 // Names the flow in `connection`. A foreign stream needs a spare input of this node, and one of the source

@@ -152,6 +152,7 @@ class Device(ThreadingHTTPServer):
 class PlantTest(unittest.TestCase):
     plant: RunningPlant
     outputs: dict[str, socket.socket]
+    children: dict[str, "subprocess.Popen[bytes]"]
     registries: list[str] = []
 
     @classmethod
@@ -165,6 +166,7 @@ class PlantTest(unittest.TestCase):
                 "nmos_registries = []", ""
             )
         )
+        cls.children = {}
         cls.plant = RunningPlant(file)
         cls.addClassCleanup(cls.plant.stop)
 
@@ -213,17 +215,25 @@ class PlantTest(unittest.TestCase):
             if run == 40:
                 return
 
-    def restart(self, node: str) -> None:
+    def start_again(self, node: str) -> None:
         process = self.plant.processes[node]
-        os.kill(process["pid"], signal.SIGKILL)
-        wait_until(lambda: not Path(f"/proc/{process['pid']}").exists(), "it has gone")
+        if node in self.children:
+            self.children[node].kill()
+            self.children[node].wait()
+        else:
+            os.kill(process["pid"], signal.SIGKILL)
+            wait_until(lambda: not Path(f"/proc/{process['pid']}").exists(), "it has gone")
         again = subprocess.Popen(process["argv"], stderr=subprocess.DEVNULL)
         self.addClassCleanup(again.wait)
         self.addClassCleanup(again.terminate)
+        self.children[node] = again
+
+    def restart(self, node: str) -> None:
+        self.start_again(node)
 
         def answers() -> bool:
             with contextlib.suppress(OSError):
-                return request("GET", process["url"] + "/readyz")[0] == 200
+                return request("GET", self.url(node) + "/readyz")[0] == 200
             return False
 
         wait_until(answers, "it is back")
