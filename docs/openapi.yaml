@@ -30,7 +30,7 @@ paths:
     post:
       operationId: fireSalvo
       summary: Switch destinations on one frame
-      parameters: [{$ref: "#/components/parameters/from"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
       requestBody:
         required: true
         content:
@@ -245,21 +245,21 @@ paths:
     post:
       operationId: lock
       summary: Lock destinations, and cancel their scheduled takes
-      parameters: [{$ref: "#/components/parameters/from"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LockRequest"}}}}
       responses: *change
   /api/v1/unlock:
     post:
       operationId: unlock
       summary: Unlock destinations
-      parameters: [{$ref: "#/components/parameters/from"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LockRequest"}}}}
       responses: *change
   /api/v1/acknowledge:
     post:
       operationId: acknowledge
       summary: Stop showing that the last take of these destinations failed
-      parameters: [{$ref: "#/components/parameters/from"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AcknowledgeRequest"}}}}
       responses: *change
   /api/v1/overrides:
@@ -296,7 +296,7 @@ paths:
     put:
       operationId: save
       summary: Save a salvo, or replace it
-      parameters: [{$ref: "#/components/parameters/from"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SaveRequest"}}}}
       responses: *change
     delete:
@@ -309,14 +309,14 @@ paths:
     post:
       operationId: fireSaved
       summary: Fire, schedule or check a saved salvo
-      parameters: [{$ref: "#/components/parameters/from"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FireRequest"}}}}
       responses: *change
   /api/v1/undo:
     post:
       operationId: undo
       summary: Undo one of your own salvos
-      parameters: [{$ref: "#/components/parameters/from"}]
+      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/deadline"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UndoRequest"}}}}
       responses: *change
   /api/v1/history:
@@ -535,6 +535,7 @@ components:
     node: {name: node, in: query, description: "Shell patterns, separated by commas", schema: {type: string}}
     status: {name: status, in: query, description: "Statuses, separated by commas", schema: {type: string}}
     from: {name: From, in: header, description: "Who asks, for the record", schema: {type: string, maxLength: 64}}
+    deadline: {name: Fabric-Deadline, in: header, description: "A plant time in nanoseconds, after which no leader takes the request up", schema: {type: integer}}
     confirm: {name: confirm, in: query, description: "The replica's present epoch; without it, a preview", schema: {type: integer}}
   responses:
     NewEpoch:
@@ -617,6 +618,7 @@ components:
         last_term: {type: integer}
         voters: {type: array, items: {type: string}, description: The replicas that vote. A newcomer does once it has caught up}
         awaited: {type: array, items: {type: string}}
+        strangers: {type: array, items: {type: string}, description: Replicas whose logs are from another life of the plant}
         replicas:
           type: array
           items: {type: object, required: [name, url], properties: {name: {type: string}, url: {type: string}}}

@@ -81,6 +81,10 @@ void encode(const SalvoRequest& request, pb::Request& out) {
   intent.mutable_seen_locks()->Add(request.seen_locks.begin(), request.seen_locks.end());
   if (request.timecode) intent.set_timecode(*request.timecode);
   intent.set_fingerprint(request.fingerprint);
+  intent.set_former_fingerprint(request.former_fingerprint);
+  if (request.edition) out.set_edition(*request.edition);
+  if (request.patience.age) out.set_life(request.patience.left().count());
+  if (request.patience.until) out.set_until(epoch_ns(*request.patience.until));
   for (const SettingChange& change : request.settings) encode(change, *out.add_settings());
   out.set_id(request.id);
   out.set_who(request.who);
@@ -111,7 +115,10 @@ std::optional<SalvoRequest> decode(const pb::Request& request) {
                    .who = request.who(),
                    .intent = decode(request.intent()),
                    .override_locks = request.intent().override_locks(),
-                   .fingerprint = request.intent().fingerprint()};
+                   .fingerprint = request.intent().fingerprint(),
+                   .former_fingerprint = request.intent().former_fingerprint()};
+  if (request.has_edition()) out.edition = request.edition();
+  if (request.has_until()) out.patience.until = decode_time(request.until());
   out.seen_locks.assign(request.intent().seen_locks().begin(), request.intent().seen_locks().end());
   if (request.intent().has_timecode()) out.timecode = std::max<std::int64_t>(request.intent().timecode(), 0);
   if (request.has_frame()) out.frame = FrameNumber{request.frame()};

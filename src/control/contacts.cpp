@@ -71,6 +71,19 @@ void Contacts::report_by(SteadyTime time) {
   }
 }
 
+void Contacts::set_life(LocalTime now, ProcessId to, Nanos life, pb::Request& request) const {
+  const auto replica = std::ranges::find(replicas_, to, &Replica::id);
+  if (replica == replicas_.end()) return;
+  *request.mutable_echo() = replica->ticket;
+  request.set_life((clock_.at(now) - replica->heard + life).count());
+}
+
+std::optional<SteadyTime> end_of_life(const SteadyClock& clock, const pb::Request& request) {
+  const auto issued = clock.redeem(request.echo());
+  if (!issued) return std::nullopt;
+  return *issued + std::clamp(Nanos{request.life()}, 0ns, clock.now() - *issued + timing::kRequestLife);
+}
+
 const Contacts::Replica* Contacts::lessor(LocalTime now) const {
   const SteadyTime steady = clock_.at(now);
   const auto rank = [&](const Replica& replica) {

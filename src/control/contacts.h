@@ -67,6 +67,11 @@ class Contacts {
 
   // Of the replicas whose lease holds, the one that answers soonest among those that still answer.
   const Replica* lessor(LocalTime now) const;
+
+  // Tells a replica, by its own clock, when `life` from now will have passed. The ticket's way here only
+  // makes that sooner.
+  void set_life(LocalTime now, ProcessId to, Nanos life, pb::Request& request) const;
+
   const SteadyClock& clock() const { return clock_; }
 
  private:
@@ -82,5 +87,8 @@ class Contacts {
   std::uint32_t edition_ = 0;
   std::vector<Replica> replicas_;
 };
+
+// The other end of `set_life`. Nothing if the ticket is not this clock's.
+std::optional<SteadyTime> end_of_life(const SteadyClock& clock, const pb::Request& request);
 
 }  // namespace fabric

@@ -38,7 +38,10 @@ Intent with_objection(Intent change, std::string objection) {
 void encode(const Intent& intent, pb::Intent& out) {
   out.set_verb(intent.index());
   out.set_subject(std::string(subject_of(intent)));
-  std::visit(Cases{[&](const ask::Fire& fire) { out.set_revision(fire.revision); },
+  std::visit(Cases{[&](const ask::Fire& fire) {
+                     out.set_revision(fire.revision);
+                     out.set_latest(fire.latest);
+                   },
                    [&](const ask::Lock& lock) { out.set_note(lock.reason); },
                    [&](const ask::Save& save) {
                      out.set_note(save.description);
@@ -66,7 +69,7 @@ Intent decode(const pb::Intent& intent) {
     case Verb::take:
       break;
     case Verb::fire:
-      return ask::Fire{subject, intent.revision()};
+      return ask::Fire{subject, intent.revision(), intent.latest()};
     case Verb::undo:
       return ask::Undo{subject};
     case Verb::lock:

@@ -14,10 +14,11 @@ namespace ask {
 // Switch the request's routes.
 struct Take {};
 
-// The same, with routes that were read from this revision of a saved salvo, or 0 if there was none.
+// The same, with the routes of this revision of a saved salvo, or with none if its replica lacked that.
 struct Fire {
   std::string name;
   std::uint64_t revision = 0;
+  bool latest = false;  // the client named no revision
 };
 
 struct Undo {

@@ -10,6 +10,7 @@
 
 #include "control/intent.h"
 #include "control/take_state.h"
+#include "control/timing.h"
 #include "plant/plant.h"
 
 namespace fabric {
@@ -41,6 +42,14 @@ struct SettingChange {
   std::optional<std::uint32_t> route;  // if given, it is made only if that route of the salvo is accepted
 };
 
+// For how long one sending of a request may be taken up.
+struct Patience {
+  std::function<Nanos()> age;      // since it reached the plant; unset if it has only just come
+  std::optional<PlantTime> until;  // by its sender's word
+
+  Nanos left() const { return timing::kRequestLife - (age ? age() : 0ns); }
+};
+
 struct SalvoRequest {
   std::string id;                    // a resend with the same id gets the first answer
   std::optional<FrameNumber> frame;  // at the house rate; none means as soon as all can make it
@@ -55,8 +64,12 @@ struct SalvoRequest {
   std::vector<std::int64_t> seen_locks;  // if there are any, it overrides only locks made at these times
   std::optional<std::int64_t> timecode;  // frames since midnight, in place of `frame`
 
-  // Stands for the request in telling a resend, where its routes or frame depend on when it is read.
+  // Stands for the request in telling a resend: a digest of the client's words, whatever they mean just now.
   std::uint64_t fingerprint = 0;
+  std::uint64_t former_fingerprint = 0;  // as 0.5.0 stored it, if it took one
+
+  std::optional<std::uint32_t> edition;  // of the plant by which its names were read
+  Patience patience;
 
   std::string refusal;  // the registry's own, of the whole request
 };
@@ -133,6 +146,7 @@ struct SalvoResult {
 
   bool dry_run = false;
   bool resent = false;  // the id was already on record
+  bool stale = false;   // unavailable, since it was read by names or saved routes that have changed
   std::string who;
   PlantTime asked;
   std::vector<RouteResult> routes;  // in the request's order; empty if the routes were never looked at

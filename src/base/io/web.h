@@ -1,6 +1,7 @@
 // HTTP requests and replies as values, so that the same handlers serve sockets and simulations.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <memory>
@@ -18,6 +19,7 @@ struct Request {
   std::string peer;    // the client's address
   std::string rank;    // of its token, in a plant with credentials
   std::string device;  // if it came without one: the first address on its line of devices.txt
+  std::function<std::chrono::nanoseconds()> age;  // of a change, since this host received it; may be unset
 };
 
 // The sending side of a long-lived reply. Any thread may use it, and no call blocks.
@@ -43,6 +45,8 @@ struct Response {
   std::string body;
   std::string content_type = "application/json";
   Headers headers;
+  bool again =
+      false;  // in a Ready: nothing was done, and the request would fare better if it were read afresh
 
   // If set, the connection stays open, and this is given its stream once. With status kWebSocket it becomes a
   // WebSocket. Otherwise what is sent continues the body, as server-sent events do.

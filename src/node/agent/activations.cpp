@@ -17,7 +17,8 @@ void Activations::send(LocalTime now, pb::Request request, SalvoCallback done) {
                             replica ? "too many requests are waiting at this node"
                                     : "this node has no contact with a replica that has a quorum"));
   }
-  *request.mutable_echo() = replica->ticket;
+  contacts_.set_life(now, replica->id, request.has_life() ? Nanos{request.life()} : timing::kRequestLife,
+                     request);
   request.set_call(++next_call_);
   const SteadyTime deadline = contacts_.clock().at(now) + timing::kRequestLife + timing::kReportPeriod;
   calls_[next_call_] = {request.id(), deadline, std::move(done)};

@@ -5,6 +5,7 @@
 #include "control/codec.h"
 #include "control/digest.h"
 #include "control/timing.h"
+#include "registry/planning/intents.h"
 
 namespace fabric::registry {
 namespace {
@@ -14,6 +15,7 @@ constexpr std::size_t kQuickToSurvey = 32;
 constexpr std::size_t kQuickToPlan = 24;  // routes
 constexpr std::size_t kMaxWhoBytes = 256;
 constexpr Nanos kRetry = 10ms;
+constexpr Nanos kRepeatPerByte = 800ns;  // so that copies of a large request do not pile up on a slow link
 constexpr const char* kNoQuorum = "this replica has no quorum, so the request was not passed on";
 
 auto no_answer(std::string id) {
@@ -23,6 +25,13 @@ auto no_answer(std::string id) {
 
 auto unavailable(std::string id, const char* reason) {
   return bare_result(std::move(id), Outcome::rejected, Refusal::unavailable, reason);
+}
+
+auto read_too_early(std::string id) {
+  SalvoResult result =
+      *unavailable(std::move(id), "the plant or the saved salvo has just been changed; ask again");
+  result.stale = true;
+  return std::make_shared<const SalvoResult>(std::move(result));
 }
 
 }  // namespace
@@ -84,8 +93,8 @@ void Desk::confirm_resend(const std::shared_ptr<const SalvoRequest>& request, Na
   });
 }
 
-void Desk::cancel(std::string id, std::string who, SalvoCallback done) {
-  SalvoRequest request{.id = std::move(id), .who = std::move(who)};
+void Desk::cancel(std::string id, std::string who, SalvoCallback done, Patience patience) {
+  SalvoRequest request{.id = std::move(id), .who = std::move(who), .patience = std::move(patience)};
   if (std::string flaw = check_request(request, true); !flaw.empty()) {
     return done(bare_result(request.id, Outcome::rejected, Refusal::invalid, std::move(flaw)));
   }
@@ -105,18 +114,26 @@ void Desk::lookup(std::string id, SalvoCallback done) {
 void Desk::dry_run(const std::shared_ptr<const SalvoRequest>& request, SalvoCallback done) {
   confirm(timing::kRequestLife, [this, request, done = std::move(done)](bool confirmed) {
     if (!confirmed) return done(unavailable(request->id, "this replica has no quorum"));
+    if (is_stale(context_, *request)) return done(read_too_early(request->id));
     done(std::make_shared<const SalvoResult>(planner_.dry_run(request)));
   });
 }
 
 void Desk::wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done) {
   const SalvoKey key = digest(request.id);
+  const SteadyTime deadline = context_.steady() + request.patience.left();
+  const bool past =
+      context_.knows_time() && context_.time() > request.patience.until.value_or(PlantTime::max());
   Waiting waiting{.errand = {.request = std::make_shared<const SalvoRequest>(std::move(request)),
                              .cancel = cancel,
-                             .call = context_.io.random()},
+                             .call = context_.io.random(),
+                             .expires = deadline},
                   .done = std::move(done),
-                  .deadline = context_.steady() + timing::kRequestLife};
+                  .deadline = deadline,
+                  .came = context_.steady()};
   if (context_.knows_time()) waiting.errand.asked = context_.earliest_time();
+  if (past || deadline <= context_.steady())
+    return give_up(key, waiting, "the request was held up for too long, so it was not passed on");
   if (is_cut_off()) return give_up(key, waiting, kNoQuorum);
   if (is_full() || (!cancel && overload_.refuses(context_.steady(), waiting_.size()))) {
     ++context_.counts.requests_shed;
@@ -180,7 +197,9 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
       out.set_hinted(epoch_ns(errand.hinted->at));
       out.set_not_before(epoch_ns(errand.hinted->not_before));
     }
+    contacts_.set_life(context_.now, leader, waiting.deadline - context_.steady(), out);
     context_.channel.send(leader, message);
+    waiting.next_try += kRepeatPerByte * message.GetCachedSize();
   }
   if (leads) leader_.consider(errand);
 }
@@ -208,7 +227,7 @@ void Desk::on_applied(const pb::Entry& entry) {
   }
   for (const Waiting& waiting : answered) {
     const SalvoRequest& request = *waiting.errand.request;
-    const Nanos waited = context_.steady() - (waiting.deadline - timing::kRequestLife);
+    const Nanos waited = context_.steady() - waiting.came;
     overload_.note_answer(context_.steady(), waited - context_.transit.longest_round_trip());
     if (entry.has_cancel()) {
       const bool near = entry.cancel().near();
@@ -230,13 +249,17 @@ void Desk::survey() {
   const auto leader = known_leader();
   if (waiting_.size() > kQuickToSurvey && now < next_survey_) return;
   next_survey_ = now + kRetry / 2;
+  // Its entry, if it had one, would come before the change that outdated it. So no leader will take it up.
+  const auto is_outdated = [&](const Waiting& each) {
+    return leader && is_stale(context_, *each.errand.request);
+  };
   std::vector<decltype(waiting_)::node_type> ended;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto at = next++;
     Waiting& waiting = at->second;
     // An entry may have come inside a snapshot, or before this replica was serving.
     const bool recorded = leader && !waiting.errand.cancel && context_.state.history().knows(at->first);
-    if (recorded || now >= waiting.deadline || (!waiting.sent_to && is_cut_off())) {
+    if (recorded || now >= waiting.deadline || is_outdated(waiting) || (!waiting.sent_to && is_cut_off())) {
       ended.push_back(waiting_.extract(at));
     } else if (leader && (waiting.sent_to != leader || now >= waiting.next_try)) {
       forward(waiting, *leader);
@@ -246,10 +269,12 @@ void Desk::survey() {
   }
   for (const auto& each : ended) {
     const Waiting& waiting = each.mapped();
-    if (waiting.errand.cancel || !context_.state.history().knows(each.key())) {
-      give_up(each.key(), waiting, kNoQuorum);
-    } else {
+    if (!waiting.errand.cancel && context_.state.history().knows(each.key())) {
       confirm_resend(waiting.errand.request, waiting.deadline - now, waiting.done);
+    } else if (is_outdated(waiting)) {
+      waiting.done(read_too_early(waiting.errand.request->id));
+    } else {
+      give_up(each.key(), waiting, kNoQuorum);
     }
   }
 }

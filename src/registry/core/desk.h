@@ -2,6 +2,7 @@
 // come back from the leader, and a change of leader costs only a second forwarding.
 #pragma once
 
+#include "control/contacts.h"
 #include "registry/core/leader.h"
 #include "registry/core/overload.h"
 
@@ -12,11 +13,11 @@ std::string check_request(const SalvoRequest& request, bool cancel);
 
 class Desk {
  public:
-  Desk(Context& context, Planner& planner, Courier& courier, Leader& leader)
-      : context_(context), planner_(planner), courier_(courier), leader_(leader) {}
+  Desk(Context& context, Planner& planner, Courier& courier, Leader& leader, const Contacts& contacts)
+      : context_(context), planner_(planner), courier_(courier), leader_(leader), contacts_(contacts) {}
 
   void submit(SalvoRequest request, SalvoCallback done);
-  void cancel(std::string id, std::string who, SalvoCallback done);
+  void cancel(std::string id, std::string who, SalvoCallback done, Patience patience = {});
   void lookup(std::string id, SalvoCallback done);
 
   // Calls back with whether a quorum confirmed, within `patience`, that this replica's log is current.
@@ -34,6 +35,7 @@ class Desk {
     Errand errand;
     SalvoCallback done;
     SteadyTime deadline;
+    SteadyTime came;
     SteadyTime next_try;
     std::optional<log::Replica> sent_to;
   };
@@ -49,8 +51,7 @@ class Desk {
     SteadyTime deadline;
     std::function<void(bool)> done;
     LocalTime dated;
-    std::optional<SalvoKey>
-        sought;  // if that is not on record, nothing that was sent so far may put it there
+    std::optional<SalvoKey> sought;  // if it is not on record, no sending that has ended may put it there
   };
 
   void wait_for_entry(SalvoRequest request, bool cancel, SalvoCallback done);
@@ -80,6 +81,7 @@ class Desk {
   Planner& planner_;
   Courier& courier_;
   Leader& leader_;
+  const Contacts& contacts_;
   std::multimap<SalvoKey, Waiting> waiting_;
   std::vector<Stopping> stopping_;
   SteadyTime next_look_;           // at those

@@ -47,7 +47,7 @@ std::shared_ptr<const SalvoResult> Desk::answer_resend(const SalvoRequest& reque
   if (!record && stub == nullptr) {
     return bare_result(request.id, Outcome::unknown, Refusal::none, "the id has just left the record");
   }
-  if ((record ? record->content : stub->content) != content_digest(context_.plant, request)) {
+  if (!has_content(context_.plant, request, record ? record->content : stub->content)) {
     return bare_result(request.id, Outcome::rejected, Refusal::id_reused,
                        "the id was already used for another salvo");
   }
@@ -118,24 +118,27 @@ std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) c
     result.refusal = Refusal::too_late;
     result.reason = reason;
   };
+  const auto doubt = [&] {
+    result.outcome = Outcome::unknown;
+    result.reason =
+        "the cancel is on record, and no take gets a new frame, but not every node has confirmed it: look "
+        "the id up";
+  };
   if (result.outcome != Outcome::accepted) {
     if (result.outcome == Outcome::rejected)
       result.reason = "the salvo was rejected, so there is nothing to cancel";
-  } else if (!cancelled && !any_is(TakeState::closing)) {
+  } else if (any_is(TakeState::closing)) {  // a refusal would list it among those that cut
+    doubt();
+  } else if (!cancelled) {
     refuse("it is too late for a cancel to reach every destination");
-  } else if (any([](const RouteResult& route) {
-               return stands(route.state) && route.state != TakeState::closing;
-             })) {
+  } else if (any([](const RouteResult& route) { return stands(route.state); })) {
     refuse(
         "it is too late for a cancel to reach every destination; only the takes that had not cut are "
         "stopped");
   } else if (any_is(TakeState::reverted)) {
     refuse("the cancel was held up, and the salvo cut; each destination that did is put back");
   } else if (unheard) {
-    result.outcome = Outcome::unknown;
-    result.reason =
-        "the cancel is on record, and no take gets a new frame, but not every node has confirmed it: look "
-        "the id up";
+    doubt();
   } else if (any_is(TakeState::lost) || cancel.unsure) {
     refuse("the cancel is on record, but the salvo may have cut before it arrived");
   } else if (any_is(TakeState::withdrawn)) {

@@ -19,19 +19,26 @@ constexpr std::size_t kMostDeferred = 4096;
 
 }  // namespace
 
+// Its client has given up, and would not expect it to start now. Plant time counts too, since a step back can
+// hide a stall from the steady clock.
+bool Leader::has_expired(const Errand& errand) const {
+  return context_.steady() >= errand.expires ||
+         context_.time() > errand.request->patience.until.value_or(PlantTime::max()) ||
+         (errand.asked && context_.time() - *errand.asked > timing::kRequestLife);
+}
+
 void Leader::take_up(const Errand& errand) {
   // A follower forwards what it holds as soon as it hears of a new leader, a round trip before that can plan.
   const bool elect = context_.log->leader() == context_.self && !context_.log->leading();
   if ((holding_ || opening_ || elect) && deferred_.size() < kMostDeferred) deferred_.push_back(errand);
-  if (!active()) return;
-  // Its client has been told `unknown`, and would not expect it to start now.
-  if (errand.asked && context_.time() - *errand.asked > timing::kRequestLife) return;
+  if (!active() || has_expired(errand)) return;
   const SalvoKey key = digest(errand.request->id);
   errand.cancel ? consider_cancel(errand, key) : consider_salvo(errand, key);
 }
 
 void Leader::consider_salvo(Errand errand, SalvoKey key) {
   if (proposed_.contains(key) || context_.state.history().knows(key)) return;
+  if (is_stale(context_, *errand.request)) return;  // its replica sees that too, once it has caught up
   const Intent& intent = errand.request->intent;
   const auto* edition = std::get_if<ask::NewEdition>(&intent);
   if (verb_of(intent) == Verb::drain || (edition != nullptr && !edition->catalog.empty())) {

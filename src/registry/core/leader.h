@@ -17,6 +17,7 @@ struct Errand {
   std::uint64_t call = 0;
   std::optional<PlantTime> asked;
   std::optional<Hinted> hinted;
+  SteadyTime expires = SteadyTime::max();  // no later than its client is told `unknown`
 };
 
 class Leader {
@@ -57,6 +58,7 @@ class Leader {
 
  private:
   bool in_sitting() const;
+  bool has_expired(const Errand& errand) const;
   void follow_quorum();
   void fail_impossible_takes();
   void work_off_queue();

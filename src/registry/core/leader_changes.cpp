@@ -3,7 +3,6 @@
 // moved, it has the change judged again while takes go on, holds them once more, and tries the few that moved
 // during that.
 #include "control/digest.h"
-#include "control/timing.h"
 #include "registry/core/leader.h"
 
 namespace fabric::registry {
@@ -26,7 +25,7 @@ void Leader::advance_change() {
   auto [errand, verdict] = *std::exchange(change_, std::nullopt);
   const SalvoKey key = digest(errand.request->id);
   if (!context_.log->leading() || !context_.in_service() || context_.state.history().knows(key) ||
-      (errand.asked && context_.time() - *errand.asked > timing::kRequestLife))
+      has_expired(errand))
     return end_hold();
 
   const Intent& intent = errand.request->intent;

@@ -122,6 +122,7 @@ LocalTime Replica::poll() {
   hand_over_if_unfit();
   warn_of_strangers();
   heartbeat_.set_locked(context.knows_time());
+  report_store();
   LocalTime next = heartbeat_.poll(context.now);
   const SteadyTime soonest =
       std::min({desk.poll(), mender_.poll(), poll_annex(), context.steady() + timing::kSettlePeriod});

@@ -55,6 +55,7 @@ class Replica final : public log::Application {
   void follow_service();
   void hand_over_if_unfit();
   void warn_of_strangers();
+  void report_store();
   bool may_lead(ProcessId replica) const;
   Nanos round_trip() const;
   bool begin_leaving();
@@ -91,6 +92,8 @@ class Replica final : public log::Application {
   std::shared_ptr<const StatusSnapshot> status_;  // for the reads of this wake-up
   SteadyTime next_hand_over_;
   SteadyTime next_warning_;
+  std::pair<Revision, log::Index> drains_at_;  // their revision, and an entry that is no earlier
+  Revision drains_stored_ = 0;
   const Stalls* stalls_ = nullptr;
   SteadyTime next_stalls_;
   std::optional<SteadyTime> tidy_at_;
@@ -107,7 +110,7 @@ class Replica final : public log::Application {
   bool poll_again_ = false;
 
  public:
-  Desk desk{context, planner_, courier_, leader_};
+  Desk desk{context, planner_, courier_, leader_, heartbeat_.contacts()};
 };
 
 }  // namespace fabric::registry

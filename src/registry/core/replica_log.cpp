@@ -81,6 +81,16 @@ void Replica::on_serving(LocalTime /*now*/, bool /*serving*/) {
   poll_again_ = true;
 }
 
+// A disk shows that it has failed only at its next write, so a drain waits for the others to store it.
+void Replica::report_store() {
+  const log::Log& log = *context.log;
+  const Revision drains = context.state.drains()->revision;
+  if (drains != drains_at_.first) drains_at_ = {drains, log.applied()};
+  if (log.synced() >= drains_at_.second) drains_stored_ = drains;
+  const auto stored = log.serving() && log.keeps_up() ? std::optional(drains_stored_) : std::nullopt;
+  heartbeat_.set_stored(stored);
+}
+
 void Replica::warn_of_strangers() {
   if (context.steady() < next_warning_) return;
   const std::string trouble = describe_strangers(context.plant, context.log->status());

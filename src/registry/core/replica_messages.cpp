@@ -24,7 +24,7 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     on_offer(message->edition());
   } else if (message->has_annex() && replica) {
     if (context.annex != nullptr) context.annex->on_message(message->annex());
-  } else if (message->has_grant() || message->has_ask_holdings()) {
+  } else if (message->has_grant() || message->has_probe() || message->has_ask_holdings()) {
     heartbeat_.on_control(context.now, from, bytes);
   } else if (message->has_holdings()) {
     on_holdings(from, message->holdings());
@@ -101,9 +101,13 @@ void Replica::on_request(ProcessId from, const pb::Request& message) {
   } else if (context.plant.processes[from].role == Role::node) {
     on_activation(from, message, std::move(*request));
   } else if (!request->dry_run && check_request(*request, message.cancel()).empty()) {
+    // Its replica repeats it, and has a fresh ticket by then.
+    const auto expires = end_of_life(context.evidence.clock(), message);
+    if (!expires || *expires <= context.steady()) return courier_.probe(from);
     Errand errand{std::make_shared<const SalvoRequest>(std::move(*request)), message.cancel(),
                   message.call()};
     if (message.has_asked()) errand.asked = decode_time(message.asked());
+    errand.expires = *expires;
     errand.hinted = planner_.as_heard(from, message);
     leader_.consider(errand);
   }
@@ -115,7 +119,7 @@ void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoReq
     out.mutable_answer()->set_call(call);
     encode(*result, *out.mutable_answer()->mutable_result());
     // The network may hand this replica the node's request again, when it could be passed on.
-    if (result->refusal == Refusal::unavailable) {
+    if (result->refusal == Refusal::unavailable && !result->stale) {
       out.mutable_answer()->mutable_result()->set_outcome(static_cast<std::uint32_t>(Outcome::unknown));
       out.mutable_answer()->mutable_result()->clear_refusal();
     }
@@ -124,7 +128,10 @@ void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoReq
   // A request that the network held back for long is one whose client has stopped waiting.
   const auto ticket = context.evidence.clock().redeem(message.echo());
   if (!ticket || context.steady() - *ticket > timing::kContact) return;
-  message.cancel() ? desk.cancel(request.id, request.who, answer) : desk.submit(std::move(request), answer);
+  const Nanos left = end_of_life(context.evidence.clock(), message).value_or(*ticket) - context.steady();
+  request.patience.age = [left] { return timing::kRequestLife - left; };
+  message.cancel() ? desk.cancel(request.id, request.who, answer, request.patience)
+                   : desk.submit(std::move(request), answer);
 }
 
 }  // namespace fabric::registry

@@ -34,6 +34,21 @@ void skip_all_but(std::span<const RouteRequest> listed, std::vector<RouteRequest
 
 }  // namespace
 
+bool is_stale(const Context& context, const SalvoRequest& request) {
+  const auto* fire = std::get_if<ask::Fire>(&request.intent);
+  if (const pb::Saved* saved = fire != nullptr ? context.state.library()->find(fire->name) : nullptr) {
+    const bool same = fire->revision == saved->revision();
+    if (fire->latest ? !same : same && request.routes.empty() && saved->count() > 0) return true;
+  }
+  const Plant& plant = context.plant;
+  if (request.edition.value_or(plant.edition.number()) >= plant.edition.number()) return false;
+  const auto is_removed = [&](FlowId flow) { return flow < plant.flows.size() && plant.flows[flow].removed; };
+  return std::ranges::any_of(request.routes, [&](const RouteRequest& route) {
+    return !route.refusal.empty() || std::ranges::any_of(route.flows, is_removed) ||
+           (route.destination < plant.destinations.size() && plant.destinations[route.destination].removed);
+  });
+}
+
 std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderWay& under_way,
                                             std::shared_ptr<const SalvoRequest> request) {
   if (std::ranges::any_of(request->settings, std::bind_front(would_be_ignored, std::cref(context))))

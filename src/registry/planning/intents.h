@@ -11,4 +11,8 @@ namespace fabric::registry {
 std::shared_ptr<const SalvoRequest> resolve(const Context& context, const UnderWay& under_way,
                                             std::shared_ptr<const SalvoRequest> request);
 
+// Whether it would be refused for having been read by an older plant or saved salvo than this replica has. It
+// must then be read again, and nothing may be recorded of it.
+bool is_stale(const Context& context, const SalvoRequest& request);
+
 }  // namespace fabric::registry

@@ -7,8 +7,9 @@
 
 namespace fabric::registry {
 
-std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
-  if (request.fingerprint != 0) return request.fingerprint;
+namespace {
+
+std::uint64_t digest_by_names(const Plant& plant, const SalvoRequest& request) {
   for (const RouteRequest& route : request.routes) {
     if (route.destination < plant.destinations.size()) prefetch(plant.destinations[route.destination].name);
     for (const FlowId flow : route.flows) {
@@ -32,6 +33,18 @@ std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
   if (request.override_locks) text += "\noverride";
   for (const std::int64_t since : request.seen_locks) text += fmt::format(" {}", since);
   return digest(text);
+}
+
+}  // namespace
+
+std::uint64_t content_digest(const Plant& plant, const SalvoRequest& request) {
+  return request.fingerprint != 0 ? request.fingerprint : digest_by_names(plant, request);
+}
+
+bool has_content(const Plant& plant, const SalvoRequest& request, std::uint64_t stored) {
+  return stored == content_digest(plant, request) ||
+         stored ==
+             (request.former_fingerprint != 0 ? request.former_fingerprint : digest_by_names(plant, request));
 }
 
 }  // namespace fabric::registry

@@ -142,6 +142,8 @@ void write_log(JsonText& json, const Plant& plant, const log::Status& log,
   for (const log::Replica id : log.voters) json.text(name(id));
   json.close(']').key("awaited").open('[');
   for (const log::Replica id : log.awaited) json.text(name(id));
+  json.close(']').key("strangers").open('[');
+  for (const log::Replica id : log.strangers) json.text(name(id));
   json.close(']').key("replicas").open('[');
   for (const ProcessId id : plant.replicas) {
     if (url_of) json.open('{').key("name").text(name(id)).key("url").text(url_of(id)).close('}');

@@ -49,13 +49,20 @@ void Front::show(StatusView view, web::Reply reply) const {
 }
 
 void Front::submit(SalvoRequest request, web::Reply reply, WriteResult write) const {
-  SalvoCallback done = [names = names, reply = std::move(reply), write](auto result) {
-    reply([names, result = std::move(result), write] {
-      return write != nullptr ? write(*result, *names) : write_salvo(*result, SalvoVerb::submit, *names);
-    });
-  };
+  SalvoCallback done = reply_with(std::move(reply), [names = names, write](const SalvoResult& result) {
+    return write != nullptr ? write(result, *names) : write_salvo(result, SalvoVerb::submit, *names);
+  });
   io.post([&registry = registry, request = std::move(request), done = std::move(done)](
               LocalTime now) mutable { registry.submit(now, std::move(request), std::move(done)); });
+}
+
+SalvoCallback reply_with(web::Reply reply, std::function<web::Response(const SalvoResult&)> write) {
+  return [reply = std::move(reply), write = std::move(write)](std::shared_ptr<const SalvoResult> result) {
+    if (!result->stale) return reply([write, result = std::move(result)] { return write(*result); });
+    web::Response response = write(*result);
+    response.again = true;
+    reply(web::Ready{std::move(response)});
+  };
 }
 
 }  // namespace fabric::api

@@ -31,12 +31,14 @@ web::Response forbid(std::string_view what, const std::string& value) {
 
 web::Reply shared_with(std::string origin, web::Reply reply) {
   return [origin = std::move(origin), reply = std::move(reply)](std::function<web::Response()> build) {
-    reply([origin, build = std::move(build)] {
+    const bool ready = build.target<web::Ready>() != nullptr;
+    auto share = [origin, build = std::move(build)] {
       web::Response response = build();
       response.headers["access-control-allow-origin"] = origin;
       response.headers["vary"] = "origin";
       return response;
-    });
+    };
+    ready ? reply(web::Ready{share()}) : reply(std::move(share));
   };
 }
 
@@ -92,7 +94,8 @@ web::Response preflight(const std::string& origin) {
   return {.status = 204,
           .headers = {{"access-control-allow-origin", origin},
                       {"access-control-allow-methods", "GET, POST, PUT, PATCH, DELETE"},
-                      {"access-control-allow-headers", "authorization, content-type, from, last-event-id"},
+                      {"access-control-allow-headers",
+                       "authorization, content-type, fabric-deadline, from, last-event-id"},
                       {"access-control-max-age", "600"},
                       {"vary", "origin"}}};
 }

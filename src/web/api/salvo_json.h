@@ -36,6 +36,9 @@ std::size_t read_query_limit(const Call& call, std::size_t usual, std::size_t mo
 // For the record: the client's address, its token's rank, and the name that it gives in a From header.
 std::string who_asks(const web::Request& request);
 
+// Sets who asks, and for how long they wait. Throws BadRequest.
+void read_sender(const web::Request& from, SalvoRequest& request);
+
 // Each writes members into an object that is open.
 JsonText& write_heading(JsonText& json, const SalvoResult& result, const Plant& plant);
 JsonText& write_destination_of(JsonText& json, const RouteResult& route, const Names& names);
@@ -45,5 +48,8 @@ JsonText& write_route(JsonText& json, const SalvoResult& salvo, std::size_t plac
 enum class SalvoVerb : std::uint8_t { submit, look_up, cancel };
 
 web::Response write_salvo(const SalvoResult& result, SalvoVerb verb, const Names& names);
+
+// Replies with what `write` makes of the result, or has a stale request read again.
+SalvoCallback reply_with(web::Reply reply, std::function<web::Response(const SalvoResult&)> write);
 
 }  // namespace fabric::api

@@ -9,6 +9,7 @@
 #include "plant/describe.h"
 #include "plant/level_names.h"
 #include "web/api/field.h"
+#include "web/api/fingerprint.h"
 #include "web/api/json_text.h"
 #include "web/api/router.h"
 #include "web/api/salvo_json.h"
@@ -211,17 +212,21 @@ SalvoRequest read_salvo(std::string_view body, const Names& names) {
   const json::value root = parse_json(body, &memory);
   SalvoRequest request = read_members(root, names, kSalvoKeys);
   if (request.routes.empty()) throw BadRequest("\"routes\" is missing or empty");
-  if (request.timecode) request.fingerprint = digest(json::serialize(root));
+  request.fingerprint = fingerprint_of(root.get_object(), request, "");
+  if (request.timecode) request.former_fingerprint = digest(json::serialize(root));
   return request;
 }
 
 Body read_body(const Call& call, const Names& names, Intent intent, std::span<const std::string_view> keys) {
   json::value root = parse_json(call.request.body);
   SalvoRequest request = read_members(root, names, keys);
-  request.who = who_asks(call.request);
   request.intent = std::move(intent);
-  request.fingerprint = digest(
-      fmt::format("{} {} {}", request.intent.index(), call.find("name").value_or(""), json::serialize(root)));
+  request.edition = names.plant().edition.number();
+  read_sender(call.request, request);
+  const std::string name = call.find("name").value_or("");
+  request.fingerprint = fingerprint_of(root.get_object(), request, name);
+  request.former_fingerprint =
+      digest(fmt::format("{} {} {}", request.intent.index(), name, json::serialize(root)));
   return {std::move(request), std::move(root.get_object())};
 }
 
@@ -259,6 +264,19 @@ std::string who_asks(const web::Request& request) {
     throw BadRequest(fmt::format("the From header must be UTF-8 text of at most {} bytes", kMaxWhoBytes));
   }
   return fmt::format("{} at {}", from->second, known);
+}
+
+void read_sender(const web::Request& from, SalvoRequest& request) {
+  request.who = who_asks(from);
+  if (judgement_of(request.intent) == nullptr) request.patience.age = from.age;  // judging may take seconds
+  const auto deadline = from.headers.find("fabric-deadline");
+  if (deadline == from.headers.end()) return;
+  const std::string& text = deadline->second;
+  std::int64_t until = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), until);
+  if (error != std::errc() || end != text.data() + text.size() || until < 0)
+    throw BadRequest("the Fabric-Deadline header must be a plant time in nanoseconds, as in \"time_ns\"");
+  request.patience.until = PlantTime{Nanos{until}};
 }
 
 }  // namespace fabric::api

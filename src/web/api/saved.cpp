@@ -81,15 +81,15 @@ void save(const Front& front, const Call& call, const web::Reply& reply) {
 
 void erase(const Front& front, const Call& call, const web::Reply& reply) {
   const std::string name = name_in(call);
-  front.submit({.id = checked_id(call.find("id").value_or("")),
-                .who = who_asks(call.request),
-                .intent = ask::Erase{name},
-                .fingerprint = digest("delete " + name)},
-               reply);
+  SalvoRequest request{.id = checked_id(call.find("id").value_or("")),
+                       .intent = ask::Erase{name},
+                       .fingerprint = digest("delete " + name)};
+  read_sender(call.request, request);
+  front.submit(std::move(request), reply);
 }
 
-// It asks no quorum first, so it is as quick as any salvo. The leader checks that these routes are the
-// latest.
+// It asks no quorum first, so it is as quick as any salvo. If these routes are not the latest,
+// the leader ignores it, and it is read again once this replica has caught up.
 void fire(const Front& front, const Call& call, const web::Reply& reply) {
   Body body = read_body(call, *front.names, ask::Fire{name_in(call)}, kFireKeys);
   SalvoRequest& request = body.request;
@@ -100,7 +100,8 @@ void fire(const Front& front, const Call& call, const web::Reply& reply) {
   const bool known = saved != nullptr && revision.value_or(saved->revision()) == saved->revision();
   if (known) request.routes = read_routes(parse_json(saved->routes()), *front.names);
   if (known && body.members["require"].is_null()) request.require_all = saved->require_all();
-  asked.revision = known ? saved->revision() : 0;
+  asked.revision = known ? saved->revision() : revision.value_or(0);
+  asked.latest = !revision;
   front.submit(std::move(request), reply);
 }
 

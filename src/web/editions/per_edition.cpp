@@ -14,19 +14,25 @@ class Switch : public std::enable_shared_from_this<Switch> {
     current();
   }
 
-  void serve(web::Request request, const web::Reply& reply) {
+  void serve(web::Request request, const web::Reply& reply) { attempt(std::move(request), reply, 0); }
+
+ private:
+  static constexpr int kMostRepeats = 8;  // of a change
+
+  void attempt(web::Request request, const web::Reply& reply, int repeats) {
     const std::shared_ptr<const Built> built = current();
-    std::optional<web::Request> again;
-    if (request.method == "GET") again = request;
-    built->handler(std::move(request), [self = shared_from_this(), built, again = std::move(again),
-                                        reply](std::function<web::Response()> build) {
-      if (again && self->editions_.latest() != built->plant) return self->repeat(*again, reply);
-      if (build.target<web::Ready>() != nullptr) return reply(std::move(build));
+    auto again = std::make_shared<const web::Request>(request);
+    built->handler(std::move(request), [self = shared_from_this(), built, again = std::move(again), reply,
+                                        repeats](std::function<web::Response()> build) {
+      const web::Ready* ready = build.target<web::Ready>();
+      if (again->method == "GET" ? self->editions_.latest() != built->plant
+                                 : ready != nullptr && ready->response.again && repeats < kMostRepeats)
+        return self->repeat(*again, reply, repeats + 1);
+      if (ready != nullptr) return reply(std::move(build));
       reply([built, build = std::move(build)] { return build(); });
     });
   }
 
- private:
   struct Built {
     std::shared_ptr<const Plant> plant;
     web::Handler handler;
@@ -40,10 +46,11 @@ class Switch : public std::enable_shared_from_this<Switch> {
     return built_;
   }
 
-  void repeat(const web::Request& request, const web::Reply& reply) {
-    if (context_ == nullptr) return serve(request, reply);
-    boost::asio::post(*context_,
-                      [self = shared_from_this(), request, reply] { self->serve(request, reply); });
+  void repeat(const web::Request& request, const web::Reply& reply, int repeats) {
+    if (context_ == nullptr) return attempt(request, reply, repeats);
+    boost::asio::post(*context_, [self = shared_from_this(), request, reply, repeats] {
+      self->attempt(request, reply, repeats);
+    });
   }
 
   const Editions& editions_;

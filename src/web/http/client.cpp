@@ -198,6 +198,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   void fail(std::string cause) {
     if (!done_) return;
     beast::error_code ignored;
+    // Or the kernel would go on sending what has not got through, long after this has given up.
+    socket_.next_layer().set_option(asio::socket_base::linger(true, 0), ignored);
     socket_.next_layer().close(ignored);
     resolver_.cancel();
     finish({.error = std::move(cause), .sent = sent_});

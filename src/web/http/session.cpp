@@ -1,6 +1,7 @@
 #include "web/http/session.h"
 
 #include <fmt/core.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <boost/asio/steady_timer.hpp>
@@ -11,6 +12,7 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
 
+#include "control/timing.h"
 #include "web/http/error.h"
 #include "web/http/message.h"
 #include "web/http/streams.h"
@@ -41,6 +43,19 @@ web::Response too_much_in_transit(const Limits& limits) {
                        limits.bytes_in_transit, limits.bytes_in_transit * limits.full_clients));
   response.headers["retry-after"] = "1";
   return response;
+}
+
+// By the kernel's clock, which goes on while this process is frozen.
+std::chrono::steady_clock::time_point last_received(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::steady_clock::now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
+bool changes_plant(const web::Request& request) {
+  return request.method != "GET" && request.method != "OPTIONS" &&
+         (request.target.starts_with("/api/") || request.target.starts_with("/x-nmos/connection/"));
 }
 
 class Session : public Connection {
@@ -214,6 +229,13 @@ class Session : public Connection {
     const web::Reply reply = make_reply(request.method == "GET");
     if (!service_->rate_of(request.method == "GET").admit(peer_, std::chrono::steady_clock::now()))
       return reply(web::Ready{too_many_requests(limits_)});
+    if (changes_plant(request)) {
+      request.age = [came = last_received(descriptor_)] { return std::chrono::steady_clock::now() - came; };
+      if (request.age() >= timing::kRequestLife)
+        return refuse(
+            503,
+            "this process was held up until its client may have given up; the request was not looked at");
+    }
     try {
       service_->unless_stopped([&](const web::Handler& handler) { handler(std::move(request), reply); });
     } catch (const std::exception& failure) {

@@ -57,6 +57,19 @@ struct RawClient {
   std::string received;
 };
 
+// The second waits in the socket, as it would for a process that is frozen.
+TEST(Server, DoesNotLookAtAChangeThatWaitedForSeconds) {
+  std::promise<web::Reply> first;
+  const Served served([&](web::Request request, const web::Reply& reply) {
+    request.method == "GET" ? first.set_value(reply) : echo(std::move(request), reply);
+  });
+  RawClient client(served, "GET / HTTP/1.1\r\n\r\nPOST /api/v1/salvos HTTP/1.1\r\nConnection: close\r\n\r\n");
+  const web::Reply reply = first.get_future().get();
+  std::this_thread::sleep_for(2600ms);
+  reply(web::Ready{});
+  EXPECT_THAT(client.read_all(), HasSubstr("the request was not looked at"));
+}
+
 // Answers with a stream, and hands it to the test.
 struct StreamSource {
   web::Handler handler(int status) {

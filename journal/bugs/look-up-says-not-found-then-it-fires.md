@@ -1,0 +1,15 @@
+# After a 504, a look-up said "not on record", and the take then cut
+
+Found by two models that tested the log and the record, and had written none of the code.
+
+**How it showed.** With writes of 0.9 s, a take got 504, its look-up got 404, and the take cut 2 s later.
+
+**Cause.** A read waited only for what the leader had synced, and the take's entry was appended but not yet written.
+
+**Fix.** A look-up of an id that the replica does not know waits until everything that the leader has appended is applied or discarded, and until the
+replica itself holds no sending of that id. On slow disks a 404 therefore takes as long as a commit, or becomes a 504.
+
+**What a 404 does not cover.** A sending that is still within its 2.5 s at another replica, and has had no answer, may yet be taken up.
+Making 404 final for that too would refuse a valid take whenever a look-up overtook it.
+
+**Test.** `registry.FailingDisks.ALookUpDoesNotMissAnEntryThatIsStillBeingWritten`.

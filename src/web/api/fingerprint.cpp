@@ -1,0 +1,66 @@
+// These digests are stored, so what goes into them must not change.
+#include "web/api/fingerprint.h"
+
+#include <fmt/format.h>
+
+#include <boost/container/small_vector.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "control/digest.h"
+
+namespace fabric::api {
+namespace {
+
+namespace json = boost::json;
+using Member = json::key_value_pair;
+
+auto in_order(const json::object& object) {
+  boost::container::small_vector<const Member*, 8> members;
+  for (const Member& member : object) members.push_back(&member);
+  std::ranges::sort(members, {}, [](const Member* member) { return std::string_view(member->key()); });
+  return members;
+}
+
+void append_text(std::string& out, std::string_view text) {
+  out.append(1, '"').append(std::to_string(text.size())).append(1, ':').append(text);
+}
+
+void append_value(std::string& out, const json::value& value) {
+  if (value.is_string()) {
+    append_text(out, value.get_string());
+  } else if (value.is_array()) {
+    out += '[';
+    for (const json::value& each : value.get_array()) append_value(out, each);
+    out += ']';
+  } else if (value.is_object()) {
+    out += '{';
+    for (const Member* member : in_order(value.get_object())) {
+      append_text(out, member->key());
+      append_value(out, member->value());
+    }
+    out += '}';
+  } else {
+    out.append(json::serialize(value)).append(1, ',');
+  }
+}
+
+}  // namespace
+
+std::uint64_t fingerprint_of(const json::object& body, const SalvoRequest& request, std::string_view name) {
+  std::string text = fmt::format("{} {} {}", request.intent.index(),
+                                 request.frame.value_or(FrameNumber{-1}).value, request.require_all);
+  append_text(text, name);
+  // What is saved has a default of its own.
+  const bool plain = verb_of(request.intent) != Verb::fire && verb_of(request.intent) != Verb::save;
+  for (const Member* member : in_order(body)) {
+    const std::string_view key = member->key();
+    if (member->value().is_null() || member->value() == false || key == "frame" ||
+        (plain && key == "require"))
+      continue;
+    append_text(text, key);
+    append_value(text, member->value());
+  }
+  return digest(text);
+}
+
+}  // namespace fabric::api

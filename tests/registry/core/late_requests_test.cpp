@@ -1,0 +1,65 @@
+// No leader takes up a request whose sender has given up.
+#include "tests/registry/core/operations.h"
+
+namespace fabric::test {
+namespace {
+
+using LateRequests = Operations;
+
+// The replicas learn the time from the router.
+TEST_F(LateRequests, NotAfterWaitingForAReplicaToLearnTheTime) {
+  for (ProcessId id = 0; id < plant.processes.size(); ++id) sim.kill(id, true);
+  for (const ProcessId id : plant.replicas) sim.start(id);
+  const SalvoRequest request = lock("ada", "mon1");
+  for (const ProcessId id : plant.replicas)
+    on(id, [=, this](LocalTime now) { registry(id).submit(now, request, [](const Answer&) {}); });
+  run(10s);
+  for (const char* name : {"hub", "in", "out1", "out2"}) sim.start(process(name));
+  run(4s);
+  EXPECT_EQ(lookup(request.id)->outcome, Outcome::not_found);
+}
+
+TEST_F(LateRequests, TheTimeThatItWaitedAtItsHostCounts) {
+  for (const ProcessId via : {leader(), follower(), process("out1")}) {
+    SalvoRequest request = by("ada", {route("mon1", "cam2")});
+    request.patience.age = [] { return 2500ms; };
+    EXPECT_NE(submit(via, request)->outcome, Outcome::accepted);
+    EXPECT_EQ(lookup(request.id)->outcome, Outcome::not_found);
+    request.patience.age = [] { return 2s; };
+    EXPECT_EQ(submit(via, request)->outcome, Outcome::accepted);
+  }
+}
+
+TEST_F(LateRequests, NotAfterItsSendersDeadline) {
+  for (const ProcessId via : {follower(), process("out1")}) {
+    SalvoRequest request = by("ada", {route("mon1", "cam2")});
+    request.patience.until = frame_start(frame_in(-100ms), plant.house_rate);
+    EXPECT_NE(submit(via, request)->outcome, Outcome::accepted);
+    EXPECT_EQ(lookup(request.id)->outcome, Outcome::not_found);
+    request.patience.until = frame_start(frame_in(100ms), plant.house_rate);
+    EXPECT_EQ(submit(via, request)->outcome, Outcome::accepted);
+  }
+}
+
+// It reaches the replica 0.7 s late, and could be planned only after the node has answered.
+TEST_F(LateRequests, AReplicaGivesANodesRequestNoFreshTime) {
+  const ProcessId node = process("out1");
+  const TrueTime sent = sim.now();
+  tap = [&](ProcessId from, ProcessId to, std::string_view bytes) {
+    pb::Control message;
+    if (!message.ParseFromString(std::string(bytes)) || !message.has_request()) return true;
+    if (from != node) return sim.now() > sent + 2800ms;
+    sim.at(sent + 700ms, [this, from, late = std::string(bytes), via = to == leader() ? follower() : to, to] {
+      if (via != to) on(to, [=, this](LocalTime now) { registry(to).log().transfer(now, via); });
+      sim.at(sim.now() + 50ms, [=, this] { deliver(from, to, late); });
+    });
+    return false;
+  };
+  const SalvoRequest request = by("ada", {route("mon1", "cam2")});
+  ASSERT_EQ(submit(node, request)->outcome, Outcome::unknown);
+  run(2s);
+  EXPECT_EQ(lookup(request.id)->outcome, Outcome::not_found);
+}
+
+}  // namespace
+}  // namespace fabric::test
