@@ -1,0 +1,17 @@
+# Going back to an earlier file revived an edition that had ended
+
+Found by a model that tested the operator's tools and had written none of them.
+
+**How it showed.** Without `up`: start A, apply B, restart with C, lock a destination, restart with A. The plant ran B, which lacks that destination,
+and the lock was lost.
+
+**Cause.** A process on a first edition left the old `DIR/edition` in place.
+
+**Fix.** It now replaces that file, as `up` does. A host that was off during the restart gives its dead edition up once a quorum answers.
+
+**Cost.** One small write when a process starts on a new file.
+
+**Test.** `Restarts` in `tests/app/launch/several_hosts.py`.
+
+**What went wrong on the way.** The first version of fetching lost editions from other processes revived the dead one, when the host that had been off
+started with the rest. A process that has no routes must now be ahead for 5 s first.
