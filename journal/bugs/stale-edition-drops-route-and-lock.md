@@ -15,3 +15,6 @@ and the lock was lost.
 
 **What went wrong on the way.** The first version of fetching lost editions from other processes revived the dead one, when the host that had been off
 started with the rest. A process that has no routes must now be ahead for 5 s first.
+A replica that the restart's file had left out also revived it, by offering its edition to the others before they had a quorum. No process now takes
+up an edition from before its host's last restart, and a replica whose edition is older than the log's last entry hands the lead on. The first test of
+that kept the replica in the file but off, which cannot happen: after a restart the log waits for every voter.

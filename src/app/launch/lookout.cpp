@@ -74,6 +74,13 @@ Lookout::Lookout(const Plant& plant, PlantOptions options, const Credentials& cr
 
 std::string Lookout::look(const Plant& running) { return look(running, false); }
 
+// A change may have been on its way into the log just as the first edition was confirmed.
+void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
+  if (theirs.digests.size() > 1 && theirs.made < own.last_restart) keep_restart(options_.dir, theirs.made);
+  if (theirs.digests.size() == 1 && !joined_) keep_restart(options_.dir, *theirs.confirmed);
+  joined_ = true;
+}
+
 std::string Lookout::look(const Plant& running, bool starting) {
   const runtime::PortLayout layout(running, options_.base_port);
   const Standing own{running.edition, file_, last_restart(options_.dir), joined_};
@@ -90,9 +97,7 @@ std::string Lookout::look(const Plant& running, bool starting) {
       best = {url, *theirs};
       if (theirs->confirmed) break;
     } else if (theirs->confirmed) {
-      const bool joins = !starting && !joined_ && is_on_course(own.edition, *theirs);
-      joined_ = joined_ || joins;
-      if (joins && theirs->digests.size() == 1) keep_restart(options_.dir, *theirs->confirmed);
+      if (!starting && is_on_course(own.edition, *theirs)) note_joined(own, *theirs);
       return {};
     }
   }

@@ -48,6 +48,7 @@ class Lookout {
 
  private:
   std::string look(const Plant& running, bool starting);
+  void note_joined(const Standing& own, const Lineage& theirs);
 
   PlantOptions options_;
   bool tls_;

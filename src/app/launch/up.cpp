@@ -111,6 +111,7 @@ class Supervisor {
     for (const ProcessId id : here_) runtime::check_ports_free(*plant_, layout_, id);
     runtime::save_time_anchor(options_.dir);
     keep_edition(options_.dir, *plant_, true);
+    if (!spans_hosts_) fs::remove(restart_path(options_.dir));  // no lookout would keep it true
     estimate_ = estimate(*plant_);
     check_buffers();
     cpus_ = place(*plant_, estimate_, here_, runtime::allowed_cpus());

@@ -194,7 +194,12 @@ void Replica::follow_edition() {
   };
   leaving_ = is_behind() && begin_leaving();
   if (is_behind() && !leaving_) adopt(context.now, context.state.catalog().edition());
-  behind_ = is_behind() || runs_lost_edition();
+  const bool lost = !is_behind() && runs_lost_edition();
+  if (lost && !behind_)
+    spdlog::error(
+        "the log has carried on without the edition that this replica runs. If no other replica runs the "
+        "right one, delete DIR/edition and start again");
+  behind_ = is_behind() || lost;
 }
 
 void Replica::leave_service() {
@@ -229,6 +234,7 @@ bool Replica::begin_leaving() {
 void Replica::on_offer(const std::string& record) {
   const bool in_touch = context.log->leading() || context.log->has_quorum(context.now, timing::kLease);
   if (dismissed_ || !adopt || (!leaving_ && in_touch)) return;
+  if (!leaving_ && has_ended(record)) return;
   dismissed_ = leaving_;
   adopt(context.now, record);
 }

@@ -63,6 +63,7 @@ class Replica final : public log::Application {
 
   void glean(ProcessId from, const pb::Report& report);
   void on_holdings(ProcessId from, const pb::Holdings& holdings);
+  bool has_ended(const std::string& record) const;
   bool runs_lost_edition() const;
   void add_log_end(pb::Report& report) const;
 

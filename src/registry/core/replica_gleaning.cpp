@@ -40,9 +40,8 @@ void Replica::on_holdings(ProcessId from, const pb::Holdings& holdings) {
   context.gleanings.hear(from, holdings);
   const std::string& record = holdings.edition();
   if (!adopt || leaving_ || !follows(digests_in(record), own_plant.edition)) return;
-  const PlantTime made = made_in(record);
-  if (!keeps_process(record, context.self) || made < start_of_epoch(context.log->epoch()) ||
-      (!context.gleanings.of(from).has_routes && last_restart && made < last_restart())) {
+  if (!keeps_process(record, context.self) || made_in(record) < start_of_epoch(context.log->epoch()) ||
+      (!context.gleanings.of(from).has_routes && has_ended(record))) {
     next_ask_ = context.steady() + kTimeAhead;
     return;
   }
@@ -51,16 +50,19 @@ void Replica::on_holdings(ProcessId from, const pb::Holdings& holdings) {
   gleaned_at_ = context.steady();
 }
 
-// This replica's edition was made in a history that a forced recovery has replaced.
+bool Replica::has_ended(const std::string& record) const {
+  return last_restart && made_in(record) < last_restart();
+}
+
+// The log has carried on without this replica's edition, after a restart or a forced recovery that it missed.
 bool Replica::runs_lost_edition() const {
   const Edition& own = own_plant.edition;
   if (own.number() == 0 || context.same_plant()) return false;
   const std::vector<std::uint64_t> stored = digests_in(context.state.catalog().edition());
-  const bool same_origin = stored.empty() ? context.state.catalog_digest() == own.first_catalog
-                                          : stored.front() == own.digests.front();
-  if (!same_origin) return false;
-  const bool parted = std::ranges::mismatch(stored, own.digests).in1 != stored.end();
-  return parted || own.made < start_of_epoch(context.log->epoch());
+  const bool parted = !stored.empty() && stored.front() == own.digests.front() &&
+                      std::ranges::mismatch(stored, own.digests).in1 != stored.end();
+  return parted || (!gleaned_at_ && own.made < std::max(start_of_epoch(context.log->epoch()),
+                                                        context.sittings.last_active()));
 }
 
 bool Replica::is_gleaning() const {

@@ -17,11 +17,15 @@ std::shared_ptr<const Plant> Editions::latest() const {
 void Editions::offer(std::string record) {
   if (std::exchange(busy_, true)) return;
   const auto built = std::make_shared<Built>();
-  io_.aside([this, built, record = std::move(record)] { *built = build(record); },
-            [this, built](LocalTime now) {
-              busy_ = false;
-              take_up(now, std::move(*built));
-            });
+  io_.aside(
+      [this, built, record = std::move(record)] {
+        // A replica that was off during a restart still offers the edition that this ended.
+        if (!hooks_.last_restart || made_in(record) >= hooks_.last_restart()) *built = build(record);
+      },
+      [this, built](LocalTime now) {
+        busy_ = false;
+        take_up(now, std::move(*built));
+      });
 }
 
 void Editions::adopt(LocalTime now, const std::string& record) { take_up(now, build(record)); }

@@ -1,6 +1,7 @@
 """Hosts with folders of their own, and processes that run without `up`, when not all have the same file."""
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -36,6 +37,10 @@ def on_host(host: str, *names: str, text: str = PLANT) -> str:
 
 def with_cam0(text: str) -> str:
     return text.replace("cam{1..2}", "cam{0..2}")
+
+
+def with_one_replica(text: str) -> str:
+    return re.sub(r', { name = "r[23]"[^}]*}', "", text).replace("r2,r3,", "")
 
 
 class Hosts(unittest.TestCase):
@@ -160,6 +165,7 @@ class MissedChange(Hosts):
         self.up("main")
         self.must("take", "mon1", "cam0")
         self.await_live("mon1", "cam0")
+        wait_until(lambda: self.get("/api/v1/plant/edition").get("behind") == [], "it has joined")
         self.assertIsNone(self.running["in"].poll())
 
     def test_so_does_a_replica_without_which_there_is_no_quorum(self) -> None:
@@ -201,8 +207,26 @@ class Restarts(Hosts):
         self.await_live("mon2", "cam1")
         self.assertEqual(self.edition_of("r1"), 0)
 
+    def test_so_it_does_on_a_replica_that_the_restart_left_out(self) -> None:
+        text = on_host("away", "out", "r3")
+        self.start(text, "main", "away")
+        self.apply(text.replace("mon{1..2}", "mon1"), "--force")
+        wait_until(lambda: b'"mon1"' in (self.folder / "away/edition").read_bytes(), "it is kept")
+        self.stop("main", "away")
+        self.file.write_text(with_one_replica(text))
+        since = self.folder / "main/edition.since"
+        since.unlink(missing_ok=True)
+        self.up("main")
+        self.must("lock", "mon2", "--reason", "on air")
+        wait_until(since.exists, "the host knows of the restart")
+        self.stop("main")
+        self.start(text, "away", "main")
+        self.await_live("mon2", "cam1")
+        wait_until(lambda: self.edition_of("r3") == 0, "r3 has given its edition up")
+        self.assertEqual([lock["destination"] for lock in self.get("/api/v1/locks")], ["mon2"])
+
     def test_a_file_that_renames_the_replicas_is_refused_until_a_log_follows(self) -> None:
-        self.start(PLANT.replace(', { name = "r2" }, { name = "r3" }', "").replace("r2,r3,", ""), "main")
+        self.start(with_one_replica(PLANT), "main")
         self.must("take", "mon2", "cam2")
         self.stop("main")
         self.file.write_text(PLANT.replace("r1", "first"))
