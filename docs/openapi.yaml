@@ -456,8 +456,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [digests, made_ns, recovered_ns, confirmed_ns]
+                required: [name, digests, made_ns, recovered_ns, confirmed_ns]
                 properties:
+                  name: {type: string, description: "The plant's"}
                   digests: {type: array, items: {type: string}, description: "Of each edition's file, from the first"}
                   made_ns: {type: integer}
                   recovered_ns: {type: integer, description: "Of the last forced recovery or restore, up to 5 s early"}

@@ -57,6 +57,22 @@ std::uint64_t add_to_digest(std::uint64_t digest, const toml::node& node) {
   return mix(digest, 0);
 }
 
+// An editor, or a copy between systems, changes these and nothing that the file says.
+std::string with_plain_lines(std::string_view text) {
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  std::string plain;
+  for (const std::string_view line : split(text, '\n')) {
+    if (!line.empty()) plain.append(line) += '\n';
+  }
+  return plain;
+}
+
+std::string read_decoded(const std::filesystem::path& file) {
+  std::optional<std::string> text = decode_text(read_text_file(file));
+  if (!text) throw PlantError(fmt::format("{}: it is not text; save it as UTF-8", file.string()));
+  return *std::move(text);
+}
+
 Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, std::uint64_t seed,
             const Inheritance& inherited) {
   using namespace plant_file;
@@ -99,8 +115,12 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
   set_slot_phases(plant);
 
   std::uint64_t digest = add_to_digest(0, table);
-  for (const auto& [name, content] : text.files) digest = add_to_digest(digest, content);
-  plant.edition = {.text = std::move(text), .seed = seed, .digests = {digest}};
+  std::uint64_t verbatim = digest;
+  for (const auto& [name, content] : text.files) {
+    digest = add_to_digest(digest, with_plain_lines(content));
+    verbatim = add_to_digest(verbatim, content);
+  }
+  plant.edition = {.text = std::move(text), .seed = seed, .digests = {digest}, .verbatim_digest = verbatim};
   for (const auto& [key, value] : table) {
     if (std::ranges::count(kSections, key.str()) == 0)
       plant.edition.settings[std::string(key.str())] = add_to_digest(0, value);
@@ -113,7 +133,7 @@ Plant parse(PlantText text, const std::optional<std::filesystem::path>& folder, 
 const std::string& plant_file::Attachments::read(const std::string& name) const {
   if (const auto found = files.find(name); found != files.end()) return found->second;
   if (!folder) throw PlantError(fmt::format("{}: it did not come with the plant file", name));
-  std::string content = read_text_file(*folder / name);
+  std::string content = read_decoded(*folder / name);
   return files[name] = std::move(content);
 }
 
@@ -126,10 +146,8 @@ Plant parse_plant(const PlantText& text, std::uint64_t seed, const Inheritance& 
   return parse(text, std::nullopt, seed, inherited);
 }
 
-Plant load_plant(const std::filesystem::path& file, std::uint64_t seed) {
-  const auto text = decode_text(read_text_file(file));
-  if (!text) throw PlantError(fmt::format("{}: it is not text; save it as UTF-8", file.string()));
-  return parse_plant(*text, file.string(), seed);
+Plant load_plant(const std::filesystem::path& file, std::uint64_t seed, const std::string& name) {
+  return parse({file.string(), read_decoded(file)}, file.parent_path(), seed, {name});
 }
 
 // It is opened once and read to its end, since another process may be putting a new file in its place.

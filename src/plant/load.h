@@ -16,7 +16,9 @@ struct PlantError : std::runtime_error {
 
 // `seed` draws the values that the file gives as limits, such as each clock's drift.
 Plant parse_plant(std::string_view toml, std::string_view file_name = "plant", std::uint64_t seed = 0);
-Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0);
+
+// A plant whose file gives no name is called `name`, or else after the file.
+Plant load_plant(const std::filesystem::path& file, std::uint64_t seed = 0, const std::string& name = {});
 
 // What a later edition takes over from the running plant.
 struct Inheritance {

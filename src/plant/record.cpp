@@ -152,6 +152,7 @@ std::string record_of(const Plant& plant) {
   if (plant.edition.number() > 0) return plant.edition.record;
   Record record = with_text(plant.edition.text);
   record.add_digests(plant.edition.digests.at(0));
+  record.set_name(plant.name);
   return record.SerializeAsString();
 }
 
@@ -162,7 +163,8 @@ std::shared_ptr<Plant> read_record(std::string_view bytes, std::uint64_t seed) {
   for (const Record::File& file : record.files()) text.files[file.name()] = file.content();
 
   const bool later = record.digests_size() > 1;
-  auto plant = std::make_shared<Plant>(later ? later_edition(record, text, seed) : parse_plant(text, seed));
+  auto plant = std::make_shared<Plant>(later ? later_edition(record, text, seed)
+                                             : parse_plant(text, seed, {record.name()}));
   if (later) plant->edition.record = bytes;
   plant->edition.owner = plant;
   return plant;
@@ -171,6 +173,11 @@ std::shared_ptr<Plant> read_record(std::string_view bytes, std::uint64_t seed) {
 std::vector<std::uint64_t> digests_in(std::string_view bytes) {
   const Record record = parsed_or_empty(bytes);
   return {record.digests().begin(), record.digests().end()};
+}
+
+std::string name_in(std::string_view bytes) {
+  const Record record = parsed_or_empty(bytes);
+  return record.name().empty() ? std::filesystem::path(record.file_name()).stem().string() : record.name();
 }
 
 PlantTime made_in(std::string_view bytes) { return PlantTime{Nanos{parsed_or_empty(bytes).made()}}; }

@@ -30,6 +30,8 @@ std::shared_ptr<Plant> read_record(std::string_view record, std::uint64_t seed);
 // As Edition::digests. Empty if it is not a record.
 std::vector<std::uint64_t> digests_in(std::string_view record);
 
+std::string name_in(std::string_view bytes);  // the plant's, if its file gives none
+
 // Of a later edition.
 PlantTime made_in(std::string_view record);
 bool keeps_process(std::string_view record, ProcessId process);

@@ -124,6 +124,25 @@ TEST(Load, ReadsAFileThatNotepadSavedAsAnsi) {
   std::filesystem::remove(file);
 }
 
+TEST(Load, AnSdpFileIsTheSameHoweverItWasSaved) {
+  const std::string stem = testing::TempDir() + std::to_string(getpid()) + "-saved";
+  std::ofstream(stem + ".toml") << "registry = [{ name = 'reg' }]\nnode = [{ name = 'in' }]\n"
+                                << "source = [{ name = 'a', node = 'in', audio.sdp = '" << stem << ".sdp' }]";
+  const auto edition_with = [&](const std::string& start, const std::string& name, const std::string& end) {
+    std::ofstream(stem + ".sdp") << start << "v=0" << end << "s=" << name << end << "c=IN IP4 127.0.0.1"
+                                 << end << "m=audio 5006 RTP/AVP 97" << end << "a=rtpmap:97 L24/48000/2"
+                                 << end;
+    return load_plant(stem + ".toml").edition;
+  };
+  const Edition plain = edition_with("", "Régie", "\n");
+  EXPECT_EQ(plain.verbatim_digest, plain.digests.at(0));
+  EXPECT_EQ(edition_with("", "Régie", "\r\n").digests, plain.digests);
+  EXPECT_EQ(edition_with("\xEF\xBB\xBF", "Régie", " \r\n").digests, plain.digests);
+  EXPECT_EQ(edition_with("", "R\351gie", "\n").text.files, plain.text.files);
+  EXPECT_NE(edition_with("", "Studio", "\n").digests, plain.digests);
+  for (const char* ending : {".toml", ".sdp"}) std::filesystem::remove(stem + ending);
+}
+
 TEST(Load, ReadsOneWholeFileWhileAnotherIsPutInItsPlace) {
   const std::string file = testing::TempDir() + std::to_string(getpid()) + "-replaced";
   const std::array texts{std::string(100, 'a'), std::string(50'000, 'b')};

@@ -142,7 +142,8 @@ void check_certificate(const security::Credentials& credentials, const Process& 
 http::Access access_as(Rank rank, const Credentials& credentials) {
   if (!credentials) return {};
   return {.authority_file = credentials->authority_file(),
-          .current_token = std::bind_front(&security::Credentials::token, *credentials, rank)};
+          .current_token = std::bind_front(&security::Credentials::token, *credentials, rank),
+          .within_plant = true};
 }
 
 http::PlainAccess plain_access(security::Credentials credentials) {

@@ -47,12 +47,12 @@ void keep_edition(const fs::path& dir, const Plant& plant, bool replace) {
     const std::vector<std::uint64_t> kept = digests_in(read_kept_edition(dir));
     if (kept == plant.edition.digests || follows(kept, plant.edition)) return;
   }
-  security::write_durably(edition_path(dir), record_of(plant), fs::perms{0644});
+  security::write_durably(edition_path(dir), record_of(plant), fs::perms{0644}, dir);
 }
 
 void keep_restart(const fs::path& dir, PlantTime time) {
   const Descriptor lock = lock_edition(dir);
-  security::write_durably(restart_path(dir), fmt::format("{}\n", epoch_ns(time)), fs::perms{0644});
+  security::write_durably(restart_path(dir), fmt::format("{}\n", epoch_ns(time)), fs::perms{0644}, dir);
 }
 
 std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
@@ -63,14 +63,15 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   }
   if (options.as_kept && !kept.empty()) return read_record(kept, options.seed);
 
-  auto file = std::make_shared<Plant>(load_plant(options.plant_file, options.seed));
+  auto file = std::make_shared<Plant>(load_plant(options.plant_file, options.seed, name_in(kept)));
+  const std::array own{file->edition.digests.front(), file->edition.verbatim_digest};
   const auto includes_file = [&](const std::string& record) {
     const std::vector<std::uint64_t> digests = digests_in(record);
-    return digests.size() > 1 && std::ranges::count(digests, file->edition.digests.front()) != 0;
+    return digests.size() > 1 && std::ranges::find_first_of(digests, own) != digests.end();
   };
   const auto resume = [&](const std::string& record) {
     std::shared_ptr<Plant> plant = read_record(record, options.seed);
-    plant->edition.started_with = file->edition.digests.front();
+    plant->edition.started_with = std::ranges::count(plant->edition.digests, own[1]) != 0 ? own[1] : own[0];
     return plant;
   };
   if (includes_file(kept)) return resume(kept);
@@ -80,8 +81,7 @@ std::shared_ptr<Plant> starting_edition(const PlantOptions& options, bool ask) {
   if (!options.join.empty()) {
     const std::string record =
         ask_for_record(options.join, access_as(security::Rank::admin, credentials), kTimeToJoin);
-    if (includes_file(record)) return resume(record);
-    if (digests_in(record) == file->edition.digests) return file;
+    if (includes_file(record) || digests_in(record) == file->edition.digests) return resume(record);
     throw PlantError(
         record.empty()
             ? fmt::format("cannot join: no replica at {} answered and took these credentials", options.join)
@@ -135,11 +135,12 @@ std::string vet_edition(const Plant& running, const Plant& next, ProcessId self,
   for (const ProcessId id : present(next.processes)) {
     const Process& process = next.processes[id];
     const bool added = id >= running.processes.size();
-    if (process.host == next.processes[self].host && process.address == next.processes[self].address)
+    if (runtime::share_host(process, next.processes[self]))
       runtime::check_ports_free(next, layout, id, added ? 0 : before.set_count(id));
     if (added && credentials && process.host == next.processes[self].host)
       check_certificate(*credentials, process);
   }
+  runtime::check_input_ports(running, next, layout, self);
   return {};
 } catch (const std::exception& error) {
   return error.what();

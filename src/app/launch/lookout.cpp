@@ -27,7 +27,9 @@ std::optional<Lineage> ask_for_lineage(const std::string& url, const http::Acces
   const auto body = fetch(url, api::kLineagePath, access, kTimeToAnswer);
   if (!body) return std::nullopt;
   const auto time = [&](const char* key) { return PlantTime{Nanos{body->at(key).as_int64()}}; };
-  Lineage lineage{.made = time("made_ns"), .recovered = time("recovered_ns")};
+  Lineage lineage{.made = time("made_ns"),
+                  .recovered = time("recovered_ns"),
+                  .name = value_to<std::string>(body->at("name"))};
   for (const boost::json::value& digest : body->at("digests").as_array())
     lineage.digests.push_back(std::stoull(value_to<std::string>(digest), nullptr, 16));
   if (!body->at("confirmed_ns").is_null()) lineage.confirmed = time("confirmed_ns");
@@ -43,7 +45,8 @@ bool is_on_course(const Edition& own, const Lineage& theirs) {
 }  // namespace
 
 bool must_move(const Standing& own, const Lineage& theirs) {
-  if (is_on_course(own.edition, theirs)) return false;
+  // A plant may be named after its file, which hosts may have under different names. NMOS ids come from it.
+  if (is_on_course(own.edition, theirs)) return theirs.confirmed && !own.joined && theirs.name != own.name;
   const bool same_origin = theirs.digests.front() == own.edition.digests.front();
   const bool has_run_file = std::ranges::count(theirs.digests, own.file) != 0;
   // It was changed while this host was away, and a quorum may need this host's replica.
@@ -83,7 +86,7 @@ void Lookout::note_joined(const Standing& own, const Lineage& theirs) {
 
 std::string Lookout::look(const Plant& running, bool starting) {
   const runtime::PortLayout layout(running, options_.base_port);
-  const Standing own{running.edition, file_, last_restart(options_.dir), joined_};
+  const Standing own{running.edition, file_, last_restart(options_.dir), joined_, running.name};
   const auto is_wanted = [&](const Lineage& theirs) {
     return must_move(own, theirs) || (starting && follows(theirs.digests, own.edition) &&
                                       (theirs.confirmed || theirs.made > own.last_restart));

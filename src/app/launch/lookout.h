@@ -13,6 +13,7 @@ struct Lineage {
   PlantTime made;
   PlantTime recovered;                 // by force, or restored, when that last happened
   std::optional<PlantTime> confirmed;  // by a quorum
+  std::string name;
 };
 
 // What this host runs, and knows.
@@ -21,6 +22,7 @@ struct Standing {
   std::uint64_t file = 0;  // the digest of the one that it was started with
   PlantTime last_restart;
   bool joined = false;  // a quorum has confirmed its edition since it started, so it may be on air
+  std::string name;
 };
 
 // Whether the host must start again, on the replica's edition.

@@ -230,15 +230,13 @@ bool run_until_stopped(ProcessOptions options, Origin& origin) {
       .last_restart = [&] { return last_restart(options.plant.dir); },
       .vet = [&](const Plant& now,
                  const Plant& next) { return vet_edition(now, next, self, options.plant); }};
-  const RunningRole role =
-      start_role(plant, self, loop, loop.now(),
-                 {.storage = disk ? &*disk : nullptr,
-                  .test_signal = options.plant.test_signal,
-                  .url_of = url_of,
-                  .authority_file = credentials ? credentials->authority_file() : "",
-                  .operator_token = access_as(security::Rank::operator_, credentials).current_token,
-                  .web_context = &worker.context(),
-                  .hooks = hooks});
+  const RunningRole role = start_role(plant, self, loop, loop.now(),
+                                      {.storage = disk ? &*disk : nullptr,
+                                       .test_signal = options.plant.test_signal,
+                                       .url_of = url_of,
+                                       .as_operator = access_as(security::Rank::operator_, credentials),
+                                       .web_context = &worker.context(),
+                                       .hooks = hooks});
   running = &role;
 
   http::ServerOptions where{options.name, plant.processes[self].address,

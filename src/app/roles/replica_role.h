@@ -12,8 +12,7 @@ class ReplicaRole final : public Station {
   ReplicaRole(const Plant& plant, ProcessId self, Io& io, const RoleOptions& options, LocalTime now)
       : Station(plant, self, io, now),
         registry_(plant, self, io, clock(), paths(), *options.storage, now),
-        registrar_(registry_, now, options.url_of,
-                   {.authority_file = options.authority_file, .current_token = options.operator_token}) {
+        registrar_(registry_, now, options.url_of, options.as_operator) {
     registry_.watch_stalls(stalls());
   }
 

@@ -6,6 +6,7 @@
 #include "base/io/io.h"
 #include "base/io/web.h"
 #include "web/editions/editions.h"
+#include "web/http/client.h"
 
 namespace fabric {
 
@@ -21,8 +22,7 @@ struct RoleOptions {
   std::function<std::string(ProcessId)> url_of = [](ProcessId) { return "http://127.0.0.1:80"; };
 
   // In a plant with credentials: what a replica needs to call the nodes' web servers.
-  std::string authority_file;
-  std::function<std::string()> operator_token;
+  http::Access as_operator;
 
   // Of the one thread that calls `web`. A node without it, as in a simulation, serves no NMOS.
   boost::asio::io_context* web_context = nullptr;

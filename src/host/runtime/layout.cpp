@@ -10,8 +10,10 @@
 
 #include "host/runtime/address.h"
 #include "host/runtime/system.h"
+#include "plant/describe.h"
 #include "plant/networks.h"
 #include "plant/record.h"
+#include "plant/units.h"
 
 namespace fabric::runtime {
 namespace {
@@ -37,6 +39,38 @@ bool all_free(const Plant& plant, const PortLayout& layout) try {
   return true;
 } catch (const std::system_error&) {
   return false;
+}
+
+struct InputPort {
+  std::string host;
+  std::uint16_t port = 0;
+  std::string address;
+
+  auto operator<=>(const InputPort&) const = default;
+};
+
+// With RTCP's. A group's port is shared.
+std::map<InputPort, FlowId> input_ports(const Plant& plant) {
+  std::map<InputPort, FlowId> ports;
+  for (const FlowId id : present(plant.flows)) {
+    const Flow& flow = plant.flows[id];
+    for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
+      if (!leg || is_multicast(leg->address)) continue;
+      for (const std::uint16_t port : {leg->port, static_cast<std::uint16_t>(leg->port + 1)})
+        ports[{plant.processes[flow.node].host, port, leg->address}] = id;
+    }
+  }
+  return ports;
+}
+
+std::set<std::string> addresses_of(const Process& process) {
+  std::set<std::string> addresses{process.address};
+  for (const Plane plane : kPlanes) addresses.insert(interface_in(process, plane).address);
+  return addresses;
+}
+
+bool overlap(const std::string& address, const std::string& other) {
+  return address == other || address == "0.0.0.0" || other == "0.0.0.0";
 }
 
 // A claim is a socket with an abstract name, which only one process can hold and which goes when it ends.
@@ -90,13 +124,36 @@ void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId pr
   for (const std::uint16_t port : {layout.http_port(process), layout.control_port(process)}) {
     if (sets_held == 0) try_port(SOCK_STREAM, {user.address, port}, user.name);
   }
-  std::set<std::string> addresses{user.address};
-  for (const Plane plane : kPlanes) addresses.insert(interface_in(user, plane).address);
-  for (const std::string& address : addresses) {
+  for (const std::string& address : addresses_of(user)) {
     for (std::size_t i = sets_held * kChannels; i < layout.set_count(process) * kChannels; ++i) {
       const std::uint16_t port = layout.udp_port(process, i / kChannels, static_cast<Traffic>(i % kChannels));
       try_port(SOCK_DGRAM, {address, port}, user.name, address != user.address);
     }
+  }
+}
+
+void check_input_ports(const Plant& running, const Plant& next, const PortLayout& layout, ProcessId self) {
+  std::map<std::uint16_t, ProcessId> owners;
+  for (const ProcessId id : present(next.processes)) {
+    for (std::size_t i = 0; i < layout.set_count(id) * kChannels; ++i)
+      owners[layout.udp_port(id, i / kChannels, static_cast<Traffic>(i % kChannels))] = id;
+  }
+  const std::map<InputPort, FlowId> held = input_ports(running);
+  for (const auto& [input, flow] : input_ports(next)) {
+    const auto overlaps = std::bind_front(overlap, input.address);
+    if (const auto owner = owners.find(input.port); owner != owners.end()) {
+      const Process& process = next.processes[owner->second];
+      if (process.host == input.host && std::ranges::any_of(addresses_of(process), overlaps)) {
+        throw std::invalid_argument(
+            fmt::format("{} cannot listen on UDP port {}, which is for the links of \"{}\"",
+                        describe_flow(next, flow), input.port, process.name));
+      }
+    }
+    const auto before = held.lower_bound({input.host, input.port});
+    const bool is_held =
+        before != held.end() && before->first.host == input.host && before->first.port == input.port;
+    if (!is_held && share_host(next.processes[next.flows[flow].node], next.processes[self]))
+      try_port(SOCK_DGRAM, {input.address, input.port}, describe_flow(next, flow), 1);
   }
 }
 

@@ -43,6 +43,14 @@ class PortLayout {
 void check_ports_free(const Plant& plant, const PortLayout& layout, ProcessId process,
                       std::size_t sets_held = 0);
 
+inline bool share_host(const Process& a, const Process& b) {
+  return a.host == b.host && a.address == b.address;
+}
+
+// Throws, naming the port, if a plain RTP input of `next` would have one of the plant's own. Or, on the host
+// of `self`, one that another program has.
+void check_input_ports(const Plant& running, const Plant& next, const PortLayout& layout, ProcessId self);
+
 // A base from which the plant's ports are all free, for tests and drills. No other caller on this host is
 // given any of them until this process ends, so they stay free while a plant starts or restarts.
 std::uint16_t find_base_port(const Plant& plant);

@@ -6,8 +6,9 @@
 
 namespace fabric::security {
 
-// Throws std::system_error, and then leaves the old file.
+// It gets the owner and group of `model`, if that exists. Throws std::system_error, and then leaves the old
+// file.
 void write_durably(const std::filesystem::path& file, std::string_view text,
-                   std::filesystem::perms permissions);
+                   std::filesystem::perms permissions, const std::filesystem::path& model);
 
 }  // namespace fabric::security

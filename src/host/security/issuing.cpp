@@ -30,10 +30,14 @@ std::string text_in(const fs::path& file) {
   return text.str();
 }
 
-// A file that is replaced keeps its permissions.
+// The processes must be able to read it, whoever runs this. So a file that is replaced keeps its owner and
+// permissions, and a new one gets those of a secret that they read.
 void write_private(const fs::path& file, const std::string& text) {
+  const fs::path model =
+      exists(file) || file.filename() == kAuthorityKey ? file : file.parent_path() / kLinkKey;
   write_durably(file, text,
-                exists(file) ? status(file).permissions() : fs::perms::owner_read | fs::perms::owner_write);
+                exists(model) ? status(model).permissions() : fs::perms::owner_read | fs::perms::owner_write,
+                model);
 }
 
 }  // namespace

@@ -76,13 +76,17 @@ void demand_certificate(ssl::context& tls, const std::filesystem::path& authorit
   SSL_CTX_set_cert_verify_callback(tls.native_handle(), verify, &files);
 }
 
+void accept_any_date(ssl::context& tls) {
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(tls.native_handle()), X509_V_FLAG_NO_CHECK_TIME);
+}
+
 }  // namespace
 
 Tls control_tls(const Credentials& credentials) {
   Tls tls = from_version(TLS1_3_VERSION);
   identify(*tls, credentials);
   demand_certificate(*tls, credentials.authority_file());
-  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(tls->native_handle()), X509_V_FLAG_NO_CHECK_TIME);
+  accept_any_date(*tls);
   return tls;
 }
 
@@ -92,9 +96,10 @@ Tls web_server_tls(const Credentials& credentials) {
   return tls;
 }
 
-Tls web_client_tls(const std::filesystem::path& authority_file) {
+Tls web_client_tls(const std::filesystem::path& authority_file, bool ignore_dates) {
   Tls tls = from_version(TLS1_2_VERSION);
   demand_certificate(*tls, authority_file);
+  if (ignore_dates) accept_any_date(*tls);
   return tls;
 }
 

@@ -26,7 +26,7 @@ Tls control_tls(const Credentials& credentials);
 Tls web_server_tls(const Credentials& credentials);
 
 // Trusts only `authority_file`, or the system's authorities if that is empty.
-Tls web_client_tls(const std::filesystem::path& authority_file);
+Tls web_client_tls(const std::filesystem::path& authority_file, bool ignore_dates = false);
 
 // A number that changes whenever the trusted authorities do.
 std::uint64_t trust_version(const Tls& tls);

@@ -15,6 +15,8 @@ namespace {
 // Even the smallest usual socket buffer holds this much and a tick, in packets of 125 us.
 constexpr Nanos kLongestUnread = 15ms;
 
+constexpr Nanos kPortRetry = 1s;
+
 Binding stated_binding(const Plant& plant, const Flow& flow) {
   Binding binding;
   for (const std::optional<EdgeAddress>& leg : {flow.input, flow.second_input}) {
@@ -29,7 +31,8 @@ Binding stated_binding(const Plant& plant, const Flow& flow) {
 }  // namespace
 
 Inputs::Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts) : io_(io), counts_(counts) {
-  for (const FlowId id : plant.processes[self].flows) add(plant, id);
+  for (const FlowId id : plant.processes[self].flows)
+    plant.edition.number() == 0 ? add(plant, id) : add_or_await(plant, id);
 }
 
 void Inputs::take_edition(const Plant& plant, ProcessId self) {
@@ -38,13 +41,32 @@ void Inputs::take_edition(const Plant& plant, ProcessId self) {
   }
   std::erase_if(flows_, [&](const auto& each) { return plant.flows[each.first].removed; });
   std::erase_if(sources_, [&](const auto& each) { return plant.sources[each.first].removed; });
-  for (const FlowId id : plant.processes[self].flows) {
+  awaited_.clear();
+  for (const FlowId id : plant.processes[self].flows) add_or_await(plant, id);
+}
+
+void Inputs::add_or_await(const Plant& plant, FlowId id) try {
+  add(plant, id);
+} catch (const std::system_error& error) {
+  spdlog::error("{} has no input: {}", describe_flow(plant, id), error.what());
+  if (!plant.flows[id].spare)
+    awaited_.try_emplace(id, plant.flows[id], stated_binding(plant, plant.flows[id]));
+}
+
+// One that lacks only its RTCP port plays meanwhile, and is not disturbed until that is free.
+void Inputs::open_awaited() {
+  std::erase_if(awaited_, [&](const auto& each) {
+    const auto& [flow, binding] = each.second;
+    Binding rtcp = binding;
+    for (LegAddress& leg : rtcp) ++leg.port.port;
     try {
-      add(plant, id);
-    } catch (const std::system_error& error) {
-      spdlog::error("{} has no input: {}", describe_flow(plant, id), error.what());
+      probe(rtcp);
+      open(flows_.at(each.first), flow, binding);
+      return true;
+    } catch (const std::system_error&) {
+      return false;
     }
-  }
+  });
 }
 
 void Inputs::add(const Plant& plant, FlowId id) {
@@ -143,6 +165,10 @@ void Inputs::find_patient() {
 }
 
 void Inputs::read_due(PlantTime now) {
+  if (!awaited_.empty() && std::chrono::abs(now - tried_at_) >= kPortRetry) {
+    tried_at_ = now;
+    open_awaited();
+  }
   if (std::exchange(rebound_, false)) find_patient();
   for (const Foreign* foreign : patient_) prefetch<true>(foreign->stream, sizeof(ForeignStream));
   for (const Foreign* foreign : patient_) foreign->stream->buffer().expect_fetch();

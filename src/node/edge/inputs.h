@@ -15,11 +15,11 @@ namespace fabric::edge {
 
 class Inputs {
  public:
-  // Opens the ports that the plant file names, and throws if one cannot be had.
+  // Opens the ports that the plant file names. In a first edition it throws if one cannot be had.
   Inputs(const Plant& plant, ProcessId self, Io& io, Counts& counts);
 
-  // An added flow whose port cannot be had is absent, since the node has others to go on with. A flow whose
-  // address, payload type or input buffer has changed starts again.
+  // An added flow whose port cannot be had is absent until it can, since the node has others to go on with. A
+  // flow whose address, payload type or input buffer has changed starts again.
   void take_edition(const Plant& plant, ProcessId self);
 
   // Null unless the flow is a foreign stream on this node.
@@ -58,6 +58,8 @@ class Inputs {
   };
 
   void add(const Plant& plant, FlowId id);
+  void add_or_await(const Plant& plant, FlowId id);
+  void open_awaited();
   void open(Foreign& foreign, const Flow& flow, const Binding& binding);
   EdgeSocket listen(const EdgePort& port, Listener listener);
   void unbind(Foreign& foreign);
@@ -70,7 +72,9 @@ class Inputs {
   std::map<FlowId, Foreign> flows_;
   std::map<EdgePort, EdgeSocket> sockets_;  // streams with different payload types may share one
   boost::container::flat_multimap<EdgeSocket, Listener> listeners_;
-  std::vector<Foreign*> patient_;  // audio that shares no socket
+  std::vector<Foreign*> patient_;                       // audio that shares no socket
+  std::map<FlowId, std::pair<Flow, Binding>> awaited_;  // until their ports are free
+  PlantTime tried_at_;
   bool rebound_ = false;
   std::int64_t starts_ = 0;
 };

@@ -138,10 +138,10 @@ web::Response write_file(const Plant& plant) {
 }
 
 // `confirmed_at` is unset unless a quorum confirms that this is the edition in the log.
-web::Response write_lineage(const Edition& edition, std::uint64_t epoch,
-                            std::optional<PlantTime> confirmed_at) {
+web::Response write_lineage(const Plant& plant, std::uint64_t epoch, std::optional<PlantTime> confirmed_at) {
+  const Edition& edition = plant.edition;
   JsonText json;
-  json.open('{').key("digests").open('[');
+  json.open('{').key("name").text(plant.name).key("digests").open('[');
   for (const std::uint64_t digest : edition.digests) json.plain(fmt::format("{:016x}", digest));
   json.close(']').key("made_ns").number(epoch_ns(edition.made));
   json.key("recovered_ns").number(epoch_ns(registry::start_of_epoch(epoch))).key("confirmed_ns");
@@ -155,7 +155,7 @@ void show_lineage(const Front& front, const Call& /*call*/, const web::Reply& re
     const registry::Context& context = front.registry.wake(now);
     const auto answer = [&context, reply](bool confirmed) {
       confirmed = confirmed && !registry::nodes_are_estranged(context);
-      reply(web::Ready{write_lineage(context.plant.edition, context.log->epoch(),
+      reply(web::Ready{write_lineage(context.plant, context.log->epoch(),
                                      confirmed ? std::optional(context.time()) : std::nullopt)});
     };
     context.in_service() && context.log->has_quorum(now, timing::kLease) ? front.registry.confirm(answer)

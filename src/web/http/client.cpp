@@ -46,7 +46,8 @@ struct Client::Origin {
 
   Origin(asio::io_context& context, const boost::urls::url_view& url, const Access& access)
       : context(context),
-        tls(url.scheme() == "https" ? security::web_client_tls(access.authority_file) : nullptr),
+        tls(url.scheme() == "https" ? security::web_client_tls(access.authority_file, access.within_plant)
+                                    : nullptr),
         token(access.current_token ? access.current_token : [fixed = access.token] { return fixed; }),
         may_send(access.may_send),
         reply_bytes(access.reply_bytes),

@@ -30,6 +30,8 @@ struct Access {
   std::size_t reply_bytes = 256 << 20;   // a longer body is an error
   std::function<std::string()> current_token;  // in place of `token`, for one that may be replaced
   std::function<bool()> may_send;              // if set, it is asked just before each request leaves
+  bool within_plant =
+      false;  // from one of its own processes, which carry on after its certificate has lapsed
 };
 
 // For a server that is not the plant's own.

@@ -1,8 +1,12 @@
 #include "host/security/credentials.h"
 
+#include <openssl/pem.h>
+#include <sys/stat.h>
+
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/beast/core/detail/base64.hpp>
 
+#include "host/security/pem.h"
 #include "tests/app/launch/plant_fixture.h"
 
 namespace fabric {
@@ -39,6 +43,37 @@ TEST_F(Credentials, AreNeitherOverwrittenNorUsedFromAnOpenFolder) {
   fs::permissions(secrets, fs::perms::others_exec, fs::perm_options::add);
   EXPECT_EQ(finish(up({"--credentials", secrets})), 1);
   EXPECT_THAT(output(), HasSubstr("chmod 700"));
+}
+
+TEST_F(Credentials, StayTheirOwnersWhenRootChangesThem) {
+  constexpr uid_t kService = 4321;
+  fs::remove(secrets / "replaced-tokens.txt");
+  for (const auto& file : fs::directory_iterator(secrets)) {
+    if (chown(file.path().c_str(), kService, kService) != 0) GTEST_SKIP() << "only root can give files away";
+  }
+  ASSERT_EQ(
+      finish(start({"credentials", plant_file, secrets, "--replace", "operator", "--renew", "--revoke"})), 0);
+  for (const auto& file : fs::directory_iterator(secrets)) {
+    struct stat status {};
+    stat(file.path().c_str(), &status);
+    EXPECT_EQ(std::pair(status.st_uid, status.st_gid), std::pair(kService, kService)) << file;
+  }
+}
+
+TEST_F(Credentials, APlantStartsAndPlaysWithACertificateThatHasLapsed) {
+  const security::KeyPair authority =
+      security::read_key_pair(secrets / "authority.pem", secrets / "authority.key");
+  const security::KeyPair own = security::read_key_pair(secrets / "plant.pem", secrets / "plant.key");
+  X509_gmtime_adj(X509_getm_notAfter(own.certificate()), -3600);
+  X509_sign(own.certificate(), authority.key.get(), EVP_sha256());
+  PEM_write_bio_X509(security::own(BIO_new_file((secrets / "plant.pem").c_str(), "w"), BIO_free_all).get(),
+                     own.certificate());
+
+  play({"--credentials", secrets});
+  act_as("operator");
+  EXPECT_EQ(ask("reg1", {"GET", "/metrics"}).status, 0);
+  access.within_plant = true;
+  EXPECT_TRUE(switches_to("cam2"));
 }
 
 TEST_F(Credentials, EachTokenMayDoWhatItsRankAllows) {

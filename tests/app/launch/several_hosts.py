@@ -238,6 +238,56 @@ class Restarts(Hosts):
         self.await_live("mon2", "cam2")
 
 
+class Names(Hosts):
+    def senders(self) -> Any:
+        wait_until(lambda: self.get("/x-nmos/node/v1.3/senders", "in"), "the node lists its senders")
+        return sorted(each["id"] for each in self.get("/x-nmos/node/v1.3/senders", "in"))
+
+    def test_a_plant_keeps_its_nmos_ids_when_its_file_is_renamed(self) -> None:
+        text = on_host("away", "in").replace('name = "show"', "")
+        self.start(text, "main", "away")
+        ids = self.senders()
+        self.stop("main", "away")
+        shutil.rmtree(self.folder / "away")  # a new machine, which has only the renamed file
+        self.file = self.file.rename(self.folder / "monday.toml")
+        self.up("away")
+        wait_until(lambda: self.answers("in"), "it has started on the file")
+        self.up("main")
+        wait_until(lambda: "starts again" in self.said("away"), "it has learnt the plant's name")
+        self.await_live("mon1", "cam1")
+        wait_until(lambda: self.senders() == ids, "it has the ids that it had")
+
+
+class InputPorts(Hosts):
+    def setUp(self) -> None:
+        super().setUp()
+        self.taken = self.port + 60
+        self.squatter = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        self.squatter.bind(("127.0.0.1", self.taken))
+
+    def with_input(self, text: str, port: int) -> str:
+        return text.replace("source = [", f'source = [{{ name = "mic", node = "in", audio.input = {port} }}, ')
+
+    def test_a_change_is_refused_if_an_input_cannot_have_its_port(self) -> None:
+        self.start(PLANT, "main")
+        for port, cause in ((self.taken, "in use"), (self.taken - 1, "in use"), (self.port + 9, '"hub"')):
+            self.file.write_text(self.with_input(PLANT, port))
+            wait_until(lambda: cause in self.fabric("apply", str(self.file)).stdout, "it is refused")
+        self.assertEqual(self.edition_of("r1"), 0)
+
+    def test_a_node_on_another_host_starts_without_the_port_and_takes_it_when_it_can(self) -> None:
+        text = on_host("away", "in")
+        self.start(text, "main", "away")
+        self.apply(self.with_input(text, self.taken))
+        wait_until(lambda: b'"mic"' in (self.folder / "away/edition").read_bytes(), "it is kept")
+        self.stop("away")
+        self.up("away")
+        self.listed("away")
+        self.squatter.close()
+        bound = f"0100007F:{self.taken:04X}"
+        wait_until(lambda: bound in Path("/proc/net/udp").read_text(), "the node listens")
+
+
 class Supervising(Hosts):
     def test_a_host_that_waits_for_another_outlives_the_end_of_a_process(self) -> None:
         text = PLANT.replace('{ name = "out" }]', '{ name = "out" }, { name = "booth", host = "off" }]')
