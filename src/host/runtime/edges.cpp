@@ -66,6 +66,7 @@ EdgeSocket Edges::listen(const EdgePort& at) {
   checked(epoll_ctl(readable_.get(), EPOLL_CTL_ADD, socket.descriptor(), &event), "cannot watch a socket");
   socket.receive_batches();
   if (!batch_) batch_.emplace(kMaxReceiveBytes);
+  if (address.multicast()) groups_[next_] = at;
   if (error != 0) unjoined_[next_] = at;
   // A group may be joined on each plane, and from more than one sender.
   const std::uint64_t sender = at.source.empty() ? 0 : ntohl(Address(at.source, 0).host()) & 0x7FFF;
@@ -95,6 +96,7 @@ void Edges::close(EdgeSocket socket) {
   leave(socket, true);  // closing would not do that while another process has it open
   closed_overflows_ += sockets_.at(socket).overflows();
   sockets_.erase(socket);
+  groups_.erase(socket);
   unjoined_.erase(socket);
   named_.erase(names_.extract(socket).mapped());
 }
@@ -149,12 +151,23 @@ void Edges::tend(TrueTime now) {
   std::erase_if(unjoined_, [&](const auto& each) { return join(sockets_.at(each.first), each.second) == 0; });
 }
 
-bool Edges::sends_afar() const {
-  const auto afar = [&](Plane plane) {
-    return !Address(interface_in(process_, plane).address, 0).loopback();
-  };
-  return !senders_.empty() && std::ranges::any_of(kPlanes, afar);
+// A socket belongs to a group on one interface, even if it is bound to none.
+void Edges::follow_interface(Plane plane) {
+  for (auto& [id, sender] : senders_) {
+    for (Outlet& outlet : sender) outlet.follow_interface();
+  }
+  for (auto& [id, socket] : sockets_) {
+    const auto group = groups_.find(id);
+    if (group != groups_.end() ? group->second.plane != plane : !socket.has_lost_interface()) continue;
+    epoll_event event{EPOLLIN, {.u32 = id}};
+    const bool watched = epoll_ctl(readable_.get(), EPOLL_CTL_MOD, socket.descriptor(), &event) == 0;
+    socket.reopen();
+    if (watched) leave(id, false);
+    if (group != groups_.end() && join(socket, group->second) != 0) unjoined_.insert(*group);
+  }
 }
+
+bool Edges::sends_afar() const { return !senders_.empty() && reaches_afar(process_); }
 
 void Edges::note_unresolved(std::vector<std::uint32_t> hosts) {
   switched_off_.clear();

@@ -49,6 +49,9 @@ class Edges {
   bool sends_afar() const;
   void note_unresolved(std::vector<std::uint32_t> hosts);
 
+  // Once the plane's address has come to an interface, which may be a new one.
+  void follow_interface(Plane plane);
+
   // Of a socket that listens: the same in any process that has it.
   std::uint64_t name_of(EdgeSocket socket) const { return names_.at(socket); }
   std::optional<EdgeSocket> socket_named(std::uint64_t name) const;
@@ -66,6 +69,7 @@ class Edges {
   boost::container::flat_map<EdgeSocket, Sender> senders_;
   std::map<EdgeSocket, std::uint64_t> names_;
   std::map<std::uint64_t, EdgeSocket> named_;
+  std::map<EdgeSocket, EdgePort> groups_;
   std::map<EdgeSocket, EdgePort> unjoined_;  // until the host has their plane's address
   std::vector<std::uint32_t> unresolved_;    // at the last look
   std::vector<std::uint32_t> switched_off_;  // at the last two, since any host takes a moment to answer

@@ -1,11 +1,14 @@
 #include "host/runtime/host_network.h"
 
+#include <ifaddrs.h>
+#include <net/if.h>
 #include <net/if_arp.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <fstream>
 #include <limits>
+#include <memory>
 
 #include "plant/networks.h"
 
@@ -27,6 +30,27 @@ void warn_of_absent_addresses(const Process& process) {
                    own->address);
     }
   }
+}
+
+std::optional<InterfaceNumbers> interface_numbers(const Process& process) {
+  InterfaceNumbers numbers{};
+  ifaddrs* all = nullptr;
+  if (!reaches_afar(process) || getifaddrs(&all) != 0) return std::nullopt;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> release(all, freeifaddrs);
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    const std::string address = Address(*reinterpret_cast<const sockaddr_in*>(each->ifa_addr)).host_text();
+    for (const Plane plane : kPlanes) {
+      if (interface_in(process, plane).address == address)
+        numbers[static_cast<int>(plane)] = if_nametoindex(each->ifa_name);
+    }
+  }
+  return numbers;
+}
+
+bool reaches_afar(const Process& process) {
+  return std::ranges::any_of(
+      kPlanes, [&](Plane plane) { return !Address(interface_in(process, plane).address, 0).loopback(); });
 }
 
 std::vector<std::uint32_t> unresolved_hosts() {

@@ -13,6 +13,14 @@ SocketOptions options_at(const Process& process, const std::string& address, std
 // Logs each plane whose address the host does not have.
 void warn_of_absent_addresses(const Process& process);
 
+// By plane, the number of the interface that has the process's address, or 0. It changes if that is made
+// again.
+using InterfaceNumbers = std::array<unsigned, std::size(kPlanes)>;
+std::optional<InterfaceNumbers> interface_numbers(const Process& process);  // none on loopback, or if unknown
+
+// Whether either plane's address is beyond loopback.
+bool reaches_afar(const Process& process);
+
 // The hosts on this one's networks that have not answered ARP, as Address::host gives them. Sorted.
 std::vector<std::uint32_t> unresolved_hosts();
 

@@ -349,6 +349,10 @@ void Links::tend(TrueTime now) {
   for (Socket& socket : sockets_) socket.outlet.tend(now);
 }
 
+void Links::follow_interfaces() {
+  for (Socket& socket : sockets_) socket.outlet.follow_interface();
+}
+
 std::uint64_t Links::overflows() const {
   std::uint64_t overflows = 0;
   for (const Socket& socket : sockets_) overflows += socket.outlet.socket().overflows();

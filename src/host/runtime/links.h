@@ -63,6 +63,7 @@ class Links {
   std::span<security::Seal> seals() { return seals_; }  // by port, or none
 
   void tend(TrueTime now);  // about once a second
+  void follow_interfaces();
   std::uint64_t overflows() const;
 
   struct Beside {  // what other sockets on the same ports have counted

@@ -1,5 +1,6 @@
 #include "host/runtime/loop.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
 #include <boost/asio/post.hpp>
@@ -9,6 +10,7 @@
 #include "host/runtime/priority.h"
 #include "host/runtime/shared_memory.h"
 #include "host/runtime/true_clock.h"
+#include "plant/networks.h"
 
 namespace fabric::runtime {
 namespace {
@@ -75,10 +77,32 @@ void Loop::tend_sockets(TrueTime now) {
   edges_.tend(now);
   if (buffers_.limit_is_low())
     buffers_.note(now, links_.overflows() + shards_.counts().overflows + edges_.overflows());
+  if (interfaces_ && tenure::on_air()) {
+    const auto numbers = std::make_shared<std::optional<InterfaceNumbers>>();
+    aside([this, numbers] { *numbers = interface_numbers(process_); },
+          [this, numbers](LocalTime) { follow_interfaces(numbers->value_or(*interfaces_)); });
+  }
   if (!edges_.sends_afar()) return;
   const auto hosts = std::make_shared<std::vector<std::uint32_t>>();
   aside([hosts] { *hosts = unresolved_hosts(); },
         [this, hosts](LocalTime) { edges_.note_unresolved(std::move(*hosts)); });
+}
+
+// After a failure it tries again at the next look.
+void Loop::follow_interfaces(const InterfaceNumbers& numbers) try {
+  for (const Plane plane : kPlanes) {
+    const auto at = static_cast<std::size_t>(plane);
+    if (numbers[at] != 0 && numbers[at] != (*interfaces_)[at]) {
+      spdlog::info("this host has the address {} again", interface_in(process_, plane).address);
+      links_.follow_interfaces();
+      edges_.follow_interface(plane);
+      shards_.follow_interfaces();
+      metronomes_.follow_interfaces();
+    }
+    (*interfaces_)[at] = numbers[at];
+  }
+} catch (const std::system_error& error) {
+  spdlog::warn("cannot use a network interface that has come back: {}", error.what());
 }
 
 void Loop::post_load(TrueTime now) {

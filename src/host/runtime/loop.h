@@ -125,6 +125,7 @@ class Loop final : public Io {
   bool sleep(Sleep& plan);
   void watch_sockets();
   void tend_sockets(TrueTime now);
+  void follow_interfaces(const InterfaceNumbers& numbers);
   void post_load(TrueTime now);
   MutableBytes open_ring_named(const std::string& name, std::size_t size, std::unique_ptr<Mapping>& ring);
 
@@ -139,6 +140,7 @@ class Loop final : public Io {
   HostClock host_clock_;
   FaultInjector faults_;
   Mailbox mailbox_;
+  std::optional<InterfaceNumbers> interfaces_ = interface_numbers(process_);  // that its sockets are on
   Links links_;
   Footing footing_;
   Shards shards_;

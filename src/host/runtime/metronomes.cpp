@@ -59,6 +59,11 @@ class Metronomes::Beat final : public Metronome {
   void send(std::span<const EdgeBatch> batches) override { Edges::send(sender_, batches, outgoing_); }
   bool unsent(const EdgeAddress& to) const override { return Edges::failing(sender_, to); }
 
+  void follow_interfaces() {
+    const std::lock_guard lock(gate_);
+    for (Outlet& outlet : sender_) outlet.follow_interface();
+  }
+
   void add_counts(Outlet::Counts& counts) {
     const std::lock_guard lock(gate_);
     for (const Outlet& outlet : sender_) counts += outlet.counts();
@@ -137,6 +142,12 @@ std::unique_ptr<Metronome> Metronomes::open(const Edges& edges, EdgeSocket like,
   return std::make_unique<Beat>(oscillator_, *player, edges.twin(like), packet_rate, step);
 } catch (const std::system_error&) {  // the machine's thread then sends it, and counts what it cannot pace
   return nullptr;
+}
+
+void Metronomes::follow_interfaces() {
+  for (const Player& player : players_) {
+    for (Beat* beat : player.beats) beat->follow_interfaces();
+  }
 }
 
 Outlet::Counts Metronomes::counts() const {

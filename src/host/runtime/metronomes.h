@@ -23,6 +23,7 @@ class Metronomes {
   std::unique_ptr<Metronome> open(const Edges& edges, EdgeSocket like, std::int64_t packet_rate,
                                   const Metronome::Step& step);
 
+  void follow_interfaces();  // after the edges
   Outlet::Counts counts() const;
 
  private:

@@ -31,6 +31,13 @@ Outlet::Outlet(const Address& address, const SocketOptions& options)
   if (!address.loopback()) shared_.expect_twins();
 }
 
+bool Outlet::follow_interface() {
+  if (!shared_.has_lost_interface()) return false;
+  drop_twins();
+  shared_.reopen();
+  return true;
+}
+
 Outlet::Trouble* Outlet::apart(const Address& to) {
   const auto found = troubles_.find(to.host());
   return found != troubles_.end() && found->second.twin ? &found->second : nullptr;

@@ -27,6 +27,9 @@ class Outlet {
   Outlet twin() const { return {shared_.twin(), reports_drops_}; }
   void drop_twins() { troubles_.clear(); }  // those that it made for itself
 
+  // Reopens its socket, and returns true, if that has lost its interface.
+  bool follow_interface();
+
   // The one that receives.
   UdpSocket& socket() { return shared_; }
   const UdpSocket& socket() const { return shared_; }

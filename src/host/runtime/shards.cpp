@@ -318,6 +318,21 @@ void Shards::tend(TrueTime now) {
   }
 }
 
+void Shards::follow_interfaces() {
+  for (std::size_t socket = 0; socket < shards_.size(); ++socket) {
+    bool reopened = false;
+    for (Shard& shard : shards_[socket]) {
+      const std::lock_guard lock(shard.sending);
+      reopened |= shard.outlet.follow_interface();
+    }
+    if (reopened && usable_ && machine_ != nullptr) listen(socket);
+  }
+  for (Input& input : inputs_) {
+    if (input.descriptor >= 0)
+      watch(EPOLL_CTL_ADD, input.descriptor, input, kOneReader);  // unless it is there
+  }
+}
+
 Links::Beside Shards::counts() const {
   Links::Beside counts;
   for (const std::deque<Shard>& twins : shards_) {

@@ -42,7 +42,8 @@ class Shards {
   void hand_off(std::function<void()> job);
   void await_jobs();  // that were handed off
 
-  void tend(TrueTime now);  // about once a second
+  void tend(TrueTime now);   // about once a second
+  void follow_interfaces();  // after the links and the edges
   Links::Beside counts() const;
   std::uint64_t turns() const { return turns_; }
 

@@ -1,7 +1,9 @@
 #include "host/runtime/udp_socket.h"
 
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/net_tstamp.h>
+#include <net/if.h>
 #include <netinet/udp.h>
 
 #include <cstring>
@@ -130,12 +132,16 @@ std::span<const Received> ReceiveBatch::receive(int socket, int flags) {
 }
 
 UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool twin)
-    : options_(options), shares_port_(twin) {
-  const std::string name = address.text() + ' ' + options.interface;
-  if (!twin) socket_ = tenure::claim(name);
+    : options_(options), name_(twin ? "" : address.text() + ' ' + options.interface), shares_port_(twin) {
+  if (!twin) socket_ = tenure::claim(name_);
   const bool inherited = socket_.get() >= 0;
   if (!inherited) socket_ = open_udp();
-  const int number = socket_.get();
+  configure(socket_.get());
+  if (!inherited) bind_to(socket_.get(), address);
+  if (!twin) tenure::note_bound(name_, socket_.get());
+}
+
+void UdpSocket::configure(int number) {
   enlarge_buffer(number, SO_RCVBUF, SO_RCVBUFFORCE);
   enlarge_buffer(number, SO_SNDBUF, SO_SNDBUFFORCE);
   const int stamps = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
@@ -143,23 +149,43 @@ UdpSocket::UdpSocket(const Address& address, const SocketOptions& options, bool 
   offload_ = set_option(number, SOL_UDP, UDP_SEGMENT, 0) == 0;
   // A datagram that may be fragmented draws its identifier from a counter that all senders share.
   set_option(number, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
-  set_option(number, IPPROTO_IP, IP_TOS, options.dscp << 2);
-  set_option(number, IPPROTO_IP, IP_MULTICAST_TTL,
-             kMulticastHops);  // it leaves by the interface of `address`
-  if (!inherited)
-    checked(use_interface(number, options.interface), "cannot use the interface " + options.interface);
-  if (options.may_be_absent) set_option(number, IPPROTO_IP, IP_FREEBIND, 1);
-  if (options.reports_drops) {
-    hear_errors(true);
+  set_option(number, IPPROTO_IP, IP_TOS, options_.dscp << 2);
+  set_option(number, IPPROTO_IP, IP_MULTICAST_TTL, kMulticastHops);  // it leaves by its address's interface
+  if (options_.may_be_absent) set_option(number, IPPROTO_IP, IP_FREEBIND, 1);
+  if (options_.reports_drops) {
+    set_option(number, IPPROTO_IP, IP_RECVERR, 1);
     set_option(number, SOL_SOCKET, SO_RCVBUF, 0);  // nobody reads the errors that this queues
   }
+}
 
-  if (twin) set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
+void UdpSocket::bind_to(int number, const Address& address) const {
+  checked(use_interface(number, options_.interface), "cannot use the interface " + options_.interface);
+  if (is_twin()) set_option(number, SOL_SOCKET, SO_REUSEPORT, 1);
   if (address.multicast()) set_option(number, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (!inherited)
-    checked(bind(number, address.generic(), sizeof(sockaddr_in)),
-            "cannot listen on UDP port " + address.text());
-  if (!twin) tenure::note_bound(name, number);
+  checked(bind(number, address.generic(), sizeof(sockaddr_in)),
+          "cannot listen on UDP port " + address.text());
+}
+
+bool UdpSocket::has_lost_interface() const {
+  const int index =
+      options_.interface.empty() ? 0 : static_cast<int>(if_nametoindex(options_.interface.c_str()));
+  return index != 0 && index != get_option(socket_.get(), SOL_SOCKET, SO_BINDTOIFINDEX);
+}
+
+// To move the old one to another interface would need CAP_NET_RAW.
+void UdpSocket::reopen() {
+  const Descriptor fresh = open_udp();
+  configure(fresh.get());
+  set_option(fresh.get(), SOL_UDP, UDP_GRO, get_option(socket_.get(), SOL_UDP, UDP_GRO));
+  bind_to(fresh.get(), address());
+  const std::size_t room = receive_limit();
+  const std::uint64_t overflowed = overflows();
+  checked(dup3(fresh.get(), socket_.get(), O_CLOEXEC), "cannot replace a socket");
+  earlier_overflows_ = overflowed;
+  ask_to_hold(static_cast<int>(room));
+  if (is_twin()) return;
+  tenure::note_bound(name_, socket_.get());
+  if (std::exchange(shares_port_, false)) expect_twins();
 }
 
 UdpSocket UdpSocket::twin() const {

@@ -89,6 +89,13 @@ class UdpSocket {
   void share_with_twins(std::span<const sock_filter> filter);
   void ask_to_hold(int bytes);  // beyond the host's limit, if this process may
 
+  // Whether its interface has been deleted, and another has that name now.
+  bool has_lost_interface() const;
+
+  // Puts a new socket behind the same descriptor, which is then in no epoll set or multicast group. Twins
+  // must follow, by age. Throws, with nothing changed, if there can be none.
+  void reopen();
+
   int descriptor() const { return socket_.get(); }
   Address address() const;
   std::uint16_t port() const { return ntohs(address().raw().sin_port); }
@@ -122,7 +129,7 @@ class UdpSocket {
   std::optional<Received> receive(MutableBytes buffer);
 
   // Datagrams or whole batches that found the receive buffer full.
-  std::uint64_t overflows() const { return memory(SK_MEMINFO_DROPS); }
+  std::uint64_t overflows() const { return earlier_overflows_ + memory(SK_MEMINFO_DROPS); }
   std::size_t unsent_bytes() const { return memory(SK_MEMINFO_WMEM_ALLOC); }
   std::size_t receive_limit() const { return memory(SK_MEMINFO_RCVBUF) / 2; }  // as net.core.rmem_max counts
 
@@ -131,11 +138,16 @@ class UdpSocket {
 
  private:
   UdpSocket(const Address& address, const SocketOptions& options, bool twin);
+  bool is_twin() const { return name_.empty(); }
+  void configure(int number);
+  void bind_to(int number, const Address& address) const;
   void hear_errors(bool on);
   std::uint32_t memory(int figure) const;
 
   Descriptor socket_;
   SocketOptions options_;
+  std::string name_;  // by which a successor claims it
+  std::uint64_t earlier_overflows_ = 0;
   bool offload_ = false;
   mutable bool shares_port_ = false;
 };

@@ -27,14 +27,19 @@ def shell(command: str) -> None:
     subprocess.run(command, shell=True, check=True)
 
 
+def lay_cable(name: str) -> None:
+    shell(f"ip link add name {name} type veth peer name {name} netns studio")
+    for ip, end in (("ip -n studio", 1), ("ip", 2)):
+        shell(f"{ip} address add {CABLES[name]}.{end}/24 dev {name} && {ip} link set {name} up")
+
+
 class TwoNetworks(unittest.TestCase):
     def setUp(self) -> None:
         shell("mount -t tmpfs none /run && ip netns add studio")
+        self.addCleanup(shell, "; ".join(f"ip link delete {name}" for name in CABLES))
         shell("ip link set lo up && ip -n studio link set lo up")
-        for name, network in CABLES.items():
-            shell(f"ip link add name {name} type veth peer name {name} netns studio")
-            for ip, end in (("ip -n studio", 1), ("ip", 2)):
-                shell(f"{ip} address add {network}.{end}/24 dev {name} && {ip} link set {name} up")
+        for name in CABLES:
+            lay_cable(name)
         self.work = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.secrets = self.work / "secrets"
         subprocess.run([FABRIC, "credentials", PLANT, self.secrets], check=True)
@@ -96,6 +101,17 @@ class TwoNetworks(unittest.TestCase):
         sdp = self.get("reg", "/api/v1/destinations/send/sdp")
         self.assertIn("a=group:DUP audio audio-blue", sdp)
         self.assertEqual(re.findall(r"source-filter: incl IN IP4 239.1.1.1 (\S+)", sdp), addresses)
+
+    def test_a_plane_comes_back_when_its_interface_is_made_again(self) -> None:
+        def protections() -> set[str]:
+            return {self.destinations()[name]["protection"] for name in ("mon1", "send", "back")}
+
+        for cable in ("red", "blue"):
+            self.eventually(lambda: protections() == {"both"})
+            shell(f"ip link delete {cable}")
+            self.eventually(lambda: "both" not in protections())
+            lay_cable(cable)
+        self.eventually(lambda: protections() == {"both"})
 
     def test_trouble_with_one_peer_stays_with_it(self) -> None:
         self.eventually(lambda: self.live() == {"mon1", "mon2", "send", "back", "heard"})
