@@ -155,7 +155,7 @@ The machines were given back before three of the last six shares had been read t
 
 | Seeds | Seen as | What we know | Why it is left |
 |---|---|---|---|
-| 122029443 | `false_history` | A node restarted on a take that a lock then withdrew, and another take cut on the first frame of that. The record gives the withdrawn take's picture as what played before, and it never played. | Found too late to mend. |
+| 122029443 | `false_history` | A node restarted on a take that a lock then withdrew, and another take cut on the first frame of that. The record gives the withdrawn take's picture as what played before, and it never played. | [Mended since](bugs/as-run-guesses-after-restart.md). |
 | 122057434 | `split_salvo` | A node restarted, and a take that had replaced this one there was withdrawn, so this one got a new frame. The judge may be wrong, as in 602136. | Not traced further. |
 | 122061866 | `split_salvo` | The leader's disk was slow, the entry came 229 ms late, and one node's clock stepped back 2 s. | Not traced further. |
 | 121071396 | `split_salvo` | A follower beside the leader died, and the third replica was 3.7 ms away. One node cut, and the other had only the leader's push, 4.6 ms behind time. We infer that the follower's push reached the first, and its acknowledgement never reached the leader. `Transit::entry` counts on the second soonest push, but both of the soonest rest on that follower. | Planning for the far replica adds its round trip to every salvo on such a plant. Writing acknowledgements before pushes would help against a crash, but not a power cut. Neither was tried. |

@@ -158,6 +158,12 @@ struct SalvoResult {
   std::vector<std::string> former;
 };
 
+inline std::uint32_t former(SalvoResult& salvo, const std::string& name) {
+  const auto place = std::ranges::find(salvo.former, name) - salvo.former.begin();
+  if (place == std::ssize(salvo.former)) salvo.former.push_back(name);
+  return kFormer + place;
+}
+
 inline std::string_view former_name(const SalvoResult& salvo, std::uint32_t id) {
   return id - kFormer < salvo.former.size() ? std::string_view(salvo.former[id - kFormer]) : "(unknown)";
 }

@@ -59,13 +59,14 @@ struct Withdrawal {
 struct Timeline {
   Revision revision = 0;
   Flows base;                                     // after every take that is known to have fired
-  boost::container::small_vector<Take, 1> takes;  // by place, then entry
-  bool failed = false;                            // a take failed, and none has been asked for since
+  boost::container::small_vector<Take, 1> takes;  // by place, then the instant named, then entry
+  bool failed = false;                            // a take failed, and none has been asked for or cut since
   PlantTime cut;                                  // when the latest of the takes in `base` was due
   std::vector<Withdrawal> withdrawn;
 
   // Only the registry has these.
   std::shared_ptr<const pb::Lock> lock;
+  FrameNumber failed_on;    // the last frame that the failed take missed
   SalvoKey last_salvo = 0;  // the last that played and was folded into `base`
   Flows before_last;        // what played before that, for an undo
 

@@ -52,9 +52,14 @@ inline constexpr Nanos kRenameLead = 12ms;  // added for a frame that is named a
 inline constexpr int kMostDoublings = 4;
 inline constexpr Nanos kMissGather = 120ms;  // the longest wait to hear from every node of the salvo
 inline constexpr Nanos kStarvation = 1s;     // then the take fails
+// A source that is present gets longer: it may have come back within the link offset, or links may be coming
+// up.
+constexpr Nanos starvation_if_present(Nanos link_offset) { return 3 * kStarvation + link_offset; }
+inline constexpr Nanos kHearsayWait = 250ms;  // for the other replicas to say what a silent node told them
 inline constexpr Nanos kSettlePeriod = 100ms;
 
 // Requests.
+inline constexpr Nanos kHorizon = 24h * 366;  // the farthest frame that one may name
 inline constexpr Nanos kForwardRepeat = 100ms;
 inline constexpr Nanos kRequestLife = 2500ms;  // then the answer is `unknown`, and no leader takes it up
 

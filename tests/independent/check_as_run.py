@@ -31,20 +31,13 @@ def check_log(record: Record, name: str, verdict: Verdict) -> None:
     def restarting(frame: int) -> bool:
         return died_about(record, name, destination.due(frame), destination.due(frame))
 
-    def has_just_resumed(level: int, frame: int) -> bool:
-        """Whether its node's first routes are so new that their media need not have come."""
-        fetching = destination.link_offset // FRAME + 1
-        return restarting(frame) and shown(runs, level, frame - fetching - 1) is None
-
     played = [line for line in lines if line.result in ("cut", "resumed", "reverted") and line.frame]
     for line in played:
         level = LEVELS.index(line.level)
         before, after = shown(runs, level, line.frame - 1), shown(runs, level, line.frame)
         if line.result == "resumed":  # its frame is one by which it was playing
             before = None
-        elif line.was == "(unknown)" and (
-            is_unknown(record, name, level, before) or has_just_resumed(level, line.frame)
-        ):
+        elif line.was == "(unknown)" and is_unknown(record, name, level, before):
             before = None
         elif before and before != line.was and restarting(line.frame):
             # A node that starts has its routes before their media, so what came before may be only blanks.

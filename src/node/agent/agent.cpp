@@ -85,15 +85,20 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
     note_losses(line, frame, late);
   }
   line.last_frame = frame.frame;
-  line.has_played |= line.mark == Mark::none;
   if (line.mark != Mark::none && line.route != nullptr) [[unlikely]] {
     blemishes_.note(frame.destination, frame.frame, *line.route, line.mark, line.marked_level);
   }
-  if (frame.frame < line.attention) [[likely]] {
+  if (frame.frame >= line.attention) [[unlikely]] {
+    crosspoints_[slot].played(frame.frame);
+    refresh_later(slot);  // later, since playout may still be using what this would release
+  }
+  if (line.has_played) [[likely]] {
     return;
   }
-  crosspoints_[slot].played(frame.frame);
-  refresh_later(slot);  // later, since playout may still be using what this would release
+  line.has_played = line.mark == Mark::none;
+  for (std::size_t level = 0; level < frame.levels.size(); ++level) {
+    if (frame.levels[level].mark <= Mark::unrouted) crosspoints_[slot].note_unmarked(level);
+  }
 }
 
 void Agent::on_control(LocalTime now, ProcessId from, std::string_view message) {

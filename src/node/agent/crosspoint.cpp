@@ -1,7 +1,5 @@
 #include "node/agent/crosspoint.h"
 
-#include <bitset>
-
 #include "base/io/sabotage.h"
 #include "control/abridge.h"
 #include "control/timing.h"
@@ -54,7 +52,6 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
   timeline_ = std::move(timeline);
   runs_ = std::move(runs);
   dropped_ = std::move(dropped);
-  lost_a_take_ = lost_a_take_ || std::ranges::count(dropped_, TakeState::lost, &Run::state) != 0;
   cut_frame_ = kNever;
   // If the take that replaced one has turned out to be cancelled, that one is wanted after all.
   for (std::size_t i = runs_.size(); i-- > 0;) {
@@ -71,6 +68,7 @@ void Crosspoint::update(Timeline timeline, PlantTime now) {
 void Crosspoint::start(FrameNumber next) {
   // When a whole plant starts, backfill for every destination at once would double its load.
   starts_ = next + (spec_.link_offset / frame_period(spec_.rate) + 1);
+  lost_a_take_ = lost_a_take_ || std::ranges::any_of(timeline_.takes, &Take::repair);
   for (std::size_t i = runs_.size(); i-- > 0;) {
     if (timeline_.takes[i].frame >= next || timeline_.takes[i].closing) continue;
     Flows own = own_levels(i);
@@ -101,6 +99,11 @@ Crosspoint::Run Crosspoint::carry_over(const Take& take, PlantTime now) {
   Run run = was < runs_.size() ? std::move(runs_[was]) : Run{};
   if (known != nullptr && known->frame == take.frame) return run;
   if (has_missed(run.state)) run.become(TakeState::accepted);
+  // A long wait for a new frame, as when this node was cut off, shows nothing about the source.
+  const Nanos period = frame_period(spec_.rate);
+  const std::int64_t waited = known != nullptr ? media_.next_frame(id_) - known->frame - 1 : 0;
+  if (run.starved_since && waited * period > timing::kContact)
+    run.starved_since = *run.starved_since + (waited - timing::kStarvation / 4 / period);
   run.short_of_media = run.displaced = false;
   run.lacking = kNoFlow;
   run.named_at = now;
@@ -122,12 +125,13 @@ std::vector<Crosspoint::Run> Crosspoint::drop(std::span<const Withdrawal> withdr
   return dropped;
 }
 
-Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) const {
+Crosspoint::Run Crosspoint::drop(const Withdrawal& withdrawal) {
   const std::span in_sight(timeline_.takes.data(), runs_.size());
   const std::size_t take = std::ranges::find(in_sight, withdrawal.key, &Take::key) - in_sight.begin();
   const bool held = take < runs_.size();
   Run run = held ? runs_[take] : Run{};
   const bool inherited = held ? predates_start(take) : first_due(spec_, withdrawal.due) < started_;
+  lost_a_take_ = lost_a_take_ || (inherited && run.state != TakeState::cut);
   if (run.frame == kNever) run.frame = media_.next_frame(id_);  // it plays on until it is repaired
   run.become(has_aired(run.state) ? TakeState::reverted : inherited ? TakeState::lost : TakeState::cancelled);
   return run;
@@ -267,8 +271,16 @@ void Crosspoint::played(FrameNumber frame) {
 void Crosspoint::note_cut(FrameNumber frame) {
   const bool resuming = is_resuming();  // then what is active has never played
   // Nor has it if its first route has yet to come, and an earlier run may have fired a take that is
-  // withdrawn.
-  const bool in_doubt = lost_a_take_ && frame <= starts_;
+  // withdrawn, or that this one has left out.
+  Levels in_doubt;
+  if (frame <= starts_) {
+    if (lost_a_take_) in_doubt.set();
+    for (std::size_t i = 0; i < runs_.size(); ++i) {
+      if (predates_start(i) && !has_fired(i) && !fires_on(i, frame))
+        in_doubt |= levels_of(timeline_.takes[i]);
+    }
+    in_doubt &= ~unmarked_;
+  }
   boost::container::small_vector<std::size_t, 4> firing;
   for (std::size_t i = runs_.size(); i-- > 0;) {
     if (fires_on(i, frame)) firing.push_back(i);
@@ -284,7 +296,7 @@ void Crosspoint::note_cut(FrameNumber frame) {
       if (timeline_.takes[i].repair && !credited[level] && cut_[level] != active_[level])
         run.to[level] = cut_[level];
       if (run.to[level] == kKeepFlow) continue;
-      run.from[level] = in_doubt || (resuming && is_inherited(level)) ? kKeepFlow : active_[level];
+      run.from[level] = in_doubt[level] || (resuming && is_inherited(level)) ? kKeepFlow : active_[level];
       credited[level] = true;
     }
     run.frame = frame;

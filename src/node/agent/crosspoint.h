@@ -1,6 +1,8 @@
 // One destination's takes, at its node. It counts time in the destination's own frames.
 #pragma once
 
+#include <bitset>
+
 #include "control/control.pb.h"
 #include "control/switching.h"
 #include "control/timeline.h"
@@ -33,6 +35,7 @@ class Crosspoint {
   RouteChoice choose(FrameNumber frame, bool last_chance);
   bool awaits_take(FrameNumber frame);
   void played(FrameNumber frame);
+  void note_unmarked(std::size_t level) { unmarked_.set(level); }
 
   // Holds what is played, about to be played or hinted, and releases the rest.
   void adjust_holds();
@@ -90,7 +93,7 @@ class Crosspoint {
   const Take* find_same(const Take& take) const;
   Run carry_over(const Take& take, PlantTime now);
   std::vector<Run> drop(std::span<const Withdrawal> withdrawals);
-  Run drop(const Withdrawal& withdrawal) const;
+  Run drop(const Withdrawal& withdrawal);
   void start(FrameNumber next);
   void note_cut(FrameNumber frame);
   bool is_resuming() const;
@@ -127,10 +130,11 @@ class Crosspoint {
   Route active_;
   Route cut_;  // as chosen for `cut_frame_`
   FrameNumber cut_frame_ = kNever;
-  bool lost_a_take_ = false;
-  bool awaits_vouching_ = false;  // some take is marked late
-  FrameNumber started_;           // an earlier run of this node may have output the frames before it
-  FrameNumber starts_;            // the first frame that its first route is fetched for
+  bool lost_a_take_ = false;          // an earlier run may have played one that is off the timeline
+  std::bitset<kMaxLevels> unmarked_;  // the levels on which this run has played something
+  bool awaits_vouching_ = false;      // some take is marked late
+  FrameNumber started_;               // an earlier run of this node may have output the frames before it
+  FrameNumber starts_;                // the first frame that its first route is fetched for
 };
 
 }  // namespace fabric

@@ -27,7 +27,7 @@ void Crosspoint::report(pb::Report& report) const {
     // One that was wanted again may have cut while a leader, by an older report, gave it another frame.
     const bool plain =
         run.state == TakeState::cut && run.frame == take.frame && as_foretold(take, before, run.from, run.to);
-    for (std::size_t level = 0; has_fired(i) && level < before.size(); ++level) {
+    for (std::size_t level = 0; level < before.size(); ++level) {
       // After a take that set a level without airing it, nothing is foretold there.
       if (take.flows[level] != kKeepFlow) before[level] = has_aired(run.state) ? run.to[level] : kKeepFlow;
       // Nor after a repair that put on something else, as one that was renamed past a later take does.
@@ -41,6 +41,8 @@ void Crosspoint::report(pb::Report& report) const {
     if (plain || (undecided && take.frame == take.place)) continue;
     pb::TakeReport& word = add_word(take.key, undecided ? Run{} : run, report);
     word.set_named_by(take.named_by);
+    if (run.state == TakeState::resumed && !undecided && lost_a_take_)
+      append_flows(*word.mutable_from(), Flows(before.size(), kKeepFlow));
     if (run.state == TakeState::missed && run.short_of_media) word.set_starved(starved(i).count());
     if (run.state == TakeState::missed) explain_miss(i, *word.mutable_miss());
   }

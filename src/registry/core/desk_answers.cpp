@@ -22,7 +22,8 @@ std::shared_ptr<const SalvoResult> Desk::on_record(const std::string& id) const 
       SalvoResult{.id = id,
                   .outcome = stub->accepted ? Outcome::accepted : Outcome::rejected,
                   .refusal = stub->accepted ? Refusal::none : Refusal::invalid,
-                  .reason = "the salvo is old, and its routes are no longer on record",
+                  .reason = fmt::format("the salvo {}, and its routes are no longer on record",
+                                        stub->cancelled ? "was cancelled" : "is old"),
                   .frame = stub->frame,
                   .time = frame_start(stub->frame, context_.plant.house_rate)});
 }
@@ -105,6 +106,8 @@ bool Desk::awaits_nodes(const Stopping& stopping) const {
 std::shared_ptr<const SalvoResult> Desk::answer_cancel(const Stopping& cancel) const {
   const std::string& id = cancel.waiting.errand.request->id;
   SalvoResult result = *on_record(id);
+  if (const Stub* stub = context_.state.history().stub(digest(id)); stub != nullptr && stub->cancelled)
+    return on_record(id);
   const auto any = [&](auto holds) { return std::ranges::any_of(result.routes, holds); };
   const auto any_is = [&](TakeState state) {
     return any([=](const RouteResult& route) { return route.state == state; });

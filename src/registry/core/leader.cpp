@@ -166,6 +166,7 @@ void Leader::store_catalog() {
 
 bool Leader::propose(pb::Entry& entry, std::function<void()> settled) {
   entry.set_format(kStoredFormat);
+  entry.set_rules(kRules);
   if (context_.clock.locked()) entry.set_made(epoch_ns(context_.time()));
   const bool holds_catalog = entry.salvo().intent().verb() == static_cast<std::uint32_t>(Verb::new_edition);
   if (const std::string_view flaw = flaw_in(entry, context_.state); !flaw.empty()) {

@@ -26,10 +26,16 @@ void spare_saved_salvos(const Context& context, std::span<const DestinationId> l
   for (const DestinationId id : locked) {
     if (id == kNoDestination) continue;  // no saved salvo has a third party
     const Timeline& timeline = context.state.timeline(id);
-    const Flows now = wanted_at(timeline, first_due(context.plant.destinations[id], context.time()) - 1);
+    const FrameNumber next = first_due(context.plant.destinations[id], context.time());
+    Flows aired = timeline.base;   // by the takes so far
+    Flows wanted = timeline.base;  // with those that may cut before the lock can stop them
     for (const Take& take : timeline.takes) {
+      const bool near = take.immediate || take.place < next;
       bool& so_far = harmless.try_emplace(take.key, true).first->second;
-      so_far = so_far && changes_nothing(now, take.flows);
+      so_far = so_far && changes_nothing(wanted, take.flows) && (!near || changes_nothing(aired, take.flows));
+      const TakeState said = context.evidence.takes().of(context.plant, context.era(), id, take).state;
+      if (has_aired(said)) overlay(aired, take.flows);
+      if (near && said != TakeState::missed) overlay(wanted, take.flows);
     }
   }
   for (const auto& [key, spared] : harmless) {

@@ -14,9 +14,11 @@ SteadyTime Mender::poll() {
     gatherings_.clear();
     closings_.clear();
     undecided_.clear();
+    hearsay_.forget();
     news_ = true;
     return SteadyTime::max();
   }
+  met_by_locks_.reset();
   if (std::exchange(news_, false) || !gatherings_.empty() || !closings_.empty()) {
     close_takes();
     mend_misses();
@@ -30,6 +32,13 @@ SteadyTime Mender::poll() {
 
 bool Mender::is_current(ProcessId node) const {
   return context_.evidence.age(node) <= timing::kContact && context_.evidence.of(node).era == context_.era();
+}
+
+bool Mender::is_present(FlowId flow) const {
+  if (flow >= context_.plant.flows.size() || context_.plant.flows[flow].removed) return false;
+  const ProcessId sender = context_.plant.flows[flow].node;
+  return !context_.evidence.silent_for(sender, timing::kContact) &&
+         !context_.evidence.of(sender).reports_absent(flow);
 }
 
 // A miss of the frame that is named now is final: without another entry, that take can never fire.
@@ -54,7 +63,8 @@ std::map<SalvoKey, Mender::Misses> Mender::open_misses() const {
 }
 
 NodeWord Mender::word_on(DestinationId destination, const Take& take) const {
-  return context_.evidence.takes().of(context_.plant, context_.era(), destination, take);
+  const NodeWord word = context_.evidence.takes().of(context_.plant, context_.era(), destination, take);
+  return word.state == TakeState::accepted ? hearsay_.of(destination, take) : word;
 }
 
 // A new frame that followed a cancel or a lock into the log would put on air what that was meant to stop.
@@ -159,19 +169,21 @@ void Mender::amend(const Record& salvo, const Misses& misses) {
   std::map<std::string, std::uint32_t> causes;
   for (const auto& [destination, report] : misses) {
     const Nanos starved{report->starved()};
-    if (starved >= timing::kStarvation) {
+    const Destination& spec = context_.plant.destinations[destination];
+    const bool present = is_present(report->miss().flow());
+    if (starved >= (present ? timing::starvation_if_present(spec.link_offset) : timing::kStarvation)) {
       amend.add_failed(destination);
-      spdlog::warn("the take to \"{}\" failed: its source is absent",
-                   context_.plant.destinations[destination].name);
+      if (present) amend.add_unreached(destination);
+      spdlog::warn("the take to \"{}\" failed: its source is {}", spec.name,
+                   present ? "out of reach" : "absent");
       continue;
     }
     // More notice helps an entry that came too late, but would only put off the verdict on an absent source.
     const int renames = context_.state.timeline(destination).find(salvo.entry)->renames;
     growths = std::max(growths, std::min(renames, starved > 0ns ? 2 : timing::kMostDoublings));
     renamed.push_back(destination);
-    const ProcessId node = context_.plant.destinations[destination].node;
     const auto [cause, is_new] =
-        causes.try_emplace(describe_miss(context_.plant, node, report->miss()), amend.causes_size());
+        causes.try_emplace(describe_miss(context_.plant, spec.node, report->miss()), amend.causes_size());
     if (is_new) amend.add_causes(cause->first);
     amend.add_cause_of(cause->second);
   }

@@ -2,6 +2,7 @@
 // fired, and whether those that were cancelled were stopped.
 #pragma once
 
+#include "registry/core/hearsay.h"
 #include "registry/core/leader.h"
 
 namespace fabric::registry {
@@ -12,6 +13,10 @@ class Mender {
       : context_(context), under_way_(under_way), frames_(frames), courier_(courier), leader_(leader) {}
 
   void on_news() { news_ = true; }
+  void on_hearsay(ProcessId replica, const pb::Hearsay& message) {
+    hearsay_.on_message(replica, message);
+    on_news();
+  }
   SteadyTime poll();
 
  private:
@@ -28,6 +33,7 @@ class Mender {
   };
 
   bool is_current(ProcessId node) const;
+  bool is_present(FlowId flow) const;  // as far as its own node has said
   std::map<SalvoKey, Misses> open_misses() const;
   void mend_misses();
   std::set<ProcessId> unheard(const Record& salvo, const Misses& misses) const;
@@ -40,9 +46,11 @@ class Mender {
   void close_takes();
   void close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited);
   bool may_be_recalled(SalvoKey key) const;
+  std::set<SalvoKey> find_met_by_locks() const;
   void confirm_cancels();
   void repair();
   void settle();
+  void inquire_if_silent(DestinationId destination);
   std::span<const Take> finished_takes(DestinationId destination) const;
 
   Context& context_;
@@ -50,6 +58,8 @@ class Mender {
   FrameNamer& frames_;
   Courier& courier_;
   Leader& leader_;
+  Hearsay hearsay_{context_};
+  mutable std::optional<std::set<SalvoKey>> met_by_locks_;  // worked out once in a poll
   bool news_ = false;
   std::map<SalvoKey, Gathering> gatherings_;
   std::map<SalvoKey, SteadyTime> closings_;  // since when each has waited for its nodes

@@ -35,12 +35,15 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
     const TakeState said = word_on(id, *take).state;
     const PlantTime due = due_at(destination, take->frame);
     const bool still_ahead = take->frame != take->place && due >= reachable;  // it has missed before
-    if (whole && !is_over(said)) undecided_.insert(salvo.key);
-    if (is_over(said)) {
+    const bool stands = is_over(said) && said != TakeState::unknown;
+    if (whole && !stands) undecided_.insert(salvo.key);
+    if (stands) {
       next_settle_ = {};
-    } else if (has_missed(said) || still_ahead || overdue ||
-               context_.evidence.silent_for(destination.node, timing::kContact)) {
+    } else if (has_missed(said) || said == TakeState::unknown || still_ahead) {
       entry.mutable_amend()->add_withdrawn(id);
+    } else if (overdue || context_.evidence.silent_for(destination.node, timing::kContact)) {
+      if (due > context_.time() || hearsay_.inquire(destination.node, awaited_since))
+        entry.mutable_amend()->add_withdrawn(id);
     } else if (due > context_.time()) {
       awaited_since = context_.steady();
     } else {
@@ -66,8 +69,22 @@ void Mender::close_takes(const Record& salvo, SteadyTime& awaited_since, std::se
 bool Mender::may_be_recalled(SalvoKey key) const {
   if (leader_.is_cancelling(key) || undecided_.contains(key)) return true;
   if (!under_way_.is_locking_any()) return false;
+  if (!met_by_locks_) met_by_locks_ = find_met_by_locks();
   const auto salvo = context_.state.history().record(key);
-  return salvo && salvo->result.require_all;
+  return salvo && salvo->result.require_all &&
+         (met_by_locks_->contains(key) ||
+          (under_way_.is_locking(kNoDestination) &&
+           std::ranges::count(salvo->result.routes, TakeState::relayed, &RouteResult::state) != 0));
+}
+
+// The salvos that have a take for a destination whose lock is on its way.
+std::set<SalvoKey> Mender::find_met_by_locks() const {
+  std::set<SalvoKey> keys;
+  for (const auto& [destination, entries] : under_way_.locking()) {
+    if (destination >= context_.state.destinations()) continue;
+    for (const Take& take : context_.state.timeline(destination).takes) keys.insert(take.key);
+  }
+  return keys;
 }
 
 // Each destination's withdrawals are confirmed in their order, and one entry serves many salvos.

@@ -33,6 +33,7 @@ void Mender::settle() {
   pb::SettleEntry& settle = *entry->mutable_settle();
   std::size_t done = 0;
   for (; done < slice.size() && settle.entries_size() < kTakesAtOnce; ++done) {
+    inquire_if_silent(slice[done]);
     for (const Take& take : finished_takes(slice[done])) {
       if (const NodeWord word = word_on(slice[done], take); word.report != nullptr) {
         settle.add_reported(settle.entries_size());
@@ -47,8 +48,16 @@ void Mender::settle() {
   if (settle.entries_size() > 0 && leader_.propose(*entry, [this] { --settling_; })) ++settling_;
 }
 
+void Mender::inquire_if_silent(DestinationId id) {
+  const Destination& destination = context_.plant.destinations[id];
+  const auto& takes = context_.state.timeline(id).takes;
+  if (!takes.empty() && due_at(destination, takes.front().frame) <= context_.time() &&
+      context_.evidence.silent_for(destination.node, timing::kContact))
+    hearsay_.inquire(destination.node, {});
+}
+
 // The first takes of a timeline that their node is done with. It may not yet know of a withdrawal, so none
-// may be on its way, and a take that never played is finished only together with those that replaced it.
+// may be on its way, and a take is finished only together with those that kept any of it off air.
 std::span<const Take> Mender::finished_takes(DestinationId id) const {
   const Destination& destination = context_.plant.destinations[id];
   const Timeline& timeline = context_.state.timeline(id);
@@ -63,11 +72,19 @@ std::span<const Take> Mender::finished_takes(DestinationId id) const {
            first_withdrawn <= due_at(destination, take.frame);
   });
   for (auto take = end; take != takes.begin();) {
-    if (has_aired(word_on(id, *--take).state)) continue;
+    const NodeWord word = word_on(id, *--take);
+    if (has_aired(word.state) && word.report == nullptr) continue;
     Flows left = take->flows;
+    for (std::size_t level = 0; level < left.size(); ++level) {
+      if (word.aired_on(level)) left[level] = kKeepFlow;
+    }
     for (auto later = take + 1; later != end && !keeps_all(left); ++later) strike_out(left, later->flows);
-    if (!keeps_all(left) || under_way_.is_locking_any())
-      end = take;  // a lock elsewhere may stop a whole salvo
+    const auto had_some = [&](const Take& later) {
+      Flows rest = left;
+      strike_out(rest, later.flows);
+      return rest != left && has_aired(word_on(id, later).state);
+    };
+    if (!keeps_all(left) && (!has_aired(word.state) || std::any_of(end, takes.end(), had_some))) end = take;
   }
   return {takes.data(), static_cast<std::size_t>(end - takes.begin())};
 }

@@ -6,6 +6,25 @@
 #include "registry/core/replica.h"
 
 namespace fabric::registry {
+namespace {
+
+// A node has the names of its own destinations only, and may cancel a salvo that has others.
+SalvoResult with_foreign_names(const Plant& plant, ProcessId node, SalvoResult result) {
+  for (RouteResult& route : result.routes) {
+    if (route.destination >= plant.destinations.size()) continue;
+    const Destination& destination = plant.destinations[route.destination];
+    if (destination.node == node) continue;
+    route.name = destination.name;
+    route.destination = kNoDestination;
+    for (LevelChange& change : route.levels) {
+      if (change.level < destination.levels.size())
+        change.level = former(result, destination.levels[change.level].name);
+    }
+  }
+  return result;
+}
+
+}  // namespace
 
 void Replica::on_control(ProcessId from, std::string_view bytes) {
   Pooled<pb::Control> message;
@@ -36,6 +55,8 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
     glean(from, message->report());
   } else if (message->has_request()) {
     on_request(from, message->request());
+  } else if (message->has_hearsay() && replica) {
+    mender_.on_hearsay(from, message->hearsay());
   } else if (message->has_hint() && replica) {
     courier_.on_hinted(from, message->hint().key());
   }
@@ -117,7 +138,7 @@ void Replica::on_activation(ProcessId node, const pb::Request& message, SalvoReq
   auto answer = [this, node, call = message.call()](const std::shared_ptr<const SalvoResult>& result) {
     pb::Control out;
     out.mutable_answer()->set_call(call);
-    encode(*result, *out.mutable_answer()->mutable_result());
+    encode(with_foreign_names(context.plant, node, *result), *out.mutable_answer()->mutable_result());
     // The network may hand this replica the node's request again, when it could be passed on.
     if (result->refusal == Refusal::unavailable && !result->stale) {
       out.mutable_answer()->mutable_result()->set_outcome(static_cast<std::uint32_t>(Outcome::unknown));

@@ -21,10 +21,28 @@ RouteResult StatusSnapshot::as_run(const registry::Record& salvo, const RouteRes
   RouteResult run = route;
   if (const Take* take = find_take(salvo, route)) {
     run.levels = registry::foresee(*contents_.timelines[route.destination], *take);
-    if (const auto word = word_on(route.destination, *take); has_aired(word.state))
+    if (const auto word = word_on(route.destination, *take); has_aired(word.state)) {
+      doubt_forecast(route.destination, *take, run.levels);
       registry::conclude(run, word);
+    }
   }
   return run;
+}
+
+// What the timeline foretells holds only if the node saw the same takes before this one, and aired them.
+void StatusSnapshot::doubt_forecast(DestinationId destination, const Take& take,
+                                    std::vector<LevelChange>& levels) const {
+  const Timeline& timeline = *contents_.timelines[destination];
+  const PlantTime due = due_at(plant_.destinations[destination], take.frame);
+  const bool lost_one = std::ranges::any_of(timeline.withdrawn, [&](const Withdrawal& each) {
+    return each.due <= due &&
+           contents_.takes.of(plant_, contents_.era, destination, each).state != TakeState::cancelled;
+  });
+  for (LevelChange& change : levels) {
+    const Take* earlier = registry::last_to_set(timeline, take, change.level);
+    if (lost_one || (earlier != nullptr && !word_on(destination, *earlier).aired_on(change.level)))
+      change.from = kKeepFlow;
+  }
 }
 
 Progress StatusSnapshot::progress(const registry::Record& salvo, const RouteResult& route) const {

@@ -131,6 +131,7 @@ class StatusSnapshot {
   };
 
   const Take* find_take(const registry::Record& salvo, const RouteResult& route) const;
+  void doubt_forecast(DestinationId destination, const Take& take, std::vector<LevelChange>& levels) const;
   registry::NodeWord word_on(DestinationId destination, const Take& take) const;
   Wanted wanted(DestinationId destination) const;
   bool may_have_come_due(DestinationId destination) const;

@@ -67,6 +67,7 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
   Admission& admission = context_.reservations.admission();
   admission.begin_salvo();
   ++checks_;
+  instant_ = instant_of(request);
   Plan plan{.result = blank_result(request, context_.time()),
             .fetch = std::vector<Nanos>(request.routes.size())};
   plan.result.routes.reserve(request.routes.size());
@@ -87,14 +88,17 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
     }
     if (with_evidence && !route.asked.empty() && check_relay(request, route, plan, result)) continue;
     std::string refusal = check_shape(route);
-    if (refusal.empty() && is_kept(request, route)) {
-      result.state = TakeState::kept;
-      result.reason = "unchanged: it has these sources already, and is " +
-                      describe(*context_.state.timeline(route.destination).lock);
-      continue;
+    const pb::Lock* lock = refusal.empty() ? context_.state.timeline(route.destination).lock.get() : nullptr;
+    if (lock != nullptr && passes_lock(request, route)) {
+      if (!request.frame) {
+        result.state = TakeState::kept;
+        result.reason = "unchanged: it has these sources already, and is " + describe(*lock);
+        continue;
+      }
+      result.reason = "unchanged for as long as it is " + describe(*lock);
+    } else if (refusal.empty()) {
+      refusal = check_lock(request, lock, plan, result);
     }
-    if (refusal.empty())
-      refusal = check_lock(request, context_.state.timeline(route.destination).lock.get(), plan, result);
     if (refusal.empty() && with_evidence) refusal = check_spares(request, place);
     if (refusal.empty() && with_evidence) refusal = check_saved_spares(context_, request.intent, route);
     if (refusal.empty() && with_evidence) refusal = check_evidence(route, request.force, plan, result.reason);
@@ -107,6 +111,7 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
     }
     if (check == Check::shapes_and_paths) continue;
     warn_of_black(plant_, context_.state, route, result.reason);
+    warn_of_breakaways(context_, route, frame_at_instant(route.destination), result.reason);
     if (request.dry_run && verb_of(request.intent) == Verb::undo)
       result.levels = preview_undo(context_, route);
     under_way_.hold(route);
@@ -155,17 +160,19 @@ bool Checker::check_relay(const SalvoRequest& request, const RouteRequest& route
     pb::ThirdPartyTarget& target = plan.overridden.emplace_back();
     target.set_route(plan.result.routes.size() - 1);
     target.set_id(relay->id);
-    result.reason += "; ";
   }
-  result.reason.append(warning).append(warning.empty() ? "" : "; ").append(kUnverifiable);
+  add_warning(result.reason, warning);
+  add_warning(result.reason, kUnverifiable);
   plan.orders.push_back(std::move(relay->order));
   plan.relayable = std::max(plan.relayable, relay->earliest);
   return true;
 }
 
 std::string Checker::check_shape(const RouteRequest& route) {
+  const bool is_known = route.destination < plant_.destinations.size();
+  const bool is_repeat = is_known && std::exchange(listed_[route.destination], checks_) == checks_;
   if (!route.refusal.empty()) return route.refusal;
-  if (route.destination >= plant_.destinations.size()) return "there is no such destination";
+  if (!is_known) return "there is no such destination";
   if (plant_.destinations[route.destination].removed)
     return "the destination has been removed from the plant";
   const auto exists = [&](FlowId flow) { return !is_flow(flow) || flow < plant_.flows.size(); };
@@ -179,10 +186,7 @@ std::string Checker::check_shape(const RouteRequest& route) {
   if (keeps_all(route.flows)) {
     return "the route changes no essence";
   }
-  if (std::exchange(listed_[route.destination], checks_) == checks_) {
-    return kListedTwice;
-  }
-  return {};
+  return is_repeat ? kListedTwice : "";
 }
 
 std::string Checker::check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
@@ -198,15 +202,30 @@ std::string Checker::check_lock(const SalvoRequest& request, const pb::Lock* loc
   return {};
 }
 
-// A saved salvo's route that would leave a locked destination as it is. It makes no take, which could cut
-// through the lock if an override changed the destination meanwhile.
-bool Checker::is_kept(const SalvoRequest& request, const RouteRequest& route) const {
-  const Timeline& timeline = context_.state.timeline(route.destination);
-  if (!timeline.lock || verb_of(request.intent) != Verb::fire || request.override_locks ||
-      under_way_.is_locking(route.destination) || under_way_.is_changing(route.destination))
+// A saved salvo's route that would leave a locked destination as it is. One that is fired now makes no take.
+// A scheduled one does, since the lock may be gone by then, and so no override that is undecided may
+// disagree.
+bool Checker::passes_lock(const SalvoRequest& request, const RouteRequest& route) const {
+  const DestinationId id = route.destination;
+  if (verb_of(request.intent) != Verb::fire || request.override_locks || under_way_.is_locking(id) ||
+      under_way_.is_changing(id))
     return false;
-  const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
-  return changes_nothing(wanted_at(timeline, now), route.flows);
+  const Timeline& timeline = context_.state.timeline(id);
+  const FrameNumber frame = frame_at_instant(id);
+  if (!changes_nothing(wanted_at(timeline, frame), route.flows)) return false;
+  if (!request.frame) return true;
+  Flows aired = timeline.base;
+  for (const Take& take : timeline.takes) {
+    if (take.place > frame) break;
+    Flows next = aired;
+    overlay(next, take.flows);
+    if (has_aired(context_.evidence.takes().of(plant_, context_.era(), id, take).state)) {
+      aired = next;
+    } else if (!changes_nothing(next, route.flows)) {
+      return false;
+    }
+  }
+  return changes_nothing(aired, route.flows);
 }
 
 // A node avoids the spares that it knows to be lent, but it learns of a loan only from its next grant.
@@ -268,12 +287,25 @@ std::uint32_t Checker::expected_levels(const RouteRequest& route) {
   return levels;
 }
 
-// The whole route as it would be.
+// A frame that is out of range is refused once the routes have been checked.
+PlantTime Checker::instant_of(const SalvoRequest& request) const {
+  const PlantTime now = context_.time();
+  if (!request.frame) return now;
+  const Rate house = plant_.house_rate;
+  return frame_start(
+      std::clamp(*request.frame, frame_at(now, house), frame_at(now + timing::kHorizon, house)), house);
+}
+
+FrameNumber Checker::frame_at_instant(DestinationId destination) const {
+  return first_due(plant_.destinations[destination], instant_);
+}
+
+// The whole route as it would be on its frame.
 void Checker::set_route(const RouteRequest& route, bool with_kept_flows) {
   route_ = route.flows;
   if (std::ranges::count(route_, kKeepFlow) == 0) return;
-  const FrameNumber now = first_due(plant_.destinations[route.destination], context_.time());
-  const Flows before = wanted_at(context_.state.timeline(route.destination), now);
+  const Flows before =
+      wanted_at(context_.state.timeline(route.destination), frame_at_instant(route.destination));
   for (std::size_t level = 0; level < route_.size(); ++level) {
     if (route_[level] == kKeepFlow) route_[level] = with_kept_flows ? before[level] : kNoFlow;
   }
@@ -285,7 +317,7 @@ bool Checker::passes_roughly(const RouteRequest& route, std::size_t flows, Nanos
   set_route(route, true);
   const auto admitted = context_.reservations.admission().check_roughly(route.destination, route_, flows);
   if (!admitted || !added_links_.check(route.destination, route_).empty()) return false;
-  if (admitted->two_clocks && warning.empty()) warning = warn_of_mute(route_);
+  if (admitted->two_clocks) add_warning(warning, warn_of_mute(route_));
   fetch = time_for(admitted->fetch);
   return true;
 }
@@ -297,18 +329,20 @@ std::string Checker::check_network(const SalvoRequest& request, const RouteReque
     return context_.reservations.admission().check(route.destination, route_);
   };
   Admitted admitted = check(true);
-  if (admitted.two_clocks && warning.empty()) warning = warn_of_mute(route_);
-  if (admitted.unreachable) admitted = check(false);  // a breakaway need not answer for what it leaves
-  fetch = time_for(admitted.fetch);
-  if (is_moving()) fetch += time_to_move(plant_.destinations[route.destination], route_);
-  if (admitted.unreachable && request.force) {
-    warning = std::exchange(admitted.refusal, {});
-    // It waits for a path, and so there must be one that could be in time.
+  if (admitted.two_clocks) add_warning(warning, warn_of_mute(route_));
+  std::string too_late;
+  if (admitted.unreachable) {
+    // Its flows wait for paths, and so there must be some that could be in time.
     if (!intact_) intact_.emplace(plant_);
     const Destination& destination = plant_.destinations[route.destination];
     if (const auto unmet = readiness(plant_, *intact_, destination, route_).unmet)
-      admitted.refusal = describe_late(plant_, *unmet, destination);
+      too_late = describe_late(plant_, *unmet, destination);
+    admitted = check(false);  // a breakaway need not answer for the absence of what it leaves
   }
+  fetch = time_for(admitted.fetch);
+  if (is_moving()) fetch += time_to_move(plant_.destinations[route.destination], route_);
+  if (admitted.unreachable && request.force) add_warning(warning, std::exchange(admitted.refusal, {}));
+  if (admitted.refusal.empty()) admitted.refusal = std::move(too_late);
   if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
   if (admitted.refusal.empty())
     backfill = context_.reservations.admission().add_backfill(route.destination, admitted.fetch);

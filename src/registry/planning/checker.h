@@ -40,13 +40,15 @@ class Checker {
   std::string check_shape(const RouteRequest& route);
   std::string check_lock(const SalvoRequest& request, const pb::Lock* lock, Plan& plan,
                          RouteResult& route) const;
-  bool is_kept(const SalvoRequest& request, const RouteRequest& route) const;
+  bool passes_lock(const SalvoRequest& request, const RouteRequest& route) const;
   std::string check_spares(const SalvoRequest& request, std::size_t route) const;
   bool is_past_taking(DestinationId destination) const;
   std::string check_evidence(const RouteRequest& route, bool force, Plan& plan, std::string& warning) const;
   std::string check_network(const SalvoRequest& request, const RouteRequest& route, Nanos& fetch,
                             Backfill& backfill, std::string& warning);
   bool passes_roughly(const RouteRequest& route, std::size_t flows, Nanos& fetch, std::string& warning);
+  PlantTime instant_of(const SalvoRequest& request) const;
+  FrameNumber frame_at_instant(DestinationId destination) const;
   void set_route(const RouteRequest& route, bool with_kept_flows);
   std::string warn_of_mute(const Route& route) const;
   Nanos time_to_move(const Destination& destination, const Route& route) const;
@@ -55,6 +57,7 @@ class Checker {
   const Plant& plant_;
   UnderWay& under_way_;
   AddedLinks added_links_{plant_, context_.transit.paths()};
+  PlantTime instant_;                  // of the salvo being checked: the one that it names, or now
   Route route_;                        // being checked
   std::vector<std::uint64_t> listed_;  // by destination: the last check that named it
   std::uint64_t checks_ = 0;

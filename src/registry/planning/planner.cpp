@@ -10,7 +10,6 @@
 namespace fabric::registry {
 namespace {
 
-constexpr Nanos kHorizon = 24h * 366;
 constexpr std::size_t kUnaccounted = 2'000;
 
 }  // namespace
@@ -82,7 +81,7 @@ Plan Planner::plan(const SalvoRequest& request, std::optional<Hinted> hinted) {
     reject_all(request, plan, Refusal::too_late,
                fmt::format("frame {} is past: the plant is at frame {}", request.frame->value,
                            frame_at(now, plant_.house_rate).value));
-  } else if (request.frame && *request.frame > frame_at(now + kHorizon, plant_.house_rate)) {
+  } else if (request.frame && *request.frame > frame_at(now + timing::kHorizon, plant_.house_rate)) {
     reject_all(request, plan, Refusal::invalid, "the frame is more than a year away");
   } else if (request.frame && context_.state.history().crowded()) {
     reject_all(request, plan, Refusal::invalid, "too many salvos are scheduled already");

@@ -4,6 +4,7 @@
 
 #include "control/timing.h"
 #include "plant/describe.h"
+#include "registry/planning/warnings.h"
 
 namespace fabric::registry {
 
@@ -25,7 +26,7 @@ std::string check_source(const Context& context, FlowId flow, bool force, std::s
                        plant.processes[sender].name);
   std::string cause = absence(context, flow);
   if (!force || cause.empty()) return cause;
-  warning = std::move(cause);
+  add_warning(warning, cause);
   return {};
 }
 

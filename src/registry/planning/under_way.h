@@ -24,6 +24,7 @@ class UnderWay {
   // While an entry that locks or unlocks a destination is under way, no route to it can be judged.
   void note_locking(std::span<const DestinationId> destinations, int entries);
   bool is_locking(DestinationId destination) const { return locking_.contains(destination); }
+  const std::map<DestinationId, int>& locking() const { return locking_; }
   bool is_locking_any() const { return !locking_.empty(); }
 
  private:

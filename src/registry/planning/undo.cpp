@@ -44,7 +44,7 @@ LastChange last_change_of(const Context& context, DestinationId id, FrameNumber 
       last.after[change.level] = change.to;
       if (change.aired) played[change.level] = change.to;
     }
-    certain = certain && word.state != TakeState::accepted;
+    certain = certain && is_over(word.state);  // one that has missed may yet cut before the next
     restarted = restarted || word.state == TakeState::resumed;
   }
   return last;
@@ -96,33 +96,13 @@ bool can_undo(const RouteResult& route) {
   return stands(route.state) && (route.destination != kNoDestination || route.state == TakeState::relayed);
 }
 
-bool changed_routes(const Record& salvo) {
-  return !is_edit(salvo.result.verb) && std::ranges::any_of(salvo.result.routes, can_undo);
-}
-
-// One that never played is passed over, with a search that is short enough for the registry's
-// thread.
-std::shared_ptr<const Record> last_change(const History& history, std::string_view user) {
-  constexpr std::size_t kMaxSearched = 2'000;
-  auto last = history.last_of(user);
-  const History::Records& records = history.records();
-  if (!last || changed_routes(*last)) return last;
-  std::shared_ptr<const Record> best;
-  for (std::size_t at = records.end() - std::min(records.size(), kMaxSearched); at < records.end(); ++at) {
-    const auto& salvo = records[at];
-    if (user_of(salvo->result.who) == user && changed_routes(*salvo) && (!best || salvo->entry > best->entry))
-      best = salvo;
-  }
-  return best ? best : last;
-}
-
 }  // namespace
 
 std::string add_undo_routes(const Context& context, const UnderWay& under_way, SalvoRequest& request) {
   const History& history = context.state.history();
   const std::string_view user = user_of(request.who);
   std::string& subject = std::get<ask::Undo>(request.intent).salvo;
-  const auto record = subject.empty() ? last_change(history, user) : history.record(digest(subject));
+  const auto record = subject.empty() ? history.last_of(user) : history.record(digest(subject));
   if (!record)
     return subject.empty() ? fmt::format("no salvo of {} is on record", user) : "no such salvo is on record";
   subject = record->result.id;

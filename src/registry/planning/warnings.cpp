@@ -1,6 +1,32 @@
 #include "registry/planning/warnings.h"
 
+#include <fmt/format.h>
+
+#include "plant/readiness.h"
+
 namespace fabric::registry {
+
+void warn_of_breakaways(const Context& context, const RouteRequest& route, FrameNumber frame,
+                        std::string& warning) {
+  const Timeline& timeline = context.state.timeline(route.destination);
+  if (timeline.takes.empty() || timeline.takes.back().place <= frame) return;
+  const Destination& destination = context.plant.destinations[route.destination];
+  Flows own(route.flows.begin(), route.flows.end());
+  Flows flows = wanted_at(timeline, frame);
+  overlay(flows, own);
+  for (const Take& take : timeline.takes) {
+    if (take.immediate || take.repair || take.place <= frame) continue;
+    strike_out(own, take.flows);
+    if (keeps_all(own)) return;
+    overlay(flows, take.flows);
+    const auto unmet =
+        readiness(context.plant, context.transit.paths(), destination, {flows.data(), flows.size()}).unmet;
+    const auto salvo = unmet ? context.state.history().record(take.key) : nullptr;
+    if (!salvo) continue;
+    return add_warning(warning, fmt::format("once salvo \"{}\" has cut, {}", salvo->result.id,
+                                            describe_late(context.plant, *unmet, destination)));
+  }
+}
 
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning) {
   for (std::size_t level = 0; level < route.flows.size(); ++level) {
@@ -11,7 +37,7 @@ void warn_of_black(const Plant& plant, const State& state, const RouteRequest& r
     const auto has_picture = [&](const Flows& flows) { return is_flow(flows[level]); };
     if (!has_picture(timeline.base) && std::ranges::none_of(timeline.takes, has_picture, &Take::flows))
       continue;
-    warning.append(warning.empty() ? "" : "; ").append("it removes the picture, so the output goes black");
+    add_warning(warning, "it removes the picture, so the output goes black");
     return;
   }
 }

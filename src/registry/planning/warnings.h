@@ -1,9 +1,18 @@
 // What an operator is told of a route that is accepted, but may not be what was meant.
 #pragma once
 
-#include "registry/state/state.h"
+#include "registry/planning/context.h"
 
 namespace fabric::registry {
+
+inline void add_warning(std::string& warnings, std::string_view warning) {
+  if (!warning.empty()) warnings.append(warnings.empty() ? "" : "; ").append(warning);
+}
+
+// Adds to `warning` if a breakaway that is scheduled for after `frame` could not play with what the route
+// sets.
+void warn_of_breakaways(const Context& context, const RouteRequest& route, FrameNumber frame,
+                        std::string& warning);
 
 // Adds to `warning` if the route takes a picture away, as naming a source that has only audio does.
 void warn_of_black(const Plant& plant, const State& state, const RouteRequest& route, std::string& warning);

@@ -22,14 +22,18 @@ void note_airing(RouteResult& route, const pb::TakeReport& report) {
 
 }  // namespace
 
+const Take* last_to_set(const Timeline& timeline, const Take& before, std::uint32_t level) {
+  for (const Take* earlier = &before; earlier != timeline.takes.data();) {
+    if ((--earlier)->flows[level] != kKeepFlow) return earlier;
+  }
+  return nullptr;
+}
+
 std::vector<LevelChange> foresee(const Timeline& timeline, const Take& take) {
   std::vector<LevelChange> levels = level_changes(timeline.base, take.flows);
   for (LevelChange& change : levels) {
-    for (const Take* earlier = &take; earlier != timeline.takes.data();) {
-      if ((--earlier)->flows[change.level] == kKeepFlow) continue;
+    if (const Take* earlier = last_to_set(timeline, take, change.level))
       change.from = earlier->flows[change.level];
-      break;
-    }
   }
   return levels;
 }

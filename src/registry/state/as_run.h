@@ -5,6 +5,9 @@
 
 namespace fabric::registry {
 
+// Of the takes on this timeline that come before that one. Null if none sets the level.
+const Take* last_to_set(const Timeline& timeline, const Take& before, std::uint32_t level);
+
 // The levels that a take on this timeline sets, each from what the takes before it set.
 std::vector<LevelChange> foresee(const Timeline& timeline, const Take& take);
 

@@ -13,7 +13,7 @@ class Drafts {
   Record* record(SalvoKey key);
   RouteResult* take(SalvoKey key, DestinationId destination, std::uint32_t likely_place = 0);
 
-  // Those that are closing or that a lock has met, in order of key.
+  // Those that are closing, were aside or that a lock has met, in order of key.
   std::vector<Record*> finish();
 
  private:

@@ -15,9 +15,27 @@ bool is_handed_over(const SalvoResult& salvo, PlantTime now) {
   return now + 2 * timing::kRelayLead > salvo.time &&
          std::ranges::count(salvo.routes, TakeState::relayed, &RouteResult::state) > 0;
 }
+
+// From the last route, since a big salvo is settled from its first.
+bool has_open_take(const SalvoResult& salvo) {
+  return std::any_of(salvo.routes.rbegin(), salvo.routes.rend(), [](const RouteResult& route) {
+    return is_pending(route.state) || is_one_of(route.state, {TakeState::withdrawn, TakeState::relayed});
+  });
+}
+
 namespace {
 
 constexpr int kMaxSparedAtOnce = 8;
+constexpr int kReviewedAtOnce = 4;
+
+bool was_cancelled(const SalvoResult& salvo) {
+  using enum TakeState;
+  return std::ranges::all_of(salvo.routes,
+                             [](const RouteResult& route) {
+                               return is_one_of(route.state, {cancelled, rejected, kept});
+                             }) &&
+         std::ranges::count(salvo.routes, cancelled, &RouteResult::state) != 0;
+}
 
 }  // namespace
 
@@ -62,21 +80,51 @@ Record* History::edit(SalvoKey key) {
   return at ? &records_.edit(*at) : nullptr;
 }
 
-void History::put(Record record) {
+std::set<SalvoKey> History::last_of_each_user() const {
+  std::set<SalvoKey> keys;
+  for (const auto& [user, last] : last_by_user_) keys.insert(last.second);
+  return keys;
+}
+
+void History::put(Record record, bool may_be_last) {
   auto shared = std::make_shared<Record>(std::move(record));
   if (const auto at = record_index_.find(shared->key)) return records_.set(*at, std::move(shared));
-  routes_ += shared->result.routes.size();
+  if (shared->turn == 0) shared->turn = last_turn_ + 1;
+  count(*shared);
   const SalvoResult& result = shared->result;
-  if (result.outcome == Outcome::accepted && !is_edit(result.verb) && !result.routes.empty()) {
+  if (may_be_last && result.outcome == Outcome::accepted && !is_edit(result.verb) && !result.routes.empty()) {
     auto& last = last_by_user_[std::string(user_of(result.who))];
     last = std::max(last, {shared->entry, shared->key});
   }
-  append(std::move(shared));
+  record_index_.part(shared->key)[shared->key] = records_.end();
+  records_.push_back(std::move(shared));
 }
 
-void History::append(std::shared_ptr<const Record> record) {
-  record_index_.part(record->key)[record->key] = records_.end();
-  records_.push_back(std::move(record));
+void History::count(const Record& record) {
+  last_turn_ = std::max(last_turn_, record.turn);
+  (record.aside ? aside_load_ : load_).add(record);
+  if (record.aside) {
+    aside_.insert(record.key);
+  } else {
+    turns_.emplace(record.turn, record.key);
+  }
+}
+
+void History::release(Record& record) {
+  aside_.erase(record.key);
+  aside_load_.remove(record);
+  record.aside = false;
+  record.turn = last_turn_ + 1;
+  count(record);
+}
+
+// Keys are digests, so each is soon come to, and every replica picks the same.
+void History::release_some(SalvoKey from, const Waits& waits) {
+  for (int i = 0; i < kReviewedAtOnce && !aside_.empty(); ++i) {
+    const auto next = aside_.upper_bound(from);
+    from = next == aside_.end() ? *aside_.begin() : *next;
+    if (!waits(*record(from))) release(*edit(from));
+  }
 }
 
 void History::add(const Stub& stub) {
@@ -88,22 +136,35 @@ void History::add(const Stub& stub) {
   stubs_.pop_front();
 }
 
-void History::trim(const std::function<bool(const Record&)>& pending) {
-  int spared = 0;
-  while ((records_.size() > limits_.records || routes_ > limits_.routes) && spared < kMaxSparedAtOnce) {
-    auto oldest = records_[records_.first()];
-    records_.pop_front();
-    if (pending(*oldest)) {
-      append(std::move(oldest));
-      ++spared;
+void History::trim(const Waits& waits, bool set_aside) {
+  for (int spared = 0; load_.exceeds(limits_) && spared < kMaxSparedAtOnce;) {
+    const SalvoKey key = turns_.top().second;
+    turns_.pop();
+    load_.remove(*record(key));
+    if (!waits(*record(key))) {
+      shrink(*record(key));
       continue;
     }
-    record_index_.part(oldest->key).erase(oldest->key);
-    const auto last = last_by_user_.find(user_of(oldest->result.who));
-    if (last != last_by_user_.end() && last->second.second == oldest->key) last_by_user_.erase(last);
-    routes_ -= oldest->result.routes.size();
-    add({oldest->key, oldest->content, oldest->result.frame, oldest->result.outcome == Outcome::accepted});
+    Record& kept = *edit(key);
+    kept.aside = set_aside;
+    kept.turn = last_turn_ + 1;
+    count(kept);
+    ++spared;
   }
+}
+
+// The first record takes its place.
+void History::shrink(const Record& record) {
+  const std::size_t at = record_index_.part(record.key).at(record.key);
+  const auto& first = records_[records_.first()];
+  record_index_.part(first->key)[first->key] = at;
+  if (at != records_.first()) records_.set(at, first);
+  records_.pop_front();
+  record_index_.part(record.key).erase(record.key);
+  const auto last = last_by_user_.find(user_of(record.result.who));
+  if (last != last_by_user_.end() && last->second.second == record.key) last_by_user_.erase(last);
+  add({record.key, record.content, record.result.frame, record.result.outcome == Outcome::accepted,
+       was_cancelled(record.result)});
 }
 
 }  // namespace fabric::registry

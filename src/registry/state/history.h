@@ -3,6 +3,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <queue>
+#include <set>
 #include <span>
 
 #include "control/timeline.h"
@@ -18,6 +20,10 @@ struct Record {
   std::vector<SalvoKey> locks;                     // that stopped it, and say how that went
   std::map<DestinationId, std::string> closed_by;  // for each take that is closing, the cancel or lock
   bool closes_whole = false;                       // if one of those is withdrawn, so is every other take
+
+  // The history's own.
+  std::uint64_t turn = 0;  // records shrink in this order
+  bool aside = false;      // it waits, and so does not count against the limits
 };
 
 // Whether the log says that some take of it played, or may have.
@@ -26,11 +32,15 @@ bool has_partly_aired(const SalvoResult& salvo);
 // Whether a third party's device may already hold one of its takes.
 bool is_handed_over(const SalvoResult& salvo, PlantTime now);
 
+// Whether a node or a third party has yet to be done with one of its takes.
+bool has_open_take(const SalvoResult& salvo);
+
 struct Stub {
   SalvoKey key = 0;
   std::uint64_t content = 0;
   FrameNumber frame;
   bool accepted = false;
+  bool cancelled = false;  // every take of it, before any cut
 };
 
 struct HistoryLimits {
@@ -54,17 +64,26 @@ class History {
   // These routes of these salvos will soon be edited.
   void expect(std::span<const std::pair<SalvoKey, std::uint32_t>> routes) const;
 
-  void put(Record record);     // adds it, or replaces the one with its key
+  // Adds it, or replaces the one with its key. A snapshot may hold a salvo whose user has sent a later one.
+  void put(Record record, bool may_be_last = true);
   Record* edit(SalvoKey key);  // null if there is none; its key and number of routes must stay
   void add(const Stub& stub);
 
-  // Shrinks the oldest records to fit the limits, but none that is still `pending`.
-  void trim(const std::function<bool(const Record&)>& pending);
+  using Waits = std::function<bool(const Record&)>;
 
-  // Whether pending records hold it so far over its limits that no more should be scheduled.
-  bool crowded() const { return records_.size() > 2 * limits_.records || routes_ > 2 * limits_.routes; }
+  // Shrinks the oldest records to fit the limits. One that `waits` is set aside, or else only goes last.
+  void trim(const Waits& waits, bool set_aside);
 
-  const Records& records() const { return records_; }
+  // A record that was aside counts again, as the newest.
+  void release(Record& record);
+  void release_some(SalvoKey from, const Waits& waits);  // for those that wait only for their time
+
+  // Whether so much waits that no more should be scheduled.
+  bool crowded() const { return aside_load_.exceeds(limits_, 2) || load_.exceeds(limits_, 2); }
+
+  std::set<SalvoKey> last_of_each_user() const;
+
+  const Records& records() const { return records_; }  // roughly from the oldest
   std::size_t ids() const { return records_.size() + stubs_.size(); }
   std::pair<Records, Stubs> freeze() { return {records_.freeze(), stubs_.freeze()}; }
   Records freeze_records() { return records_.freeze(); }
@@ -80,14 +99,31 @@ class History {
     std::array<boost::unordered_flat_map<SalvoKey, std::size_t>, 128> parts_;
   };
 
-  void append(std::shared_ptr<const Record> record);
+  struct Load {
+    std::size_t records = 0;
+    std::size_t routes = 0;
+
+    void add(const Record& record) { ++records, routes += record.result.routes.size(); }
+    void remove(const Record& record) { --records, routes -= record.result.routes.size(); }
+    bool exceeds(const HistoryLimits& limits, std::size_t times = 1) const {
+      return records > times * limits.records || routes > times * limits.routes;
+    }
+  };
+  using Turn = std::pair<std::uint64_t, SalvoKey>;
+
+  void count(const Record& record);
+  void shrink(const Record& record);
 
   HistoryLimits limits_;
   Records records_;
   Stubs stubs_;
   Index record_index_;
   Index stub_index_;
-  std::size_t routes_ = 0;
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // of all but those aside
+  std::uint64_t last_turn_ = 0;
+  std::set<SalvoKey> aside_;
+  Load load_;
+  Load aside_load_;
   std::map<std::string, std::pair<Revision, SalvoKey>, std::less<>> last_by_user_;
 };
 

@@ -8,20 +8,13 @@
 #include "registry/state/translation.h"
 
 namespace fabric::registry {
-namespace {
-
-void insert_in_order(Timeline& timeline, Take take) {
-  const auto after = std::ranges::upper_bound(timeline.takes, take.place, {}, &Take::place);
-  timeline.takes.insert(after, std::move(take));
-}
-
-}  // namespace
 
 std::vector<DestinationId> State::apply(const pb::Entry& entry) {
   if (entry.format() == 1) return apply(from_format1(entry));
   if (entry.format() != kStoredFormat) throw FormatError();
   if (entry.has_annex()) return {};
   ++revision_;
+  rules_ = entry.rules();
   switch (entry.kind_case()) {
     case pb::Entry::kCatalog:
       return apply_catalog(entry.catalog(), decode_time(entry.made()));
@@ -32,7 +25,7 @@ std::vector<DestinationId> State::apply(const pb::Entry& entry) {
     case pb::Entry::kAmend:
       return takes().amend(entry.amend());
     case pb::Entry::kSettle:
-      return takes().settle(entry.settle());
+      return takes().settle(entry.settle(), rules_);
     case pb::Entry::kAnnex:
     case pb::Entry::KIND_NOT_SET:
       break;
@@ -77,21 +70,41 @@ Changed State::apply_salvo(const pb::SalvoEntry& entry) {
   if (history_.knows(record.key) && !SABOTAGED("resend-cuts-again")) return {};
   Changed changed = is_edit(record.result.verb) ? apply_edit(entry, record.result) : add_takes(entry, record);
   const PlantTime asked = record.result.asked;
+  const SalvoKey key = record.key;
+  const auto still_waits = [&](const Record& each) { return waits(each, asked); };
+  record.aside = rules_ > 0 && !entry.immediate() && !is_edit(record.result.verb) && still_waits(record);
   history_.put(std::move(record));
-  history_.trim([&](const Record& old) {
-    if (old.result.time > asked &&
-        std::ranges::count(old.result.routes, TakeState::relayed, &RouteResult::state) > 0)
-      return true;
-    if (old.result.routes.empty()) return old.result.time > asked;  // settings that can still be cancelled
-    return std::ranges::any_of(old.result.routes, [&](const RouteResult& route) {
-      return schedule_.holds(route.destination, old.entry);
-    });
-  });
+  history_.release_some(key, still_waits);
+  history_.trim(still_waits, rules_ > 0);
   return changed;
+}
+
+// Whether it may yet be changed, or cancelled.
+bool State::waits(const Record& record, PlantTime now) const {
+  const SalvoResult& salvo = record.result;
+  if (salvo.routes.empty()) return salvo.time > now;  // it has only settings
+  return std::any_of(salvo.routes.rbegin(), salvo.routes.rend(), [&](const RouteResult& route) {
+    if (route.state == TakeState::relayed) return salvo.time > now;
+    if (route.state == TakeState::withdrawn) return rules_ > 0;
+    return is_pending(route.state) && schedule_.find(route, record.entry) != nullptr;
+  });
+}
+
+// A slower destination has one frame for several instants, and must end as a quicker one does.
+void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) const {
+  const auto is_later = [&](const Take& other) {
+    if (other.place != take.place || other.repair || take.repair || rules_ == 0) return false;
+    const auto salvo = history_.record(other.key);
+    return salvo && salvo->result.time > named;
+  };
+  auto after = std::ranges::upper_bound(timeline.takes, take.place, {}, &Take::place);
+  while (after != timeline.takes.begin() && is_later(after[-1])) --after;
+  timeline.takes.insert(after, std::move(take));
 }
 
 Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
   Changed changed;
+  std::vector<DestinationId> through_locks;
   changed.reserve(record.result.routes.size());
   std::span<const std::uint32_t> flows(entry.flows().data(), entry.flows_size());
   for (const RouteResult& route : record.result.routes) expect(route.destination);
@@ -99,7 +112,10 @@ Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
     if (route.state != TakeState::accepted) continue;
     if (route.destination >= schedule_.size()) throw FormatError();
     const Timeline& timeline = schedule_[route.destination];
-    if (route.locked && timeline.lock) note_override(record.result, route, *timeline.lock);
+    if (route.locked && timeline.lock) {
+      note_override(record.result, route, *timeline.lock);
+      through_locks.push_back(route.destination);
+    }
     const std::size_t levels = timeline.base.size();
     if (levels > flows.size()) throw FormatError();
     const int accepted = static_cast<int>(changed.size());
@@ -120,12 +136,13 @@ Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {
               .route = static_cast<std::uint32_t>(&route - record.result.routes.data())};
     flows = flows.subspan(levels);
     schedule_.edit(route.destination, [&](Timeline& added_to) {
-      insert_in_order(added_to, std::move(take));
+      insert_in_order(added_to, std::move(take), record.result.time);
       added_to.revision = revision_;
       added_to.failed = added_to.failed && entry.repair();
     });
     changed.push_back(route.destination);
   }
+  if (rules_ > 0 && !through_locks.empty()) takes().stop_restatements(through_locks, record.result);
   for (const pb::ThirdPartyTarget& overridden : entry.third_parties()) {
     if (overridden.route() >= record.result.routes.size()) throw FormatError();
     if (const pb::Lock* lock = find_lock(*third_party_locks_, overridden.id()))

@@ -13,6 +13,14 @@ namespace fabric::registry {
 // Of entries and snapshots. A replica migrates the first, and stops rather than misread a later one.
 inline constexpr std::uint32_t kStoredFormat = 2;
 
+// Each entry names the rules that it applies by, so that a stored log replays to what it always did. From 1:
+// - salvos that wait do not count against the history's limits;
+// - the takes of one frame are in the order of the instants named for them;
+// - a take that cuts after another has failed clears that failure;
+// - an override withdraws the takes of saved salvos that would then cut through the lock;
+// - a put-back that never played says why.
+inline constexpr std::uint32_t kRules = 1;
+
 // The processes that are out of service for maintenance.
 struct Drains {
   Revision revision = 0;  // of the last entry that changed them
@@ -69,6 +77,8 @@ class State {
   Changed apply_catalog(const pb::CatalogEntry& entry, PlantTime made);
   Changed apply_salvo(const pb::SalvoEntry& entry);
 
+  bool waits(const Record& record, PlantTime now) const;
+  void insert_in_order(Timeline& timeline, Take take, PlantTime named) const;
   Changed add_takes(const pb::SalvoEntry& entry, const Record& record);
   Changed apply_edit(const pb::SalvoEntry& entry, SalvoResult& result);
   Changed apply_locks(const pb::SalvoEntry& entry, SalvoResult& result);
@@ -89,6 +99,7 @@ class State {
 
   HistoryLimits limits_;
   Revision revision_ = 0;
+  std::uint32_t rules_ = 0;  // of the entry in hand
   std::uint64_t lineage_ = 0;
   Schedule schedule_;
   std::set<SalvoKey> closing_;

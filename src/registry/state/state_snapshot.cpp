@@ -12,10 +12,11 @@ constexpr std::size_t kItemsPerPiece = 2'000;  // timelines, takes, routes and s
 constexpr std::size_t kBytesPerItem = 20;
 
 void write_unsent(const Timeline& timeline, pb::Piece& piece) {
-  if (!timeline.lock && timeline.last_salvo == 0) return;
+  if (!timeline.lock && timeline.last_salvo == 0 && !timeline.failed) return;
   pb::Unsent& unsent = *piece.add_unsent();
   unsent.set_timeline(piece.timelines_size() - 1);
   if (timeline.lock) *unsent.mutable_lock() = *timeline.lock;
+  if (timeline.failed) unsent.set_failed_on(timeline.failed_on.value);
   unsent.set_last_salvo(timeline.last_salvo);
   append_flows(*unsent.mutable_before_last(), timeline.before_last);
 }
@@ -27,6 +28,7 @@ std::vector<Timeline> read_timelines(const pb::Piece& piece) {
     if (unsent.timeline() >= timelines.size()) throw FormatError();
     Timeline& timeline = timelines[unsent.timeline()];
     if (unsent.has_lock()) timeline.lock = std::make_shared<const pb::Lock>(unsent.lock());
+    timeline.failed_on = decode_frame(unsent.failed_on());
     timeline.last_salvo = unsent.last_salvo();
     timeline.before_last = decode_flows(unsent.before_last());
   }
@@ -43,6 +45,7 @@ struct Writer {
   Library::Salvos saved;
   Overrides overrides;
   ThirdPartyLocks locks;
+  std::set<SalvoKey> lasts;  // of each user
   std::string catalog_bytes;
   std::size_t catalog_written = 0;
   bool begun = false;
@@ -81,6 +84,9 @@ struct Writer {
       encode(record->result, *out.mutable_result());
       out.mutable_locks()->Add(record->locks.begin(), record->locks.end());
       out.set_closes_whole(record->closes_whole);
+      out.set_turn(record->turn);
+      out.set_aside(record->aside);
+      out.set_last_of_user(lasts.contains(record->key));
       for (const auto& [destination, cause] : record->closed_by) {
         out.add_closing(destination);
         out.add_closed_by(cause);
@@ -112,6 +118,7 @@ struct Writer {
     piece.add_stub_contents(stub.content);
     piece.add_stub_frames(stub.frame.value);
     piece.add_stub_accepted(stub.accepted);
+    piece.add_stub_cancelled(stub.cancelled);
     stubs.pop_front();
     return 1;
   }
@@ -125,7 +132,9 @@ void read_history(const pb::Piece& piece, History& history, std::set<SalvoKey>& 
     for (int i = 0; i < stored.closing_size(); ++i) record.closed_by[stored.closing(i)] = stored.closed_by(i);
     record.closes_whole = stored.closes_whole();
     if (!record.closed_by.empty()) closing.insert(record.key);
-    history.put(std::move(record));
+    record.turn = stored.turn();
+    record.aside = stored.aside();
+    history.put(std::move(record), stored.turn() == 0 || stored.last_of_user());
   }
   const int stubs = piece.stub_keys_size();
   if (piece.stub_contents_size() != stubs || piece.stub_frames_size() != stubs ||
@@ -134,7 +143,7 @@ void read_history(const pb::Piece& piece, History& history, std::set<SalvoKey>& 
   }
   for (int i = 0; i < stubs; ++i) {
     history.add({piece.stub_keys(i), piece.stub_contents(i), decode_frame(piece.stub_frames(i)),
-                 piece.stub_accepted(i)});
+                 piece.stub_accepted(i), i < piece.stub_cancelled_size() && piece.stub_cancelled(i)});
   }
 }
 
@@ -158,6 +167,7 @@ log::SnapshotPieces State::snapshot() {
                 .overrides = overrides_.freeze(),
                 .locks = *third_party_locks_};
   std::tie(writer.records, writer.stubs) = history_.freeze();
+  writer.lasts = history_.last_of_each_user();
   writer.head.set_format(kStoredFormat);
   writer.head.set_revision(revision_);
   writer.head.set_lineage(lineage_);

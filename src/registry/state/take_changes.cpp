@@ -52,10 +52,14 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
       if (SABOTAGED("rename-goes-last")) std::rotate(take, take + 1, timeline.takes.end());
     });
   }
+  const std::set<DestinationId> unreached(entry.unreached().begin(), entry.unreached().end());
   for (const DestinationId destination : entry.failed()) {
-    amend(destination, [](RouteResult& route, Timeline& timeline, auto take) {
+    amend(destination, [&](RouteResult& route, Timeline& timeline, auto take) {
       advance(Holder::log, route.state, TakeState::failed);
-      route.reason = "its source was absent for a second, so the old sources play on";
+      route.reason = unreached.contains(destination)
+                         ? "its source was present, but its media did not arrive, so the old sources play on"
+                         : "its source was absent for a second, so the old sources play on";
+      timeline.failed_on = take->frame;
       route.levels = foresee(timeline, *take);
       timeline.takes.erase(take);
       timeline.failed = true;
@@ -88,7 +92,7 @@ void TakeChanges::confirm(SalvoKey key, const pb::TakeReport& report) {
 }
 
 // What plays does not change, so a node is told only of a take that it would otherwise go on reporting.
-Changed TakeChanges::settle(const pb::SettleEntry& entry) {
+Changed TakeChanges::settle(const pb::SettleEntry& entry, std::uint32_t rules) {
   if (entry.destinations_size() != entry.entries_size() || entry.reported_size() != entry.reports_size())
     throw FormatError();
   Flows played;                    // the base, without what this entry has folded into it that never aired
@@ -122,6 +126,11 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     if (route == nullptr || !is_pending(route->state)) route = &unrecorded;
     route->levels = level_changes(played, take.flows);
     conclude(*route, word);
+    if (rules > 0 && take.repair && !has_aired(word.state)) {
+      route->reason = word.state == TakeState::unknown
+                          ? "its node restarted on the right sources, and cannot tell whether this had played"
+                          : "it was not needed, since the right sources were playing";
+    }
     Flows before = played;
     for (LevelChange& change : route->levels) {
       if (change.level >= played.size()) continue;
@@ -136,6 +145,7 @@ Changed TakeChanges::settle(const pb::SettleEntry& entry) {
     schedule_.edit(destination, [&](Timeline& folded) {
       const Take& first = folded.takes.front();
       if (has_aired(word.state) && !first.repair) {
+        folded.failed = folded.failed && !(rules > 0 && first.frame > folded.failed_on);
         folded.last_salvo = first.key;
         folded.before_last = std::move(before);
       }

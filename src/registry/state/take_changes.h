@@ -18,12 +18,13 @@ class TakeChanges {
       : schedule_(schedule), history_(history), settings_(settings), closing_(closing), revision_(revision) {}
 
   Changed amend(const pb::AmendEntry& entry);
-  Changed settle(const pb::SettleEntry& entry);
+  Changed settle(const pb::SettleEntry& entry, std::uint32_t rules);
   void abandon_removed(std::span<const DestinationId> destinations, PlantTime gone_by);
   void rebase(const std::map<DestinationId, Flows>& routes, PlantTime now);  // see State
 
   // In take_stops.cpp.
   Changed cancel(const pb::CancelEntry& entry);
+  void stop_restatements(std::span<const DestinationId> overridden, const SalvoResult& by);
   Changed stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry, SalvoResult& result);
 
  private:

@@ -18,6 +18,11 @@ bool is_well_formed(const Plant& plant, const pb::TakeReport& take) {
 
 }  // namespace
 
+bool NodeWord::aired_on(std::size_t level) const {
+  return has_aired(state) && (report == nullptr || report->to().empty() ||
+                              decode_flow(report->to(static_cast<int>(level))) != kKeepFlow);
+}
+
 void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& report) {
   if (plant.processes[from].destinations.empty()) return;
   const auto its_own = [&](DestinationId destination) {
@@ -45,6 +50,16 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
   } else {
     troubled_[from] = kept;
   }
+}
+
+void TakeReports::repeat(ProcessId node, pb::Report& report) const {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return;
+  const OfNode& said = *found->second;
+  encode(said.era, *report.mutable_era());
+  report.set_revision(said.revision);
+  report.set_decided_through(epoch_ns(said.decided_through));
+  for (const auto& [which, take] : said.takes) *report.add_takes() = take;
 }
 
 void TakeReports::forget_removed(const Plant& plant) {

@@ -12,6 +12,8 @@ namespace fabric::registry {
 struct NodeWord {
   TakeState state = TakeState::accepted;
   const pb::TakeReport* report = nullptr;  // null where the node's silence says it
+
+  bool aired_on(std::size_t level) const;  // one that the take sets
 };
 
 class TakeReports {
@@ -27,6 +29,7 @@ class TakeReports {
   using Nodes = boost::container::flat_map<ProcessId, std::shared_ptr<const OfNode>>;
 
   void hear(const Plant& plant, ProcessId from, const pb::Report& report);
+  void repeat(ProcessId node, pb::Report& report) const;  // what was last heard, but for strays
   void forget(ProcessId node) {
     nodes_.erase(node);
     troubled_.erase(node);

@@ -146,6 +146,26 @@ Changed TakeChanges::stop_for(const pb::Lock& lock, const pb::SalvoEntry& entry,
   return commit();
 }
 
+// A saved salvo's take passed a lock because it would change nothing. After this entry's override it would.
+void TakeChanges::stop_restatements(std::span<const DestinationId> overridden, const SalvoResult& by) {
+  for (const DestinationId destination : overridden) {
+    const Timeline timeline = schedule_[destination];
+    const Take* override = timeline.find(revision_);
+    for (const Take& take : std::span(override + 1, timeline.takes.data() + timeline.takes.size())) {
+      Flows both = take.flows;
+      overlay(both, override->flows);
+      if (changes_nothing(both, take.flows)) continue;
+      Record* record = drafts_.record(take.key);
+      if (record == nullptr || record->result.verb != Verb::fire) continue;
+      RouteResult* route = drafts_.take(take.key, destination, take.route);
+      if (route == nullptr || route->locked || route->state != TakeState::accepted) continue;
+      withdraw(*record, *route,
+               fmt::format("{}, and changed by salvo \"{}\"", describe(*timeline.lock), by.id));
+    }
+  }
+  commit();
+}
+
 std::string TakeChanges::cause_for_all(const RouteResult& stopped, const std::string& cause) const {
   return fmt::format("all routes were required, and \"{}\" was {}", schedule_.name_of(stopped), cause);
 }

@@ -22,12 +22,6 @@ std::optional<int> find_level(const pb::Catalog::Shape& shape, const std::string
   return std::nullopt;
 }
 
-std::uint32_t former(SalvoResult& salvo, const std::string& name) {
-  const auto place = std::ranges::find(salvo.former, name) - salvo.former.begin();
-  if (place == std::ssize(salvo.former)) salvo.former.push_back(name);
-  return kFormer + place;
-}
-
 PlantTime due_in(const pb::Catalog::Shape& shape, FrameNumber frame) {
   return frame_due(frame, {shape.rate_num(), shape.rate_den()}, Nanos{shape.link_offset()});
 }

@@ -78,6 +78,8 @@ class Takes : public testing::Test, private MediaAccess {
   }
   std::vector<pb::TakeReport> misses() const { return said(TakeState::missed); }
 
+  MediaAccess& media() { return *this; }
+
   FrameNumber next{100};
   Held held;
   std::set<FlowId> absent;
@@ -259,6 +261,23 @@ TEST_F(Takes, AReplacedTakeIsWantedAgainIfWhatReplacedItIsCancelled) {
   push({renamed(missed, 110)});
   EXPECT_EQ(play_through(110), (Route{2, 3}));
   EXPECT_FALSE(crosspoint.needs_new_frame());
+}
+
+TEST_F(Takes, AfterARestartNamesWhatPlayedBeforeOnlyOnTheLevelsThatItHasPlayed) {
+  Crosspoint restarted{0, spec, media(), counts};
+  restarted.update({.revision = 9,
+                    .base = {0, 1},
+                    .takes = {take(2, 101, {4, 5})},
+                    .withdrawn = {{1, due_at(spec, {50}), 9}}});
+  restarted.adjust_holds();
+  for (; next.value <= 101; ++next) {
+    restarted.choose(next, true);
+    restarted.played(next);
+    restarted.note_unmarked(1);
+  }
+  pb::Report words;
+  restarted.report(words);
+  EXPECT_EQ(decode_flows(words.takes(0).from()), (Flows{kKeep, 1}));
 }
 
 TEST_F(Takes, SaysNothingOfAPlainCutAndWhatAnyOtherAired) {

@@ -208,7 +208,8 @@ TEST_F(Operations, UndoIsOfOnesOwnSalvoAndOnlyOnceItHasFired) {
   const SalvoRequest mine = by("ada", {route("mon1", "cam2")});
   submit(mine);
   cancel(submit(later(by("ada", {route("mon3", "cam2")})))->id);
-  EXPECT_EQ(undo("ada")->subject, mine.id);
+  EXPECT_THAT(undo("ada")->reason, HasSubstr("nothing to undo"));
+  EXPECT_EQ(submit(by("ada", {}, ask::Undo{mine.id}))->subject, mine.id);
   EXPECT_THAT(submit(by("bob", {}, ask::Undo{mine.id}))->reason, HasSubstr("only its sender"));
   submit(later(by("ada", {route("mon2", "cam2")})));
   EXPECT_THAT(undo("ada")->routes.at(0).reason, HasSubstr("cancel the salvo instead"));

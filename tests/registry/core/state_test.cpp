@@ -93,6 +93,92 @@ TEST_F(Stored, HistoryIsBoundedButKeepsWhatIsPendingAndStopsOldResends) {
   EXPECT_TRUE(state.timeline(0).takes.empty());
 }
 
+class Scheduled : public Stored {
+ protected:
+  void apply_by_rules(pb::Entry& entry) {
+    entry.set_rules(kRules);
+    apply(entry);
+  }
+  void add(const std::string& id, DestinationId destination, const std::string& who = "ada") {
+    pb::Entry entry;
+    encode({.id = id,
+            .outcome = Outcome::accepted,
+            .who = who,
+            .routes = {{.destination = destination, .frame = {100}}}},
+           *entry.mutable_salvo()->mutable_result());
+    append_flows(*entry.mutable_salvo()->mutable_flows(), plant.sources[1].flows);
+    entry.mutable_salvo()->set_immediate(destination == 0);
+    apply_by_rules(entry);
+  }
+  void settle(const std::string& id, DestinationId destination) {
+    pb::Entry entry;
+    entry.mutable_settle()->add_destinations(destination);
+    entry.mutable_settle()->add_entries(state.history().record(digest(id))->entry);
+    apply_by_rules(entry);
+  }
+  void play(const std::string& id, const std::string& who = "ada") {
+    add(id, 0, who);
+    settle(id, 0);
+  }
+  void play_enough_to_forget() {
+    for (std::size_t i = 0; i < 2 * kSmall.records; ++i) play(std::to_string(++played_));
+  }
+  bool has(const std::string& id) const { return state.history().record(digest(id)) != nullptr; }
+
+ private:
+  int played_ = 0;
+};
+
+TEST_F(Scheduled, SalvosThatWaitPushOutNothingThatHasPlayed) {
+  for (int i = 0; i < 6; ++i) add(fmt::format("cue{}", i), 1);
+  for (const char* id : {"a", "b", "c", "d", "e"}) play(id);
+  EXPECT_FALSE(has("a"));
+  for (const char* id : {"b", "c", "d", "e", "cue0", "cue5"}) EXPECT_TRUE(has(id)) << id;
+
+  settle("cue0", 1);
+  for (const char* id : {"f", "g", "h"}) play(id);
+  EXPECT_TRUE(has("cue0"));
+  State copy(kSmall);
+  copy.restore(pieces(state.snapshot()));
+  play("i");
+  EXPECT_FALSE(has("cue0"));
+  state.restore(pieces(copy.snapshot()));
+  play("i");
+  EXPECT_FALSE(has("cue0"));
+  EXPECT_TRUE(has("f"));
+}
+
+TEST_F(Scheduled, ASnapshotKeepsWhichSalvoWasAUsersLast) {
+  add("cue", 1, "zed");
+  play("take", "zed");
+  play_enough_to_forget();
+  State copy(kSmall);
+  copy.restore(pieces(state.snapshot()));
+  EXPECT_FALSE(state.history().last_of("zed"));
+  EXPECT_FALSE(copy.history().last_of("zed"));
+}
+
+TEST_F(Scheduled, ACancelledSalvoIsKeptUntilItsNodeHasSpokenAndThenKnownAsCancelled) {
+  add("cue", 1);
+  pb::Entry entry;
+  entry.mutable_cancel()->set_key(digest("cue"));
+  apply_by_rules(entry);
+  play_enough_to_forget();
+  ASSERT_TRUE(has("cue"));
+
+  pb::TakeReport& word = *entry.mutable_amend()->add_confirmed();
+  word.set_destination(1);
+  word.set_key(digest("cue"));
+  word.set_state(static_cast<std::uint32_t>(TakeState::cancelled));
+  apply_by_rules(entry);
+  play_enough_to_forget();
+  ASSERT_FALSE(has("cue"));
+  State copy(kSmall);
+  copy.restore(pieces(state.snapshot()));
+  EXPECT_TRUE(copy.history().stub(digest("cue"))->cancelled);
+  EXPECT_FALSE(copy.history().stub(digest("1"))->cancelled);
+}
+
 TEST_F(Stored, ASnapshotIsUnchangedByLaterEntriesAndRestoresEverything) {
   salvo("pending", 1, 1);
   for (int i = 0; i < 5000; ++i) fired_salvo(std::to_string(i), i % 4);

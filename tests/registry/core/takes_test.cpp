@@ -2,7 +2,7 @@
 #include <fstream>
 #include <regex>
 
-#include "tests/registry/core/operations.h"
+#include "tests/registry/core/life.h"
 
 namespace fabric::test {
 namespace {
@@ -10,46 +10,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using enum TakeState;
-
-class Life : public Operations {
- protected:
-  void cut_off(const std::string& node) {
-    tap = [id = process(node)](ProcessId from, ProcessId to, std::string_view) {
-      return from != id && to != id;
-    };
-  }
-  void heal() {
-    tap = {};
-    run(1500ms);
-  }
-  void lose(const std::string& source) {
-    Fault loss{.kind = FaultKind::essence_loss, .start = sim.now(), .targets = {process("in")}};
-    loss.flows = route("mon1", source).flows;
-    loss.end = sim.now() + 700ms;
-    sim.inject(loss);
-    run(60ms);  // so that the loss has reached the frames being output, and has not yet been reported
-  }
-  std::string take(const std::string& source, std::optional<Nanos> in = {}, const std::string& user = "ada") {
-    SalvoRequest request = by(user, {route("mon1", source)});
-    if (in) request.frame = frame_in(*in);
-    EXPECT_EQ(submit(request)->outcome, Outcome::accepted);
-    return request.id;
-  }
-  TakeState state(const std::string& id, std::size_t route = 0) { return lookup(id)->routes.at(route).state; }
-
-  // Such as "cam1>cam2" for each level, in brackets unless it aired.
-  std::vector<std::string> as_run(const std::string& id) {
-    const Answer answer = lookup(id);
-    std::vector<std::string> levels;
-    for (const LevelChange& change : answer->routes.at(0).levels) {
-      const std::string text = (change.from == kKeepFlow ? "?" : plant.source_of(change.from).name) + ">" +
-                               plant.source_of(change.to).name;
-      levels.push_back(change.aired ? text : "(" + text + ")");
-    }
-    return levels;
-  }
-  std::uint64_t fired() { return counter(process("out1"), "takes_fired"); }
-};
 
 TEST_F(Life, ACancelOrALockStopsATakeThatItsNodeNeverGot) {
   for (const bool locks : {false, true}) {
@@ -309,18 +269,6 @@ TEST_F(Life, UndoAfterARestartGoesBackIfOnlyOneSourceCanHavePlayedBefore) {
   run(200ms);
   EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
-
-class SavedSalvo : public Life {
- protected:
-  SalvoRequest fire(const std::string& first) {
-    submit(by("ada", {}, ask::Save{.name = "wall", .routes = "[]"}));
-    run(20ms);
-    SalvoRequest request = by("ada", {route("mon1", first), route("mon2", "cam2")},
-                              ask::Fire{"wall", registry(leader()).library()->find("wall")->revision()});
-    request.require_all = true;
-    return request;
-  }
-};
 
 TEST_F(SavedSalvo, PassesALockedDestinationOnlyIfItLeavesItAsItIs) {
   submit(lock("bob", "mon1"));
