@@ -8,18 +8,18 @@ namespace {
 
 constexpr PlantTime kEnd{1'800'000'000s};
 
-ClockStamp stamp_of(ProcessId clock) {
-  return ClockStamp::of({.clock = clock, .era = 1, .bound = 4us, .bridge = 1s, .confirmed = kEnd + 1ms});
+ClockStamp stamp_of() {
+  return ClockStamp::of({.era = 1, .bound = 4us, .bridge = 1s, .confirmed = kEnd + 1ms});
 }
 
 void note_and_add(benchmark::State& state) {
   ClockLedger ledger(Plant{.processes = std::vector<Process>(2)});
   ledger.advance(kEnd);
-  ClockStamp stamp = stamp_of(0);
+  ClockStamp stamp = stamp_of();
   StampSpan span;
   for ([[maybe_unused]] auto round : state) {
     benchmark::DoNotOptimize(stamp);
-    ledger.note(stamp, Plane::red);
+    ledger.note(0, stamp, Plane::red);
     span.add(stamp);
     benchmark::DoNotOptimize(span);
   }
@@ -31,8 +31,10 @@ void judge(benchmark::State& state) {
   ledger.advance(kEnd);
   std::array<StampSpan, 2> spans;
   for (ProcessId side = 0; side < 2; ++side) {
-    const ClockStamp stamp = stamp_of(side % state.range(0));
-    ledger.note(stamp, Plane::red);
+    const ProcessId node = side % state.range(0);
+    const ClockStamp stamp = stamp_of();
+    ledger.note(node, stamp, Plane::red);
+    spans[side] = StampSpan(node);
     spans[side].add(stamp);
   }
   for ([[maybe_unused]] auto round : state) {

@@ -125,7 +125,12 @@ class Clock {
   // From the root's time. It is 4 s where nothing is known, as after a step.
   Nanos bound(LocalTime now) const;
 
-  // The same, but a step that did not lose the time is too small to count as unknown.
+  // What it would be at least, with only the parents in that plane.
+  Nanos bound_by(LocalTime now, Plane plane) const {
+    return clock::to_nanos(follower_.error_by(now, neighbours_, plane));
+  }
+
+  // Like bound(), but a step that did not lose the time is too small to count as unknown.
   Nanos rough_bound(LocalTime now) const;
 
   // For the packets sent now.

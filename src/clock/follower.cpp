@@ -130,6 +130,15 @@ void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
   }
 }
 
+double Follower::error_by(LocalTime now, std::span<const Neighbour> neighbours, Plane plane) const {
+  std::optional<double> least;
+  for (const Offer& offer : offers_) {
+    if (on_host_ || !neighbours[offer.port].carries(plane)) continue;
+    least = std::min(least.value_or(kUnknown), offer.timescale.base.error_at(now, assumed_.wander));
+  }
+  return least.value_or(0);
+}
+
 void Follower::compare_grades(LocalTime now, std::span<const Neighbour> neighbours, Grade since) {
   grade_ = has_time_ ? since : kBareOscillator;
   best_known_ = {grade_, 0};

@@ -47,6 +47,10 @@ class Follower {
   // Plant time as best known. Its error counts the slews that may have been missed.
   Estimate<PlantTime> target(LocalTime now) const;
 
+  // The error of the best interval that a link of that plane offers. Zero if it has no need of one, or none
+  // does.
+  double error_by(LocalTime now, std::span<const Neighbour> neighbours, Plane plane) const;
+
   // The most that this era differs from the previous.
   double bridge(LocalTime now) const;
 

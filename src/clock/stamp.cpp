@@ -117,6 +117,17 @@ std::uint32_t ClockStamp::Gate::with_break(std::uint32_t word) const {
 
 Nanos ClockStamp::budget() { return kBudget * kBoundUnit; }
 
+bool has_clocks_too_wide(const Plant& plant, std::span<const FlowId> route,
+                         const std::function<Nanos(ProcessId)>& bound_of) {
+  for (const FlowId a : route) {
+    for (const FlowId b : route) {
+      if (a >= b || b >= plant.flows.size() || plant.flows[a].node == plant.flows[b].node) continue;
+      if (bound_of(plant.flows[a].node) + bound_of(plant.flows[b].node) > ClockStamp::budget()) return true;
+    }
+  }
+  return false;
+}
+
 // Essences that name one clock are not judged by their bounds, so the worst such pair is judged here.
 ClockStamp ClockStamp::widened(Nanos bound) const {
   ClockStamp stamp = *this;
@@ -194,6 +205,13 @@ Agreement ClockLedger::judge_two_clocks(const StampSpan& a, const StampSpan& b, 
   const bool unopposed = of_a.any != 0 && of_b.any != 0 && !of_a.objected && !of_b.objected && !suspect;
   if ((of_a.firm & of_b.firm) == 0 && !unopposed) return Agreement::unconfirmed;
   return first.assumed || second.assumed ? Agreement::assumed : Agreement::proven;
+}
+
+bool ClockLedger::has_word(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond,
+                           Plane plane) const {
+  constexpr unsigned kWithAnyBreaks = 0b0101'0101;
+  const Standing found = standing(span, start, std::min(end, span.captured_by_) + beyond);
+  return ((found.any | found.firm) >> static_cast<int>(plane) & kWithAnyBreaks) != 0;
 }
 
 ClockLedger::Standing ClockLedger::standing(const StampSpan& span, PlantTime start, PlantTime end) const {

@@ -5,7 +5,9 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "plant/plant.h"
@@ -115,6 +117,10 @@ struct ClockStamp {
   }
 };
 
+// Whether some two of a route's nodes would have bounds that sum to more than two clocks may.
+bool has_clocks_too_wide(const Plant& plant, std::span<const FlowId> route,
+                         const std::function<Nanos(ProcessId)>& bound_of);
+
 // The stamps on the packets of one frame of one essence, summed up. Small and trivially copyable.
 class StampSpan {
  public:
@@ -198,6 +204,9 @@ class ClockLedger {
     if (!a.shares_clock(b)) return judge_two_clocks(a, b, start, end, suspect);
     return (a.claim_ | b.claim_) >> 63 != 0 ? Agreement::assumed : Agreement::proven;
   }
+
+  // Whether that plane has brought any word that the span's clock was confirmed `beyond` its capture.
+  bool has_word(const StampSpan& span, PlantTime start, PlantTime end, Nanos beyond, Plane plane) const;
 
  private:
   using ByPlane = std::array<std::int64_t, 2>;

@@ -37,7 +37,7 @@ class MediaAccess {
   virtual Protection protection(DestinationId destination, FlowId flow) const = 0;
 
   // Whether the paths bring the whole route within the link offset on one plane only.
-  virtual bool has_late_plane(DestinationId, std::span<const FlowId>) const { return false; }
+  virtual bool has_unfit_plane(DestinationId, std::span<const FlowId>) const { return false; }
 
   // Of its plain RTP: `none` if a level is not leaving the host, and `single` if one of two legs is not.
   virtual Protection legs_sent(DestinationId /*destination*/) const { return Protection::both; }

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/time/instant.h"
+#include "base/time/rate.h"
 
 namespace fabric::timing {
 
@@ -72,6 +73,9 @@ inline constexpr Nanos kContact = 1s;  // routes to a node that has been silent 
 
 // Status. A frame is at most kFrameAge + kReportPeriod old when reported, so `live` rests on the last 2.7 s.
 inline constexpr Nanos kFrameAge = 500ms;
+inline Nanos frame_age(Rate rate) {
+  return std::max(kFrameAge, frame_period(rate) + kReportPeriod);
+}  // at any rate
 inline constexpr Nanos kEvidenceAge = 2s;
 inline constexpr Nanos kProcessAge = 4s;
 

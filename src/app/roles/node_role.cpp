@@ -133,7 +133,8 @@ FrameNumber NodeRole::next_frame(DestinationId destination) const {
 }
 
 Protection NodeRole::protection(DestinationId destination, FlowId flow) const {
-  return feeds_.protection(now_, plant_->destinations[destination], flow);
+  return feeds_.protection(now_, plant_->destinations[destination], flow,
+                           playout_.punctuality(now_, destination, flow));
 }
 
 InputTrouble NodeRole::input_trouble(FlowId flow) const {

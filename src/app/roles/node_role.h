@@ -6,7 +6,7 @@
 #include "node/agent/agent.h"
 #include "node/core/capture.h"
 #include "node/core/haste.h"
-#include "node/core/late_planes.h"
+#include "node/core/lone_planes.h"
 #include "node/core/playout.h"
 #include "node/edge/edges.h"
 #include "web/nmos_node/panel.h"
@@ -56,8 +56,8 @@ class NodeRole final : public Station, private MediaAccess {
   bool begun(DestinationId destination, FlowId flow, FrameNumber frame) const override;
   FrameNumber next_frame(DestinationId destination) const override;
   Protection protection(DestinationId destination, FlowId flow) const override;
-  bool has_late_plane(DestinationId destination, std::span<const FlowId> route) const override {
-    return late_planes_.leave_one(*plant_, paths(), destination, route);
+  bool has_unfit_plane(DestinationId destination, std::span<const FlowId> route) const override {
+    return lone_planes_.leave_one(*plant_, paths(), destination, route);
   }
   Protection legs_sent(DestinationId destination) const override { return edges_.legs_sent(destination); }
   Nanos write_ahead() const override { return playout_.write_ahead().promised(); }
@@ -71,7 +71,7 @@ class NodeRole final : public Station, private MediaAccess {
   LocalTime now_;
   LocalTime repaired_;
   std::map<FlowId, std::unique_ptr<Input>> generators_;
-  mutable LatePlanes late_planes_;
+  mutable LonePlanes lone_planes_;
   Edges edges_;
   Feeds feeds_;
   Capture capture_;

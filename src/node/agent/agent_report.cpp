@@ -62,6 +62,7 @@ pb::Report Agent::survey(LocalTime now) {
 
   const PlantTime time = clock_.plant_time(now);
   report.set_clock_bound(clock_.bound(now).count());
+  for (const Plane plane : kPlanes) report.add_plane_bounds(clock_.bound_by(now, plane).count());
   report.set_write_ahead(media_.write_ahead().count());
   report.set_decided_through(epoch_ns(time));
   for (std::size_t slot = 0; slot < lines_.size(); ++slot) {
@@ -111,8 +112,9 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
       .alignment = line.alignment,
       .losses = lost_frames_.review(destination, plant_->destinations[destination].rate, line.last_frame)};
   // A clock that has gone back holds up the output, and makes its last frame look new.
-  if (due_at(plant_->destinations[destination], line.last_frame) < now - timing::kFrameAge ||
-      contacts_.clock().now() - reported_[slot].advanced > timing::kFrameAge) {
+  const Nanos oldest = timing::frame_age(plant_->destinations[destination].rate);
+  if (due_at(plant_->destinations[destination], line.last_frame) < now - oldest ||
+      contacts_.clock().now() - reported_[slot].advanced > oldest) {
     seen.mark = Mark::missing;
     seen.losses = {};
   }
@@ -122,7 +124,7 @@ Observation Agent::observe(std::size_t slot, PlantTime now) {
       weakest = std::min(weakest.value_or(Protection::both), media_.protection(destination, flow));
   }
   if (weakest == Protection::both &&
-      media_.has_late_plane(destination, {seen.active.data(), seen.active.size()}))
+      media_.has_unfit_plane(destination, {seen.active.data(), seen.active.size()}))
     weakest = Protection::single;
   const Protection sent = media_.legs_sent(destination);
   seen.protection = std::min(weakest.value_or(Protection::none), sent);

@@ -32,6 +32,7 @@ class Feed {
 
   const Packing& packing() const { return *packing_; }
   PacketNumber newest() const { return latest_.end - 1; }
+  PacketNumber last_stored() const { return latest_.first < latest_.end ? newest() : PacketNumber{}; }
   PacketNumber oldest() const { return latest_.end - reach_; }  // that it has room for
   PacketNumber number_of(std::uint32_t low_bits) const { return unwrap(low_bits, latest_.end); }
 

@@ -132,10 +132,8 @@ void Feeds::hold(LocalTime now, const Destination& destination, FlowId flow, Fra
   }
   if (!asked) return;
 
-  if (first < had_from) {
-    held.wanted_from = held.whole_to = first;
-    lines_[index].gapless = false;
-  }
+  if (std::exchange(lines_[index].gapless, false)) held.whole_to = lines_[index].feed.newest() + 1;
+  if (first < had_from) held.wanted_from = held.whole_to = first;
   if (is_local(flow)) {
     const PacketRange range{static_cast<std::uint32_t>(first.value)};
     for (const Run& run : forwarder_.recall(streams_.of(flow, Plane::red), range)) loop_back(flow, run);
@@ -170,6 +168,7 @@ void Feeds::open(FlowId flow, const Cadence& cadence, Nanos retention, PacketNum
 }
 
 void Feeds::close(std::size_t index) {
+  repair_budget_.forgive(held_[index].flow);
   index_[held_.back().flow] = index;
   index_[held_[index].flow] = kNotHeld;
   const auto remove = [index](auto& items) {

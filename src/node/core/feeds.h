@@ -9,6 +9,7 @@
 #include "node/core/feed.h"
 #include "node/core/lasting_lag.h"
 #include "node/core/plane_trust.h"
+#include "node/core/repair_budget.h"
 #include "plant/timetable.h"
 
 namespace fabric {
@@ -17,6 +18,10 @@ inline PacketRange range_of(PacketNumber first, PacketNumber end) {
   return {static_cast<std::uint32_t>(first.value),
           static_cast<std::uint32_t>(std::min<std::int64_t>(end - first, PacketRange::kLongest))};
 }
+
+// What is known of whether one plane would carry a flow by itself.
+enum class Carriage : std::uint8_t { fails, unproven, proven };
+using Carriages = std::array<Carriage, std::size(kPlanes)>;
 
 class Feeds {
  public:
@@ -33,8 +38,23 @@ class Feeds {
     return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed;
   }
   Feed* find(FlowId flow) { return index_[flow] == kNotHeld ? nullptr : &lines_[index_[flow]].feed; }
-  Protection protection(LocalTime now, const Destination& destination, FlowId flow) const;
-  ProcessId node_of(FlowId flow) const { return lines_[index_[flow]].node; }  // of one that is held
+  Protection protection(LocalTime now, const Destination& destination, FlowId flow,
+                        Carriages punctuality) const;
+
+  // Of one that is held.
+  ProcessId node_of(FlowId flow) const { return lines_[index_[flow]].node; }
+  bool is_local(FlowId flow) const { return node_of(flow) == self_; }
+  bool has_brought(FlowId flow, Plane plane, PacketNumber end) const {
+    return lines_[index_[flow]].delivered[static_cast<int>(plane)] + 1 >= end;
+  }
+  bool is_delivering(FlowId flow, Plane plane, PlantTime now) const {
+    return delivers(index_[flow], plane, now);
+  }
+  bool is_behind_plan(FlowId flow, Plane plane, PlantTime now) const {
+    return overdue_by(index_[flow], plane, now) > beat_period(*plant_);
+  }
+
+  const ClockLedger& ledger() const { return ledger_; }
   ClockLedger& ledger() { return ledger_; }
 
   void expect(StreamId stream) const { prefetch(&index_[streams_.flow(stream)], 1); }
@@ -69,7 +89,7 @@ class Feeds {
     ProcessId node;                         // that captures it
     std::array<PacketNumber, 2> delivered;  // each plane's latest live packet
     Nanos overdue_after{0};                 // from the start of a packet's time
-    bool planes_meet = false;               // at a router, whose loss would take both
+    bool planes_meet = false;               // at a router or link, whose loss would take both
     bool gapless = false;                   // nothing wanted is missing, up to the newest
   };
 
@@ -89,17 +109,15 @@ class Feeds {
     PlantTime joined_at;
     PlantTime quiet_until;  // a join's answer may be on its way
     PlantTime ask_again_at;
-    PacketNumber asked_to;                     // in repairs
-    Nanos useful_for{0};                       // a packet older than this is past every holder's due time
-    Nanos transit{0};                          // from the source's slot, on the slower plane
-    Nanos hurried_transit{0};                  // from capture, likewise, if it waits for no slot
-    PacketNumber needed_to;                    // by a frame that cannot wait for the slots to show a loss
-    Nanos round_trip{0};                       // to the source, on the faster plane
-    mutable std::array<LastingLag, 2> lags{};  // by plane
+    PacketNumber asked_to;     // in repairs
+    Nanos useful_for{0};       // a packet older than this is past every holder's due time
+    Nanos transit{0};          // from the source's slot, on the slower plane
+    Nanos hurried_transit{0};  // from capture, likewise, if it waits for no slot
+    PacketNumber needed_to;    // by a frame that cannot wait for the slots to show a loss
+    Nanos round_trip{0};       // to the source, on the faster plane
+    LastingLag lag;            // behind `transit`
     mutable std::array<PlaneTrust::Watch, 2> watches{};
   };
-
-  enum class Carriage : std::uint8_t { fails, unproven, proven };
 
   void receive_big(std::span<const Run> runs, bool live);
   void note_delivery(std::size_t index, const Run& run, bool live);
@@ -120,9 +138,9 @@ class Feeds {
   void restore(Held& held);
   void restore_due(PlantTime now);
   bool is_overloaded() const { return paths_.strain(self_) >= Strain::overloaded; }
-  bool is_local(FlowId flow) const { return plant_->flows[flow].node == self_; }
+  Nanos overdue_by(std::size_t index, Plane plane, PlantTime now) const;
   bool delivers(std::size_t index, Plane plane, PlantTime now) const;
-  Carriage carriage(std::size_t index, Plane plane, const Destination& destination, PlantTime now) const;
+  Carriage carriage(std::size_t index, Plane plane, PlantTime now) const;
   void start_on_clock(PlantTime now);
   PlantTime check(std::size_t index, PlantTime now);
   PlantTime check_gaps(std::size_t index, PlantTime now);
@@ -154,7 +172,7 @@ class Feeds {
   std::vector<Strain> strains_;  // as shedding was last reviewed
   bool sheds_ = false;           // some flow was on one plane then
   std::uint64_t planes_shed_ = 0;
-  double repair_budget_ = 0;  // in packets
+  RepairBudget repair_budget_;
   std::uint64_t stored_when_paid_ = 0;
   Nanos grace_{0};  // with what this clock may be out by
   PlantTime paid_at_;

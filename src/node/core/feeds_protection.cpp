@@ -51,28 +51,29 @@ void Feeds::stop_watching(std::size_t index, Plane plane) {
   held_[index].watches[static_cast<int>(plane)].leg = {};
 }
 
-bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
+Nanos Feeds::overdue_by(std::size_t index, Plane plane, PlantTime now) const {
   const Line& line = lines_[index];
   const PacketNumber next = line.delivered[static_cast<int>(plane)] + 1;
-  return line.feed.packing().packet_start(next) + line.overdue_after + Leg::kSilence > now;
+  return now - line.feed.packing().packet_start(next) - line.overdue_after;
 }
 
-// Alone, a plane must bring every packet, and a frame's last one within the link offset of the frame's end.
-Feeds::Carriage Feeds::carriage(std::size_t index, Plane plane, const Destination& destination,
-                                PlantTime now) const {
+bool Feeds::delivers(std::size_t index, Plane plane, PlantTime now) const {
+  return overdue_by(index, plane, now) < held_[index].lag.at(now) + Leg::kSilence;
+}
+
+// Alone, a plane must bring every packet.
+Carriage Feeds::carriage(std::size_t index, Plane plane, PlantTime now) const {
   const Held& held = held_[index];
   const Packing& packing = held.cadence.packing();
   const PacketNumber latest = lines_[index].delivered[static_cast<int>(plane)];
   const PlantTime awaited = packing.packet_start(latest + 1);
-  const PlantTime frame_end = frame_start(frame_at(awaited, destination.rate) + 1, destination.rate);
-  const Nanos lag = held.lags[static_cast<int>(plane)].look(now, now - frame_end);
   PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
   if (!delivers(index, plane, now)) {
     watch.leg.start_again(latest);  // the gap will show whether it or the source was silent
     return Carriage::fails;
   }
   // Numbers from the future were given or read by a clock that was wrong.
-  if (lag > destination.link_offset || awaited > now + held.useful_for) return Carriage::fails;
+  if (awaited > now + held.useful_for) return Carriage::fails;
   if (is_local(held.flow)) return Carriage::proven;
   if (trust_.is_losing(now, plant_->flows[held.flow].node, plane)) return Carriage::fails;
   if (watch.links.empty()) return Carriage::unproven;
@@ -80,12 +81,14 @@ Feeds::Carriage Feeds::carriage(std::size_t index, Plane plane, const Destinatio
 }
 
 // `none` is an alarm, so it takes evidence too.
-Protection Feeds::protection(LocalTime now, const Destination& destination, FlowId flow) const {
+Protection Feeds::protection(LocalTime now, const Destination& destination, FlowId flow,
+                             Carriages punctuality) const {
   if (index_[flow] == kNotHeld) return Protection::none;
-  std::array<Carriage, std::size(kPlanes)> found{};
+  Carriages found{};
   for (const Plane plane : kPlanes) {
-    if (destination.planes.has(plane))
-      found[static_cast<int>(plane)] = carriage(index_[flow], plane, destination, clock_.plant_time(now));
+    const auto by = static_cast<std::size_t>(plane);
+    if (destination.planes.has(plane) && punctuality[by] != Carriage::fails)
+      found[by] = std::min(punctuality[by], carriage(index_[flow], plane, clock_.plant_time(now)));
   }
   const auto [worse, better] = std::ranges::minmax(found);
   if (better == Carriage::fails) return Protection::none;

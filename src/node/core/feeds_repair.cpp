@@ -12,13 +12,7 @@ constexpr Nanos kJoinRetryTime = 1s;    // past a round trip; then hellos keep a
 constexpr Nanos kGrace = 1500us;        // for late wake-ups, before a slot counts as lost
 constexpr int kMostAsks = 10;           // in a link offset: a request or its answer may be lost on any link
 constexpr std::size_t kLinesAhead = 12;
-constexpr int kMaxGapsAsked = 64;  // at a time
-
-// When packets are late because the plant is overloaded, asking for them again adds to the load. So a node
-// may ask for a small share of what it receives, and for a few packets more in any case.
-constexpr double kRepairShare = 0.02;
-constexpr double kRepairsPerSecond = 2000;
-constexpr double kRepairsSaved = 1000;
+constexpr int kMaxGapsAsked = 64;     // at a time
 constexpr double kRepeatShare = 0.4;  // a loss is asked for about three times before its answer can come
 
 }  // namespace
@@ -33,10 +27,8 @@ void Feeds::repair(LocalTime now) {
   restore_due(time);
   settle_gaps(time);
   const std::uint64_t stored = arrivals_[static_cast<int>(Arrival::stored)];
-  const double earned =
-      kRepairShare * (stored - std::exchange(stored_when_paid_, stored)) +
-      kRepairsPerSecond * std::chrono::duration<double>(time - std::exchange(paid_at_, time)).count();
-  repair_budget_ = std::min(repair_budget_ + earned, kRepairsSaved);
+  repair_budget_.earn(stored - std::exchange(stored_when_paid_, stored),
+                      time - std::exchange(paid_at_, time));
   prefetch<true>(check_at_.data(), check_at_.size() * sizeof(PlantTime));
   for (std::size_t index = 0; index < check_at_.size(); ++index) {
     if (const std::size_t ahead = index + kLinesAhead; ahead < check_at_.size() && check_at_[ahead] <= time)
@@ -62,17 +54,16 @@ void Feeds::measure_paths(std::size_t index) {
   Held& held = held_[index];
   held.transit = held.hurried_transit = 0ns;
   std::optional<Nanos> fastest;
-  lines_[index].planes_meet = false;
-  std::vector<ProcessId> passed;
+  const std::array paths{paths_.path(self_, held.flow, Plane::red),
+                         paths_.path(self_, held.flow, Plane::blue)};
+  const auto meet = [&](const Port& red, const Port& blue) {
+    return red.link == blue.link || (red.peer == blue.peer && red.peer != lines_[index].node);
+  };
+  lines_[index].planes_meet = std::ranges::find_first_of(paths[0], paths[1], meet) != paths[0].end();
   for (const Plane plane : kPlanes) {
-    const std::vector<Port> path = paths_.path(self_, held.flow, plane);
+    const std::vector<Port>& path = paths[static_cast<int>(plane)];
     note_path(index, plane, path);
     if (path.empty() || held.holds[static_cast<int>(plane)] == 0 || held.shed == plane) continue;
-    for (const Port& port : path) {
-      const bool shared = std::ranges::count(passed, port.peer) != 0;
-      lines_[index].planes_meet |= shared && plant_->processes[port.peer].role == Role::router;
-      passed.push_back(port.peer);
-    }
     const Nanos trip = round_trip(*plant_, path) + kHopAllowance * std::ssize(path);
     fastest = std::min(fastest.value_or(trip), trip);
     held.transit = std::max(held.transit, slot_journey(*plant_, path));
@@ -130,9 +121,12 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   }
 
   note_lateness(index, now);
-  const bool flowing = cadence.send_time(line.feed.newest() + 1) + held.transit + retention_ > now;
+  const bool flowing = cadence.send_time(line.feed.last_stored() + 1) + held.transit + retention_ > now;
   const bool joining = now - held.joined_at < held.round_trip + kJoinRetryTime;
-  if (is_local(held.flow) || !(flowing || joining)) return now + kShortestRetry;
+  if (is_local(held.flow) || !(flowing || joining)) {
+    repair_budget_.forgive(held.flow);
+    return now + kShortestRetry;
+  }
   if (now < held.quiet_until) return held.quiet_until;
 
   // A packet is lost once every working plane has passed it, or it is overdue on the slower one.
@@ -140,8 +134,11 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
   for (const Plane plane : kPlanes) {
     if (delivers(index, plane, now)) passed = std::min(passed, line.delivered[static_cast<int>(plane)]);
   }
+  // On a path that has grown longer, the slots no longer say when it comes.
+  const Nanos lag = std::min(held.lag.at(now), held.link_offset);
+  const Nanos transit = held.transit + (lag > grace_ ? lag + beat_period(*plant_) : 0ns);
   const PacketNumber overdue_to =
-      std::max(held.needed_to, cadence.next_after(sends_.latest_by(now - held.transit - grace_)));
+      std::max(held.needed_to, cadence.next_after(sends_.latest_by(now - transit - grace_)));
   // What waits in a queue is not lost, and a second copy would wait behind it.
   const bool queued = is_overloaded() || (congestion_.has(held.flow) && congestion_.is_late(now, held.flow));
   const PacketNumber lost_to = queued ? passed : std::max(passed, overdue_to);
@@ -154,11 +151,11 @@ PlantTime Feeds::check_gaps(std::size_t index, PlantTime now) {
     restore(held);
     measure_paths(index);
   }
-  if (repair_budget_ <= 0) return now + kShortestRetry;
+  if (!repair_budget_.allows(held.flow)) return now + kShortestRetry;
 
   // Only what has been asked for waits for its answer: a later loss may be mended by the nearest router.
   const bool again = now >= held.ask_again_at;
-  const Nanos pause = std::min(held.round_trip / 2, held.link_offset / kMostAsks);
+  const Nanos pause = std::min(held.round_trip / 2 + lag, held.link_offset / kMostAsks);
   if (again) held.ask_again_at = now + std::max(kShortestRetry, pause) - kShortestRetry / 4;
   PacketNumber first = again ? held.whole_to : std::max(held.whole_to, held.asked_to);
   first = line.feed.next_missing(first);
@@ -178,7 +175,8 @@ PacketNumber Feeds::request_missing(std::size_t index, PacketNumber next, Packet
     range.repair = true;
     for (const Plane plane : kPlanes) joins_.request(streams_.of(held.flow, plane), range);
     const bool lost_not_late = next <= feed.newest();
-    repair_budget_ -= (next - first) * (lost_not_late && first < held.asked_to ? kRepeatShare : 1);
+    repair_budget_.spend(held.flow,
+                         (next - first) * (lost_not_late && first < held.asked_to ? kRepeatShare : 1));
     repairs_asked_ += next - first;
     next = feed.next_missing(next);
   }

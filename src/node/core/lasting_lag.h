@@ -1,30 +1,41 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
+#include <utility>
 
 #include "base/time/instant.h"
 
 namespace fabric {
 
-// How far a plane is behind, as the lesser of two looks. A router that once woke late is not a slow plane.
+// How much later than planned a flow keeps coming, as the least of its recent arrivals. A router that once
+// woke late is not a longer path.
 class LastingLag {
  public:
-  Nanos look(PlantTime now, Nanos lag) {
-    if (abs(now - looked_) >= kApart) {
-      earlier_ = latest_.value_or(lag);
-      latest_ = lag;
-      looked_ = now;
+  void note(PlantTime now, Nanos lag) {
+    if (abs(now - std::exchange(noted_, now)) > kForgotten) {
+      earlier_ = 0ns;
+    } else if (abs(now - began_) >= kSpan) {
+      earlier_ = least_;
+    } else {
+      least_ = std::min(least_, lag);
+      return;
     }
-    return std::min(earlier_, lag);
+    least_ = lag;
+    began_ = now;
+  }
+
+  Nanos at(PlantTime now) const {
+    return abs(now - noted_) > kForgotten ? 0ns : std::max(std::min(earlier_, least_), 0ns);
   }
 
  private:
-  static constexpr Nanos kApart = 100ms;  // under the time between reports, so that each makes a look
+  static constexpr Nanos kSpan = 50ms;
+  static constexpr Nanos kForgotten = 100ms;
 
-  PlantTime looked_;
-  std::optional<Nanos> latest_;
-  Nanos earlier_{0};
+  PlantTime noted_;
+  PlantTime began_;
+  Nanos least_{0};    // since then
+  Nanos earlier_{0};  // in the span before
 };
 
 }  // namespace fabric

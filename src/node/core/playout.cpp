@@ -174,7 +174,8 @@ LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
                                                     group.due - write_ahead_.used(), group.due);
   }
   // A microsecond on, so that rounding cannot wake the node just short of the time.
-  return clock_.local_time(shared_wake(time + (anyway - now)) - clock_.output_lead()) + 1us;
+  const PlantTime wake = std::min(shared_wake(time + (anyway - now)), punctuality_.review(time));
+  return clock_.local_time(wake - clock_.output_lead()) + 1us;
 }
 
 // The latest time that some group wants, of those that the most pressed group can wait for.
@@ -274,6 +275,7 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   if (!last_chance && std::ranges::any_of(levels, unconfirmed)) return false;
 
   write(settled.index, group, frame);
+  note_needs(clock_.plant_time(now), settled.index, group);
   output.next = group.frame + 1;
   switcher.played(now, frame);
   if (output.sent_out) sent_out_(frame);
@@ -286,13 +288,15 @@ bool Playout::gather(LocalTime now, Group& group, const Settled& settled, bool l
     OutputLevel& level = levels_[i];
     Part& part = parts_[i];
     level.flow = settled.flows[i];
+    part.feed = nullptr;
     if (level.flow == kNoFlow) {
       level.mark = settled.route != nullptr ? Mark::unrouted : Mark::no_routes_yet;
       continue;
     }
-    part.feed = feeds_.find(level.flow);
     level.mark = Mark::missing;
-    if (part.feed != nullptr && fits(part.feed->packing().format(), group.formats[i])) {
+    if (const Feed* feed = feeds_.find(level.flow);
+        feed != nullptr && fits(feed->packing().format(), group.formats[i])) {
+      part.feed = feed;
       part.packets = parts_of(group, i, *part.feed);
       part.stamps = StampSpan(feeds_.node_of(level.flow));
       level.mark = part.feed->check(part.packets, part.stamps);
@@ -343,6 +347,21 @@ Agreement Playout::judge(const Group& group, const StampSpan& a, const StampSpan
   }
   return !last_chance && clock_.awaits_testimony(a.clock(), b.clock(), group.end) ? Agreement::unconfirmed
                                                                                   : agreement;
+}
+
+void Playout::note_needs(PlantTime now, std::size_t index, const Group& group) {
+  const auto plays = [&](std::size_t i) { return levels_[i].mark == Mark::none; };
+  for (std::size_t i = 0; i < group.formats.size(); ++i) {
+    const Part& part = parts_[i];
+    if (part.feed == nullptr) continue;
+    Punctuality::Need need{index, i,           levels_[i].flow, part.packets.end,
+                           {},    group.start, group.end,       group.due};
+    for (std::size_t other = 0; other < group.formats.size() && plays(i) && !feeds_.is_local(need.flow);
+         ++other) {
+      if (plays(other) && parts_[other].stamps.clock() != part.stamps.clock()) need.word = part.stamps;
+    }
+    punctuality_.note(now, need);
+  }
 }
 
 void Playout::write(std::size_t index, const Group& group, const OutputFrame& frame) {

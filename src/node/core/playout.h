@@ -6,6 +6,7 @@
 #include "control/switching.h"
 #include "node/core/big_slots.h"
 #include "node/core/feeds.h"
+#include "node/core/punctuality.h"
 #include "node/core/ring_writer.h"
 #include "node/core/write_ahead.h"
 #include "plant/strain.h"
@@ -35,6 +36,9 @@ class Playout {
   const WriteAhead& write_ahead() const { return write_ahead_; }
 
   FrameNumber next_frame(LocalTime now, DestinationId destination) const;
+  Carriages punctuality(LocalTime now, DestinationId destination, FlowId flow) const {
+    return punctuality_.of(clock_.plant_time(now) + clock_.output_lead(), index_of_[destination], flow);
+  }
   void count(const CounterSink& sink) const;
 
   // For a hand-over: give every destination its frame, and then resume. Rings are opened anew once on air.
@@ -102,6 +106,7 @@ class Playout {
   bool gather(LocalTime now, Group& group, const Settled& settled, bool last_chance);
   Alignment align(const Group& group, bool last_chance);
   Agreement judge(const Group& group, const StampSpan& a, const StampSpan& b, bool last_chance) const;
+  void note_needs(PlantTime now, std::size_t index, const Group& group);
   void write(std::size_t index, const Group& group, const OutputFrame& frame);
 
   Io& io_;
@@ -110,6 +115,7 @@ class Playout {
   FrameSink sent_out_;
   RingWriter ring_;
   BigSlots big_slots_{io_, feeds_, ring_};
+  Punctuality punctuality_{feeds_};
   WriteAhead write_ahead_;
   Strain strain_ = Strain::none;
   std::vector<Output> outputs_;

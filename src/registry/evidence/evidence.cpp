@@ -79,6 +79,8 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
                .absent = sorted_or_null(report.absent_flows()),
                .unprotected = sorted_or_null(report.unprotected_flows()),
                .version = report.version()};
+  for (int plane = 0; plane < std::min<int>(report.plane_bounds_size(), std::size(kPlanes)); ++plane)
+    testimony.plane_bounds[plane] = std::clamp<Nanos>(Nanos{report.plane_bounds(plane)}, 0s, 1h);
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
   takes_.hear(plant_, from, report);
 }

@@ -22,6 +22,7 @@ struct Testimony {
   Revision revision = 0;
   std::uint64_t sitting = 0;
   Nanos clock_bound{0};
+  std::array<Nanos, std::size(kPlanes)> plane_bounds{};    // what it would be by each alone
   std::shared_ptr<const std::vector<FlowId>> absent;       // sorted; null if there are none
   std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
   std::string version;

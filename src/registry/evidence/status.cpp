@@ -4,6 +4,7 @@
 
 #include "base/io/sabotage.h"
 #include "clock/assumptions.h"
+#include "clock/stamp.h"
 #include "control/timing.h"
 #include "control/version.h"
 
@@ -53,8 +54,17 @@ StatusSnapshot::StatusSnapshot(const Plant& plant, Contents contents)
 
 Protection StatusSnapshot::protection_of(const Observation& seen) const {
   const auto on_one_leg = [&](FlowId flow) { return lacks_a_leg(flow); };
-  return std::ranges::any_of(seen.active, on_one_leg) ? std::min(seen.protection, Protection::single)
-                                                      : seen.protection;
+  const auto mutes_alone = [&](Plane plane) {
+    return has_clocks_too_wide(plant_, {seen.active.data(), seen.active.size()}, [&](ProcessId node) {
+      return node < contents_.testimony.size()
+                 ? contents_.testimony[node].plane_bounds[static_cast<int>(plane)]
+                 : 0ns;
+    });
+  };
+  if (seen.protection != Protection::both) return seen.protection;
+  return std::ranges::any_of(seen.active, on_one_leg) || std::ranges::any_of(kPlanes, mutes_alone)
+             ? Protection::single
+             : Protection::both;
 }
 
 StatusSnapshot::Wanted StatusSnapshot::wanted(DestinationId destination) const {

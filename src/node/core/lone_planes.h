@@ -1,0 +1,34 @@
+// Whether the plant file and the links' states already show that one plane could not play a route by itself.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "clock/ranking.h"
+#include "plant/readiness.h"
+
+namespace fabric {
+
+class LonePlanes {
+ public:
+  // One would bring it too late, or leave the bounds of two of its clocks too wide.
+  bool leave_one(const Plant& plant, const Paths& paths, DestinationId destination,
+                 std::span<const FlowId> route);
+
+ private:
+  struct Known {
+    Route route;
+    bool one_left = false;
+  };
+
+  bool would_mute(const Plant& plant, const Paths& paths, std::span<const FlowId> route, Plane plane);
+  Nanos least_bound(const Plant& plant, const Paths& paths, ProcessId node, Plane plane);
+
+  std::unordered_map<DestinationId, Known> known_;
+  std::map<std::pair<ProcessId, Plane>, Nanos> bounds_;
+  std::optional<clock::Ranking> ranking_;
+  std::uint32_t edition_ = 0;
+  std::uint64_t version_ = 0;  // of the paths
+};
+
+}  // namespace fabric

@@ -1,0 +1,67 @@
+#include "node/core/punctuality.h"
+
+#include <algorithm>
+
+namespace fabric {
+namespace {
+
+// A router that once woke late is not a slow plane.
+constexpr Nanos kOneDelay = 100ms;
+constexpr Nanos kSpell = 500ms;  // late frames that are closer than this, and a frame, belong together
+
+constexpr Nanos kWordPutOff = 15ms;  // by a spoilt exchange, and the slot that it then misses
+
+}  // namespace
+
+// The plan leaves time for word that noise has put off. A plane that is behind the plan must show that time.
+bool Punctuality::is_met(PlantTime now, const Need& need, Plane plane) const {
+  if (!feeds_.has_brought(need.flow, plane, need.packets_to)) return false;
+  if (!need.word) return true;
+  const Nanos spare = feeds_.is_behind_plan(need.flow, plane, now) ? kWordPutOff : 0ns;
+  return feeds_.ledger().has_word(*need.word, need.start, need.end, spare, plane);
+}
+
+void Punctuality::note(PlantTime now, const Need& need) {
+  if (need.output >= outputs_.size()) outputs_.resize(need.output + 1);
+  Level& level = outputs_[need.output][need.level];
+  if (level.flow != need.flow) level = {need.flow};
+  for (const Plane plane : kPlanes) {
+    if (is_met(now, need, plane)) {
+      level.planes[static_cast<int>(plane)].has_been_on_time = true;
+    } else if (feeds_.is_delivering(need.flow, plane, now)) {
+      behind_.push({need, plane});
+    }
+  }
+}
+
+PlantTime Punctuality::review(PlantTime now) {
+  for (; !behind_.empty(); behind_.pop()) {
+    const auto& [need, plane] = behind_.top();
+    if (need.due > now) return need.due;
+    Level& level = outputs_[need.output][need.level];
+    if (level.flow != need.flow || feeds_.find(need.flow) == nullptr) continue;
+    Record& record = level.planes[static_cast<int>(plane)];
+    if (is_met(now, need, plane)) {
+      record.has_been_on_time = true;
+      continue;
+    }
+    if (now >= record.late_until || now < record.late_since) record.late_since = now;
+    record.late_until = now + kSpell + (need.end - need.start);
+    record.lasting = now - record.late_since >= kOneDelay;
+  }
+  return PlantTime::max();
+}
+
+Carriages Punctuality::of(PlantTime now, std::size_t output, FlowId flow) const {
+  Carriages found{Carriage::unproven, Carriage::unproven};
+  if (output >= outputs_.size()) return found;
+  const auto level = std::ranges::find(outputs_[output], flow, &Level::flow);
+  if (level == outputs_[output].end()) return found;
+  std::ranges::transform(level->planes, found.begin(), [&](const Record& record) {
+    if (record.lasting && record.late_since <= now && now < record.late_until) return Carriage::fails;
+    return record.has_been_on_time ? Carriage::proven : Carriage::unproven;
+  });
+  return found;
+}
+
+}  // namespace fabric
