@@ -33,7 +33,7 @@ struct Export {
   }
 
   Exit run() const {
-    const auto [body, confirmed] = Replicas(client).read("/api/v1/destinations" + selection.query());
+    const auto [body, confirmed, asked] = Replicas(client).read("/api/v1/destinations" + selection.query());
     if (!confirmed)
       throw Failure(Exit::unreachable, "no replica has a quorum, so the current routes are not known");
     if (body.as_array().empty()) throw Failure(Exit::error, "no destination matches");

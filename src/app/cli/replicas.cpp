@@ -241,6 +241,7 @@ std::optional<Replicas::Reading> Replicas::read_round(const std::string& target,
                                                       Exit if_absent, bool& reached) {
   const std::size_t first = current_;
   std::vector<Awaited> asked;  // each is emptied once it has been read
+  std::vector<Steady::time_point> asked_at;
   std::optional<Reading> best;
   const auto began = Steady::now();
   for (auto next_at = began;;) {
@@ -250,6 +251,7 @@ std::optional<Replicas::Reading> Replicas::read_round(const std::string& target,
     if (more && (!waiting || now >= next_at)) {
       asked.push_back(begin((first + asked.size()) % replicas_.size(), {"GET", target},
                             std::chrono::ceil<milliseconds>(deadline - now)));
+      asked_at.push_back(now);
       next_at = now + kReadPatience;
     } else if (!waiting || (best && now >= began + kLastPatience)) {
       return best;
@@ -262,7 +264,7 @@ std::optional<Replicas::Reading> Replicas::read_round(const std::string& target,
       if (!result.response || result.response->status >= 500 || says_try_again(*result.response)) continue;
       current_ = (first + i) % replicas_.size();
       best = {unless_error(body_of(*result.response), result.response->status, if_absent),
-              result.response->headers["fabric-confirmed"] == "true"};
+              result.response->headers["fabric-confirmed"] == "true", asked_at[i]};
       if (best->confirmed) return best;
     }
   }
@@ -277,13 +279,27 @@ Replicas::Reading Replicas::read(const std::string& target, Exit if_absent) {
   throw Failure(Exit::unreachable, problems());
 }
 
+// A replica gives the time at which it took up the request, however long it then takes to answer. That is too
+// late if the request had to wait, so a slow answer is checked by a second.
 Replicas::Start Replicas::start() {
-  const boost::json::value plant = read("/api/v1/plant").body;
-  const Nanos since = Steady::now() - started_;
-  if (text_of(plant, "time").empty()) throw Failure(Exit::unreachable, "no replica knows the time yet");
-  const boost::json::value& rate = plant.at("rate");
-  return {PlantTime{Nanos{api::read_time_ns("time", text_of(plant, "time"))} - since},
-          {rate.at("numerator").to_number<std::int64_t>(), rate.at("denominator").to_number<std::int64_t>()}};
+  Start start{PlantTime::max()};
+  for (int readings = 0; readings < 2;) {
+    const auto [plant, confirmed, asked] = read("/api/v1/plant");
+    const PlantTime time{Nanos{api::read_time_ns("time", text_of(plant, "time"))}};
+    if (time == PlantTime{}) {
+      if (Steady::now() > started_ + timeout_)
+        throw Failure(Exit::unreachable, "no replica knows the time yet");
+      std::this_thread::sleep_for(kPause);
+      continue;
+    }
+    ++readings;
+    const boost::json::value& rate = plant.at("rate");
+    start = {
+        std::min(start.time, time - (asked - started_)),
+        {rate.at("numerator").to_number<std::int64_t>(), rate.at("denominator").to_number<std::int64_t>()}};
+    if (Steady::now() - asked < 20ms) break;
+  }
+  return start;
 }
 
 boost::json::value Replicas::read_confirmed(const std::string& target, Exit if_absent) {

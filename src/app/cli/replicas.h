@@ -52,6 +52,7 @@ class Replicas {
   struct Reading {
     boost::json::value body;
     bool confirmed = false;
+    std::chrono::steady_clock::time_point asked;  // of the replica that answered
   };
   Reading read(const std::string& target, Exit if_absent = Exit::error);
 

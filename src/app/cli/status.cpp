@@ -62,7 +62,8 @@ struct Status {
 
   Exit run() const {
     const Listing& listing = sources ? kSources : nodes ? kNodes : kDestinations;
-    const auto [body, confirmed] = Replicas(client).read("/api/v1/" + listing.path + selection.query());
+    const auto [body, confirmed, asked] =
+        Replicas(client).read("/api/v1/" + listing.path + selection.query());
     const json::array& rows = body.as_array();
     if (!confirmed) std::cerr << "fabric: no replica has a quorum, so this may be out of date\n";
     if (client.json) {

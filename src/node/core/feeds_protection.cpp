@@ -5,15 +5,18 @@
 
 namespace fabric {
 
-// A repair that this node asked for shows that the plane did lose those packets.
+// A repair that this node asked for shows that the plane did lose those packets, unless it was moving.
 void Feeds::note_disorder(std::size_t index, Plane plane, Leg::Range run, bool live) {
   Held& held = held_[index];
   if (held.shed == plane || held.holds[static_cast<int>(plane)] == 0)
     return;  // the tail of one that was left
-  Leg& leg = held.watches[static_cast<int>(plane)].leg;
+  PlaneTrust::Watch& watch = held.watches[static_cast<int>(plane)];
+  Leg& leg = watch.leg;
   PacketNumber& latest = lines_[index].delivered[static_cast<int>(plane)];
   if (live) {
     latest = leg.note_live(held.cadence.packing(), latest, run);
+  } else if (run.end <= watch.moved_by) {
+    leg.note_backfill(latest, run);
   } else if (run.end > held.asked_to) {
     leg.note_backfill(latest, {std::max(run.first, held.asked_to), run.end});
   }
@@ -40,7 +43,10 @@ void Feeds::settle_gaps(PlantTime now) {
 void Feeds::note_path(std::size_t index, Plane plane, std::span<const Port> path) {
   PlaneTrust::Watch& watch = held_[index].watches[static_cast<int>(plane)];
   if (std::ranges::equal(watch.links, path, {}, {}, &Port::link)) return;
-  if (!watch.links.empty()) watch.leg.start_again(lines_[index].delivered[static_cast<int>(plane)]);
+  if (!watch.links.empty()) {
+    watch.leg.start_again(lines_[index].delivered[static_cast<int>(plane)]);
+    watch.moved_by = held_[index].cadence.next_after(paid_at_ + round_trip(*plant_, path));
+  }
   watch.lost_at = {};
   watch.links.clear();
   for (const Port& port : path) watch.links.push_back(port.link);

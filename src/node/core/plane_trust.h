@@ -24,6 +24,7 @@ class PlaneTrust {
     boost::container::small_vector<LinkId, 8> links;  // of its path
     PlantTime lost_at;                                // on that path
     PlantTime vouched_at;
+    PacketNumber moved_by;  // packets up to here were on their way when the path last changed
   };
 
   // One loss is an outage that is over, as when a router comes back. A second makes the plane lossy for every

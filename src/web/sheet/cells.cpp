@@ -50,8 +50,11 @@ struct Collector {
     self.row.emplace_back(cell);
   }
 
-  static void on_beginning(void* bytes, std::size_t size, void* self) {
-    static_cast<Collector*>(self)->beginning.append(static_cast<const char*>(bytes), size);
+  static void on_beginning(void* bytes, std::size_t size, void* pointer) {
+    auto& self = *static_cast<Collector*>(pointer);
+    self.beginning.append(static_cast<const char*>(bytes), size);
+    if (self.beginning.find_first_of("\r\n") != std::string::npos)
+      self.table.ill_closed.insert(self.table.rows.size());
   }
 
   // libcsv ends a row at both characters of CRLF.

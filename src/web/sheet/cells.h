@@ -1,6 +1,7 @@
 // Delimited text as rows of cells.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,8 +11,9 @@ namespace fabric::sheet {
 using Row = std::vector<std::string>;
 
 struct Table {
-  std::vector<Row> rows;    // blank ones too, so that positions match the spreadsheet's
-  bool open_quote = false;  // the text ended inside a quoted cell, on the row after these
+  std::vector<Row> rows;             // blank ones too, so that positions match the spreadsheet's
+  bool open_quote = false;           // the text ended inside a quoted cell, on the row after these
+  std::set<std::size_t> ill_closed;  // rows with a cell of several lines that goes on after its closing mark
 };
 
 // Cells are trimmed, and lose the apostrophes that write_cell gave them.

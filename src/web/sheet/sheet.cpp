@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string.hpp>
 #include <boost/json/value.hpp>
 
 #include "plant/level_names.h"
@@ -75,15 +75,25 @@ json::object read_route(const Row& keys, const Row& row, std::size_t index) {
   return route;
 }
 
-// A stray quotation mark opens a cell that runs on to the next one, some rows below. The last line of that
-// cell then has the columns that come before it.
-void check_for_swallowed_rows(const Row& row, std::size_t columns, char separator, std::size_t index) {
+// As many separators as a row has, or one without the space or digit that would follow it in prose.
+bool looks_like_row(std::string_view line, char separator, std::size_t separators) {
+  const auto bare = [&](char a, char b) { return a == separator && b != ' ' && (b < '0' || b > '9'); };
+  return std::cmp_greater_equal(std::ranges::count(line, separator), separators) ||
+         std::ranges::adjacent_find(line, bare) != line.end();
+}
+
+// A stray quotation mark opens a cell that runs on to the next one, some rows below.
+void check_for_swallowed_rows(const Table& table, std::size_t index, std::size_t columns, char separator) {
+  const Row& row = table.rows[index];
   for (std::size_t column = 0; column < row.size(); ++column) {
-    const std::size_t last_line = row[column].find_last_of("\r\n");
-    if (last_line == std::string::npos) continue;
-    const std::size_t before = column > 0 ? column : columns - 1;
-    const std::string_view lines = std::string_view(row[column]).substr(column > 0 ? last_line : 0);
-    if (std::cmp_greater_equal(std::ranges::count(lines, separator), before)) {
+    std::vector<std::string> lines;
+    boost::split(lines, row[column], boost::is_any_of("\r\n"));
+    if (lines.size() == 1) continue;
+    const auto is_row = [&](const std::string& line) {
+      return looks_like_row(line, separator, column > 0 ? column : columns - 1);
+    };
+    if (table.ill_closed.contains(index) ||
+        std::any_of(lines.begin() + (column > 0 ? 1 : 0), lines.end(), is_row)) {
       fail(index, fmt::format("a quotation mark in column {} takes in the lines below, which look like rows; "
                               "remove it, or put that note on one line",
                               column + 1));
@@ -97,7 +107,7 @@ Sheet read_table(const Table& table, std::size_t header, char separator) {
   Sheet sheet;
   for (std::size_t index = header + 1; index < table.rows.size(); ++index) {
     if (table.rows[index] == table.rows[header]) continue;
-    check_for_swallowed_rows(table.rows[index], keys.size(), separator, index);
+    check_for_swallowed_rows(table, index, keys.size(), separator);
     json::object route = read_route(keys, table.rows[index], index);
     if (route.empty()) continue;
     if (!route.contains("destination")) fail(index, "it has no destination");

@@ -59,6 +59,22 @@ class Scripted(unittest.TestCase):
         # It started at 1000 s, or earlier by however long this machine took over it.
         self.assertIn(sent[0]["frame"], range(1057 * 25, 1060 * 25 + 1))
 
+    def test_a_delay_is_not_shortened_by_an_answer_that_is_slow_to_be_confirmed(self) -> None:
+        sent = []
+
+        def slow(method: str, _: str, body: bytes) -> tuple[int, str]:
+            if method == "POST":
+                sent.append(json.loads(body))
+                return 201, '{"outcome": "accepted", "routes": []}'
+            asked = round(1000 + time.monotonic() - began)
+            time.sleep(3)
+            return 200, json.dumps({"time": f"{asked}:0", "rate": {"numerator": 25, "denominator": 1}})
+
+        began = time.monotonic()
+        taken = fabric("take", "mon1", "cam2", "--in", "60", "--timeout", "50", "--url", self.serve(slow))
+        self.assertEqual(taken.returncode, 0, taken)
+        self.assertGreaterEqual(sent[0]["frame"], 1059 * 25)
+
     def test_watch_does_not_resume_a_stream_that_broke_within_the_whole_state(self) -> None:
         row = {"name": "mon1", "status": "live", "wanted": {}, "active": {}, "protection": "both"}
         reset = "event: reset\ndata: {}\n\n"

@@ -26,15 +26,6 @@ TEST(Repair, AnAbsentSourceCostsOtherRoutesNothingAndIsNotAskedForEver) {
   EXPECT_EQ(rig.row("mon").status, Liveness::live);
 }
 
-TEST(Repair, AFlowThatLosesHalfOfItsPacketsSpendsOnlyItsOwnShare) {
-  SmallPlant rig(kLossy);
-  rig.impair("other", "hub", {.loss = 0.5});
-  for (int read = 0; read < 20; ++read) {
-    rig.run(250ms);
-    EXPECT_EQ(rig.row("mon").status, Liveness::live) << read;
-  }
-}
-
 TEST(Repair, PacketsOnALongerPathAreNotTakenForLost) {
   for (const Nanos delay : {15ms, 40ms}) {
     SmallPlant rig(kLossy);

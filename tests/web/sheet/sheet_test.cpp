@@ -78,10 +78,19 @@ TEST(Sheet, ReadsEveryRowWhateverQuotationMarksItsNotesHave) {
 
 TEST(Sheet, RefusesANoteThatHasSwallowedRows) {
   for (const char* text : {"destination,source,notes\nmon1,cam1,\"A camera\nmon2,cam2\nmon3,cam3,55\"\n",
+                           "destination,source,notes\nmon1,cam2,\"wide\nmon2,cam3,\nmon3,\"cam4\",\n",
+                           "destination, source, notes\nmon1, cam2, \"wide\nmon3, \"cam4\"\n",
+                           "destination,source,notes\nmon1,cam2,\"wide\nmon3,VT 55\"\n",
+                           "destination,source,notes\nmon1,cam2,\"wide\nmon2, cam3, x\nMON 55\",cam4\n",
                            "notes,destination,source\n\"A camera,mon1,cam1\n55\",mon2,cam2\n"}) {
     EXPECT_THAT([&] { read_sheet(text); },
                 testing::ThrowsMessage<SheetError>(HasSubstr("row 2: a quotation")));
   }
+}
+
+TEST(Sheet, ReadsANoteOfSeveralLinesOfProse) {
+  EXPECT_EQ(
+      read_sheet("destination,source,notes\na,b,\"Wide\npan, slowly\n1,000 seats\"\nc,d\n").routes.size(), 2);
 }
 
 TEST(Sheet, ReadsItsOwnExportOfNamesWithSpacesAtTheirEnds) {
