@@ -198,10 +198,12 @@ void Courier::send_gathered() {
 }
 
 void Courier::catch_up(ProcessId node, const pb::Report& report) {
-  const Revision has =
-      decode(report.era()) == context_.era() ? std::max(report.revision(), report.taking_in()) : 0;
+  const bool same_era = decode(report.era()) == context_.era();
+  const Revision has = same_era ? std::max(report.revision(), report.taking_in()) : 0;
   wants_whole_[node] = report.wants_whole();
-  if (!report.locked() || has >= revisions_[node]) return;
+  // Even an empty push makes a node drop what it has from another era.
+  const bool holds_the_past = !same_era && report.revision() > 0;
+  if (!report.locked() || (has >= revisions_[node] && !holds_the_past)) return;
   std::vector<DestinationId> lacking;
   for (DestinationId destination : context_.plant.processes[node].destinations) {
     if (context_.state.timeline(destination).revision > has) lacking.push_back(destination);

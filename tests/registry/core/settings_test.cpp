@@ -38,6 +38,20 @@ TEST_F(Settings, ReachANodeWithNoDestinationsAndOutlastItsRestart) {
   EXPECT_THAT(values("in", "key"), ElementsAre("one"));
 }
 
+TEST_F(Settings, ThatARestoreRemovesLeaveANodeWithNoDestinations) {
+  submit({.id = "a", .settings = {{"in", "key", "one"}}});
+  ASSERT_THAT(values("in", "key"), ElementsAre("one"));
+  on(leader(), [this, id = leader()](LocalTime now) {
+    const registry::Restored backup{.routes = registry(id).held_routes(now).routes,
+                                    .settings = std::vector<pb::Setting>()};
+    registry(id).start_epoch(now, &backup, [](bool) {});
+  });
+  run(5s);
+  EXPECT_THAT(values("in", "key"), IsEmpty());
+  submit({.id = "b", .settings = {{"in", "key", "two"}}});
+  EXPECT_THAT(values("in", "key"), ElementsAre("two"));
+}
+
 TEST_F(Settings, FollowTheFateOfTheirRoute) {
   submit({.id = "a",
           .routes = {route("mon1", "cam2"), route("mon2", "wide")},
