@@ -242,6 +242,7 @@ void encode_base(DestinationId destination, const Timeline& timeline, pb::Timeli
   out.set_revision(timeline.revision);
   append_flows(*out.mutable_base(), timeline.base);
   out.set_failed(timeline.failed);
+  out.set_node_behind(timeline.node_behind);
   out.set_cut(epoch_ns(timeline.cut));
 }
 
@@ -255,6 +256,7 @@ Timeline decode(const pb::Timeline& timeline) {
   Timeline out{.revision = timeline.revision(),
                .base = decode_flows(timeline.base()),
                .failed = timeline.failed(),
+               .node_behind = timeline.node_behind(),
                .cut = decode_time(timeline.cut())};
   out.takes.reserve(timeline.takes_size());
   for (const pb::Take& take : timeline.takes()) out.takes.push_back(decode(take));

@@ -61,6 +61,7 @@ struct Timeline {
   Flows base;                                     // after every take that is known to have fired
   boost::container::small_vector<Take, 1> takes;  // by place, then the instant named, then entry
   bool failed = false;                            // a take failed, and none has been asked for or cut since
+  bool node_behind = false;                       // for want of an edition, and not of its source
   PlantTime cut;                                  // when the latest of the takes in `base` was due
   std::vector<Withdrawal> withdrawn;
 

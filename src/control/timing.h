@@ -79,6 +79,8 @@ inline Nanos frame_age(Rate rate) {
 inline constexpr Nanos kEvidenceAge = 2s;
 inline constexpr Nanos kProcessAge = 4s;
 
+inline constexpr Nanos kTimeToTakeUp = 2s;  // an edition: a node that has not done so by then may never
+
 // An output is `degraded` while it has lost this many frames, in this many separate runs, within kLossWindow,
 // and until it has lost none for kLossRecovery. These are what a viewer notices, so no plant changes them.
 inline constexpr std::int64_t kLossFrames = 3;

@@ -31,6 +31,7 @@ void Agent::take_edition(const Plant& plant) {
   contacts_.take_edition(plant);
   blemishes_.take_edition(plant);
   set_destinations();
+  ask_again();
 }
 
 // Those that it had already move to their new slots.

@@ -1,6 +1,8 @@
 // A node's side of the registry: it holds the node's routes, fires its takes and reports what played.
 #pragma once
 
+#include <map>
+
 #include "clock/clock.h"
 #include "control/observation.h"
 #include "control/setting.h"
@@ -109,6 +111,9 @@ class Agent final : public Switcher {
   void take_in_pushes(LocalTime now);
   bool take_in(PlantTime now, Pushes::Waiting& waiting);
   bool take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting& waiting);
+  bool is_of_later_edition(const pb::Timeline& message) const;
+  void set_aside(DestinationId destination, Revision revision);
+  void ask_again();
   void finish(const Pushes::Waiting& waiting);
   Revision taking_in();
   void follow_vouching(std::size_t slot);
@@ -157,7 +162,9 @@ class Agent final : public Switcher {
 
   Era era_;
   Revision revision_ = 0;
-  std::uint64_t sitting_ = 0;  // of that revision
+  std::uint64_t sitting_ = 0;                      // of that revision
+  std::map<DestinationId, Revision> set_aside_;    // timelines that name what this edition lacks
+  std::pair<Revision, std::uint64_t> understood_;  // the revision and sitting from before the first of those
   std::uint64_t report_number_ = 0;
   SteadyTime played_at_;   // the latest frame of any destination
   PlantTime late_before_;  // a frame that was due before this, and is written at that time, is late

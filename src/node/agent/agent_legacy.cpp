@@ -109,8 +109,8 @@ void Agent::bequeath(LocalTime now, pb::Legacy& out) const {
     output.set_has_played(line.has_played);
   }
   encode(era_, *out.mutable_era());
-  out.set_revision(revision_);
-  out.set_sitting(sitting_);
+  out.set_revision(set_aside_.empty() ? revision_ : understood_.first);
+  out.set_sitting(set_aside_.empty() ? sitting_ : understood_.second);
   for (const auto& [key, setting] : settings_) *out.add_settings() = *setting;
   SteadyClock steady = contacts_.clock();
   steady.advance(now);
@@ -132,6 +132,7 @@ void Agent::inherit(LocalTime now, const pb::Legacy& old) {
   contacts_.carry_on(SteadyClock(old.steady(), now));
   if (decode(old.era()) != era_) begin_era(decode(old.era()));
   revision_ = old.revision();
+  set_aside_.clear();
   pushes_.begin_again();  // what it has taken in of one is about to be overwritten
   sitting_ = old.sitting();
   for (const pb::Setting& setting : old.settings()) keep(setting);

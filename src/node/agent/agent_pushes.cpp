@@ -42,6 +42,11 @@ bool Agent::take_in(PlantTime now, Pushes::Waiting& waiting) {
 // Returns whether the timeline was sound.
 bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting& waiting) {
   const DestinationId destination = message.destination();
+  if (is_of_later_edition(message)) {
+    if (!is_mine(destination) || message.revision() > crosspoint(destination).timeline().revision)
+      set_aside(destination, message.revision());
+    return true;
+  }
   if (!is_mine(destination)) return false;
   const std::uint32_t slot = slots_[destination];
   Crosspoint& crosspoint = crosspoints_[slot];
@@ -57,6 +62,9 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
         !std::ranges::all_of(message.takes(), sound_take))
       return false;
     crosspoint.update(std::move(*timeline), now);
+    if (const auto aside = set_aside_.find(destination);
+        aside != set_aside_.end() && aside->second <= message.revision())
+      set_aside_.erase(aside);
     refresh(slot);
     work_ += kWorkForATake * (crosspoint.in_sight() + crosspoint.timeline().withdrawn.size());
   } else {
@@ -67,6 +75,31 @@ bool Agent::take_in(PlantTime now, const pb::Timeline& message, Pushes::Waiting&
   if (const auto take = std::ranges::find(takes, waiting.push.salvo(), &Take::key); take != takes.end())
     arrivals_.await(destination, take->flows, take->frame);
   return true;
+}
+
+bool Agent::is_of_later_edition(const pb::Timeline& message) const {
+  const auto has_unknown = [&](const WireFlows& flows) {
+    return std::ranges::any_of(
+        flows, [&](FlowId flow) { return is_flow(flow) && flow >= plant_->flows.size(); }, decode_flow);
+  };
+  if (message.destination() >= slots_.size()) return message.destination() < kMaxFlows;
+  return is_mine(message.destination()) &&
+         (has_unknown(message.base()) || std::ranges::any_of(message.takes(), [&](const pb::Take& take) {
+            return has_unknown(take.flows());
+          }));
+}
+
+// The node may stay on its edition for long, and its other destinations must not wait.
+void Agent::set_aside(DestinationId destination, Revision revision) {
+  if (set_aside_.empty()) understood_ = {revision_, sitting_};
+  set_aside_[destination] = std::max(set_aside_[destination], revision);
+}
+
+void Agent::ask_again() {
+  if (std::exchange(set_aside_, {}).empty()) return;
+  std::tie(revision_, sitting_) = understood_;
+  wants_whole_ = true;
+  pushes_.begin_again();
 }
 
 void Agent::finish(const Pushes::Waiting& waiting) {
@@ -110,6 +143,7 @@ bool Agent::enter_era(const pb::Push& push) {
 void Agent::begin_era(Era era) {
   era_ = era;
   revision_ = sitting_ = 0;
+  set_aside_.clear();
   for (Crosspoint& crosspoint : crosspoints_) crosspoint.forget_revision();
   for (const auto& [key, setting] : std::exchange(settings_, {})) {
     if (watcher_ != nullptr) watcher_->on_setting(key);

@@ -58,6 +58,13 @@ pb::Report Agent::survey(LocalTime now) {
   report.set_taking_in(taking_in());
   report.set_wants_whole(wants_whole_);
   report.set_settings_revision(settings_revision());
+  report.set_flows(plant_->flows.size());
+  report.set_destinations(slots_.size());
+  for (const auto& [id, revision] : set_aside_) {
+    pb::Stray& stray = *report.add_set_aside();
+    stray.set_destination(id);
+    stray.set_revision(is_mine(id) ? crosspoint(id).timeline().revision : 0);
+  }
   if (!locked_) return report;
 
   const PlantTime time = clock_.plant_time(now);

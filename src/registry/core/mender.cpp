@@ -22,6 +22,7 @@ SteadyTime Mender::poll() {
   if (std::exchange(news_, false) || !gatherings_.empty() || !closings_.empty()) {
     close_takes();
     mend_misses();
+    fail_takes_set_aside();
     confirm_cancels();
     repair();
   }

@@ -42,6 +42,9 @@ class Mender {
   std::vector<DestinationId> overtaken(const Record& salvo) const;
   bool awaits_withdrawal(const Record& salvo) const;
   void amend(const Record& salvo, const Misses& misses);
+  void fail_takes_set_aside();
+  std::vector<SalvoKey> takes_in_the_way(DestinationId destination, Revision known,
+                                         const Testimony::Lag& lag) const;
   void propose_amend(pb::Entry& entry);
   void close_takes();
   void close_takes(const Record& salvo, SteadyTime& awaited_since, std::set<ProcessId>& awaited);

@@ -36,7 +36,7 @@ struct Teller {
         return fmt::format("it was fed by {}", kPlaneCounts[static_cast<int>(event.seen->protection)]);
       case Topic::miss:
         if (event.after == 0)
-          return fmt::format("its take in salvo \"{}\" failed: the source was absent", *event.text);
+          return fmt::format("its take in salvo \"{}\" failed: {}", *event.text, *event.cause);
         return fmt::format("its take in salvo \"{}\" missed, and was given a new frame{}{}", *event.text,
                            event.cause->empty() ? "" : ": ", *event.cause);
       default:

@@ -160,7 +160,11 @@ void Chronicle::on_entry(PlantTime now, const pb::Entry& entry, const State& sta
                       .text = text,
                       .cause = std::make_shared<const std::string>(cause_of_miss(entry.amend(), i))});
   }
-  for (DestinationId id : entry.amend().failed()) add(Topic::miss, {.time = now, .id = id, .text = text});
+  for (DestinationId id : entry.amend().failed()) {
+    const auto cause = std::make_shared<const std::string>(
+        entry.amend().node_behind() ? kNodeIsBehind : "the source was absent");
+    add(Topic::miss, {.time = now, .id = id, .text = text, .cause = cause});
+  }
   for (const RouteResult& route : salvo.routes) {
     if (locks && route.state == TakeState::accepted && route.destination != kNoDestination)
       add(Topic::lock, {.time = now, .id = route.destination, .text = text});

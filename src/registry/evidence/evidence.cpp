@@ -66,8 +66,10 @@ bool Evidence::is_news(ProcessId from, const pb::Report& report, SteadyTime prov
 }
 
 void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime proved) {
-  threads_[from] = {report.sent().run(), report.sent().time(), report.number()};
   Testimony& testimony = testimony_[from];
+  const SteadyTime behind_since =
+      testimony.lag && threads_[from].run == report.sent().run() ? testimony.lag->since : clock_.now();
+  threads_[from] = {report.sent().run(), report.sent().time(), report.number()};
   testimony = {.proved = proved,
                .locked = report.locked(),
                .emptied = report.emptied(),
@@ -81,6 +83,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
                .version = report.version()};
   for (int plane = 0; plane < std::min<int>(report.plane_bounds_size(), std::size(kPlanes)); ++plane)
     testimony.plane_bounds[plane] = std::clamp<Nanos>(Nanos{report.plane_bounds(plane)}, 0s, 1h);
+  if (report.edition() < edition_) testimony.lag = {behind_since, report.flows(), report.destinations()};
   for (const pb::Observation& observation : report.observations()) observe(from, observation);
   takes_.hear(plant_, from, report);
 }

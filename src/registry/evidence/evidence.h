@@ -27,6 +27,18 @@ struct Testimony {
   std::shared_ptr<const std::vector<FlowId>> unprotected;  // likewise: foreign streams left with one leg
   std::string version;
 
+  struct Lag {  // of a node that runs an earlier edition than this replica
+    SteadyTime since;
+    std::uint32_t flows = 0;  // that it knows
+    std::uint32_t destinations = 0;
+
+    bool lacks(DestinationId destination, std::span<const FlowId> route) const {
+      return destination >= destinations ||
+             std::ranges::any_of(route, [&](FlowId flow) { return is_flow(flow) && flow >= flows; });
+    }
+  };
+  std::optional<Lag> lag;
+
   bool reports_absent(FlowId flow) const { return absent && std::ranges::binary_search(*absent, flow); }
 };
 

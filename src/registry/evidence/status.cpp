@@ -107,7 +107,9 @@ DestinationStatus StatusSnapshot::destination(DestinationId destination) const {
   DestinationStatus status{.wanted = view(wanted.flows), .active = view(seen.active)};
   if (!wanted.flows.empty()) status.lock = contents_.timelines[destination]->lock.get();
   if (!wanted.flows.empty() && contents_.timelines[destination]->failed) {
-    status.alarm = "its last take failed, because the source was absent or out of reach";
+    status.alarm = contents_.timelines[destination]->node_behind
+                       ? "its last take failed, because its node had not taken up a change to the plant"
+                       : "its last take failed, because the source was absent or out of reach";
   }
   if (wanted.flows.empty() || !(contents_.confirmed || SABOTAGED("unconfirmed-status"))) {
     status.reason = "this replica cannot confirm with a quorum that its routes are current";

@@ -9,6 +9,7 @@
 #include "registry/planning/sources.h"
 #include "registry/planning/undo.h"
 #include "registry/planning/warnings.h"
+#include "registry/state/miss_cause.h"
 
 namespace fabric::registry {
 namespace {
@@ -268,6 +269,10 @@ std::string Checker::check_evidence(const RouteRequest& route, bool force, Plan&
   if (!force && is_past_taking(route.destination))
     return fmt::format("its node, \"{}\", cannot keep up even on one plane", plant_.processes[node].name);
   if (context_.is_estranged(node)) return std::string(kEstranged);
+  if (const auto& lag = evidence.of(node).lag; lag &&
+                                               context_.steady() - lag->since > timing::kTimeToTakeUp &&
+                                               lag->lacks(route.destination, route.flows))
+    return fmt::format("{}; see the log of \"{}\"", kNodeIsBehind, plant_.processes[node].name);
   for (FlowId flow : route.flows) {
     if (!is_flow(flow)) continue;
     if (std::string cause = check_source(context_, flow, force, warning); !cause.empty()) return cause;

@@ -6,6 +6,8 @@
 
 namespace fabric::registry {
 
+inline constexpr std::string_view kNodeIsBehind = "its node has not taken up the last change to the plant";
+
 // Such as: its entry reached "wall" 3.2 ms too late.
 std::string describe_miss(const Plant& plant, ProcessId node, const pb::Miss& miss);
 

@@ -56,13 +56,18 @@ Changed TakeChanges::amend(const pb::AmendEntry& entry) {
   for (const DestinationId destination : entry.failed()) {
     amend(destination, [&](RouteResult& route, Timeline& timeline, auto take) {
       advance(Holder::log, route.state, TakeState::failed);
-      route.reason = unreached.contains(destination)
-                         ? "its source was present, but its media did not arrive, so the old sources play on"
-                         : "its source was absent for a second, so the old sources play on";
+      route.reason = std::string(entry.node_behind() ? kNodeIsBehind
+                                 : unreached.contains(destination)
+                                     ? "its source was present, but its media did not arrive"
+                                     : "its source was absent for a second") +
+                     ", so the old sources play on";
       timeline.failed_on = take->frame;
       route.levels = foresee(timeline, *take);
       timeline.takes.erase(take);
+      const auto is_later = [&](const Take& other) { return other.entry > record->entry; };
+      if (entry.node_behind() && std::ranges::any_of(timeline.takes, is_later)) return;
       timeline.failed = true;
+      timeline.node_behind = entry.node_behind();
     });
   }
   for (const DestinationId destination : entry.stood()) {

@@ -42,8 +42,11 @@ void TakeReports::hear(const Plant& plant, ProcessId from, const pb::Report& rep
   for (const pb::Stray& stray : report.strays()) {
     if (its_own(stray.destination())) said.strays.push_back(stray);
   }
+  for (const pb::Stray& each : report.set_aside()) {
+    if (its_own(each.destination())) said.set_aside[each.destination()] = each.revision();
+  }
   const auto& kept = nodes_[from] = std::make_shared<const OfNode>(std::move(said));
-  if (kept->strays.empty() &&
+  if (kept->strays.empty() && kept->set_aside.empty() &&
       std::ranges::count(report.takes(), static_cast<std::uint32_t>(TakeState::missed),
                          &pb::TakeReport::state) == 0) {
     troubled_.erase(from);
@@ -60,6 +63,11 @@ void TakeReports::repeat(ProcessId node, pb::Report& report) const {
   report.set_revision(said.revision);
   report.set_decided_through(epoch_ns(said.decided_through));
   for (const auto& [which, take] : said.takes) *report.add_takes() = take;
+  for (const auto& [destination, revision] : said.set_aside) {
+    pb::Stray& each = *report.add_set_aside();
+    each.set_destination(destination);
+    each.set_revision(revision);
+  }
 }
 
 void TakeReports::forget_removed(const Plant& plant) {
@@ -68,14 +76,18 @@ void TakeReports::forget_removed(const Plant& plant) {
   }
 }
 
-const TakeReports::OfNode* TakeReports::since(ProcessId node, Era era, Revision entry) const {
-  const auto said = nodes_.find(node);
-  const bool knows = said != nodes_.end() && said->second->era == era && said->second->revision >= entry;
-  return knows ? said->second.get() : nullptr;
+const TakeReports::OfNode* TakeReports::since(const Plant& plant, DestinationId destination, Era era,
+                                              Revision entry) const {
+  const auto found = nodes_.find(plant.destinations[destination].node);
+  if (found == nodes_.end()) return nullptr;
+  const OfNode& said = *found->second;
+  const auto aside = said.set_aside.find(destination);
+  const Revision has = aside == said.set_aside.end() ? said.revision : std::min(said.revision, aside->second);
+  return said.era == era && has >= entry ? &said : nullptr;
 }
 
 NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination, const Take& take) const {
-  const OfNode* said = since(plant.destinations[destination].node, era, take.named_by);
+  const OfNode* said = since(plant, destination, era, take.named_by);
   if (said == nullptr) return {};
   const auto found = said->takes.find({destination, take.key});
   if (found == said->takes.end()) {
@@ -89,7 +101,7 @@ NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination,
 
 NodeWord TakeReports::of(const Plant& plant, Era era, DestinationId destination,
                          const Withdrawal& withdrawal) const {
-  const OfNode* said = since(plant.destinations[destination].node, era, withdrawal.entry);
+  const OfNode* said = since(plant, destination, era, withdrawal.entry);
   if (said == nullptr) return {TakeState::withdrawn};
   const auto found = said->takes.find({destination, withdrawal.key});
   if (found == said->takes.end()) return {TakeState::cancelled};

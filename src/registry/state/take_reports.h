@@ -25,6 +25,7 @@ class TakeReports {
     PlantTime decided_through;
     boost::container::flat_map<std::pair<DestinationId, SalvoKey>, pb::TakeReport> takes;
     std::vector<pb::Stray> strays;
+    boost::container::flat_map<DestinationId, Revision> set_aside;  // it has these timelines only as of then
   };
   using Nodes = boost::container::flat_map<ProcessId, std::shared_ptr<const OfNode>>;
 
@@ -36,7 +37,7 @@ class TakeReports {
   }
   void forget_removed(const Plant& plant);
 
-  const Nodes& troubled() const { return troubled_; }  // those with misses or strays
+  const Nodes& troubled() const { return troubled_; }  // those with misses, strays or timelines set aside
 
   // `accepted` until the node has said what became of the frame that is named now.
   NodeWord of(const Plant& plant, Era era, DestinationId destination, const Take& take) const;
@@ -45,7 +46,7 @@ class TakeReports {
   NodeWord of(const Plant& plant, Era era, DestinationId destination, const Withdrawal& withdrawal) const;
 
  private:
-  const OfNode* since(ProcessId node, Era era, Revision entry) const;
+  const OfNode* since(const Plant& plant, DestinationId destination, Era era, Revision entry) const;
 
   Nodes nodes_;
   Nodes troubled_;

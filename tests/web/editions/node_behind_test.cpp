@@ -1,0 +1,75 @@
+// A node that cannot take an edition up, while the rest of the plant has.
+#include "tests/web/editions/apply.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+class NodeBehind : public Apply {
+ protected:
+  void change_without_out1(const Edits& edits) {
+    tap = [this](ProcessId, ProcessId to, std::string_view bytes) {
+      pb::Control message;
+      return to != process("out1") || !message.ParseFromString(std::string(bytes)) || !message.has_edition();
+    };
+    ASSERT_EQ(apply(edits), "\"accepted\"");
+    run(600ms);
+  }
+
+  // Returns where to look it up.
+  std::string accepted(const char* destination, const char* source) {
+    EXPECT_EQ(verdict(await(take(leader(), destination, source))), "\"accepted\"");
+    return "/api/v1/history/" + std::to_string(ids_);
+  }
+
+  std::string fate(const std::string& salvo) { return serialize(get(salvo).at("routes")); }
+};
+
+TEST_F(NodeBehind, ATakeOfAnAddedSourceFailsAndHoldsUpNoOther) {
+  change_without_out1({kMoreCameras});
+  const std::string salvo = accepted("mon1", "cam0");
+  accepted("mon2", "cam2");
+  run(600ms);
+  EXPECT_EQ(shown("mon2"), "live \"cam2\"");
+  EXPECT_THAT(fate(salvo), testing::Not(HasSubstr("\"cut\"")));
+  run(3s);
+  EXPECT_THAT(fate(salvo), HasSubstr("failed"));
+  EXPECT_THAT(fate(salvo), HasSubstr("has not taken up"));
+  EXPECT_THAT(serialize(get("/api/v1/destinations/mon1")), HasSubstr("had not taken up"));
+
+  EXPECT_THAT(serialize(await(take(leader(), "mon1", "cam0"))), HasSubstr("see the log of \\\"out1"));
+  accepted("mon1", "cam3");
+  run(1s);
+  EXPECT_EQ(shown("mon1"), "live \"cam3\"");
+}
+
+TEST_F(NodeBehind, ATakeBehindOneThatItCannotReadStillCuts) {
+  change_without_out1({kMoreCameras});
+  accepted("mon1", "cam0");
+  accepted("mon1", "cam2");
+  run(4s);
+  EXPECT_EQ(shown("mon1"), "live \"cam2\"");
+}
+
+TEST_F(NodeBehind, AnAddedDestinationHoldsUpNoOtherAndPlaysOnceTheNodeHasCaughtUp) {
+  change_without_out1({kMoreMonitors});
+  const std::string salvo = accepted("mon2", "cam2");
+  run(3s);
+  EXPECT_THAT(fate(salvo), HasSubstr("\"cut\""));
+  tap = {};
+  run(2s);
+  EXPECT_EQ(shown("mon0"), "live \"cam1\"");
+}
+
+TEST_F(NodeBehind, ATakeCutsIfTheNodeCatchesUpSoon) {
+  change_without_out1({kMoreCameras});
+  accepted("mon1", "cam0");
+  run(500ms);
+  tap = {};
+  run(3s);
+  EXPECT_EQ(shown("mon1"), "live \"cam0\"");
+}
+
+}  // namespace
+}  // namespace fabric::test
