@@ -9,4 +9,7 @@ for good.
 
 **Fix.** They are ordered by the instants of their salvos, and only then by entry.
 
-**Tests.** `registry.SlowerDestination.*`.
+**What failed.** The first fix also reordered takes that were asked for at once. A new leader keeps those in order by each destination's frame, and not by
+instant, so the earlier could have won. They now keep the order of their entries.
+
+**Tests.** `registry.SlowerDestination.*` and `registry.Scheduled.TakesThatWereAskedForAtOnce*`.

@@ -90,16 +90,18 @@ bool State::waits(const Record& record, PlantTime now) const {
   });
 }
 
-// A slower destination has one frame for several instants, and must end as a quicker one does.
+// A slower destination has one frame for several instants, and must end as a quicker one does. But takes that
+// were asked for at once keep their order, whichever instants the leader chose for them.
 void State::insert_in_order(Timeline& timeline, Take take, PlantTime named) const {
-  const auto is_later = [&](const Take& other) {
-    if (other.place != take.place || other.repair || take.repair || rules_ == 0) return false;
-    const auto salvo = history_.record(other.key);
-    return salvo && salvo->result.time > named;
-  };
-  auto after = std::ranges::upper_bound(timeline.takes, take.place, {}, &Take::place);
-  while (after != timeline.takes.begin() && is_later(after[-1])) --after;
-  timeline.takes.insert(after, std::move(take));
+  const auto same_frame = std::ranges::equal_range(timeline.takes, take.place, {}, &Take::place);
+  auto before = same_frame.end();
+  for (auto other = same_frame.end(); rules_ > 0 && !take.repair && other != same_frame.begin();) {
+    --other;
+    if (other->repair || (other->immediate && take.immediate)) break;
+    const auto salvo = history_.record(other->key);
+    if (salvo && salvo->result.time > named) before = other;
+  }
+  timeline.takes.insert(before, std::move(take));
 }
 
 Changed State::add_takes(const pb::SalvoEntry& entry, const Record& record) {

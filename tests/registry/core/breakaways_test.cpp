@@ -12,7 +12,8 @@ using testing::HasSubstr;
 class Breakaway : public testing::Test, public Rig {
  protected:
   Breakaway()
-      : Rig(R"(source = [{ name = "cam{1,2}", node = "venue1" }, { name = "cam{3,4}", node = "venue2" }]
+      : Rig(R"(source = [{ name = "cam{1,2}", node = "venue1" }, { name = "cam{3,4}", node = "venue2" },
+                         { name = "local", node = "out" }]
                destination = [{ name = "mon", node = "out", route = "cam1", link_offset = "26ms" }])",
             R"(house_rate = 50
                allow_faults = true
@@ -58,7 +59,7 @@ TEST_F(Breakaway, ATakeThatSpoilsAScheduledOneSaysSo) {
 TEST_F(Breakaway, IsCheckedForTwoClocksWhileTheSourceThatItKeepsIsDown) {
   sim.kill(process("venue1"), false);
   run(3s);
-  EXPECT_EQ(send("sound", sound("cam4")).state, TakeState::rejected);
+  EXPECT_EQ(send("sound", sound("local")).state, TakeState::rejected);
 }
 
 TEST(Override, ItsReasonKeepsAWarningBesideIt) {

@@ -102,13 +102,13 @@ TEST(EarlyUndo, GoesBackToATakeThatHadMissedAndThenCutFirst) {
   hall.replace(hall.find("capacity = \"4Mbit/s\""), 20, "delay = \"180ms\"");
   Rig rig(R"(source = [{ name = "cam{1..4}" }]
              destination = [{ name = "mon", node = "out1", route = "cam1" },
-                            { name = "far", node = "out2", route = "cam1", link_offset = "700ms" }])",
+                            { name = "far{1,2}", node = "out2", route = "cam1", link_offset = "700ms" }])",
           hall);
   rig.start(6s);
   const TrueTime frame{rig.submit({.id = "first",
                                    .frame = rig.frame_in(2s),
                                    .who = "bob",
-                                   .routes = {rig.route("mon", "cam2"), rig.route("far", "cam4")}})
+                                   .routes = {rig.route("mon", "cam2"), rig.route("far1", "cam4")}})
                            ->time.time_since_epoch()};
   Fault loss{.kind = FaultKind::essence_loss,
              .start = frame - 100ms,
@@ -120,7 +120,7 @@ TEST(EarlyUndo, GoesBackToATakeThatHadMissedAndThenCutFirst) {
   rig.submit({.id = "second",
               .require_all = true,
               .who = "ada",
-              .routes = {rig.route("mon", "cam3"), rig.route("far", "cam3")}});
+              .routes = {rig.route("mon", "cam3"), rig.route("far2", "cam3")}});
   rig.submit({.id = "undo", .who = "ada", .intent = ask::Undo{}});
   rig.run(3s);
   ASSERT_EQ(rig.lookup("second")->routes.at(0).levels.at(0).from, rig.route("mon", "cam2").flows[0]);

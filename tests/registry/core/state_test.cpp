@@ -99,10 +99,12 @@ class Scheduled : public Stored {
     entry.set_rules(kRules);
     apply(entry);
   }
-  void add(const std::string& id, DestinationId destination, const std::string& who = "ada") {
+  void add(const std::string& id, DestinationId destination, const std::string& who = "ada",
+           PlantTime time = {}) {
     pb::Entry entry;
     encode({.id = id,
             .outcome = Outcome::accepted,
+            .time = time,
             .who = who,
             .routes = {{.destination = destination, .frame = {100}}}},
            *entry.mutable_salvo()->mutable_result());
@@ -146,6 +148,13 @@ TEST_F(Scheduled, SalvosThatWaitPushOutNothingThatHasPlayed) {
   play("i");
   EXPECT_FALSE(has("cue0"));
   EXPECT_TRUE(has("f"));
+}
+
+// As a new leader may name them.
+TEST_F(Scheduled, TakesThatWereAskedForAtOnceKeepTheirOrderWhateverTheirInstants) {
+  add("first", 0, "ada", PlantTime{20ms});
+  add("second", 0, "ada", PlantTime{10ms});
+  EXPECT_EQ(state.timeline(0).takes.back().key, digest("second"));
 }
 
 TEST_F(Scheduled, ASnapshotKeepsWhichSalvoWasAUsersLast) {
