@@ -40,8 +40,12 @@ struct Timescale {
 
   Slew slew;
   Estimate<BaseTime> base;
-  double doubt = 0;           // more error, because two parents disagree here or on the way
-  std::uint16_t detours = 0;  // nodes and replicas on the way
+  double doubt = 0;            // more error, because two parents disagree here or on the way
+  std::uint16_t detours = 0;   // nodes and replicas on the way
+  std::uint16_t grown_ms = 0;  // by how much the links on the way are longer than the plant file says
+
+  // The beat is that much older when it comes, which says nothing against the root.
+  Nanos silence(BaseTime now) const { return now - beat - std::chrono::milliseconds{grown_ms}; }
 
   // Where two live eras meet, the plant keeps the one that comes first. An oscillator that is behind founds
   // an era at an early date, so where two lines differ plainly in age, that decides.

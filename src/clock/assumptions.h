@@ -24,6 +24,9 @@ inline constexpr Nanos kGuess = 4ms;
 // A step that lasts this long is always seen, since a link that a proof rests on is crossed more often.
 inline constexpr Nanos kShortestBlip = 8ms;
 
+// Each way. A link that has grown is borne with up to this.
+inline constexpr Nanos kLongestLink = 300ms;
+
 // The root vouches for its timescale this often.
 inline constexpr Nanos kBeatPeriod = 62500us;
 

@@ -133,6 +133,7 @@ void Clock::on_exchange(LocalTime now, PortId port, LinkFilter::Verdict verdict)
   // A line that was drawn through noise can itself be out by a little more than the link's blind spot.
   const bool plain = verdict == stepped && link.slipping() &&
                      to_double(link.slip()) > 2 * link.blind_spot() + link.estimate(now).error;
+  if (plain) witness_.on_step(port);
   if (!Custody::cleared(link, neighbours_)) on_own_step(plain);
   neighbour.restart_after_jump(now);
 }
@@ -235,12 +236,27 @@ void Clock::check_links(LocalTime now) {
   const Nanos gap = outputs_ || asker_.duty() == Duty::source ? leaps_.longest(now) : 0ns;
   const Nanos timeout = kLinkTimeout + 2 * assumed_.longest_link + (gap <= kLeap ? gap : 0ns);
   for (Neighbour& neighbour : neighbours_) {
-    if (neighbour.link().measuring() && abs(now - neighbour.link().confirmed()) > timeout)
+    const Nanos unconfirmed = abs(now - neighbour.link().confirmed());
+    if (neighbour.link().measuring() && unconfirmed > timeout + 3 * neighbour.latest_growth())
       neighbour.restart();
   }
   rifts_.expire(now, plant_time(now));
+  heed_testimony(now);
   custody_.survey(neighbours_);
   if (custody_.running() && !custody_.continues(neighbours_)) end_run();
+}
+
+// Its neighbours that stepped too would vouch for the root, whose time would then carry the whole plant off.
+void Clock::heed_testimony(LocalTime now) {
+  const auto has_stepped = [&](ProcessId clock) {
+    return rifts_.has_stepped(clock, plant_time(follower_.trusted_since()), plant_time(now));
+  };
+  const bool astray = !on_hosts() && has_stepped(self_);
+  follower_.set_astray(astray);
+  if (!astray || !follower_.trusted() || follower_.stands_down(now)) return;
+  if (!has_stepped(follower_.timescale().era.root)) return;
+  follower_.stand_down(now);
+  on_own_step(false);
 }
 
 void Clock::turn_dial(LocalTime now) {
@@ -253,6 +269,7 @@ void Clock::turn_dial(LocalTime now) {
     leaps_.start_again(neighbours_.empty() ? now : custody_.through(), now);
   }
   if (leapt_ && (follower_.fresh(now) || abs(now - leapt_->first) > leapt_->second)) leapt_.reset();
+  founded_ = PlantTime{timescale.era.founded.time_since_epoch()};
   if (dial_.turn_to(safe_aim(now))) {
     ++pass_;
     custody_.renumber();

@@ -83,6 +83,10 @@ class Clock {
   // Whether plant time is known. Once true it stays true, and the bound tells how good the time is.
   bool locked() const { return dial_.set(); }
 
+  // When the time that it shows was founded. Parts of a plant that started apart differ in this until they
+  // meet.
+  PlantTime founded() const { return founded_; }
+
   // The oscillator has just leapt far, and no link has yet told a stall from a step. What cannot be taken
   // back, such as sending or writing a frame, should wait.
   bool may_be_far_ahead() const;
@@ -163,6 +167,7 @@ class Clock {
   void end_run();
   void update(LocalTime now, bool due);
   void check_links(LocalTime now);
+  void heed_testimony(LocalTime now);
   void turn_dial(LocalTime now);
   clock::Estimate<PlantTime> safe_aim(LocalTime now);
   void announce(LocalTime now);
@@ -190,6 +195,7 @@ class Clock {
   clock::Leaps leaps_;
   clock::PeakHold recent_bounds_;  // packets carry media that was captured a while ago
 
+  PlantTime founded_;
   LocalTime latest_;
   LocalTime updated_;
   LocalTime adrift_until_;  // other links may not have joined the clocks around this one

@@ -27,7 +27,7 @@ bool Clock::hears_one_root(LocalTime now) const {
   const auto is_joined = [&](const Timescale& timescale, BaseTime time) {
     era = era.value_or(timescale.era);
     const bool bridged = era->previous == timescale.era.id || era->id == timescale.era.previous;
-    return (era->same(timescale.era) || bridged) && time - timescale.beat < assumed_.root_timeout() / 2;
+    return (era->same(timescale.era) || bridged) && timescale.silence(time) < assumed_.root_timeout() / 2;
   };
   const Timescale& own = follower_.timescale();
   if (follower_.has_time() && !is_joined(own, own.base.value_at(now))) return false;

@@ -5,9 +5,6 @@
 namespace fabric::clock {
 namespace {
 
-// An interval this narrow may prove alignment, and proves the most from its middle.
-constexpr double kSharp = 20'000;
-
 // How fast the old course gives way to a lasting change: 10 ms in 100 s, and 10 ppm in as long.
 constexpr double kGiveWay = 100e-6;
 constexpr double kRateGiveWay = 100e-18;

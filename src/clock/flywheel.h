@@ -12,10 +12,18 @@ class Flywheel {
   // `measured` is the interval as it is now.
   void update(const Estimate<BaseTime>& measured);
 
+  // Takes a course that was held elsewhere, on the same oscillator, if it is the better.
+  void adopt(const Estimate<BaseTime>& course) {
+    if (line_.error > kSharp && course.error < line_.error) line_ = course;
+  }
+
   // Within the interval that was last measured. Call update() first.
   const Estimate<BaseTime>& line() const { return line_; }
 
  private:
+  // An interval this narrow may prove alignment, and proves the most from its middle.
+  static constexpr double kSharp = 20'000;
+
   bool turning_ = false;
   Estimate<BaseTime> line_;  // its errors are those that a measurement must beat
 };

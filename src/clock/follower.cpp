@@ -19,6 +19,7 @@ constexpr std::uint32_t kLastTurn = 12;
 constexpr Nanos kDeference = 3s;
 
 constexpr Nanos kCheckWait = 500ms;
+constexpr Nanos kMostGrowth = 3 * kLongestLink;
 
 constexpr std::int32_t kUnbridgedGenerations = 10'000;
 constexpr std::int64_t kMaxGeneration = 1 << 30;
@@ -72,7 +73,7 @@ void Follower::update(LocalTime now, std::span<const Neighbour> neighbours, Loca
   }
   if (trusted_) turn_flywheel(now);
   // A clock that may just have stepped must not define the time.
-  if (!on_host_ && abs(now - confirmed) < assumed_.root_timeout() / 4) {
+  if (!on_host_ && !astray_ && abs(now - confirmed) < assumed_.root_timeout() / 4) {
     consider_rooting(now, neighbours, era.has_value());
   } else if (has_time_ && !trusted_) {
     waiting_.reset();  // its wait is for a better time to reach it, which none can while it is cut off
@@ -102,8 +103,12 @@ void Follower::distrust(LocalTime now) {
   election_.forget_own_time();
 }
 
+bool Follower::stands_down(LocalTime now) const {
+  return stood_down_ && abs(now - *stood_down_) < kLastTurn * kTurn + assumed_.root_timeout();
+}
+
 bool Follower::live(const Timescale& timescale, LocalTime now) const {
-  return abs(timescale.base.value_at(now) - timescale.beat) < assumed_.root_timeout();
+  return abs(timescale.silence(timescale.base.value_at(now))) < assumed_.root_timeout();
 }
 
 double Follower::base_error(const Timescale& timescale, LocalTime now) const {
@@ -122,10 +127,13 @@ void Follower::gather(LocalTime now, std::span<const Neighbour> neighbours) {
     if (advert == nullptr || advert->timescale.era.root >= processes_) continue;
     const bool direct =
         neighbours[port].is_router() || (advert->timescale.era.of_hosts() && advert->hops == 0);
+    if (!direct && stands_down(now)) continue;
     Offer& offer = offers_.emplace_back(Offer{port, advert->timescale, direct, advert->hops});
     offer.timescale.base =
         through(neighbours[port].link().estimate(now), advert->timescale.base, assumed_.wander);
     offer.timescale.detours += offer.direct ? 0 : 1;
+    offer.timescale.grown_ms =
+        std::min<std::int64_t>(offer.timescale.grown_ms + neighbours[port].growth() / 1ms, kMostGrowth / 1ms);
     offer.cost = cost(offer.timescale, now) - (port == parent_ ? kLoyalty : 0);
   }
 }
@@ -297,7 +305,7 @@ void Follower::begin_era(LocalTime now, std::int32_t generations) {
   hops_ = 0;
   joined_ = now;
   timescale_.doubt = 0;
-  timescale_.detours = 0;
+  timescale_.detours = timescale_.grown_ms = 0;
   timescale_.beat = {};
   beat(now, now);
 }
@@ -322,8 +330,8 @@ void Follower::beat(LocalTime now, LocalTime confirmed) {
 
 // It grows ever faster, so it stays under the line between its two ends.
 double Follower::bridge(LocalTime now) const {
-  if (!fresh(now)) return kUnknown;
   const double aged = to_double(abs(timescale_.base.value_at(now) - timescale_.beat));
+  if (!fresh(now) || aged > to_double(assumed_.root_timeout())) return kUnknown;
   return std::lerp(timescale_.bridge, timescale_.last_bridge, aged / to_double(assumed_.root_timeout()));
 }
 
@@ -345,12 +353,14 @@ Estimate<PlantTime> Follower::aim(LocalTime now) const {
           .error = middle.error + to_double(abs(value - middle.value))};
 }
 
-// The time lies both in the interval and near the course that was held before it.
+// The time lies both in the interval and near the course that was held before it. Well past a guess it
+// leans all the way, or media would be captured that much early, and frames that are on time would be late.
 Follower::Guesswork Follower::guesswork(LocalTime now) const {
   const Estimate<BaseTime>& course = flywheel_.line();
   const double off_middle = to_double(course.value_at(now) - timescale_.base.value_at(now));
   const auto beyond_a_guess = [&](double to_edge) {
-    return std::max(to_nanos(std::min(to_edge, course.error)) - kGuess - assumed_.loosest_host, 0ns);
+    const Nanos unsure = to_nanos(std::min(to_edge, course.error)) - assumed_.loosest_host;
+    return std::max(std::min(2 * (unsure - kGuess), unsure), 0ns);
   };
   const double error = base_error(timescale_, now);
   return {.ahead = beyond_a_guess(error + off_middle), .behind = beyond_a_guess(error - off_middle)};

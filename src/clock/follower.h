@@ -26,6 +26,20 @@ class Follower {
   // This oscillator has stepped, or has lost every link that could show it. The timescale is only held over.
   void distrust(LocalTime now);
 
+  LocalTime trusted_since() const { return trusted_since_; }
+
+  // Testimony shows that it has stepped away from most of the plant, so it must not become the root.
+  void set_astray(bool astray) { astray_ = astray; }
+
+  // It has stepped with the root. The nodes around it may have too, so for a while only routers give it the
+  // time.
+  void stand_down(LocalTime now) { stood_down_ = now; }
+  bool stands_down(LocalTime now) const;
+
+  // For a hand-over: a successor that starts behind a queue has no course of its own to keep.
+  const Flywheel& flywheel() const { return flywheel_; }
+  Flywheel& flywheel() { return flywheel_; }
+
   // At each wake-up. Returns whether this clock has just stopped keeping its host's time.
   bool watch_host(LocalTime now);
 
@@ -129,6 +143,8 @@ class Follower {
   LocalTime trusted_since_;
   LocalTime joined_;                  // this era
   std::optional<LocalTime> waiting_;  // since when no era has been live
+  std::optional<LocalTime> stood_down_;
+  bool astray_ = false;
   std::vector<Offer> offers_;
 };
 

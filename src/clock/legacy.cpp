@@ -19,6 +19,7 @@ void clock::Dial::set_legs(std::span<const Leg> legs) {
 clock::Legacy Clock::legacy(LocalTime now) const {
   clock::Legacy legacy{dial_.legs(), pass_, custody_.run(), follower_.timescale().era.id,
                        stamp(now).bounded() ? std::optional(stamped_bound(now)) : std::nullopt};
+  if (follower_.trusted()) legacy.course = follower_.flywheel().line();
   for (const clock::Neighbour& neighbour : neighbours_)
     legacy.syncs.push_back({neighbour.sync_sequence(), neighbour.asked()});
   return legacy;
@@ -27,6 +28,7 @@ clock::Legacy Clock::legacy(LocalTime now) const {
 bool Clock::inherit(LocalTime now, const clock::Legacy& old) {
   if (!locked() || old.legs.empty()) return false;
   dial_.set_legs(old.legs);
+  if (old.course && follower_.timescale().era.id == old.era) follower_.flywheel().adopt(*old.course);
   for (std::size_t port = 0; port < std::min(neighbours_.size(), old.syncs.size()); ++port)
     neighbours_[port].inherit_sync(old.syncs[port].sequence, old.syncs[port].sent);
   const bool same_run = custody_.run() == old.run && pass_ == old.pass;

@@ -14,7 +14,8 @@ struct Legacy {
   unsigned pass = 0;
   std::uint8_t run = 0;
   std::uint16_t era = 0;
-  std::optional<Nanos> bound;  // unless its stamps have none
+  std::optional<Nanos> bound;                // unless its stamps have none
+  std::optional<Estimate<BaseTime>> course;  // of its flywheel, unless it has lost the time
 
   struct Sync {
     std::uint16_t sequence = 0;

@@ -52,7 +52,7 @@ Neighbour::Neighbour(const Plant& plant, const Assumptions& assumed, ProcessId s
       vigil_(assumed),
       answer_time_(answer_time(plant, plant.links[plant.processes[self].ports[port].link])),
       sync_sequence_(static_cast<std::uint16_t>(io.random())),
-      departures_(std::bit_ceil<std::size_t>(200 + answer_time_ / 1ms)) {
+      departures_(std::bit_ceil<std::size_t>(200 + (answer_time_ + kLongestLink) / 1ms)) {
   take_edition(plant);
 }
 
@@ -126,7 +126,7 @@ std::optional<Crossing> Neighbour::take_inward(LocalTime now, const ptp::Stamped
 std::optional<LinkFilter::Verdict> Neighbour::measure(const std::optional<Crossing>& in) {
   if (!in || out_uses_left_ == 0) return std::nullopt;
   --out_uses_left_;
-  round_trip_ = (in->here - out_.here) - (in->there - out_.there);
+  round_trip_ = latest_trip_ = (in->here - out_.here) - (in->there - out_.there);
   return link_.add(*in, out_);
 }
 
@@ -199,9 +199,9 @@ std::pair<Grade, unsigned> Neighbour::best_known(LocalTime now) const {
 // A neighbour that has stepped takes far longer than `patience_` to advertise again, and by then its
 // exchanges have stopped agreeing. So an advert for its new readings never meets a measurement of the old.
 const Advert* Neighbour::advert(LocalTime now) const {
-  if (!link_.ready() || !has_time(now) || now - link_.confirmed() > patience_) return nullptr;
+  if (!link_.ready() || !has_time(now) || now - link_.confirmed() > patience_ + 2 * growth()) return nullptr;
   const Nanos age = link_.estimate(now).value - advert_.timescale.base.at;
-  return abs(age) < 4 * patience_ ? &advert_ : nullptr;
+  return abs(age) < 4 * patience_ + growth() ? &advert_ : nullptr;
 }
 
 }  // namespace fabric::clock

@@ -68,7 +68,12 @@ class Neighbour {
   bool agrees(LocalTime now) const;
 
   // The two clocks were in step until this reading, whatever has happened since.
-  LocalTime in_step_until() const { return link_.agreed_at() - answer_time_ / 2; }
+  LocalTime in_step_until() const { return link_.agreed_at() - answer_time_ / 2 - growth(); }
+
+  // How much longer each way than the plant file says the link has been measured to be, and its latest
+  // exchange was.
+  Nanos growth() const { return link_.ready() ? beyond_plan(to_nanos(link_.one_way())) : 0ns; }
+  Nanos latest_growth() const { return beyond_plan(latest_trip_ / 2); }
 
   bool only_listens() const { return peer_duty_ == Duty::listener; }
   bool is_source() const { return peer_duty_ == Duty::source; }
@@ -100,6 +105,7 @@ class Neighbour {
   }
 
  private:
+  Nanos beyond_plan(Nanos one_way) const { return std::clamp(one_way - answer_time_ / 2, 0ns, kLongestLink); }
   std::optional<LinkFilter::Verdict> on_sync(LocalTime now, const ptp::Message& message, LocalTime arrived);
   std::optional<LinkFilter::Verdict> measure(const std::optional<Crossing>& in);
   std::optional<Crossing> take_inward(LocalTime now, const ptp::Stamped& sent);
@@ -157,6 +163,7 @@ class Neighbour {
   Crossing out_;
   int out_uses_left_ = 0;
   std::optional<Nanos> round_trip_;
+  Nanos latest_trip_{0};
 
   LocalTime asked_;
   LocalTime heard_;

@@ -16,7 +16,7 @@ struct Kind {
 };
 
 // In the order of Message::body.
-constexpr Kind kKinds[] = {{0x0, 282, 0, -6}, {0x8, 44, 2, -6}, {0xB, 230, 5, -4}, {0xC, 270, 5, 127}};
+constexpr Kind kKinds[] = {{0x0, 284, 0, -6}, {0x8, 44, 2, -6}, {0xB, 232, 5, -4}, {0xC, 280, 5, 127}};
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint8_t kDomain = 127;  // the default of ST 2059-2
@@ -216,6 +216,7 @@ void timescale_layout(Codec& codec, Is<Timescale> auto& timescale) {
   codec.rate(timescale.base.rate_error);
   codec.error(timescale.doubt);
   codec.template number<2>(timescale.detours);
+  codec.template number<2>(timescale.grown_ms);
 }
 
 // The fields that every Announce has.
@@ -278,6 +279,8 @@ void layout(Codec& codec, const Kind& kind, Is<Testimonies> auto& testimonies) {
     codec.template number<4>(testimony.episode);
     codec.template number<2>(testimony.serial);
     codec.template number<1>(testimony.open);
+    codec.template number<1>(testimony.stepped);
+    codec.template number<1>(testimony.lasted);
     codec.time(testimony.from);
     codec.span(testimony.age);
     codec.span(testimony.size);

@@ -1,6 +1,7 @@
 #include "clock/rifts.h"
 
 #include <boost/pending/disjoint_sets.hpp>
+#include <set>
 #include <utility>
 
 #include "base/io/sabotage.h"
@@ -47,9 +48,10 @@ void Rifts::hear(LocalTime now, PlantTime time, const Testimony& testimony, std:
   }
   // A link that can see again says nothing of the frames from while it could not.
   const std::uint64_t cleared = known->testimony.blind & ~testimony.blind;
+  const PlantTime closed = testimony.lasted != 0 ? testimony.from + testimony.lasted * kLastedUnit : time;
   *known = {testimony,
             now,
-            testimony.open ? PlantTime::max() : time + testimony.size,
+            testimony.open ? PlantTime::max() : closed + testimony.size,
             port,
             known->once_blind | cleared,
             cleared != 0 ? time : known->cleared};
@@ -96,6 +98,13 @@ bool Rifts::astray(ProcessId clock, PlantTime start, PlantTime end) const {
   return clock < strays_.size() && strays_[clock];
 }
 
+bool Rifts::has_stepped(ProcessId clock, PlantTime since, PlantTime time) const {
+  const auto is_later = [since](const Record& record) {
+    return record.shows_step() && record.testimony.from > since;
+  };
+  return std::ranges::any_of(records_, is_later) && astray(clock, time, time) && stepped_[clock];
+}
+
 bool Rifts::heard_lately(LocalTime since, PlantTime end) const {
   return !SABOTAGED("clock-skips-confirmation") &&
          std::ranges::any_of(records_, [&](const Record& record) { return record.is_news(since, end); });
@@ -138,6 +147,7 @@ void Rifts::find_strays(PlantTime start, PlantTime end) const {
 
   std::vector<bool> broken(plant_->links.size());
   std::vector<ProcessId> suspects;
+  std::vector<std::pair<ProcessId, ProcessId>> steps;
   for (const Record& record : records_) {
     const Testimony& testimony = record.testimony;
     // A link was blind before anyone asked about it, and so perhaps before its testimony begins.
@@ -147,6 +157,7 @@ void Rifts::find_strays(PlantTime start, PlantTime end) const {
     for (PortId port = 0; port < ports.size(); ++port) {
       const bool slip = (slipped(record) >> port & 1) != 0;
       if (slip) suspects.insert(suspects.end(), {testimony.witness, ports[port].peer});
+      if (slip && record.shows_step()) steps.emplace_back(testimony.witness, ports[port].peer);
       if (slip || ((blind & ~testimony.slipped) >> port & 1) != 0) broken[ports[port].link] = true;
     }
   }
@@ -166,6 +177,16 @@ void Rifts::find_strays(PlantTime start, PlantTime end) const {
   strays_.resize(count);
   for (const ProcessId id : suspects) strays_[parts.find_set(id)] = 2 * sizes[parts.find_set(id)] <= all;
   for (ProcessId id = 0; id < count; ++id) strays_[id] = strays_[parts.find_set(id)];
+
+  std::set<std::pair<ProcessId, ProcessId>> borders;
+  for (const auto& [a, b] : steps) {
+    if (parts.find_set(a) == parts.find_set(b)) continue;
+    borders.insert({{parts.find_set(a), parts.find_set(b)}, {parts.find_set(b), parts.find_set(a)}});
+  }
+  std::vector<std::size_t> against(count);
+  for (const auto& [part, other] : borders) against[part] += sizes[other];
+  stepped_.resize(count);
+  for (ProcessId id = 0; id < count; ++id) stepped_[id] = 2 * against[parts.find_set(id)] > all;
 }
 
 }  // namespace fabric::clock

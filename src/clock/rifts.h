@@ -41,6 +41,10 @@ class Rifts {
   // Whether slips cut that clock off from most of the plant's at any time from `start` to `end`.
   bool astray(ProcessId clock, PlantTime start, PlantTime end) const;
 
+  // Whether links that have stepped after `since` lead from that clock's part to parts that hold most of the
+  // plant's clocks.
+  bool has_stepped(ProcessId clock, PlantTime since, PlantTime time) const;
+
   // Whether a slip from before `end` was first heard of after `since`.
   bool heard_lately(LocalTime since, PlantTime end) const;
 
@@ -60,6 +64,7 @@ class Rifts {
     bool is_news(LocalTime since, PlantTime end) const {
       return testimony.slipped != 0 && heard - testimony.age > since && testimony.from <= end;
     }
+    bool shows_step() const { return testimony.stepped && until == PlantTime::max(); }
     bool covers(PlantTime start, PlantTime end) const { return testimony.from <= end && start <= until; }
   };
 
@@ -76,6 +81,7 @@ class Rifts {
   // The frame last asked about, and by process whether it was then astray.
   mutable std::optional<std::pair<PlantTime, PlantTime>> asked_;
   mutable std::vector<bool> strays_;
+  mutable std::vector<bool> stepped_;
 };
 
 }  // namespace fabric::clock

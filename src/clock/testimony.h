@@ -7,12 +7,16 @@
 
 namespace fabric::clock {
 
+inline constexpr Nanos kLastedUnit = 4ms;
+
 struct Testimony {
   ProcessId witness = 0;
   std::uint32_t episode = 0;  // drawn afresh for each spell of trouble
   std::uint16_t serial = 0;   // within that
   bool open = true;           // false: all is well again from now on
+  bool stepped = false;       // a slip has lasted, with one way longer by what the other lost
   PlantTime from;             // nothing had slipped before this
+  std::uint8_t lasted = 0;    // in kLastedUnit from then, if it is over and may have been noise
   Nanos age{0};               // of the newest slip that noise could not have caused
   Nanos size{0};              // the largest slip, by which media may be dated too late
 

@@ -23,7 +23,13 @@ void Witness::on_slip(LocalTime now, PortId port, PlantTime from, Nanos size, bo
            slip->from,
            std::clamp(size, slip->size, kLargestSlip),
            std::min(size, slip->least),
-           plain ? slip->plain_since.value_or(now) : slip->plain_since};
+           plain ? slip->plain_since.value_or(now) : slip->plain_since,
+           slip->stepped};
+}
+
+void Witness::on_step(PortId port) {
+  if (const auto slip = std::ranges::find(slips_, port, &Slip::port); slip != slips_.end())
+    slip->stepped = true;
 }
 
 void Witness::excuse(PortId port, const LinkFilter& link, bool whatever_its_size) {
@@ -51,6 +57,7 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
                 abs(now - slip.seen) > kLostForGood;
     any_over = any_over || slip.over;
     next.slipped |= std::uint64_t{1} << slip.port;
+    next.stepped = next.stepped || slip.stepped;
     next.from = std::min(next.from, slip.from);
     if (slip.plain_since) next.age = std::min(next.age, abs(now - *slip.plain_since));
     next.size = std::max(next.size, slip.size);
@@ -69,14 +76,17 @@ std::optional<Testimony> Witness::review(LocalTime now, PlantTime time, std::spa
   if (!testimony_ && !next.open && next.slipped == 0) return std::nullopt;
   if (!next.open && testimony_) next.blind = testimony_->blind;
 
-  const bool changed =
-      !testimony_ || !next.open || next.slipped != testimony_->slipped || next.blind != testimony_->blind;
+  const bool changed = !testimony_ || !next.open || next.slipped != testimony_->slipped ||
+                       next.blind != testimony_->blind || next.stepped != testimony_->stepped;
   if (!changed && abs(now - sent_) < pause_) return std::nullopt;
   const bool fresh_slip = (next.slipped & ~(testimony_ ? testimony_->slipped : 0)) != 0;
   pause_ = !testimony_ || fresh_slip ? kFirstRepeat : std::min(2 * pause_, kTestimonyPeriod);
   sent_ = now;
   next.episode = testimony_ ? testimony_->episode : static_cast<std::uint32_t>(io_.random());
   next.serial = testimony_ ? testimony_->serial + 1 : 0;
+  if (!next.open && slips_.size() == 1 && !slips_.front().plain_since) {
+    if (const auto units = abs(time - next.from) / kLastedUnit + 1; units <= UINT8_MAX) next.lasted = units;
+  }
   testimony_ = next.open ? std::optional(next) : std::nullopt;
   std::erase_if(slips_, [](const Slip& slip) { return slip.over; });
   return next;

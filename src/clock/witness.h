@@ -18,6 +18,9 @@ class Witness {
   // One that is not `plain` may be noise, and counts only if other links bear it out.
   void on_slip(LocalTime now, PortId port, PlantTime from, Nanos size, bool plain = true);
 
+  // That link's slip has proved to be a step.
+  void on_step(PortId port);
+
   // It was the path that changed, and no clock. A measurement clears no slip from before it began, and none
   // of another size than the shift.
   void excuse(PortId port, const LinkFilter& link, bool whatever_its_size);
@@ -43,6 +46,7 @@ class Witness {
     Nanos size;
     Nanos least;
     std::optional<LocalTime> plain_since;
+    bool stepped = false;
     bool over = false;
   };
 

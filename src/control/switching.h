@@ -73,6 +73,9 @@ class Switcher {
   // come.
   virtual bool awaits_take(DestinationId /*destination*/, FrameNumber /*frame*/) { return false; }
 
+  // Whether a replica with a quorum has been heard to keep the same time as this node.
+  virtual bool shares_time() const = 0;
+
   // The frame is in the ring, with the route last chosen.
   virtual void played(LocalTime now, const OutputFrame& frame) = 0;
 };

@@ -8,6 +8,14 @@ foreach(drill ${drills})
   add_test(NAME drills.${name} COMMAND fabric-lab drill ${drill} --simulate)
 endforeach()
 
+# Each of these shows a bug that is still open.
+file(GLOB known CONFIGURE_DEPENDS known/*.toml)
+foreach(drill ${known})
+  cmake_path(GET drill STEM name)
+  add_test(NAME drills.KnownIssue.${name} COMMAND fabric-lab drill ${drill} --simulate)
+  set_tests_properties(drills.KnownIssue.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${name}: FAILED")
+endforeach()
+
 # Simulations run over ten times slower under sanitizers, so there CI leaves out all but the short ones.
 function(label_long_drills)
   get_directory_property(long TESTS)

@@ -29,15 +29,6 @@ def just_jumped(record: Record, clocks: set[str], run: Run, kinds: list[str]) ->
     return any(fault.kind in kinds and clocks <= set(fault.targets) for fault in faults)
 
 
-def may_follow_routers(record: Record, clock: str, run: Run) -> bool:
-    """Whether routers of the clock's site had just stepped on both planes, so that it may turn with them."""
-    planes = {f"{clock.split('-')[0]}-{plane}" for plane in ("red", "blue")}
-    return any(
-        fault.kind in STEPS and all(any(each.startswith(plane) for each in fault.targets) for plane in planes)
-        for fault in aftermath(record, run.last * FRAME, (run.first + 2) * FRAME + CLOCK_SLACK)
-    )
-
-
 def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> None:
     destination, frames = record.destinations[name], run.last - run.first + 1
     due = destination.due(run.first)
@@ -66,7 +57,6 @@ def check_contents(record: Record, name: str, run: Run, verdict: Verdict) -> Non
     elif run.marks.count(0) > 1:
         # A clock that makes up a jump runs up to 4% off, so only the frame's start can be compared.
         turning = just_jumped(record, clocks, run, ["clock_jump", "clock_blip", "joint_step"])
-        turning |= any(may_follow_routers(record, clock, run) for clock in clocks)
         skew = run.skew_at_start if stepped or turning else run.skew
         verdict.expect("P3 aligned", skew <= ONE_SAMPLE, evidence, frames)
     if any(mark in CLOCK_MARKS for mark in run.marks):

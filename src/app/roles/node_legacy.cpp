@@ -25,6 +25,13 @@ void NodeRole::bequeath_clock(LocalTime now, pb::ClockLegacy& out) const {
   out.set_run(legacy.run);
   out.set_era(legacy.era);
   if (legacy.bound) out.set_bound(legacy.bound->count());
+  if (!legacy.course) return;
+  pb::ClockLegacy::Course& course = *out.mutable_course();
+  course.set_at(epoch_ns(legacy.course->at));
+  course.set_value(epoch_ns(legacy.course->value));
+  course.set_rate(legacy.course->rate);
+  course.set_error(legacy.course->error);
+  course.set_rate_error(legacy.course->rate_error);
 }
 
 bool NodeRole::inherit_clock(LocalTime now, const pb::ClockLegacy& old) {
@@ -32,6 +39,9 @@ bool NodeRole::inherit_clock(LocalTime now, const pb::ClockLegacy& old) {
                        .run = static_cast<std::uint8_t>(old.run()),
                        .era = static_cast<std::uint16_t>(old.era())};
   if (old.has_bound()) legacy.bound = Nanos{old.bound()};
+  if (const pb::ClockLegacy::Course& course = old.course(); old.has_course())
+    legacy.course = {LocalTime{Nanos{course.at()}}, clock::BaseTime{Nanos{course.value()}}, course.rate(),
+                     course.error(), course.rate_error()};
   for (const pb::ClockLegacy::Leg& leg : old.legs()) {
     legacy.legs.push_back({{LocalTime{Nanos{leg.at()}}, PlantTime{Nanos{leg.value()}}, leg.rate()},
                            leg.correction(),

@@ -183,6 +183,7 @@ void Agent::on_grant(LocalTime now, ProcessId from, const pb::Grant& grant) {
     }
   }
   contacts_.on_grant(now, from, grant);
+  if (grant.lease()) registry_founded_ = decode_time(grant.founded());
   if (!grant.lease() || std::ranges::equal(lent_, grant.lent())) return;
   const Contacts::Replica* lessor = contacts_.lessor(now);
   if (lessor == nullptr || lessor->id != from) return;

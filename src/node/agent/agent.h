@@ -46,6 +46,7 @@ class Agent final : public Switcher {
 
   RouteChoice choose(DestinationId destination, FrameNumber frame, bool last_chance) override;
   bool awaits_take(DestinationId destination, FrameNumber frame) override;
+  bool shares_time() const override { return registry_founded_ == clock_.founded(); }
   void played(LocalTime now, const OutputFrame& frame) override;
 
   // An activation that arrived at this node. Without a lease it is rejected at once.
@@ -166,8 +167,9 @@ class Agent final : public Switcher {
   std::map<DestinationId, Revision> set_aside_;    // timelines that name what this edition lacks
   std::pair<Revision, std::uint64_t> understood_;  // the revision and sitting from before the first of those
   std::uint64_t report_number_ = 0;
-  SteadyTime played_at_;   // the latest frame of any destination
-  PlantTime late_before_;  // a frame that was due before this, and is written at that time, is late
+  SteadyTime played_at_;        // the latest frame of any destination
+  PlantTime registry_founded_;  // its time
+  PlantTime late_before_;       // a frame that was due before this, and is written at that time, is late
   bool locked_ = false;
 
   TakeCounts takes_;

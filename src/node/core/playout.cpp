@@ -21,8 +21,12 @@ constexpr Nanos kRescue = 3ms;
 constexpr Nanos kOnTime = 5ms;
 constexpr Nanos kRescuePause = 250us;
 
-// A ring whose last frame is further ahead than this is from a plant that kept another time.
-constexpr Nanos kFurthestAhead = 3s;
+// Frames that were written further ahead than this are of another time than the plant's, such as a wrong
+// date. To wait for it would leave the output dead.
+constexpr Nanos kLongestPause = 5s;
+
+// A time that was founded while this node was down is believed if it leaves no longer a gap in the ring.
+constexpr Nanos kShortGap = 2s;
 
 constexpr std::size_t kFeedsLead = 3;  // destinations
 
@@ -120,7 +124,7 @@ PlantTime Playout::worth_trying_at(const Group& group) const {
   };
   Nanos first = group.link_offset;
   for (const std::size_t index : group.waiting) first = std::min(first, ready_after(index));
-  first = std::max(first, group.link_offset - write_ahead_.used());
+  first = std::max(first, group.link_offset - write_ahead_.used_at(group.rate));
   const Nanos latest = first + time_to_share(group.link_offset - first);
   for (const std::size_t index : group.waiting) {
     if (ready_after(index) <= latest) first = std::max(first, ready_after(index));
@@ -131,11 +135,25 @@ PlantTime Playout::worth_trying_at(const Group& group) const {
 // The process before this one may have run ahead, and no frame is written twice.
 FrameNumber Playout::frame_to_resume_at(const Group& group, PlantTime time) const {
   FrameNumber frame = first_frame_due(time, group.rate, group.link_offset);
-  const FrameNumber furthest = first_frame_due(time + kFurthestAhead, group.rate, group.link_offset);
+  const FrameNumber furthest = first_frame_due(time + kLongestPause, group.rate, group.link_offset);
   for (const std::size_t index : group.members) {
     if (const FrameNumber last = ring_.last_frame(index); last <= furthest) frame = std::max(frame, last + 1);
   }
   return frame;
+}
+
+// A site that starts while it is cut off founds its own time, perhaps at a wrong date. Until it has the
+// registry's, its blank frames carry on from the ring's last, so that the plant's frames can follow them.
+FrameNumber Playout::number_in_ring(std::size_t index, const Group& group) {
+  const auto plays = [](const OutputLevel& level) { return level.mark == Mark::none; };
+  if (shares_time_ || std::ranges::any_of(std::span(levels_).first(group.formats.size()), plays))
+    return group.frame;
+  const FrameNumber last = ring_.last_frame(index);
+  std::optional<FrameNumber>& found = outputs_[index].found_in_ring;
+  if (!found) found = last;
+  const bool founded_since = *found != FrameNumber{} && founded_ > frame_start(*found, group.rate);
+  const bool far_ahead = founded_since && group.start - frame_start(last, group.rate) > kShortGap;
+  return far_ahead || group.frame <= last ? last + 1 : group.frame;
 }
 
 const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed& feed) {
@@ -148,13 +166,18 @@ const FrameParts& Playout::parts_of(Group& group, std::size_t level, const Feed&
 LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
   if (groups_.empty() || !clock_.locked() || clock_.may_be_far_ahead()) return LocalTime::max();
   const PlantTime time = clock_.plant_time(now) + clock_.output_lead();
+  shares_time_ = switcher.shares_time();
+  const bool other_time = std::exchange(founded_, clock_.founded()) != clock_.founded();
   for (Group& group : groups_) {
     if (time - group.due > (strain_ == Strain::swamped ? kLatestWhenSwamped : kLatest)) {
       const FrameNumber frame = frame_to_resume_at(group, time);
       if (group.frame != FrameNumber{}) frames_skipped_ += (frame - group.frame) * group.members.size();
       begin_frame(group, frame);
+    } else if (other_time && group.frame > frame_to_resume_at(group, time)) {
+      begin_frame(group, frame_to_resume_at(group, time));
+      for (const std::size_t index : group.members) outputs_[index].next = group.frame;
     }
-    while (time >= group.due - write_ahead_.used()) {
+    while (time >= group.due - write_ahead_.used_at(group.rate)) {
       // After a stall the frame is late anyway, and the joins may only now be leaving.
       if (group.tried != group.frame && time > group.due + kOnTime) group.rescue_until = time + kRescue;
       group.rescues = time >= group.due && time + clock_.rough_bound(now) < group.rescue_until;
@@ -171,7 +194,7 @@ LocalTime Playout::poll(LocalTime now, LocalTime anyway, Switcher& switcher) {
     const Nanos pause = overdue ? std::max<Nanos>(2ms, half) : 0ns;
     group.next_try = time >= group.due ? time + kRescuePause
                                        : std::clamp(std::max(time + pause, group.no_use_before),
-                                                    group.due - write_ahead_.used(), group.due);
+                                                    group.due - write_ahead_.used_at(group.rate), group.due);
   }
   // A microsecond on, so that rounding cannot wake the node just short of the time.
   const PlantTime wake = std::min(shared_wake(time + (anyway - now)), punctuality_.review(time));
@@ -272,7 +295,11 @@ bool Playout::try_output(LocalTime now, Switcher& switcher, Group& group, const 
   const std::span levels(levels_.data(), group.formats.size());
   const OutputFrame frame{output.id, group.frame, group.due, align(group, last_chance), levels};
   const auto unconfirmed = [](const OutputLevel& level) { return level.mark == Mark::clock_unconfirmed; };
-  if (!last_chance && std::ranges::any_of(levels, unconfirmed)) return false;
+  // Word that noise has held back by a slot is worth a moment's wait, unless the sound is out anyway.
+  const bool may_wait = !last_chance || (group.rescues && !output.sent_out && output.was_whole);
+  if (may_wait && std::ranges::any_of(levels, unconfirmed)) return false;
+  output.was_whole =
+      std::ranges::all_of(levels, [](const OutputLevel& level) { return level.mark <= Mark::unrouted; });
 
   write(settled.index, group, frame);
   note_needs(clock_.plant_time(now), settled.index, group);
@@ -367,6 +394,9 @@ void Playout::note_needs(PlantTime now, std::size_t index, const Group& group) {
 void Playout::write(std::size_t index, const Group& group, const OutputFrame& frame) {
   const BigSlots::Wanted picture{index, levels_[0].mark == Mark::none ? levels_[0].flow : kNoFlow};
   if (group.big) big_slots_.fill(group.formats.front(), frame.frame, {&picture, 1});
+  OutputFrame kept = frame;
+  kept.frame = number_in_ring(index, group);
+  if (kept.frame != frame.frame) kept.due = frame_due(kept.frame, group.rate, group.link_offset);
   MutableBytes room = ring_.begin(index);
   bool marked = false;
   for (std::size_t i = 0; i < group.formats.size(); ++i) {
@@ -374,12 +404,12 @@ void Playout::write(std::size_t index, const Group& group, const OutputFrame& fr
     const Format& format = group.formats[i];
     const std::size_t size = i == 0 && group.big        ? format.max_frame_bytes()
                              : level.mark == Mark::none ? parts_[i].feed->copy(parts_[i].packets, room)
-                                                        : write_blank(group.rate, format, frame.frame, room);
+                                                        : write_blank(group.rate, format, kept.frame, room);
     level.bytes = room.first(size);
     room = room.subspan(RingWriter::level_room(format));
     marked |= level.mark != Mark::none && level.mark != Mark::unrouted;
   }
-  ring_.finish(index, frame, group.formats);
+  ring_.finish(index, kept, group.formats);
   if (group.big) big_slots_.published(frame.frame, picture);
   ++frames_written_;
   frames_marked_ += marked ? 1 : 0;

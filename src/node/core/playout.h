@@ -55,7 +55,9 @@ class Playout {
     bool sent_out;
     FrameNumber next;
     Nanos comes_after{0};
-    Nanos told_after{0};  // and testimony about its clocks, as of its last try
+    Nanos told_after{0};                       // and testimony about its clocks, as of its last try
+    bool was_whole = false;                    // its last frame
+    std::optional<FrameNumber> found_in_ring;  // the last, when this process first wrote
   };
 
   // Destinations with the same formats and link offset, whose frames fall due together.
@@ -96,6 +98,7 @@ class Playout {
   Nanos time_to_share(Nanos in_hand) const;
   PlantTime worth_trying_at(const Group& group) const;
   PlantTime shared_wake(PlantTime anyway) const;
+  FrameNumber number_in_ring(std::size_t index, const Group& group);
   FrameNumber frame_to_resume_at(const Group& group, PlantTime time) const;
   static const FrameParts& parts_of(Group& group, std::size_t level, const Feed& feed);
   void output_ready(LocalTime now, Switcher& switcher, Group& group, bool last_chance);
@@ -124,6 +127,8 @@ class Playout {
   std::vector<Settled> settled_;
   std::array<OutputLevel, kMaxLevels> levels_;
   std::array<Part, kMaxLevels> parts_{};
+  PlantTime founded_;          // the time that the groups go by
+  bool shares_time_ = false;   // with the registry
   mutable PlantTime told_by_;  // the frame being put together waits for testimony until then
   std::uint64_t frames_written_ = 0;
   std::uint64_t frames_marked_ = 0;

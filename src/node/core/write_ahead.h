@@ -29,6 +29,7 @@ class WriteAhead {
   }
 
   Nanos used() const { return used_; }
+  Nanos used_at(Rate rate) const { return std::min(used_, kMostFrames * frame_period(rate)); }
   Nanos promised() const { return promised_; }  // never less
 
  private:
@@ -37,7 +38,8 @@ class WriteAhead {
   static constexpr Nanos kToWrite = 4ms;  // a node's frames, once it is awake again
   static constexpr int kSlowness = 600;   // it shrinks by 12 ms in 7 s, so as to outlast a lull
   static constexpr Nanos kUsualMost = 20ms;
-  static constexpr Nanos kMost = 40ms;  // under five of the ring's eight frames, at any rate up to 120
+  static constexpr Nanos kMost = 40ms;
+  static constexpr int kMostFrames = 5;  // of the ring's eight
   static constexpr Nanos kNotice =
       300ms;  // for the next report to tell the registry, and takes under way to cut
 

@@ -90,6 +90,7 @@ void Replica::on_report(ProcessId from, const pb::Report& report) {
   const bool has_quorum =
       in_service_ && context.log->keeps_up() && context.log->has_quorum(context.now, timing::kQuorumAge);
   answer.mutable_grant()->set_lease(has_quorum);
+  answer.mutable_grant()->set_founded(epoch_ns(context.clock.founded()));
   if (context.plant.processes[from].role == Role::router) {
     answer.mutable_grant()->set_drained(context.is_drained(from));
     answer.mutable_grant()->set_epoch(context.log->epoch());

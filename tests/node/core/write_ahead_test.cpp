@@ -21,6 +21,13 @@ TEST(WriteAhead, GrowsOnlyWithStallsThatThreatenFrames) {
   EXPECT_EQ(settled(5s), 40ms);
 }
 
+TEST(WriteAhead, StaysWithinTheRingAtAnyRate) {
+  WriteAhead ahead;
+  ahead.inherit(40ms, 40ms);
+  EXPECT_EQ(ahead.used_at({120, 1}), 40ms);
+  EXPECT_LT(ahead.used_at({240, 1}), (kOutputFramesKept - 2) * frame_period({240, 1}));
+}
+
 TEST(WriteAhead, OutlastsALullAndThenGoesBack) {
   WriteAhead ahead;
   LocalTime now;

@@ -1,0 +1,87 @@
+// Paths that change alike both ways, by much or by little at a time.
+#include "tests/clock/plants.h"
+
+namespace fabric::test {
+namespace {
+
+Plant two_sites(const std::string& delay, std::uint64_t seed) {
+  return parse_plant(R"(
+    house_rate = 50
+    tick = "2ms"
+    defaults.process.clock = { max_offset = "5ms", max_drift_ppm = 20, max_wander_ppb_per_s = 10 }
+    registry = [{ name = "registry" }]
+    router = [{ name = "{home,away}" }]
+    node = [{ name = "{desk,camera}" }]
+    source = [{ name = "mic{1..2}", node = "{desk,camera}", audio = true }]
+    link = [{ a = "home", b = ["registry", "desk"] }, { a = "away", b = "camera" }, { a = "home", b = "away", delay = ")" +
+                         delay + "\" }]",
+                     "two-sites", seed);
+}
+
+void lengthen(Network& network, Nanos there, Nanos back) {
+  network.way("home", "away").impairment.delay += there;
+  network.way("away", "home").impairment.delay += back;
+}
+
+TEST(Reroute, FarBeyondThePlantFileIsFollowedThereAndBack) {
+  for (const char* delay : {"0ms", "2ms"}) {
+    for (const Nanos by : {90ms, 120ms, 170ms, 295ms}) {
+      for (std::uint64_t seed = 0; seed < 3; ++seed) {
+        SCOPED_TRACE(testing::Message() << delay << " and " << by / 1ms << " ms, seed " << seed);
+        Network network(two_sites(delay, seed), seed);
+        network.allowance = 100ms;
+        settle(network, 5s);
+        for (const Nanos change : {by, -by}) {
+          lengthen(network, change, change);
+          EXPECT_EQ(network.run(6s).leaked, 0U);
+          expect_clean(network.run(8s));
+        }
+      }
+    }
+  }
+}
+
+// A microsecond at a time.
+void creep(Network& network, int times, Nanos pause, Nanos there, Nanos back) {
+  network.allowance = 16ms;
+  settle(network, 5s);
+  for (int time = 0; time < times; ++time) {
+    lengthen(network, there, back);
+    EXPECT_EQ(network.run(pause).leaked, 0U);
+  }
+  EXPECT_EQ(network.run(5s).leaked, 0U);
+}
+
+TEST(Creep, AlikeBothWaysIsProvedByTheOscillatorsCourse) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    for (const Nanos pause : {100ms, 500ms}) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", every " << pause / 1ms << " ms");
+      Network network(two_sites("2ms", seed), seed);
+      creep(network, 30, pause, 1us, 1us);
+      expect_clean(network.run(10s));
+    }
+  }
+}
+
+TEST(Creep, InOneDirectionStaysWithinTheBound) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    for (const Nanos pause : {100ms, 500ms, 2000ms}) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", every " << pause / 1ms << " ms");
+      Network network(two_sites("2ms", seed), seed);
+      creep(network, 50, pause, 1us, 0us);
+      const Tally tally = network.run(5s);
+      EXPECT_EQ(tally.proven, 0U);
+      EXPECT_EQ(tally.out_of_bound, 0U);
+    }
+  }
+}
+
+// Over two minutes, an oscillator within its stated wander could hide all of it being in one direction.
+TEST(Creep, KnownIssueThatIsSlowerThanWanderMutes) {
+  Network network(two_sites("2ms", 0));
+  creep(network, 30, 4s, 1us, 1us);
+  expect_clean(network.run(5s));
+}
+
+}  // namespace
+}  // namespace fabric::test
