@@ -14,11 +14,13 @@ interface Options {
   body?: unknown;
   timeout?: number;
   url?: string; // of a particular replica
+  deadline?: number; // in plant time: no leader takes the change up after it
 }
 
 export class Replicas {
   readonly operator = new Operator();
   current = location.origin;
+  plantTime: () => number | undefined = () => undefined; // as the page reckons it
   private others: string[] = [];
 
   get token(): string {
@@ -47,11 +49,12 @@ export class Replicas {
   /** Rejects if there is no answer in time. */
   send(
     path: string,
-    { method = "GET", body, timeout = 1500, url = this.current }: Options = {},
+    { method = "GET", body, timeout = 1500, url = this.current, deadline }: Options = {},
   ): Promise<Response> {
     const headers = new Headers();
     if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
     if (method !== "GET") headers.set("From", this.operator.header);
+    if (deadline) headers.set("Fabric-Deadline", `${Math.floor(deadline)}000000`);
     const signal = AbortSignal.timeout(timeout);
     return fetch(url + path, { method, headers, body: JSON.stringify(body), credentials: "omit", signal });
   }

@@ -128,13 +128,16 @@ export async function deliver(
   const { id } = sent;
   let reason = "no replica answered";
   let mayAct = false;
+  // Or a sending that the network or a frozen replica holds up could act after this has given up.
+  const now = replicas.plantTime();
+  const deadline = now && now + RESEND_FOR_MS;
   for (const began = steady(); steady() - began < RESEND_FOR_MS;) {
     const url = replicas.current;
     sent.sendings += 1;
     const [answer, ...others] = await askOneOrTwo(replicas.all, (url) =>
       method === "DELETE"
-        ? replicas.ask<Partial<Verdict>>(`${path}?id=${id}`, { method, url })
-        : replicas.ask<Partial<Verdict>>(path, { method, url, body: { ...body, id } }),
+        ? replicas.ask<Partial<Verdict>>(`${path}?id=${id}`, { method, url, deadline })
+        : replicas.ask<Partial<Verdict>>(path, { method, url, deadline, body: { ...body, id } }),
     );
     mayAct ||= others.some((other) => !isVerdict(other) && !isTurnedAway(other));
     reason = answer?.body.error ?? answer?.body.reason ?? reason;

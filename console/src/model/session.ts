@@ -50,6 +50,7 @@ export class Session {
     this.plant = catalog.plant;
     this.clock = new WallClock(this.plant.time_zone, this.plant.tai_offset, this.plant.rate);
     this.feed = new Feed(catalog, replicas);
+    replicas.plantTime = () => this.feed.reckonedTime;
     this.network = new Network(this.plant, replicas);
     this.records = desk.records;
     this.preset.follow(this.plant);

@@ -155,12 +155,14 @@ std::shared_ptr<const StatusSnapshot> Replica::status(bool confirmed, PlantTime 
     return status_;
   const auto leader =
       context.log->has_quorum(context.now, timing::kLease) ? context.log->leader() : std::nullopt;
+  std::vector<Testimony> testimony = context.evidence.all();
+  testimony[context.self].stored = stored();
   status_ = std::make_shared<const StatusSnapshot>(
       *context.shared_plant,
       StatusSnapshot::Contents{
           .timelines = context.same_plant() ? context.state.freeze_timelines() : Timelines{},
           .observations = context.evidence.freeze_observations(),
-          .testimony = context.evidence.all(),
+          .testimony = std::move(testimony),
           .taken = context.steady(),
           .time = asked,
           .guesswork = std::max(context.clock.rough_bound(context.now) - clock::kGuess, 0ns),

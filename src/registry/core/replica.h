@@ -56,6 +56,7 @@ class Replica final : public log::Application {
   void hand_over_if_unfit();
   void warn_of_strangers();
   void report_store();
+  std::optional<Revision> stored() const;  // see Testimony
   bool may_lead(ProcessId replica) const;
   Nanos round_trip() const;
   bool begin_leaving();

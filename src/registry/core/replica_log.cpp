@@ -87,8 +87,11 @@ void Replica::report_store() {
   const Revision drains = context.state.drains()->revision;
   if (drains != drains_at_.first) drains_at_ = {drains, log.applied()};
   if (log.synced() >= drains_at_.second) drains_stored_ = drains;
-  const auto stored = log.serving() && log.keeps_up() ? std::optional(drains_stored_) : std::nullopt;
-  heartbeat_.set_stored(stored);
+  heartbeat_.set_stored(stored());
+}
+
+std::optional<Revision> Replica::stored() const {
+  return context.log->serving() && context.log->keeps_up() ? std::optional(drains_stored_) : std::nullopt;
 }
 
 void Replica::warn_of_strangers() {

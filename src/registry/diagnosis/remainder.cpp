@@ -31,6 +31,7 @@ std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status) {
 std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& status) {
   std::vector<bool> off = drained(plant, status);
   for (ProcessId id = 0; id < off.size(); ++id) off[id] = off[id] || !status.process(id).alive;
+  for (const ProcessId id : plant.replicas) off[id] = off[id] || !status.can_store(id);
   return off;
 }
 

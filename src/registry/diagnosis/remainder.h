@@ -6,7 +6,7 @@
 
 namespace fabric::diagnosis {
 
-// By process: those that are drained, and those that are drained or stale.
+// By process: those that are drained, and those that are drained, stale, or replicas that cannot store.
 std::vector<bool> drained(const Plant& plant, const StatusSnapshot& status);
 std::vector<bool> out_of_service(const Plant& plant, const StatusSnapshot& status);
 

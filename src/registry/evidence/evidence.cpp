@@ -73,6 +73,7 @@ void Evidence::take_in(ProcessId from, const pb::Report& report, SteadyTime prov
   testimony = {.proved = proved,
                .locked = report.locked(),
                .emptied = report.emptied(),
+               .stored = report.has_stored() ? std::optional(report.stored()) : std::nullopt,
                .edition = report.edition(),
                .era = decode(report.era()),
                .revision = report.revision(),

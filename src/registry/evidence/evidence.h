@@ -17,6 +17,7 @@ struct Testimony {
   SteadyTime proved;
   bool locked = false;
   bool emptied = false;
+  std::optional<Revision> stored;  // of the drains on a replica's disk; none while it cannot store changes
   std::uint32_t edition = 0;
   Era era;
   Revision revision = 0;

@@ -166,16 +166,30 @@ Presence StatusSnapshot::source(SourceId source) const {
   return presence;
 }
 
+bool StatusSnapshot::is_alive(ProcessId process) const {
+  return process == contents_.self || age(process) <= timing::kProcessAge;
+}
+
+// A disk shows that it has failed only at its next write, which may be the drain itself.
+bool StatusSnapshot::others_have_stored_drains() const {
+  const auto has_stored = [&](ProcessId id) {
+    return !is_drained(id) && is_alive(id) && contents_.testimony[id].stored >= contents_.drains->revision;
+  };
+  return 2 * std::ranges::count_if(plant_.replicas, has_stored) > std::ssize(plant_.replicas);
+}
+
 ProcessStatus StatusSnapshot::process(ProcessId process) const {
   ProcessStatus status{
-      .alive = process == contents_.self || age(process) <= timing::kProcessAge,
+      .alive = is_alive(process),
       .leader = process == contents_.leader,
       .version = process == contents_.self ? program_version() : contents_.testimony[process].version};
   if (status.alive && process < contents_.strains.size()) status.strain = contents_.strains[process];
   if (!is_drained(process)) return status;
   const bool carries =
       plant_.processes[process].role == Role::router && !contents_.testimony[process].emptied;
-  status.drain = status.alive && (carries || status.leader) ? Drain::draining : Drain::drained;
+  const bool needed =
+      plant_.processes[process].role == Role::registry && (status.leader || !others_have_stored_drains());
+  status.drain = status.alive && (carries || needed) ? Drain::draining : Drain::drained;
   return status;
 }
 

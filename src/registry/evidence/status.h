@@ -108,6 +108,7 @@ class StatusSnapshot {
   bool lacks_a_leg(FlowId flow) const { return std::ranges::binary_search(unprotected_, flow); }
   Presence source(SourceId source) const;  // absent if any of its flows is
   ProcessStatus process(ProcessId process) const;
+  bool can_store(ProcessId replica) const { return contents_.testimony[replica].stored.has_value(); }
   Nanos age(ProcessId process) const { return contents_.taken - contents_.testimony[process].proved; }
   std::vector<ThirdParty> third_parties() const;
 
@@ -125,6 +126,8 @@ class StatusSnapshot {
   PlantTime time() const { return contents_.time; }
 
  private:
+  bool is_alive(ProcessId process) const;
+  bool others_have_stored_drains() const;
   struct Wanted {
     const Flows& flows;
     Revision entry = 0;  // the latest that it rests on

@@ -2,7 +2,6 @@
 
 #include "node/agent/agent.h"
 #include "registry/core/registry.h"
-#include "registry/state/content.h"
 #include "web/api/front.h"
 #include "web/api/json_text.h"
 #include "web/api/metrics.h"
@@ -51,10 +50,7 @@ class Salvos {
 
   void submit(const Call& call, web::Reply reply) const {
     SalvoRequest request = read_salvo(call.request.body, names_());
-    request.who = who_asks(call.request);
-    // It reads every name, which is work that the leader's one thread can be spared.
-    if constexpr (std::is_same_v<Taker, Registry>)
-      request.fingerprint = registry::content_digest(names_().plant(), request);
+    read_sender(call.request, request);
     io_.post([&taker = taker_, request = std::move(request),
               done = answer(SalvoVerb::submit, std::move(reply))](LocalTime now) mutable {
       taker.submit(now, std::move(request), std::move(done));
@@ -77,9 +73,9 @@ class Salvos {
   static std::string salvo_id(const Call& call) { return checked_id(call.arguments.at("id")); }
 
   SalvoCallback answer(SalvoVerb verb, web::Reply reply) const {
-    return [names = names_, verb, reply = std::move(reply)](std::shared_ptr<const SalvoResult> result) {
-      reply([names, verb, result = std::move(result)] { return write_salvo(*result, verb, names()); });
-    };
+    return reply_with(std::move(reply), [names = names_, verb](const SalvoResult& result) {
+      return write_salvo(result, verb, names());
+    });
   }
 
   Io& io_;

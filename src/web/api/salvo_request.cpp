@@ -177,7 +177,7 @@ void read_member(std::string_view key, const json::value& value, const Names& na
 
 SalvoRequest read_members(const json::value& root, const Names& names,
                           std::span<const std::string_view> keys) {
-  SalvoRequest request;
+  SalvoRequest request{.edition = names.plant().edition.number()};
   for (const auto& [key, value] : Field(root, "a salvo").object()) {
     if (std::ranges::count(keys, std::string_view(key)) == 0) unknown_key(key, keys);
     read_member(key, value, names, request);
@@ -221,7 +221,6 @@ Body read_body(const Call& call, const Names& names, Intent intent, std::span<co
   json::value root = parse_json(call.request.body);
   SalvoRequest request = read_members(root, names, keys);
   request.intent = std::move(intent);
-  request.edition = names.plant().edition.number();
   read_sender(call.request, request);
   const std::string name = call.find("name").value_or("");
   request.fingerprint = fingerprint_of(root.get_object(), request, name);

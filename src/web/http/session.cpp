@@ -45,12 +45,14 @@ web::Response too_much_in_transit(const Limits& limits) {
   return response;
 }
 
-// By the kernel's clock, which goes on while this process is frozen.
+// By the kernel's clock, which goes on while this process is frozen. A client that has reset its connection
+// has given up, so its request counts as too old.
 std::chrono::steady_clock::time_point last_received(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::steady_clock::now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
+  const Nanos age = std::chrono::milliseconds(info.tcpi_last_data_recv);
+  return std::chrono::steady_clock::now() - (info.tcpi_state == TCP_CLOSE ? timing::kRequestLife : age);
 }
 
 bool changes_plant(const web::Request& request) {

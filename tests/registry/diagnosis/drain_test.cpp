@@ -63,6 +63,24 @@ TEST_F(Draining, ARouterCarriesNothingUntilItIsUndrainedEvenIfItRestarts) {
     EXPECT_LT(blemishes[at].time, began) << blemishes[at].id;
 }
 
+TEST_F(Draining, AReplicaThatCannotStoreIsNoPartOfAQuorum) {
+  const ProcessId sound = follower();
+  const ProcessId bad =
+      *std::ranges::find_if(plant.replicas, [&](ProcessId id) { return id != sound && id != leader(); });
+  for (const FaultKind kind : {FaultKind::disk_full, FaultKind::disk_slow}) {
+    inject({.kind = kind, .targets = {bad}, .amount = 6s}, 6s);
+    // Nothing has been written since, so nothing shows the fault before the drain does.
+    ASSERT_EQ(submit(judged(plant.processes[sound].name))->outcome, Outcome::accepted);
+    run(2s);
+    EXPECT_EQ(status(leader())->process(sound).drain, Drain::draining);
+    undrain(plant.processes[sound].name);
+    EXPECT_THAT(drain(plant.processes[sound].name), HasSubstr("quorum"));
+    run(15s);
+    EXPECT_EQ(drain(plant.processes[sound].name), "");
+    undrain(plant.processes[sound].name);
+  }
+}
+
 TEST_F(Draining, RefusesTheLastPathOfAnOutput) {
   inject({.kind = FaultKind::link_cut, .targets = {process("in")}, .peers = {process("red1")}});
   inject({.kind = FaultKind::link_cut, .targets = {process("out")}, .peers = {process("red2")}});

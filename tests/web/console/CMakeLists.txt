@@ -7,7 +7,7 @@ function(console_suites script)
 endfunction()
 
 console_suites(in_chromium.py Panel Operations Failures Demo Credentials Editions HostClocks)
-console_suites(only_what_was_chosen.py Gestures Cues Cancels)
+console_suites(only_what_was_chosen.py GivenUp Gestures Cues Cancels)
 console_suites(as_shown.py Presets Overrides Blind Map Revoked FractionalRate)
 console_suites(ease_of_use.py Typing LongNames FastPictures)
 console_suites(what_happened.py Troubles Log)

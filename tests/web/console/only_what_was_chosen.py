@@ -37,6 +37,28 @@ class WithSaved(WithConsole):
         self.addCleanup(self.change, "POST", "unlock", destinations=[destination])
 
 
+class GivenUp(WithSaved):
+    def test_a_take_that_the_network_held_up_does_not_cut_after_the_page_has_given_up(self) -> None:
+        self.open()
+        self.preset("mon1", "cam2")
+        hold = """
+        window.realFetch = fetch;
+        window.fetch = (url, options) => {
+          if (options?.method !== "POST") return realFetch(url, options);
+          window.held ??= [url, { ...options, signal: undefined }];
+          return Promise.reject(new Error("held up"));
+        };
+        """
+        self.page.run(hold)
+        self.page.take()
+        self.page.see(".notice", "may or may not happen")
+        deliver = """
+        const [done] = arguments;
+        setTimeout(() => realFetch(...held).then((reply) => done(reply.status)), 2000);
+        """
+        self.assertEqual(self.page.driver.execute_async_script(deliver), 503)
+
+
 class Gestures(WithSaved):
     def test_a_second_click_on_cancel_spares_the_row_that_takes_its_place(self) -> None:
         first, second, third = (self.schedule_as("bo", 600 + n, f"mon{n}") for n in (1, 2, 3))

@@ -60,7 +60,29 @@ TEST_F(Lagging, ANewNameIsNotCalledUnknown) {
   ASSERT_EQ(verdict(await(order(leader(), {kMoreMonitors}))), "\"accepted\"");
   const Reply locked = send(late, "POST", "/api/v1/locks",
                             json::parse(R"({"id": "l", "destinations": ["mon0"], "reason": "x"})"));
+  const Reply taken = send(late, "POST", kSalvos,
+                           json::parse(R"({"id": "t", "routes": [{"destination": "mon0", "source": "cam2"}],
+                                           "override": true})"));
   EXPECT_EQ(verdict(await(locked)), "\"accepted\"");
+  EXPECT_EQ(verdict(await(taken)), "\"accepted\"");
+}
+
+TEST_F(Lagging, ASalvoThatIsPastItsDeadlineOrHasWaitedTooLongIsNotTakenUp) {
+  const web::Request salvo{"POST", kSalvos,
+                           R"({"id": "s", "routes": [{"destination": "mon1", "source": "cam2"}]})"};
+  web::Request past = salvo;
+  past.headers["fabric-deadline"] = std::to_string((sim.now() - 1s).time_since_epoch().count());
+  web::Request old = salvo;
+  old.age = [] { return 2500ms; };
+  for (const ProcessId via : {follower(), process("out1")}) {
+    for (const web::Request& request : {past, old}) {
+      int status = 0;
+      sim.request(via, request, [&](const auto& response) { status = response.value().status; });
+      run(3s);
+      EXPECT_THAT(status, testing::AnyOf(503, 504));
+    }
+  }
+  EXPECT_EQ(playing("mon1"), "cam1 cam1");
 }
 
 TEST_F(Lagging, AResendIsKnownWhateverThePlantHasBecome) {

@@ -7,6 +7,8 @@
 #include <boost/beast/websocket.hpp>
 #include <future>
 #include <latch>
+#include <list>
+#include <semaphore>
 
 #include "tests/web/http/served.h"
 #include "web/http/client.h"
@@ -68,6 +70,34 @@ TEST(Server, DoesNotLookAtAChangeThatWaitedForSeconds) {
   std::this_thread::sleep_for(2600ms);
   reply(web::Ready{});
   EXPECT_THAT(client.read_all(), HasSubstr("the request was not looked at"));
+}
+
+TEST(Server, DoesNotLookAtAChangeWhoseClientHasResetItsConnection) {
+  std::counting_semaphore<> frozen(0);
+  std::latch woken(1);
+  std::atomic<int> changes = 0;
+  const Served served([&](web::Request request, const web::Reply& reply) {
+    changes += request.method == "POST" ? 1 : 0;
+    if (request.target == "/freeze") {
+      frozen.release();
+      woken.wait();
+    }
+    echo(std::move(request), reply);
+  });
+  const char* change = "POST /api/v1/salvos HTTP/1.1\r\nConnection: close\r\n\r\n";
+  RawClient leaving(served, "GET / HTTP/1.1\r\n\r\n");
+  leaving.read_until("\r\n\r\n");
+  std::list<RawClient> freezing;  // one for each of the server's threads
+  for (int i = 0; i < 2; ++i) {
+    freezing.emplace_back(served, "GET /freeze HTTP/1.1\r\n\r\n");
+    frozen.acquire();
+  }
+  leaving.send(change);
+  leaving.socket.set_option(asio::socket_base::linger(true, 0));
+  leaving.socket.close();
+  woken.count_down();
+  RawClient(served, change).read_all();
+  EXPECT_EQ(changes, 1);
 }
 
 // Answers with a stream, and hands it to the test.
