@@ -149,6 +149,11 @@ bool Agent::is_sound(DestinationId destination, const Flows& flows) const {
 }
 
 void Agent::on_hint(PlantTime now, const pb::Hint& hint) {
+  for (const DestinationId destination : hint.revoked()) {
+    if (is_mine(destination) && crosspoints_[slots_[destination]].revoke_hint(hint.key()))
+      refresh(slots_[destination]);
+  }
+  if (hint.destinations().empty()) return;
   const bool first_word = arrivals_.on_hint(now, hint.key());
   const PlantTime not_before = decode_time(hint.not_before());
   std::span<const std::uint32_t> rest(hint.flows().data(), hint.flows_size());

@@ -164,6 +164,10 @@ void Crosspoint::hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_be
        .rescued = overdue == PlantTime{} ? kNever : first_due(spec_, std::max(overdue, now + kWriteAhead))});
 }
 
+bool Crosspoint::revoke_hint(SalvoKey key) {
+  return std::erase_if(hints_, [&](const Hint& hint) { return hint.key == key; }) > 0;
+}
+
 RouteChoice Crosspoint::choose(FrameNumber frame, bool last_chance) {
   if (active_.empty()) return {};
   look_ahead(frame);

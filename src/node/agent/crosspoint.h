@@ -30,6 +30,7 @@ class Crosspoint {
   void update(Timeline timeline, PlantTime now = {});
   void accept_vouching(const pb::Timeline& older);  // a timely push wins, whichever comes first
   void hint(SalvoKey key, Flows flows, PlantTime now, PlantTime not_before, PlantTime overdue = {});
+  bool revoke_hint(SalvoKey key);  // returns whether it had one
   void forget_revision() { timeline_.revision = 0; }
 
   RouteChoice choose(FrameNumber frame, bool last_chance);

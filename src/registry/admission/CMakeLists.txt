@@ -1,1 +1,1 @@
-fabric_library(admission fabric_plant)
+fabric_library(admission fabric_plant fabric_control)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "plant/describe.h"
 #include "plant/timetable.h"
@@ -27,6 +28,9 @@ constexpr Nanos kUsualWork = 9ms;
 // A backfill of this bit rate takes its busiest process well under kUsualWork.
 constexpr std::int64_t kLightLoad = 200'000'000;
 
+// Live media never waits for backfill, so this much of a link's spare capacity is left for later salvos'.
+constexpr std::int64_t kLaterJoinsOneIn = 4;
+
 bool has_two_clocks(const Plant& plant, const Route& route) {
   std::optional<ProcessId> clock;
   for (const FlowId flow : route) {
@@ -36,6 +40,8 @@ bool has_two_clocks(const Plant& plant, const Route& route) {
   }
   return false;
 }
+
+std::int64_t added_load(const FlowTrees::Demand& demand) { return demand.reserved ? 0 : demand.bit_rate; }
 
 double megabits(std::int64_t bits) { return static_cast<double>(bits) / 1e6; }
 
@@ -60,15 +66,16 @@ std::string Admission::check_formats(const Destination& destination, const Route
   return {};
 }
 
-std::string Admission::check_capacity(const Destination& destination) const {
+std::string Admission::check_capacity(const Destination& destination, const FlowTrees& trees,
+                                      std::span<const FlowTrees::Demand> demands) const {
   std::int64_t all = 0;
-  for (const FlowTrees::Demand& demand : demands_) all += demand.bit_rate;
-  for (const FlowTrees::Demand& demand : demands_) {
+  for (const FlowTrees::Demand& demand : demands) all += added_load(demand);
+  for (const FlowTrees::Demand& demand : demands) {
     const Link& link = plant_.links[demand.way / 2];
-    const std::int64_t spare = link.capacity - trees_.load(demand.way);
-    if (all <= spare) continue;
+    const std::int64_t spare = link.capacity - trees.load(demand.way);
+    if (demand.reserved || all <= spare) continue;
     std::int64_t needed = 0;
-    for (const FlowTrees::Demand& other : demands_) needed += other.way == demand.way ? other.bit_rate : 0;
+    for (const FlowTrees::Demand& other : demands) needed += other.way == demand.way ? added_load(other) : 0;
     if (needed <= spare) continue;
     const bool forward = demand.way % 2 == 0;
     return fmt::format(
@@ -99,6 +106,10 @@ void Admission::survey_flow(const Destination& destination, FlowId flow, bool tw
     for (std::size_t i = first + 1; is_standing_by && i < demands_.size(); ++i) {
       demands_[i].standing_by =
           demands_[i - 1].standing_by || is_standing_by(trees_.sender(demands_[i - 1].way), flow, plane);
+    }
+    for (FlowTrees::Demand& demand : std::span(demands_).subspan(first)) {
+      const bool counted = demand.reserved && flow < fetched_by_.size() && fetched_by_[flow] == salvo_;
+      if (counted) demand.bit_rate = demand.packet_rate = 0;
     }
     transits.in_plane[static_cast<int>(plane)] = survey->transit;
     // If what is playing nearby would come too late by slots, word to hurry must first reach the source.
@@ -151,13 +162,29 @@ Admitted Admission::check(DestinationId id, const Route& route) {
     return result;
   }
   const FlowId cut_off = add_fetches(ready.late, result.fetch);
-  result.refusal = check_capacity(destination);
+  result.refusal = check_capacity(destination, trees_, demands_);
   if (result.refusal.empty() && cut_off != kNoFlow) {
     result.unreachable = true;
     result.refusal =
         fmt::format("no path carries {} to \"{}\"", describe_flow(plant_, cut_off), destination.name);
   }
   return result;
+}
+
+std::string Admission::check_prospects(DestinationId id, const Route& route) {
+  const Destination& destination = plant_.destinations[id];
+  for (const Prospect& prospect : books_.prospects(books_.most_load(route.size()))) {
+    std::vector<FlowTrees::Demand> demands;
+    for (const FlowId flow : std::set(route.begin(), route.end())) {
+      for (const Plane plane : kPlanes) {
+        if (flow != kNoFlow && destination.planes.has(plane))
+          prospect.trees.survey(destination.node, flow, plane, demands);
+      }
+    }
+    if (const std::string cause = check_capacity(destination, prospect.trees, demands); !cause.empty())
+      return cause + " once what is down or drained has come back";
+  }
+  return {};
 }
 
 std::optional<Admitted> Admission::check_roughly(DestinationId id, const Route& route, std::size_t flows) {
@@ -199,15 +226,20 @@ bool Admission::has_room_anywhere(std::size_t flows) {
   return books_.room(books_.most_load(flows)) >= books_.most_load(flows);
 }
 
-void Admission::begin_salvo() {
+void Admission::begin_salvo(SteadyTime now) {
+  began_ = now;
+  ++salvo_;
   for (const FlowTrees::Way way : joined_) {
     joining_[way] = 0;
+    queues_[way].own = 0ns;
     work_[trees_.sender(way)] = work_[trees_.sender(way ^ 1U)] = 0ns;
   }
   joined_.clear();
   joining_.resize(2 * plant_.links.size());
+  queues_.resize(joining_.size(), {now});
+  fetched_by_.resize(plant_.flows.size());
   work_.resize(plant_.processes.size());
-  most_work_ = 0ns;
+  most_work_ = deepest_ = 0ns;
 }
 
 // However slow the backfill, it is not needed once a whole frame has been captured since the join.
@@ -215,18 +247,27 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
   if (demands_.empty()) return {};
   const Destination& destination = plant_.destinations[id];
   const Nanos backlog = destination.link_offset + frame_period(destination.rate);
+  deepest_ = std::max(deepest_, backlog);
   const Nanos depth = std::max(backlog - fetch.round_trip / 2, 0ns);
   const Nanos mean_depth = std::max(depth - frame_period(destination.rate) / 2, 0ns);
   std::int64_t all = 0;
-  for (const FlowTrees::Demand& demand : demands_) all += demand.bit_rate;
-  double worst = 0;  // the time for each second of backlog
+  for (const FlowTrees::Demand& demand : demands_) all += added_load(demand);
+  for (const Transits& each : transits_) fetched_by_[each.flow] = salvo_;
+  Nanos longest{0};
+  bool must_wait = false;
   for (const FlowTrees::Demand& demand : demands_) {
     if (demand.standing_by) continue;
-    if (joining_[demand.way] == 0) joined_.push_back(demand.way);
+    if (joining_[demand.way] == 0 && demand.bit_rate > 0) joined_.push_back(demand.way);
     joining_[demand.way] += demand.bit_rate;
     const std::int64_t spare = plant_.links[demand.way / 2].capacity - trees_.load(demand.way) - all;
-    worst = std::max(worst, static_cast<double>(joining_[demand.way]) /
-                                static_cast<double>(std::max<std::int64_t>(spare, 1)));
+    const double slowness =  // the time for each second of backlog
+        static_cast<double>(joining_[demand.way]) /
+        static_cast<double>(std::max<std::int64_t>(spare - spare / kLaterJoinsOneIn, 1));
+    Queue& queue = queues_[demand.way];
+    const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
+    queue.own = std::max(queue.own, std::chrono::duration_cast<Nanos>(backlog * std::min(slowness, 1.0)));
+    longest = std::max(longest, std::min(ahead + queue.own, backlog));
+    must_wait = must_wait || (ahead > kBackfillQueue && joining_[demand.way] > queue.allowance);
     const bool spread = demand.bit_rate >= kBigBitRate &&
                         paths_.strain(trees_.sender(demand.way)) == Strain::none &&
                         paths_.strain(trees_.sender(demand.way ^ 1)) == Strain::none;
@@ -238,8 +279,19 @@ Backfill Admission::add_backfill(DestinationId id, Fetch fetch) {
     most_work_ = std::max({most_work_, work_[trees_.sender(demand.way)] += work,
                            work_[trees_.sender(demand.way ^ 1)] += work / 2});
   }
-  return {depth,
-          std::max(std::chrono::duration_cast<Nanos>(backlog * std::min(worst, 1.0)) - kBackfillQueue, 0ns)};
+  return {depth, std::max(longest - kBackfillQueue, 0ns), must_wait};
+}
+
+// A router answers joins in the order that they came.
+void Admission::start_backfill() {
+  const FlowTrees& trees = books_.trees();
+  for (const FlowTrees::Way way : joined_) {
+    Queue& queue = queues_[way];
+    const Nanos ahead = std::max(queue.busy_until - began_, 0ns);
+    const std::int64_t share = (plant_.links[way / 2].capacity - trees.load(way)) / kLaterJoinsOneIn;
+    queue.allowance = ahead > kBackfillQueue ? std::min(share, queue.allowance - joining_[way]) : share;
+    queue.busy_until = began_ + std::max(ahead, std::min(ahead + queue.own, deepest_));
+  }
 }
 
 // Any route may be the last that the busiest process serves. The longer it is given, the less of the past it

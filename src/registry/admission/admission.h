@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "control/steady.h"
 #include "plant/readiness.h"
 #include "registry/admission/books.h"
 #include "registry/admission/worst_ways.h"
@@ -20,8 +21,9 @@ struct Fetch {
 
 // What one route must fetch of the past.
 struct Backfill {
-  Nanos depth{0};     // if it cuts as soon as a round trip allows; 0 if its node has the flows
-  Nanos on_links{0};  // behind the salvo's earlier routes
+  Nanos depth{0};          // if it cuts as soon as a round trip allows; 0 if its node has the flows
+  Nanos on_links{0};       // behind earlier salvos, and this one's earlier routes
+  bool must_wait = false;  // its flows would take capacity that an earlier salvo's backfill counts on
 };
 
 struct Admitted {
@@ -46,6 +48,9 @@ class Admission {
   // Reserves nothing, so reserve each admitted route of a salvo before checking the next.
   Admitted check(DestinationId destination, const Route& route);
 
+  // Why the route would not fit once links that are down have come back, or nothing.
+  std::string check_prospects(DestinationId destination, const Route& route);
+
   // Whether every link could carry this many more of the plant's heaviest flow, in both planes.
   bool has_room_anywhere(std::size_t flows);
 
@@ -56,9 +61,10 @@ class Admission {
 
   // The flows of one salvo share each link's spare capacity for their backfill, and each process's time. Call
   // `add_backfill` after each check that admits a route and before its flows are reserved.
-  void begin_salvo();
+  void begin_salvo(SteadyTime now = {});
   Backfill add_backfill(DestinationId destination, Fetch fetch);
   Nanos time_for(Backfill backfill) const;  // once all the salvo's routes are added
+  void start_backfill();  // the salvo's joins are leaving, and later salvos' queue behind them
 
   // Counted, so each needs one release with the same `use`. They never refuse, and they ignore kNoFlow.
   // Reserve a take's flows as `planned`, and keep the old ones until it has fired: both then count.
@@ -77,13 +83,21 @@ class Admission {
   std::int64_t load(LinkId link);
 
  private:
+  // The backfill on one way.
+  struct Queue {
+    SteadyTime busy_until;       // with that of earlier salvos
+    std::int64_t allowance = 0;  // the bit rate that may join meanwhile, and not make it later
+    Nanos own{0};                // how long this salvo's takes
+  };
+
   std::string check_formats(const Destination& destination, const Route& route) const;
   void survey_flow(const Destination& destination, FlowId flow, bool two_clocks);
   std::optional<Fetch> fastest_fetch(std::size_t flow, PlaneSet late) const;
   void clear_survey();
   FlowId add_fetches(PlaneSet late, Fetch& all) const;
   void post(DestinationId destination, FlowId flow, Books::Kind kind, Use use);
-  std::string check_capacity(const Destination& destination) const;
+  std::string check_capacity(const Destination& destination, const FlowTrees& trees,
+                             std::span<const FlowTrees::Demand> demands) const;
 
   const Plant& plant_;
   const Paths& paths_;
@@ -95,8 +109,13 @@ class Admission {
   std::vector<std::array<Fetch, 2>> fetches_;  // and in each plane
   std::vector<std::int64_t> joining_;          // by way: the bit rate that this salvo adds
   std::vector<Nanos> work_;                    // by process: for this salvo's backfill
+  std::vector<Queue> queues_;                  // by way
+  std::vector<std::uint64_t> fetched_by_;      // by flow: the last salvo whose backfill counted it
+  std::uint64_t salvo_ = 1;
+  SteadyTime began_;
+  Nanos deepest_{0};  // the most of the past that any of its routes may need
   Nanos most_work_{0};
-  std::vector<FlowTrees::Way> joined_;  // where those two are not zero
+  std::vector<FlowTrees::Way> joined_;  // where this salvo has backfill
 };
 
 }  // namespace fabric

@@ -29,6 +29,8 @@ void Books::take_edition() {
   trees_.take_edition();
   heaviest_ = heaviest_load(plant_);
   room_ = {};
+  prospects_.clear();
+  prospects_version_.reset();
 }
 
 void Books::wait() {
@@ -44,7 +46,7 @@ void Books::hand_over(Io& io) {
   posted_.clear();
   join_ = io.fork([this, reserved = reserved_] {
     make(handed_over_);
-    room_after_ = {trees_.least_room(), reserved, paths_.version()};
+    room_after_ = {least_room(), reserved, paths_.version()};
   });
 }
 
@@ -57,17 +59,23 @@ const FlowTrees& Books::trees() {
 
 void Books::make(std::span<const Change> changes) {
   trees_.refresh();
+  make(changes, trees_);
+  if (prospects_version_ != paths_.version()) prospects_.clear();
+  for (Prospect& prospect : prospects_) make(changes, prospect.trees);
+}
+
+void Books::make(std::span<const Change> changes, FlowTrees& trees) {
   for (std::size_t i = 0; i < changes.size() + 2 * kFetchedAhead; ++i) {
-    if (i < changes.size()) trees_.expect_tree(changes[i].flow);
+    if (i < changes.size()) trees.expect_tree(changes[i].flow);
     if (const std::size_t next = i - kFetchedAhead; next < changes.size())
-      trees_.expect_branches(changes[next].flow);
+      trees.expect_branches(changes[next].flow);
     if (i < 2 * kFetchedAhead) continue;
     const auto [flow, node, planes, kind, use] = changes[i - 2 * kFetchedAhead];
     for (const Plane plane : kPlanes) {
       if (!planes.has(plane)) continue;
-      if (kind == Kind::reserve) trees_.add(node, flow, plane, use);
-      if (kind == Kind::release) trees_.remove(node, flow, plane, use);
-      if (kind == Kind::turn) trees_.turn(node, flow, plane, use);
+      if (kind == Kind::reserve) trees.add(node, flow, plane, use);
+      if (kind == Kind::release) trees.remove(node, flow, plane, use);
+      if (kind == Kind::turn) trees.turn(node, flow, plane, use);
     }
   }
 }
@@ -75,8 +83,26 @@ void Books::make(std::span<const Change> changes) {
 std::int64_t Books::room(std::int64_t needed) {
   const std::int64_t sure = room_.least - most_load(reserved_ - room_.reserved);
   if (room_.paths_version == paths_.version() && sure >= needed) return sure;
-  room_ = {trees().least_room(), reserved_, paths_.version()};
+  trees();
+  if (prospects_version_ != paths_.version() && least_room() < needed) {
+    prospects_ = prospects_of(plant_, paths_, trees_);
+    prospects_version_ = paths_.version();
+  }
+  room_ = {least_room(), reserved_, paths_.version()};
   return room_.least;
+}
+
+const std::list<Prospect>& Books::prospects(std::int64_t needed) {
+  trees();
+  if (prospects_version_ != paths_.version()) room(needed);
+  return prospects_;
+}
+
+std::int64_t Books::least_room() const {
+  std::int64_t least = trees_.least_room();
+  if (prospects_version_ != paths_.version()) return least - trees_.displaced();
+  for (const Prospect& prospect : prospects_) least = std::min(least, prospect.trees.least_room());
+  return least;
 }
 
 }  // namespace fabric

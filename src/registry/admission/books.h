@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/io/io.h"
-#include "registry/admission/trees.h"
+#include "registry/admission/prospect.h"
 
 namespace fabric {
 
@@ -36,13 +36,20 @@ class Books {
 
   const FlowTrees& trees();  // with every change made
 
-  // No link has less spare capacity than this, each way. It is exact if it is under `needed`.
+  // Likewise. They are kept from the first call until a link changes, and are left out while no link could
+  // lack `needed` in any of them.
+  const std::list<Prospect>& prospects(std::int64_t needed);
+
+  // No link has less spare capacity than this, each way, now or in any prospect. It is exact if it is under
+  // `needed`.
   std::int64_t room(std::int64_t needed);
   std::int64_t most_load(std::size_t flows) const { return heaviest_ * static_cast<std::int64_t>(flows); }
 
  private:
   void wait();
   void make(std::span<const Change> changes);
+  static void make(std::span<const Change> changes, FlowTrees& trees);
+  std::int64_t least_room() const;  // or less, if no prospects are kept
 
   const Plant& plant_;
   const Paths& paths_;
@@ -60,6 +67,8 @@ class Books {
   // These are the other thread's while `join_` is set.
   std::function<void()> join_;
   FlowTrees trees_;
+  std::list<Prospect> prospects_;
+  std::optional<std::uint64_t> prospects_version_;  // of the paths, while they are kept
   std::vector<Change> handed_over_;
   Room room_after_;
 };

@@ -108,6 +108,17 @@ void FlowTrees::recount(FlowId flow) {
   tree.detoured = false;
   for (const Branch& branch : old) {
     if (branch.way != kNoWay) loads_[branch.way] -= tree.bit_rate;
+  }
+  add_holders(flow, old);
+}
+
+void FlowTrees::add_all_of(const FlowTrees& other) {
+  refresh();
+  for (FlowId flow = 0; flow < trees_.size(); ++flow) add_holders(flow, other.trees_[flow].branches);
+}
+
+void FlowTrees::add_holders(FlowId flow, const std::vector<Branch>& branches) {
+  for (const Branch& branch : branches) {
     if (plant_.processes[branch.place / 2].role != Role::node) continue;
     for (const Use use : {Use::planned, Use::playing}) {
       const std::uint32_t count = branch.holders[static_cast<int>(use)];
@@ -126,6 +137,13 @@ std::int64_t FlowTrees::least_room() const {
   for (std::size_t way = 0; way < loads_.size(); ++way)
     least = std::min(least, capacities_[way] - loads_[way]);
   return least;
+}
+
+std::int64_t FlowTrees::displaced() const {
+  if (all_up_) return 0;
+  std::int64_t load = 0;
+  for (const Tree& tree : trees_) load += tree.detoured ? std::ssize(kPlanes) * tree.bit_rate : 0;
+  return load;
 }
 
 // A larger tree is a popular flow's, and so is likely to be in the cache.
@@ -199,7 +217,7 @@ std::optional<FlowTrees::Survey> FlowTrees::survey(ProcessId node, FlowId flow, 
     const Way way = branch ? branch->way : way_in(paths_, at, flow, plane);
     if (way == kNoWay) return std::nullopt;
     playing = playing || (branch && branch->holders[static_cast<int>(Use::playing)] > 0);
-    if (!branch) demands.push_back({way, tree.packet_rate, tree.bit_rate});
+    if (!playing) demands.push_back({way, tree.packet_rate, tree.bit_rate, false, branch != nullptr});
     add(ways_[way].times);
     found.to_source = {found.to_source.round_trip + ways_[way].round_trip, found.to_source.hops + 1};
     if (!playing) found.to_playing = found.to_source;

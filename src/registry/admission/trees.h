@@ -22,6 +22,7 @@ class FlowTrees {
     std::int32_t packet_rate = 0;
     std::int64_t bit_rate = 0;
     bool standing_by = false;  // the link carries the flow unreserved, and needs no backfill
+    bool reserved = false;     // it has its capacity there, but is not known to play
   };
 
   struct Stretch {
@@ -49,7 +50,9 @@ class FlowTrees {
   void turn(ProcessId node, FlowId flow, Plane plane,
             Use to);  // one reservation of the other use, in one walk
 
-  // Appends the links that the flow would newly cross to `demands`. None if there is no path.
+  void add_all_of(const FlowTrees& other);  // whose paths may differ
+
+  // Appends the links on which the flow does not play yet to `demands`. None if there is no path.
   std::optional<Survey> survey(ProcessId node, FlowId flow, Plane plane, std::vector<Demand>& demands) const;
 
   // For a flow that will soon be walked. The second reads what the first fetches.
@@ -59,6 +62,7 @@ class FlowTrees {
   ProcessId sender(Way way) const { return ways_[way].from; }
   std::int64_t load(Way way) const { return loads_[way]; }
   std::int64_t least_room() const;  // on any way that may carry media
+  std::int64_t displaced() const;   // no way gains more load than this when links come back
 
  private:
   static constexpr unsigned kPlaceBits = std::bit_width(2 * kMaxProcesses - 1);
@@ -101,6 +105,7 @@ class FlowTrees {
   void grow();
   Way way_in(const Paths& paths, ProcessId at, FlowId flow, Plane plane) const;
   void recount(FlowId flow);
+  void add_holders(FlowId flow, const std::vector<Branch>& branches);
 
   const Plant& plant_;
   const Paths& paths_;

@@ -185,7 +185,9 @@ void Desk::forward(Waiting& waiting, log::Replica leader) {
       request.routes.size() <= timing::kMostHinted &&
       (!request.frame || (*request.frame > frame_at(context_.time(), house) &&
                           *request.frame <= frame_at(context_.time() + timing::kHintWait, house)));
-  errand.hinted = hints ? courier_.hint(request, planner_.worth_hinting(request)) : std::nullopt;
+  const auto plan = hints ? planner_.worth_hinting(request) : std::nullopt;
+  errand.hinted = plan ? courier_.hint(digest(request.id), request, *plan) : std::nullopt;
+  waiting.has_hinted = waiting.has_hinted || plan;
   if (!leads) {
     pb::Control message;
     pb::Request& out = *message.mutable_request();
@@ -229,6 +231,9 @@ void Desk::on_applied(const pb::Entry& entry) {
     const SalvoRequest& request = *waiting.errand.request;
     const Nanos waited = context_.steady() - waiting.came;
     overload_.note_answer(context_.steady(), waited - context_.transit.longest_round_trip());
+    // The leader's word of that may have overtaken these hints.
+    if (const auto record = waiting.has_hinted ? context_.state.history().record(key) : nullptr)
+      courier_.revoke_hints(record->result);
     if (entry.has_cancel()) {
       const bool near = entry.cancel().near();
       stopping_.push_back({waiting, key, near, !near && is_past_stopping(request.id)});

@@ -38,6 +38,7 @@ class Desk {
     SteadyTime came;
     SteadyTime next_try;
     std::optional<log::Replica> sent_to;
+    bool has_hinted = false;
   };
   // A cancel or a lock that is in the log. Its answer waits for the nodes whose takes it withdrew.
   struct Stopping {

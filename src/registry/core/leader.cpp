@@ -37,7 +37,10 @@ void Leader::take_up(const Errand& errand) {
 }
 
 void Leader::consider_salvo(Errand errand, SalvoKey key) {
-  if (proposed_.contains(key) || context_.state.history().knows(key)) return;
+  // Its replica hints again each time that it forwards it.
+  if (const auto proposed = proposed_.find(key); proposed != proposed_.end())
+    return courier_.revoke_hints(proposed->second->result);
+  if (context_.state.history().knows(key)) return;
   if (is_stale(context_, *errand.request)) return;  // its replica sees that too, once it has caught up
   const Intent& intent = errand.request->intent;
   const auto* edition = std::get_if<ask::NewEdition>(&intent);
@@ -52,7 +55,8 @@ void Leader::consider_salvo(Errand errand, SalvoKey key) {
   Plan plan = planner_.plan(*errand.request, errand.hinted);
   if (plan.undecided) return under_way_.release(*errand.request, plan);
   if (errand.asked) plan.result.asked = *errand.asked;
-  if (plan.needs_hint) courier_.hint(*errand.request, plan);
+  if (plan.needs_hint) courier_.hint(key, *errand.request, plan);
+  courier_.revoke_hints(plan.result);
   frames_.note_proposed(*errand.request, plan);
   propose_salvo(errand, std::move(plan), false);
 }

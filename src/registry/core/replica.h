@@ -73,6 +73,7 @@ class Replica final : public log::Application {
   void on_report(ProcessId from, const pb::Report& report);
   bool has_lost(Era era, Revision revision, SittingId sitting) const;
   void check_history(ProcessId node);
+  void on_leaders_hints(ProcessId leader, const pb::Hint& word);
   void on_request(ProcessId from, const pb::Request& message);
   void on_activation(ProcessId node, const pb::Request& message, SalvoRequest request);
 

@@ -58,8 +58,18 @@ void Replica::on_control(ProcessId from, std::string_view bytes) {
   } else if (message->has_hearsay() && replica) {
     mender_.on_hearsay(from, message->hearsay());
   } else if (message->has_hint() && replica) {
-    courier_.on_hinted(from, message->hint().key());
+    on_leaders_hints(from, message->hint());
   }
+}
+
+void Replica::on_leaders_hints(ProcessId leader, const pb::Hint& word) {
+  courier_.on_hinted(leader, word.key());
+  const SalvoRequest request{.routes = routes_in(context.plant, word)};
+  if (request.routes.empty() || !in_service_) return;
+  Plan plan = planner_.survey(request);
+  plan.result.time = decode_time(word.not_before());
+  plan.seconding = true;
+  courier_.hint(word.key(), request, plan);
 }
 
 // A heartbeat holds no ids, so it may be from any later edition.

@@ -60,36 +60,51 @@ Nanos Transit::to_farthest_node(ProcessId replica) {
   return longest;
 }
 
-// Any replica's push will do, so the second soonest is assured. One node's takes cannot be split, and do not
-// wait long for that.
+// One node's takes cannot be split, and do not wait long for the sake of a replica that may fail.
 Transit::Entry Transit::entry(ProcessId leader, std::span<const ProcessId> nodes) {
-  const Nanos committed = commit(leader);
-  boost::container::small_vector<Nanos, 5> pushes;
+  struct Way {
+    ProcessId replica;
+    Nanos through;  // from the leader by this replica to the farthest node
+  };
+  boost::container::small_vector<Way, 5> ways;
   for (const ProcessId replica : plant_.replicas) {
     const auto there = between(leader, replica);
     if (!there) continue;
-    // Of three replicas, a follower and the leader are a majority, so the follower need not be told.
-    const bool knows_alone = replica != leader && voters_ <= 3;
     Nanos onward{0};
     for (const ProcessId node : nodes) onward = std::max(onward, between(replica, node).value_or(0ns));
-    pushes.push_back(*there + (knows_alone ? 2 * timing::kDiskSync : committed) + onward);
+    ways.push_back({replica, *there + onward});
   }
-  if (pushes.empty()) return {committed, committed};  // an edition has just removed that leader
-  std::ranges::sort(pushes);
-  if (pushes.size() < voters_ / 2 + 2) return {pushes[0], pushes[0]};  // one more failure would stop the log
-  return {pushes[0], nodes.size() > 1 ? pushes[1] : std::min(pushes[1], pushes[0] + kWorthwhile)};
+  if (ways.empty()) return {commit(leader), commit(leader)};  // an edition has just removed that leader
+  // Any replica's push will do. The leader's own waits for a follower, which may be the one that fails.
+  const auto soonest_without = [&](std::optional<ProcessId> failed) {
+    const Nanos committed = commit(leader, failed);
+    Nanos soonest = Nanos::max();
+    for (const auto& [replica, through] : ways) {
+      // Of three replicas, a follower and the leader are a majority, so the follower need not be told.
+      const bool knows_alone = replica != leader && voters_ <= 3;
+      if (replica != failed)
+        soonest = std::min(soonest, through + (knows_alone ? 2 * timing::kDiskSync : committed));
+    }
+    return soonest;
+  };
+  const Nanos soonest = soonest_without(std::nullopt);
+  if (ways.size() < voters_ / 2 + 2) return {soonest, soonest};  // one more failure would stop the log
+  Nanos assured = soonest;
+  for (const Way& way : ways) assured = std::max(assured, soonest_without(way.replica));
+  return {soonest, nodes.size() > 1 ? assured : std::min(assured, soonest + kWorthwhile)};
 }
 
 bool Transit::are_far_apart(ProcessId replica, ProcessId other) {
   return at_least(replica, other) > kWorthwhile;
 }
 
-Nanos Transit::commit(ProcessId leader) {
+Nanos Transit::commit(ProcessId leader, std::optional<ProcessId> failed) {
   boost::container::small_vector<Nanos, 4> trips;
   for (ProcessId follower : plant_.replicas) {
     const auto there = between(leader, follower);
     const auto back = between(follower, leader);
-    if (follower != leader && there && back) trips.push_back(*there + *back + timing::kDiskSync);
+    if (follower != leader && follower != failed && there && back)
+      trips.push_back(*there + *back + timing::kDiskSync);
   }
   std::ranges::sort(trips);
   const std::size_t needed = std::min(voters_ / 2, trips.size());

@@ -50,7 +50,7 @@ class Transit {
   bool are_far_apart(ProcessId replica, ProcessId other);
 
   // From a leader's append until it hears from the nearest follower.
-  Nanos commit(ProcessId leader);
+  Nanos commit(ProcessId leader, std::optional<ProcessId> failed = {});
 
   Nanos longest_round_trip();  // between two replicas
 

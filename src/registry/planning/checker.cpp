@@ -5,6 +5,7 @@
 #include "control/timing.h"
 #include "plant/describe.h"
 #include "plant/timing.h"
+#include "registry/planning/head_start.h"
 #include "registry/planning/loans.h"
 #include "registry/planning/sources.h"
 #include "registry/planning/undo.h"
@@ -66,7 +67,7 @@ Plan Checker::skim(const SalvoRequest& request, std::size_t sampled) {
 Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughly) {
   const bool with_evidence = check == Check::everything;
   Admission& admission = context_.reservations.admission();
-  admission.begin_salvo();
+  admission.begin_salvo(context_.steady());
   ++checks_;
   instant_ = instant_of(request);
   Plan plan{.result = blank_result(request, context_.time()),
@@ -117,7 +118,11 @@ Plan Checker::check_routes(const SalvoRequest& request, Check check, bool roughl
       result.levels = preview_undo(context_, route);
     under_way_.hold(route);
   }
-  for (std::size_t i = 0; i < backfills.size(); ++i) plan.fetch[i] += admission.time_for(backfills[i]);
+  for (std::size_t i = 0; i < backfills.size(); ++i) {
+    plan.fetch[i] += admission.time_for(backfills[i]);
+    plan.crowding = plan.crowding || backfills[i].on_links > timing::kNoise;
+    plan.undecided = plan.undecided || (backfills[i].must_wait && joins_at_once(context_, request));
+  }
   return plan;
 }
 
@@ -349,6 +354,8 @@ std::string Checker::check_network(const SalvoRequest& request, const RouteReque
   if (admitted.unreachable && request.force) add_warning(warning, std::exchange(admitted.refusal, {}));
   if (admitted.refusal.empty()) admitted.refusal = std::move(too_late);
   if (admitted.refusal.empty()) admitted.refusal = added_links_.check(route.destination, route_);
+  if (admitted.refusal.empty())
+    admitted.refusal = context_.reservations.admission().check_prospects(route.destination, route_);
   if (admitted.refusal.empty())
     backfill = context_.reservations.admission().add_backfill(route.destination, admitted.fetch);
   return std::move(admitted.refusal);

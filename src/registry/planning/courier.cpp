@@ -27,7 +27,24 @@ void for_each_node(std::vector<std::pair<ProcessId, std::uint32_t>> items, Each 
   }
 }
 
+void add_route(pb::Hint& hint, const RouteRequest& route) {
+  hint.add_destinations(route.destination);
+  append_flows(*hint.mutable_flows(), route.flows);
+}
+
 }  // namespace
+
+std::vector<RouteRequest> routes_in(const Plant& plant, const pb::Hint& word) {
+  std::vector<RouteRequest> routes;
+  std::span<const std::uint32_t> rest(word.flows().data(), word.flows_size());
+  for (const DestinationId id : word.destinations()) {
+    if (id >= plant.destinations.size() || plant.destinations[id].levels.size() > rest.size()) return {};
+    const Flows flows = decode_flows(rest.first(plant.destinations[id].levels.size()));
+    rest = rest.subspan(flows.size());
+    routes.push_back({id, Route(flows.begin(), flows.end())});
+  }
+  return routes;
+}
 
 Courier::Courier(Context& context, const Rush& rush) : context_(context), rush_(rush) { take_edition(); }
 
@@ -48,7 +65,7 @@ bool Courier::is_in_touch(ProcessId node) const {
              3 * timing::kReportPeriod + 2 * context_.transit.between(context_.self, node).value_or(0ns);
 }
 
-std::optional<Hinted> Courier::hint(const SalvoRequest& request, const Plan& plan) {
+std::optional<Hinted> Courier::hint(SalvoKey key, const SalvoRequest& request, const Plan& plan) {
   std::vector<std::pair<ProcessId, std::uint32_t>> routes;
   boost::container::flat_set<ProcessId, std::less<>, std::vector<ProcessId>> nodes;
   for (std::size_t i = 0; i < plan.result.routes.size(); ++i) {
@@ -61,7 +78,7 @@ std::optional<Hinted> Courier::hint(const SalvoRequest& request, const Plan& pla
 
   pb::Control message;
   pb::Hint& hint = *message.mutable_hint();
-  hint.set_key(digest(request.id));
+  hint.set_key(key);
   hint.set_not_before(epoch_ns(hinted.not_before));
   const bool several = routes.size() > 1;
   if (routes.size() == 1) {
@@ -72,22 +89,47 @@ std::optional<Hinted> Courier::hint(const SalvoRequest& request, const Plan& pla
   for_each_node(std::move(routes), [&](ProcessId node, const std::vector<std::uint32_t>& group) {
     hint.clear_destinations();
     hint.clear_flows();
-    for (std::uint32_t i : group) {
-      hint.add_destinations(request.routes[i].destination);
-      append_flows(*hint.mutable_flows(), request.routes[i].flows);
-    }
+    for (std::uint32_t i : group) add_route(hint, request.routes[i]);
     context_.channel.send(node, message);
     sure = sure && is_in_touch(node);
   });
-
-  // A leader cannot tell how long it was held up before they left, so its followers time this.
-  hint.clear_destinations();
-  hint.clear_flows();
-  for (ProcessId replica : context_.plant.replicas) {
-    if (several && context_.log->leading() && replica != context_.self)
-      context_.channel.send(replica, message);
-  }
+  if (several && context_.log->leading() && !plan.seconding) tell_followers(message, request, plan);
   return sure ? std::optional(hinted) : std::nullopt;
+}
+
+// A leader cannot tell how long it was held up before its hints left, so its followers time this word. The
+// nearest gets the routes too, and seconds them.
+void Courier::tell_followers(pb::Control& message, const SalvoRequest& request, const Plan& plan) {
+  pb::Hint& word = *message.mutable_hint();
+  const auto second = context_.nearest_follower();
+  for (ProcessId replica : context_.plant.replicas) {
+    word.clear_destinations();
+    word.clear_flows();
+    for (std::size_t i = 0; replica == second && i < plan.result.routes.size(); ++i) {
+      if (plan.result.routes[i].state == TakeState::accepted) add_route(word, request.routes[i]);
+    }
+    if (replica != context_.self) context_.channel.send(replica, message);
+  }
+}
+
+void Courier::revoke_hints(const SalvoResult& result) {
+  if (result.routes.size() > timing::kMostHinted || result.verb > Verb::fire) return;
+  std::vector<std::pair<ProcessId, DestinationId>> rejected;
+  std::set<DestinationId> standing;  // a destination that is listed twice has one route rejected
+  for (const RouteResult& route : result.routes) {
+    if (route.state == TakeState::rejected && route.destination < context_.plant.destinations.size())
+      rejected.emplace_back(context_.plant.destinations[route.destination].node, route.destination);
+  }
+  for (std::size_t i = 0; !rejected.empty() && i < result.routes.size(); ++i) {
+    if (result.routes[i].state != TakeState::rejected) standing.insert(result.routes[i].destination);
+  }
+  std::erase_if(rejected, [&](const auto& each) { return standing.contains(each.second); });
+  for_each_node(std::move(rejected), [&](ProcessId node, const std::vector<DestinationId>& group) {
+    pb::Control message;
+    message.mutable_hint()->set_key(digest(result.id));
+    message.mutable_hint()->mutable_revoked()->Add(group.begin(), group.end());
+    context_.channel.send(node, message);
+  });
 }
 
 void Courier::on_hinted(ProcessId leader, SalvoKey key) {

@@ -9,6 +9,9 @@
 
 namespace fabric::registry {
 
+// The routes that a leader's word asks this replica to hint too. None if they do not fit the plant.
+std::vector<RouteRequest> routes_in(const Plant& plant, const pb::Hint& word);
+
 class Courier {
  public:
   Courier(Context& context, const Rush& rush);
@@ -23,7 +26,10 @@ class Courier {
   void offer_edition(ProcessId to);
 
   // Returns nothing unless the leader can count on them for every route.
-  std::optional<Hinted> hint(const SalvoRequest& request, const Plan& plan);
+  std::optional<Hinted> hint(SalvoKey key, const SalvoRequest& request, const Plan& plan);
+
+  // So that nodes do not go on fetching, outside the accounts, for routes that were rejected.
+  void revoke_hints(const SalvoResult& result);
 
   // The leader's word that its hints for this salvo have left.
   void on_hinted(ProcessId leader, SalvoKey key);
@@ -51,6 +57,7 @@ class Courier {
   };
 
   void send_gathered();
+  void tell_followers(pb::Control& message, const SalvoRequest& request, const Plan& plan);
   PlantTime earliest_cut(const SalvoRequest& request, const Plan& plan, std::span<const ProcessId> nodes);
   bool is_in_touch(ProcessId node) const;
   void send(ProcessId node, Revision since, std::span<const DestinationId> destinations,

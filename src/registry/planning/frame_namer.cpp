@@ -33,7 +33,8 @@ std::string FrameNamer::name_frame(const SalvoRequest& request, std::optional<Hi
   const bool hints =
       steps.hintable && (earlier || last_cut <= hinted.at + timing::kHintWait || cut < steps.unhinted);
   const bool held_back = hints && last_cut <= steps.held_until;
-  plan.needs_hint = hints && !earlier;
+  plan.seconding = steps.routes > 1 && hinted.by != context_.self;
+  plan.needs_hint = hints && (!earlier || plan.seconding);
   plan.reach_by = cut - (held_back ? timing::kLastChance : hints ? steps.write_ahead : steps.notice);
   if (hints && hinted.by == context_.self && steps.routes > 1 && plant_.replicas.size() > 1)
     plan.hints_by = cut - (std::max(steps.media, steps.held_back) - hinted.at);
@@ -120,7 +121,29 @@ FrameNamer::Steps FrameNamer::time_steps(const SalvoRequest& request, const Plan
                    steps.entry + steps.entry_margin.safe < soonest + timing::kHintLife;
   steps.media = steps.hintable ? hinted.at + time_for_media(context_, hinted.by, request, plan)
                                : steps.entry + steps.notice;
+  if (steps.hintable && steps.routes > 1)
+    steps.seconded = std::min(when_seconded(request, plan, parties, steps), steps.unhinted);
   return steps;
+}
+
+// The leader seconds a follower's hints, and its nearest follower seconds its own.
+PlantTime FrameNamer::when_seconded(const SalvoRequest& request, const Plan& plan, const Parties& parties,
+                                    const Steps& steps) {
+  Hinted second{context_.self, context_.time()};
+  if (steps.hinted.by == context_.self) {
+    const auto follower = context_.nearest_follower();
+    if (!follower) return {};
+    second = {*follower, steps.hinted.at + context_.transit.between(context_.self, *follower).value_or(0ns) +
+                             timing::kWakeUp};
+  }
+  PlantTime ready =
+      second.at + time_for_media(context_, second.by, request, plan) + steps.media_margin.typical;
+  for (const auto& [node, party] : parties) {
+    if (party.left_behind) continue;
+    const PlantTime hint = second.at + context_.transit.between(second.by, node).value_or(0ns);
+    ready = std::max(ready, hint + party.slowness.write_ahead + steps.hint_margin.typical);
+  }
+  return ready;
 }
 
 // A process's stalls count only beyond the time that its part has to spare. Media that has a second plane
@@ -202,8 +225,8 @@ FrameNumber FrameNamer::earliest_frame(const SalvoRequest& request, const Plan& 
   };
   if (!steps.hintable) return when_all_can(steps.unhinted);
 
-  const PlantTime hinted =
-      std::max({entry, steps.media + steps.media_margin.safe, steps.held_back + steps.hint_margin.safe});
+  const PlantTime hinted = std::max({entry, steps.media + steps.media_margin.safe,
+                                     steps.held_back + steps.hint_margin.safe, steps.seconded});
   const FrameNumber frame = when_all_can(hinted);
   if (first_and_last_cut(parties, request.frame.value_or(frame)).second <= steps.held_until) return frame;
   return when_all_can(std::max(hinted, entry + steps.write_ahead));
@@ -283,6 +306,8 @@ void FrameNamer::note_proposed(const SalvoRequest& request, const Plan& plan) {
     context_.reservations.expect_take(route.destination, request.routes[i].flows);
     if (!request.frame) last_at_once_[route.destination] = plan.result.time;
   }
+  if (plan.result.outcome == Outcome::accepted && joins_at_once(context_, request))
+    context_.reservations.admission().start_backfill();
 }
 
 // One stall delays every entry that is under way, so commits that overlap count as one.

@@ -49,6 +49,7 @@ class FrameNamer {
     PlantTime entry;
     PlantTime media;
     PlantTime hint;
+    PlantTime seconded;   // the second replica's hints have done their work, with the typical margins
     PlantTime held_back;  // no frame from here on is written before the hint comes
     Margin entry_margin;
     Margin media_margin;
@@ -63,6 +64,8 @@ class FrameNamer {
   Parties parties_to(const SalvoRequest& request, const Plan& plan, const Hinted& hinted) const;
   Steps time_steps(const SalvoRequest& request, const Plan& plan, const Parties& parties, Hinted hinted);
   void set_margins(const SalvoRequest& request, const Plan& plan, Steps& steps);
+  PlantTime when_seconded(const SalvoRequest& request, const Plan& plan, const Parties& parties,
+                          const Steps& steps);
   FrameNumber earliest_frame(const SalvoRequest& request, const Plan& plan, Parties& parties,
                              const Steps& steps);
   std::pair<PlantTime, PlantTime> first_and_last_cut(const Parties& parties, FrameNumber frame) const;

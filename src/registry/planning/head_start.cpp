@@ -186,6 +186,11 @@ class Words {
 
 }  // namespace
 
+bool joins_at_once(const Context& context, const SalvoRequest& request) {
+  return !request.frame ||
+         *request.frame <= frame_at(context.time() + timing::kHintLife, context.plant.house_rate);
+}
+
 void send_head_starts(Context& context, const SalvoRequest& request, const Plan& plan, PlantTime not_before) {
   // A far leader may know that a flow is about to stop playing, and then counts on its head start.
   const auto leader = context.log->leader();

@@ -11,6 +11,9 @@
 
 namespace fabric::registry {
 
+// A salvo for a later frame is joined in good time, and needs no backfill.
+bool joins_at_once(const Context& context, const SalvoRequest& request);
+
 // For the accepted routes of `plan` that need one, which will cut no sooner than `not_before`.
 void send_head_starts(Context& context, const SalvoRequest& request, const Plan& plan, PlantTime not_before);
 

@@ -10,8 +10,8 @@
 
 namespace fabric::registry {
 
-// Hints for all of a salvo's routes. They leave before its request or entry does, so whatever becomes of
-// their replica, no salvo is committed without them.
+// Hints for all of a salvo's routes. They leave before its request or entry does. They may yet be lost with
+// their replica, so a second one repeats those of a salvo that could split.
 struct Hinted {
   ProcessId by = 0;
   PlantTime at;
@@ -25,12 +25,14 @@ struct Plan {
   PlantTime hints_by;        // for this replica's hints to leave, if the frame rests on them alone
   pb::Forecast forecast;     // if the leader chose the frame
   bool needs_hint = false;   // from this replica, now
+  bool seconding = false;    // another replica has hinted too, and these hints are in case those are lost
+  bool crowding = false;     // its backfill holds a link for long enough to make other salvos miss
   bool moving = false;       // head starts may go astray, as while flows change their paths, or not be sent
   bool roomy = false;      // it is big, and every link has room for all of it, so its joins get a head start
   bool rushed = false;     // too many salvos are coming for it to get a head start
   bool flooded = false;    // it is small, and so many such are coming that its pushes may wait for others
   bool hintless = false;   // or that it gets no hints
-  bool undecided = false;  // this replica has not yet listened for long enough to judge a node silent
+  bool undecided = false;  // it must be tried again: a lock or backfill is under way, or a node may be silent
 
   std::vector<std::string> orders;               // one for each relayed route
   std::set<std::string> receivers;               // that its routes have named so far

@@ -36,7 +36,7 @@ bool Planner::is_roomy(const SalvoRequest& request) {
 }
 
 // Hints do not wait for the accounts of the last moment's entries. Nor do they know of those under way.
-Plan Planner::worth_hinting(const SalvoRequest& request) {
+Plan Planner::survey(const SalvoRequest& request) {
   context_.reservations.finish(context_.time(), kUnaccounted);
   if (is_roomy(request)) {
     Plan plan = checker_.skim(request, kSmallSalvo);
@@ -47,6 +47,14 @@ Plan Planner::worth_hinting(const SalvoRequest& request) {
   Plan plan = check_routes(request, Check::capacity);
   under_way_.release(request, plan);
   return plan;
+}
+
+// Only the leader knows in which order salvos get a link.
+std::optional<Plan> Planner::worth_hinting(const SalvoRequest& request) {
+  Plan plan = survey(request);
+  const bool doomed = request.require_all &&
+                      std::ranges::count(plan.result.routes, TakeState::rejected, &RouteResult::state) > 0;
+  return doomed || plan.crowding ? std::nullopt : std::optional(std::move(plan));
 }
 
 // A follower cannot tell how long it was held up before they left, but its request left after them.

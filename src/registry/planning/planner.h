@@ -18,7 +18,10 @@ class Planner {
         rush_(rush) {}
 
   // Accepts the routes that fit in the network's spare capacity, names no frame and reserves nothing.
-  Plan worth_hinting(const SalvoRequest& request);
+  Plan survey(const SalvoRequest& request);
+
+  // The same, unless the salvo's joins should wait for the leader's verdict.
+  std::optional<Plan> worth_hinting(const SalvoRequest& request);
 
   // The hints that a follower says it has sent, if they can be counted on. Call it as its request arrives.
   std::optional<Hinted> as_heard(ProcessId follower, const pb::Request& request);

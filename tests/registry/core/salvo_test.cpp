@@ -356,18 +356,18 @@ TEST(ColdSalvo, IsNotSplitByAReplicaThatIsHeldUpBeforeItsHintsLeave) {
   EXPECT_GT(renamed, 0);
 }
 
-TEST_F(Salvo, EachNodeGetsOneHintAndOnePushFromEachReplica) {
+TEST_F(Salvo, EachNodeGetsOneHintFromTwoReplicasAndOnePushFromEach) {
   run(50ms);  // between two rounds of reports
-  int hints = 0;
+  std::vector<ProcessId> hints;
   int pushes = 0;
-  tap = [&](ProcessId, ProcessId to, std::string_view message) {
-    hints += to == process("out1") && is(message, pb::Control::kHint) ? 1 : 0;
+  tap = [&](ProcessId from, ProcessId to, std::string_view message) {
+    if (to == process("out1") && is(message, pb::Control::kHint)) hints.push_back(from);
     pushes += to == process("out1") && is(message, pb::Control::kPush) ? 1 : 0;
     return true;
   };
   submit({.id = "a", .routes = {route("mon1", "cam2"), route("mon2", "cam3"), route("mon3", "cam4")}});
   run(1s);
-  EXPECT_EQ(hints, 1);
+  EXPECT_THAT(hints, testing::ElementsAre(follower(), leader()));
   EXPECT_EQ(pushes, 3);
 }
 

@@ -18,5 +18,18 @@ TEST(Transit, ALeaderThatReachesNoReplicaStillHasAnEntryTime) {
   EXPECT_GT(Transit(plant, paths).entry(leader, std::span(&node, 1)).soonest, 0ns);
 }
 
+TEST(Transit, BothOfTheSoonestPushesRestOnTheOneNearFollower) {
+  const Plant plant = parse_plant(R"(
+    registry = [{ name = "{leader,near,far}" }]
+    router = [{ name = "hub" }]
+    node = [{ name = "out{1,2}" }]
+    link = [{ a = "hub", b = "{leader,near,out1,out2}" }, { a = "hub", b = "far", delay = "4ms" }])");
+  const Paths paths(plant);
+  const std::vector nodes{plant.process_ids.at("out1"), plant.process_ids.at("out2")};
+  const Transit::Entry entry = Transit(plant, paths).entry(plant.process_ids.at("leader"), nodes);
+  EXPECT_LT(entry.soonest, 4ms);
+  EXPECT_GE(entry.assured, 8ms);
+}
+
 }  // namespace
 }  // namespace fabric::registry

@@ -1,0 +1,18 @@
+# A dead node's routes, or a drained router, freed capacity
+
+Found by a model that tested the takes and had written none of the code. The case of a drain was a lead from reading.
+
+**How it showed.** A link had room for two pictures and carried two. While one source's node was down, a third was accepted. Once the node was back,
+all three outputs lost most of their frames, for good.
+
+**Cause.** The accounts followed the links that were up, and a flow with no whole path loaded none.
+
+**Fix.** A route must also fit with every link up, and with only the nodes back. Those accounts are made when a link is down and some link could be
+short of room, and are then kept in step until a link changes.
+
+**Cost.** While a plane is down, a take that fits the other plane alone is refused, as it would be with both up.
+
+**What is left.** Of several routers or links that are down together, one may come back first and draw the others' flows. That is a detour, and flows on
+a detour are not checked for capacity.
+
+**Tests.** `registry.FullLinks.ADeadNodesRoutesKeepTheirCapacity`, `AForcedTakeOfADeadNodesSourceMustFit` and `ATakeMustFitTheRouterThatIsDrainedOrDead`.

@@ -1,0 +1,18 @@
+# Salvos that were sent together split on a modest link
+
+Found by a model that checked a record of requests against the promises, and had written none of the code.
+
+**How it showed.** With no fault, about half of 24 salvos split by up to four frames, on links that ended half full.
+
+**Cause.** A salvo's frame allowed only for its own backfill. A flow that was reserved, but not yet playing, was taken to need none.
+
+**Fix.** The leader keeps, for each link, until when earlier backfill holds it, and a salvo queues behind that. Backfill counts on three quarters of the
+spare capacity. A salvo whose live flows would take more than the last quarter waits until that backfill is through. Only the leader hints a salvo that
+holds a link for long, so that the routers serve them in the order planned.
+
+**A wrong guess.** The first model had the queue alone, and let a salvo that waits need less of the past. It passed in the simulator, and 3 of 24 still
+split on real processes. An answer holds all that has come by the time it is served, and later salvos' live media slows earlier backfill.
+
+**Cost.** Backfill is given a third more time on links. On a nearly full link a salvo can be planned 100 ms later, or a multiple of that.
+
+**Test.** `registry.FullLinks.SalvosThatAreSentTogetherAllowForEachOthersBackfill`.

@@ -1,0 +1,180 @@
+// Every flow that will cross a link is counted, and no one replica's failure splits a salvo.
+#include <gmock/gmock.h>
+
+#include "tests/registry/core/rig.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+// A picture takes 1.1 Mbit/s. The venue's routers are linked to the gallery's with these capacities.
+std::string narrow_hall(std::string_view red, std::string_view blue) {
+  return fmt::format(R"(
+    house_rate = 25
+    allow_faults = true
+    formats.picture = {{ width = 64, height = 40 }}
+    defaults.source = {{ video = "picture" }}
+    defaults.destination = {{ video = "picture", link_offset = "200ms" }}
+    registry = [{{ name = "reg{{1..3}}" }}]
+    router = [{{ name = "{{red,blue}}{{1,2}}" }}]
+    node = [{{ name = "{{in1,in2,out1,out2}}" }}]
+    link = [{{ a = "red1", b = "in{{1,2}}", plane = "red" }}, {{ a = "blue1", b = "in{{1,2}}", plane = "blue" }},
+            {{ a = "red1", b = "red2", plane = "red", capacity = "{}" }},
+            {{ a = "blue1", b = "blue2", plane = "blue", capacity = "{}" }},
+            {{ a = "red2", b = "{{out1,out2,reg1,reg2,reg3}}", plane = "red" }},
+            {{ a = "blue2", b = "{{out1,out2,reg1,reg2,reg3}}", plane = "blue" }}]
+  )",
+                     red, blue);
+}
+
+constexpr std::string_view kEnds = R"(
+  source = [{ name = "first", node = "in1" }, { name = "cam{1..12}", node = "in2" }]
+  destination = [{ name = "pgm", node = "out1", route = "first" }, { name = "aux{1..6}", node = "out1" },
+                 { name = "mon{1..12}", node = "out2" }]
+)";
+
+class Narrow : public Rig {
+ public:
+  explicit Narrow(std::string_view red, std::string_view blue = "")
+      : Rig(kEnds, narrow_hall(red, blue.empty() ? red : blue)) {
+    start(4s);
+  }
+
+  SalvoRequest cameras(int first, int last) {
+    SalvoRequest request{.id = std::to_string(++ids_), .require_all = true};
+    for (int i = first; i <= last; ++i)
+      request.routes.push_back(route(fmt::format("mon{}", i), fmt::format("cam{}", i)));
+    return request;
+  }
+
+  std::uint64_t packets_to(const std::string& node, Nanos time) {
+    const std::uint64_t before = counter(process(node), "packets_received");
+    run(time);
+    return counter(process(node), "packets_received") - before;
+  }
+
+ private:
+  int ids_ = 0;
+};
+
+constexpr std::string_view kRoomForTwo = "2.8Mbit/s";
+
+TEST(FullLinks, ADeadNodesRoutesKeepTheirCapacity) {
+  for (const char* dead : {"in1", "out1"}) {
+    Narrow rig(kRoomForTwo);
+    rig.sim.kill(rig.process(dead), true);
+    rig.run(2s);
+    EXPECT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
+    EXPECT_THAT(rig.submit(rig.cameras(2, 2))->routes[0].reason, HasSubstr("lacks capacity")) << dead;
+  }
+}
+
+TEST(FullLinks, AForcedTakeOfADeadNodesSourceMustFit) {
+  Narrow rig(kRoomForTwo);
+  rig.sim.kill(rig.process("in2"), true);
+  rig.run(2s);
+  for (const int camera : {1, 2}) {
+    SalvoRequest request = rig.cameras(camera, camera);
+    request.force = true;
+    EXPECT_EQ(rig.submit(request)->outcome, camera == 1 ? Outcome::accepted : Outcome::rejected);
+  }
+}
+
+TEST(FullLinks, ATakeMustFitTheRouterThatIsDrainedOrDead) {
+  for (const bool drained : {true, false}) {
+    Narrow rig(kRoomForTwo, "1Gbit/s");
+    if (drained) {
+      ASSERT_EQ(rig.submit({.id = "drain", .intent = ask::Drain{"red1", {1'000'000}}})->outcome,
+                Outcome::accepted);
+    } else {
+      rig.sim.kill(rig.process("red1"), true);
+    }
+    rig.run(2s);
+    EXPECT_EQ(rig.submit(rig.cameras(1, 1))->outcome, Outcome::accepted);
+    EXPECT_THAT(rig.submit(rig.cameras(2, 2))->routes[0].reason, HasSubstr("has come back"));
+  }
+}
+
+TEST(FullLinks, NothingIsFetchedForASalvoThatDoesNotFit) {
+  Narrow rig("8Mbit/s");
+  const std::uint64_t before = rig.counter(rig.process("out2"), "packets_received");
+  ASSERT_EQ(rig.submit(rig.cameras(1, 12))->outcome, Outcome::rejected);
+  rig.run(1s);
+  EXPECT_EQ(rig.counter(rig.process("out2"), "packets_received"), before);
+}
+
+// Only the leader looks at the evidence, so a follower hints this one.
+TEST(FullLinks, FetchingStopsWhenTheLeaderRejectsASalvo) {
+  Narrow rig("1Gbit/s");
+  rig.sim.inject({.kind = FaultKind::essence_loss,
+                  .start = rig.sim.now(),
+                  .targets = {rig.process("in2")},
+                  .flows = rig.route("mon3", "cam3").flows});
+  rig.run(3s);
+  const SalvoRequest request = rig.cameras(1, 3);
+  ASSERT_EQ(rig.submit(request)->outcome, Outcome::rejected);
+  rig.run(50ms);
+  EXPECT_EQ(rig.packets_to("out2", 400ms), 0);
+}
+
+TEST(FullLinks, SalvosThatAreSentTogetherAllowForEachOthersBackfill) {
+  for (const auto& [by_one, capacity] :
+       {std::pair(true, "30Mbit/s"), {false, "30Mbit/s"}, {false, "17Mbit/s"}}) {
+    Narrow rig(capacity);
+    std::vector<std::string> ids;
+    for (int i = 1; i <= 6; ++i) {
+      SalvoRequest request = rig.cameras(2 * i - 1, 2 * i);
+      request.routes.push_back(rig.route(fmt::format("aux{}", i), "first"));
+      ids.push_back(request.id);
+      const ProcessId via = by_one ? rig.follower() : rig.plant.replicas[i % 3];
+      rig.on(via, [&rig, via, request](LocalTime now) {
+        rig.registry(via).submit(now, request, [](const Answer&) {});
+      });
+    }
+    rig.run(2s);
+    for (const std::string& id : ids) {
+      const Answer answer = rig.lookup(id);
+      EXPECT_EQ(answer->outcome, Outcome::accepted);
+      EXPECT_EQ(std::ranges::count(answer->routes, true, &RouteResult::renamed), 0) << id;
+    }
+  }
+}
+
+// The far source is 25 ms away.
+TEST(LostHints, ASalvoCutsWholeThoughTheReplicaThatWasAskedReachesNoNode) {
+  constexpr std::string_view kFarHall = R"(
+    house_rate = 50
+    formats.small = { width = 32, height = 18 }
+    defaults.source = { video = "small" }
+    defaults.destination = { video = "small", link_offset = "80ms" }
+    registry = [{ name = "reg{1..3}" }]
+    router = [{ name = "hub" }]
+    node = [{ name = "{near,far,out1,out2}" }]
+    link = [{ a = "hub", b = "{reg1,reg2,reg3}", delay = "8ms" }, { a = "hub", b = "{near,out1,out2}" },
+            { a = "hub", b = "far", delay = "25ms" }]
+    source = [{ name = "warm", node = "near" }, { name = "cold", node = "far" }]
+    destination = [{ name = "pgm", node = "out1", route = "warm" }, { name = "aux", node = "out1" },
+                   { name = "mon", node = "out2" }]
+  )";
+  for (const bool at_leader : {false, true}) {
+    for (Nanos phase = 0ms; phase < 20ms; phase += 5ms) {
+      Rig rig("", kFarHall);
+      rig.start(5s + phase);
+      const ProcessId asked = at_leader ? rig.leader() : rig.follower();
+      rig.tap = [&](ProcessId from, ProcessId to, std::string_view) {
+        return from != asked || rig.plant.processes[to].role == Role::registry;
+      };
+      rig.submit(
+          asked,
+          {.id = "s", .require_all = true, .routes = {rig.route("aux", "warm"), rig.route("mon", "cold")}});
+      rig.run(500ms);
+      const Answer answer = rig.lookup("s");
+      EXPECT_EQ(rig.playing("mon"), "cold");
+      EXPECT_EQ(answer->routes[0].frame, answer->routes[1].frame) << at_leader;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fabric::test
