@@ -24,7 +24,8 @@ struct PacketCounter final : test::SilentIo {
   std::uint32_t packets = 0;
 };
 
-TEST(Forwarder, ALongAnswerGoesNoFasterThanItsLink) {
+// With `impatient`, the neighbour keeps asking for the end of it.
+void expect_one_paced_answer(bool impatient) {
   const Plant plant = parse_plant(R"(
     registry = [{ name = "r" }]
     router = [{ name = "hub" }]
@@ -50,9 +51,20 @@ TEST(Forwarder, ALongAnswerGoesNoFasterThanItsLink) {
     forwarder.serve(now);
     trunks.flush_backlog();
     EXPECT_LE(io.packets, 1000 * ms + 1500);
+    if (!impatient || io.packets >= 9000) continue;
+    wire::TrunkMessage repair;
+    wire::Want& want = *repair.add_wants();
+    want.set_first(9900);
+    want.set_count(100);
+    want.set_repair(true);
+    forwarder.on_message(now, 0, repair);
   }
   EXPECT_EQ(io.packets, 10'000);
 }
+
+TEST(Forwarder, ALongAnswerGoesNoFasterThanItsLink) { expect_one_paced_answer(false); }
+
+TEST(Forwarder, WhatIsWaitingItsTurnIsSentOnceHoweverOftenItIsAskedFor) { expect_one_paced_answer(true); }
 
 }  // namespace
 }  // namespace fabric
