@@ -30,8 +30,10 @@ std::string FrameNamer::name_frame(const SalvoRequest& request, std::optional<Hi
   if (parties.empty()) return {};
 
   const auto [cut, last_cut] = first_and_last_cut(parties, frame);
-  const bool hints =
-      steps.hintable && (earlier || last_cut <= hinted.at + timing::kHintWait || cut < steps.unhinted);
+  const bool keeps_its_turn =
+      plan.crowding && joins_at_once(context_, request);  // or later hints would overtake it
+  const bool hints = steps.hintable && (earlier || keeps_its_turn ||
+                                        last_cut <= hinted.at + timing::kHintWait || cut < steps.unhinted);
   const bool held_back = hints && last_cut <= steps.held_until;
   plan.seconding = steps.routes > 1 && hinted.by != context_.self;
   plan.needs_hint = hints && (!earlier || plan.seconding);
