@@ -78,6 +78,7 @@ inline Nanos frame_age(Rate rate) {
 }  // at any rate
 inline constexpr Nanos kEvidenceAge = 2s;
 inline constexpr Nanos kProcessAge = 4s;
+inline constexpr Nanos kBlemishesKept = 5s;  // by a node, for replicas that have not heard of them
 
 inline constexpr Nanos kTimeToTakeUp = 2s;  // an edition: a node that has not done so by then may never
 

@@ -86,9 +86,6 @@ void Agent::played(LocalTime now, const OutputFrame& frame) {
     note_losses(line, frame, late);
   }
   line.last_frame = frame.frame;
-  if (line.mark != Mark::none && line.route != nullptr) [[unlikely]] {
-    blemishes_.note(frame.destination, frame.frame, *line.route, line.mark, line.marked_level);
-  }
   if (frame.frame >= line.attention) [[unlikely]] {
     crosspoints_[slot].played(frame.frame);
     refresh_later(slot);  // later, since playout may still be using what this would release

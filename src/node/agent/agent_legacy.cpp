@@ -88,12 +88,14 @@ void LostFrames::inherit(const pb::Legacy& old) {
 }
 
 void Blemishes::bequeath(pb::Legacy& out) const {
-  for (const auto& [destination, run] : latest_) *out.add_blemishes() = run;
+  for (const auto& [destination, runs] : runs_) {
+    for (const Run& run : runs) *out.add_blemishes() = run.blemish;
+  }
 }
 
 void Blemishes::inherit(const pb::Legacy& old) {
-  latest_.clear();
-  for (const pb::Blemish& run : old.blemishes()) latest_[run.destination()] = run;
+  runs_.clear();
+  for (const pb::Blemish& run : old.blemishes()) runs_[run.destination()].push_back({run});
 }
 
 void Agent::bequeath(LocalTime now, pb::Legacy& out) const {

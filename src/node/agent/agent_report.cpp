@@ -19,6 +19,7 @@ LocalTime Agent::send_reports(LocalTime now) {
     }
     report.MergeFrom(*common);
     add_observations(replica.report_number, report);
+    blemishes_.report(replica.report_number, report);
     arrivals_.report(replica.report_number, report);
     takes.Swap(report.mutable_takes());
     channel_.send(replica.id, message);
@@ -82,7 +83,7 @@ pb::Report Agent::survey(LocalTime now) {
     reported.observation = std::move(observation);
     reported.changed = report_number_;
   }
-  blemishes_.report(time, report);
+  blemishes_.survey(time, report_number_);
   arrivals_.survey(time, report_number_);
   for (pb::TakeReport& take : *report.mutable_takes()) {
     if (take.has_miss()) arrivals_.explain(time, take);
@@ -98,9 +99,11 @@ pb::Report Agent::survey(LocalTime now) {
 
 // The black that an output starts with is no loss. `line.last_frame` is still the frame before this one.
 void Agent::note_losses(const Line& line, const OutputFrame& frame, bool late) {
+  const bool skipped = line.last_frame != FrameNumber{} && frame.frame > line.last_frame + 1;
+  if (skipped) blemishes_.note_skipped(frame, line.last_frame + 1);
+  if (line.mark != Mark::none) blemishes_.note(frame, line.mark, line.marked_level);
   if (!line.has_played) return;
-  if (frame.frame > line.last_frame + 1)
-    lost_frames_.note(frame.destination, line.last_frame + 1, frame.frame, Mark::none, 0);
+  if (skipped) lost_frames_.note(frame.destination, line.last_frame + 1, frame.frame, Mark::none, 0);
   if (line.mark != Mark::none) {
     lost_frames_.note(frame.destination, frame.frame, frame.frame + 1, line.mark, line.marked_level);
   } else if (late) {

@@ -6,34 +6,66 @@
 namespace fabric {
 namespace {
 
-// Marked frames closer than this are one run, so that no run is replaced before a report has carried it.
+// Marked frames of one route that are closer than this are one run.
 constexpr Nanos kGap = 2 * timing::kReportPeriod;
-constexpr Nanos kRepeat = 1s;
 
 }  // namespace
 
-void Blemishes::note(DestinationId destination, FrameNumber frame, const Route& route, Mark mark,
-                     std::uint8_t level) {
-  const Destination& spec = plant_->destinations[destination];
-  pb::Blemish& run = latest_[destination];
-  if (run.frames() == 0 || due_at(spec, frame) - due_at(spec, FrameNumber{run.last_frame()}) > kGap) {
-    run.Clear();
-    run.set_destination(destination);
-    run.set_first_frame(frame.value);
-    run.set_mark(static_cast<std::uint32_t>(mark));
-    run.set_marked_level(level);
-    append_flows(*run.mutable_active(), route);
-  }
-  run.set_last_frame(frame.value);
-  run.set_frames(run.frames() + 1);
+void Blemishes::note(const OutputFrame& frame, Mark mark, std::uint8_t level) {
+  add(frame, frame.frame, frame.frame, mark, level);
 }
 
-void Blemishes::report(PlantTime now, pb::Report& report) {
-  for (auto run = latest_.begin(); run != latest_.end();) {
-    const Nanos ended =
-        now - due_at(plant_->destinations[run->first], FrameNumber{run->second.last_frame()} + 2);
-    if (ended > 0ns) *report.add_blemishes() = run->second;
-    run = ended > kRepeat ? latest_.erase(run) : std::next(run);
+void Blemishes::note_skipped(const OutputFrame& next, FrameNumber first) {
+  add(next, first, next.frame - 1, Mark::none, 0);
+}
+
+void Blemishes::add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark,
+                    std::uint8_t level) {
+  const Destination& spec = plant_->destinations[frame.destination];
+  Flows route;
+  for (const OutputLevel& each : frame.levels) route.push_back(each.flow);
+  const auto goes_on = [&](const pb::Blemish& run) {
+    const Nanos gap = due_at(spec, first - 1) - due_at(spec, FrameNumber{run.last_frame()});
+    return gap < kGap && (run.mark() == 0) == (mark == Mark::none) && decode_flows(run.active()) == route;
+  };
+  std::vector<Run>& runs = runs_[frame.destination];
+  if (runs.empty() || !goes_on(runs.back().blemish)) {
+    pb::Blemish& begun = runs.emplace_back().blemish;
+    begun.set_destination(frame.destination);
+    begun.set_first_frame(first.value);
+    begun.set_mark(static_cast<std::uint32_t>(mark));
+    begun.set_marked_level(level);
+    append_flows(*begun.mutable_active(), route);
+  }
+  Run& run = runs.back();
+  if (!run.blemish.open()) run.changed = 0;
+  run.blemish.set_last_frame(last.value);
+  run.blemish.set_frames(run.blemish.frames() + (last - first + 1));
+}
+
+void Blemishes::survey(PlantTime now, std::uint64_t number) {
+  for (auto& [destination, runs] : runs_) {
+    const Destination& spec = plant_->destinations[destination];
+    const auto ended_for = [&](const Run& run) {
+      return now - due_at(spec, FrameNumber{run.blemish.last_frame()} + 2);
+    };
+    for (Run& run : runs) {
+      const bool open = &run == &runs.back() && ended_for(run) <= 0ns;
+      if (run.changed == 0 || open != run.blemish.open()) run.changed = number;
+      run.blemish.set_open(open);
+    }
+    std::erase_if(runs, [&](const Run& run) {
+      return run.changed != number && ended_for(run) > timing::kBlemishesKept;
+    });
+  }
+  std::erase_if(runs_, [](const auto& each) { return each.second.empty(); });
+}
+
+void Blemishes::report(std::uint64_t since, pb::Report& report) const {
+  for (const auto& [destination, runs] : runs_) {
+    for (const Run& run : runs) {
+      if (run.changed > since) *report.add_blemishes() = run.blemish;
+    }
   }
 }
 

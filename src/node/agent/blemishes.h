@@ -1,8 +1,10 @@
-// Runs of marked frames. A report shows only each destination's latest frame, so a short run would go unseen.
+// Runs of marked or skipped frames. A report shows only each destination's latest frame, so a short run would
+// go unseen.
 #pragma once
 
 #include <map>
 
+#include "base/media/output.h"
 #include "control/control.pb.h"
 #include "control/observation.h"
 
@@ -18,17 +20,28 @@ class Blemishes {
 
   void take_edition(const Plant& plant) { plant_ = &plant; }
 
-  void note(DestinationId destination, FrameNumber frame, const Route& route, Mark mark, std::uint8_t level);
+  void note(const OutputFrame& frame, Mark mark, std::uint8_t level);
+  void note_skipped(const OutputFrame& next, FrameNumber first);
 
-  // Adds the runs that have just ended. Each is repeated for a second, in case a report is lost.
-  void report(PlantTime now, pb::Report& report);
+  // Notes which runs have begun or ended since the last report.
+  void survey(PlantTime now, std::uint64_t number);
+
+  // Adds those that did so after report `since`, which a replica holds.
+  void report(std::uint64_t since, pb::Report& report) const;
 
   void bequeath(pb::Legacy& out) const;
   void inherit(const pb::Legacy& old);
 
  private:
+  struct Run {
+    pb::Blemish blemish;
+    std::uint64_t changed = 0;  // the report; zero until one has had it as it is
+  };
+
+  void add(const OutputFrame& frame, FrameNumber first, FrameNumber last, Mark mark, std::uint8_t level);
+
   const Plant* plant_;
-  std::map<DestinationId, pb::Blemish> latest_;
+  std::map<DestinationId, std::vector<Run>> runs_;  // in order
 };
 
 }  // namespace fabric

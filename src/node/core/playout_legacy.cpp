@@ -18,6 +18,7 @@ void Playout::resume() {
 void Playout::reopen_rings(const Plant& plant, ProcessId self) {
   ring_ = RingWriter(plant, self, io_);
   ring_.take_edition(plant, self);
+  frames_written_ = frames_marked_ = frames_skipped_ = 0;  // those of the rehearsal were never output
 }
 
 }  // namespace fabric

@@ -29,6 +29,7 @@ struct Teller {
         if (event.seen->mark != Mark::none) return marked(*event.seen);
         return event.was->mark == Mark::none ? "" : "the output was clean again";
       case Topic::blemish:
+        if (event.seen->mark == Mark::none) return fmt::format("{} frames had been skipped", event.after);
         return fmt::format("{} in {} frames of the {} before", marked(*event.seen), event.after,
                            describe_ms(Nanos{epoch_ns(event.time) - event.before}));
       case Topic::plane:
@@ -64,7 +65,7 @@ struct Teller {
                  ? ""
                  : describe_flow(plant, event.id) + (on ? " came back" : " went absent");
     }
-    if (!processes.contains(event.id)) return {};
+    if (topic == Topic::unheard || !processes.contains(event.id)) return {};
     const std::string& name = plant.processes[event.id].name;
     if (topic == Topic::clock) {
       if (std::max(event.before, event.after) < kWideBoundNs) return {};

@@ -17,6 +17,14 @@ constexpr Nanos kLag = 400ms;
 // People give a time to the second.
 constexpr Nanos kNearby = 1s;
 
+bool is_unheard(const Annals& annals, ProcessId node, PlantTime time) {
+  const Annals::Events& gaps = annals.of(Topic::unheard);
+  for (std::size_t at = gaps.first(); at < gaps.end(); ++at) {
+    if (gaps[at].id == node && gaps[at].before < epoch_ns(time) && time < gaps[at].time) return true;
+  }
+  return time > annals.heard_through[node];
+}
+
 class Inquiry {
  public:
   Inquiry(const Plant& plant, const Annals& annals, DestinationId id, PlantTime time)
@@ -68,9 +76,13 @@ class Inquiry {
       return then != nullptr ? *then : present;
     };
     const Observation& seen = blemish != nullptr ? *blemish : observed(Topic::mark);
-    if (!scene_.heard(spec_.node) && blemish == nullptr) {
+    if (blemish == nullptr && (!scene_.heard(spec_.node) || is_unheard(annals_, spec_.node, time_))) {
       add(scene_.silent(spec_.node));
       return finish(Liveness::stale, "was", seen.active);
+    }
+    if (blemish != nullptr && seen.mark == Mark::none) {
+      examine_losses(seen);
+      return finish(Liveness::degraded, "was", seen.active);
     }
     examine(seen, annals_.has_forgotten(Topic::plane, time_) ? Observation{} : observed(Topic::plane));
     find_input_troubles(std::span(seen.active.data(), seen.active.size()));
@@ -193,14 +205,24 @@ class Inquiry {
   bool unprotected_ = false;
 };
 
-const registry::Event* blemish_near(const Annals& annals, DestinationId destination, PlantTime time) {
-  const Annals::Events& events = annals.of(Topic::blemish);
-  for (std::size_t at = events.end(); at-- > events.first();) {
-    const registry::Event& event = events[at];
-    if (event.id == destination && event.before < epoch_ns(time + kNearby) && time < event.time)
-      return &event;
+// The one at that time, or else the next. One that is open has lasted as long as its node has been `heard`,
+// and would hide all that led up to it, so it counts as next only for a time that is given to the second.
+std::optional<registry::Event> blemish_near(const Annals& annals, DestinationId destination, PlantTime time,
+                                            PlantTime heard) {
+  std::optional<registry::Event> found;
+  const auto consider = [&](const registry::Event& event) {
+    const bool near = event.id == destination && event.before < epoch_ns(time + kNearby) && time < event.time;
+    if (near && (!found || event.before < found->before)) found = event;
+  };
+  if (const auto open = annals.open_blemishes.find(destination); open != annals.open_blemishes.end()) {
+    registry::Event so_far = open->second;
+    so_far.time = std::max(so_far.time, heard);
+    so_far.after = 0;
+    if (epoch_ns(time) % kNanosPerSecond == 0 || so_far.before <= epoch_ns(time)) consider(so_far);
   }
-  return nullptr;
+  const Annals::Events& events = annals.of(Topic::blemish);
+  for (std::size_t at = events.end(); at-- > events.first();) consider(events[at]);
+  return found;
 }
 
 }  // namespace
@@ -209,8 +231,8 @@ Explanation explain(const Plant& plant, const StatusSnapshot& status, const Anna
                     DestinationId destination, std::optional<PlantTime> at) {
   if (!at) return Inquiry(plant, annals, destination, status.time()).of_present(status);
   if (*at > status.time()) return {.summary = "that time has not come yet"};
-  for (const Topic topic :
-       {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::input, Topic::flow}) {
+  for (const Topic topic : {Topic::mark, Topic::blemish, Topic::link, Topic::process, Topic::input,
+                            Topic::flow, Topic::unheard}) {
     if (annals.has_forgotten(topic, *at))
       return {.summary = "this replica's record does not go back that far"};
   }
@@ -218,15 +240,20 @@ Explanation explain(const Plant& plant, const StatusSnapshot& status, const Anna
     return {.summary = "this replica was cut off or stalled at that time"};
 
   const Observation& present = *status.contents().observations[destination];
-  const registry::Event* blemish = blemish_near(annals, destination, *at);
-  if (blemish == nullptr) return Inquiry(plant, annals, destination, *at).of_past(present, nullptr);
+  const ProcessId node = plant.destinations[destination].node;
+  const auto blemish = blemish_near(annals, destination, *at, annals.heard_through[node]);
+  if (!blemish && *at > annals.heard_through[node] && status.process(node).alive)
+    return {.summary = "its node has not yet reported on that time"};
+  if (!blemish) return Inquiry(plant, annals, destination, *at).of_past(present, nullptr);
 
   // The cause is best seen a little after the first marked frame, and before the last.
   const PlantTime began{Nanos{blemish->before}};
   Explanation explanation =
       Inquiry(plant, annals, destination, std::min(std::max(*at, began + kLag), blemish->time))
           .of_past(present, blemish->seen.get());
-  explanation.summary += fmt::format(", in a run of {} frames at about that time", blemish->after);
+  explanation.summary += blemish->after == 0
+                             ? ", in a run that has not been seen to end"
+                             : fmt::format(", in a run of {} frames at about that time", blemish->after);
   return explanation;
 }
 

@@ -53,6 +53,8 @@ void Chronicle::take_edition() {
   observed_.resize(plant.destinations.size(), std::make_shared<const Observation>());
   blemished_.resize(plant.destinations.size());
   ailing_.resize(plant.processes.size());
+  runs_.resize(plant.processes.size());
+  annals_.heard_through.resize(plant.processes.size());
   const auto begin = [&](Topic topic, std::size_t count, std::int64_t value) {
     std::vector<std::int64_t>& values = annals_.present[static_cast<std::size_t>(topic)];
     values.resize(std::max(count, values.size()), value);
@@ -89,6 +91,7 @@ void Chronicle::on_report(PlantTime now, ProcessId from, const pb::Report& repor
     if (its_own(each.destination()))
       observe(now, each.destination(), evidence.observation(each.destination()));
   }
+  if (report.decided_through() != 0) note_account(now, from, report);
   for (const pb::Blemish& each : report.blemishes()) {
     if (its_own(each.destination())) note_blemish(each);
   }
@@ -115,6 +118,24 @@ void Chronicle::observe(PlantTime now, DestinationId destination,
     add(Topic::plane, event);
 }
 
+// A node that has restarted cannot tell how its last process ended, and one that was long away has forgotten.
+void Chronicle::note_account(PlantTime now, ProcessId node, const pb::Report& report) {
+  const PlantTime through = std::min(decode_time(report.decided_through()), now);
+  const PlantTime heard = std::exchange(annals_.heard_through[node], through);
+  const bool restarted = std::exchange(runs_[node], report.sent().run()) != report.sent().run();
+  if (!restarted && through - heard < timing::kBlemishesKept) return;
+  add(Topic::unheard, {.time = through, .id = node, .before = epoch_ns(heard)});
+  for (const DestinationId id : plant_.processes[node].destinations) {
+    blemished_[id] = {};
+    auto open = annals_.open_blemishes.extract(id);
+    if (open.empty()) continue;
+    open.mapped().time = heard;
+    open.mapped().after =
+        (heard - decode_time(open.mapped().before)) / frame_period(plant_.destinations[id].rate) + 1;
+    add(Topic::blemish, std::move(open.mapped()));
+  }
+}
+
 void Chronicle::note_blemish(const pb::Blemish& blemish) {
   const Destination& destination = plant_.destinations[blemish.destination()];
   const FrameNumber last = decode_frame(blemish.last_frame());
@@ -123,13 +144,19 @@ void Chronicle::note_blemish(const pb::Blemish& blemish) {
                          .marked_level = static_cast<std::uint8_t>(blemish.marked_level())};
   const FrameNumber now = first_due(destination, surveyed_);
   const auto recent = [&](FrameNumber frame) { return std::clamp(frame, now - 100'000'000, now + 1'000); };
-  if (std::exchange(blemished_[blemish.destination()], last) == last || !fits(plant_, destination, seen))
+  if (last <= blemished_[blemish.destination()] || !fits(plant_, destination, seen)) return;
+  Event event{.time = due_at(destination, recent(last) + 1),
+              .id = blemish.destination(),
+              .before = epoch_ns(due_at(destination, recent(decode_frame(blemish.first_frame())))),
+              .after = blemish.frames(),
+              .seen = std::make_shared<const Observation>(seen)};
+  if (blemish.open()) {
+    annals_.open_blemishes[event.id] = event;
     return;
-  add(Topic::blemish, {.time = due_at(destination, recent(last) + 1),
-                       .id = blemish.destination(),
-                       .before = epoch_ns(due_at(destination, recent(decode_frame(blemish.first_frame())))),
-                       .after = blemish.frames(),
-                       .seen = std::make_shared<const Observation>(seen)});
+  }
+  blemished_[event.id] = last;
+  annals_.open_blemishes.erase(event.id);
+  add(Topic::blemish, std::move(event));
 }
 
 void Chronicle::note_flows(PlantTime now, ProcessId node, const pb::Report& report, const Testimony& said) {
@@ -192,7 +219,10 @@ void Chronicle::poll(PlantTime now, const Evidence& evidence, const State& state
 }
 
 Annals Chronicle::freeze() {
-  Annals copy{.complete_from = annals_.complete_from, .present = annals_.present};
+  Annals copy{.complete_from = annals_.complete_from,
+              .present = annals_.present,
+              .open_blemishes = annals_.open_blemishes,
+              .heard_through = annals_.heard_through};
   for (std::size_t topic = 0; topic < kTopics; ++topic) copy.events[topic] = annals_.events[topic].freeze();
   return copy;
 }

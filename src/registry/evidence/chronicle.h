@@ -1,6 +1,8 @@
 // What this replica has seen change, for explaining the past. It is in memory, and no part of the log.
 #pragma once
 
+#include <map>
+
 #include "plant/paths.h"
 #include "registry/evidence/evidence.h"
 #include "registry/state/state.h"
@@ -10,7 +12,7 @@ namespace fabric::registry {
 // Each has its own limit, so that a flood of one kind erases no other.
 enum class Topic : std::uint8_t {
   mark,     // of a destination, as observed
-  blemish,  // of a destination: marked frames that have ended, perhaps between two observations
+  blemish,  // of a destination: marked or skipped frames that have ended, perhaps between two observations
   plane,    // of a destination: its protection
   miss,     // of a destination: a take that got a new frame (after = 1), or failed (0)
   lock,     // of a destination
@@ -20,8 +22,9 @@ enum class Topic : std::uint8_t {
   clock,    // a node's bound, in nanoseconds
   input,    // of a flow: its packed InputTrouble
   flow,     // sent or not
+  unheard,  // of a node: a time, from `before`, of which it gave no account
 };
-inline constexpr std::size_t kTopics = static_cast<std::size_t>(Topic::flow) + 1;
+inline constexpr std::size_t kTopics = static_cast<std::size_t>(Topic::unheard) + 1;
 inline constexpr Nanos kFirstContact = 2s;  // in which a replica that has just started hears from everyone
 inline constexpr std::size_t kMaxEventsPerTopic = 20'000;
 
@@ -43,6 +46,9 @@ struct Annals {
   PlantTime complete_from = PlantTime::max();
   std::array<Events, kTopics> events;
   std::array<std::vector<std::int64_t>, kTopics> present;  // by id, for the topics that are one number
+
+  std::map<DestinationId, Event> open_blemishes;
+  std::vector<PlantTime> heard_through;  // by node: it has told of every blemish until then
 
   const Events& of(Topic topic) const { return events[static_cast<std::size_t>(topic)]; }
 
@@ -76,6 +82,7 @@ class Chronicle {
     return annals_.present[static_cast<std::size_t>(topic)][id];
   }
   void observe(PlantTime now, DestinationId destination, const std::shared_ptr<const Observation>& seen);
+  void note_account(PlantTime now, ProcessId node, const pb::Report& report);
   void note_blemish(const pb::Blemish& blemish);
   void note_flows(PlantTime now, ProcessId node, const pb::Report& report, const Testimony& said);
 
@@ -85,6 +92,7 @@ class Chronicle {
   Annals annals_;
   std::vector<std::shared_ptr<const Observation>> observed_;  // by destination
   std::vector<FrameNumber> blemished_;                        // by destination: the last such frame on record
+  std::vector<std::uint64_t> runs_;                           // by process: the run that last reported
   std::vector<bool> ailing_;  // by process: its last report had a flow in trouble
   PlantTime surveyed_;
 };

@@ -7,7 +7,13 @@
 namespace fabric::api {
 namespace {
 
+using Records = registry::History::Records;
+
 constexpr std::size_t kSalvosAtFirst = 50;
+
+bool holds(const Records& records, std::size_t at, const std::shared_ptr<const registry::Record>& record) {
+  return at >= records.first() && at < records.end() && records[at] == record;
+}
 
 template <class Rows>
 std::string list_event(std::string_view name, const Rows& all) {
@@ -73,25 +79,37 @@ std::string Changes::advance(const StatusSnapshot& status) {
   return std::ranges::includes(guests_, before) ? text : everything(status);
 }
 
+// A record that is edited is a new object, though its row may be the same.
 std::string Changes::advance_salvos(const StatusSnapshot& status) {
-  const registry::History::Records& records = status.contents().records;
-  const auto before = std::exchange(revision_, status.revision());
+  const Records& records = status.contents().records;
+  const bool first = !records_;
+  const Records before = std::exchange(records_, records).value_or(records);
+  std::map<SalvoKey, const registry::Record*> displaced;
+  for (std::size_t at = before.first(); at < before.end(); ++at) {
+    if (!holds(records, at, before[at])) displaced[before[at]->key] = before[at].get();
+  }
   auto was_open = std::exchange(open_, {});
   std::vector<std::string> changed;
   for (std::size_t at = records.first(); at < records.end(); ++at) {
     const registry::Record& salvo = *records[at];
-    const auto known = was_open.find(salvo.key);
-    const bool news = before ? salvo.entry > *before : is_open(status, salvo);
-    if (!news && known == was_open.end()) continue;
+    const auto sent = was_open.find(salvo.key);
+    if (!first && sent == was_open.end() && holds(before, at, records[at])) continue;
+    const bool open = !is_edit(salvo.result.verb) &&
+                      std::ranges::any_of(salvo.result.routes, is_pending, &RouteResult::state);
+    if (first && !open) continue;
     std::string row = salvo_row(*names_, status, salvo);
-    if (news || row != known->second) changed.push_back(row);
-    if (is_open(status, salvo)) open_[salvo.key] = std::move(row);
+    const auto old = displaced.find(salvo.key);
+    const bool same = sent != was_open.end()
+                          ? sent->second == row
+                          : old != displaced.end() && salvo_row(*names_, status, *old->second) == row;
+    if (!same) changed.push_back(row);
+    if (open) open_[salvo.key] = std::move(row);
   }
   return list_event("salvos", changed);
 }
 
 std::string Changes::everything(const StatusSnapshot& status) const {
-  const registry::History::Records& records = status.contents().records;
+  const Records& records = status.contents().records;
   std::vector<std::string> salvos;
   for (std::size_t at = records.first(); at < records.end(); ++at) {
     if (at + kSalvosAtFirst >= records.end() || open_.contains(records[at]->key))

@@ -24,8 +24,8 @@ class Changes {
   Rows destinations_, sources_, nodes_;
   std::set<std::string> guests_;
   std::shared_ptr<const registry::Library> library_;
-  std::optional<Revision> revision_;      // of the last snapshot
-  std::map<SalvoKey, std::string> open_;  // salvos whose rows will change again
+  std::optional<registry::History::Records> records_;  // of the last snapshot
+  std::map<SalvoKey, std::string> open_;               // salvos whose rows also depend on what nodes report
 };
 
 std::string event_text(std::string_view name, std::string_view data);

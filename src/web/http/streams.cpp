@@ -33,6 +33,7 @@ std::size_t cost_of(const Message& message) { return message->size() + 64; }
 // Senders count what they queue at once, so nothing piles up on the way to the strand either.
 struct Backlog {
   std::atomic<std::size_t> bytes = 0;
+  std::atomic<std::size_t> largest = 0;  // message since it was empty: one of any size must get through
   std::atomic<bool> ended = false;
 };
 
@@ -89,7 +90,11 @@ class Sender : public web::Stream {
 
   bool send(Message message) override {
     if (backlog_->ended) return false;
-    if (backlog_->bytes.fetch_add(cost_of(message)) > service_->limits().stream_queue_bytes) {
+    const std::size_t waiting = backlog_->bytes.fetch_add(cost_of(message));
+    if (waiting == 0) backlog_->largest = 0;
+    const std::size_t spared =
+        backlog_->largest.exchange(std::max(backlog_->largest.load(), cost_of(message)));
+    if (waiting > service_->limits().stream_queue_bytes + spared) {
       backlog_->ended = true;
       service_->post(outlet_, [](Outlet& outlet) { outlet.disconnect(); });
       return false;

@@ -65,6 +65,58 @@ TEST_F(Why, RemembersMarkedFramesThatFellBetweenTwoReports) {
   }
 }
 
+TEST_F(Why, BlamesARunThatBeginsWithACutOnTheNewSourceAndKnowsItBeforeItEnds) {
+  inject({.kind = FaultKind::essence_loss,
+          .targets = {process("in")},
+          .flows = {route("mon1", "cam4").flows[1]}},
+         6s);
+  run(1s);
+  const PlantTime before = now();
+  run(300ms);
+  submit({.id = "forced", .force = true, .routes = {route("mon1", "cam4")}});
+  for (const Nanos wait : {3s, 6s}) {
+    run(wait);
+    const Explanation found = why("mon1", before);
+    EXPECT_EQ(found.status, Liveness::marked);
+    EXPECT_THAT(found.findings, Contains(Field(&Finding::cause, HasSubstr("\"cam4\" is absent"))));
+  }
+}
+
+TEST_F(Why, RemembersARunFromWhileTheNodeCouldNotReport) {
+  const PlantTime at = now() + 100ms;
+  inject({.kind = FaultKind::partition, .targets = {process("out")}, .control_only = true}, 1700ms);
+  inject({.kind = FaultKind::essence_loss,
+          .targets = {process("in")},
+          .flows = {route("mon1", "cam1").flows[1]}},
+         200ms);
+  run(1s);
+  EXPECT_EQ(why("mon1", at).status, std::nullopt);
+  run(3s);
+  EXPECT_EQ(why("mon1", at).status, Liveness::marked);
+}
+
+TEST_F(Why, DoesNotCallADeadOrPausedNodeLive) {
+  const auto expect_not_live = [&](PlantTime from, Nanos length) {
+    run(5s);
+    for (Nanos into = 100ms; into < length; into += 100ms)
+      EXPECT_NE(why("mon1", from + into).status, Liveness::live) << into / 1ms << " of " << length / 1ms;
+    EXPECT_EQ(why("mon1", now() - 1s).status, Liveness::live);
+  };
+  for (const Nanos length : {300ms, 1500ms, 4000ms}) {
+    PlantTime from = now();
+    sim.kill(process("out"), false);
+    run(length);
+    sim.start(process("out"));
+    expect_not_live(from, length);
+
+    from = now();
+    sim.set_paused(process("out"), true);
+    run(length);
+    sim.set_paused(process("out"), false);
+    expect_not_live(from, length - 100ms);
+  }
+}
+
 TEST_F(Why, NamesTheHopThatCostsAPlaneAndThoseThatCostTheOutput) {
   inject({.kind = FaultKind::link_cut, .targets = {process("in")}, .peers = {process("blue")}});
   run(1s);

@@ -329,6 +329,17 @@ TEST(Stream, DisconnectsAClientThatDoesNotRead) {
   EXPECT_THAT(client.read_all(), StartsWith("HTTP/1.1 200"));
 }
 
+TEST(Stream, CarriesOneMessageOverTheLimitAndThoseBehindIt) {
+  StreamSource source;
+  const Served served(source.handler(200), {.stream_queue_bytes = 1 << 20});
+  RawClient client(served, "GET / HTTP/1.1\r\n\r\n");
+  const auto stream = source.opened.get_future().get();
+  EXPECT_TRUE(stream->send(message(std::string(32 << 20, 'x'))));
+  EXPECT_TRUE(stream->send(message("tick")));
+  stream->close();
+  EXPECT_TRUE(client.read_all().ends_with("xtick"));
+}
+
 TEST(Stream, CarriesWebSocketMessagesBothWays) {
   StreamSource source;
   const Served served(source.handler(web::kWebSocket));

@@ -1,0 +1,49 @@
+// The last row that the event stream has sent of a salvo is the one that the history holds.
+#include "tests/registry/diagnosis/two_planes.h"
+#include "web/api/changes.h"
+
+namespace fabric::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Events : public TwoPlanes {
+ protected:
+  void follow(Nanos time) {
+    for (Nanos left = time; left > 0ns; left -= 50ms) {
+      const std::string events = changes_.advance(*status(process("reg3")));
+      if (const std::size_t at = events.find(R"({"id":"cue")"); at != std::string::npos)
+        rows.push_back(events.substr(at, events.find('}', events.find("results", at)) - at));
+      run(50ms);
+    }
+  }
+
+  void schedule_and_cancel_while_cut_off(Nanos due, Nanos cut_off) {
+    follow(100ms);
+    submit({.id = "cue", .frame = frame_in(due), .routes = {route("mon1", "cam2")}});
+    follow(300ms);
+    inject({.kind = FaultKind::partition, .targets = {process("out")}, .control_only = true}, cut_off);
+    on(follower(),
+       [&](LocalTime now) { registry(follower()).cancel(now, "cue", "ada", [](const auto&) {}); });
+    follow(cut_off + 3s);
+  }
+
+  std::vector<std::string> rows;
+
+ private:
+  api::Changes changes_{std::make_shared<const api::Names>(plant)};
+};
+
+TEST_F(Events, TellHowACancelEnded) {
+  schedule_and_cancel_while_cut_off(1h, 500ms);
+  EXPECT_THAT(rows.back(), HasSubstr("\"cancelled\":1"));
+  EXPECT_EQ(std::ranges::adjacent_find(rows), rows.end());
+}
+
+TEST_F(Events, TellThatACancelledTakeFiredAndWasPutBack) {
+  schedule_and_cancel_while_cut_off(1500ms, 3s);
+  EXPECT_THAT(rows.back(), HasSubstr("\"reverted\":1"));
+}
+
+}  // namespace
+}  // namespace fabric::test
